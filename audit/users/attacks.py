@@ -28,11 +28,10 @@ async def citizens(stage, count):
 
 
 async def interrupted_in_a_halt(stage, users, words, again):
-    """Each user's command meets a halt, at another moment, and ends by Ctrl-C. Then each calls `again`, and the halt ends."""
+    """Each user's command meets a halt, at another moment, and ends by Ctrl-C. Then each calls `again`, and the halt ends. Returns both results of each."""
     async def play(number, user):
         await sleep(0.15 * number)
-        await user.command(*words, kill_after=6, by=signal.SIGINT)
-        return await again(user)
+        return await user.command(*words, kill_after=6, by=signal.SIGINT), await again(user)
     results = asyncio.gather(*(play(*it) for it in enumerate(users)))
     await sleep(0.6)
     stage.pause(0, 1)
@@ -63,15 +62,19 @@ async def act_again(stage, _):
         await sleep(2)
         return (await user.command("look", "me"))[1]["record"]["citizen"]["bag"]["coin"]
 
-    async def judge(user, code, _, words):
-        left = await coins(user)
-        is_true = left in (26, 28) if code == 0 else left == 30 or "safe to try again" not in words
-        stage.expect("P27 P28", is_true, f"{user.name}'s second deposit of 2 coins: exit {code}, {words[-90:]!r}, and {left} of 30 are left")
+    async def judge(user, first, second):
+        left, (code, _, words) = await coins(user), second
+        if first[0] == 0:  # confirmed before the halt
+            allowed = [26] if code == 0 else [28] if "safe to try again" in words else [26, 28]
+        else:
+            allowed = [26, 28] if code == 0 else [30] if "safe to try again" in words else [26, 28, 30]
+        stage.expect("P27 P28", left in allowed, f"{user.name}'s two deposits of 2 coins: exits {first[0]} and {code}, {words[-90:]!r}, and {left} of 30 are left")
         codes = [it[0] for it in await asyncio.gather(*(user.command("act", "deposit", 1, "coin") for _ in range(5)))]
         stage.expect("P7 P27", (now := await coins(user)) == left - codes.count(0), f"five deposits of a coin at once exit with {codes}, and the bag went from {left} to {now}")
 
     users, words = await citizens(stage, 8), ("act", "deposit", 2, "coin")
     results = await interrupted_in_a_halt(stage, users, words, lambda user: user.command(*words, kill_after=80))
+    stage.expect("", any(first[0] for first, _ in results), "the halt caught a first deposit")
     await asyncio.gather(*(judge(user, *result) for user, result in zip(users, results)))
 
 

@@ -30,10 +30,12 @@ def fate_fields(fate):
     return {"signed": fate.action.encode().hex(), "fate": fate.kind, "tick": fate.tick, "outcome": fate.outcome.hex()}
 
 
-async def act(client, fates):
+async def act(client, fates, given=None):
     call = f"{life}.{next(numbers)}"
     verb = chance.choice([b"\x83" + pack("<I", len(call)) + call.encode()] * 2 + [pack("<BIBQ", tag, 0, 0, chance.randint(1, 3)) for tag in (0x89, 0x8A)])
     life_ticks = chance.choice([None, None, None, 96])
+    if given:
+        verb, life_ticks = given, None
     note("call", call=call, citizen=client.citizen, verb=verb.hex(), life_ticks=life_ticks)
     try:
         fates.append(fate := await client.act(verb, life_ticks))
@@ -87,6 +89,13 @@ async def enter(world):
     return client
 
 
+async def next_in_step(client):
+    """All bots that are in step give the same verb on every fourth tick."""
+    while (tick := (await client.next()).number) % 4:
+        pass
+    return pack("<BIBQ", 0x8A if tick % 8 else 0x89, 0, 0, 1)
+
+
 async def main():
     note("entering")
     async with World.open(urls, world_id) as world:
@@ -97,10 +106,11 @@ async def main():
             for task in tasks:
                 if task.done():
                     task.result()
+            verb = await next_in_step(client) if "in-step" in name else None
             if len(waiting) < 40:
-                waiting.add(task := asyncio.create_task(act(client, fates)))
+                waiting.add(task := asyncio.create_task(act(client, fates, verb)))
                 task.add_done_callback(waiting.discard)
-            await asyncio.sleep(chance.expovariate(2))
+            await asyncio.sleep(0 if verb else chance.expovariate(2))
         await asyncio.gather(*waiting)
         note("done")
         for task in tasks:

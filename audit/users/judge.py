@@ -42,6 +42,7 @@ class Facts:
             self.of[event["kind"]].append(event)
         self.events, self.founding, self.began = events, self.of["founding"][0]["record"], self.of["founding"][0]["at"]
         self.end, self.count = (self.of["end"] or events)[-1]["at"], len(self.founding["witnesses"])
+        self.originals = {event["node"]: event["of"] for event in self.of["twin"]}
         self.read_histories(histories)
         self.shown = [event for event in events if event.get("hash")]
         self.seen_at, self.seen_tick = [0], [0]
@@ -130,7 +131,15 @@ class Facts:
             last = polls[index - 1] if (index := bisect_right(polls, at - 3, key=lambda it: it["at"])) else None
             if all(node in spell[2] for spell in spells) and last and last["phase"] == "signing" and last["asked"] > at - 5 and last["tick"] >= self.due(last["asked"]) - 2:
                 sides = [*sides, [node], *(side + [node] for side in sides if not any((node, it) in shut or (it, node) in shut for it in side))]
-        return any(len(side) >= self.founding["quorum"] for side in sides)
+        return any(map(self.is_quorum, sides))
+
+    def is_quorum(self, nodes):
+        """Twins count once."""
+        return len({self.originals.get(node, node) for node in nodes}) >= self.founding["quorum"]
+
+    def is_struck(self, node, at):
+        """In the last 2 s it did not run, or could not talk with a quorum."""
+        return any(node not in up or not self.is_quorum([it for it in up if it != self.count and not {(node, it), (it, node)} & shut]) for _, _, up, shut, _ in self.during(at - STALE_S, at))
 
     def boundary(self, tick):
         return protocol.boundary(self.founding, tick)
@@ -205,7 +214,7 @@ def halts_without_a_quorum(f):
         for node in voters:
             touching = [side for side in sides if any((node, it) not in shut or (it, node) not in shut for it in side)]
             sides = [side for side in sides if side not in touching] + [[node, *sum(touching, [])]]
-        if clocks_are_right and all(len(side) < f.founding["quorum"] for side in sides) and not any(event["fault"] == "set clock" for event in f.of["fault"]):
+        if clocks_are_right and not any(map(f.is_quorum, sides)) and not any(event["fault"] == "set clock" for event in f.of["fault"]):
             for tick in range(max(1, f.due(start + 0.2) + 1), f.due(min(end, f.end)) + 1):
                 yield None if f.first_seen(tick) >= min(end, f.end) else f"tick {tick} was certified without a quorum"
 
@@ -215,7 +224,8 @@ def replays(f):
     """`hollowmere replay` ends at history's hash, and no node says that it diverged."""
     for event in f.of["replay"]:
         yield None if event["code"] == 0 and f.hashes.get(event["tick"], "?")[:12] in event["output"] else f"replay to {event['tick']}: {event['output'][-300:]}"
-    yield from {f"node {event['node']} said {event['phase']}" for event in f.of["ready"] if event["phase"] in ("diverged", "split_vote", "twin", "stopped")}
+    twins = {*f.originals, *f.originals.values()}
+    yield from {f"node {event['node']} said {event['phase']}" for event in f.of["ready"] if event["phase"] in ("diverged", "split_vote", "stopped") or event["phase"] == "twin" and event["node"] not in twins}
 
 
 @check("P11 P16")
@@ -402,6 +412,20 @@ def clients_keep_up(f):
             yield f"{f.when(before)} stayed at tick {before['tick']} for {after['at'] - before['at']:.0f} s, until the world was at {f.newest_seen(after['at'])}" if is_behind else None
 
 
+@check("P44")
+def health_is_true(f):
+    """A TypeScript client is not `live` after 10 s without a tick, and is after 10 s of ticks on time. Its own pauses are left out."""
+    for life, events in f.lives.items():
+        changes, ticks = [event for event in events if event.get("health")], [event for event in events if event["kind"] == "tick"]
+        on_time_since = None
+        for before, after in pairwise(ticks if changes else []):
+            on_time_since = on_time_since or before["at"] if before["tick"] >= f.due(before["at"]) - 1 and after["at"] - before["at"] < 1.2 else None
+            is_silent, is_flowing = after["at"] - before["at"] > 10, on_time_since and before["at"] - on_time_since > 10
+            if is_flowing or is_silent and not any(before["at"] - 1 < it["at"] < after["at"] for it in f.harm[life]):
+                health = changes[bisect_right(changes, before["at"] + 10 * is_silent, key=lambda it: it["at"]) - 1]["health"]
+                yield None if (health == "live") != is_silent else f"{f.when(before)} said `{health}` after 10 s {'without a tick' if is_silent else 'of ticks on time'}"
+
+
 @check("P40 P45 P49 P52")
 def no_false_alarm(f):
     """No honest witness is called a liar, and no bot ends by an error other than that nobody could be reached."""
@@ -424,7 +448,7 @@ def commands_tell_the_truth(f):
         elif it["words"][0] == "act" and "fate" in answer:
             ticks = [place[0] for place in f.applied.get(answer["action"], [])]
             is_true = ticks == ([answer["tick"]] if answer["fate"] == "applied" else []) and (it["words"][1] != "say" or f.said.get(it["call"], []) == ticks)
-            is_success = answer["fate"] == "applied" and "failed" not in str(answer["outcome"])
+            is_success = answer["fate"] == "applied" and "failed" not in str(answer["outcome"]) and answer["outcome"] != {"account": "too_many_keys"}
             yield None if is_true and (it["code"] == 0) == is_success or is_true and f.was_killed(it["life"]) else f"{f.when(it)} printed {answer} and exited with {it['code']}, and history has {ticks}"
         elif it["words"][:2] == ["act", "say"] and "--sign-only" not in it["words"] and not f.was_killed(it["life"]):
             yield f"{f.when(it)} gave no fate ({it.get('err')}), and the action applied in tick {f.said[it['call']]}" if f.said.get(it["call"]) else None
@@ -497,6 +521,16 @@ def cut_off_nodes_are_current(f):
 def other_nodes_are_current(f):
     """Nor does any other."""
     return stale_answers(f, "behind")
+
+
+@check("P19 P20")
+def struck_nodes_are_strictly_current(f):
+    """A node that has just been paused or cut off gives nothing as newest that a later tick had replaced before the question, however shortly."""
+    for event in f.of["probe"]:
+        if (event["tick"] or 0) >= (newest := f.newest_seen(event["asked"])):
+            yield None
+        elif f.is_struck(event["node"], event["at"]):
+            yield f"{f.when(event)}: `{event['what']}` gave tick {event['tick']}, and tick {newest} had been shown {event['asked'] - f.first_seen(newest):.3f} s before the question"
 
 
 @check("P15 P23 P57")

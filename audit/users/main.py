@@ -12,6 +12,10 @@ import traceback
 from pathlib import Path
 
 import attacks  # noqa: F401
+import doubles  # noqa: F401
+import freshness  # noqa: F401
+import handovers  # noqa: F401
+import losses  # noqa: F401
 import operators  # noqa: F401
 from plots import PLOTS
 from stage import Stage

@@ -165,9 +165,8 @@ async def states_lost(stage, _):
     await stage.recover("every state was lost", patience=45)
 
 
-@plot(witnesses=4, users=2)
-async def long_halt_then_a_swap(stage, _):
-    """A third witness ends a halt of 30 s. Another votes, cannot write its attestation, and dies. The fourth comes in its place."""
+async def swap_after_a_long_halt(stage):
+    """Returns whether the witness died with a cut of over 32 ticks ordered and not certified."""
     await stage.kill(2, 3)
     await sleep(30)
     failing = asyncio.create_task(stage.fail_syncs(1, 10, stage.log_files(1, "promises")))
@@ -175,7 +174,8 @@ async def long_halt_then_a_swap(stage, _):
     stage.start(2)
     while not failing.done() and (status := (await stage.get(0, "/status", ADMIN_PORT))["status"])["ordered"] <= status["saved"] + 32:
         await sleep(0.05)
-    stage.expect("", not failing.done(), "the plot caught a long cut between its ordering and its certificates")
+    is_caught = not failing.done()
+    print(f"  ordered {status['ordered']}, saved {status['saved']}, due {stage.due()}", flush=True)
     await stage.kill(1)
     await failing
     stage.nodes.remove(1)
@@ -184,6 +184,17 @@ async def long_halt_then_a_swap(stage, _):
     stage.nodes.append(1)
     stage.start(1)
     await stage.recover("all were back")
+    return is_caught
+
+
+@plot(witnesses=4, users=2)
+async def long_halt_then_a_swap(stage, _):
+    """A third witness ends a halt of 30 s. Another votes, cannot write its attestation, and dies. The fourth comes in its place."""
+    for _ in range(9):  # a round that misses the moment is judged like any other, and another follows
+        if is_caught := await swap_after_a_long_halt(stage):
+            break
+        await sleep(3)
+    stage.expect("", is_caught, "the plot caught a long cut between its ordering and its certificates")
 
 
 @plot(witnesses=4, users=1, age_s=400)

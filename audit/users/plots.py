@@ -639,15 +639,19 @@ async def bots_catch_up(stage, _):
         await sleep(8)
 
 
-@plot(witnesses=4, users=0)
-async def page(stage, _):
-    """The page in Chromium, hosted apart. Its witness is killed, paused and cut off, and the world halts."""
+async def host_page(stage):
     await asyncio.to_thread(subprocess.run, ["npm", "run", "--silent", "build"], cwd="web", check=True)
     site = shutil.copytree("web/dist", stage.folder / "site")
     (site / "world.json").write_text(json.dumps({"world": stage.id.hex(), "witnesses": [stage.url(node) for node in stage.witnesses]}))
     stage.helpers.append(subprocess.Popen([sys.executable, "-m", "http.server", "-b", stage.host(0), "21605"], cwd=site, stderr=subprocess.DEVNULL, stdout=subprocess.DEVNULL))
     await sleep(1)
-    browser, views = await asyncio.create_subprocess_exec("node", HERE / "page.mjs", stage.url(0, 21605), cwd="web", stdout=subprocess.PIPE), []
+    return stage.url(0, 21605)
+
+
+@plot(witnesses=4, users=0)
+async def page(stage, _):
+    """The page in Chromium, hosted apart. Its witness is killed, paused and cut off, and the world halts."""
+    browser, views = await asyncio.create_subprocess_exec("node", HERE / "page.mjs", await host_page(stage), cwd="web", stdout=subprocess.PIPE), []
 
     async def read():
         async for line in browser.stdout:

@@ -53,6 +53,7 @@ class Stage(audit.World):
         self.chance, self.numbers = random.Random(seed), itertools.count()
         self.cuts, self.users, self.helpers, self.tasks, self.own_clocks = {}, {}, [], [], False
         self.spare, self.liars, self.first_ticks, self.forgetful = (witness_count - 1) // 3, None, {}, set()
+        self.sources, self.mounts = None, []
         self.shared, self.memory = folder / "shared", Path(tempfile.mkdtemp(prefix="audit-", dir="/dev/shm"))
         self.shared.mkdir()
         (folder / "bin").mkdir()
@@ -84,6 +85,8 @@ class Stage(audit.World):
             with suppress(ProcessLookupError, AttributeError):
                 process.kill()
         self.close()
+        for mount in self.mounts:
+            await asyncio.to_thread(subprocess.run, ["umount", "--lazy", mount])
         shutil.rmtree(self.memory)
         await self.session.close()
 
@@ -143,14 +146,15 @@ class Stage(audit.World):
     async def recover_with_help(self, after, patience=30):
         """A world that needs its operators has broken P26. They then take the guide's steps, so that the rest can be judged."""
         if await self.recover(after, patience):
-            return
+            return True
         gone = ",".join(f"w{node}" for node in self.witnesses if node not in self.nodes)
         for name in (it for it in ("vouch", "consent", "without") if f"<!-- step: {it} -->" in GUIDE and (gone or it != "without")):
             # Nobody may vouch for a log that was restored or lost.
             nodes = [node for node in self.nodes if node != self.follower and (name != "vouch" or node not in self.forgetful)]
             taken = [node for node in nodes if (await self.step(node, name, seconds=10, GONE=gone))[0] == 0]
             if taken and await self.recover(f"the guide's `{name}` at the nodes {taken}", 20):
-                return
+                return True
+        return False
 
     # Nodes
 
@@ -160,7 +164,7 @@ class Stage(audit.World):
         for node in nodes:
             flags, settings = list(more), self.environment(node)
             if node == self.follower:
-                flags.append("--follow=" + ",".join(self.url(witness, FOLLOWED_PORT) for witness in self.founders))
+                flags.append("--follow=" + ",".join(self.sources or [self.url(witness, FOLLOWED_PORT) for witness in self.founders]))
             self.note("fault", fault="start", node=node)
             if self.own_clocks:
                 under, settings = ["bash", "-c", 'trap "" XFSZ; exec "$@" > >(cat) 2>&1', "-"], self.clock_settings(node) | settings
@@ -399,10 +403,15 @@ class User:
 class Bot(User):
     """Is started again whenever it ends, as by a service manager."""
 
-    async def live(self):
+    @staticmethod
+    def script():
+        """A copy beside the installed package."""
         script = Path(os.environ["KIT"], f"bot-{os.getpid()}.mjs")
         script.exists() or shutil.copy(HERE / "bot.mjs", script)
-        program = [sys.executable, HERE / "bot.py"] if self.name.startswith("py") else ["node", script]
+        return script
+
+    async def live(self):
+        program = [sys.executable, HERE / "bot.py"] if self.name.startswith("py") else ["node", self.script()]
         while self.is_wanted():
             with open(self.stage.folder / f"{self.name}.log", "a") as log:
                 await (await self.run(*program, self.stage.folder, self.name, self.stage.id.hex(), *self.urls(), stdout=log, stderr=log)).wait()

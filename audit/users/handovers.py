@@ -1,0 +1,194 @@
+"""Plots of lost disks and kills around hand-overs, and of a leaver that does what the guide says."""
+
+import asyncio
+import shutil
+import time
+from asyncio import sleep
+
+import protocol
+from losses import expect_no_fork, new_receipt
+from operators import TIMED_OUT
+from plots import NEED_AN_HONEST_ADDRESS, plot
+from stage import PEER_PORT, Bot, Shell
+
+
+async def until_tick(stage, tick):
+    await sleep(protocol.boundary(stage.founding, tick) - time.time())
+
+
+async def return_on_bad_disks(stage, cases, absent):
+    """One at a time, after an outage in which all stop. A witness that keeps its disk returns 6 s after the rest, who are a quorum only with the bad disk."""
+    for node, harm in cases:
+        await stage.kill(*stage.nodes)
+        for it in (node, stage.follower):
+            harm(it)
+            stage.reboot(it)
+        stage.start(*(it for it in stage.nodes if it != absent))
+        await sleep(6)
+        stage.start(absent)
+        await stage.recover_with_help(f"`{harm.__name__}` of node {node} and the follower")
+        stage.forgetful.clear()
+        await sleep(3)
+
+
+@plot(witnesses=4, users=1, newcomers=1)
+async def disks_from_before_a_switch(stage, _):
+    """After a hand-over one witness at a time, the successor too, returns with the follower on an empty disk, or on one from before the nomination or the switch."""
+    await stage.back_up(0, stage.follower)
+    successor = await stage.hand_over(3, follow=1)
+    await until_tick(stage, stage.first_ticks[successor] - 10)
+    await stage.back_up(1, successor)
+    await stage.see_off(3, successor)
+    cases = [(successor, stage.roll_back), (0, stage.roll_back), (1, stage.roll_back), (successor, stage.wipe), (0, stage.wipe)]
+    await return_on_bad_disks(stage, [*cases, *cases[:3]], absent=2)
+
+
+async def forgotten_switch(stage, pick_forgetters):
+    """One witness and the leaver stop just before the switch, and keep their disks. They return beside two whose backups are as old, and the holder comes later."""
+    successor = await stage.hand_over(leaver := 0, follow=1)
+    first, behind, forgetters = stage.first_ticks[successor], 3, pick_forgetters(successor)
+    (holder,) = {1, 2, successor} - {*forgetters}
+    await until_tick(stage, first - 8)
+    await stage.kill(behind)
+    await stage.back_up(*forgetters)
+    async with asyncio.timeout(60):
+        while not (await stage.get(1, f"/v1/ticks/{first - 1}")).get("state_hash"):
+            await sleep(0.02)
+    await stage.kill(leaver)
+    await sleep(3)
+    _, before = await new_receipt(stage, "cli-ada")
+    await stage.kill(holder, *forgetters, stage.follower)
+    for node in forgetters:
+        stage.roll_back(node)
+        stage.reboot(node)
+    stage.start(*forgetters, behind, leaver)
+    await sleep(25)
+    await expect_no_fork(stage, before, f"the nodes {forgetters} were restored to before the switch at tick {first}")
+    stage.start(holder, stage.follower)
+    await stage.recover_with_help("the holder's return")
+    await stage.see_off(leaver, successor, patience=30)
+    await sleep(5)
+
+
+@plot(witnesses=4, users=1, newcomers=1)
+async def old_disks_at_a_switch(stage, _):
+    """Two who stay are restored to just before a switch, and rebooted. With the leaver and a third they are the whole old committee, and only the successor has the new ticks."""
+    await forgotten_switch(stage, lambda successor: [1, 2])
+
+
+@plot(witnesses=4, users=1, newcomers=1)
+async def old_successor_at_a_switch(stage, _):
+    """The same, but one of the two is the successor, whose backup has no vote at all."""
+    await forgotten_switch(stage, lambda successor: [1, successor])
+
+
+@plot(witnesses=4, users=1, newcomers=2)
+async def two_switches_with_kills(stage, _):
+    """Two seats change hands without a pause. All are killed at each acceptance, and again and again at each switch. Then disks from before both return."""
+    async def outage():
+        await stage.kill(*stage.nodes)
+        for node in stage.chance.sample(stage.nodes, len(stage.nodes)):
+            stage.start(node)
+            await sleep(stage.chance.uniform(0, 0.4))
+
+    await stage.back_up(0, stage.follower)
+    for leaver in (3, 2):
+        successor = await stage.hand_over(leaver, follow=0)
+        await stage.back_up(successor)
+        await outage()
+        await until_tick(stage, stage.first_ticks[successor] - stage.chance.choice([0, 1]) + 0.05)
+        for _ in range(3):
+            await outage()
+            await sleep(stage.chance.uniform(1, 4))
+        await stage.recover("outages at a switch")
+        await stage.see_off(leaver, successor)
+    first, second = stage.newcomers
+    await return_on_bad_disks(stage, [(0, stage.roll_back), (first, stage.roll_back), (second, stage.wipe), (0, stage.wipe)], absent=1)
+
+
+async def leave_as_the_only_holder(stage):
+    async def holders():
+        return [node for node in stage.witnesses if (await stage.get(node, "/v1/ticks/5")).get("state_hash")]
+
+    successor = await stage.hand_over(leaver := 3, follow=0)
+    await until_tick(stage, stage.first_ticks[successor] - 110)
+    await stage.kill(*(others := [node for node in stage.nodes if node != leaver]), gently=True)
+    stage.start(*others)  # each begins a new file of history
+    code, words = await stage.step(leaver, "retire", seconds=200)
+    stage.expect("P87", code == 0 and not (stage.home(leaver) / "witness.key").exists(), f"`retire` exits with {code}, and erases the key: {words[-100:]}")
+    stage.nodes.remove(leaver)
+    stage.witnesses[leaver] = successor
+    await sleep(25)
+    mark = bytes.fromhex((await stage.get(0, "/v1/ticks/5"))["header"]["previous"])
+    await stage.kill(*stage.nodes, gently=True)
+    for node in stage.nodes:
+        stage.wipe(node, ["archive"])
+        for path in stage.log_files(node, "history"):
+            if mark in path.read_bytes():
+                assert path != stage.log_files(node, "history")[-1], "the first ticks are in the open file"
+                path.unlink()
+    stage.start(*stage.nodes)
+    code, words = await stage.step(leaver, "holders", seconds=45)
+    held = await holders()
+    stage.expect("P3 P24", code == TIMED_OUT or code == 0 and len(held) > 1, f"`holders` exits with {code} while the witnesses {held} give tick 5: {words[-200:]}")
+    stage.expect("P3 P26 P73", len(held) > 1, f"45 s later, beside a retired leaver that runs and has all history, the witnesses {held} give tick 5")
+    await stage.kill(leaver, gently=True)
+    if code:
+        shutil.copytree(stage.home(leaver) / "data/archive", stage.home(0) / "data/archive", dirs_exist_ok=True, ignore=shutil.ignore_patterns("label"))
+    code, words = await stage.step(leaver, "holders", seconds=90)
+    held = await holders()
+    stage.expect("P3 P24 P69", code == 0 and len(held) > 1, f"with the leaver stopped, and its archive copied if need be, `holders` exits with {code}, and {held} give tick 5: {words[-200:]}")
+    if code:
+        await stage.kill(0, gently=True)
+        stage.start(0)
+        code, words = await stage.step(leaver, "holders", seconds=120)
+        held = await holders()
+        stage.expect("P3 P24", code == 0 and len(held) > 1, f"after a restart of the witness with the copy, `holders` exits with {code}, and {held} give tick 5: {words[-200:]}")
+    code or stage.wipe(leaver)
+    await stage.recover("the leaver had gone")
+
+
+@plot(witnesses=4, users=1, newcomers=1, age_s=900)
+async def leaver_by_the_guide(stage, _):
+    """A leaver takes the steps `retire` and `holders`, and then erases its disk. In between, all others lose the first ticks, which it has in its archive."""
+    await leave_as_the_only_holder(stage)
+
+
+@plot(witnesses=4, users=1, newcomers=1)
+async def leaver_with_a_short_history(stage, _):
+    """The same, but the leaver has those ticks in a log file that it has not archived."""
+    await leave_as_the_only_holder(stage)
+
+
+@plot(witnesses=4, users=0, newcomers=1)
+async def old_committee_goes_on(stage, _):
+    """Copies of all four founders, from before a hand-over, go on as a second world. Clients that have seen the hand-over then reach only those."""
+    stage.note("not judged", checks=NEED_AN_HONEST_ADDRESS)
+    await stage.back_up(*stage.witnesses)
+    copies = {20 + node: node for node in stage.witnesses}
+    false = [stage.url(copy) for copy in copies]
+    successor = await stage.hand_over(3, follow=0)
+    for name in ("py0", "py1", "ts0", "ts1"):
+        stage.add(Bot(stage, name, [0, 1, *copies]))
+    await (ada := Shell(stage, "cli-ada")).join()
+    await stage.see_off(3, successor)
+    await ada.command("act", "say", "CALL")
+    await sleep(5)
+
+    for copy, node in copies.items():
+        shutil.copytree(stage.home(node), stage.home(copy), ignore=shutil.ignore_patterns("data", "output.log"))
+        (stage.home(copy) / "backup").rename(stage.home(copy) / "data")
+        (stage.home(copy) / "addresses.txt").write_text("".join(f"w{node} {stage.host(it)}:{PEER_PORT} {stage.url(it)}\n" for it, node in copies.items()))
+        stage.note("twin", node=copy, of=node)
+    await stage.kill(*stage.nodes)
+    stage.start(*copies)
+    await sleep(20)
+    tick = (await stage.get(20, "/v1/status")).get("newest") or 0
+    stage.expect("", tick > stage.first_ticks[successor] + 10, f"the copies have reached tick {tick}")
+    commands = [("look", "tick"), ("look", "me"), ("look", "tick", stage.first_ticks[successor] + 2), ("act", "say", "CALL")]
+    answers = await asyncio.gather(*(ada.command(*words, at=false, kill_after=15) for words in commands))
+    stage.expect("P55 P87", not any(answer for _, answer, _ in answers), f"four commands at the copies print {[answer or words[-80:] for _, answer, words in answers]}")
+    await stage.kill(*copies)
+    stage.start(*stage.nodes)
+    await stage.recover("the copies were stopped")
+    await sleep(15)
