@@ -56,6 +56,13 @@ fn the_world_moves_on_once_all_clocks_are_set_right() {
     play("all-clocks-were-ahead");
 }
 
+/// Known issue N-lease-1.
+#[test]
+#[should_panic(expected = "Players, for")]
+fn players_who_end_a_halt_at_two_gateways_are_back_within_ten_seconds() {
+    play("players-catch-up-slowly-at-two-gateways");
+}
+
 /// Known issue N12.
 #[test]
 #[should_panic(expected = "Stalled: after the last blackout")]
