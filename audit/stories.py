@@ -168,13 +168,14 @@ class Stage:
         await self.recover()  # so that every node knows the joins
         await asyncio.gather(*(offences.commit_all(self.http, node, self.players[0], is_patient) for node in self.world.nodes))
 
-    async def amend(self, node, version=0, first_tick=0, cap=0):
+    async def amend(self, node, version=0, first_tick=0, cap=0, door=None):
         world = self.world
         flags = [f"--rules-version={version}" if version else f"--tick-work={cap}", f"--first-tick={first_tick}"] if first_tick else ["--against"]
         world.note("vote", node=node, version=version, first_tick=first_tick, cap=cap)
-        lines = (f"w{w} {world.host(w)}:{PEER_PORT} {world.url(node)}\n" for w in world.witnesses)
+        url, door = (f"http://{door}", door) if door else (world.url(node), f"{world.host(node)}:{PUBLIC_PORT}")
+        lines = (f"w{w} {world.host(w)}:{PEER_PORT} {url}\n" for w in world.witnesses)
         (world.home(node) / "one-door.txt").write_text("".join(lines))  # or the vote goes round a cut, through another witness
-        code, output = await world.command(node, "amend", *flags, "--addresses=one-door.txt", f"--listen-public={world.host(node)}:{PUBLIC_PORT}",
+        code, output = await world.command(node, "amend", *flags, "--addresses=one-door.txt", f"--listen-public={door}",
                                            f"--listen-admin={world.host(node)}:{ADMIN_PORT}")
         world.note("voted", node=node, code=code, output=output)
 
@@ -464,27 +465,48 @@ async def a_key_runs_twice(stage, world):
     await world.kill(world.twin)
 
 
+async def slow_door(world, node, opened):
+    """A relay to a node's public port, in which a stream's actions wait until `opened` is set."""
+    async def pipe(reader, writer, holds):
+        with suppress(OSError):
+            while data := await reader.read(1 << 16):
+                if holds and data[0] == 0x82 and len(data) > 130:  # a binary frame, and no other request is so long
+                    await opened.wait()
+                writer.write(data)
+        writer.close()
+
+    async def relay(reader, writer):
+        with suppress(OSError):
+            answers, requests = await asyncio.open_connection(world.host(node), PUBLIC_PORT)
+            await asyncio.gather(pipe(reader, requests, True), pipe(answers, writer, False))
+        writer.close()
+
+    return await asyncio.start_server(relay, "127.0.0.1", 0)
+
+
 async def amendments_need_notice(stage, world):
     """The deciding vote comes too late. Then a quorum is in time, all are killed, and it is called off."""
     notice, quorum = world.founding["notice_ticks"], world.founding["quorum"]
     voters = stage.chance.sample(world.witnesses, quorum)
 
-    async def vote(nodes, version, first_tick):
-        await asyncio.gather(*(stage.amend(node, version, first_tick) for node in nodes))
+    async def vote(nodes, version, first_tick, door=None):
+        await asyncio.gather(*(stage.amend(node, version, first_tick, door=door) for node in nodes))
         await stage.ticks(2)
         await read()
 
     async def read():
         await asyncio.gather(*(stage.http.ask(node, f"/v1/entities/{AMENDMENT}") for node in world.nodes))
 
-    # `amend` refuses what is too late already, so the deciding vote is made late: its witness is not heard as the command runs.
+    # `amend` refuses what is too late already, so the deciding vote is made late: it is held up on the way to its witness.
     last_chance = world.newest + 12
     await vote(voters[1:], 2, last_chance + notice + 1)
-    world.cut_off(voters[0], one_way=True)
-    deciding = asyncio.create_task(vote(voters[:1], 2, last_chance + notice + 1))
+    opened = asyncio.Event()
+    door = await slow_door(world, voters[0], opened)
+    deciding = asyncio.create_task(vote(voters[:1], 2, last_chance + notice + 1, f"127.0.0.1:{door.sockets[0].getsockname()[1]}"))
     await stage.ticks(max(1, last_chance + 1 - world.newest))
-    world.heal()
+    opened.set()
     await deciding
+    door.close()
     await stage.recover()
     await read()
 
