@@ -166,9 +166,15 @@ impl Bot {
         committees.handovers_after(Epoch(0)).iter().map(encode).collect()
     }
 
-    /// The citizen's record, as proved for the tick [`Self::now`].
+    /// The citizen's record as proved for [`Self::record_tick`], with all of its own actions up to [`Self::now`].
     pub fn me(&self) -> &Citizen {
         &self.me
+    }
+
+    /// At most 15 ticks before [`Self::now`].
+    pub fn record_tick(&self) -> u64 {
+        let record = self.player.client().seen().and_then(|seen| seen.record.as_ref());
+        record.map_or(0, |(tick, _)| tick.0)
     }
 
     /// The number of the newest verified tick.

@@ -129,10 +129,13 @@ impl State {
     }
 
     fn update(&self, committee: &TestCommittee, before: Option<&Self>) -> Update {
+        let is_due = hollowmere_protocol::api::is_record_due(ADA, self.header.tick);
         Update {
             certificate: committee.certificate(self.header, 1..4),
             receipts: Some(self.receipts.prove(ADA)),
-            record: Some(self.ada()),
+            record: before
+                .is_none_or(|before| is_due || before.record != self.record)
+                .then(|| self.ada()),
             surroundings: Some(self.around(self.centre, self.filter(self.centre), before)),
         }
     }

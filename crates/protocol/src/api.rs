@@ -111,13 +111,19 @@ pub struct Status {
     pub newest: Tick,
 }
 
+/// Whether an update with surroundings must prove the citizen's record even if it is unchanged. Another citizen can
+/// change it without a receipt or a sight, so a witness can keep quiet about that for 15 ticks at most.
+pub fn is_record_due(citizen: EntityId, tick: Tick) -> bool {
+    tick.0 % 16 == u64::from(citizen) % 16
+}
+
 /// One tick. An old one, read from history, has neither `record` nor `surroundings`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Update {
     pub certificate: Certificate,
     /// In every update of a citizen.
     pub receipts: Option<ReceiptsProof>,
-    /// The citizen's record, also if it is unchanged: another citizen can change it, and that leaves no receipt.
+    /// The citizen's record: at first, whenever it changed or [is due](is_record_due), and for as long as its id is vacant.
     pub record: Option<EntityProof>,
     /// Last, so that the same bytes can end the updates of all who stand in one area.
     pub surroundings: Option<SurroundingsUpdate>,

@@ -46,7 +46,7 @@ export interface Tick extends Certified {
    * once a newcomer may have replaced the citizen that had our key.
    */
   readonly me: Citizen | null | undefined;
-  /** The tick that last proved the record: this one, unless it came from history. */
+  /** The tick that last proved the record: at most 15 before this one, unless this came from history. */
   readonly recordTick: number;
   /** What the citizen's actions did in this tick, whichever key signed them. */
   readonly outcomes: Outcome[];
