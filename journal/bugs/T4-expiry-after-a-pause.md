@@ -1,11 +1,20 @@
-# T4: a pause of 2 s makes honest actions expire
+# T4: a pause of 2 s, or cheats, made honest actions expire
 
-**Open.** Each such action is provably rejected.
+**Partly fixed.** The pause makes none expire. A player who meets many bad witnesses in a row can still lose one, and is given proof of that.
 
-**How it showed.** All witnesses paused for 2 s under load, and in 2 of 24 seeds actions expired. So did 195 beside 21 cheats in `box-cheats`, and some with slow disks beside two `stuff` cheats. Those two were not traced.
+**How it showed.** All witnesses paused for 2 s under load, and in 2 of 24 seeds actions expired. So did 195 beside 21 cheats in `box-cheats`, and some with slow disks beside two `stuff` cheats.
 
-**Cause.** Bids are lost while the links come back, and are repeated too late, so the honest heir fails. The brake then takes the halt's backlog for slow machines, and holds the cap at a quarter for several ticks.
+**Cause.** Bids were lost while the links came back, and were repeated too late, so the honest heir failed. The brake then took the halt's backlog for slow machines.
+And a client's own backoff used up an action's life. After a few refusals it sent old actions only with what credit new ones left, and so seldom that a door which refused them all was never blamed.
+That was so in each case that we traced from `box-cheats` with 16 witnesses, where only `flood` made actions expire. Slow disks beside `stuff` made none expire in three such worlds, so that case is not traced.
 
-**What was tried.** Repeating the bid with each vote to nullify, and not counting a cut that ends a halt as uncertified work, left no action expired in 24 seeds of a trial. With those and other changes a player of another test opened three connections, which was not traced. They are not adopted yet.
+**Fix.** A bid is repeated with each vote to nullify. A cut that closes three ticks or more does not count for the brake.
+In all three clients, an action in the second half of its life gets credit, and has its witness blamed, if it is stuck: see "Last call" in [protocol.md](../../docs/protocol.md#11-writing-a-good-client).
+To do that for every old action left none expired beside flooders, but quadrupled the refusals of a true overload, which then outlasted its cause.
 
-**Tests.** `no_action_expires_after_a_pause_in_which_the_heirs_bid_is_lost` in `crates/lab/tests/players.rs` is expected to fail.
+**What remains.** A client cannot tell a bad witness before it has tried it, an action lives for 20 ticks, and a client pays for only eight connections at once.
+
+**Cost.** In six times the load that doors bear, 120 players are refused 1,998 times in place of 1,484, and move 173 times in place of 27. A draw that takes over 2.8 hops repeats its bids.
+
+**Tests.** In `crates/lab/tests/players.rs`: `no_action_expires_after_a_pause_in_which_the_heirs_bid_is_lost`, `a_pause_keeps_its_limits_with_other_seeds` and `no_action_expires_at_the_doors_of_a_third_who_flood`.
+Also `a_bid_is_repeated_as_often_as_the_vote_to_nullify`, and one test of the last call each in `web/` and `python/`. `no_action_expires_in_a_long_run_of_censors` in `crates/gateway/tests/failover.rs` is expected to fail.

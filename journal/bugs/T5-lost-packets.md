@@ -1,12 +1,19 @@
 # T5: with a bare quorum, lost packets make ticks late
 
-**Open.**
+**Partly fixed.** With 5 of 16 dead and 5% of packets lost, 1 tick of 404 is late, where 131 were.
 
-**How it showed.** With 21 of 64 dead and 1% of packets lost, about one change of leader in ten had a late tick. With 5 of 16 dead and 5% lost, a quarter to a half of all ticks are late.
+**How it showed.** With 21 of 64 dead and 1% of packets lost, about one change of leader in ten had a late tick. With 5 of 16 dead and 5% lost, a quarter to a half of all ticks were late.
 
-**Cause.** Each witness needs all 43 previews first-hand, so a tick waits for the worst link. And one witness that misses a deadline ends an honest leader's term.
-No protocol can end this wholly: a bare quorum needs a packet from each member, and one that TCP loses four times is 3 s late.
+**Cause.** One witness that missed a deadline ended an honest leader's term, although the next leader needed the same links. The others noticed only at their own deadlines. And each witness needed all 43 previews first-hand.
 
-**What was tried.** Letting 22 attestations stand in for the previews, and letting a voter wait while nobody dissents, cut the worst tick from 2.9 to 2.2 s in a trial, and left as many runs with a late one. That is not adopted yet.
+**Fix.** A witness that hears just a quorum, the leader included, adds 2 s to its deadlines and does not complain of slow votes. It gives up as soon as another has. If a third are silent, whoever else cheats could halt the world anyway.
+A witness that has voted waits longer while nobody dissents. And 22 attestations stand in for the previews, since one of them is honest and has seen 43.
 
-**Tests.** `lost_packets_make_no_tick_of_a_bare_quorum_late` in `crates/lab/tests/known_issues.rs` is expected to fail.
+**What remains.** No protocol can end this: a bare quorum needs a packet from each member, and one that TCP loses four times is 3 s late. The dead also count as living for 1.8 s, so the change of leader that follows their death gains less.
+By `hollowmere-lab leaders dead --at-random --counts 5 --witnesses 16`, 1 of 60 such changes has a late tick at 3% loss, where 4 had. The first figure is from `--loss-percent 5 --for-s 60` with four seeds, which had 5 changes of leader in place of 67.
+At 15% loss nearly every tick is late. With 64 witnesses the rate was not measured again.
+
+**Cost.** With a bare quorum, a term whose messages are lost for good, or whose leader restarts, can end up to 2 s later.
+
+**Tests.** `lost_packets_make_hardly_a_tick_of_a_bare_quorum_late` in `crates/lab/tests/known_issues.rs`, `a_bare_quorum_waits_for_a_leader_that_it_needs_but_not_once_a_member_has_given_up` and `attestations_from_22_stand_in_for_previews_that_are_late_and_those_from_21_do_not`.
+`lost_packets_make_no_tick_of_a_bare_quorum_late`, now at 15% loss, is expected to fail. The pacemaker's model checks neither of the longer waits.
