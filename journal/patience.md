@@ -63,8 +63,8 @@ The one bad seed of the pause had two moves *before* the pause, when an overload
 The missing invariant: **two ticks that come together are one chance.** While the slack is under 2, the second of them now blames nobody. All figures here are from before that rule.
 An honest witness that is suddenly two ticks late is still left, so moves without a fault are rare, but not impossible.
 
-A witness that slows down by degrees to 1.5 s is now left within 45 s, where before it kept a busy player for the whole minute that we tried. One that is always just one tick late still keeps its players.
-The test first allowed 30 s, and failed. A player who acts every 300 or 700 ms leaves after 17 or 19 s, and is still held to 30 s. **One who acts every 1,330 ms needs 36 s.**
+A witness that slows down by degrees to 1.5 s is now left within 30 s, where before it kept a busy player for the whole minute that we tried. One that is always just one tick late still keeps its players.
+The test first allowed 30 s, and failed. A player who acts every 300 or 700 ms left after 17 or 19 s, but one who acts every 1,330 ms needed 36 s. The tick of a late receipt now counts as a late one too, and the test allows 30 s again.
 
 ## On real machines
 

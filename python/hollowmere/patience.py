@@ -47,7 +47,10 @@ class Patience:
         if delivered is not None:
             self._slack = max(self._slack, min(SLACK_EARNED_MAX, 2 * max(delivered, missed if is_late else 0) + 1))
         self._dry_ticks += missed > 0
-        self._late_ticks = self._late_ticks + 1 if is_late else max(0, self._late_ticks - (delivered == 0))
+        if is_late or (delivered or 0) > SLACK_MIN:
+            self._late_ticks += 1
+        elif delivered == 0:
+            self._late_ticks = max(0, self._late_ticks - 1)
 
         if missed > self._slack:
             self._slack = min(SLACK_MAX, 2 * self._slack)

@@ -71,6 +71,14 @@ def test_the_stream_proves_no_expiry_across_a_gap() -> None:
     assert [waiting.fate and waiting.fate.kind for waiting in story.signed] == [None, "expired"]
 
 
+def test_a_late_receipt_counts_as_a_late_tick_so_a_player_who_acts_seldom_leaves_as_soon_as_a_busy_one() -> None:
+    patience, blamed = Patience(), []
+    for tick in range(80):
+        (patience.handle_receipt if tick % 2 else patience.handle_miss)(2)
+        blamed.append(patience.handle_tick(is_rush=False))
+    assert blamed.index(True) == 32
+
+
 def test_a_rush_of_ticks_uses_up_no_slack() -> None:
     patience = Patience()
     assert not any(patience.handle_tick(is_rush=True) for _ in range(16))

@@ -43,6 +43,16 @@ test("a witness that slows down by degrees is borne for a while, and then blamed
   expect(blames(60, (tick) => Math.min(3, Math.floor(tick / 5)))[0]).toBe(43);
 });
 
+test("a late receipt counts as a late tick, so a player who acts seldom leaves as soon as a busy one", () => {
+  const patience = new Patience();
+  const blamed = Array.from({ length: 80 }, (_, tick) => {
+    if (tick % 2 === 0) patience.handleMiss(2);
+    else patience.handleReceipt(2);
+    return patience.handleTick(false);
+  });
+  expect(blamed.indexOf("overloaded")).toBe(32);
+});
+
 test("a rush of ticks uses up no slack", () => {
   const patience = new Patience();
   for (let tick = 0; tick < 16; tick++) expect(patience.handleTick(true)).toBeNull();

@@ -38,7 +38,7 @@ struct Standing {
     delivered: Option<u32>,
     /// The ticks with a miss since the last receipt.
     dry_ticks: u32,
-    /// The ticks in which an action had more than one miss, less those that brought only punctual receipts.
+    /// The ticks in which an action with over one miss missed or applied, less those with only punctual receipts.
     late_ticks: u32,
 }
 
@@ -91,6 +91,8 @@ impl Patience {
         dry_ticks += u32::from(missed > 0);
         late_ticks = match delivered {
             _ if is_late => late_ticks + 1,
+            // Or a player who acts seldom would bear a late witness for longer than a busy one.
+            Some(misses) if misses as f32 > SLACK_MIN => late_ticks + 1,
             Some(0) => late_ticks.saturating_sub(1),
             _ => late_ticks,
         };

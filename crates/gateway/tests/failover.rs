@@ -478,8 +478,7 @@ fn a_tick_that_misses_every_lane_now_and_then_moves_nobody() {
 
 #[test]
 fn a_witness_that_slows_down_by_degrees_is_left_within_a_minute() {
-    // It takes 33 ticks with a late action, and a player who acts seldom has one in fewer of them.
-    for (act_every_ms, limit_ms) in [(300, 30_000), (700, 30_000), (1330, 45_000)] {
+    for act_every_ms in [300, 700, 1330] {
         let mut town = Town::new(4, 1, 1);
         town.act_every_ms = act_every_ms;
         for delay_ms in [0, 300, 600, 900, 1200] {
@@ -487,7 +486,7 @@ fn a_witness_that_slows_down_by_degrees_is_left_within_a_minute() {
             town.run(2000);
         }
         town.moods[0] = Mood::Tardy(1500);
-        town.run(limit_ms);
+        town.run(30_000);
         assert_eq!(town.people[0].troubles, [Trouble::Swallowing], "every {act_every_ms} ms");
     }
 }

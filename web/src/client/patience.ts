@@ -28,7 +28,7 @@ class Standing {
   delivered: number | null = null;
   /** The ticks with a miss since the last receipt. */
   dryTicks = 0;
-  /** The ticks in which an action had more than one miss, less those that brought only punctual receipts. */
+  /** The ticks in which an action with over one miss missed or applied, less those with only punctual receipts. */
   lateTicks = 0;
 }
 
@@ -77,7 +77,7 @@ export class Patience {
       this.#slack = Math.max(this.#slack, Math.min(SLACK_EARNED_MAX, 2 * misses + 1));
     }
     if (missed > 0) own.dryTicks++;
-    if (isLate) own.lateTicks++;
+    if (isLate || (delivered ?? 0) > SLACK_MIN) own.lateTicks++;
     else if (delivered === 0) own.lateTicks = Math.max(0, own.lateTicks - 1);
 
     let isSwallowing = false;
