@@ -12,7 +12,10 @@ That was so in each case that we traced from `box-cheats` with 16 witnesses, whe
 In all three clients, an action in the second half of its life gets credit, and has its witness blamed, if it is stuck: see "Last call" in [protocol.md](../../docs/protocol.md#11-writing-a-good-client).
 To do that for every old action left none expired beside flooders, but quadrupled the refusals of a true overload, which then outlasted its cause.
 
-**What remains.** A client cannot tell a bad witness before it has tried it, an action lives for 20 ticks, and a client pays for only eight connections at once.
+No action now expires in 32 seeds of the pause, or in `box-cheats` simulated with 16 witnesses, where 12 did. It was not run with 64.
+
+**What remains.** With 9 of those 32 seeds a player opens more than one connection in the whole run. All but one come seconds before the pause, while the busiest gateway's link is full: see [T11](T11-eased-tests.md).
+A client cannot tell a bad witness before it has tried it, an action lives for 20 ticks, and a client pays for only eight connections at once.
 
 **Cost.** In six times the load that doors bear, 120 players are refused 1,998 times in place of 1,484, and move 173 times in place of 27. A draw that takes over 2.8 hops repeats its bids.
 
