@@ -93,6 +93,8 @@ impl Budget {
     const CAPACITY_MAX: u32 = 8;
     /// The time that earns one connection. In a halt or an overload nothing else does.
     const PRICE: Duration = Duration::from_secs(12);
+    /// So long without a tick is a halt.
+    const HALT: Duration = Duration::from_secs(6);
     /// Ten ticks in which all is well earn one as well.
     const TICKS_PER_CONNECTION: u32 = 10;
 
@@ -124,6 +126,12 @@ impl Budget {
 
     fn handle_tick(&mut self) {
         self.full_at = self.full_at - Self::PRICE / Self::TICKS_PER_CONNECTION;
+    }
+
+    /// A halt uses the budget up, and gathers the players at the witnesses that stayed up. So its end
+    /// pays for one doubt, or they could not leave one that has more than it can serve.
+    fn handle_halt_over(&mut self, now: Instant) {
+        self.full_at = self.full_at - (self.pays_for_doubt_at().max(now) - now);
     }
 }
 
@@ -412,6 +420,9 @@ impl Links {
     pub fn handle_tick(&mut self, id: LinkId, last: Tick, is_timely: bool, now: Instant) {
         let Some(own) = &self.own else { return };
         if last > self.newest.0 {
+            if now >= self.newest.1 + Budget::HALT {
+                self.budget.handle_halt_over(now);
+            }
             self.newest = (last, now);
         }
         let lag = last.saturating_add(1).since(own.next.unwrap_or_default());

@@ -120,6 +120,21 @@ fn a_halt_is_called_one_and_brings_no_storm() {
 }
 
 #[test]
+fn the_end_of_a_halt_lets_players_leave_the_witness_at_which_it_gathered_them() {
+    let mut town = Town::new(8, 40, 1);
+    town.act_every_ms = 0;
+    town.run(3500);
+    town.moods[1..].fill(Mood::Dead);
+    town.halted_until = town.now + 16_000;
+    town.run(15_900);
+    assert!(town.people.iter().all(|person| person.client.gateway() == Some(0)));
+    town.moods.fill(Mood::Honest);
+    town.moods[0] = Mood::Stale(4);
+    town.run(5000);
+    assert!(town.people.iter().all(|person| person.client.gateway() != Some(0)));
+}
+
+#[test]
 fn an_overload_is_not_multiplied_by_those_whom_it_refuses() {
     let mut town = Town::new(16, 120, 1);
     town.persist();

@@ -14,10 +14,16 @@ fn play(name: &str) {
 }
 
 fn judged(name: &str) -> Judged {
+    judge(&read(name))
+}
+
+fn read(name: &str) -> Workload {
     let path = format!("{}/tests/known-issues/{name}.toml", env!("CARGO_MANIFEST_DIR"));
-    let workload = Workload::read(path.as_ref()).unwrap();
-    let played = sim::play(&workload, workload.simulator).unwrap();
-    sim::judge(&played).unwrap()
+    Workload::read(path.as_ref()).unwrap()
+}
+
+fn judge(workload: &Workload) -> Judged {
+    sim::judge(&sim::play(workload, workload.simulator).unwrap()).unwrap()
 }
 
 /// A third of them were, while each lost packet could end a term. One in 400 still is.
@@ -68,11 +74,16 @@ fn the_world_moves_on_once_all_clocks_are_set_right() {
     play("all-clocks-were-ahead");
 }
 
-/// Known issue N-lease-1.
+/// Known issue N18.
 #[test]
 #[should_panic(expected = "Players, for")]
 fn players_who_end_a_halt_at_two_gateways_are_back_within_ten_seconds() {
-    play("players-catch-up-slowly-at-two-gateways");
+    // Four seeds in five fail.
+    for seed in 1..=5 {
+        let workload = Workload { seed, ..read("players-catch-up-slowly-at-two-gateways") };
+        let Judged { failures, .. } = judge(&workload);
+        assert!(failures.is_empty(), "{failures:?}");
+    }
 }
 
 #[test]

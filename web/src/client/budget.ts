@@ -6,6 +6,8 @@ import type { Gateways } from "./gateways.ts";
 const CAPACITY_MAX = 8;
 /** The time that earns one connection. In a halt or an overload nothing else does. */
 const PRICE_MS = 12_000;
+/** So long without a tick is a halt. */
+const HALT_MS = 6_000;
 /** Ten ticks in which all is well earn one as well. */
 const TICKS_PER_CONNECTION = 10;
 
@@ -35,6 +37,15 @@ export class Budget {
 
   spend(now: number): void {
     this.#fullAt = Math.min(Math.max(this.#fullAt, now) + PRICE_MS, now + PRICE_MS * this.#capacity);
+  }
+
+  /**
+   * A halt uses the budget up, and gathers the players at the witnesses that stayed up. So its end pays for one doubt,
+   * or they could not leave one that has more than it can serve.
+   */
+  handleTickAfter(quietMs: number, now: number): void {
+    if (quietMs < HALT_MS) return;
+    this.#fullAt = Math.min(this.#fullAt, now + PRICE_MS * (this.#capacity - 1 - Math.floor(this.#capacity / 4)));
   }
 
   handleTick(): void {

@@ -16,7 +16,7 @@ type Figure = fn(&Usage) -> f64;
 const FIGURES: [(&str, Figure, f64); 2] =
     [("log", |it| it.log_mb, 17.0), ("memory", |it| it.rss_mb, 200.0)];
 
-/// Each log or memory whose low point rose in every quarter of a long phase, in words.
+/// Each log or memory whose low point rose twice in the last three quarters of a long phase, in words.
 /// A witness that was itself harmed in the phase may have been loading or catching up.
 pub fn growths(
     workload: &Workload,
@@ -40,7 +40,7 @@ pub fn growths(
             let quarter = |it: &Usage| (it.at_ms - span.start) * 4 / (span.end - span.start);
             for (name, figure, slack_mb) in FIGURES {
                 let low = |at| own().filter(|it| quarter(it) == at).map(figure).reduce(f64::min);
-                if let Some(lows) = (0..4).map(low).collect::<Option<Vec<_>>>()
+                if let Some(lows) = (1..4).map(low).collect::<Option<Vec<_>>>()
                     && lows.windows(2).all(|pair| pair[1] > pair[0] + slack_mb)
                 {
                     cases.push(format!("the {name} of witness {witness} went through {lows:?} MB"));
@@ -73,7 +73,7 @@ mod tests {
     #[test]
     fn a_log_or_memory_that_keeps_growing_fails_a_run() {
         let cases = growths_of(|s| 3 * s, |_| 400);
-        assert_eq!(cases, ["the log of witness 2 went through [0.0, 75.0, 150.0, 225.0] MB"]);
+        assert_eq!(cases, ["the log of witness 2 went through [75.0, 150.0, 225.0] MB"]);
         assert!(growths_of(|_| 20, |s| 48 * s)[0].starts_with("the memory of witness 2"));
     }
 

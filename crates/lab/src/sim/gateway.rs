@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use commonware_macros::select;
-use commonware_runtime::{Clock, Spawner, Supervisor};
+use commonware_runtime::{Clock, Spawner, Supervisor, reschedule};
 use futures::future::OptionFuture;
 use hollowmere_gateway::{Door, Doubted, Limits, Next, Reading, Sender, Session, Source};
 use hollowmere_host::{or_never, time::instant};
@@ -131,6 +131,12 @@ async fn serve(
                     socket.send(&reply, costs).await?;
                 }
             },
+            (tick, past) = reading.done() => {
+                let (recent, now) = (watch.borrow().clone(), now_ms(clock));
+                if let Some(reply) = session.handle_past(tick, past.as_deref(), &recent, now) {
+                    socket.send(&reply, costs).await?;
+                }
+            },
             frame = or_never(next_frame) => {
                 costs.receive().await;
                 let frame = frame?;
@@ -154,12 +160,6 @@ async fn serve(
                     socket.send(&Reply::Goodbye(Goodbye::Forged), costs).await?;
                 }
             },
-            (tick, past) = reading.done() => {
-                let (recent, now) = (watch.borrow().clone(), now_ms(clock));
-                if let Some(reply) = session.handle_past(tick, past.as_deref(), &recent, now) {
-                    socket.send(&reply, costs).await?;
-                }
-            },
             () = &mut silence => {
                 silence = heartbeat();
                 let heartbeat = session.heartbeat(&watch.borrow());
@@ -173,6 +173,8 @@ async fn serve(
                 Next::Send(reply) => reply,
                 Next::Past(tick) => {
                     let read = async move {
+                        // As on a real stream, where a task of its own reads.
+                        reschedule().await;
                         let past = source.past(tick).await?;
                         costs.rebuild(&past).await;
                         Some(past)
