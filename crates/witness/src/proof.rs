@@ -12,12 +12,14 @@ use hollowmere_protocol::{
     Committee, Domain, Epoch, Founding, Hash, Tick, WitnessId, encode,
     keys::{Signature, WitnessKey},
 };
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 const PAIR: Domain = Domain::named("hollowmere/probe/pair");
 const PURPOSE: &str = "hollowmere/probe";
 /// Far more than any chain of followers needs.
-const PATH_MAX: usize = 256;
+pub const PATH_MAX: usize = 256;
+/// Enough for two nodes that are flooded with challenges.
+const PATH_USUAL: usize = 32;
 
 /// "Since this root was made, I have signed nothing beyond this tick."
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserializeBounded)]
@@ -58,6 +60,12 @@ pub struct Proven {
 }
 
 impl Proof {
+    /// How long a follower waits for a better one. It relays the first that it takes, and a source
+    /// could pad a path until it is too long for the followers further down.
+    pub fn handicap(&self) -> Duration {
+        Duration::from_millis(3) * self.path.len().saturating_sub(PATH_USUAL) as u32
+    }
+
     /// `asked_at` is from before the challenge left.
     pub fn check(self, founding: &Founding, challenge: Hash, asked_at: Now) -> Option<Proven> {
         let committee = founding.committees.of(self.epoch)?.clone();
@@ -110,6 +118,12 @@ pub(crate) mod tests {
         let sign = |key: usize| SignedAnswer::new(founders, &of.keys[key], root, Tick(tick));
         let answers = signers.iter().map(|&(seat, key)| (seat, sign(key))).collect();
         Proof { path: Vec::new(), epoch: Epoch(0), answers }
+    }
+
+    /// A genuine proof of `challenge`, by a path of this length.
+    pub fn padded(of: &TestCommittee, challenge: Hash, length: usize) -> Proof {
+        let path = vec![Hash::EMPTY; length];
+        Proof { path: path.clone(), ..proof(of, QUORUM, path.into_iter().fold(challenge, pair), 5) }
     }
 
     pub const QUORUM: &[(WitnessId, usize)] = &[(0, 0), (1, 1), (3, 3)];

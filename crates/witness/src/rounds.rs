@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 
-/// For one round. A gateway's limits let far fewer through.
+/// For one round. A gateway's limits let far fewer through, but no round begins while a node starts.
 const CHALLENGES_MAX: usize = 4_096;
 
 /// The least time between two rounds: 96 ms with 64 witnesses.
@@ -46,9 +46,10 @@ impl Rounds {
         let (relay, proved) = oneshot::channel();
         {
             let mut waiting = self.waiting.lock();
+            // Also without room, which only a round makes.
+            self.want();
             (waiting.len() < CHALLENGES_MAX).then(|| waiting.push((challenge, relay)))?;
         }
-        self.want();
         let (mut path, proof) = proved.await.ok()?;
         path.extend(&proof.path);
         Some(Proof { path, ..Proof::clone(&proof) })

@@ -1,10 +1,12 @@
 use super::*;
+use crate::proof;
 use commonware_runtime::{
     Clock, Runner, Spawner, Supervisor,
     deterministic::{self, Context},
 };
+use futures::FutureExt;
 use hollowmere_history::Archive;
-use hollowmere_protocol::{Header, Inputs, Receipts};
+use hollowmere_protocol::{Header, Inputs, Receipts, encode};
 use hollowmere_testing::TestCommittee;
 use std::future::pending;
 
@@ -119,4 +121,50 @@ fn copy_resumes_after(outage: Duration) -> Duration {
 fn an_outage_in_mid_download_holds_up_the_copy_for_no_more_than_its_backoff() {
     let waits = Vec::from_iter((1..45).map(|it| copy_resumes_after(Duration::from_secs(it))));
     assert!(waits.iter().all(|wait| wait.as_millis() <= 4_000), "{waits:.1?}");
+}
+
+/// The cheat answers first, with a genuine proof whose path is as long as a follower will take.
+#[test]
+fn a_source_that_pads_its_proofs_denies_no_lease_further_down_a_chain() {
+    deterministic::Runner::default().start(|context| async move {
+        let (committee, clock) = (Arc::new(TestCommittee::of(4)), context.child("clock"));
+        let founding = committee.founding.clone();
+        let peers = Peers::new(0..2, move |source, _, request| {
+            let (padding, takes_ms) = [(proof::PATH_MAX, 5), (1, 100)][usize::from(source)];
+            let answer = proof::tests::padded(&committee, decode(&request).unwrap(), padding);
+            let wait = clock.sleep(Duration::from_millis(takes_ms));
+            wait.map(move |()| Some(encode(&answer).into()))
+        });
+        let (rounds, (out, mut events)) = (Arc::new(Rounds::default()), mpsc::unbounded_channel());
+        let asking =
+            proofs(context.child("proofs"), (founding.clone(), peers), rounds.clone(), out);
+        let relaying = async {
+            while let Some(Event::Proven(proven)) = events.recv().await {
+                rounds.handle_proof(proven.challenge, proven.proof);
+            }
+        };
+        let (challenge, asked_at) = (Hash([1; 32]), time::now(&context));
+        let proof = select! {
+            proof = rounds.prove(challenge) => proof.unwrap(),
+            _ = futures::future::join(asking, relaying) => unreachable!(),
+        };
+        assert!(proof.check(&founding, challenge, asked_at).is_some(), "its follower refuses this");
+    });
+}
+
+/// No round begins while a node waits for its disk, and its followers go on asking.
+#[test]
+fn challenges_that_piled_up_before_a_start_hold_up_no_later_one() {
+    deterministic::Runner::default().start(|context| async move {
+        let (founding, waiting) = (TestCommittee::of(4).founding, Arc::new(Rounds::default()));
+        let ask = || waiting.prove(Hash::EMPTY).now_or_never();
+        while ask().is_none() {}
+        let mut due = pin!(rounds(context.child("rounds"), &founding, waiting.clone(), None));
+        ask();
+        select! {
+            _ = due.next() => {},
+            () = context.sleep(Lease::LENGTH) => panic!("no round begins"),
+        }
+        assert!(ask().is_none(), "the next one waits for its proof");
+    });
 }
