@@ -34,7 +34,7 @@ Revoking a key and adding it again must not reset its window.
 | Never take a key twice | needs a list of keys that only grows |
 | New keys start above every number that a revoked key used | a stolen key signs number 2^64 - 1, and no key can ever be added again |
 | New keys must expire more than 100 ticks after the last revocation | a client that signs with a short expiry is locked out for up to a minute, just after it lost a key |
-| **Keep the revoked key's window for 100 ticks** | chosen. By then all that it applied has expired. A record holds 16 keys at most, 2,100 bytes |
+| **Keep the revoked key's window for 100 ticks** | chosen. By then all that it applied has expired. A record holds 16 keys at most, 2,200 bytes |
 
 Forgetting has one consequence. "Another action took my number" proves a rejection only if that receipt lies in a tick in which
 mine could apply. The first wording, "no earlier than my first tick", was wrong: with a key that was forgotten in between, a receipt after my

@@ -1,6 +1,6 @@
 # H14: four costs escaped their bounds
 
-**Fixed.** Tiny answers, pinned snapshots, forked lanes and large accounts are bounded.
+**Partly fixed.** Tiny answers, pinned snapshots, forked lanes and large accounts are bounded, but the very largest accounts still pass the stated 0.9 GB by a few percent.
 
 **How it showed.** *Forked lanes:* 21 cheats gave each honest witness another branch of their lanes, and one witness checked and logged 3.4 caps at once, where the protocol states 2.3.
 *Large accounts:* with citizens who each hold many keys, seven full ticks kept 1.4 GB of records, where the threat model allows 0.9 GB. No late tick was shown for either.
@@ -23,7 +23,9 @@ A record of over 12 MB costs an honest follower up to a quarter more of its budg
 About 32,000 citizens with 16 keys each who all act can hold the cap at 30% for everybody.
 
 **Attack.** A second reader tried to hang up during a read, so as not to pay, but the request runs to its end. The weighing of pins was only read.
+Another let walkers with 16 keys first make a long speech, which stays in the record: 904 MB. By arithmetic the largest records, of 2,200 bytes, give 936 MB, and 915 MB even at the lowest cap, so a harder brake was not tried.
 
 **Tests.** `a_short_answer_tells_how_much_was_read_for_it`, `a_follower_pays_for_what_was_read_however_short_the_answer` and `a_pin_ends_once_it_keeps_too_many_records_that_were_replaced` pass.
 So do `a_league_that_forks_its_lanes_gets_no_more_checked_than_the_protocol_states` and `a_league_that_claims_its_forks_by_turns_uses_up_its_own_rations_and_not_those_of_the_honest` in `crates/ordering/src/orderer/cheats.rs`.
 `full_ticks_of_walks_keep_under_900_mb_of_records_whatever_keys_the_walkers_hold` in `crates/witness/src/replica/large_accounts.rs` passes. It replaces a test of the executor alone, which no brake could pass.
+`full_ticks_keep_under_900_mb_although_the_walkers_have_also_made_long_speeches` beside it is expected to fail.

@@ -15,6 +15,9 @@ No action's bytes and no tick's result change, so this is no new version of the 
 A join for a door's own slot cannot go elsewhere, so a door that dies, refuses or cheats costs the newcomer 10 ticks, and after eight such doors `join` gives up.
 The slots of a dead seat wait for its return or its successor. An older client finds the right door for three ids in four only by trying doors in turn. All witnesses must be upgraded together.
 
+**Attack.** A second reader let two lanes of seven carry joins for others' slots in the simulator, with a restart and a leader's death: no tick was late. With real processes the common slots were filled and a witness was killed,
+and all three clients still joined through nginx, within 1.2 s. Hand-overs, upgrades and a stop in mid-join were only read. Nothing broke.
+
 **Tests.** `a_witness_that_copies_the_ids_of_joins_keeps_no_newcomer_out_and_fills_no_other_lane_s_slots` in `crates/ordering/src/cuts/tests.rs` replaces a test of the executor, which knows no lanes.
 `a_slot_of_one_lane_is_kept_for_the_first_key_for_as_long_as_its_join_may_apply` tests the door.
 Each of the three clients has a test that begins `a newcomer gets in though a witness takes every id first`, with real witnesses.

@@ -11,3 +11,15 @@ One player of `a_witness_that_slows_down_by_degrees_is_left_within_a_minute` got
 **What was tried.** Nothing yet.
 
 **Tests.** `seeds_draw_the_cheats_that_grind_and_prod` in `crates/lab/tests/known_issues.rs` is expected to fail. So is the test of [T4](T4-expiry-after-a-pause.md), which is the pause with another seed.
+
+**Verdicts** of a second reader, who made none of these changes:
+
+- *45 s in place of 30* (d472601): **eased, and now fixed.** A player who acts seldom met a late action in too few ticks. In all three clients the tick of a late receipt now counts too, and the test allows 30 s again. Such a player also leaves a world that is late everywhere a little sooner.
+- *A slow leader's first 3 s* (fcfcdef): **eased, and open.** Players wait 2.8 s in the first second, before it can know that it is slow. `players_do_not_wait_for_a_leader_whose_checks_are_slow_before_it_resigns` in `crates/lab/tests/work.rs` excuses nothing, and is expected to fail.
+- *Slow machines' 12 s* (2a1fbd1, fcfcdef): the test was wrong, since nobody can serve 1.5 times the cap in time. Only waits are excused; no tick may be late, and both loads are run.
+- *Seed 3200238* (84ff5be): the bots were wrong. They queued what their one reading bot could not send, and the judge laid that to the world. With the change undone the frozen seed still fails.
+- *Seed 2810939* (566c8eb): the simulator followed a real fix. The gateway does cork a backlog, for which half a frame is no less than was measured, and never served closed connections. With the old charge the frozen seed still fails.
+- *A record's 2,200 bytes* (5eeaf5e): no fault test. The rules gave the record new fields, and the bound is still tight. It does count for [H14](H14-costs-beyond-their-bounds.md).
+- *Seeds 3169, 3101369 and 3101977* (14a1c10, 8a6322b): the judge was wrong. A witness whose log lacks a vote must wait, and a tick is owed only while a quorum lasts. Each such case is counted as an excuse.
+- *Seed 3301767* (36a8757): the simulator was wrong, since a twin went on cheating after the judge took its fault for over. *The stuffers' test* (c797413): wrong, since nobody can make a cheat's door take actions. Its limit on all players' waits stayed.
+- *The audit* (bfea70f, 4568355, dea9bfc): the checks were wrong, and are as strict. A seat's ids go by the tick's committee, `verify_finds_it` keeps the command that failed, a newcomer cannot sign before its seat is due, and the protocol calls `unknown_parameter` final. The allowance for a newcomer's refusals was an easing, and 3564c0c took it out.

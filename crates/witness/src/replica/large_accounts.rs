@@ -34,6 +34,10 @@ fn act(town: &mut Town, count: u32, verb: Vec<u8>) -> (Executed, usize) {
 /// Citizens who were each given so many more keys fill every tick with walks, but for a pause in
 /// which the brake lets go. Returns the most megabytes of records kept, and the lowest cap.
 fn walk(key_count: u8) -> (usize, u32) {
+    walk_after(key_count, None)
+}
+
+fn walk_after(key_count: u8, first: Option<Verb>) -> (usize, u32) {
     let params = Town::params(2000, 4);
     let mut town = Town::new(4, &params, first_world(&params));
     let founding = town.committee.founding.clone();
@@ -43,6 +47,9 @@ fn walk(key_count: u8) -> (usize, u32) {
         let key = PublicKey([n; 32]);
         let add = AccountVerb::AddKey { key, owner: false };
         let verb = if n < 8 { add } else { AccountVerb::ReplaceKey { key } };
+        act(&mut town, founding.tick_work / SCALE as u32, verb.encode());
+    }
+    if let Some(verb) = first {
         act(&mut town, founding.tick_work / SCALE as u32, verb.encode());
     }
 
@@ -76,6 +83,14 @@ fn full_ticks_of_walks_keep_under_900_mb_of_records_whatever_keys_the_walkers_ho
         let (mb, _) = walk(key_count);
         assert!(mb < 900, "with {key_count} more keys each, full ticks keep {mb} MB of records");
     }
+}
+
+/// Known issue H14.
+#[test]
+#[should_panic(expected = "MB of records")]
+fn full_ticks_keep_under_900_mb_although_the_walkers_have_also_made_long_speeches() {
+    let (mb, _) = walk_after(15, Some(Verb::Say { text: "t".repeat(100) }));
+    assert!(mb < 900, "full ticks keep {mb} MB of records");
 }
 
 #[test]
