@@ -66,7 +66,8 @@ fn walk_after(key_count: u8, first: Option<Verb>) -> (usize, u32) {
             certified: town.certified(),
             world: town.world.clone(),
             executed: Some(Arc::new(Executed { work, record_bytes, ..done })),
-            stages: Stages::default(),
+            // A quick machine, so that only the records hold the cap down.
+            stages: Stages { executing: Some(0), executed: Some(10), ..Stages::default() },
         }));
         caps.push(execution.cap_wanted(&recent.ticks));
         sizes.push(bytes);
