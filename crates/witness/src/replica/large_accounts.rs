@@ -32,7 +32,8 @@ fn act(town: &mut Town, count: u32, verb: Vec<u8>) -> (Executed, usize) {
 }
 
 /// Citizens who were each given so many more keys fill every tick with walks, but for a pause in
-/// which the brake lets go. Returns the most megabytes of records kept, and the lowest cap.
+/// which the brake lets go. Returns the most megabytes of records kept, and the lowest cap
+/// after a tick of walks. The pause itself halves the cap, whatever the records.
 fn walk(key_count: u8) -> (usize, u32) {
     walk_after(key_count, None)
 }
@@ -55,6 +56,7 @@ fn walk_after(key_count: u8, first: Option<Verb>) -> (usize, u32) {
 
     let (mut recent, mut sizes, mut mb_most) = (Recent::default(), Vec::new(), 0);
     let mut caps = vec![founding.tick_work; LAG_TICKS];
+    let mut cap_least = u32::MAX;
     for tick in 0..80 {
         let cap = caps[tick].max(*founding.tick_work_range().start());
         let walkers = if (30..50).contains(&tick) { 0 } else { cap / SCALE as u32 };
@@ -70,11 +72,14 @@ fn walk_after(key_count: u8, first: Option<Verb>) -> (usize, u32) {
             stages: Stages { executing: Some(0), executed: Some(10), ..Stages::default() },
         }));
         caps.push(execution.cap_wanted(&recent.ticks));
+        if walkers > 0 {
+            cap_least = cap_least.min(caps[tick + LAG_TICKS]);
+        }
         sizes.push(bytes);
         let kept: usize = sizes.iter().rev().take(recent.ticks.len()).sum();
         mb_most = mb_most.max(SCALE * kept / 1_000_000);
     }
-    (mb_most, caps.into_iter().min().unwrap())
+    (mb_most, cap_least)
 }
 
 /// A witness always keeps seven worlds, and the threat model allows full ticks 0.9 GB in all.
