@@ -185,7 +185,10 @@ impl<W> Fetcher<W> {
             return None;
         }
         let mut owed = BTreeMap::<WitnessId, (Duration, u32, usize)>::new();
-        for flight in self.flights.values() {
+        // A request that was lost has counted as a failure. If it weighed on its peer until the caller
+        // drops it, the only holder would not be asked again while others answer that they lack it.
+        let is_lost = |flight: &Flight<W>| flight.is_overdue && now - flight.sent_at >= SILENCE_MAX;
+        for flight in self.flights.values().filter(|flight| !is_lost(flight)) {
             let (_, count, awaited) =
                 owed.entry(flight.peer).or_insert((now - flight.sent_at, 0, 0));
             *count += 1;
