@@ -148,10 +148,11 @@ class Stage(audit.World):
         if await self.recover(after, patience):
             return True
         gone = ",".join(f"w{node}" for node in self.witnesses if node not in self.nodes)
-        for name in (it for it in ("vouch", "consent", "without") if f"<!-- step: {it} -->" in GUIDE and (gone or it != "without")):
+        for name in (it for it in ("vouch", "consent", "newest", "without") if f"<!-- step: {it} -->" in GUIDE and (gone or it != "without")):
             # Nobody may vouch for a log that was restored or lost.
             nodes = [node for node in self.nodes if node != self.follower and (name != "vouch" or node not in self.forgetful)]
-            taken = [node for node in nodes if (await self.step(node, name, seconds=10, GONE=gone))[0] == 0]
+            newest = max([(await self.get(node, "/ready", ADMIN_PORT)).get("tick") or 0 for node in self.nodes])
+            taken = [node for node in nodes if (await self.step(node, name, seconds=10, GONE=gone, NEWEST=str(newest)))[0] == 0]
             if taken and await self.recover(f"the guide's `{name}` at the nodes {taken}", 20):
                 return True
         return False

@@ -11,4 +11,6 @@ The lab's operator counted a replaced witness as absent only while its epoch was
 
 **Cost.** None to the program.
 
+**Attack.** A second reader only read the change. The operator still vouches only for an untouched disk, and only while a witness is `unsure`.
+
 **Tests.** `the_labs_operator_vouches_beside_a_seat_that_was_never_filled` in `crates/lab/tests/simulator.rs`.

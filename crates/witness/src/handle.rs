@@ -192,7 +192,7 @@ impl Handle {
     /// waits for an answer from every witness but those that it does `without`.
     ///
     /// If it names the `newest_tick` that was ever certified, it has effect only once a log reaches
-    /// that tick, and then one log is enough.
+    /// that tick, and then one log is enough. Otherwise it needs more than a third who are sure, or the mark.
     pub fn consent(&self, start: u64, without: &[WitnessId], newest_tick: Option<Tick>) {
         // Its own seat never answers, and must not stand in for one that is awaited.
         let own = self.status.borrow().witness;

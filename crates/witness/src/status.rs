@@ -33,7 +33,7 @@ pub struct Status {
     pub is_sure: bool,
     /// Whether the operator has consented, for this start, to voting without the lost log.
     pub has_consent: bool,
-    /// Whether that consent has no effect, since no log that has answered reaches the newest tick.
+    /// Whether that consent has no effect, since no log that has answered is known to reach the newest tick.
     pub lacks_newest_tick: bool,
     /// How often it started again from its disk, after the disk failed.
     pub restarts: u32,

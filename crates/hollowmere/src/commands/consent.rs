@@ -19,7 +19,8 @@ pub struct Args {
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     without: Vec<String>,
     /// The newest tick that anybody was ever shown. The witness votes only if a log reaches it, and
-    /// then one log is enough. A number that is too low gives up the later ticks.
+    /// then one log is enough. A number that is too low gives up the later ticks. Without it, more than
+    /// a third must be sure of their logs, or this witness's mark must be left.
     #[arg(long, value_name = "TICK")]
     newest_tick: Option<u64>,
     #[command(flatten)]
@@ -62,16 +63,17 @@ pub async fn run(Args { risk_a_fork, without, newest_tick, config }: Args) -> an
     let answer = request.json(&consent).send().await?;
     ensure!(answer.status().is_success(), "the witness refused: {}", answer.text().await?);
     let condition = match without.is_empty() {
-        true if newest_tick.is_some() => "every other witness has answered it",
-        true => {
-            "every other witness has answered it, if more than a third still have their logs, or its mark is left"
-        }
+        true => "every other witness has answered it",
         false if is_unsure => "all the rest have answered it",
         false => "all the rest have answered it, if more than a third are sure of their logs",
     };
     println!("The consent holds until this witness next starts. It votes once {condition}.");
-    if let Some(tick) = newest_tick {
-        println!("It does not vote unless one of their logs reaches tick {tick}.");
+    match newest_tick {
+        Some(tick) => println!("It does not vote unless one of their logs reaches tick {tick}."),
+        None => println!(
+            "It does not vote unless more than a third are sure of their logs, or its mark is left. \
+             Otherwise consent again, with --newest-tick."
+        ),
     }
     let rows = (0..).zip(&report.witnesses);
     let missing = rows.filter(|(seat, row)| !row.connected && !without.contains(seat));

@@ -77,12 +77,12 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
     }
     let is_waiting = matches!(status.phase, PhaseLabel::Forgot | PhaseLabel::Unsure);
     if status.lacks_newest_tick && is_waiting {
-        writeln!(out, "consent  given, to no effect: no log that answers reaches the newest tick")?;
-    } else if status.has_consent && status.phase == PhaseLabel::Forgot {
         writeln!(
             out,
-            "consent  given; it needs everybody's answer, and over a third with their logs or --newest-tick"
+            "consent  given, to no effect: it needs --newest-tick, and a log that reaches the newest tick"
         )?;
+    } else if status.has_consent && status.phase == PhaseLabel::Forgot {
+        writeln!(out, "consent  given; it needs everybody's answer")?;
     }
 
     let mut times: Vec<_> = report.stages.iter().filter_map(|stages| stages.saved).collect();

@@ -27,7 +27,7 @@ pub struct Manner {
 }
 
 /// Consents once the witness has asked for a while and the schedule has allowed it for as long. Unless
-/// it is blind, the consent names the newest tick.
+/// it is blind and nobody is gone for good, the consent names the newest tick.
 ///
 /// Vouches only for a disk that no fault has touched, and only while a witness says that it waits for
 /// sure peers and somebody is really absent, or has lost a log. So a halt with every log there gets no help.
@@ -70,7 +70,8 @@ pub async fn run(
             let gone =
                 conditions.gone.iter().chain(&manner.without).filter(|_| manner.consents_blindly);
             let gone = Vec::from_iter(gone.map(|&seat| seat as WitnessId));
-            let newest_tick = manner.newest_tick.as_ref().filter(|_| !manner.consents_blindly);
+            let names_it = !manner.consents_blindly || !conditions.gone.is_empty();
+            let newest_tick = manner.newest_tick.as_ref().filter(|_| names_it);
             handle.consent(start, &gone, newest_tick.map(|look_up| look_up()));
         }
 
