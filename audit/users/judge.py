@@ -99,6 +99,16 @@ class Facts:
         purse = self.purses[citizen]
         return purse[bisect_right(purse, tick, key=lambda it: it[0]) - 1][1]
 
+    def last_of_leaver(self, node):
+        """The newest tick that it named since its last start, if it ends as `retired` and a hand-over has given its seat to another."""
+        seats, leavers = {seat: f"w{seat}" for seat in range(self.count)}, set()
+        for handover in (it for event in self.of["handovers"] for it in event["chain"]):
+            leavers.add(seats[handover["seat"]])
+            seats[handover["seat"]] = handover["name"]
+        if f"w{node}" in leavers and [event["phase"] for event in self.readiness[node][-1:]] == ["retired"]:
+            started = max(event["at"] for event in self.of["fault"] if event["fault"] == "start" and event["node"] == node)
+            return max((event["tick"] for event in [*self.readiness[node], *self.shown] if event.get("node") == node and event["at"] > started), default=None)
+
     def read_faults(self):
         """`spells` are (from, until, the nodes that run, the links that are cut, whether all clocks and syncs work)."""
         up, cuts, clocks, self.spells, since = set(), {}, {}, [], self.began
@@ -187,10 +197,11 @@ def signed(event):
 
 @check("P1 P3 P73 P83")
 def history_is_certified(f):
-    """Every node ends with all of history, each tick certified, up to the newest that anybody saw."""
+    """Every node ends with all of history, each tick certified, up to the newest that anybody saw. A retired leaver ends with its own newest."""
     yield from f.bad_history
     for node, hashes in f.hashes_by_node.items():
-        yield None if len(hashes) > f.seen_tick[-1] else f"node {node} gives {len(hashes) - 1} ticks, and tick {f.seen_tick[-1]} was shown"
+        newest = f.last_of_leaver(node) or f.seen_tick[-1]
+        yield None if len(hashes) > newest else f"node {node} gives {len(hashes) - 1} ticks, and tick {newest} was shown"
 
 
 @check("P2 P4 P9 P12")

@@ -9,7 +9,7 @@ From 147 s on the witness signed nothing more.
 
 **Fix.** Each read of the archive for a tick is a task that holds one of eight turns until it really ends. The time limit is on the wait for that task.
 Sealing, mending and the scrub each make one call at a time and never give it up, so they hold one thread each.
-A folder's calls also run on twelve threads of its own, so that none takes a thread that votes need.
+A folder's calls also run on thirteen threads of its own, so that none takes a thread that votes need.
 
 **Cost.** While eight reads hang, no old tick is read from the archive, though other segments might be sound. Peers have them. If hung reads have piled up over restarts, sealing waits for them too.
 

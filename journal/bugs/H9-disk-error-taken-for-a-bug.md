@@ -19,6 +19,7 @@ the log counts as lost until it reads again. A segment that then has a flaw, be 
 
 **Attack.** Four witnesses were started *while* their thin volume was full. The new write failed, the start dropped the cache after all, and all four logs counted as lost: a halt for good.
 Now a copy takes the file's place, or the start fails and leaves the cache alone. A disk on which no read worked lost a log too, as did any outage while a new epoch inherited its log. Both are errors now.
+A second reader, by reading only, found no vote on a suspended journal, no loop of restarts and no log that grows. A new epoch's log that is begun while the old one is unreadable is lost like any other.
 See also [N4](N4-unreadable-votes-counted-as-whole.md).
 
 **Tests.** `witnesses_on_one_thin_volume_come_back_by_themselves_after_its_pool_was_full` (real ext4 errors), `a_bad_sector_in_a_log_or_in_the_hand_overs_keeps_no_witness_down`,

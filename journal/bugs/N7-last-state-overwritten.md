@@ -14,5 +14,7 @@ If the world's next tick does not follow the kept state, the witness stops with 
 **Cost.** If all peers replay from tick 0, this witness waits until they are within 128 ticks of its state. Until it is beyond that state, each restart begins its download anew, from the kept state.
 The page file holds what differs between the two states as well.
 
+**Attack.** Only read, and nothing found. Any later certified state ends the keeping, and the evidence of a fork is two certificates, so it cannot be false.
+
 **Tests.** On real processes, in `disks/passing.rs`: `the_last_state_of_a_world_is_not_overwritten_by_…` and `a_young_state_that_outlived_its_log_is_not_overwritten_by_…`, each for making and for downloading the first state,
 and `a_state_that_outlived_its_log_gives_way_to_no_older_one_and_to_no_other_branch`.

@@ -14,7 +14,12 @@ Nothing is deleted at a holder that was absent, and the hole is filled from it w
 **What was tried.** For the rest, only on paper: to count offered states, or later records, in place of saved ticks. Both also occur while the tick can still be attested again from its batches,
 which passing it would drop. That is S1's variant of a state that outlived its log.
 
-**Cost.** A download that is stuck for 4 s asks every peer for one record, every 4 s. History keeps the hole, and `history_missing_ticks` shows it.
+**Cost.** A download that is stuck for 4 s asks every peer whether it has one record, every 4 s. History keeps the hole, and `history_missing_ticks` shows it.
 
-**Tests.** `a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damaged`, on real processes, and `a_record_is_given_up_only_if_an_honest_peer_has_saved_its_tick_and_a_quorum_lacks_it`.
+**Attack.** The 60 s ran on while their conditions did not hold. So beside one cheat, a holder that had been down for a minute was passed in the second of its return, while it offered the record. The wait now begins anew.
+By reading, each question also drew the whole record from every holder, 145 MB at the peak, so a slow copy would have got slower. Now only a tick's number comes back.
+It remains that the rule proves one honest copy, not several: if that one is damaged or cannot be had for 60 s, and cheats withhold theirs, the others drop the tick's batches and go on with a hole.
+
+**Tests.** `a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damaged`, on real processes, `a_record_is_given_up_only_if_an_honest_peer_has_saved_its_tick_and_a_quorum_lacks_it`,
+and `the_wait_for_a_holder_begins_anew_when_it_reports_again_and_asks_for_no_records`.
 `a_halted_world_goes_on_although_every_state_is_beyond_the_last_sound_record` is expected to fail.

@@ -14,8 +14,8 @@ use std::sync::Arc;
 use tokio::{runtime, sync::Mutex};
 
 const CHAPTERS_CACHED: usize = 8;
-/// Those of the reads, and one each for sealing, mending, the scrub and making room.
-const THREADS_MAX: usize = crate::ARCHIVE_READS_MAX + 4;
+/// Those of the reads, and one each for sealing, mending, finding copies, the scrub and making room.
+const THREADS_MAX: usize = crate::ARCHIVE_READS_MAX + 5;
 
 /// Where sealed history is kept.
 #[derive(Clone, Debug)]

@@ -115,8 +115,18 @@ impl Reader {
 /// Copies the ticks in a witness's log files into an archive in memory, to be read like any other.
 /// No file is changed, so the witness may be running.
 pub async fn read_log(folder: &Path, founding: &Founding) -> Result<Archive, ArchiveError> {
-    let failed = |error| ArchiveError::Folder(folder.display().to_string(), error);
     let archive = Archive::memory();
+    copy_log(folder, founding, &archive).await?;
+    Ok(archive)
+}
+
+/// The same into any archive. A segment that it has already is left as it is.
+pub async fn copy_log(
+    folder: &Path,
+    founding: &Founding,
+    archive: &Archive,
+) -> Result<(), ArchiveError> {
+    let failed = |error| ArchiveError::Folder(folder.display().to_string(), error);
     for file in std::fs::read_dir(folder).map_err(failed)? {
         // One that was pruned meanwhile is in the witness's archive.
         let Ok(bytes) = std::fs::read(file.map_err(failed)?.path()) else { continue };
@@ -127,7 +137,7 @@ pub async fn read_log(folder: &Path, founding: &Founding) -> Result<Archive, Arc
         }
         writer.finish().await?;
     }
-    Ok(archive)
+    Ok(())
 }
 
 /// Writes what it is given, unchecked. Nothing is safe until [`Writer::finish`].

@@ -24,6 +24,11 @@ impl Ranges {
         self.0.range(..=tick).next_back().is_some_and(|(_, &end)| tick < end)
     }
 
+    /// The first tick in the set from this one on.
+    pub fn first_from(&self, tick: Tick) -> Option<Tick> {
+        if self.contains(tick) { Some(tick) } else { self.0.range(tick..).next().map(|it| *it.0) }
+    }
+
     /// The parts of `within` that are not in the set.
     pub fn holes(&self, within: Range<Tick>) -> Vec<Range<Tick>> {
         let mut holes = Vec::new();

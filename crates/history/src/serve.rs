@@ -44,9 +44,14 @@ pub async fn whole_through(peers: &Peers, peer: WitnessId) -> Option<Tick> {
 /// Whether a peer says that it lacks this tick. One that is not ready says nothing. The caller sets a
 /// time limit.
 pub async fn lacks(peers: &Peers, peer: WitnessId, tick: Tick) -> Option<bool> {
-    let request = Request { from: tick, count: 1, piece: 0, wait: false };
+    Some(first_held(peers, peer, tick).await? != Some(tick))
+}
+
+/// The first tick from this one on that a peer says it holds, if any. The caller sets a time limit.
+pub(crate) async fn first_held(peers: &Peers, peer: WitnessId, from: Tick) -> Option<Option<Tick>> {
+    let request = Request { from, count: 0, piece: 0, wait: false };
     let answer = peers.ask(peer, Topic::History, encode(&request).into()).await?;
-    Some(decode::<Answer>(&answer).ok()?.records.is_empty())
+    decode::<Answer>(&answer).ok()?.records.first().map(|tick| decode(tick)).transpose().ok()
 }
 
 impl Shared {
@@ -61,11 +66,35 @@ impl Shared {
             if (request.from, request.count) == (Tick(0), 0) {
                 answer.records = vec![encode(&self.whole_through()).into()];
             } else if request.from <= *newest.borrow() {
-                (answer, read_bytes) = self.read_for(request).await;
+                (answer, read_bytes) = match request.count {
+                    0 => self.first_held(request.from).await,
+                    _ => self.read_for(request).await,
+                };
             }
         }
         answer.newest = *self.newest.borrow();
         (encode(&answer).into(), read_bytes)
+    }
+
+    /// It reads only while the archive is unlisted or damaged, since the listing then says too little.
+    async fn first_held(&self, from: Tick) -> (Answer, usize) {
+        let listed = |from| {
+            let logged = self.log.lock().places.range(from..).next().map(|(tick, _)| *tick);
+            logged.into_iter().chain(self.inventory.lock().archived.first_from(from)).min()
+        };
+        let is_sure =
+            Some(self.inventory.lock()).is_some_and(|it| it.listed && it.damaged.is_empty());
+        let (first, read_bytes) = if is_sure {
+            (listed(from), 0)
+        } else {
+            let _turn = self.serving.acquire().await;
+            match self.read(from, 1, 0).await {
+                Some((frames, _)) => (Some(from), frames[0].bytes.len()),
+                None => (listed(from.next()), 0),
+            }
+        };
+        let records = Vec::from_iter(first.map(|tick| encode(&tick).into()));
+        (Answer { records, ..Answer::default() }, read_bytes)
     }
 
     /// The records, and how many bytes were read.
@@ -95,7 +124,7 @@ impl Shared {
         let (records, read_bytes) = match cached {
             Some(record) => (vec![record], 0),
             None => {
-                let count = u64::from(request.count).clamp(1, ANSWER_TICKS_MAX);
+                let count = u64::from(request.count).min(ANSWER_TICKS_MAX);
                 self.read_across_files(request.from, count).await
             }
         };

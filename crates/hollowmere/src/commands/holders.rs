@@ -7,6 +7,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::Context;
 use futures::future::join_all;
+use hollowmere_history::{Archive, ArchiveError, copy_log};
 use hollowmere_network::{Peers, Topic};
 use hollowmere_protocol::{Founding, Handover, Tick, decode, encode};
 use tokio::time::{sleep, timeout};
@@ -29,7 +30,7 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
             config.log_folder.display()
         )
     })?;
-    let mut said = String::new();
+    let (mut said, mut is_log_archived) = (String::new(), false);
     loop {
         let committee = founding.committees.newest().clone();
         let (seats, _) = addresses::read(&config.addresses, &founding)?;
@@ -45,9 +46,18 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
             println!("{count} witnesses hold all history through tick {last}. Yours may go.");
             return Ok(());
         } else {
+            let mut failure = None;
+            // The witness may have been stopped before it did that, and cannot start without its key.
+            if !is_log_archived {
+                let archived = archive_log(&config, &founding).await;
+                is_log_archived = archived.is_ok();
+                failure =
+                    archived.err().map(|it| format!(". It lacks your log's ticks so far: {it}"));
+            }
             format!(
                 "{count} of the {needed} witnesses needed hold all history through tick {last}. \
-                 Keep your data. If that stays so, give them a copy of your archive"
+                 Keep your data. If that stays so, give them a copy of your archive{}",
+                failure.unwrap_or_default()
             )
         };
         if why != said {
@@ -56,6 +66,11 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
         }
         sleep(Duration::from_secs(2)).await;
     }
+}
+
+async fn archive_log(config: &config::Config, founding: &Founding) -> Result<(), ArchiveError> {
+    let log = folder::files_in(&config.log_folder).join("history");
+    copy_log(&log, founding, &Archive::open(&config.archive)?).await
 }
 
 /// Two seats that name one URL are one holder. A newcomer's URL may be anything.

@@ -1,5 +1,11 @@
 //! Seats change hands between real processes.
 
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    process::Stdio,
+};
+
 use crate::world::{World, until};
 use hollowmere::node::key_file;
 use hollowmere_protocol::{Action, Epoch, Tick, WitnessId, encode, keys::WitnessKey};
@@ -132,4 +138,36 @@ async fn a_retired_witness_serves_its_history_and_nothing_of_the_present() {
         reaches(&world, 3, PhaseLabel::Retired).await;
         world.kill(0);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leavers_log_reaches_its_archive_also_once_it_is_stopped_and_has_no_key() {
+    let mut world = World::found(100, TICK_MS, 0);
+    world.start_all().await;
+    let newcomer = world.add_newcomer(0);
+    world.start(newcomer);
+    let first_tick = nominate(&world, [(0, 0), (1, 1), (2, 2)], (1, 3), newcomer).await;
+    reaches(&world, 3, PhaseLabel::Retired).await;
+    [0, 1, 2, newcomer].into_iter().for_each(|node| world.kill(node));
+
+    let old = (first_tick - 100).to_string();
+    let is_archived = |world: &World| {
+        let replay = ["replay", "--from=data/archive", "--to", &old];
+        world.command(3).args(replay).output().unwrap().status.success().then_some(())
+    };
+    until("the running leaver's archive", async || is_archived(&world)).await;
+
+    // As if it had been stopped before that.
+    world.kill(3);
+    fs::remove_file(world.nodes[3].folder.join("witness.key")).unwrap();
+    let segments = world.nodes[3].files("archive").into_iter();
+    let segments = segments.filter(|it| it.parent().unwrap().ends_with("00000000"));
+    segments.for_each(|file| fs::remove_file(file).unwrap());
+    assert_eq!(is_archived(&world), None);
+    let mut holders = world.command(3).arg("holders").stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(holders.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let said = said.find(|line| line.contains("Waiting"));
+    let _ = (holders.kill(), holders.wait());
+    assert!(said.is_some_and(|it| it.contains("a copy of your archive")));
+    assert!(is_archived(&world).is_some(), "the archive lacks the log's ticks");
 }

@@ -80,6 +80,43 @@ fn a_record_is_given_up_only_if_an_honest_peer_has_saved_its_tick_and_a_quorum_l
     assert_eq!(given_up_after([Lacks, Holds, Absent], 3), None);
 }
 
+/// Peer 1 is a cheat. Peer 2 holds tick 1, and is down from its first reports until 100 s.
+#[test]
+fn the_wait_for_a_holder_begins_anew_when_it_reports_again_and_asks_for_no_records() {
+    deterministic::Runner::default().start(|context| async move {
+        let committee = TestCommittee::of(4);
+        let lacking = history_of(&context, &committee, "lacking", [2]).await;
+        let holding = history_of(&context, &committee, "holding", [1, 2]).await;
+        let (clock, back_at) =
+            (Arc::new(context.child("clock")), context.current() + Duration::from_secs(100));
+        let (sizes, mut answered) = mpsc::unbounded_channel();
+        let peers = Peers::new(0..3, move |peer, _, request| {
+            let (history, sizes) =
+                (if peer == 2 { &holding } else { &lacking }.clone(), sizes.clone());
+            let is_down = peer == 2 && clock.current() < back_at;
+            async move {
+                let answer = if is_down { pending().await } else { history.answer(request).await };
+                let _ = sizes.send(answer.len());
+                Some(answer)
+            }
+        });
+        let (passable, (out, mut events)) =
+            (watch::Sender::new(Tick(0)), mpsc::unbounded_channel());
+        let (asked, passable) = ((committee.founding.clone(), peers.clone()), passable.subscribe());
+        context.child("holes").spawn(|context| destroyed(context, asked, passable, out));
+        for second in 0..155 {
+            for peer in if (5..100).contains(&second) { 1..2 } else { 1..3 } {
+                peers.table().handle_report(peer, Tick(2), time::instant(&context));
+            }
+            context.sleep(Duration::from_secs(1)).await;
+            assert!(events.try_recv().is_err(), "given up after {second} s");
+        }
+        // At the peak a record from every peer, every few seconds, would leave the copy no room.
+        let largest = std::iter::from_fn(|| answered.try_recv().ok()).max().unwrap();
+        assert!(largest < 32, "an answer of {largest} bytes");
+    });
+}
+
 /// How long after an outage the copy has the next record, while peers serve the same snapshot.
 fn copy_resumes_after(outage: Duration) -> Duration {
     deterministic::Runner::default().start(|context| async move {

@@ -1,0 +1,17 @@
+# N17: holes in history stayed for minutes, although the ticks were at hand
+
+**Fixed.**
+
+**How it showed.** A leaver's archive was copied into that of a running witness, as the guide says. The witness noticed after 565 s, and `holders` waited as long.
+Beside 1,000 ticks that nobody had, a successor took over three minutes to fetch the next 55, which every peer had.
+
+**Cause.** Only a start and the scrub had the archive listed again, and the listing also waited for all filling to end.
+Where no peer gave a hole's first tick, the witness searched for the first one that they had by halving the hole, at 10 s a step.
+
+**Fix.** While it fills holes, a witness lists the chapters that they touch every 10 s or so. It reads each new segment, and counts it only if it is intact, so half a copy does not tell a leaver that it may go.
+The filling stops where such a segment begins. When no peer gives a tick, the witness asks all for the first that they hold, and goes on there. Halving is left for when those words prove false.
+
+**Cost.** The request for history has one new form, with a `count` of 0. A witness with a hole lists its archive's chapters, and those of the hole, six to nine times a minute.
+Each cheat can cost a pass 10 s. A start or a scrub still counts a segment by its name, so neither should meet half a copy.
+
+**Tests.** `files_that_are_copied_into_a_hole_count_soon_and_only_once_they_are_whole`, `ticks_that_a_peer_has_do_not_wait_for_older_ones_that_nobody_has`, and the plot `leaver_by_the_guide` of `audit/users`.
