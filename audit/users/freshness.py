@@ -41,7 +41,8 @@ async def asked_at_once(stage, _):
     for number in range(60):
         fault, node = faults[number % 4], stage.nodes[number // 4 % 5]
         door = stage.chance.choice([it for it in stage.witnesses if it != node])
-        action = Action.sign(stage.id, stage.chance.randrange(stage.founding["world"]["citizen_slots"]), SigningKey(os.urandom(32)), 0, stage.due() + 20, game.join(f"Fresh{number}"))
+        slot = stage.chance.randrange(stage.founding["world"]["citizen_slots"] // 4)  # a common one, which any door takes
+        action = Action.sign(stage.id, slot, SigningKey(os.urandom(32)), 0, stage.due() + 20, game.join(f"Fresh{number}"))
         await sleep(stage.chance.uniform(0, 0.6))
         if fault == "cut off":
             stage.cut([node])
