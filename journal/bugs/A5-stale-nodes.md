@@ -17,6 +17,9 @@ Ticks by number, proved fates, admitting actions, and streams that are open or r
 Under steady requests a witness of 64 sends 10 probes a second to each peer instead of 2.5, and signs its answers if followers wait. A stream with 16 refusals waiting is not read until the round ends.
 In a halt for want of a quorum no new player gets a first tick, and no entity, scene or `pending` is given. Nor are they by a node that is over about 1.5 s from a quorum. The messages and `/v1/peer/lease` are new, so all nodes must be upgraded together.
 
+**Attack.** No stale answer was found, by reading or by `asked_at_once` (60 of 60 rounds) and `nemesis4`. Two ways to leave followers without a lease were, and are mended. A source could pad a genuine proof's path until the follower's own followers
+refused it: a long path now waits, and loses to an honest one. And 4,096 challenges that came while a witness was down kept every later one from starting a round.
+
 **Tests.** On real processes, `a_node_that_was_just_cut_off_says_nothing_of_the_present` and `a_node_that_wakes_up_cut_off_serves_the_past_and_not_the_present`.
 For the gateway, `answers_about_the_present_wait_for_a_round_and_open_streams_do_not`. In `crates/witness`, `a_witness_that_was_just_cut_off_passes_no_old_tick_for_the_newest`,
-`a_cheating_source_and_a_slow_clock_keep_no_follower_at_an_old_tick`, `one_key_counts_once_towards_a_followers_lease`, and the others that name a lease, a probe or a proof.
+`a_cheating_source_and_a_slow_clock_keep_no_follower_at_an_old_tick`, `one_key_counts_once_towards_a_followers_lease`, `challenges_that_piled_up_before_a_start_hold_up_no_later_one`, and the others that name a lease, a probe or a proof.

@@ -14,5 +14,8 @@ That allows 5 s for headers or between the parts of a body. The gateway splits t
 **Cost.** Operators must install nginx's stream module and both files. A player takes four of nginx's connections instead of two, and its bytes pass the loopback once more. One who needs over 5 s for a handshake and headers is cut off.
 nginx does not share by network as the witness does, so some dozens of addresses together can still fill it. The guide says so.
 
+**Attack.** Both files were run with TLS and their own limits, on 4,096 connections. One address opened 6,000, which were silent, began a handshake, or sent a false PROXY line. Another was served 30 times of 30,
+and the server behind saw its true address, also when it sent a false `X-Forwarded-For`.
+
 **Tests.** `behind_a_proxy_that_appends_a_byte_that_is_no_text_is_no_way_around_the_limit` in `crates/gateway/tests/limits.rs`. `crates/gateway/tests/proxy.rs` runs nginx:
 `one_address_that_never_ends_its_headers_locks_no_player_out_of_the_proxy`, and its twin for bodies.

@@ -156,7 +156,8 @@ pub(crate) mod tests {
         lowered.answers.iter_mut().for_each(|(_, answer)| answer.signed = Tick(5));
         let replayed = proof(&of, QUORUM, old, 5);
         let with_a_path = Proof { path: vec![old], ..replayed.clone() };
-        for lie in [proof(&of, &[(0, 0)], new, 5), lowered, replayed, with_a_path] {
+        let [one, two] = [1, 2].map(|count| proof(&of, &QUORUM[..count], new, 5));
+        for lie in [one, two, lowered, replayed, with_a_path] {
             assert_eq!(tick_proven(&of, lie, new), None, "one cheat gave it a lease");
         }
         let mut mixed = proof(&of, QUORUM, new, 900);
