@@ -16,6 +16,7 @@ For a home that does not last there are `Bot::rejoin_with_chain`, Python's `chai
 **Cost.** The commands and libraries write to the user's home, and warn if they cannot. A kept chain that is damaged or is a second one stops the program, which names the folder.
 
 **Attack.** A `Bot` kept nothing unless its program did, and `Bot::join` could not be given a chain. It now keeps its own. By reading, a `grant` that was interrupted or only signed left its file without a chain, which is mended too.
+For a user without a home, or in a browser that forbids storage, `World.open` in TypeScript failed, and Python made a folder named `~` in the working directory. Both now warn and go on. A damaged file and a folder that cannot be written were only read.
 
 **Tests.** `players_keep_the_chain_however_their_commands_end` in `crates/hollowmere/tests/operators/succession.rs`.
-In Python: `test_a_later_run_does_not_go_back_to_the_founders`, and its twin in `web/test/kept.test.ts`.
+In Python: `test_a_later_run_does_not_go_back_to_the_founders`, and its twin in `web/test/kept.test.ts`. Beside each is one for a user without a home.

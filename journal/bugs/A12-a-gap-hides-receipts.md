@@ -14,6 +14,8 @@ The bound is gone in TypeScript and Rust. A search ends at the citizen's last ac
 **Cost.** A gap is often searched tick by tick, at a round trip and a certificate each: always if the citizen acted over 100 ticks into it, or within 512 actions of a leap of its sequence number (A4).
 A day's sleep while another device plays thus costs 144,000 questions, beside the stream. The page shows no recalled receipts, and asks only for its own (`recallsOthers: false`).
 
+**Attack.** A second reader switched off the search of long gaps in Rust, and then its waiting for short ones, and saw the tests fail. By reading, no receipt is missed, but a client whose round trip is over 0.3 s changes its witness every 10 s while a long search lasts.
+
 **Tests.** "nor does one that was left unused before the gap" in `web/test/gaps.test.ts`, and `test_an_action_that_applied_in_a_skipped_tick_is_proved_applied` in `python/tests/test_witnesses.py`.
 Of long gaps: "another key's receipt is found in a gap of over 256 ticks", and "the search of a long gap ends at the last action…".
 In Rust: `a_thief_cannot_hide_a_receipt_in_a_gap_under_a_number_that_was_passed_over`, `the_receipts_of_another_device_are_recalled_after_a_long_gap`

@@ -18,6 +18,7 @@ the next call waits up to 12 s for its expiry. A jump shuts out what an earlier 
 the key's actions from before it. Two runs draw the same jump once in 16 million times. Two programs on one key make each other's waiting actions expire. Of two tabs that act at the same moment, one may wait 12 s. The explorer can no longer prove that it lists all the actions of a citizen who played on the page.
 
 **Attack.** Two copies of a citizen file, or two Rust programs with one key, counted on from the same number as soon as one had seen the other's action, and a copied folder did so at once. Both are mended: the Rust client jumps again, and the note names the lock file and the boot in which it was written, so `act` jumps after a copy or a reboot. After that, a deposit was killed or given a full disk at 48 of its system calls, and was reported exactly when it had happened.
+The page's leaps were only read. A key has room for 2^40 of them. Two tabs cannot starve each other, since a tab leaps only when the other's action has applied, and a verb is sent again only after a proved expiry.
 
 **Tests.** In `crates/hollowmere/tests/players`: `each_act_that_reports_success_has_happened_though_three_run_at_once`, `the_next_act_reports_an_interrupted_one_and_then_does_its_own`,
 `an_act_is_not_called_safe_to_repeat_when_its_interrupted_twin_has_applied` and `two_actions_that_were_only_signed_differ_in_their_numbers`.

@@ -18,6 +18,8 @@ whose rent has run out, every 16th update must prove the record, changed or not.
 A cheat can still show such a change up to 15 ticks late, under the older tick's number. The proofs add about 80 bytes a tick for each idle player, by count.
 A client takes a gateway of an earlier build for a liar.
 
+**Attack.** A second reader switched the check of the 16th update off in Rust and in Python, saw the tests fail, and by reading found no way round it.
+
 **Tests.** "a tick from history has no record…" in `web/test/client.test.ts`, "a witness cannot keep quiet about an offer that was accepted" in `liars.test.ts` and in `python/tests/test_cheats.py`,
 and `test_a_second_witness_cannot_turn_the_citizen_s_record_back`. Of a change that alters no sight: "a witness cannot keep quiet about a change of the record that changes no sight",
 and `…_cannot_keep_quiet_about_the_record_for_long` in Python and Rust.

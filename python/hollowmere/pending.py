@@ -9,6 +9,9 @@ from .patience import Patience
 
 RATE_MAX, RATE_MIN = 4.0, 0.25
 OVERDRAFT = 4.0
+BURST = 16
+# For so long after it has admitted an action, a door turns copies away.
+COPY_S = 1.0
 REFUSAL_MISSES = 2
 MEMORY_TICKS = 10
 # For a last call, so many ticks show that a door has stopped refusing, or stopped delivering.
@@ -32,6 +35,8 @@ class Waiting:
     refusals: int = 0
     # Whether a tick that was itself a tick late found it waiting. That is no miss, but its receipt is then a late one.
     is_delayed: bool = False
+    # When a tick came that used the allowance up, and so may have dropped the last copy without a refusal.
+    crowded_at: float = inf
     # Another witness has had it too.
     is_shared: bool = False
     # A part of its life was skipped, so the stream cannot prove that it expired.
@@ -52,6 +57,8 @@ class Pending:
         self._rate, self._credit, self._quiet_ticks = RATE_MAX, 3 * RATE_MAX, 0
         self._credited_at = self._halved_at = self._refused_at = 0.0
         self._stalled_at, self._barren_ticks = -inf, 0
+        # Of the citizen's allowance, as its receipts show.
+        self._spent = 0.0
         self._is_paused = self._is_shedding = False
         self.patience = Patience()
         self._tick_at: float | None = None
@@ -68,7 +75,7 @@ class Pending:
         for it in urgent + (others[::-1] if self._is_shedding else others):
             has_credit = not self._is_paused and self._credit >= 1 - OVERDRAFT * (it is new or it.is_urgent)
             if has_credit and it.action.body.expiry - LIFE_TICKS <= tick + 1:
-                it.sent_at, self._credit = now, self._credit - 1
+                it.sent_at, it.crowded_at, self._credit = now, inf, self._credit - 1
                 released.append(it.action)
             elif it.is_urgent:
                 break
@@ -97,6 +104,7 @@ class Pending:
         # The ticks that fell due in a stall say nothing about a witness. They are old, and come in quick succession.
         counts = age_s < LATE_S or (gap_s >= self._tick_s and not is_stall)
         due_at = now - 4 / 3 * min(max(age_s, 0.5), 5)
+        self._spent = min(BURST, max(0, self._spent - RATE_MAX) + len(receipts))
         for it in self.waiting:
             it.was_skipped |= is_after_gap
             fate = fate_in(tick, receipts, it.action)
@@ -108,6 +116,10 @@ class Pending:
             elif counts and it.sent_at is not None and it.sent_at <= due_at and now < it.give_up_at:
                 it.misses, has_missed = it.misses + 1, True
                 self.patience.handle_miss(it.misses)
+                if now >= it.crowded_at + COPY_S:
+                    it.sent_at = None
+            if self._spent == BURST:
+                it.crowded_at = min(it.crowded_at, now)
             it.is_delayed |= age_s >= 2 * self._tick_s
         # Ticks that come in a rush bring no more credit than one.
         is_credited = now - self._credited_at >= self._tick_s / 2

@@ -1,5 +1,7 @@
 """When actions are sent and witnesses blamed, on a pretend clock."""
 
+import pytest
+
 from hollowmere.actions import Key
 from hollowmere.layouts import Action, Receipt, Refusal
 from hollowmere.patience import Patience
@@ -95,3 +97,15 @@ def test_an_action_that_is_refused_again_and_again_is_sent_and_blamed_in_every_t
         story.pending.is_blaming = False
         sent = story.next_tick()
         assert tick <= 11 or (sent and story.pending.is_blaming)
+
+
+@pytest.mark.parametrize(("count", "resent_in"), [(16, [2]), (15, [])])
+def test_an_action_that_a_tick_may_have_dropped_as_over_the_allowance_is_sent_again(
+    count: int, resent_in: list[int]
+) -> None:
+    story = Story()
+    [dropped] = story.act()
+    others = [story.key.sign(bytes(32), 1, 100 + number, story.tick + 20, b"verb") for number in range(count)]
+    sent = [story.next_tick(*others, after_s=7), *(story.next_tick(*story.act()) for _ in range(7))]
+    assert not story.pending.is_blaming
+    assert [tick for tick, actions in enumerate(sent) if dropped in actions] == resent_in

@@ -1,7 +1,7 @@
 // A bot that saves nothing still never goes back to an earlier committee.
 
 import { mkdtempSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
+import os, { tmpdir } from "node:os";
 import { join } from "node:path";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { World } from "../src/client/index.ts";
@@ -18,4 +18,24 @@ test("a later run does not go back to the founders", async () => {
   const later = await World.open("http://w0");
   expect(later.founding.committees.length).toBe(2);
   expect(later.gateways.all()).toContain("http://newcomer");
+});
+
+test("a world opens where the chain has no place: without a home, or where storage is forbidden", async () => {
+  const warn = vi.spyOn(console, "warn").mockImplementation(() => {});
+  onTestFinished(() => void vi.unstubAllEnvs().unstubAllGlobals().restoreAllMocks());
+  vi.stubGlobal("fetch", async (url: string) =>
+    Response.json(url.endsWith("founding") ? FOUNDING.record : { gateways: [] }),
+  );
+  const refuse = (): never => {
+    throw new Error("refused");
+  };
+  vi.stubEnv("XDG_STATE_HOME", "");
+  vi.spyOn(os, "homedir").mockImplementation(refuse);
+  await World.open("http://w0");
+
+  vi.spyOn(process, "versions", "get").mockReturnValue({} as never);
+  vi.stubGlobal("localStorage", null);
+  Object.defineProperty(globalThis, "localStorage", { get: refuse, configurable: true });
+  await World.open("http://w0");
+  expect(warn).toHaveBeenCalledTimes(2);
 });

@@ -72,3 +72,23 @@ test("an action that is refused again and again is sent and blamed in every tick
   const secondHalf = [11, 12, 13, 14, 15, 16, 17, 18, 19];
   expect([blamed, sent].map((ticks) => ticks.filter((tick) => tick > 10))).toEqual([secondHalf, secondHalf]);
 });
+
+/** After a stall, a tick has `receipts` and lacks one action. Later ones apply. Returns the ticks that resend that one. */
+function resends(receipts: number): number[] {
+  const pending = new Pending(600);
+  pending.add(entry("dropped", 0), true, 0);
+  const ticks = [];
+  for (let tick = 0; tick < 8; tick++) {
+    const now = 7_000 + tick * 600;
+    pending.add(entry("later", now - 500), true, now - 500);
+    pending.remove("later", false);
+    expect(pending.handleTick(now, tick ? 600 : 7_000, 400, tick ? 1 : receipts)).toBeNull();
+    if (pending.release(now, () => true).length > 0) ticks.push(tick);
+  }
+  return ticks;
+}
+
+test("an action that a tick may have dropped as over the allowance is sent again, once its door takes a copy", () => {
+  expect(resends(16)).toEqual([2]);
+  expect(resends(15)).toEqual([]);
+});

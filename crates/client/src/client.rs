@@ -10,7 +10,7 @@ use crate::{
 use bytes::Bytes;
 use hollowmere_protocol::{
     Action, Epoch, Fate, Founding, Handover, HandoverError, Receipt, Tick,
-    account::AccountVerb,
+    account::{Account, AccountVerb},
     api::{
         self, Follow, Goodbye, Hello, Reason, Recalled, Refusal, Reply, Request, Resume, Update,
     },
@@ -317,6 +317,12 @@ impl Client {
         if self.pending.alive(now.instant) >= ALIVE_MAX || self.waiting() >= PENDING_MAX {
             return Err(ActError::TooManyWaiting);
         }
+        if self.expiry_max < Tick::MAX
+            && let Some(account) = Account::of_record(record)
+            && account.is_still_of(&key.public(), self.expiry_max)
+        {
+            self.expiry_max = self.expiry_max.max(account.safe_until(&self.founding.world));
+        }
         if seen.tick() >= self.expiry_max {
             return Err(ActError::Lapsed);
         }
@@ -361,6 +367,7 @@ impl Client {
 
     /// No action that is signed from now on outlives the citizen's `Account::safe_until`. A witness could hold one
     /// back, take the lapsed id, add the key and let the action apply, and would then pass for the citizen.
+    /// A later record of the same citizen puts the limit off.
     pub fn expire_by(&mut self, safe_until: Tick) {
         self.expiry_max = safe_until;
     }
@@ -639,7 +646,8 @@ impl Client {
         let since_last = now.instant - std::mem::replace(&mut self.seen_at, now.instant);
         // Whoever logs in just after a stall can tell only by the age of its first tick.
         let since_last = if is_first { since_last.max(age) } else { since_last };
-        let arrival = Arrival { now: now.instant, since_last, since_boundary: age };
+        let receipts = seen.receipts.len();
+        let arrival = Arrival { now: now.instant, since_last, since_boundary: age, receipts };
         self.is_gaining = age + self.founding.tick_length() / 4 < self.age_least;
         self.age_least = if self.late_ticks == 0 { age } else { self.age_least.min(age) };
         self.late_ticks = if self.is_timely(now) { 0 } else { self.late_ticks.saturating_add(1) };

@@ -37,6 +37,8 @@ const MEMORY_TICKS: u32 = 10;
 const LULL_TICKS: u32 = 3;
 /// What a refusal adds to an action's misses. The time for which the client then holds the action back adds none.
 const REFUSAL_MISSES: u32 = 2;
+/// For so long after it has admitted an action, a door turns copies away.
+const COPY: Duration = Duration::from_secs(1);
 
 pub struct Pending {
     tick_length: Duration,
@@ -55,6 +57,8 @@ pub struct Pending {
     stalled_at: Option<Instant>,
     /// The ticks that have brought credit since the last receipt.
     barren_ticks: u32,
+    /// Of the citizen's allowance, as its receipts show.
+    spent: usize,
     /// An action has expired since the backlog was last empty. Not all can be sent in time, so the newest go
     /// first, and while doors refuse, none in the second half of its life: an overload then leaves little behind.
     is_shedding: bool,
@@ -77,6 +81,8 @@ struct Waiting {
     is_shared: bool,
     /// By any witness.
     refusals: u32,
+    /// When a tick came that used the allowance up, and so may have dropped the last copy without a refusal.
+    crowded_at: Option<Instant>,
 }
 
 /// When a tick came.
@@ -84,6 +90,8 @@ pub struct Arrival {
     pub now: Instant,
     pub since_last: Duration,
     pub since_boundary: Duration,
+    /// How many the citizen has in it.
+    pub receipts: usize,
 }
 
 impl Pending {
@@ -100,6 +108,7 @@ impl Pending {
             refused_at: None,
             stalled_at: None,
             barren_ticks: 0,
+            spent: 0,
             is_shedding: false,
             patience: Patience::new(),
         }
@@ -142,6 +151,7 @@ impl Pending {
                 is_delayed: false,
                 is_shared: false,
                 refusals: 0,
+                crowded_at: None,
             },
         );
         is_sent
@@ -166,7 +176,7 @@ impl Pending {
                 break;
             }
             self.credit -= 1.0;
-            waiting.sent_at = Some(now);
+            (waiting.sent_at, waiting.crowded_at) = (Some(now), None);
             released.push(waiting.action.clone());
         }
         released
@@ -259,7 +269,7 @@ impl Pending {
 
     /// Adds credit, and judges the own witness.
     pub fn handle_tick(&mut self, arrival: Arrival) -> Option<Blame> {
-        let Arrival { now, since_last, since_boundary } = arrival;
+        let Arrival { now, since_last, since_boundary, receipts } = arrival;
         let is_stall = since_last > self.tick_length + STALL;
         if is_stall {
             self.patience.handle_stall();
@@ -271,6 +281,8 @@ impl Pending {
         // The way from a player into a tick is about a third of the way from its boundary back to the player.
         // The bounds are for a wall clock that is wrong.
         let way_back = since_boundary.clamp(Duration::from_millis(500), Duration::from_secs(5));
+        let burst = ALLOWANCE_BURST.into();
+        self.spent = (self.spent.saturating_sub(ALLOWANCE_PER_TICK.into()) + receipts).min(burst);
         let mut has_missed = false;
         for waiting in self.waiting.iter_mut().filter(|waiting| now < waiting.give_up_at) {
             waiting.is_delayed |= since_boundary >= 2 * self.tick_length;
@@ -278,6 +290,12 @@ impl Pending {
                 waiting.misses += 1;
                 self.patience.handle_miss(waiting.misses);
                 has_missed = true;
+                if waiting.crowded_at.is_some_and(|at| now >= at + COPY) {
+                    waiting.sent_at = None;
+                }
+            }
+            if self.spent == burst {
+                waiting.crowded_at.get_or_insert(now);
             }
         }
         if now >= self.credited_at + self.tick_length / 2 {

@@ -330,3 +330,32 @@ fn a_login_that_is_slow_everywhere_is_not_begun_again() {
     town.run(5100);
     assert!(town.people.iter().all(|person| person.client.seen().is_some()));
 }
+
+#[test]
+fn an_action_that_a_tick_drops_as_over_the_allowance_is_sent_again() {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    town.run(3000);
+    // After a stall the client is slow to blame its witness.
+    town.halted_until = town.now + 4000;
+    town.run(5400);
+    for sequence in 0..16 {
+        town.smuggle(town.stage.sign(0, sequence, town.stage.newest() + 9, &say("from my phone")));
+    }
+    town.people[0].client.skip_to_sequence(16);
+    town.people[0].act(&say("one too many"), town.now);
+    town.act_every_ms = 1330;
+    town.run(12_000);
+    let longest = *town.finish().last().unwrap();
+    assert!((1800..3600).contains(&longest), "{longest} ms");
+    assert!(town.people[0].rejections.is_empty() && town.people[0].troubles.is_empty());
+}
+
+#[test]
+fn a_citizen_is_not_called_lapsed_by_a_limit_that_its_record_has_outgrown() {
+    let mut town = Town::new(4, 1, 1);
+    town.run(3000);
+    town.people[0].client.expire_by(town.stage.newest() + 10);
+    town.run(9000);
+    assert!(town.people[0].act(&say("I have earned"), town.now).is_some(), "called lapsed");
+}

@@ -344,7 +344,8 @@ export class Client extends Emitter<ClientEvents> {
     const [now, hasApplied] = [performance.now(), this.#settle(tick.tick, receipts)];
     const ageMs = Date.now() - tick.boundaryMs;
     // Whoever logs in just after a stall can tell only by the age of its first tick.
-    const blame = this.#pending.handleTick(now, Math.max(now - this.#tickAt, before ? 0 : ageMs), ageMs);
+    const sinceLastMs = Math.max(now - this.#tickAt, before ? 0 : ageMs);
+    const blame = this.#pending.handleTick(now, sinceLastMs, ageMs, receipts.length);
     if (this.#pending.isCalm) this.#stream.handleCalmTick();
     if (blame) this.#stream.blame(blame);
     else if (now - (this.#recallingSince ?? now) >= RECALL_MS_MAX) {

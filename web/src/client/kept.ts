@@ -33,18 +33,30 @@ function inFiles(world: Hex): Shelf {
 }
 
 function inStorage(world: Hex): Shelf {
+  // This throws where the browser forbids storage.
+  const storage = localStorage;
   const place = `hollowmere-chain:${world}`;
   return {
     place,
-    read: (epoch) => localStorage.getItem(`${place}:${epoch}`),
-    write: (epoch, handover) => localStorage.setItem(`${place}:${epoch}`, handover),
+    read: (epoch) => storage.getItem(`${place}:${epoch}`),
+    write: (epoch, handover) => storage.setItem(`${place}:${epoch}`, handover),
   };
 }
 
-/** Teaches `founding` what was kept, and keeps what it learns. A web worker has no place for that. */
-export function keepChain(founding: Founding): void {
+/** A web worker has none, nor has a user without a home. */
+function shelfOf(world: Hex): Shelf | undefined {
   const open = globalThis.process?.versions?.node ? inFiles : "localStorage" in globalThis ? inStorage : null;
-  const shelf = open?.(founding.id);
+  try {
+    return open?.(world);
+  } catch (error) {
+    console.warn(`Cannot keep the chain of hand-overs: ${(error as Error).message}`);
+    return undefined;
+  }
+}
+
+/** Teaches `founding` what was kept, and keeps what it learns. */
+export function keepChain(founding: Founding): void {
+  const shelf = shelfOf(founding.id);
   if (!shelf) return;
   const chain: Hex[] = [];
   try {

@@ -24,6 +24,7 @@ const RATE_MIN = 1 / 4;
 const GROWTH = 0.02;
 /** Together these are the allowance's burst. */
 const [CREDIT_MAX, OVERDRAFT] = [12, 4];
+const BURST = CREDIT_MAX + OVERDRAFT;
 /** A gap between ticks that is this much longer than usual was a stall: the world has broken its promise of 2 s. */
 const STALL_MS = 1_600;
 /** That promise: with a quorum, no tick takes longer. */
@@ -34,6 +35,8 @@ const MEMORY_TICKS = 10;
 const LULL_TICKS = 3;
 /** What a refusal adds to an action's misses. The time for which we then hold the action back adds none. */
 const REFUSAL_MISSES = 2;
+/** For so long after it has admitted an action, a door turns copies away. */
+const COPY_MS = 1_000;
 
 export interface Entry {
   readonly id: Hex;
@@ -55,6 +58,8 @@ interface Progress {
   refusals: number;
   /** Whether a tick that was itself a tick late found it waiting. That is no miss, but its receipt is then a late one. */
   isDelayed: boolean;
+  /** When a tick came that used the allowance up, and so may have dropped the last copy without a refusal. */
+  crowdedAt: number | null;
 }
 
 function takeBack(waiting: Progress): void {
@@ -80,6 +85,8 @@ export class Pending<T extends Entry> {
   #stalledAt = -Infinity;
   /** The ticks that have brought credit since the last receipt. */
   #barrenTicks = 0;
+  /** Of the citizen's allowance, as its receipts show. */
+  #spent = 0;
   /**
    * An action has expired since the backlog was last empty. Not all can be sent in time, so the newest go first, and
    * while doors refuse, none in the second half of its life: an overload then leaves little behind.
@@ -106,6 +113,7 @@ export class Pending<T extends Entry> {
       misses: 0,
       refusals: 0,
       isDelayed: false,
+      crowdedAt: null,
     });
     return isSent;
   }
@@ -130,6 +138,7 @@ export class Pending<T extends Entry> {
       if (this.#isPaused || this.#credit < 1 - (waiting.isUrgent ? OVERDRAFT : 0)) break;
       this.#credit--;
       waiting.sentAt = now;
+      waiting.crowdedAt = null;
       released.push(waiting.action);
     }
     return released;
@@ -181,8 +190,8 @@ export class Pending<T extends Entry> {
     this.#refusedAt = now;
   }
 
-  /** Adds credit, and judges the own witness. */
-  handleTick(now: number, sinceLastMs: number, sinceBoundaryMs: number): Blame | null {
+  /** Adds credit, and judges the own witness. `receipts` is how many the citizen has in this tick. */
+  handleTick(now: number, sinceLastMs: number, sinceBoundaryMs: number, receipts = 0): Blame | null {
     const isStall = sinceLastMs > this.tickMs + STALL_MS;
     if (isStall) {
       this.#patience.handleStall();
@@ -198,6 +207,9 @@ export class Pending<T extends Entry> {
     for (const waiting of alive) waiting.isDelayed ||= sinceBoundaryMs >= 2 * this.tickMs;
     const missing = alive.filter(({ sentAt }) => counts && sentAt !== null && now >= sentAt + dueMs);
     for (const waiting of missing) this.#patience.handleMiss(++waiting.misses);
+    this.#spent = Math.min(BURST, Math.max(0, this.#spent - RATE_MAX) + receipts);
+    if (this.#spent === BURST) for (const waiting of alive) waiting.crowdedAt ??= now;
+    for (const waiting of missing) if (now >= (waiting.crowdedAt ?? now) + COPY_MS) waiting.sentAt = null;
     if (now >= this.#creditedAt + this.tickMs / 2) this.#addCredit(missing.length > 0 && this.#isRefused(now), now);
 
     if (!counts) return null;

@@ -50,10 +50,19 @@ impl CitizenFile {
 
     /// False for the next holder of a lapsed id, though it may have added the key.
     pub fn is_live_in(&self, account: &Account) -> bool {
+        self.may_sign_for(account) && self.is_of(account)
+    }
+
+    /// By the rules, whoever holds the id.
+    pub fn may_sign_for(&self, account: &Account) -> bool {
+        account.live_key(&self.key().public()).is_some()
+    }
+
+    /// Whether this is still the file's citizen. A key that was replaced shows that too, for its successor.
+    pub fn is_of(&self, account: &Account) -> bool {
         let for_all = account::safe_after(&self.founding.world, Tick(0));
         let safe_until = self.safe_until.unwrap_or(if self.has_joined { Tick(0) } else { for_all });
-        let key = self.key().public();
-        account.live_key(&key).is_some() && account.is_still_of(&key, safe_until)
+        account.is_still_of(&self.key().public(), safe_until)
     }
 
     pub fn is_at(&self, path: &Path) -> bool {

@@ -274,19 +274,20 @@ impl Visit {
         let (own, account) = (self.citizen()?, account.context(NOT_JOINED)?);
         // Another command may be moving the first file over the second.
         let paths = [CitizenFile::successor_path(&self.citizen_path), self.citizen_path.clone()];
-        let others = paths.iter().filter_map(|path| own.other_key(path));
-        let mut files = [own.clone()].into_iter().chain(others);
-        if files.any(|file| file.is_live_in(account)) {
-            return Ok(());
-        }
-        ensure!(account.live_key(&own.key().public()).is_some(), NOT_A_LIVE_KEY);
-        bail!(
+        let others = paths.iter().filter_map(|path| Some((path, own.other_key(path)?)));
+        let files = [(&self.citizen_path, own.clone())].into_iter().chain(others);
+        let live = Vec::from_iter(files.filter(|(_, file)| file.may_sign_for(account)));
+        let (path, _) = live.first().context(NOT_A_LIVE_KEY)?;
+        ensure!(
+            own.is_of(account) || live.iter().any(|(_, file)| file.is_of(account)),
             "this key may not act for the citizen: it has never acted for the id's present holder, \
              who may be a stranger that came after a lapse. If `look entity {}` shows your own \
-             citizen, set \"safe_until\" in the citizen file to {}",
+             citizen, set \"safe_until\" in {} to {}",
             own.citizen,
+            path.display(),
             account.safe_until(&self.founding.world)
-        )
+        );
+        Ok(())
     }
 
     /// Waits for a tick in which the followed citizen is the file's. Only the tick that is due can deny that.

@@ -181,3 +181,16 @@ async fn the_key_of_an_interrupted_replacement_is_never_lost() {
     pass_on(&world, &signed.into()).await;
     world.run("rm citizen.json.action; hollowmere act say hi --at $URL").await.unwrap();
 }
+
+#[tokio::test]
+async fn the_key_of_an_interrupted_replacement_moves_in_however_old_its_file_is() {
+    let world = World::start().await;
+    world.run("hollowmere join Ada --at $URL").await.unwrap();
+    let earlier = interrupt(&world, "act replace-key").await;
+    pass_on(&world, &earlier).await;
+    // As if a lapse could have passed between the making of the key and the citizen's last action.
+    let age = r#"sed -i 's/"safe_until": [0-9]*/"safe_until": 0/' citizen.json.next"#;
+    world.run(age).await.unwrap();
+    world.run("hollowmere act say hi --sign-only --at $URL").await.unwrap();
+    world.run("[ ! -e citizen.json.next ] && hollowmere look me --at $URL").await.unwrap();
+}
