@@ -121,7 +121,7 @@ impl Wants {
 
     /// Wants a batch that an honest witness holds, and keeps that want from growing into one for a chain.
     pub fn want_alone(&mut self, lane: WitnessId, head: Head, now: Instant) {
-        self.want_ahead(lane, head, now);
+        self.want(Wanted::Batches { lane, head, above: head.height - 1 }, true, None, now);
         self.wants.entry(Name::Batch(lane, head)).and_modify(|want| want.is_split = true);
     }
 

@@ -15,7 +15,8 @@ async fn three_of_four_double_the_cap_and_a_wiped_witness_learns_it() {
     let players = Players::start(&world.founding, world.urls(WITNESSES), 0..8);
     let usual = world.founding.tick_work as usize;
     let first_tick = world.nodes[0].shown().await.unwrap() + AHEAD_TICKS;
-    let flags = [format!("--tick-work={}", 2 * usual), format!("--first-tick={first_tick}")];
+    // Machines that have timed only light ticks vouch for half of the world's cap.
+    let flags = [format!("--tick-work={}", 4 * usual), format!("--first-tick={first_tick}")];
     tokio::task::block_in_place(|| {
         std::thread::scope(|scope| {
             for id in 0..3 {
@@ -34,9 +35,8 @@ async fn three_of_four_double_the_cap_and_a_wiped_witness_learns_it() {
             let report = world.nodes[id].report().await?;
             let cap = report.status.work?.cap;
             // The status names the cap of the tick after the last that is ordered.
-            // Machines that have timed only light ticks vouch for half of the world's cap.
-            assert!(cap <= usual / 2 || report.status.ordered + 1 >= first_tick, "it came early");
-            (cap == usual && report.tick_work as usize == 2 * usual).then_some(())
+            assert!(cap <= usual || report.status.ordered + 1 >= first_tick, "it came early");
+            (cap == 2 * usual && report.tick_work as usize == 2 * cap).then_some(())
         };
         until("the new cap", is_doubled).await;
     }

@@ -258,15 +258,15 @@ impl Lanes {
     /// Asked for as a chain, its head would come from every holder, and the rest a sweep later.
     pub fn want_final(&self, heads: &[Head], wants: &mut Wants, now: Instant) {
         for ((id, lane), last) in (0..).zip(&self.lanes).zip(heads) {
+            let claimed = lane.claims.iter().take_while(|(head, _)| head.height <= last.height);
+            let wide = claimed.filter(|(_, it)| it.all.count() > self.founding.faults_max());
+            let wide = Vec::from_iter(wide.map(|(head, _)| head));
             // In a forked lane the claims may be of rivals. `Links` then give the names.
-            if lane.is_rationed() {
+            if lane.is_rationed() || wide.windows(2).any(|pair| pair[0].height == pair[1].height) {
                 continue;
             }
-            let claimed = lane.claims.iter().take_while(|(head, _)| head.height <= last.height);
-            for (head, holders) in claimed {
-                if holders.all.count() > self.founding.faults_max() && !lane.knows(&head) {
-                    wants.want_alone(id, head, now);
-                }
+            for head in wide.into_iter().filter(|head| !lane.knows(head)) {
+                wants.want_alone(id, head, now);
             }
         }
     }
