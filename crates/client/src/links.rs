@@ -532,7 +532,7 @@ impl Links {
     fn open(&mut self, now: Instant) {
         // An overdue tick can open the rival just before the silence would.
         let follows_silence = self.own().is_some_and(|own| {
-            self.opened_at <= Some(own.heard_at) && self.is_silent(now + SILENCE / 4)
+            self.opened_at <= Some(own.heard_at) && self.is_silent(now + SILENCE / 2)
         });
         // A slow line needs longer for any witness.
         let greeting = self.own().and_then(|own| own.greeting).unwrap_or_default();

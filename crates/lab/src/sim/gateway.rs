@@ -32,6 +32,8 @@ use crate::bots::{Link, Order, Players, record::Record};
 
 /// A reader this far behind is cut off.
 const UNREAD_FRAMES_MAX: usize = 24;
+/// A real stream reads so many between two updates.
+const FRAMES_AT_ONCE: usize = 4;
 
 /// A running witness's public port.
 pub struct Gateway {
@@ -125,7 +127,13 @@ async fn serve(
     loop {
         let next_frame = OptionFuture::from(doubted.has_room().then(|| socket.frames.recv()));
         select! {
-            changed = watch.changed() => changed.ok()?,
+            changed = watch.changed() => {
+                changed.ok()?;
+                let herald = session.herald(&watch.borrow());
+                if let Some(heartbeat) = herald {
+                    socket.send(&heartbeat, costs).await?;
+                }
+            },
             (frame, is_current) = doubted.next() => {
                 if let Some(reply) = reply_to(&mut session, &frame, is_current) {
                     socket.send(&reply, costs).await?;
@@ -187,8 +195,12 @@ async fn serve(
             socket.write(&reply, is_corked, costs).await?;
             silence = heartbeat();
             // As on a real stream, neither actions nor a close wait for a long catch-up.
-            let has_frame = !socket.frames.is_empty() || socket.frames.is_closed();
-            if count > 1 && has_frame && doubted.has_room() {
+            let is_busy = count > 1 || session.is_behind(&watch.borrow());
+            for _ in 0..FRAMES_AT_ONCE {
+                let has_frame = !socket.frames.is_empty() || socket.frames.is_closed();
+                if !(is_busy && has_frame && doubted.has_room()) {
+                    break;
+                }
                 let frame = socket.frames.recv().await?;
                 costs.receive().await;
                 let reply = reply_to(&mut session, &frame, true);
