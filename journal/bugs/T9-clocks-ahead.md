@@ -15,7 +15,7 @@ by witnesses whose clocks are right, which the lab's checker and the audit forbi
 **Cost.** `Pong` has one more field. A witness that wakes from a suspend waits up to 5 s for its peers' answers before it follows its clock, and 15 s if all slept and one is gone. If a whole quorum's clocks were behind and are set right, one liar can keep the world behind them for 15 minutes, or until they restart.
 A witness that starts in a halt refuses for about 4 s a stream that resumes just before its newest tick.
 
-**Attack.** The audit's `all_clocks_stepped` passes, and the rest was only read. No halt was found: the time that ordering goes by is never later than the wall clock, and keeps its pace.
+**Attack.** The audit's `all_clocks_stepped` and the plot `clocks_ahead` pass, and the rest was only read. No halt was found: the time that ordering goes by is never later than the wall clock, and keeps its pace.
 The doubt is only for new heights, so a clock that was once followed ahead may jump that far again until its witness restarts.
 
 **Tests.** `a_witness_whose_clock_is_ahead_sends_no_young_tick_without_its_surroundings` in `crates/gateway/tests/limits.rs`, `the_world_moves_on_once_a_quorums_clocks_are_set_right` in `crates/lab/tests/known_issues.rs`,
