@@ -32,8 +32,13 @@ fn act(town: &mut Town, count: u32, verb: Vec<u8>) -> (Executed, usize) {
 }
 
 /// Citizens who were each given so many more keys fill every tick with walks, but for a pause in
-/// which the brake lets go. Returns the most megabytes of records kept, and the lowest cap.
+/// which the brake lets go. Returns the most megabytes of records kept, and the lowest cap
+/// after a tick of walks. The pause itself halves the cap, whatever the records.
 fn walk(key_count: u8) -> (usize, u32) {
+    walk_after(key_count, None)
+}
+
+fn walk_after(key_count: u8, first: Option<Verb>) -> (usize, u32) {
     let params = Town::params(2000, 4);
     let mut town = Town::new(4, &params, first_world(&params));
     let founding = town.committee.founding.clone();
@@ -45,9 +50,13 @@ fn walk(key_count: u8) -> (usize, u32) {
         let verb = if n < 8 { add } else { AccountVerb::ReplaceKey { key } };
         act(&mut town, founding.tick_work / SCALE as u32, verb.encode());
     }
+    if let Some(verb) = first {
+        act(&mut town, founding.tick_work / SCALE as u32, verb.encode());
+    }
 
     let (mut recent, mut sizes, mut mb_most) = (Recent::default(), Vec::new(), 0);
     let mut caps = vec![founding.tick_work; LAG_TICKS];
+    let mut cap_least = u32::MAX;
     for tick in 0..80 {
         let cap = caps[tick].max(*founding.tick_work_range().start());
         let walkers = if (30..50).contains(&tick) { 0 } else { cap / SCALE as u32 };
@@ -59,14 +68,18 @@ fn walk(key_count: u8) -> (usize, u32) {
             certified: town.certified(),
             world: town.world.clone(),
             executed: Some(Arc::new(Executed { work, record_bytes, ..done })),
-            stages: Stages::default(),
+            // A quick machine, so that only the records hold the cap down.
+            stages: Stages { executing: Some(0), executed: Some(10), ..Stages::default() },
         }));
         caps.push(execution.cap_wanted(&recent.ticks));
+        if walkers > 0 {
+            cap_least = cap_least.min(caps[tick + LAG_TICKS]);
+        }
         sizes.push(bytes);
         let kept: usize = sizes.iter().rev().take(recent.ticks.len()).sum();
         mb_most = mb_most.max(SCALE * kept / 1_000_000);
     }
-    (mb_most, caps.into_iter().min().unwrap())
+    (mb_most, cap_least)
 }
 
 /// A witness always keeps seven worlds, and the threat model allows full ticks 0.9 GB in all.
@@ -76,6 +89,14 @@ fn full_ticks_of_walks_keep_under_900_mb_of_records_whatever_keys_the_walkers_ho
         let (mb, _) = walk(key_count);
         assert!(mb < 900, "with {key_count} more keys each, full ticks keep {mb} MB of records");
     }
+}
+
+/// Known issue H14.
+#[test]
+#[should_panic(expected = "MB of records")]
+fn full_ticks_keep_under_900_mb_although_the_walkers_have_also_made_long_speeches() {
+    let (mb, _) = walk_after(15, Some(Verb::Say { text: "t".repeat(100) }));
+    assert!(mb < 900, "full ticks keep {mb} MB of records");
 }
 
 #[test]
