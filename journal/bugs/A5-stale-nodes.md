@@ -13,8 +13,7 @@ and a refusal that a later tick could undo wait until it has all that a quorum n
 A follower sends a random challenge. Its source hashes that into the next probe, the witnesses sign their answers, and the follower checks a quorum of distinct keys. No clock and no source's word is trusted.
 Ticks by number, proved fates, admitting actions, and streams that are open or resume wait for nothing. The operator's `/status` and `/metrics` go by the lease alone, and a stream's `Status` names only what the node has.
 
-**Cost.** Each such answer, a login's first tick included, takes a round trip to a quorum, up to 96 ms between rounds (25 ms among four), and the time until a tick that is being signed is saved. At a follower, add as much for each hop.
-Among four on one machine the newest tick took 13 ms in the median, and 26 ms while one address kept 900 requests waiting at each node.
+**Cost.** Each such answer, a login's first tick included, takes a round trip to a quorum, up to 96 ms between rounds (25 ms among four), and the time until a tick that is being signed is saved. At a follower, add as much for each hop. Among four on one machine the newest tick took 13 ms in the median, and 26 ms while one address kept 900 requests waiting at each node.
 Under steady requests a witness of 64 sends 10 probes a second to each peer instead of 2.5, and signs its answers if followers wait. A stream with 16 refusals waiting is not read until the round ends.
 In a halt for want of a quorum no new player gets a first tick, and no entity, scene or `pending` is given. Nor are they by a node that is over about 1.5 s from a quorum. The messages and `/v1/peer/lease` are new, so all nodes must be upgraded together.
 
