@@ -9,11 +9,12 @@ Had it been the last holder of old ticks, nobody could have read them without it
 
 **Fix.** A retired witness opens its history again, and nothing else. It answers the history topic, which `replay` and followers use, and `/v1/ticks/{tick}`, for the ticks that it holds.
 Any other tick, and all that needs a state or speaks of the present, is `not_ready` as before. Its log also goes on to its archive, so that the archive can be handed over whole.
+A witness whose peers do not fill a hole asks the public ports of all who have or had a seat.
 
-**Cost.** History is away for a second as the witness retires. A retired witness mends nothing, and witnesses do not fetch from it, so the guide still has its archive copied.
+**Cost.** History is away for a second as the witness retires. A retired witness mends nothing. While a hole stays, a witness sends a small request for it to every public URL, in each pass. A leaver whose URL they did not know at their start must have its archive copied.
 It cannot be restarted once its key is erased: `replay` then reads its folders.
 
-**Attack.** By reading, a retired witness runs nothing that signs, and a challenge to it times out. One that is stopped at once [kept ticks in its log alone](N16-leavers-log-never-archived.md).
+**Attack.** By reading, a retired witness runs nothing that signs, and a challenge to it times out. One that is stopped at once [kept ticks in its log alone](N16-leavers-log-never-archived.md). And at first no witness fetched from it, so holes stayed beside a leaver that served their ticks.
 The check's judge demanded the world's newest tick of a leaver. It now demands every tick up to the leaver's own newest, if a certified hand-over has taken its seat.
 
-**Tests.** `a_retired_witness_serves_its_history_and_nothing_of_the_present`, on real processes, and the plot `old_disks_and_an_old_seat` of `audit/users`.
+**Tests.** `a_retired_witness_serves_its_history_and_nothing_of_the_present`, on real processes, `a_hole_that_no_peer_fills_is_filled_from_a_leaver`, and the plot `old_disks_and_an_old_seat` of `audit/users`.

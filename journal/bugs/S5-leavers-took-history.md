@@ -12,7 +12,7 @@ Holes were looked for only below the log's newest tick, which is 0 after a downl
 One of those is honest. A witness with a failing archive or a damaged segment says that it holds nothing. The old listing counts until the new one is complete.
 Holes reach up to the tick of the node's state, and a node without a state gives no figure. `status` shows the missing ticks.
 
-**Cost.** A leaver may have to keep its data for months, or hand its archive over, since no witness fetches from a retired one. Only witnesses with a public URL can be counted.
+**Cost.** A leaver may have to keep its data for months, or hand its archive over. Only witnesses with a public URL can be counted.
 The peers' request for history has one new form, which an older build answers with nothing.
 
 **Attack.** By reading, a third of liars are one too few, and a liar gains nothing by naming another's URL. An honest witness speaks by its archive's listing, so it counts a damaged segment until its scrub finds that.
