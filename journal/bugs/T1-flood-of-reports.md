@@ -11,5 +11,7 @@ So a claim is news once, and a cheat must deliver a batch for each. A budget for
 
 **Cost.** A new message, which an older build ignores. A claim that is taken back, or replaced at its height, waits for the next whole report.
 
+**Attack.** A second reader looked for a panic in hostile claims, and for a lost or withheld `HoldsToo` that frames a leader, by reading. A whole report follows within 650 ms, as before, which the inclusion time allows for. Nothing was found.
+
 **Tests.** `a_leaders_advice_does_not_make_a_witness_fill_its_link_with_reports` and `a_league_that_does_not_lead_does_not_make_a_witness_fill_its_link_with_reports` in `crates/ordering/src/orderer/cheats.rs`.
 `a_cheat_that_changes_its_claims_all_the_time_cannot_put_off_the_claim_of_a_fetched_batch` guards against the framing, as does the model in `cuts/model.rs`, which now sends news as the shipped code does.

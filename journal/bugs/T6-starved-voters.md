@@ -13,4 +13,6 @@ The seed 770001705 still has one late tick. Its two cheats lead in a row at a ro
 **Cost.** 21 greedy peers can draw 155 Mbit/s from a witness, in place of 39. A third of the lanes can no longer put more than a third of the cap's bytes into a cut, even if the others are idle or the cut closes two ticks.
 The bound grows with the cap, while serving does not, so a cap far above the default brings the attack back.
 
+**Attack.** A second reader played the same cheats among 4, 13 and 18 witnesses at the default cap, and among 13 at three times that: no tick was late. By reading, a leader's level is never below what voters demand, so the bound frames nobody and stops no lane, and [H12](H12-slow-readers.md)'s bound does not depend on the rate of serving.
+
 **Tests.** `leaders_that_starve_their_voters_make_no_tick_late` in `crates/lab/tests/known_issues.rs`, and `the_heaviest_third_of_the_lanes_gets_no_more_into_a_cut_than_starved_voters_can_fetch` in `crates/ordering/src/cuts/tests.rs`.
