@@ -35,6 +35,21 @@ fn lost_packets_make_hardly_a_tick_of_a_bare_quorum_late() {
     assert!(report.ticks > 100 && report.ticks_late <= 3, "{report}");
 }
 
+/// The workload that first showed the bug passes with some seeds now, so the next ones are tried too.
+/// Known issue T5.
+#[test]
+#[should_panic(expected = "lost packets hold a bare quorum up")]
+fn lost_packets_hold_up_neither_a_bare_quorum_nor_its_players() {
+    let mut workload = read("lost-packets-beside-a-dead-third");
+    for _ in 0..30 {
+        let Judged { report, failures, .. } = judge(&workload);
+        let is_held_up =
+            report.ticks_late > 0 || failures.iter().any(|it| it.starts_with("Players"));
+        assert!(!is_held_up, "lost packets hold a bare quorum up: {failures:?}\n{report}");
+        workload.seed += 1;
+    }
+}
+
 /// Known issue T5.
 #[test]
 #[should_panic(expected = "BROKEN: TwoSeconds")]
