@@ -14,6 +14,8 @@ The same goes for a loss that spares the pings, and for 11 cheating leaders in a
 
 **Cost.** None was measured. A world that needs the long terms, because near cheats hide how far its honest members are, gets them only once 11 terms have failed with no loss seen.
 
+**Attack.** A second reader only read the rule, and found no halt on links that are merely far: a pong that comes too late to count is no skip. Beside 21 cheats who skip pings, one honest skip starts the count anew. So near cheats can keep the long terms from a far witness that loses a ping in every 11 terms. That was not simulated.
+
 **Tests.** `failed_terms_do_not_put_off_the_recovery`, `the_world_moves_on_round_trips_of_five_seconds` and the frozen workload `a-recovery-after-many-failed-terms`.
 In `crates/ordering/src/pace.rs`, `a_liar_does_not_bring_back_the_long_terms_after_failed_ones` and `a_far_peer_is_believed_only_while_no_lost_messages_explain_the_failed_terms`. No simulated cheat tells this lie.
 `a_liar_does_not_bring_back_the_long_terms_after_losses_on_one_link` is expected to fail.

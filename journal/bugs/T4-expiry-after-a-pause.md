@@ -14,10 +14,13 @@ To do that for every old action left none expired beside flooders, but quadruple
 
 No action now expires in 32 seeds of the pause, or in `box-cheats` simulated with 16 witnesses, where 12 did. It was not run with 64.
 
-**What remains.** With 9 of those 32 seeds a player opens more than one connection in the whole run. All but one come seconds before the pause, while the busiest gateway's link is full: see [T11](T11-eased-tests.md).
+**What remains.** With 2 of those 32 seeds a player opens more than one connection in the whole run: see [T11](T11-eased-tests.md).
 A client cannot tell a bad witness before it has tried it, an action lives for 20 ticks, and a client pays for only eight connections at once.
 
 **Cost.** In six times the load that doors bear, 120 players are refused 1,998 times in place of 1,484, and move 173 times in place of 27. A draw that takes over 2.8 hops repeats its bids.
+
+**Attack.** A second reader ran the pause with 32 seeds beside the other fixes: no action expired. The rest was only read. A leader that makes each cut close three ticks escapes one part of the brake, but not those that time execution and certificates, and on near links misses its deadlines.
+A last call sends at most four actions a tick, which is the allowance, and its moves are paid from the budget of connections.
 
 **Tests.** In `crates/lab/tests/players.rs`: `no_action_expires_after_a_pause_in_which_the_heirs_bid_is_lost`, `a_pause_keeps_its_limits_with_other_seeds` and `no_action_expires_at_the_doors_of_a_third_who_flood`.
 Also `a_bid_is_repeated_as_often_as_the_vote_to_nullify`, and one test of the last call each in `web/` and `python/`. `no_action_expires_in_a_long_run_of_censors` in `crates/gateway/tests/failover.rs` is expected to fail.
