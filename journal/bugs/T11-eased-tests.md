@@ -1,16 +1,20 @@
 # T11: some tests were eased after a failure, or pass only with their seed
 
-**Open.**
+**Partly fixed.**
 
-**How it showed.** By reading the history. The tests of a pause in `crates/lab/tests/players.rs` pass with the seed 2, and miss their limits with 3 and 7. The tests of slow machines excuse their whole overload.
+**How it showed.** By reading the history. The tests of a pause in `crates/lab/tests/players.rs` passed with the seed 2, and missed their limits with 3 and 7. The tests of slow machines excuse their whole overload.
 One player of `a_witness_that_slows_down_by_degrees_is_left_within_a_minute` got 45 s in place of 30. The seeds 3200238 and 2810939 were made to pass by changing the bots and the simulator's charges.
-`four_operators_found_a_world…` fails when its witnesses are starved of processor time, since honest actions then expire. No seed draws the cheats `grind` and `prod`.
+`four_operators_found_a_world…` fails when its witnesses are starved of processor time, since honest actions then expire. No seed drew the cheats `grind` and `prod`.
 
 **Cause.** In each case the test was changed, or left alone, where the system should have been.
 
-**What was tried.** Nothing yet.
+**What was tried.** Seeds now draw both cheats. After [T4](T4-expiry-after-a-pause.md) the pause still failed with 9 seeds of 32, and with 2 once other fixes had moved its timing: all players set out at once, and their whole scenes fill a gateway's link.
+A player then heard nothing for 1.3 s, or its actions lay unread while one write followed another. So a heartbeat now goes ahead of an update with over 8 KiB of whole scenes, which costs one small frame, and a stream that is behind reads up to four messages after each update.
+The Rust and TypeScript clients give the long trial to a second connection after 0.65 s of quiet, in place of 0.98. This was measured only in the simulator, whose stream follows the real one and whose charges are unchanged.
+The pause now keeps every limit with 30 of the 32. With one a player opens a connection while all log in, and with one it leaves a door that refuses it after the pause.
 
-**Tests.** `seeds_draw_the_cheats_that_grind_and_prod` in `crates/lab/tests/known_issues.rs` is expected to fail. So is the test of [T4](T4-expiry-after-a-pause.md), which is the pause with another seed.
+**Tests.** `seeds_draw_the_cheats_that_grind_and_prod` in `crates/lab/tests/known_issues.rs`, and `the_rush_before_a_pause_costs_no_connection` in `players.rs`. There the seeds 2 and 3 keep every old limit, and six more count connections only from the pause on.
+`a_pause_costs_one_connection_at_most_with_every_seed` is expected to fail.
 
 **Verdicts** of a second reader, who made none of these changes:
 
