@@ -105,15 +105,15 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [A1](bugs/A1-a-witness-owns-the-newcomer.md) | a witness could own every citizen that joined through it | fixed |
 | [A2](bugs/A2-the-page-loses-a-key.md) | the page lost or overwrote a citizen's only key | fixed |
 | [A3](bugs/A3-interrupted-replace-key.md) | an interrupted `act replace-key` stranded the citizen, and trying again lost it | fixed |
-| [A4](bugs/A4-one-receipt-for-two-calls.md) | `act` confirmed deeds that did not happen, and called one safe to repeat that did | partly fixed |
-| [A5](bugs/A5-stale-nodes.md) | a node that was cut off, or had just woken, gave an old tick as the newest | partly fixed |
+| [A4](bugs/A4-one-receipt-for-two-calls.md) | `act` confirmed deeds that did not happen, and called one safe to repeat that did | fixed |
+| [A5](bugs/A5-stale-nodes.md) | a node that was cut off, or had just woken, gave an old tick as the newest | fixed |
 | [A6](bugs/A6-lookups-go-back-in-time.md) | lookups went back behind what the client had shown | fixed |
-| [A7](bugs/A7-a-record-older-than-its-tick.md) | a client's own record was older than its receipts, under a newer tick's number | partly fixed |
-| [A8](bugs/A8-the-page-says-what-did-not-happen.md) | the page said that a retracted offer was accepted, claimed a quest twice, and mixed up an id's holders | partly fixed |
+| [A7](bugs/A7-a-record-older-than-its-tick.md) | a client's own record was older than its receipts, under a newer tick's number | fixed |
+| [A8](bugs/A8-the-page-says-what-did-not-happen.md) | the page said that a retracted offer was accepted, claimed a quest twice, and mixed up an id's holders | fixed |
 | [A9](bugs/A9-operators-tools-said-false-things.md) | operators' tools said what was false | fixed |
 | [A10](bugs/A10-vacant-in-a-guess.md) | a game was told that entities which exist are vacant | fixed |
-| [A11](bugs/A11-forgotten-chain.md) | the command line and the libraries forgot the chain of hand-overs | partly fixed |
-| [A12](bugs/A12-a-gap-hides-receipts.md) | a gap could hide another key's receipts | partly fixed |
+| [A11](bugs/A11-forgotten-chain.md) | the command line and the libraries forgot the chain of hand-overs | fixed |
+| [A12](bugs/A12-a-gap-hides-receipts.md) | a gap could hide another key's receipts | fixed |
 | [H1](bugs/H1-lone-notarization.md) | a notarization that one witness alone held halted the world for good | fixed |
 | [H2](bugs/H2-long-cut-never-fetched.md) | a witness never fetched the batches of a cut of over 32 ticks | fixed |
 | [H3](bugs/H3-slow-links.md) | on links of over 500 ms, a needed witness could never vote again | fixed |
@@ -122,7 +122,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [H6](bugs/H6-ground-leaves.md) | eight players could make the state impossible to download | fixed |
 | [H7](bugs/H7-pinned-log.md) | one cheat kept every log from being pruned | fixed |
 | [H8](bugs/H8-full-log-disk.md) | a log disk that had filled never emptied, and a witness that lacked the rules filled it | fixed |
-| [H9](bugs/H9-disk-error-taken-for-a-bug.md) | a passing disk error, or one bad sector, stopped a witness for good | partly fixed |
+| [H9](bugs/H9-disk-error-taken-for-a-bug.md) | a passing disk error, or one bad sector, stopped a witness for good | fixed |
 | [H10](bugs/H10-hung-archive.md) | an archive that hung stopped the witness, at any stranger's request | fixed |
 | [H11](bugs/H11-old-ticks-held-by-streams.md) | one address made a witness hold gigabytes that no limit counted | fixed |
 | [H12](bugs/H12-slow-readers.md) | cheats that read slowly exhausted every witness's memory | fixed |
@@ -132,36 +132,43 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [H16](bugs/H16-late-leaver.md) | a leaver that was down across the switch never retired | fixed |
 | [H17](bugs/H17-captured-follower.md) | one restart of its source handed a follower to a cheat | fixed |
 | [H18](bugs/H18-every-state-lost.md) | with every state folder lost, a world with all its history never started | fixed |
-| [H19](bugs/H19-halts-that-no-consent-ends.md) | halts that no consent ended | partly fixed |
+| [H19](bugs/H19-halts-that-no-consent-ends.md) | halts that no consent ended | fixed |
 | [H20](bugs/H20-one-reader-holds-up-history.md) | one reader of history held up everybody's old ticks and fates | fixed |
 | [H21](bugs/H21-followers-locked-out.md) | 64 networks stopped every follower | fixed |
-| [H22](bugs/H22-behind-a-proxy.md) | behind a proxy, one address locked all players out, or escaped its limits | partly fixed |
-| [H23](bugs/H23-sniped-joins.md) | one witness can keep every newcomer out, or fill all slots | open |
+| [H22](bugs/H22-behind-a-proxy.md) | behind a proxy, one address locked all players out, or escaped its limits | fixed |
+| [H23](bugs/H23-sniped-joins.md) | one witness could keep every newcomer out, or fill all slots | fixed |
 | [H24](bugs/H24-one-witness-hangs-the-rust-client.md) | one witness hung the Rust client, or erased a fate | fixed |
 | [H25](bugs/H25-one-witness-captures-a-client.md) | one witness could capture or exhaust the TypeScript client, and end the Python one | fixed |
-| [H26](bugs/H26-clients-stick-with-no-liar.md) | clients stuck although nobody lied | partly fixed |
+| [H26](bugs/H26-clients-stick-with-no-liar.md) | clients stuck although nobody lied | fixed |
 | [H27](bugs/H27-small-holes.md) | a key in an error, dev controls for any site, and cards that endorsers never saw | fixed |
-| [T1](bugs/T1-flood-of-reports.md) | one cheating leader fills everybody's links, and is not replaced | open |
+| [T1](bugs/T1-flood-of-reports.md) | one cheating leader filled everybody's links, and was not replaced | fixed |
 | [T2](bugs/T2-long-terms.md) | after failed terms, a healthy quorum stayed off the clock | partly fixed |
-| [T3](bugs/T3-cap-of-the-dead.md) | the dead keep the cap high, so a flood makes ticks late | open |
-| [T4](bugs/T4-expiry-after-a-pause.md) | a pause of 2 s makes honest actions expire | open |
-| [T5](bugs/T5-lost-packets.md) | with a bare quorum, lost packets make ticks late | open |
-| [T6](bugs/T6-starved-voters.md) | leaders that starve voters make ticks late | open |
+| [T3](bugs/T3-cap-of-the-dead.md) | the dead kept the cap high, so a flood made ticks late | partly fixed |
+| [T4](bugs/T4-expiry-after-a-pause.md) | a pause of 2 s, or cheats, made honest actions expire | partly fixed |
+| [T5](bugs/T5-lost-packets.md) | with a bare quorum, lost packets make ticks late | partly fixed |
+| [T6](bugs/T6-starved-voters.md) | leaders that starved voters made ticks late | fixed |
 | [T7](bugs/T7-spoiled-terms.md) | leaders that spoil their terms make ticks late | open |
 | [T8](bugs/T8-slow-recoveries.md) | recoveries miss their allowance | open |
-| [T9](bugs/T9-clocks-ahead.md) | after a quorum's clocks were ahead, the world stands still | open |
+| [T9](bugs/T9-clocks-ahead.md) | after a quorum's clocks were ahead, the world stands still | partly fixed |
 | [T10](bugs/T10-after-a-hand-over.md) | after a hand-over, honest answers counted as false, and advice was stale | fixed |
-| [T11](bugs/T11-eased-tests.md) | some tests were eased after a failure, or pass only with their seed | open |
-| [T12](bugs/T12-a-day-under-load.md) | `a_day_under_load` fails | open |
+| [T11](bugs/T11-eased-tests.md) | some tests were eased after a failure, or pass only with their seed | partly fixed |
+| [T12](bugs/T12-a-day-under-load.md) | `a_day_under_load` failed | fixed |
 | [N1](bugs/N1-no-join-at-a-follower.md) | nobody could join through a follower that was set up by the guide | fixed |
 | [N2](bugs/N2-join-blamed-the-network.md) | a join that expired in a halt blamed the newcomer's network | fixed |
 | [N3](bugs/N3-slack-in-a-rush.md) | a rush of ticks used up a client's patience with an honest witness | fixed |
 | [N4](bugs/N4-unreadable-votes-counted-as-whole.md) | a log with an unreadable segment of votes counted as whole | fixed |
 | [N5](bugs/N5-orphaned-notarization.md) | a start beyond a notarization that nobody could follow halted the world for good | fixed |
 | [N6](bugs/N6-stalled-copy.md) | after a heal, a finished download waited 5 to 15 s for its records | fixed |
-| [N7](bugs/N7-last-state-overwritten.md) | the last state of a world was overwritten with the first | partly fixed |
+| [N7](bugs/N7-last-state-overwritten.md) | the last state of a world was overwritten with an older one | fixed |
 | [N8](bugs/N8-lost-asks-fill-the-window.md) | a fetch asked nobody for 12 s after its link was back | fixed |
-| [N9](bugs/N9-no-download-past-a-hole.md) | in a halt, nobody downloads past a record whose every copy is destroyed | open |
+| [N9](bugs/N9-no-download-past-a-hole.md) | in a halt, nobody downloaded past a record whose every copy was destroyed | partly fixed |
 | [N10](bugs/N10-swapped-card.md) | one cheat could have a quorum nominate its own card | fixed |
 | [N11](bugs/N11-not-ready-taken-for-absent.md) | clients took witnesses that were not ready for absent ones | fixed |
-| [N12](bugs/N12-no-vouch-beside-an-empty-seat.md) | the lab's operator does not vouch beside a seat that was never filled | open |
+| [N12](bugs/N12-no-vouch-beside-an-empty-seat.md) | the lab's operator does not vouch beside a seat that was never filled | fixed |
+| [N13](bugs/N13-retired-witness-served-no-history.md) | a retired witness served no history | fixed |
+| [N14](bugs/N14-an-action-dropped-over-the-allowance.md) | an action that a tick dropped as over the allowance was not sent again | fixed |
+| [N15](bugs/N15-lost-request-keeps-the-only-holder-out.md) | a lost request kept the only holder of a tick from being asked for 30 s | fixed |
+| [N16](bugs/N16-leavers-log-never-archived.md) | a leaver's newest ticks never reached its archive | fixed |
+| [N17](bugs/N17-copied-files-unnoticed.md) | holes in history stayed for minutes, although the ticks were at hand | fixed |
+| [N18](bugs/N18-slow-at-two-gateways.md) | players who ended a halt at two gateways stayed behind for over 10 s | partly fixed |
+| [N19](bugs/N19-slow-end-of-a-dispute.md) | the end of a dispute waited for the next repeat of the reports | fixed |

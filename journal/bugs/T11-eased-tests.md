@@ -1,12 +1,15 @@
 # T11: some tests were eased after a failure, or pass only with their seed
 
-**Partly fixed.**
+**Partly fixed.** The tests of a pause still miss a limit with 2 seeds of 32, and that of a slow leader excuses its first seconds.
 
 **How it showed.** By reading the history. The tests of a pause in `crates/lab/tests/players.rs` passed with the seed 2, and missed their limits with 3 and 7. The tests of slow machines excuse their whole overload.
 One player of `a_witness_that_slows_down_by_degrees_is_left_within_a_minute` got 45 s in place of 30. The seeds 3200238 and 2810939 were made to pass by changing the bots and the simulator's charges.
-`four_operators_found_a_world…` fails when its witnesses are starved of processor time, since honest actions then expire. No seed drew the cheats `grind` and `prod`.
+`four_operators_found_a_world…` failed on a starved machine, since honest actions expired. No seed drew the cheats `grind` and `prod`.
 
 **Cause.** In each case the test was changed, or left alone, where the system should have been.
+
+`four_operators…` is the exception. With 30 busy loops on its core it fails. It also fails if only the process of its 50 players is starved, since they fall over 16 ticks behind, and it passes if only the four witnesses are.
+That was one run of each, and points at the machine that runs the players. The test is unchanged.
 
 **What was tried.** Seeds now draw both cheats. After [T4](T4-expiry-after-a-pause.md) the pause still failed with 9 seeds of 32, and with 2 once other fixes had moved its timing: all players set out at once, and their whole scenes fill a gateway's link.
 A player then heard nothing for 1.3 s, or its actions lay unread while one write followed another. So a heartbeat now goes ahead of an update with over 8 KiB of whole scenes, which costs one small frame, and a stream that is behind reads up to four messages after each update.
