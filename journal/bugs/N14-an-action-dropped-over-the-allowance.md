@@ -14,5 +14,7 @@ At its first miss a second or more later, when the door no longer calls a copy a
 
 **Cost.** A player at the limit of its allowance may send a needless copy of an action that was merely late. A client knows nothing of what was spent before it logged in.
 
+**Attack.** Read only, and nothing found: the copy is the same signed action, and no fate rests on whether it was sent.
+
 **Tests.** "an action that a tick may have dropped as over the allowance is sent again…" in `web/test/pending.test.ts`, its twin in `python/tests/test_pending.py`,
 and `an_action_that_a_tick_drops_as_over_the_allowance_is_sent_again` in `crates/gateway/tests/recovery.rs`.

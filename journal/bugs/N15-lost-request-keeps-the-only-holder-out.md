@@ -12,4 +12,6 @@ All that time it made the holder look twice as slow as the request was old, and 
 
 **Cost.** A silent peer is asked again somewhat sooner, if all others have failed as often.
 
+**Attack.** Read only, and nothing found: a lost request still counts in its peer's score.
+
 **Tests.** `crates/lab/tests/regressions/a-lost-ask-keeps-the-only-holder-out.toml` is that seed's workload, which `workloads_that_found_bugs_pass` plays.

@@ -13,4 +13,6 @@ If that fails, it says so and tries again.
 
 **Cost.** While too few hold all history, `holders` reads the log once, and may write some ticks to the archive that another segment has already.
 
+**Attack.** Read only: no tick is lost, but a log file that cannot be read is passed over without a word, and is not tried again.
+
 **Tests.** `a_leavers_log_reaches_its_archive_also_once_it_is_stopped_and_has_no_key`, on real processes, and the plot `leaver_with_a_short_history` of `audit/users`.

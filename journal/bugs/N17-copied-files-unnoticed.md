@@ -14,4 +14,6 @@ The filling stops where such a segment begins. When no peer gives a tick, the wi
 **Cost.** The request for history has one new form, with a `count` of 0. A witness with a hole lists its archive's chapters, and those of the hole, six to nine times a minute.
 Each cheat can cost a pass 10 s. A start or a scrub still counts a segment by its name, so neither should meet half a copy.
 
+**Attack.** Read only: a copied segment counts by its checksums and not its certificates, a listing counts a half-copied one by its name, and so `holders` can be told of ticks that a witness lacks.
+
 **Tests.** `files_that_are_copied_into_a_hole_count_soon_and_only_once_they_are_whole`, `ticks_that_a_peer_has_do_not_wait_for_older_ones_that_nobody_has`, and the plot `leaver_by_the_guide` of `audit/users`.

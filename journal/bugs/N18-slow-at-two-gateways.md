@@ -14,5 +14,7 @@ Then 1 of the 12 seeds failed, and the longest took 7.6 s.
 
 **Cost.** One more connection for a player who is behind after a halt. A line that stalls for 6 s again and again can so open three in 12 s, where it could open one.
 
+**Attack.** Read only: no hello and no refusal passes by its round of answers in the new order, and the simulated gateway has the same order of history and messages.
+
 **Tests.** `the_end_of_a_halt_lets_players_leave_the_witness_at_which_it_gathered_them` in `crates/gateway/tests/failover.rs`, and `web/test/budget.test.ts`. The Python client's rule and the order in a stream have no test of their own.
 `players_who_end_a_halt_at_two_gateways_are_back_within_ten_seconds` in `crates/lab/tests/known_issues.rs` is expected to fail.

@@ -11,4 +11,6 @@ That margin is thin. With two of five seeds the seat begins a tick earlier and t
 
 **Cost.** Twice as many reports while ticks are ordered and not certified.
 
+**Attack.** Read only: the quicker repeats do no harm that was found, but the seeds that still miss the allowance have no test.
+
 **Tests.** That workload, in `long_workloads_that_found_bugs_pass`.
