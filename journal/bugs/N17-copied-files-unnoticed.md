@@ -8,12 +8,14 @@ Beside 1,000 ticks that nobody had, a successor took over three minutes to fetch
 **Cause.** Only a start and the scrub had the archive listed again, and the listing also waited for all filling to end.
 Where no peer gave a hole's first tick, the witness searched for the first one that they had by halving the hole, at 10 s a step.
 
-**Fix.** While it fills holes, a witness lists the chapters that they touch every 10 s or so. It reads each new segment, and counts it only if it is intact, so half a copy does not tell a leaver that it may go.
+**Fix.** While it fills holes, a witness lists the chapters that they touch every 10 s or so. It reads each new segment, and counts it only if it is intact and certified, so half a copy does not tell a leaver that it may go.
 The filling stops where such a segment begins. When no peer gives a tick, the witness asks all for the first that they hold, and goes on there. Halving is left for when those words prove false.
 
 **Cost.** The request for history has one new form, with a `count` of 0. A witness with a hole lists its archive's chapters, and those of the hole, six to nine times a minute.
-Each cheat can cost a pass 10 s. A start or a scrub still counts a segment by its name, so neither should meet half a copy.
+A cheat's false word can cost a pass 10 s for each halving of a hole, and only then are leavers asked.
+After each start, a witness that is asked what it holds first checks its whole archive, at the scrub's pace of 8 MB or 1,000 ticks a second. A leaver waits for that, and any stranger can set it off once.
 
-**Attack.** Read only: a copied segment counts by its checksums and not its certificates, a listing counts a half-copied one by its name, and so `holders` can be told of ticks that a witness lacks.
+**Attack.** A second reader saw that a copied segment counted by its checksums and not its certificates, and after a listing by its name alone. So `holders` could let the only sound copy go.
+A witness now answers only for what this process has archived itself, or has held against its certificates. Nobody has attacked that mend.
 
-**Tests.** `files_that_are_copied_into_a_hole_count_soon_and_only_once_they_are_whole`, `ticks_that_a_peer_has_do_not_wait_for_older_ones_that_nobody_has`, and the plot `leaver_by_the_guide` of `audit/users`.
+**Tests.** `files_that_are_copied_into_a_hole_count_soon_and_only_once_they_are_whole`, `no_leaver_is_told_of_copied_ticks_before_they_were_held_against_their_certificates`, `ticks_that_a_peer_has_do_not_wait_for_older_ones_that_nobody_has`, and the plot `leaver_by_the_guide` of `audit/users`.
