@@ -1,6 +1,6 @@
 # N19: the end of a dispute waited for the next repeat of the reports
 
-**Fixed.**
+**Partly fixed.** A dispute that lasts into the last two seconds of a newcomer's allowance still makes it miss that.
 
 **How it showed.** With the other fixes merged, the regression `a-dispute-reaches-across-a-hand-over` failed: its newcomer signed 20.11 s after its seat began, where 20 are allowed. It had been 19.58 s.
 
@@ -13,4 +13,4 @@ That margin is thin. With two of five seeds the seat begins a tick earlier and t
 
 **Attack.** Read only: the quicker repeats do no harm that was found, but the seeds that still miss the allowance have no test.
 
-**Tests.** That workload, in `long_workloads_that_found_bugs_pass`.
+**Tests.** That workload, in `long_workloads_that_found_bugs_pass`. `a_dispute_does_not_use_up_a_newcomers_allowance` in `crates/lab/tests/known_issues.rs` is expected to fail.

@@ -89,6 +89,13 @@ fn the_world_moves_on_once_all_clocks_are_set_right() {
     play("all-clocks-were-ahead");
 }
 
+/// Known issue N19.
+#[test]
+#[should_panic(expected = "was not signing 20 s after its replace")]
+fn a_dispute_does_not_use_up_a_newcomers_allowance() {
+    play("a-dispute-uses-up-a-newcomers-allowance");
+}
+
 /// Known issue N18.
 #[test]
 #[should_panic(expected = "Players, for")]
