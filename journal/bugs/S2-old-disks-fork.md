@@ -16,6 +16,7 @@ It must name that tick, unless 22 are sure or the key's own mark holds all its l
 
 **Cost.** If a witness is absent or has lost its log, and fewer than 22 are sure, a connected quorum waits for vouches. So does a founding that lacks a witness. Beside an absent witness, a rebooted one's first votes take a hop longer,
 and it needs a vouch if too few of the sure go on voting. More restores need a consent, and beside fewer than 22 sure logs its operator must find out the newest tick. Each vote writes a small file in memory. The roll call's messages, the journal and the signed consent have new fields, so all witnesses must run the new build.
+Those waits are not rare in a storm of kills, reboots and lost disks: two of the four random plots of `audit/users` ended in one.
 
 **Attack.** A second reader found that a consent which named no tick still forked the world, also where a sure mark had merely fallen behind and its witness then counted as one more log. Hence the last rule above.
 A witness that its mark had admitted also answered probes with an earlier tick than the mark's, which a unit test showed, and which is mended. Held votes in certificates, suspended journals and the rule of 22 signers were only read, and no fork was found there.

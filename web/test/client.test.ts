@@ -165,6 +165,16 @@ test("a halt is reported, and an action waits through it", async () => {
   expect(ticks).toEqual(everyTick());
 });
 
+test("a client is not live after 9 s without a tick, however slowly the other witnesses answer", async () => {
+  const connect = script.connect;
+  script.connect = (url, handlers) => connect(url, { ...handlers, opened: () => setTimeout(handlers.opened, 1_000) });
+  await play();
+  await pass(5);
+  expect(client.health).toBe("live");
+  await pass(15, { isHalted: true });
+  expect(client.health).toBe("halted");
+});
+
 test("when no witness answers we say so, not that the world has halted, and come back", async () => {
   await play();
   for (const witness of script.witnesses) witness.is = "dead";
