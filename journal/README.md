@@ -169,7 +169,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [N14](bugs/N14-an-action-dropped-over-the-allowance.md) | an action that a tick dropped as over the allowance was not sent again | fixed |
 | [N15](bugs/N15-lost-request-keeps-the-only-holder-out.md) | a lost request kept the only holder of a tick from being asked for 30 s | partly fixed |
 | [N16](bugs/N16-leavers-log-never-archived.md) | a leaver's newest ticks never reached its archive | fixed |
-| [N17](bugs/N17-copied-files-unnoticed.md) | holes in history stayed for minutes, although the ticks were at hand | fixed |
+| [N17](bugs/N17-copied-files-unnoticed.md) | holes in history stayed for minutes, although the ticks were at hand | partly fixed |
 | [N18](bugs/N18-slow-at-two-gateways.md) | players who ended a halt at two gateways stayed behind for over 10 s | partly fixed |
 | [N19](bugs/N19-slow-end-of-a-dispute.md) | the end of a dispute waited for the next repeat of the reports | partly fixed |
 | [N20](bugs/N20-live-without-a-tick.md) | the TypeScript client said `live` after 12 s without a tick | fixed |

@@ -68,3 +68,5 @@ At `3650234`, with a new bug: a tick is shown before its record is synced. Fifte
   It was [a missing check](simulator.md#checks-that-looked-away), and seed 37 now catches it. Showing a downloaded state at once became the eighteenth bug, which seed 2 catches.
 
 At `40e2976` all eighteen are caught.
+
+Since the fix of [T5](bugs/T5-lost-packets.md), its waits for lost packets outlast any link that a seed draws, and none of 10,000 seeds caught `timeouts-never-grow`. That bug now takes those waits out too, and the seed 1691 catches it, as it did before.

@@ -10,6 +10,6 @@
 
 **Cost.** It may say `halted` while its own witness is merely cut off, until it has found another. It already did once its budget of connections was spent.
 
-**Attack.** None yet, and the plot was not run again.
+**Attack.** By reading, a tab whose timers are throttled never reported its health at all. It now does. The 7 s also leave out a sleep of the client's own. Neither has a test, and the plot was not run again.
 
 **Tests.** "a client is not live after 9 s without a tick, however slowly the other witnesses answer" in `web/test/client.test.ts`.
