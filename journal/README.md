@@ -172,4 +172,4 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [N17](bugs/N17-copied-files-unnoticed.md) | holes in history stayed for minutes, although the ticks were at hand | partly fixed |
 | [N18](bugs/N18-slow-at-two-gateways.md) | players who ended a halt at two gateways stayed behind for over 10 s | partly fixed |
 | [N19](bugs/N19-slow-end-of-a-dispute.md) | the end of a dispute waited for the next repeat of the reports | partly fixed |
-| [N20](bugs/N20-live-without-a-tick.md) | the TypeScript client said `live` after 12 s without a tick | fixed |
+| [N20](bugs/N20-live-without-a-tick.md) | the TypeScript client said `live` after 12 s without a tick | partly fixed |
