@@ -29,5 +29,5 @@ By reading, rations count bytes, so short actions with a high price pass 2.3 cap
 
 **Tests.** `a_short_answer_tells_how_much_was_read_for_it`, `a_follower_pays_for_what_was_read_however_short_the_answer` and `a_pin_ends_once_it_keeps_too_many_records_that_were_replaced` pass.
 So do `a_league_that_forks_its_lanes_gets_no_more_checked_than_the_protocol_states` and `a_league_that_claims_its_forks_by_turns_uses_up_its_own_rations_and_not_those_of_the_honest` in `crates/ordering/src/orderer/cheats.rs`. So do `a_league_that_forks_and_saves_up_for_large_shares_gets_no_more_checked_than_stated` and `a_final_cuts_batches_are_not_thrown_away_when_their_lane_turns_out_to_be_forked` there.
-`full_ticks_of_walks_keep_under_900_mb_of_records_whatever_keys_the_walkers_hold` in `crates/witness/src/replica/large_accounts.rs` passes. It replaces a test of the executor alone, which no brake could pass.
+`seven_full_ticks_of_walks_keep_under_900_mb_of_records_whatever_keys_the_walkers_hold` in `crates/witness/src/replica/large_accounts.rs` passes. It replaces a test of the executor alone, which no brake could pass.
 `full_ticks_keep_under_900_mb_although_the_walkers_have_also_made_long_speeches` beside it is expected to fail.

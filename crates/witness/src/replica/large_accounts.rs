@@ -84,7 +84,7 @@ fn walk_after(key_count: u8, first: Option<Verb>) -> (usize, u32) {
 
 /// A witness always keeps seven worlds, and the threat model allows full ticks 0.9 GB in all.
 #[test]
-fn full_ticks_of_walks_keep_under_900_mb_of_records_whatever_keys_the_walkers_hold() {
+fn seven_full_ticks_of_walks_keep_under_900_mb_of_records_whatever_keys_the_walkers_hold() {
     for key_count in [3, 7, 11, 15] {
         let (mb, _) = walk(key_count);
         assert!(mb < 900, "with {key_count} more keys each, full ticks keep {mb} MB of records");
