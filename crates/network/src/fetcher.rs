@@ -10,7 +10,8 @@
 //! 3. **A late request is given to another peer once a later one has been answered**, which shows
 //!    that our own link is not the cause. Late means three times the median delay, which a minority
 //!    cannot move far. While nothing at all is answered, only the oldest request is given to
-//!    another, however full the window is. Its backoff ends at three seconds, or six on a slow link.
+//!    another, a live one if any, however full the window is. Its backoff ends at three seconds, or
+//!    six on a slow link.
 //! 4. **The window of requests grows while answers are prompt**, and shrinks while they queue.
 
 use crate::{Offence, PeerTable, Peers};
@@ -205,12 +206,14 @@ impl<W> Fetcher<W> {
             }
             let is_trusted = is_trusted(&self.table, peer, now);
             trusted_count += usize::from(is_trusted);
-            if is_trusted && holds == Holds::Claims && !is_full {
+            // One that has just died would use up the only request, and another timeout with it.
+            let is_doubtful = self.is_probe_due && !self.table.is_live(peer, now);
+            if is_trusted && holds == Holds::Claims && !is_full && !is_doubtful {
                 claimants.push(peer);
             }
             let delay = if is_trusted { score.delay.unwrap_or(untried) } else { ASK_TIME_MAX };
             let cost = delay.max(age) * (count + 1);
-            offers.push((cost, holds, self.lots.random::<u32>(), peer, is_full));
+            offers.push((is_doubtful, cost, holds, self.lots.random::<u32>(), peer, is_full));
         }
         // If only a third claim it, the lot would fall on a cheat every time.
         if now >= self.lot_at && 3 * claimants.len() > trusted_count {
@@ -292,6 +295,24 @@ impl<W> Fetcher<W> {
             self.delays.truncate(DELAYS_KEPT - 1);
             self.delays.push_front(took);
             self.window = (self.window + usize::from(took < QUEUED)).min(self.window_max);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_only_request_after_a_timeout_does_not_go_to_a_peer_that_has_just_died() {
+        let (peers, at) = (Peers::new(1..=2, |_, _, _| async { None }), Instant::from_ms);
+        let mut fetcher = Fetcher::new(&peers, 4, at(0));
+        peers.table().handle_heard(1, at(0));
+        fetcher.handle_sent(2, (), at(0));
+        peers.table().handle_heard(2, at(5_000));
+        assert!(fetcher.poll_overdue(at(5_000)).is_some());
+        for ms in 5_200..5_220 {
+            assert_eq!(fetcher.choose(|_| Holds::Claims, at(ms)), Some(2));
         }
     }
 }
