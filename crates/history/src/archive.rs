@@ -3,23 +3,32 @@
 use crate::segment::{self, CHAPTER_TICKS, Frame, SEGMENT_BYTES_MAX, Span};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future, stream};
-use hollowmere_protocol::{Epoch, Founding, Handover, HandoverError, Hash, Tick, decode, encode};
-use object_store::{
-    ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, local::LocalFileSystem, memory::InMemory,
-    path::Path, prefix::PrefixStore,
+use hollowmere_protocol::{
+    Domain, Epoch, Founding, Handover, HandoverError, Hash, Tick, decode, encode,
 };
-use std::collections::{BTreeSet, VecDeque};
+use object_store::{
+    ObjectMeta, ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, local::LocalFileSystem,
+    memory::InMemory, path::Path, prefix::PrefixStore,
+};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::os::unix::fs::MetadataExt;
 use std::pin::pin;
 use std::sync::Arc;
+use std::{fs, io};
 use tokio::{runtime, sync::Mutex};
 
 const CHAPTERS_CACHED: usize = 8;
-/// Those of the reads, and one each for sealing, mending, finding copies, the scrub and making room.
-const THREADS_MAX: usize = crate::ARCHIVE_READS_MAX + 5;
+/// Those of the reads, and one each for sealing, mending, finding copies, the scrub, surveys, proofs
+/// and making room.
+const THREADS_MAX: usize = crate::ARCHIVE_READS_MAX + 7;
+pub(crate) const STAMP: Domain = Domain::named("hollowmere/stamp");
+
+/// Tells a file from any other that has its name before or after it, and from itself once it is written to.
+pub(crate) type Stamp = Hash;
 
 /// Where sealed history is kept.
 #[derive(Clone, Debug)]
-pub struct Archive(Arc<dyn ObjectStore>, Arc<Pool>);
+pub struct Archive(Arc<dyn ObjectStore>, Arc<Pool>, Option<Arc<std::path::Path>>);
 
 /// A folder's own threads. A call that hangs keeps its thread even when its caller is gone, as after
 /// each restart from a disk's error, so it must not take one of those that sync votes.
@@ -41,6 +50,16 @@ impl Pool {
             call.as_mut().poll(waker)
         })
         .await
+    }
+
+    async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        match self.0.as_ref().filter(|_| runtime::Handle::try_current().is_ok()) {
+            Some(pool) => pool.spawn_blocking(work).await?,
+            None => work(),
+        }
     }
 }
 
@@ -83,11 +102,12 @@ impl Archive {
     pub fn folder(path: &std::path::Path) -> Result<Self, ArchiveError> {
         let mut pool = runtime::Builder::new_current_thread();
         pool.max_blocking_threads(THREADS_MAX).thread_name("archive");
-        let pool = std::fs::create_dir_all(path)
-            .and_then(|()| pool.build())
+        let (root, pool) = fs::create_dir_all(path)
+            .and_then(|()| Ok((path.canonicalize()?, pool.build()?)))
             .map_err(|error| ArchiveError::Folder(path.display().to_string(), error))?;
         let pool = Arc::new(Pool(Some(pool)));
-        Ok(Self(Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)), pool))
+        let store = LocalFileSystem::new_with_prefix(path)?.with_fsync(true);
+        Ok(Self(Arc::new(store), pool, Some(root.into())))
     }
 
     /// For the simulator. Clones share their contents.
@@ -96,7 +116,7 @@ impl Archive {
     }
 
     pub fn new(store: impl ObjectStore) -> Self {
-        Self(Arc::new(store), Arc::default())
+        Self(Arc::new(store), Arc::default(), None)
     }
 
     /// Learns the hand-overs that it holds, up to the first that is missing or damaged.
@@ -123,6 +143,8 @@ impl Archive {
 pub(crate) struct WorldArchive {
     store: Arc<dyn ObjectStore>,
     pool: Arc<Pool>,
+    /// `None` unless the archive is a folder.
+    root: Option<Arc<std::path::Path>>,
     world: Hash,
     /// The listings used last. Locked while listing, so that none misses a segment put meanwhile.
     chapters: Mutex<VecDeque<(u64, BTreeSet<Span>)>>,
@@ -133,6 +155,7 @@ impl WorldArchive {
         Self {
             store: archive.0.clone(),
             pool: archive.1.clone(),
+            root: archive.2.clone(),
             world,
             chapters: Mutex::default(),
         }
@@ -144,6 +167,13 @@ impl WorldArchive {
 
     /// In no order.
     pub fn list(&self, chapter: Option<u64>) -> impl Stream<Item = Result<Span, ArchiveError>> {
+        self.list_objects(chapter).map_ok(|(span, _)| span)
+    }
+
+    fn list_objects(
+        &self,
+        chapter: Option<u64>,
+    ) -> impl Stream<Item = Result<(Span, ObjectMeta), ArchiveError>> {
         let folder = chapter.map(|chapter| Path::from(format!("{chapter:08}")));
         let mut objects = {
             let _entered = self.pool.enter();
@@ -154,8 +184,54 @@ impl WorldArchive {
             objects.poll_next_unpin(waker)
         });
         objects.err_into().try_filter_map(|object| {
-            future::ok(Span::from_path(object.location.as_ref(), &self.world))
+            let span = Span::from_path(object.location.as_ref(), &self.world);
+            future::ok(span.map(|span| (span, object)))
         })
+    }
+
+    /// A chapter's segments as they are now.
+    pub async fn stamps(&self, chapter: u64) -> Result<BTreeMap<Span, Stamp>, ArchiveError> {
+        let objects: Vec<_> = self.list_objects(Some(chapter)).try_collect().await?;
+        if self.root.is_none() {
+            return Ok(objects.iter().map(|(span, it)| (*span, stamp_of_object(it))).collect());
+        }
+        let stamp_all = |root: &std::path::Path| {
+            let stamp = |(span, object): (Span, ObjectMeta)| {
+                Some(stamp_of_file(root, &object.location).transpose()?.map(|it| (span, it)))
+            };
+            objects.into_iter().filter_map(stamp).collect()
+        };
+        self.in_folder(stamp_all).await
+    }
+
+    /// Does nothing unless the archive is a folder.
+    async fn in_folder<T: Default + Send + 'static>(
+        &self,
+        work: impl FnOnce(&std::path::Path) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, ArchiveError> {
+        let Some(root) = &self.root else { return Ok(T::default()) };
+        let folder = root.clone();
+        let done = self.pool.blocking(move || work(&folder)).await;
+        done.map_err(|error| ArchiveError::Folder(root.display().to_string(), error))
+    }
+
+    /// What somebody else has put into a folder may be in the cache alone, and so may its name.
+    async fn sync(&self, path: &Path) -> Result<(), ArchiveError> {
+        let path = path.clone();
+        self.in_folder(move |root| {
+            let file = root.join(path.as_ref());
+            file.ancestors().take(3).try_for_each(|it| fs::File::open(it)?.sync_all())
+        })
+        .await
+    }
+
+    /// For a segment that was read as these bytes. After a failed sync no later one would write them.
+    pub async fn make_durable(&self, span: Span, bytes: Bytes) -> Result<(), ArchiveError> {
+        let path = self.path(span);
+        if self.sync(&path).await.is_err() {
+            self.pool.run(self.store.put(&path, bytes.into())).await?;
+        }
+        Ok(())
     }
 
     pub async fn chapters(&self) -> Result<BTreeSet<u64>, ArchiveError> {
@@ -188,11 +264,15 @@ impl WorldArchive {
     }
 
     async fn read_object(&self, path: &Path) -> Result<Bytes, ArchiveError> {
+        Ok(self.get(path).await?.map(|(_, bytes)| bytes).unwrap_or_default())
+    }
+
+    async fn get(&self, path: &Path) -> Result<Option<(ObjectMeta, Bytes)>, ArchiveError> {
         match self.pool.run(self.store.get(path)).await {
             Ok(object) if object.meta.size <= SEGMENT_BYTES_MAX => {
-                Ok(self.pool.run(object.bytes()).await?)
+                Ok(Some((object.meta.clone(), self.pool.run(object.bytes()).await?)))
             }
-            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(Bytes::new()),
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(error.into()),
         }
     }
@@ -220,15 +300,27 @@ impl WorldArchive {
         Ok(self.pool.run(self.store.get_range(&path, start..end)).await?)
     }
 
-    /// Succeeds only once the very same bytes were read back.
-    async fn put_object(&self, path: Path, bytes: Bytes) -> Result<(), ArchiveError> {
-        if !self.read_object(&path).await.is_ok_and(|old| old == bytes) {
-            self.pool.run(self.store.put(&path, bytes.clone().into())).await?;
-            if self.read_object(&path).await? != bytes {
-                return Err(ArchiveError::ReadBack(path.into()));
-            }
+    /// Succeeds only once the very same bytes were synced and read back.
+    async fn put_object(&self, path: Path, bytes: Bytes) -> Result<Stamp, ArchiveError> {
+        if let Ok(Some(stamp)) = self.stamp_if_equal(&path, &bytes).await
+            && self.sync(&path).await.is_ok()
+        {
+            return Ok(stamp);
         }
-        Ok(())
+        self.pool.run(self.store.put(&path, bytes.clone().into())).await?;
+        self.stamp_if_equal(&path, &bytes).await?.ok_or_else(|| ArchiveError::ReadBack(path.into()))
+    }
+
+    async fn stamp_if_equal(
+        &self,
+        path: &Path,
+        bytes: &Bytes,
+    ) -> Result<Option<Stamp>, ArchiveError> {
+        // Before the read, so that the stamp is void if the file changes meanwhile.
+        let name = path.clone();
+        let of_file = self.in_folder(move |root| stamp_of_file(root, &name)).await?;
+        let equal = self.get(path).await?.filter(|(_, read)| read == bytes);
+        Ok(equal.map(|(object, _)| of_file.unwrap_or_else(|| stamp_of_object(&object))))
     }
 
     /// Each has an object of its own, so that a witness that knows few of them destroys none.
@@ -238,16 +330,16 @@ impl WorldArchive {
 
     pub async fn put_handover(&self, handover: &Handover) -> Result<(), ArchiveError> {
         let path = self.handover_path(handover.certificate.header.epoch.next());
-        self.put_object(path, encode(handover).into()).await
+        self.put_object(path, encode(handover).into()).await.map(drop)
     }
 
-    pub async fn put(&self, span: Span, bytes: Bytes) -> Result<(), ArchiveError> {
-        self.put_object(self.path(span), bytes).await?;
+    pub async fn put(&self, span: Span, bytes: Bytes) -> Result<Stamp, ArchiveError> {
+        let stamp = self.put_object(self.path(span), bytes).await?;
         let mut chapters = self.chapters.lock().await;
         if let Some((_, spans)) = chapters.iter_mut().find(|(it, _)| *it == span.chapter()) {
             spans.insert(span);
         }
-        Ok(())
+        Ok(stamp)
     }
 
     pub async fn delete(&self, span: Span) -> Result<(), ArchiveError> {
@@ -258,6 +350,23 @@ impl WorldArchive {
         self.forget_listings().await;
         Ok(())
     }
+}
+
+/// An object never changes under its tag. Its time stands in where a store gives no tags.
+fn stamp_of_object(object: &ObjectMeta) -> Stamp {
+    let tag = object.e_tag.as_deref().map(|tag| tag.trim_matches('"'));
+    let time = tag.is_none().then(|| object.last_modified.timestamp());
+    STAMP.hash(&encode(&(object.location.as_ref(), object.size, tag, time)))
+}
+
+/// A copy can keep a file's inode, size and time of modification, but not its time of change.
+fn stamp_of_file(root: &std::path::Path, path: &Path) -> io::Result<Option<Stamp>> {
+    let file = match fs::metadata(root.join(path.as_ref())) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => file?,
+    };
+    let times = [file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec()];
+    Ok(Some(STAMP.hash(&encode(&(path.as_ref(), file.ino(), file.len(), times)))))
 }
 
 /// Cuts frames into segments: at a gap, at a chapter's end, and when one is full.

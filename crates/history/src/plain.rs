@@ -155,7 +155,7 @@ impl Writer {
 
     async fn push_frame(&mut self, frame: Frame) -> Result<(), ArchiveError> {
         let Some((span, bytes)) = self.builder.push(frame) else { return Ok(()) };
-        self.archive.put(span, bytes).await
+        self.archive.put(span, bytes).await.map(drop)
     }
 
     pub async fn finish(mut self) -> Result<(), ArchiveError> {
@@ -163,6 +163,6 @@ impl Writer {
             self.archive.put_handover(handover).await?;
         }
         let Some((span, bytes)) = self.builder.finish() else { return Ok(()) };
-        self.archive.put(span, bytes).await
+        self.archive.put(span, bytes).await.map(drop)
     }
 }

@@ -64,7 +64,7 @@ impl Shared {
                 self.tasks.timeout(WAIT_MAX, arrived).await;
             }
             if (request.from, request.count) == (Tick(0), 0) {
-                answer.records = vec![encode(&self.whole_through()).into()];
+                answer.records = vec![encode(&self.whole_through().await).into()];
             } else if request.from <= *newest.borrow() {
                 (answer, read_bytes) = match request.count {
                     0 => self.first_held(request.from).await,
