@@ -77,6 +77,8 @@ pub enum ArchiveError {
     Store(#[from] object_store::Error),
     #[error("cannot use the folder {0}: {1}")]
     Folder(String, std::io::Error),
+    #[error("cannot read {0}: {1}")]
+    File(String, std::io::Error),
     #[error("{0} is neither a folder nor an s3://bucket/prefix")]
     Location(String),
     #[error("{0} was not read back as it was written")]

@@ -120,16 +120,26 @@ pub async fn read_log(folder: &Path, founding: &Founding) -> Result<Archive, Arc
     Ok(archive)
 }
 
-/// The same into any archive. A segment that it has already is left as it is.
+/// The same into any archive. A segment that it has already is left as it is. A file that cannot be
+/// read is an error, once all others are copied.
 pub async fn copy_log(
     folder: &Path,
     founding: &Founding,
     archive: &Archive,
 ) -> Result<(), ArchiveError> {
     let failed = |error| ArchiveError::Folder(folder.display().to_string(), error);
+    let mut result = Ok(());
     for file in std::fs::read_dir(folder).map_err(failed)? {
-        // One that was pruned meanwhile is in the witness's archive.
-        let Ok(bytes) = std::fs::read(file.map_err(failed)?.path()) else { continue };
+        let path = file.map_err(failed)?.path();
+        let bytes = match std::fs::read(&path) {
+            Ok(bytes) => bytes,
+            // One that was pruned meanwhile is in the witness's archive.
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => continue,
+            Err(error) => {
+                result = Err(ArchiveError::File(path.display().to_string(), error));
+                continue;
+            }
+        };
         let mut writer = archive.write(founding);
         // The runtime's own header is stepped over like damage.
         for (_, frame) in segment::scan(&bytes.into(), 0, founding) {
@@ -137,7 +147,7 @@ pub async fn copy_log(
         }
         writer.finish().await?;
     }
-    Ok(())
+    result
 }
 
 /// Writes what it is given, unchecked. Nothing is safe until [`Writer::finish`].

@@ -4,6 +4,7 @@ use commonware_runtime::{Blob, Metrics, ReadOptions, Spawner, Storage, WriteOpti
 use commonware_utils::probability;
 use hollowmere_history::Draft;
 use hollowmere_protocol::{Domain, encode};
+use object_store::ObjectStoreExt;
 use rand::RngExt;
 
 /// Runs `story` on an open history, then ends its tasks as a witness does.
@@ -265,4 +266,45 @@ fn a_file_that_stays_unreadable_goes_only_when_every_tick_that_it_may_hold_is_he
             }
         });
     }
+}
+
+#[test]
+fn a_file_that_stays_unreadable_does_not_go_for_half_a_copy_of_its_ticks() {
+    let chain = Chain::new(1_500, |_| 0);
+    simulate(|context| async move {
+        life(&context, &chain, async |chain, history| chain.append(&history, 1..=50).await).await;
+        let archive = Archive::memory();
+        let path =
+            format!("00000000/{:012}-{:012}.{:.8}.ticks", 1, 50, chain.committee.founding.id());
+        archive.store().put(&path.into(), vec![0; 100].into()).await.unwrap();
+        context.storage_fault_config().write().read_rate = Some(probability!(1.0));
+        let history = chain.open(&context, "history", &archive).await;
+        context.storage_fault_config().write().read_rate = None;
+        history.mend_from(&peers_of(&[]));
+        seconds(&context, 1).await;
+        chain.append(&history, 51..=1_500).await;
+        seconds(&context, 25).await;
+        let name = 0u64.to_be_bytes().to_vec();
+        assert!(context.scan("history").await.unwrap().contains(&name), "the last copy is gone");
+    });
+}
+
+#[test]
+fn a_copy_of_the_log_passes_over_a_pruned_file_but_tells_of_an_unreadable_one() {
+    let (chain, folder) = (Chain::new(1, |_| 1), tempfile::tempdir().unwrap());
+    let founding = &chain.committee.founding;
+    let copy = || {
+        futures::executor::block_on(async {
+            let archive = Archive::memory();
+            let copied = hollowmere_history::copy_log(folder.path(), founding, &archive).await;
+            assert_eq!(archive.read(founding, Tick(1)).newest().await.unwrap(), Tick(1));
+            copied
+        })
+    };
+    std::fs::write(folder.path().join("sound"), frame_of(&encode(&*chain.at(1)))).unwrap();
+    std::os::unix::fs::symlink("gone", folder.path().join("pruned")).unwrap();
+    copy().unwrap();
+    // A read of this gives EIO.
+    std::os::unix::fs::symlink("/proc/self/mem", folder.path().join("bad-sector")).unwrap();
+    assert!(copy().is_err_and(|error| error.to_string().contains("bad-sector")));
 }

@@ -5,7 +5,11 @@
 
 use std::{
     fs,
-    io::{self, Write},
+    io::{
+        self,
+        ErrorKind::{NotADirectory, NotFound},
+        Write,
+    },
     panic,
     path::{Path, PathBuf},
     process, thread,
@@ -28,15 +32,17 @@ pub fn file_in(log_folder: &Path) -> PathBuf {
 
 pub fn refuse_to_start_after_one(log_folder: &Path) -> anyhow::Result<()> {
     let file = file_in(log_folder);
-    if let Ok(text) = fs::read(&file) {
-        bail!(
-            "a bug stopped this node ({}); report it, install a build that fixes it, and then \
-             delete {}",
-            String::from_utf8_lossy(&text).replace('\n', " "),
-            file.display()
-        );
-    }
-    Ok(())
+    let text = match fs::read(&file) {
+        Ok(text) => String::from_utf8_lossy(&text).replace('\n', " "),
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => return Ok(()),
+        Err(error) if file.symlink_metadata().is_ok() => format!("its note is unreadable: {error}"),
+        Err(error) => bail!("cannot use the folder {}: {error}", log_folder.display()),
+    };
+    bail!(
+        "a bug stopped this node ({text}); report it, install a build that fixes it, and then \
+         delete {}",
+        file.display()
+    )
 }
 
 pub fn stop_at_the_first(log_folder: &Path) {

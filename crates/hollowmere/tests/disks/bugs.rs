@@ -94,6 +94,15 @@ async fn a_failed_assertion_stops_the_process_until_the_operator_has_seen_it() {
 }
 
 #[test]
+fn a_note_that_cannot_be_read_stops_the_start_all_the_same() {
+    let folder = tempfile::tempdir().unwrap();
+    bugs::refuse_to_start_after_one(folder.path()).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", bugs::file_in(folder.path())).unwrap();
+    let refusal = bugs::refuse_to_start_after_one(folder.path()).unwrap_err();
+    assert!(refusal.to_string().contains("a bug stopped this node"), "{refusal}");
+}
+
+#[test]
 fn the_note_of_a_bug_is_synced_before_the_process_ends() {
     if let Ok(folder) = std::env::var(ARGUMENTS) {
         bugs::stop_at_the_first(folder.as_ref());
