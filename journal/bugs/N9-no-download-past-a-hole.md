@@ -1,25 +1,26 @@
 # N9: in a halt, nobody downloaded past a record whose every copy was destroyed
 
-**Partly fixed.** The halt stays if no more than a third run on a state beyond the hole, and the tick cannot be attested again.
+**Partly fixed.** The halt stays if the tick's batches are gone too, while witnesses run on a state before the hole and no more than a third on one beyond it. Nothing is lost by that halt.
 
 **How it showed.** All four witnesses were stopped. One of the last 128 records was damaged in every log, and two state folders were emptied.
-Those two witnesses stayed in their download, and the world stayed halted, although the other two had whole states.
+Those two witnesses stayed in their download, and the world stayed halted, although the other two had whole states. So it did if every state was beyond the last sound record.
+The first fix then lost data: if the one honest copy was damaged and cheats withheld theirs, the others passed the tick and dropped its batches, the last trace of its actions.
 
 **Cause.** Since the fix of [S1](S1-skipped-ticks.md), a witness takes a state only if it has the records up to it, or knows a certificate 128 ticks later. A halted world makes no later certificate.
 
-**Fix.** That every peer lacks a record is not enough: in S1 the honest ones lack it truthfully, and the cheat lies. So more than a third must also report that they have saved its tick.
-One of those is honest, and reports that only once it has passed the tick, so a disk has really lost the record. A downloader then passes it once all peers say that they lack it, or a quorum has for 60 s.
-Nothing is deleted at a holder that was absent, and the hole is filled from it when it returns.
+**Fix.** That every peer lacks a record is not enough: in S1 the honest ones lack it truthfully, and the cheat lies. So more than a third must also report that they have saved its tick, or the witness's own state must be beyond it.
+Either shows that a disk has really lost the record. A downloader then gives it up once all peers lack it, or a quorum has for 60 s. By its own state it does so only while no older state is to be had, from which the tick could be attested again.
+Before it passes the tick, it gets the batches from its log or its peers, and writes the tick's inputs to its archive. If it finds none, it waits until every peer has answered for 8 s. Nothing is deleted at a holder, and the hole is filled from one that returns.
 
-**What was tried.** For the rest, only on paper: to count offered states, or later records, in place of saved ticks. Both also occur while the tick can still be attested again from its batches,
-which passing it would drop. That is S1's variant of a state that outlived its log.
+**What was tried.** For the rest, only on paper: a running witness that no peer gives the next tick's batches would have to look for a later certified state, and leave its own for a download.
+That is safe only if every witness answers, since an absent one may have the last batches and the later state may be a cheat's. It was not built.
 
-**Cost.** A download that is stuck for 4 s asks every peer whether it has one record, every 4 s. History keeps the hole, and `history_missing_ticks` shows it.
+**Cost.** A download that is stuck for 4 s asks every peer whether it has one record, and for its states, every 4 s. History keeps the hole, and `history_missing_ticks` shows it. The inputs lie in `inputs/` in the archive, where no command reads them yet.
+The world stays halted while the downloaders' archives fail, and also while nobody present has the batches and a witness is absent, or silent. Without batches each run of 16 ticks takes 8 s.
 
-**Attack.** The 60 s ran on while their conditions did not hold. So beside one cheat, a holder that had been down for a minute was passed in the second of its return, while it offered the record. The wait now begins anew.
-By reading, each question also drew the whole record from every holder, 145 MB at the peak, so a slow copy would have got slower. Now only a tick's number comes back.
-It remains that the rule proves one honest copy, not several: if that one is damaged or cannot be had for 60 s, and cheats withhold theirs, the others drop the tick's batches and go on with a hole.
+**Attack.** The 60 s ran on while their conditions did not hold, and a holder that came back at their end got none of them. They now begin anew in both cases, so each cheat can add 60 s once.
+Each question also drew the whole record from every holder, 145 MB at the peak. Now only a tick's number comes back.
 
-**Tests.** `a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damaged`, on real processes, `a_record_is_given_up_only_if_an_honest_peer_has_saved_its_tick_and_a_quorum_lacks_it`,
-and `the_wait_for_a_holder_begins_anew_when_it_reports_again_and_asks_for_no_records`.
-`a_halted_world_goes_on_although_every_state_is_beyond_the_last_sound_record` is expected to fail.
+**Tests.** On real processes, `a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damaged`, `…_every_state_is_beyond_the_last_sound_record` and `the_inputs_of_a_tick_whose_record_is_given_up_are_kept`.
+In `witness`, `a_destroyed_ticks_batches_stay_until_its_inputs_are_archived_or_all_were_asked_in_vain`, and the first five tests of `feeds/tests.rs`.
+`a_halted_world_goes_on_although_one_state_is_left_beyond_a_tick_without_record_or_batches` is expected to fail.

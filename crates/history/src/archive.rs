@@ -335,6 +335,11 @@ impl WorldArchive {
         self.put_object(path, encode(handover).into()).await.map(drop)
     }
 
+    pub async fn put_inputs(&self, tick: Tick, inputs: Bytes) -> Result<(), ArchiveError> {
+        let path = format!("inputs/{tick:012}.{:.8}.inputs", self.world);
+        self.put_object(path.into(), inputs).await.map(drop)
+    }
+
     pub async fn put(&self, span: Span, bytes: Bytes) -> Result<Stamp, ArchiveError> {
         let stamp = self.put_object(self.path(span), bytes).await?;
         let mut chapters = self.chapters.lock().await;

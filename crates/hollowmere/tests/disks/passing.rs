@@ -8,7 +8,8 @@ use std::{
 };
 
 use hollowmere::node::folder::files_in;
-use hollowmere_protocol::{Tick, encode};
+use hollowmere_history::read_log;
+use hollowmere_protocol::{Inputs, Tick, decode, encode};
 use hollowmere_state::{self as state, Opened, Store, Threads};
 use hollowmere_witness::{PhaseLabel, Status};
 use tokio::time::{sleep, timeout};
@@ -17,6 +18,9 @@ use crate::{
     players::Players,
     world::{WITNESSES, World, until},
 };
+
+/// The storage library's, at the start of each file of a log.
+const HEADER_BYTES: usize = 4096;
 
 /// The tick of a stopped node's state, if that is whole.
 fn state_tick(world: &World, id: usize) -> Option<Tick> {
@@ -173,9 +177,8 @@ async fn a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damage
     timeout(Duration::from_secs(20), recovers).await.expect("nobody downloads past the hole");
 }
 
-/// Known issue N9. Every state has outlived its history, so no witness runs or reports a saved tick.
+/// Every state has outlived its history, so no witness runs or reports a saved tick.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "nobody downloads past the hole")]
 async fn a_halted_world_goes_on_although_every_state_is_beyond_the_last_sound_record() {
     let mut world = stopped_world(800).await;
     let (oldest, due) = (
@@ -183,6 +186,82 @@ async fn a_halted_world_goes_on_although_every_state_is_beyond_the_last_sound_re
         world.founding.tick_at(SystemTime::now()),
     );
     oldest.through(due).for_each(|tick| destroy_record(&world, tick));
+    WITNESSES.for_each(|id| world.start(id));
+    let recovered = timeout(Duration::from_secs(20), signs_again(&world, 2)).await;
+    recovered.expect("nobody downloads past the hole");
+}
+
+/// What players did in the tick is then in the batches alone, which go once the tick is passed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_inputs_of_a_tick_whose_record_is_given_up_are_kept() {
+    let mut world = World::found(100, 600, 0);
+    world.start_all().await;
+    let players = Players::start(&world.founding, world.urls(WITNESSES), 0..8);
+    let last = players.finish().await.last_tick();
+    let saved = async |world: &World| Some(world.nodes[0].report().await?.status.saved);
+    until("a checkpoint", async || saved(&world).await.filter(|it| *it > last + 40)).await;
+    WITNESSES.for_each(|id| world.kill(id));
+    let log = files_in(&world.nodes[0].folder.join("data/log")).join("history");
+    let log = read_log(&log, &world.founding).await.unwrap();
+    let (mut records, mut newest) = (log.read(&world.founding, Tick(1)), None);
+    while let Some(record) = records.next().await.unwrap() {
+        newest = Some(record).filter(|it| it.inputs.iter().count() > 0).or(newest);
+    }
+    let record = newest.unwrap();
+
+    destroy_record(&world, record.tick());
+    for id in [2, 3] {
+        fs::remove_dir_all(world.nodes[id].folder.join("data/state")).unwrap();
+    }
+    WITNESSES.for_each(|id| world.start(id));
+    signs_again(&world, 2).await;
+    let kept = world.nodes[2..4].iter().flat_map(|node| node.files("archive/inputs"));
+    let mut kept = kept.map(|file| decode::<Inputs>(&fs::read(file).unwrap()).unwrap());
+    assert!(kept.any(|inputs| inputs == record.inputs), "the tick's actions are lost");
+}
+
+/// Zeroes the checksum of each cut in the logs that pruning up to this tick would have dropped, and
+/// returns the last tick of the oldest that stays.
+fn drop_cuts_before(world: &World, tick: Tick) -> Tick {
+    // An entry has a length and a checksum. A cut's then has the kind 1, its parent and its last tick.
+    let cuts_in = |bytes: &[u8]| {
+        let (mut cuts, mut at) = (Vec::new(), HEADER_BYTES);
+        while let Some(Ok(length)) = bytes.get(at..at + 4).map(decode::<u32>) {
+            if let Some([1, cut @ ..]) = bytes.get(at + 12..at + 53) {
+                cuts.push((at, decode::<Tick>(&cut[32..]).unwrap()));
+            }
+            at += 12 + length as usize;
+        }
+        cuts
+    };
+    let logs = world.nodes[WITNESSES].iter().flat_map(|node| node.files("log/files/lanes"));
+    let logs = Vec::from_iter(logs.map(|file| (fs::read(&file).unwrap(), file)));
+    let closed = logs.iter().flat_map(|(bytes, _)| cuts_in(bytes)).map(|(_, closed)| closed);
+    let floor = closed.filter(|&closed| closed <= tick).max().unwrap();
+    for (mut bytes, file) in logs {
+        for (at, _) in cuts_in(&bytes).into_iter().filter(|&(_, closed)| closed < floor) {
+            bytes[at + 4..at + 12].fill(0);
+        }
+        fs::write(file, bytes).unwrap();
+    }
+    floor
+}
+
+/// Known issue N9. Three witnesses replay up to the hole, and have nothing to attest its tick from.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "nobody downloads past the hole")]
+async fn a_halted_world_goes_on_although_one_state_is_left_beyond_a_tick_without_record_or_batches()
+{
+    let mut world = stopped_world(800).await;
+    let hole = drop_cuts_before(&world, state_tick(&world, 0).unwrap());
+    hole.through(world.founding.tick_at(SystemTime::now()))
+        .for_each(|it| destroy_record(&world, it));
+    for node in &world.nodes[1..4] {
+        let files = files_in(&node.folder.join("data/state"));
+        fs::remove_dir_all(&files).unwrap();
+        let disk = Arc::new(state::Folder::open(files).unwrap());
+        hollowmere_testing::found(&world.founding.world, Some(disk), &Threads::ONE).unwrap();
+    }
     WITNESSES.for_each(|id| world.start(id));
     let recovered = timeout(Duration::from_secs(20), signs_again(&world, 2)).await;
     recovered.expect("nobody downloads past the hole");

@@ -11,10 +11,10 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner};
 use hollowmere_host::{Budget, Tasks};
 use hollowmere_network::{Peers, Topic};
-use hollowmere_protocol::{Certified, Founding, WitnessId, decode, encode};
+use hollowmere_protocol::{Certified, Founding, Tick, WitnessId, decode, encode};
 use hollowmere_state::{
     Snapshot, Store, Threads, World,
-    catch_up::{Request, Shelf},
+    catch_up::{Answer, Request, Shelf},
 };
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
@@ -30,6 +30,13 @@ const REQUEST_BYTES_MAX: usize = 64 << 10;
 const COST_PER_REQUEST_BYTE: usize = 4;
 /// How often the memory that pinned snapshots keep is measured.
 const WEIGH_TICKS: u64 = 16;
+
+/// The states that a peer says it has. One that is not ready says nothing. The caller sets a time limit.
+pub(crate) async fn offer_of(peers: &Peers, peer: WitnessId) -> Option<Vec<Tick>> {
+    let request = encode(&Request::Ticks { keep: None }).into();
+    let answer = decode(&peers.ask(peer, Topic::Snapshot, request).await?);
+    if let Ok(Answer::Ticks(ticks)) = answer { Some(ticks) } else { None }
+}
 
 #[derive(Clone)]
 pub struct Snapshots(Arc<Shared>);

@@ -7,6 +7,7 @@ use commonware_runtime::{
 use futures::FutureExt;
 use hollowmere_history::Archive;
 use hollowmere_protocol::{Header, Inputs, Receipts, encode};
+use hollowmere_state::catch_up::Answer;
 use hollowmere_testing::TestCommittee;
 use std::future::pending;
 
@@ -115,6 +116,102 @@ fn the_wait_for_a_holder_begins_anew_when_it_reports_again_and_asks_for_no_recor
         let largest = std::iter::from_fn(|| answered.try_recv().ok()).max().unwrap();
         assert!(largest < 32, "an answer of {largest} bytes");
     });
+}
+
+/// Peer 2 may have the only batches of tick 1, and is back after 200 s.
+#[test]
+fn batches_count_as_lost_only_once_every_peer_has_had_time_to_give_them() {
+    deterministic::Runner::default().start(|context| async move {
+        let committee = TestCommittee::of(4);
+        let lacking = history_of(&context, &committee, "lacking", [2]).await;
+        let (clock, back_at) =
+            (Arc::new(context.child("clock")), context.current() + Duration::from_secs(200));
+        let peers = Peers::new(0..3, move |peer, _, request| {
+            let (history, is_down) = (lacking.clone(), peer == 2 && clock.current() < back_at);
+            async move { Some(if is_down { pending().await } else { history.answer(request).await }) }
+        });
+        let (passable, (out, mut events)) =
+            (watch::Sender::new(Tick(0)), mpsc::unbounded_channel());
+        let (asked, passable) = ((committee.founding.clone(), peers.clone()), passable.subscribe());
+        context.child("holes").spawn(|context| destroyed(context, asked, passable, out));
+        for second in 0..240 {
+            (0..2).for_each(|it| peers.table().handle_report(it, Tick(2), time::instant(&context)));
+            context.sleep(Duration::from_secs(1)).await;
+            if let Ok(Event::Destroyed { has_asked_all: true, .. }) = events.try_recv() {
+                return assert!(second >= 208, "after {second} s");
+            }
+        }
+        panic!("the halt stays");
+    });
+}
+
+/// Peers 0 and 1 report the tick and lack it throughout. Peer 2 holds it, and is back after 55 s.
+#[test]
+fn a_holder_that_comes_back_late_gets_the_whole_wait() {
+    deterministic::Runner::default().start(|context| async move {
+        let committee = TestCommittee::of(4);
+        let lacking = history_of(&context, &committee, "lacking", [2]).await;
+        let holding = history_of(&context, &committee, "holding", [1, 2]).await;
+        let (clock, back_at) =
+            (Arc::new(context.child("clock")), context.current() + Duration::from_secs(55));
+        let peers = Peers::new(0..3, move |peer, _, request| {
+            let history = if peer == 2 { &holding } else { &lacking }.clone();
+            let is_down = peer == 2 && clock.current() < back_at;
+            async move { Some(if is_down { pending().await } else { history.answer(request).await }) }
+        });
+        let (passable, (out, mut events)) =
+            (watch::Sender::new(Tick(0)), mpsc::unbounded_channel());
+        let (asked, passable) = ((committee.founding.clone(), peers.clone()), passable.subscribe());
+        context.child("holes").spawn(|context| destroyed(context, asked, passable, out));
+        for second in 0..115 {
+            (0..2).for_each(|it| peers.table().handle_report(it, Tick(2), time::instant(&context)));
+            context.sleep(Duration::from_secs(1)).await;
+            assert!(events.try_recv().is_err(), "given up after {second} s");
+        }
+    });
+}
+
+/// After how many seconds a witness with a state of tick 9 gives up tick 5, which no peer has.
+/// Each peer offers these states, or is absent.
+fn stranded_for(offers: [Option<&'static [u64]>; 3], served: Option<Tick>) -> Option<u64> {
+    deterministic::Runner::default().start(|context| async move {
+        let committee = TestCommittee::of(4);
+        let history = history_of(&context, &committee, "lacking", 1..=4).await;
+        let peers = Peers::new(0..3, move |peer, topic, request| {
+            let history = history.clone();
+            async move {
+                let Some(offer) = offers[usize::from(peer)] else { return pending().await };
+                let offer = Answer::Ticks(offer.iter().copied().map(Tick).collect());
+                let is_offer = matches!(topic, Topic::Snapshot);
+                Some(if is_offer { encode(&offer).into() } else { history.answer(request).await })
+            }
+        });
+        let (passable, (out, mut events)) =
+            (watch::Sender::new(Tick(4)), mpsc::unbounded_channel());
+        let (asked, ticks) =
+            ((committee.founding, peers), (Tick(0)..=Tick(9), passable.subscribe()));
+        context.child("holes").spawn(move |it| stranded(it, asked, ticks, move || served, out));
+        for second in 0..200 {
+            context.sleep(Duration::from_secs(1)).await;
+            if events.try_recv().is_ok() {
+                return Some(second);
+            }
+        }
+        None
+    })
+}
+
+#[test]
+fn a_state_beyond_a_destroyed_record_is_gone_on_from_only_if_no_older_one_is_to_be_had() {
+    let [beyond, older, none]: [Option<&[u64]>; 3] = [Some(&[7]), Some(&[7, 4]), Some(&[])];
+    assert!(matches!(stranded_for([beyond, none, none], None), Some(4..=6)));
+    assert!(matches!(stranded_for([beyond, beyond, None], None), Some(60..=80)));
+    assert!(matches!(stranded_for([beyond, beyond, older], None), Some(60..=80)));
+    assert_eq!(stranded_for([beyond, beyond, older], Some(Tick(4))), None);
+    // The one may be a cheat, and the absent one may have the tick's batches.
+    assert_eq!(stranded_for([beyond, none, None], None), None);
+    assert_eq!(stranded_for([beyond, older, older], None), None);
+    assert_eq!(stranded_for([none; 3], None), None);
 }
 
 /// How long after an outage the copy has the next record, while peers serve the same snapshot.
