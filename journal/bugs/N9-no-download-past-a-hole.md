@@ -1,6 +1,6 @@
 # N9: in a halt, nobody downloaded past a record whose every copy was destroyed
 
-**Partly fixed.** The halt stays if the tick's batches are gone too, while witnesses run on a state before the hole and no more than a third on one beyond it. Nothing is lost by that halt.
+**Partly fixed.** The halt stays if the tick's batches are gone too, while witnesses run on a state before the hole and no more than a third on one beyond it. Batches are kept for about 16 ticks, so that is likely once a longer run of records is destroyed everywhere. Nothing is lost by that halt.
 
 **How it showed.** All four witnesses were stopped. One of the last 128 records was damaged in every log, and two state folders were emptied.
 Those two witnesses stayed in their download, and the world stayed halted, although the other two had whole states. So it did if every state was beyond the last sound record.
