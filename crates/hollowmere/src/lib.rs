@@ -9,6 +9,7 @@ pub mod commands;
 pub mod dev;
 pub mod files;
 pub mod follower;
+mod holding;
 pub mod logging;
 pub mod memory;
 pub mod node;

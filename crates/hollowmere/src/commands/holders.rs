@@ -1,7 +1,7 @@
 //! `hollowmere holders`: tells a leaver when its history may go.
 //!
 //! A hand-over takes minutes, and a newcomer's archive may take months to fill. Each witness is taken
-//! at its word, so more than a third must say that they hold all of it: then an honest one does.
+//! at its signed word, so more than a third must say that they hold all of it: then an honest one does.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -9,11 +9,11 @@ use anyhow::Context;
 use futures::future::join_all;
 use hollowmere_history::{Archive, ArchiveError, copy_log};
 use hollowmere_network::{Peers, Topic};
-use hollowmere_protocol::{Founding, Handover, Tick, decode, encode};
+use hollowmere_protocol::{Committee, Founding, Handover, decode, encode};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    files,
+    files, holding,
     node::{self, addresses, config, folder},
     remote::{Remotes, is_sound_url},
 };
@@ -34,12 +34,12 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
     loop {
         let committee = founding.committees.newest().clone();
         let (seats, _) = addresses::read(&config.addresses, &founding)?;
-        let peers = holders_at(seats.into_iter().filter_map(|seat| seat.public_url))?.peers();
+        let remotes = holders_at(seats.into_iter().filter_map(|seat| seat.public_url))?;
         // Later ticks are this committee's own.
         let (last, needed) = (committee.first_tick(), committee.size() / 3 + 1);
-        let count = count_holders(&peers, last).await;
+        let count = count_holders(&remotes, &committee, &founding).await;
         // Those who were asked may have left since.
-        learn_chain(&peers, &founding).await;
+        learn_chain(&remotes.peers(), &founding).await;
         let why = if committee.witness_with(&key).is_some() {
             "this witness still has its seat".into()
         } else if count >= needed && founding.committees.newest().epoch() == committee.epoch() {
@@ -79,10 +79,12 @@ fn holders_at(urls: impl Iterator<Item = String>) -> anyhow::Result<Remotes> {
     Remotes::new(BTreeSet::from_iter(urls.filter(|url| is_sound_url(url))))
 }
 
-async fn count_holders(peers: &Peers, last: Tick) -> usize {
-    let ask = |&peer| timeout(PATIENCE, hollowmere_history::whole_through(peers, peer));
-    let answers = join_all(peers.ids().iter().map(ask)).await;
-    answers.into_iter().flatten().flatten().filter(|&whole| whole >= last).count()
+async fn count_holders(remotes: &Remotes, committee: &Committee, founding: &Founding) -> usize {
+    let ask = |remote| timeout(PATIENCE, holding::ask(remotes, remote, founding));
+    let answers =
+        join_all((0..remotes.urls().len()).map(ask)).await.into_iter().flatten().flatten();
+    let holders = answers.filter(|&(_, whole)| whole >= committee.first_tick());
+    BTreeSet::from_iter(holders.filter_map(|(key, _)| committee.witness_with(&key))).len()
 }
 
 async fn learn_chain(peers: &Peers, founding: &Founding) {

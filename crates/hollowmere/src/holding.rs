@@ -1,0 +1,52 @@
+//! A witness's signed word on how much history it holds, for `hollowmere holders`.
+//!
+//! A URL does not prove who answers there, and the address list is not trusted. Without a signature,
+//! whoever wrote a few of its lines could speak for as many witnesses.
+
+use std::sync::Arc;
+
+use axum::{Router, extract::DefaultBodyLimit, http::StatusCode, routing::post};
+use bytes::Bytes;
+use hollowmere_network::Peers;
+use hollowmere_protocol::{
+    Founding, Hash, Tick, decode, encode,
+    keys::{Namespace, PublicKey, SecretKey, Signature},
+};
+use hollowmere_witness::Handle;
+use tokio::sync::Mutex;
+
+use crate::remote::Remotes;
+
+const PURPOSE: &str = "hollowmere/holding";
+
+pub fn routes(handle: Handle, key: SecretKey) -> Router {
+    let namespace = Namespace::new(PURPOSE, &handle.founding().id());
+    let itself = Peers::new(0..1, move |_, topic, request| {
+        let handle = handle.clone();
+        async move { Some(handle.answer(topic, request).await) }
+    });
+    // Strangers get one of history's readers between them.
+    let itself = Arc::new(Mutex::new(itself));
+    let answer = async move |challenge: Bytes| {
+        let challenge: Hash = decode(&challenge).or(Err(StatusCode::BAD_REQUEST))?;
+        let whole = hollowmere_history::whole_through(&*itself.lock().await, 0).await;
+        let whole = whole.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+        let signature = key.sign(&namespace, &encode(&(challenge, whole)));
+        Ok::<_, StatusCode>(encode(&(whole, key.public(), signature)))
+    };
+    let limit = DefaultBodyLimit::max(size_of::<Hash>());
+    Router::new().route("/v1/peer/holding", post(answer).layer(limit))
+}
+
+/// Who answers there, and up to which tick it holds all history. The caller sets a time limit.
+pub async fn ask(
+    remotes: &Remotes,
+    remote: usize,
+    founding: &Founding,
+) -> Option<(PublicKey, Tick)> {
+    let challenge = Hash(rand::random());
+    let answer = remotes.post(remote, "holding", encode(&challenge).into()).await?;
+    let (whole, key, signature): (Tick, PublicKey, Signature) = decode(&answer).ok()?;
+    let namespace = Namespace::new(PURPOSE, &founding.id());
+    key.verify(&namespace, &encode(&(challenge, whole)), &signature).then_some((key, whole))
+}
