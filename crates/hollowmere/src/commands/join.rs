@@ -39,9 +39,9 @@ pub async fn run(Args { name, playing }: Args) -> anyhow::Result<()> {
     let draft_path = turn::beside(path, "joining");
     let draft = draft_path.exists().then(|| files::read_json::<Draft>(&draft_path, "a join"));
     let draft = draft.transpose()?;
-    // A run may have been killed between writing the citizen file and removing its draft.
-    let is_written =
-        draft.as_ref().is_some_and(|draft| draft.unconfirmed.other_key(path).is_some());
+    // A run may have been killed between writing the citizen file and removing its draft. Another key of
+    // that citizen will not do: it may be a guest's, and the draft the last copy of the owner's.
+    let is_written = draft.as_ref().is_some_and(|draft| draft.unconfirmed.is_at(path));
     ensure!(
         is_written || !(path.exists() || path.is_symlink()),
         "{} exists; for another citizen, pass --as FILE",

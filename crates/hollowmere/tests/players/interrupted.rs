@@ -119,6 +119,21 @@ hollowmere act grant guest.json --at $URL; rm citizen.json; mv backup citizen.js
 }
 
 #[tokio::test]
+async fn a_backup_of_an_interrupted_join_is_not_removed_for_a_guests_key() {
+    let world = World::start().await;
+    let join = interrupt(&world, "join Ada").await;
+    pass_on(&world, &join).await;
+    let lose = "cp -p citizen.json.joining backup; hollowmere join Ada --at $URL
+hollowmere act grant guest.json --at $URL; mv guest.json citizen.json; mv backup citizen.json.joining";
+    world.run(lose).await.unwrap();
+    let refusal = world.run("hollowmere join Ada --at $URL").await;
+    assert!(world.folder.path().join("citizen.json.joining").exists(), "{refusal:?}");
+    let regain = "mv citizen.json guest.json; hollowmere join Ada --at $URL
+hollowmere act replace-key --at $URL";
+    world.run(regain).await.unwrap();
+}
+
+#[tokio::test]
 async fn the_next_act_reports_an_interrupted_one_and_then_does_its_own() {
     let world = World::start().await;
     world.run("hollowmere join Ada --at $URL").await.unwrap();
