@@ -29,7 +29,7 @@ use memory::Memory;
 use rand::seq::SliceRandom;
 use serde_json::Value;
 use std::{
-    io::Write,
+    io::{self, Write},
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, SystemTime},
@@ -137,15 +137,24 @@ impl Args {
 
     /// For output that may end when its reader has had enough, as `head` does.
     pub fn print(&self, value: &Value, sentence: impl FnOnce() -> String) {
-        if !self.report(value, sentence) {
-            std::process::exit(0);
+        match self.write(value, sentence) {
+            Ok(()) => {}
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(0),
+            Err(error) => {
+                eprintln!("Cannot write the answer: {error}");
+                std::process::exit(1);
+            }
         }
     }
 
-    /// For a command whose exit status must be true even if nobody reads. Returns whether it was written.
-    pub fn report(&self, value: &Value, sentence: impl FnOnce() -> String) -> bool {
+    /// For a command whose exit status must be its action's, even if nobody reads.
+    pub fn report(&self, value: &Value, sentence: impl FnOnce() -> String) {
+        let _ = self.write(value, sentence);
+    }
+
+    fn write(&self, value: &Value, sentence: impl FnOnce() -> String) -> io::Result<()> {
         let line = if self.json { value.to_string() } else { sentence() };
-        writeln!(std::io::stdout(), "{line}").is_ok()
+        writeln!(io::stdout(), "{line}")
     }
 }
 

@@ -41,6 +41,14 @@ pub fn failure(outcome: &Value) -> Option<String> {
     (outcome != AccountOutcome::KeysChanged).then(|| outcome.to_string())
 }
 
+/// False also for an outcome of newer rules, which may be a failure.
+pub fn is_success(outcome: &[u8]) -> bool {
+    match AccountOutcome::decode(outcome) {
+        Some(outcome) => outcome == AccountOutcome::KeysChanged,
+        None => !matches!(Outcome::decode(outcome), None | Some(Outcome::Failed(_))),
+    }
+}
+
 pub fn outcome(outcome: &Value) -> String {
     match failure(outcome) {
         Some(failure) => format!("failed: {failure}"),
@@ -159,4 +167,22 @@ pub fn surroundings(
     }
     lines.extend(offers);
     lines.join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hollowmere_protocol::encode;
+    use hollowmere_rules::Failure;
+
+    #[test]
+    fn a_failure_that_only_newer_rules_know_is_no_success() {
+        assert!(is_success(&encode(&Outcome::Said)));
+        assert!(is_success(&AccountOutcome::KeysChanged.encode()));
+        assert!(!is_success(&AccountOutcome::NotOwner.encode()));
+        let mut failure = encode(&Outcome::Failed(Failure::Malformed));
+        assert!(!is_success(&failure));
+        failure[1] = u8::MAX;
+        assert!(!is_success(&failure));
+    }
 }
