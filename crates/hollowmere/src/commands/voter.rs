@@ -10,7 +10,7 @@ use hollowmere_protocol::{EntityId, Founding, Tick, WitnessId};
 use crate::{
     chain,
     node::{addresses, config, key_file},
-    remote::Remotes,
+    remote::{Remotes, is_sound_url},
 };
 
 pub struct Voter {
@@ -35,7 +35,8 @@ impl Voter {
         urls.extend(config.follow.iter().cloned());
         // A newcomer needs no address list.
         let (listed, _) = addresses::read(&config.addresses, founding).unwrap_or_default();
-        urls.extend(listed.into_iter().filter_map(|address| address.public_url));
+        let listed = listed.into_iter().filter_map(|address| address.public_url);
+        urls.extend(listed.filter(|url| is_sound_url(url)));
         chain::fetch(&Remotes::new(&urls)?, founding).await?;
 
         let committee = founding.committees.at(founding.tick_at(SystemTime::now()));

@@ -53,6 +53,14 @@ async fn amend_refuses_a_vote_that_could_never_be_adopted() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_witnesss_unsound_url_keeps_nobody_from_voting() {
+    let home = tempfile::tempdir().unwrap();
+    let [ada, ..] = &running_world(home.path()).await;
+    ada.run(r"sed -i 's|^\(dag [^ ]*\) .*|\1 http://dag:port|' addresses.txt").await;
+    ada.run("grep -q dag:port addresses.txt; hollowmere nominate --withdraw").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_doctor_examines_a_newcomer_and_a_follower() {
     let home = tempfile::tempdir().unwrap();
     let [ada, ..] = &running_world(home.path()).await;
