@@ -11,6 +11,7 @@ A follower's players see nothing, and the follower took "admitted" for delivered
 
 **Fix.** The follower keeps what each source has admitted until that source answers a request that left a second later. If a request fails first, all of it is sent again, to the sources that are up.
 On real processes, with a witness killed 1.2 s after a pause of the follower, the slowest action took 8.0 to 8.3 s in each of three rounds before the fix, and 0.7 to 0.8 s with it. The test that failed is unchanged.
+In eight starved runs of it with the fix, every action applied with at least 12 of its 20 ticks left.
 
 **Cost.** A follower holds about a second of its players' actions. A source that merely answers too slowly has up to that much sent twice, and the copies drop out in execution.
 A source that is killed and back between two requests, at most 2 s apart, is not noticed, and its players still wait for their own retry.
