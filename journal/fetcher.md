@@ -74,6 +74,7 @@ is checked against the certified root before it enters the copy, and work is que
 
 ## Limits
 
+- After a stall, a tick that few peers claim is [asked of all of them at once](bugs/N15-lost-request-keeps-the-only-holder-out.md), up to 16 MiB.
 - A cheat that serves as well as the honest and then stalls costs one patience each time, usually 1 to 2 s.
 - Where one answer takes over 6 s, which for a peak tick is under 3 Mbit/s, requests are repeated needlessly.
 - A cheat that floods us without ever finishing an answer is still not seen to lie.

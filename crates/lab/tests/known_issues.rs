@@ -96,9 +96,8 @@ fn a_dispute_does_not_use_up_a_newcomers_allowance() {
     play("a-dispute-uses-up-a-newcomers-allowance");
 }
 
-/// Known issue N15.
+/// Mended, and kept here since no late tick is excused.
 #[test]
-#[should_panic(expected = "was not signing 10 s after its partition")]
 fn the_only_holder_of_a_tick_is_asked_soon_after_a_heal() {
     play("the-only-holder-waits-behind-a-dead-cheat");
 }

@@ -231,9 +231,18 @@ impl<W> Fetcher<W> {
             self.lot_at = now + LOT_EVERY;
         }
         self.is_probe_due = false;
+        self.insert(Flight { peer, work, is_overdue: false, sent_at: now })
+    }
+
+    /// A request beside those that [`Self::choose`] allows. Nothing waits for its answer.
+    pub fn handle_extra(&mut self, peer: WitnessId, work: W, now: Instant) -> AskId {
+        self.insert(Flight { peer, work, is_overdue: true, sent_at: now })
+    }
+
+    fn insert(&mut self, flight: Flight<W>) -> AskId {
         self.next_id += 1;
         let id = AskId(self.next_id);
-        self.flights.insert(id, Flight { peer, work, is_overdue: false, sent_at: now });
+        self.flights.insert(id, flight);
         id
     }
 

@@ -4,11 +4,14 @@
 //!
 //! A cheat could hand out true ticks one by one and claim that there are no more yet. So all peers
 //! are asked now and then how far the world is. That poll also shows who is dead.
+//!
+//! If few claim a tick, all but one of them may be dead or silent, and to wait for each in turn would
+//! take too long. So once nothing has come for a while, all those who are alive are asked at once.
 
 use crate::serve::ANSWER_TICKS_MAX;
 use hollowmere_host::time::Instant;
 use hollowmere_network::{
-    Peers,
+    Offence, Peers,
     fetcher::{AskId, Fetcher, Holds, Verdict, common_tip},
 };
 use hollowmere_protocol::{Tick, WitnessId};
@@ -22,6 +25,8 @@ const ASKS_PER_TICK_MAX: usize = 3;
 /// A fetch that is over by then troubles nobody else.
 const TIP_POLL_FIRST: Duration = Duration::from_millis(500);
 const TIP_POLL_EVERY: Duration = Duration::from_secs(10);
+/// How long nothing must have come before all of a tick's few claimants are asked, on a quick link.
+const STALL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Ask {
@@ -61,6 +66,11 @@ pub(super) struct Plan<T> {
     large: BTreeSet<Tick>,
     ticks_per_ask: u64,
     tip_poll_at: Instant,
+    /// When a tick last came or was taken, or its claimants were last asked all at once.
+    stalled_since: Instant,
+    /// Those requests, and the claimants who have yet to get theirs.
+    extras: Vec<AskId>,
+    extras_due: Vec<WitnessId>,
 }
 
 impl<T> Plan<T> {
@@ -77,6 +87,9 @@ impl<T> Plan<T> {
             large: BTreeSet::new(),
             ticks_per_ask,
             tip_poll_at: now + TIP_POLL_FIRST,
+            stalled_since: now,
+            extras: Vec::new(),
+            extras_due: Vec::new(),
         }
     }
 
@@ -108,6 +121,36 @@ impl<T> Plan<T> {
     }
 
     pub fn poll_ask(&mut self, now: Instant) -> Option<(AskId, Ask)> {
+        self.poll_gap(now).or_else(|| self.poll_extra(now))
+    }
+
+    /// One tick, of no more than an early one's size, from at most half of the peers: among more
+    /// claimants an honest one is soon found. A link that is merely full keeps peers from seeming alive.
+    fn poll_extra(&mut self, now: Instant) -> Option<(AskId, Ask)> {
+        let (from, table) = (self.wanted.start, self.peers.table());
+        if self.is_ready() || self.wanted.is_empty() {
+            self.stalled_since = now;
+        }
+        if now >= self.stalled_since + STALL.max(3 * self.fetcher.usual_delay().unwrap_or_default())
+        {
+            self.stalled_since = now;
+            for id in self.extras.drain(..) {
+                self.fetcher.take(id);
+            }
+            let mut claimants = self.peers.ids().to_vec();
+            claimants.retain(|&peer| table.is_live(peer, now) && table.tip(peer) >= from);
+            if claimants.len() <= self.peers.ids().len().div_ceil(2) {
+                claimants.retain(|&peer| !table.is_penalized(peer, Offence::FalsePiece, now));
+                self.extras_due = claimants;
+            }
+        }
+        let ask = Ask { peer: self.extras_due.pop()?, from, count: 1, urgent: false };
+        let id = self.fetcher.handle_extra(ask.peer, ask, now);
+        self.extras.push(id);
+        Some((id, ask))
+    }
+
+    fn poll_gap(&mut self, now: Instant) -> Option<(AskId, Ask)> {
         while self.fetcher.poll_overdue(now).is_some() {}
         let gap = self.first_gap()?;
         let (from, urgent) = (gap.start, gap.start == self.wanted.start);
@@ -121,7 +164,8 @@ impl<T> Plan<T> {
             false => Holds::No,
         };
         let peer = self.fetcher.choose(holds, now)?;
-        let earlier = self.asks_for(from..from + 1);
+        let mut earlier = self.asks_for(from..from + 1);
+        earlier.retain(|id| !self.extras.contains(id));
         if earlier.len() == ASKS_PER_TICK_MAX {
             // The oldest stays, or no answer that takes long would ever arrive.
             self.fetcher.take(earlier[1]);
@@ -170,6 +214,7 @@ impl<T> Plan<T> {
                     self.fetcher.take(beaten);
                 }
                 self.ready.insert(ask.from, records);
+                self.stalled_since = now;
                 if is_last { Verdict::Awaited } else { Verdict::Useful }
             }
             Outcome::Lacks { newest } => {

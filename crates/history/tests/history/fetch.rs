@@ -389,6 +389,14 @@ fn a_claimant_that_brings_nothing_hides_the_holder_only_for_a_while() {
     }
 }
 
+#[test]
+fn a_dead_third_that_claims_a_tick_is_not_waited_for_one_by_one() {
+    for holder in [0, 5, 10, 15, 21] {
+        let took = time_to_find_the_holder(holder, Vec::from_iter(0..22));
+        assert!(took < Duration::from_secs(3), "{took:?}");
+    }
+}
+
 /// Says how long after its peers a follower had each of 100 new ticks.
 fn follow(kinds: Vec<Peer>) -> Vec<Duration> {
     let chain = Chain::new(100, |_| 50);
