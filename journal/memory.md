@@ -27,7 +27,7 @@ History's queues and caches, the write-ahead log and the sealing of segments sho
 
 | Holder | Bound | At the peak | Under full ticks |
 | --- | --- | --- | --- |
-| Recent worlds | 672,000 units of work, and a million visible citizens, summed over the worlds; at least 7 worlds, which young ticks need | 16 | 7 |
+| Recent worlds | 672,000 units of work, and a million visible citizens, summed over the worlds; at least 7 worlds, which young ticks need, unless they keep over 7,000 bytes of records for each unit of a full tick | 16 | 7 |
 | Batches beyond need | 450,000 units; a peer that is further behind asks history | 16 ticks | 4 |
 | Pages | 192 MiB; none after a tick that wrote over 8,192 | about 40 ticks | those being written |
 
@@ -69,7 +69,7 @@ and the state grew by 27 MB. Only the archive went on growing, by 286 MB in a li
 
 ## What remains
 
-- The bounds are for the default cap. Seven worlds are kept whatever they weigh, so a larger cap, or a crowd of over 215,000, takes more. Each visible citizen costs about 1 kB.
+- The bounds are for the default cap. Seven worlds are kept unless their records are very large, so a larger cap, or a crowd of over 215,000, takes more. Each visible citizen costs about 1 kB.
 - A pinned snapshot and the last checkpoint each keep the records that were replaced since. That is bounded only by the size of the state.
 - Twice the peak keeps 12 worlds, and three times the peak 8, where they kept 16 and 11. A player who is further behind skips ticks.
 - In a large world the peak now spills some pages a few ticks before a checkpoint would have written them. We did not time that, nor the peak at all on a quiet machine.

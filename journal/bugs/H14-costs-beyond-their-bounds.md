@@ -1,6 +1,6 @@
 # H14: four costs escaped their bounds
 
-**Partly fixed.** Tiny answers, pinned snapshots, forked lanes and large accounts are bounded, but the very largest accounts still pass the stated 0.9 GB by a few percent.
+**Fixed.** Tiny answers, pinned snapshots, forked lanes and large accounts are bounded.
 
 **How it showed.** *Forked lanes:* 21 cheats gave each honest witness another branch of their lanes, and one witness checked and logged 3.4 caps at once, where the protocol states 2.3.
 *Large accounts:* with citizens who each hold many keys, seven full ticks kept 1.4 GB of records, where the threat model allows 0.9 GB. No late tick was shown for either.
@@ -10,24 +10,25 @@
 **Cause.** A batch that 22 claim is fetched free of its lane's allowance, and cheats can give every branch 22 claims. An action is priced by its verb, though it rewrites the whole account.
 The gateway charged only for the bytes of an answer. Pins were bounded in number and age, but not in bytes.
 
-**Fix.** For 64 ticks after a lane has forked, a batch that no cut names is free only if 22 of its claimers can pay for it from their rations: 212 KiB and 32 batches a tick each. Cheats use up their own, and the honest claimers of what voters demand keep theirs.
+**Fix.** For 64 ticks after a lane has forked, a batch that no cut names is free only if 22 of its claimers can pay for it from their rations: 212 KiB and 32 batches a tick each. A batch pays at least 124 bytes for each unit of its work, there and in what voters demand. Cheats use up their own rations, and the honest claimers of what voters demand keep theirs.
 To count only first-hand claims was not enough, since cheats can make those for each branch in turn.
 History now says how many bytes it read, and the gateway charges at least a quarter of them. The request keeps its place until that is paid, even if its connection goes.
 Every 16 ticks a witness weighs what its pins alone keep, and lets the oldest go beyond 256 MiB.
 A tick counts the bytes of the records that it rewrites. While a witness keeps a tick with over 600 for each unit of the cap, its brake lowers the cap in proportion, and it keeps more than seven ticks only within 403 MB.
-The three ticks before the brake acts are still full, so the bound is three heavy ticks and four of 62 MB.
-A witness that asks over its link is bounded only as before, by 3 ms a request and its share. The kernel's memory for readers who acknowledge slowly, and what the last checkpoint keeps, are untouched.
+The three ticks before the brake acts are still full, so beyond 728 MB of records it keeps fewer than seven.
+Three costs are as before, and none was shown to pass a stated bound: a witness that asks over its link pays by 3 ms a request and its share, slow readers hold the kernel's memory up to `tcp_mem`, and the last checkpoint keeps one old copy of each record.
 
 **Cost.** A forked lane is fetched ahead more slowly. A leader may then name a branch that some voters have yet to fetch, which they ask of all holders at once; by reading, a league might so end an honest term now and then.
 A record of over 12 MB costs an honest follower up to a quarter more of its budget. A download in a world that replaces more than 256 MiB meanwhile goes on from a newer snapshot.
-About 32,000 citizens with 16 keys each who all act can hold the cap at 30% for everybody.
+About 32,000 citizens with 16 keys each who all act can hold the cap at 30% for everybody. In their first full ticks a gateway sends away players who are three ticks behind.
+A cheating leader must name about 1,400 units of a lane in a tick, where it had to name 1,400 actions of any price.
 
 **Attack.** A second reader tried to hang up during a read, so as not to pay, but the request runs to its end. The weighing of pins was only read.
-Another let walkers with 16 keys first make a long speech, which stays in the record: 904 MB. By arithmetic the largest records, of 2,200 bytes, give 936 MB, and 915 MB even at the lowest cap, so a harder brake was not tried.
+Another let walkers with 16 keys first make a long speech, which stays in the record: 904 MB. The largest records would have kept 936 MB, and 915 MB even at the lowest cap. Hence the bound on the ticks that are kept.
 A third found two faults in the rations, both mended. Cheats who fork and also save up for large shares got 2.8 caps checked in every tick, so what a forked lane has saved no longer grows with its share: six mixes of the two ways now reach at most 2.2. And a final cut's batches were thrown away if the first of them showed the fork, and had to be fetched again.
-By reading, rations count bytes, so short actions with a high price pass 2.3 caps in units though not in signatures. A leader's forged batch makes an honest lane count as forked, which slows only its fetches and the growth of its savings.
+Two more were found by reading, and mended: short actions with a high price passed 2.3 caps, and a leader's forged batch made an honest lane count as forked, which it now does only until it is checked.
 
 **Tests.** `a_short_answer_tells_how_much_was_read_for_it`, `a_follower_pays_for_what_was_read_however_short_the_answer` and `a_pin_ends_once_it_keeps_too_many_records_that_were_replaced` pass.
 So do `a_league_that_forks_its_lanes_gets_no_more_checked_than_the_protocol_states` and `a_league_that_claims_its_forks_by_turns_uses_up_its_own_rations_and_not_those_of_the_honest` in `crates/ordering/src/orderer/cheats.rs`. So do `a_league_that_forks_and_saves_up_for_large_shares_gets_no_more_checked_than_stated` and `a_final_cuts_batches_are_not_thrown_away_when_their_lane_turns_out_to_be_forked` there.
 `seven_full_ticks_of_walks_keep_under_900_mb_of_records_whatever_keys_the_walkers_hold` in `crates/witness/src/replica/large_accounts.rs` passes. It replaces a test of the executor alone, which no brake could pass.
-`full_ticks_keep_under_900_mb_although_the_walkers_have_also_made_long_speeches` beside it is expected to fail.
+So do the two tests after it, `nor_does_one_whose_forks_are_of_short_actions_with_a_high_price` and `a_forged_batch_does_not_make_an_honest_lane_count_as_forked`.

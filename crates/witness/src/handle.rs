@@ -52,6 +52,9 @@ impl Recent {
     const WORK_MAX: usize = Self::TICKS_MIN * 96_000;
     /// What a unit of the cap allows for in rewritten records, which is twice what a usual walk takes.
     pub(crate) const RECORD_BYTES_PER_WORK: usize = 600;
+    /// What all ticks together may keep in records, for each unit of a full one: three ticks of the
+    /// largest citizens. The brake acts too late for a bound, so this one holds even for young ticks.
+    const KEPT_BYTES_PER_WORK: usize = 7_000;
     /// A busy tick rewrites nearly every scene's leaves, which take up to 140 bytes for each citizen.
     const VISIBLE_MAX: usize = 1_000_000;
     /// Of the batches that are kept beyond need: 16 ticks of the peak, or 4 full ones.
@@ -65,8 +68,11 @@ impl Recent {
         let count = fitting(self.work(), Self::WORK_MAX).min(fitting(visible, Self::VISIBLE_MAX));
         let executed = self.ticks.iter().rev().map(|it| it.executed.as_ref());
         let bytes = executed.map(|it| it.map_or(0, |it| it.record_bytes));
-        let count = count.min(fitting(bytes, Self::WORK_MAX * Self::RECORD_BYTES_PER_WORK));
-        self.ticks.drain(..self.ticks.len().saturating_sub(count.max(Self::TICKS_MIN))).collect()
+        let count = count.min(fitting(bytes.clone(), Self::WORK_MAX * Self::RECORD_BYTES_PER_WORK));
+        let full_work = self.work().fold(Self::WORK_MAX / Self::TICKS_MIN, usize::max);
+        let most = fitting(bytes, full_work * Self::KEPT_BYTES_PER_WORK).max(2);
+        let count = count.max(Self::TICKS_MIN).min(most);
+        self.ticks.drain(..self.ticks.len().saturating_sub(count)).collect()
     }
 
     /// For how many ticks batches are kept, for peers that are just behind. Others ask history.

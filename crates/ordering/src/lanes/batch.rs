@@ -80,6 +80,13 @@ impl Batch {
     /// What a batch takes beside its actions.
     pub(crate) const HEAD_BYTES: usize = 135;
 
+    /// What it counts for against a ration and a lane's free bytes: its size, or that of the shortest
+    /// actions with as much work. So those bound units as well as bytes.
+    pub(crate) fn weight(&self) -> usize {
+        let of_work = Self::HEAD_BYTES + self.work * Action::HEAD_BYTES;
+        of_work.min(Self::BYTES_MAX).max(self.bytes.len())
+    }
+
     /// How many of these actions, from the first, fit into one batch.
     pub fn fitting(actions: &[Action], founding: &Founding) -> usize {
         let (mut byte_count, mut work, mut joins) = (Self::HEAD_BYTES, 0, 0);

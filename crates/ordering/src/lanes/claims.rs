@@ -197,11 +197,11 @@ impl Claims {
         window.map(|claim| claim.head)
     }
 
-    /// The batch was fetched on these witnesses' word. Each pays its true size.
+    /// The batch was fetched on these witnesses' word. Each pays its true weight.
     pub fn charge(&mut self, batch: &Batch, witnesses: WitnessSet, now: Instant) {
         for witness in witnesses.iter() {
             let ration = &mut self.rations[usize::from(witness)];
-            ration.kib.spend(Claim::of(batch, true).size_kib.into(), now);
+            ration.kib.spend(batch.weight().div_ceil(1024) as u64, now);
             ration.batches.spend(1, now);
         }
     }

@@ -82,7 +82,7 @@ fn walk_after(key_count: u8, first: Option<Verb>) -> (usize, u32) {
     (mb_most, cap_least)
 }
 
-/// A witness always keeps seven worlds, and the threat model allows full ticks 0.9 GB in all.
+/// A witness keeps seven worlds if it can, and the threat model allows full ticks 0.9 GB in all.
 #[test]
 fn seven_full_ticks_of_walks_keep_under_900_mb_of_records_whatever_keys_the_walkers_hold() {
     for key_count in [3, 7, 11, 15] {
@@ -91,12 +91,35 @@ fn seven_full_ticks_of_walks_keep_under_900_mb_of_records_whatever_keys_the_walk
     }
 }
 
-/// Known issue H14.
 #[test]
-#[should_panic(expected = "MB of records")]
 fn full_ticks_keep_under_900_mb_although_the_walkers_have_also_made_long_speeches() {
     let (mb, _) = walk_after(15, Some(Verb::Say { text: "t".repeat(100) }));
     assert!(mb < 900, "full ticks keep {mb} MB of records");
+}
+
+/// The lighter ticks are as heavy as they can be without a brake, which then comes too late.
+#[test]
+fn nor_do_the_largest_records_keep_more_after_ticks_that_no_brake_acts_on() {
+    let params = Town::params(2000, 4);
+    let mut town = Town::new(4, &params, first_world(&params));
+    let (done, _) = act(&mut town, 0, Vec::new());
+    let (mut recent, work) = (Recent::default(), town.committee.founding.tick_work as usize);
+    let mut kept_after = |bytes_per_work: usize| {
+        let record_bytes = work * bytes_per_work;
+        recent.push(Arc::new(SavedTick {
+            certified: town.certified(),
+            world: town.world.clone(),
+            executed: Some(Arc::new(Executed { work, record_bytes, ..done.clone() })),
+            stages: Stages::default(),
+        }));
+        let kept = recent.ticks.iter().filter_map(|it| Some(it.executed.as_ref()?.record_bytes));
+        let mb = kept.sum::<usize>() / 1_000_000;
+        assert!(mb < 900, "full ticks keep {mb} MB of records");
+        recent.ticks.len()
+    };
+    assert_eq!([600; 8].map(&mut kept_after)[7], 7);
+    assert_eq!([2_200; 5].map(&mut kept_after), [7, 6, 3, 3, 3]);
+    assert_eq!([600; 8].map(&mut kept_after)[7], 7);
 }
 
 #[test]
