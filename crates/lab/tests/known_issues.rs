@@ -89,11 +89,15 @@ fn the_world_moves_on_once_all_clocks_are_set_right() {
     play("all-clocks-were-ahead");
 }
 
-/// Known issue N19.
+/// Mended. The judge allows 10 s after the dispute, and this no more than the regression once had.
 #[test]
-#[should_panic(expected = "was not signing 20 s after its replace")]
 fn a_dispute_does_not_use_up_a_newcomers_allowance() {
-    play("a-dispute-uses-up-a-newcomers-allowance");
+    let Judged { report, failures, .. } = judged("a-dispute-uses-up-a-newcomers-allowance");
+    assert!(failures.is_empty() && report.ticks_late == 0, "{failures:?}\n{report}");
+    let (replaced_at_s, dispute_ends_at_s) = (1.0, 141.9);
+    let begins_at_s = replaced_at_s + report.successions[0].begins_s.unwrap();
+    let took_s = begins_at_s + report.recoveries[0].signing_again_s.unwrap() - dispute_ends_at_s;
+    assert!(took_s <= 2.4, "the newcomer signs {took_s} s after the dispute");
 }
 
 /// Mended, and kept here since no late tick is excused.

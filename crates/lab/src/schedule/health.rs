@@ -126,23 +126,33 @@ impl Health {
 
     /// After a wipe or a rollback the allowance runs only while a quorum of the others is up, or the
     /// operator may consent. If a split divides that quorum, the last 10 s wait for the heal.
+    ///
+    /// A newcomer signs nothing before the old committee has certified its last tick, and no consent
+    /// changes that. So its last 10 s also wait until that committee has had a quorum.
     fn run_allowances_of_the_forgetful(&mut self, mut left_ms: Vec<u64>) {
         let edges = |(fault, over_ms): &(Injected, u64)| {
             [fault.started_ms, fault.ended_ms.unwrap_or(NEVER), *over_ms]
         };
-        let mut now = 0;
+        let (mut now, mut quorum_ms) = (0, None);
         while now < NEVER {
             let splits = self.faults.iter().map(|(fault, _)| fault);
             let splits: Vec<_> =
                 splits.filter(|it| !it.sides.is_empty() && it.in_force_at(now)).collect();
-            let held_ms = if self.can_vouch(now, &splits) { 0 } else { BASE_ALLOWANCE_MS };
+            if self.is_quorum_up(now, &splits) {
+                quorum_ms = Some(now);
+            }
+            let is_split = !self.can_vouch(now, &splits);
+            let held_ms = Vec::from_iter(self.faults.iter().map(|(fault, _)| {
+                let is_shut_out = fault.harm.newcomer().is_some() && quorum_ms < fault.ended_ms;
+                if is_split || is_shut_out { BASE_ALLOWANCE_MS } else { 0 }
+            }));
             let running: Vec<_> = (0..self.faults.len())
                 .filter(|&at| self.faults[at].1 == NEVER)
                 .filter(|&at| self.faults[at].0.ended_ms.is_some_and(|ended_ms| ended_ms <= now))
-                .filter(|&at| left_ms[at] > held_ms && self.can_vouch(now, &[]))
+                .filter(|&at| left_ms[at] > held_ms[at] && self.can_vouch(now, &[]))
                 .collect();
             let next = (self.faults.iter().flat_map(edges).filter(|&edge| edge > now))
-                .chain(running.iter().map(|&at| now + left_ms[at] - held_ms))
+                .chain(running.iter().map(|&at| now + left_ms[at] - held_ms[at]))
                 .min()
                 .unwrap_or(NEVER);
             for at in running {
@@ -156,9 +166,16 @@ impl Health {
     }
 
     /// Whether a quorum can certify ticks without those who wait for their memory, or else the lab
-    /// would consent to their votes. One that cheats, cannot write or miscalculates is no more up
-    /// than one that is dead: the world may not move with it.
+    /// would consent to their votes.
     fn can_vouch(&self, at_ms: u64, splits: &[&Injected]) -> bool {
+        let others = self.faults.iter().map(|(fault, _)| fault).filter(|it| it.sides.is_empty());
+        self.is_quorum_up(at_ms, splits)
+            || may_consent(others.chain(splits.iter().copied()), self.witnesses, at_ms)
+    }
+
+    /// One that cheats, cannot write or miscalculates is no more up than one that is dead: the world
+    /// may not move with it.
+    fn is_quorum_up(&self, at_ms: u64, splits: &[&Injected]) -> bool {
         let stops = |(fault, over_ms): &&(Injected, u64)| match fault.harm {
             _ if forgets(fault) => (fault.started_ms..*over_ms).contains(&at_ms),
             Harm::Pause => fault.in_force_at(at_ms),
@@ -171,9 +188,7 @@ impl Health {
         };
         let stopped = |id| self.faults.iter().filter(stops).any(|(fault, _)| fault.hits(id));
         let up = largest_group((0..self.witnesses).filter(|&id| !stopped(id)).collect(), splits);
-        let others = self.faults.iter().map(|(fault, _)| fault).filter(|it| it.sides.is_empty());
         up.len() >= self.quorum
-            || may_consent(others.chain(splits.iter().copied()), self.witnesses, at_ms)
     }
 
     /// The faults that are in force, or within their allowance, at some time in `span`.
