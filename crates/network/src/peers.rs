@@ -79,6 +79,7 @@ struct Peer {
     report: Option<(Tick, Instant)>,
     /// The newest tick in the peer's history, by its own word.
     tip: Tick,
+    abstains: bool,
     /// For each offence, when the last one will be forgotten. They are forgotten one after another.
     forgotten_at: [Instant; Offence::COUNT],
 }
@@ -166,6 +167,16 @@ impl PeerTable {
     /// The newest tick that the peer claims to hold. Unverified, so it may only steer whom we ask.
     pub fn tip(&self, peer: WitnessId) -> Tick {
         self.get(peer).tip
+    }
+
+    /// Whether the peer has failed to sign this witness's hash for the newest tick that could show that.
+    pub fn handle_abstention(&self, peer: WitnessId, abstains: bool) {
+        self.update(peer, |peer| peer.abstains = abstains);
+    }
+
+    /// Whether no certificate can count on the peer's signature, although it may be alive.
+    pub fn abstains(&self, peer: WitnessId, now: Instant) -> bool {
+        self.get(peer).abstains || self.is_penalized(peer, Offence::FalseAttestation, now)
     }
 
     pub fn blame(&self, peer: WitnessId, offence: Offence, now: Instant) {

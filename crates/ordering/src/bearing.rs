@@ -2,8 +2,8 @@
 //!
 //! A cut keeps the last demand of a witness that is dead, and takes its cap as if that one could
 //! still sign. So each whole report tells what the sender's machine bears, and while some are
-//! absent a witness demands no more than a quorum of the rest bear. Only machines' own figures are
-//! told, so a low cap never feeds on itself.
+//! absent or do not sign, a witness demands no more than a quorum of the rest bear. Only machines'
+//! own figures are told, so a low cap never feeds on itself.
 
 use hollowmere_protocol::WitnessId;
 

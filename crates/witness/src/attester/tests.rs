@@ -149,3 +149,19 @@ fn attestations_from_22_stand_in_for_previews_that_are_late_and_those_from_21_do
     }
     assert_eq!(story.signs(), Some(story.good.state_hash()));
 }
+
+#[test]
+fn a_witness_abstains_by_a_missing_attestation_or_by_a_false_hash_that_it_takes_back() {
+    let mut story = story();
+    story.previews(1..2, story.bad);
+    story.previews(2..3, Header { inputs: Hash([9; 32]), ..story.bad });
+    story.execute_final(story.good);
+    for from in 0..63 {
+        story.attester.handle_attestation(from, story.attestation(from, story.good));
+    }
+    let abstainers = |story: &Story, tick| Vec::from_iter(story.attester.abstainers(tick).iter());
+    assert_eq!(abstainers(&story, Tick(1)), [1, 63]);
+    assert!(abstainers(&story, Tick(2)).is_empty());
+    story.attester.handle_undone(Tick(1));
+    assert_eq!(abstainers(&story, Tick(0)), [1], "a dispute does not clear it");
+}
