@@ -3,7 +3,11 @@
 use super::{Address, Choice};
 use commonware_cryptography::ed25519::PublicKey;
 use hollowmere_protocol::{Epoch, Founding, WitnessId};
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{
+    collections::BTreeMap,
+    ops::RangeInclusive,
+    sync::{Arc, atomic::AtomicUsize},
+};
 
 pub struct Peer {
     /// Its place among [all cards](hollowmere_protocol::Committees::cards).
@@ -14,6 +18,8 @@ pub struct Peer {
     /// Without one it is not dialled, but it may still call.
     pub address: Option<Address>,
     pub choice: Choice,
+    /// The bytes of large messages that wait for this key, so a leaver cannot starve its newcomer.
+    pub queued: Arc<AtomicUsize>,
 }
 
 #[derive(Default)]
@@ -39,8 +45,8 @@ impl Roster {
             }
             let address = listed.get(&card.name).cloned().or_else(|| voted?.parse().ok());
             let key = card.ed25519.for_commonware().expect("the keys were checked");
-            let choice = Choice::default();
-            peers.insert(key, Peer { number, seat, epochs: first..=last, address, choice });
+            let (epochs, choice, queued) = (first..=last, Choice::default(), Arc::default());
+            peers.insert(key, Peer { number, seat, epochs, address, choice, queued });
         }
         Self { newest, peers }
     }
@@ -48,6 +54,12 @@ impl Roster {
     /// The sender's seat, if it has one in that epoch.
     pub fn seat_of(&self, key: &PublicKey, epoch: Epoch) -> Option<WitnessId> {
         self.peers.get(key).filter(|peer| peer.epochs.contains(&epoch)).map(|peer| peer.seat)
+    }
+
+    /// [`Peer::queued`] of the key that has this seat in that epoch.
+    pub fn queued(&self, seat: WitnessId, epoch: Epoch) -> Option<Arc<AtomicUsize>> {
+        let peer = self.peers.values().find(|it| it.seat == seat && it.epochs.contains(&epoch))?;
+        Some(peer.queued.clone())
     }
 
     pub fn key_of(&self, number: WitnessId) -> Option<PublicKey> {

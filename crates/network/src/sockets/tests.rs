@@ -1,6 +1,6 @@
 use super::*;
 use commonware_runtime::{Listener, Runner, Sink, Stream, Supervisor, deterministic};
-use hollowmere_protocol::WitnessId;
+use hollowmere_protocol::{Epoch, Tick, WitnessId};
 use hollowmere_testing::TestCommittee;
 use std::{
     net::IpAddr,
@@ -354,6 +354,43 @@ fn the_spare_link_takes_over_from_one_that_breaks() {
 }
 
 /// The founders' addresses, by the names that tests give them.
+/// A leaver is answered in every epoch in which it has had its seat, and chooses in which it asks.
+#[test]
+fn answers_that_wait_for_a_leaver_take_no_room_from_its_newcomer() {
+    deterministic::Runner::default().start(|context| async move {
+        let mut world = TestCommittee::of(4);
+        world.hand_over(2, Tick(300));
+        let leaver = world.hand_over(1, Tick(600));
+        let wires = [(); 3].map(|()| Arc::<Wire>::default());
+        let start = |id: usize, key| {
+            let own = context.child("witness").with_attribute("id", id);
+            connect(
+                own,
+                &world.founding,
+                key,
+                home(id),
+                named(&[home(0).into()]),
+                wires[id].clone(),
+            )
+        };
+        let [witness, _leaver, _newcomer] =
+            [start(0, &world.keys[0]), start(1, &leaver), start(2, &world.keys[1])];
+        context.sleep(Duration::from_secs(3)).await;
+        let answer = |epoch, byte_count| {
+            let message = envelope::wrap(Epoch(epoch), vec![1; byte_count].into());
+            witness.send(To::One(1), Channel::Asks, message);
+        };
+        for epoch in [0, 1] {
+            (0..12).for_each(|_| answer(epoch, MESSAGE_BYTES_MAX));
+        }
+        answer(2, LARGE_BYTES_MIN);
+        context.sleep(Duration::from_secs(3)).await;
+        let [_, leaver, newcomer] = wires.each_ref().map(|it| it.delivered.load(Relaxed));
+        assert_eq!(newcomer, 1, "the newcomer's answer was dropped");
+        assert_eq!(leaver, QUEUED_BYTES_MAX / MESSAGE_BYTES_MAX);
+    });
+}
+
 fn named(addresses: &[Address]) -> BTreeMap<String, Address> {
     addresses.iter().enumerate().map(|(id, at)| (format!("witness-{id}"), at.clone())).collect()
 }
