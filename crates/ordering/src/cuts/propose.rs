@@ -31,6 +31,8 @@ pub struct Proposer<'a> {
     pub is_bid: bool,
     /// The last ticks took longer than usual, perhaps because of all that had to be passed on.
     pub is_late: bool,
+    /// False for a bid whose voters would fetch nothing. Later cuts can wait until it is final.
+    pub is_fetched: bool,
     pub pace: Pace,
 }
 
@@ -125,7 +127,8 @@ impl Proposer<'_> {
                     if is_free { WitnessSet::default() } else { self.voters - holders.all };
                 let cost = owed_to.count() * batch.bytes.len();
                 let is_allowed = fits(self.founding, &named, batch, room)
-                    && (holders.quorum_at.is_some() || !needs_quorum);
+                    && (holders.quorum_at.is_some() || !needs_quorum)
+                    && (cost == 0 || self.is_fetched);
                 is_allowed.then(|| Candidate { batch: batch.clone(), owed_to, cost })
             };
             let children = lane.children(at).filter_map(price);

@@ -26,6 +26,8 @@ pub struct Evidence<'a> {
     /// The newest certified tick.
     pub saved: Tick,
     pub pace: Pace,
+    /// Whether to fetch the batches that a cut names in this view.
+    pub is_fetching: &'a dyn Fn(View) -> bool,
 }
 
 /// How a question was answered.
@@ -125,7 +127,9 @@ impl Evidence<'_> {
                 Some(Ballot::For { view, cut: question.cut, is_unfair: omitted.is_some() })
             }
             Verdict::Wait(missing) => {
-                self.lanes.want_named(missing, Some(leader), wants, now.instant);
+                if (self.is_fetching)(view) {
+                    self.lanes.want_named(missing, Some(leader), wants, now.instant);
+                }
                 None
             }
             Verdict::Refuse(why) => {
@@ -152,7 +156,7 @@ impl Evidence<'_> {
                 head = batch.head;
             }
             assert_eq!(head, cut.heads[id], "a vote covers the whole lane");
-            self.lanes[id].vouch(batches);
+            self.lanes[id].vouch(batches, cut.closed);
         }
         self.chain.set_closed(closed);
     }

@@ -21,7 +21,7 @@ pub(crate) use checker::{Arrival, Checker};
 pub use claims::Claim;
 pub(crate) use claims::Claims;
 pub use door::{Busy, Door};
-pub(crate) use lane::{Lane, Path};
+pub(crate) use lane::{Lane, ORPHAN_TICKS, Path};
 pub(crate) use own::{OwnLane, Seal};
 pub(crate) use sealer::{Sealer, Sealing};
 pub use shares::Demand;
