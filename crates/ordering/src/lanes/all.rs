@@ -184,7 +184,7 @@ impl Lanes {
         now: Instant,
         apply: impl Fn(&mut Claims, Vec<Claim>) -> bool,
     ) {
-        if !self.reports.admit(from, now) {
+        if !self.reports.admit(from, report.iter().map(|(_, claims)| claims.len()).sum(), now) {
             return;
         }
         for (id, claims) in report.into_iter().take(self.lanes.len()) {
@@ -258,8 +258,7 @@ impl Lanes {
     /// Asked for as a chain, its head would come from every holder, and the rest a sweep later.
     pub fn want_final(&self, heads: &[Head], wants: &mut Wants, now: Instant) {
         for ((id, lane), last) in (0..).zip(&self.lanes).zip(heads) {
-            let claimed = lane.claims.iter().take_while(|(head, _)| head.height <= last.height);
-            let wide = claimed.filter(|(_, it)| it.all.count() > self.founding.faults_max());
+            let wide = lane.claims.wide().take_while(|(head, _)| head.height <= last.height);
             let wide = Vec::from_iter(wide.map(|(head, _)| head));
             // In a forked lane the claims may be of rivals. `Links` then give the names.
             if lane.is_rationed() || wide.windows(2).any(|pair| pair[0].height == pair[1].height) {

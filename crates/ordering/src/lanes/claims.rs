@@ -15,10 +15,10 @@ use crate::{serving::Serving, witness_set::WitnessSet};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_host::{Budget, time::Instant};
 use hollowmere_protocol::{Founding, WitnessId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// At one height, at most three batches have more first-hand claims than there may be cheats.
-const CLAIMS_MAX: usize = 4 * BATCHES_MAX;
+pub const CLAIMS_MAX: usize = 4 * BATCHES_MAX;
 /// The same with all that is added until the next whole report.
 const CLAIMS_AND_ADDED_MAX: usize = 3 * CLAIMS_MAX;
 
@@ -73,9 +73,12 @@ pub struct Claims {
     /// How much of the lane is fetched at a time: what one peer serves in a tick, or two batches if that is more.
     window_bytes: usize,
     quorum: usize,
+    faults_max: usize,
     final_height: u64,
     by_witness: Vec<Vec<Claim>>,
     by_batch: BTreeMap<Head, Holders>,
+    /// Those of them that more witnesses claim than may cheat.
+    wide: BTreeSet<Head>,
     /// By witness.
     rations: Vec<Ration>,
     ration_kib: usize,
@@ -93,9 +96,11 @@ impl Claims {
             ration_kib,
             window_bytes: Serving::tick_bytes(founding).max(2 * Batch::BYTES_MAX),
             quorum: founding.quorum(),
+            faults_max: founding.faults_max(),
             final_height: 0,
             by_witness,
             by_batch: BTreeMap::new(),
+            wide: BTreeSet::new(),
         }
     }
 
@@ -124,6 +129,11 @@ impl Claims {
         for claim in old.iter().chain(new) {
             let Some(holders) = self.by_batch.get_mut(&claim.head) else { continue };
             holders.date_quorums(self.quorum, now);
+            if holders.all.count() > self.faults_max {
+                self.wide.insert(claim.head);
+            } else {
+                self.wide.remove(&claim.head);
+            }
             if holders.all.count() == 0 {
                 self.by_batch.remove(&claim.head);
             }
@@ -152,6 +162,7 @@ impl Claims {
             let holders = self.by_batch.entry(claim.head).or_default();
             holders.insert(from, claim.is_first_hand);
             holders.date_quorums(self.quorum, now);
+            self.wide.extend((holders.all.count() > self.faults_max).then_some(claim.head));
             true
         });
         claims
@@ -161,7 +172,14 @@ impl Claims {
         self.by_batch.get(head).copied().unwrap_or_default()
     }
 
+    /// The batches that more witnesses claim than may cheat, lowest first. Cheats alone can make half a
+    /// million other claims in all lanes, so nothing may walk through those.
+    pub fn wide(&self) -> impl Iterator<Item = (Head, &Holders)> {
+        self.wide.iter().map(|head| (*head, &self.by_batch[head]))
+    }
+
     /// Lowest first.
+    #[cfg(test)]
     pub fn iter(&self) -> impl Iterator<Item = (Head, &Holders)> {
         self.by_batch.iter().map(|(&head, holders)| (head, holders))
     }
@@ -208,7 +226,9 @@ impl Claims {
 
     pub fn handle_final(&mut self, head: Head) {
         self.final_height = head.height;
-        self.by_batch.retain(|claimed, _| claimed.height > head.height);
+        let lowest = Head { height: head.height.saturating_add(1), ..Head::default() };
+        self.by_batch = self.by_batch.split_off(&lowest);
+        self.wide = self.wide.split_off(&lowest);
     }
 }
 
@@ -255,5 +275,22 @@ mod tests {
         assert_eq!([0, 1, 2].map(|from| report(from, &[claim(1, 7)], 5)), [None, None, Some(5)]);
         assert_eq!(report(2, &[claim(1, 7), claim(2, 8)], 9), Some(5));
         assert_eq!(report(2, &[claim(1, 9)], 9), None);
+    }
+
+    #[test]
+    fn only_what_more_than_a_third_claim_is_walked_through() {
+        let (mut claims, now) =
+            (Claims::new(&crate::testing::Scene::new().founding), Instant::default());
+        let head = |height| Head { height, ..Head::default() };
+        let claim = |height| Claim { head: head(height), is_first_hand: true, size_kib: 1 };
+        let wide = |claims: &Claims| Vec::from_iter(claims.wide().map(|(head, _)| head.height));
+        claims.handle_report(0, (1..=4).map(claim).collect(), now);
+        assert_eq!(wide(&claims), [0; 0]);
+        claims.handle_report(1, vec![claim(1), claim(2)], now);
+        claims.add(2, vec![claim(3)], now);
+        assert_eq!(wide(&claims), [1, 2, 3]);
+        claims.handle_report(1, vec![claim(1)], now);
+        claims.handle_final(head(1));
+        assert_eq!(wide(&claims), [3]);
     }
 }
