@@ -29,6 +29,9 @@ pub struct Status {
     /// While the world is halted: the witnesses that wait only because their logs may be from backups,
     /// by their own word. Each waits for sure peers, for everybody, or for its operator's vouch.
     pub unsure: Vec<WitnessId>,
+    /// Those of whom this witness, while it is `unsure` itself, has heard that their log folders are
+    /// copies. Beside one of them it is not enough that everybody answers.
+    pub copied: Vec<WitnessId>,
     /// Whether this witness knows that its log is not from a backup.
     pub is_sure: bool,
     /// Whether the operator has consented, for this start, to voting without the lost log.

@@ -41,7 +41,8 @@ pub async fn run(Args { risk_a_fork, without, newest_tick, config }: Args) -> an
     let report = super::status::fetch(&url).await?;
     let (phase, meaning) = explain(&report.status.phase);
     // An operator who has restored a backup cannot vouch.
-    let is_unsure = report.status.phase == PhaseLabel::Unsure && !without.is_empty();
+    let is_unsure =
+        report.status.phase == PhaseLabel::Unsure && (!without.is_empty() || newest_tick.is_some());
     let start =
         report.status.start.filter(|_| report.status.phase == PhaseLabel::Forgot || is_unsure);
     let start = start

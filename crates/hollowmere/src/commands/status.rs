@@ -75,6 +75,20 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
             "         bring every witness back with its log, or else see `hollowmere vouch`"
         )?;
     }
+    let copied = status.copied.iter().filter_map(|&id| witnesses.get(usize::from(id)));
+    let copied: Vec<_> = copied.map(|row| row.name.escape_debug().to_string()).collect();
+    if !copied.is_empty() {
+        writeln!(
+            out,
+            "copied   the log folders of these were copied or changed by hand: {}",
+            copied.join(", ")
+        )?;
+        writeln!(
+            out,
+            "         each needs `hollowmere vouch` if it lacks nothing, and else its newer disk,"
+        )?;
+        writeln!(out, "         or `hollowmere consent --newest-tick TICK`")?;
+    }
     let is_waiting = matches!(status.phase, PhaseLabel::Forgot | PhaseLabel::Unsure);
     if status.lacks_newest_tick && is_waiting {
         writeln!(

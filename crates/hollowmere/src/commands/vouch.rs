@@ -21,8 +21,8 @@ pub struct Args {
 }
 
 const RISK: &str = "This witness cannot tell its log from a backup. Vouch for it only if you know \
-    that its log folder is the one that this key last ran on: not restored, not a copy, and not a \
-    snapshot of the machine. A false vouch can fork the world, and a fork does not mend. Read \
+    that its log folder is the one that this key last ran on, or a copy made after that run ended: not \
+    a backup, and not a snapshot of the machine. A false vouch can fork the world, and a fork does not mend. Read \
     \"A reboot in a halt\" in docs/operating.md. If you do know, add --not-from-a-backup";
 
 pub async fn run(Args { not_from_a_backup, config }: Args) -> anyhow::Result<()> {

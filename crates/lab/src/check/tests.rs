@@ -232,7 +232,12 @@ fn one_hash_breaks_on_a_forgotten_vote_unless_nobody_could_have_noticed() {
                 digest: Hash([byte; 32]),
             };
             story.signed.splice(..0, [vote(3_000, 1), vote(3_900, 2)]);
-            story.fault(Harm::Rollback { age_ms: 600, in_place: false }, &[3], 3_500, 3_600);
+            story.fault(
+                Harm::Rollback { age_ms: 600, in_place: false, copied: false },
+                &[3],
+                3_500,
+                3_600,
+            );
             story.fault(Harm::Kill, &[0, 1, 2], 3_500, 3_600);
             change(story);
         })
@@ -246,8 +251,14 @@ fn one_hash_breaks_on_a_forgotten_vote_unless_nobody_could_have_noticed() {
         |story| story.signed[..2].iter_mut().for_each(|it| it.kind = tap::Kind::Attestation),
         |story| story.signed[1].at_ms = 4_100,
         |story| story.faults.faults[0].started_ms = 2_900,
-        |story| story.faults.faults[0].harm = Harm::Rollback { age_ms: 400, in_place: false },
-        |story| story.faults.faults[0].harm = Harm::Rollback { age_ms: 600, in_place: true },
+        |story| {
+            story.faults.faults[0].harm =
+                Harm::Rollback { age_ms: 400, in_place: false, copied: false }
+        },
+        |story| {
+            story.faults.faults[0].harm =
+                Harm::Rollback { age_ms: 600, in_place: true, copied: false }
+        },
         |story| story.faults.faults[1].witnesses = vec![0],
         |story| story.faults.faults[0].harm = Harm::Wipe,
         |story| story.fault(Harm::Byzantine { how: Cheat::Censor }, &[0], 9_000, 9_100),

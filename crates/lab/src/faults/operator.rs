@@ -30,7 +30,7 @@ pub struct Manner {
 /// it is blind and nobody is gone for good, the consent names the newest tick.
 ///
 /// Vouches only for a disk that no fault has touched, and only while a witness says that it waits for
-/// sure peers and somebody is really absent, or has lost a log. So a halt with every log there gets no help.
+/// sure peers and somebody is really absent, or has a lost or copied log. So a halt with every log there gets no help.
 pub async fn run(
     clock: impl WallClock,
     handle: Handle,
@@ -43,7 +43,8 @@ pub async fn run(
     while status.changed().await.is_ok() {
         let (start, asks_consent, asks_vouch, is_a_log_lost) = {
             let status = status.borrow();
-            let has_forgotten = status.phase == PhaseLabel::Forgot;
+            let is_copied = status.witness.is_some_and(|me| status.copied.contains(&me));
+            let has_forgotten = status.phase == PhaseLabel::Forgot || is_copied;
             // A consent that does without somebody waits for sure peers too.
             let is_awaited = !status.unsure.is_empty()
                 || manner.without.is_some() && !status.forgetful.is_empty();
@@ -51,7 +52,7 @@ pub async fn run(
                 status.start,
                 has_forgotten,
                 !status.is_sure && is_awaited,
-                !status.forgetful.is_empty(),
+                !status.forgetful.is_empty() || !status.copied.is_empty(),
             )
         };
         let (at_ms, conditions) = (clock.wall().0, faults.conditions());

@@ -101,7 +101,8 @@ impl Health {
             let mut witnesses = stop.witnesses.clone();
             witnesses.retain(|&id| damages.clone().any(|fault| fault.hits(id)));
             if !witnesses.is_empty() {
-                let (index, harm) = (NOT_INJECTED, Harm::Rollback { age_ms: 0, in_place: false });
+                let (index, harm) =
+                    (NOT_INJECTED, Harm::Rollback { age_ms: 0, in_place: false, copied: false });
                 let start = Injected { index, harm, witnesses, started_ms, ..stop.clone() };
                 starts.push((start, self.allowance_ms(&stop.harm)));
             }

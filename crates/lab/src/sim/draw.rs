@@ -21,6 +21,8 @@ pub const FULL_COMMITTEE_EVERY: u64 = 50;
 pub const FIRST_WITH_SUCCESSION: u64 = 1_000;
 /// Earlier seeds stay as they were before `bury`, `skip`, `strand` and `orphan` were drawn.
 const FIRST_WITH_BURIAL: u64 = 1_000;
+/// From this seed on, the odd ones restore their many old disks from copies of files, and not from images.
+const FIRST_WITH_COPIES: u64 = 100_000;
 const OLD_DISKS: &str = "\n# More than a third come back on old disks.";
 const SMALL_STEP_MS_MAX: f64 = 8_000.0;
 const YEAR_MS: f64 = 365.0 * 86_400_000.0;
@@ -115,7 +117,7 @@ pub fn draw(seed: u64) -> String {
         && draw.recovers_fully
         && draw.percent(12)
     {
-        draw.old_disks();
+        draw.old_disks(seed >= FIRST_WITH_COPIES && seed % 2 == 1);
     }
     draw.text
 }
@@ -564,7 +566,7 @@ impl Draw {
 
     /// Once all else is over, some stop and the world goes on. Then the rest stop, and the first return
     /// beside more than a third on backups. Those who have the newest ticks return last.
-    fn old_disks(&mut self) {
+    fn old_disks(&mut self, are_copied: bool) {
         let (third, mut ids) = (self.faults_max(), self.ranked.clone());
         ids.shuffle(&mut self.rng);
         let old = ids.split_off(self.rng.random_range(third + 1..self.witnesses - third));
@@ -585,6 +587,9 @@ impl Draw {
             self.line(format!("who = {{ ids = {ids:?} }}"));
             if kind == "rollback" {
                 self.line(format!("age_s = {age_s:.3}\nin_place = {in_place}"));
+                if are_copied {
+                    self.line("copied = true");
+                }
             }
         }
         self.line(format!("\n[[phase]]\nfor_s = {}", (apart_s + away_s).ceil() + 38.0));

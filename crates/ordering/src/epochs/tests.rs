@@ -189,6 +189,7 @@ fn a_log_outlives_its_instance_until_its_last_tick_is_no_longer_needed() {
             lost_attestations: false,
             mark: Default::default(),
             lacks_attestation: false,
+            is_log_copied: false,
             progress: progress.subscribe(),
         };
         let _ordering = crate::start(context.child("ordering"), config);

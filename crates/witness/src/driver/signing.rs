@@ -90,7 +90,7 @@ impl<E: Runtime> Driver<E> {
 
     /// `is_first` if the epoch is open from the start of this run.
     fn start_epoch(&mut self, committee: &Arc<Committee>, table: PeerTable, is_first: bool) {
-        let Config { founding, executor, threads, mark, .. } = self.config.clone();
+        let Config { founding, executor, threads, mark, is_log_copied, .. } = self.config.clone();
         let Signing { log, key, nonce, outbox, inbox, epochs, .. } =
             self.signing.as_mut().expect("it is a witness");
         let epoch = committee.epoch();
@@ -123,6 +123,7 @@ impl<E: Runtime> Driver<E> {
             // A later epoch follows the oldest, also in ceasing to count as old.
             lacks_attestation: epochs.is_empty() && mark.attested() > attested,
             mark,
+            is_log_copied,
             progress: self.progress.subscribe(),
         };
         let ordering = ordering::start(self.context.child("ordering"), config);
@@ -217,6 +218,7 @@ pub async fn stand_by(context: impl Runtime, config: &Config) {
                 context.child("epoch"),
                 committee.clone(),
                 key,
+                config.is_log_copied,
                 outbox,
                 inbox.of_epoch(epoch),
             )
@@ -230,6 +232,7 @@ async fn answer_from_disk(
     mut context: impl Runtime,
     committee: Arc<Committee>,
     key: &WitnessKey,
+    is_log_copied: bool,
     outbox: InEpoch,
     inbox: Inbox,
 ) {
@@ -238,7 +241,8 @@ async fn answer_from_disk(
         let (from, message) = inbox.recv(Channel::Attestations).await;
         let Ok(Message::RollCall { nonce, .. }) = decode(&message) else { continue };
         if on_disk.is_none() {
-            on_disk = Some(ordering::seen_on_disk(&mut context, &committee, key).await);
+            on_disk =
+                Some(ordering::seen_on_disk(&mut context, &committee, key, is_log_copied).await);
         }
         if let Some(Ok(votes)) = &on_disk {
             let (votes, attestations) = (votes.clone(), Vec::new());
