@@ -12,7 +12,8 @@ use hollowmere_protocol::{Certificate, EntityId, Hash, Header, Receipts, Tick, W
 use hollowmere_rules::Outcome;
 
 use super::{
-    Excuse, PhaseTally, Promise, Verdict, players::AFTERMATH_MS, succession, verdict::SecondTally,
+    Excuse, PhaseTally, Promise, Verdict, join::PROMISED_MS, players::AFTERMATH_MS, succession,
+    verdict::SecondTally,
 };
 use crate::bots::{
     Plan,
@@ -370,13 +371,19 @@ impl<'a> Audit<'a> {
     fn held(&mut self, witness: WitnessId, at_ms: u64, certificate: Certificate) {
         let tick = certificate.header.tick;
         let key = (tick, certificate.header.state_hash());
+        let due_ms = self.plan.founding.boundary_ms(tick).saturating_add(PROMISED_MS);
         if self.observed.contains_key(&key) {
+            if at_ms <= due_ms {
+                self.verdict.shown_in_time.entry(tick).or_default().insert(witness);
+            }
             return;
         }
         match certificate.clone().verify(&self.plan.founding) {
             Ok(_) => {
                 self.observed.insert(key, witness);
                 self.verdict.held_ms.entry(tick).or_insert(at_ms);
+                let in_time = self.verdict.shown_in_time.entry(tick).or_default();
+                in_time.extend((at_ms <= due_ms).then_some(witness));
             }
             Err(error) => match succession::by_another_committee(&certificate, &self.plan.founding)
             {

@@ -62,7 +62,7 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
     evidence.judge_consents(&mut findings, &mut excuses);
     evidence.judge_vouches(&mut findings);
     evidence.judge_lies(&mut findings, &mut excuses);
-    evidence.judge_skips(&mut findings, &mut excuses);
+    evidence.judge_skips(&health, &mut findings, &mut excuses);
     let panics = evidence.inside.panics.clone();
     let recoveries = evidence.judge_recoveries(&health, until_ms, &mut excuses);
     let successions = evidence.judge_successions(&health, until_ms, &mut excuses)?;

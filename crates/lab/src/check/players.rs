@@ -10,7 +10,10 @@ use super::{
     report::*,
     verdict::Skippers,
 };
-use crate::workload::{Harm, Phase};
+use crate::{
+    schedule::Health,
+    workload::{Cheat, Harm, Phase},
+};
 
 /// How long after a halt, an overload or its own stall a bot may still be behind because of it.
 /// A witness has as long after a heal.
@@ -31,12 +34,19 @@ struct Upset {
 impl Evidence<'_> {
     /// A client may go straight to the newest tick only if something other than one witness's
     /// death or lie put it behind.
-    pub(super) fn judge_skips(&self, findings: &mut Findings, excuses: &mut Excuses) {
+    pub(super) fn judge_skips(
+        &self,
+        health: &Health,
+        findings: &mut Findings,
+        excuses: &mut Excuses,
+    ) {
         let founding = &self.plan.founding;
         for (&(before, shown), &Skippers { count, example }) in &self.verdict.skips {
             let from_ms = founding.boundary_ms(before + 1).saturating_sub(AFTERMATH_MS);
             let halted = |(&tick, &held_ms): (&Tick, &u64)| {
-                held_ms > from_ms && held_ms > founding.boundary_ms(tick) + PROMISED_MS
+                let due_ms = founding.boundary_ms(tick) + PROMISED_MS;
+                held_ms > from_ms && held_ms > due_ms
+                    || due_ms > from_ms && self.was_kept_by_cheats(health, tick)
             };
             let seconds = self.second_at(from_ms)..=self.second_at(founding.boundary_ms(shown));
             if self.verdict.held_ms.range(Tick(1)..=shown).any(halted) {
@@ -49,6 +59,17 @@ impl Evidence<'_> {
                 findings.add(Promise::CertifiedOnly, case);
             }
         }
+    }
+
+    /// Cheats whom the quorum needs can keep a certificate to themselves. For all others that is a halt.
+    fn was_kept_by_cheats(&self, health: &Health, tick: Tick) -> bool {
+        let boundary_ms = self.plan.founding.boundary_ms(tick);
+        let due_ms = boundary_ms + PROMISED_MS;
+        let keeps = |&witness: &WitnessId| {
+            self.cheats(witness.into(), &[Cheat::Skip, Cheat::Bury], boundary_ms..due_ms)
+        };
+        self.verdict.shown_in_time.get(&tick).is_some_and(|shown_by| shown_by.iter().all(keeps))
+            && !health.quorum_connected(boundary_ms, due_ms)
     }
 
     fn second_at(&self, at_ms: u64) -> u32 {

@@ -448,6 +448,27 @@ fn certified_only_breaks_on_a_skip_unless_a_halt_an_overload_or_a_stall_came_jus
 }
 
 #[test]
+fn a_skip_is_excused_if_only_a_cheat_that_the_quorum_needs_had_the_ticks_in_time() {
+    // The observers get every tick from witness 1, and witness 2 gives them all so much later.
+    let skips = |broken, cheat, deaf: &[usize], later_ms| {
+        breaks(broken, |story| {
+            skip(story);
+            let again =
+                |it: &Record| Record { witness: 2, at_ms: it.at_ms + later_ms, ..it.clone() };
+            let again = Vec::from_iter(story.observers[..TICKS as usize].iter().map(again));
+            story.observers.extend(again);
+            story.observers.sort_by_key(|it| (it.what == What::Ended, it.at_ms));
+            story.fault(Harm::Byzantine { how: Cheat::Skip }, &[cheat], 17_000, 21_000);
+            story.fault(Harm::Slow { delay_ms: 900 }, deaf, 17_000, 21_000);
+        });
+    };
+    skips(&[], 1, &[0], 1_601);
+    skips(&[CertifiedOnly], 1, &[0], 1_600);
+    skips(&[CertifiedOnly], 1, &[], 1_601);
+    skips(&[CertifiedOnly], 3, &[0], 1_601);
+}
+
+#[test]
 fn exactly_once_breaks_on_a_receipt_that_is_lost_in_an_excused_skip() {
     breaks(&[ExactlyOnce], |story| {
         story.of_tick(32)[2].what = What::Dialled;

@@ -84,6 +84,8 @@ pub struct Verdict {
     pub handovers: Vec<Handover>,
     /// When an observer first held each tick's certificate.
     pub held_ms: BTreeMap<Tick, u64>,
+    /// The witnesses that showed it to an observer within the promised time.
+    pub shown_in_time: BTreeMap<Tick, BTreeSet<WitnessId>>,
     /// How long after its boundary each bot had verified each tick.
     pub watchers: BTreeMap<Tick, Histogram>,
     /// Surroundings as bots saw them, for the replay to confirm. In a large run, a sample.
@@ -165,6 +167,7 @@ impl Verdict {
             let first_ms = self.held_ms.entry(tick).or_insert(at_ms);
             *first_ms = at_ms.min(*first_ms);
         }
+        merge(&mut self.shown_in_time, other.shown_in_time, |all, more| all.extend(more));
         merge(&mut self.watchers, other.watchers, |all, more| all.merge(&more));
         self.handovers.extend(other.handovers);
         self.views.extend(other.views);
