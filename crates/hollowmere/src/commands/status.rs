@@ -75,6 +75,9 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
             "         bring every witness back with its log, or else see `hollowmere vouch`"
         )?;
     }
+    if let Some(advice) = beyond_vouches(witnesses, *quorum) {
+        writeln!(out, "         {advice}")?;
+    }
     let copied = status.copied.iter().filter_map(|&id| witnesses.get(usize::from(id)));
     let copied: Vec<_> = copied.map(|row| row.name.escape_debug().to_string()).collect();
     if !copied.is_empty() {
@@ -158,6 +161,27 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         writeln!(out, "{}", line.join(" ").trim_end())?;
     }
     Ok(out)
+}
+
+/// What ends a halt that true vouches do not. They give no lost log a vote, and nobody may vouch for a backup.
+fn beyond_vouches(witnesses: &[WitnessRow], quorum: usize) -> Option<String> {
+    let mut consent = "hollowmere consent --newest-tick TICK".to_owned();
+    let absent = witnesses.iter().filter(|row| !row.connected);
+    let absent = Vec::from_iter(absent.map(|row| row.name.escape_debug().to_string()));
+    if !absent.is_empty() {
+        consent += &format!(" --without {}", absent.join(","));
+    }
+    let logs = witnesses.iter().filter(|row| row.connected && !row.lost_its_log).count();
+    if witnesses.len() - absent.len() < quorum {
+        None
+    } else if logs < quorum {
+        Some(format!(
+            "too few logs are here for vouches to be enough: a lost one needs `{consent}`"
+        ))
+    } else {
+        let is_anybody_unsure = witnesses.iter().any(|row| row.is_unsure);
+        is_anybody_unsure.then(|| format!("if too few can vouch, those who wait need `{consent}`"))
+    }
 }
 
 fn render_seats(report: &Report, out: &mut String) -> std::fmt::Result {

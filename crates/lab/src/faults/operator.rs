@@ -18,7 +18,8 @@ const VOUCH_PATIENCE_MS: u64 = 1_000;
 pub struct Manner {
     /// Consents at each start, and does without the witnesses that never come back.
     pub consents_blindly: bool,
-    /// One more that those consents do without.
+    /// One more that those consents do without. An operator who is not blind consents to do without
+    /// it once the witness is `unsure`, and names no tick.
     pub without: Option<usize>,
     /// Whether links may be down that the schedule knows nothing of.
     pub has_unscheduled_cuts: bool,
@@ -44,7 +45,9 @@ pub async fn run(
         let (start, asks_consent, asks_vouch, is_a_log_lost) = {
             let status = status.borrow();
             let is_copied = status.witness.is_some_and(|me| status.copied.contains(&me));
-            let has_forgotten = status.phase == PhaseLabel::Forgot || is_copied;
+            let has_forgotten = status.phase == PhaseLabel::Forgot
+                || is_copied
+                || status.phase == PhaseLabel::Unsure && manner.without.is_some();
             // A consent that does without somebody waits for sure peers too.
             let is_awaited = !status.unsure.is_empty()
                 || manner.without.is_some() && !status.forgetful.is_empty();
@@ -69,9 +72,10 @@ pub async fn run(
             note(Kind::Consent, start);
             tracing::info!("the operator consents");
             let gone =
-                conditions.gone.iter().chain(&manner.without).filter(|_| manner.consents_blindly);
+                conditions.gone.iter().filter(|_| manner.consents_blindly).chain(&manner.without);
             let gone = Vec::from_iter(gone.map(|&seat| seat as WitnessId));
-            let names_it = !manner.consents_blindly || !conditions.gone.is_empty();
+            let names_it =
+                !manner.consents_blindly && manner.without.is_none() || !conditions.gone.is_empty();
             let newest_tick = manner.newest_tick.as_ref().filter(|_| names_it);
             handle.consent(start, &gone, newest_tick.map(|look_up| look_up()));
         }
