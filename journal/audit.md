@@ -46,7 +46,7 @@ receipts, what `ready` means in `/v1/status`, what a running witness answers whi
 **A second auditor**, who had not read the program either, made the pass on `2ab52e6`. It added damaged disks, pages and five checks to the full run;
 none of those found anything. Each new check was seen to fail on doctored facts, once and by hand; `selftest.py` now has a case for each.
 
-**Finding 5 stays.** Commonware's runtime calls `syncfs` on the log's file system before any of our code runs, so that what a killed process
+**Finding 5 stayed, until [the first option below was taken](bugs/T8-slow-recoveries.md).** Commonware's runtime calls `syncfs` on the log's file system before any of our code runs, so that what a killed process
 left in the cache is durable before it is read. It has no setting for that, and its storage cannot be had without it. It costs time only, and none on a disk of its own.
 
 | Option | Why not |

@@ -60,6 +60,7 @@ So the links, the first reports and the first fetch take about 1.6 s, which are 
 | Fetch the difference of the states | Not as the download is now. It [took 9 s](replay.md) for 82 ticks of the peak, the ticks that pass meanwhile must still be executed, and it leaves a hole in history. |
 | Hash once for several ticks | Not built. At an estimated 40% of execution it would meet the peak with room to spare, and full ticks would still take 13 s or more. It gives up comparing each tick. |
 
+A witness whose replay would take over 12 s [now downloads](bugs/T8-slow-recoveries.md) all the same.
 Only a download that uses all cores and the whole link could meet the allowance with full ticks, and nobody has measured how large their difference is.
 
 The simulation showed one more thing. For 2.8 s after its first contact, the woken witness still counted as keeping up, although it was 100 ticks behind, because a replica gets 2 s to reach a tick that it has learned of.

@@ -55,7 +55,7 @@ a peer after its first lie. So every other cheat now lists the blocks truly and 
 
 **The check that a shown tick is synced** could fail, but was lenient. It looked only at the newest tick, passed whenever the tick before was missing too, and was off for everybody
 if one disk rotted. Now it looks at every shown tick, in the log or the archive, on each disk that has not rotted. It still looks only every 50 ms.
-Its exemption for what a killed process wrote is sound: the real runtime calls `syncfs` before our code runs, and the exemption covers only what the process found at its start.
+Its exemption for what a killed process wrote is sound: a real start syncs the log's files before it reads them, and the exemption covers only what the process found at its start.
 
 The stricter check found **a real bug** in seed 749. A witness downloaded tick 11, lost power and then showed tick 11, whose record was a hole in its history, against
 [docs/history.md](../docs/history.md). The tick was true and the peers had it. A start now shows its state's tick only if that is the newest in its history.

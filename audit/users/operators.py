@@ -216,7 +216,7 @@ async def disk_errors(stage, _):
     await stage.recover("syncs failed for 5 s", patience=45)
     await stage.kill(0, 1)
     stage.start(0, under=[*strace("pread64:error=EIO", stage.log_files(0, "promises")[:1]), "-D"])
-    stage.start(1, under=[*strace("syncfs:error=EIO:when=1"), "-D", "--seccomp-bpf"])
+    stage.start(1, under=[*strace("fsync,syncfs:error=EIO:when=1", [stage.home(1) / "data/log"]), "-D", "--seccomp-bpf"])
     await stage.recover("a bad sector at node 0, and an old error at node 1", patience=45)
     for node in (0, 1):
         stage.expect("P74", (phase := await stage.phase(node)) == "signing", f"node {node} is {phase}, and stopped-by-a-bug is in {[it.parent.name for it in stage.home(node).rglob('stopped-by-a-bug')]}")

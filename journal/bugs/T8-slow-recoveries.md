@@ -1,11 +1,25 @@
 # T8: recoveries miss their allowance
 
-**Open.**
+**Partly fixed.** A start no longer waits for other programs' writes, and a witness whose replay is slow downloads. After a minute's pause under heavy load, signing can still take more than 10 s.
 
 **How it showed.** After a pause of a minute a witness signed again in 10.3 s at the peak, and in 22.6 s with full ticks, where 10 s are allowed. Beside a busy file system a start has taken 97 s.
 
-**Cause.** The witness executes every tick that it missed, while more pass. A start waits for the whole file system to be synced.
+**Cause.** The runtime calls `syncfs` at its start, so that what a killed process wrote is durable before it is read, and has no setting for that. After a pause the witness executed every tick that it had missed, up to 400, however slow that was.
 
-**What was tried.** Nothing new. [Signing again](../signing-again.md#after-a-pause) weighs the options.
+**Fix.** The program defines `syncfs` itself. A start syncs each file and folder of the log and the folders above it. Where they share its file system, it also syncs the state, and the archive's 64 folders that changed last. If any of that fails, it syncs the whole file system as before.
+A witness that had kept up and is now 50 ticks behind times four of them. If its replay would take over 12 s, it downloads the difference of the states, which is checked against a certificate like any download.
 
-**Tests.** `a_witness_signs_within_its_allowance_after_a_minutes_pause` in `crates/lab/tests/known_issues.rs` is expected to fail.
+| Signing again after 60 s; one run each, on a busy machine | Replay | Download |
+| --- | --- | --- |
+| The state alone: 100 ticks of the peak, 4 GB, 4 cores. The difference has 242 MB | 14.5 s | 6.7 s |
+| Four real witnesses at a quarter of the peak | 6.3 s | 8.4 s, which is why the bound is 12 s and not the 7 s of that run |
+| The same, and the woken one has a third of a core | not before the run ended; about 200 s at its pace | 32.6 s, of which the ticks after the download took 22 |
+| Simulated at 1:100, where a download costs no processor time | 26.5 s | 3.5 s |
+| The same, with links at 1:100 too | not before the run ended | 24.3 s |
+
+**What remains.** A witness cannot sign a state that it does not hold, so it must fetch either the inputs or the difference, and neither is bounded by 10 s of its link. A minute of full ticks has up to 1.7 GB of inputs, which take 14 s at 1 Gbit/s, and the allowance is the same after any pause.
+A download needs the last 128 records too, or a tick could be lost, so it saves processor time and no bytes. The peak's 10.3 s lie under the bound, and stand. Hashing once for several ticks would meet that case, and [was not built](../signing-again.md#after-a-pause). Nothing was measured again at full size.
+
+**Cost.** One function of the C library is replaced, in `unsafe` code. Files that an operator copies into the archive are no longer synced by a start. A download costs peers the difference, and a short slow spell can set off one that takes longer than the replay would have.
+
+**Tests.** `a_start_syncs_all_that_it_inherits_and_nothing_of_other_programs` and `a_sync_that_fails_at_a_start_is_not_taken_for_a_bug` in `crates/hollowmere/tests/disks/room.rs`. `a_witness_signs_within_its_allowance_after_a_minutes_pause` in `crates/lab/tests/known_issues.rs`, where `so_does_one_that_must_fetch_that_minute_through_a_link_of_the_same_scale` is expected to fail.

@@ -70,11 +70,20 @@ fn leaders_in_a_row_that_spoil_their_terms_make_no_tick_late() {
     play("leaders-in-a-row-spoil-their-terms");
 }
 
-/// Known issue T8.
+/// The witness downloads, which costs a simulated one only round trips.
 #[test]
-#[should_panic(expected = "was not signing 10 s after its pause")]
 fn a_witness_signs_within_its_allowance_after_a_minutes_pause() {
     play("a-minutes-pause-at-the-peak");
+}
+
+/// The same with links that are at 1:100 too. Known issue T8.
+#[test]
+#[should_panic(expected = "was not signing 10 s after its pause")]
+fn so_does_one_that_must_fetch_that_minute_through_a_link_of_the_same_scale() {
+    let mut workload = read("a-minutes-pause-at-the-peak");
+    workload.network.witness_mbit_s = Some(10.0);
+    let Judged { report, failures, .. } = judge(&workload);
+    assert!(failures.is_empty(), "{failures:?}\n{report}");
 }
 
 #[test]

@@ -34,12 +34,6 @@ pub fn after_errors(folder: &Path) -> io::Result<()> {
             settle(path, folder)?;
         }
     }
-    // The runtime panics if this fails. Linux reports an old error of any file here, but only once.
-    #[cfg(target_os = "linux")]
-    {
-        let folder = File::open(folder)?;
-        rustix::fs::syncfs(&folder).or_else(|_| rustix::fs::syncfs(&folder))?;
-    }
     Ok(())
 }
 

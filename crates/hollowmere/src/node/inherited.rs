@@ -1,0 +1,119 @@
+//! What a killed process wrote and did not sync can be read, and is gone after a power cut. So a start
+//! syncs all that it inherits before it relies on any of it.
+//!
+//! The runtime does that with `syncfs`, which also waits for every other program's writes. The runtime
+//! has no setting for it, so this module defines that function, and syncs the node's own files alone.
+//! Wherever that fails, or the linker takes the C library's function, the whole file system is synced.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind},
+    os::unix::fs::MetadataExt,
+    path::Path,
+};
+
+use super::config::Config;
+
+/// Of an archive's folders, which grow by 14 a day. Far fewer are written at a time.
+const CHAPTERS_MAX: usize = 64;
+
+/// For the log, and for the state and the archive where they share its file system.
+pub fn sync(config: &Config) -> io::Result<()> {
+    let log = File::open(&config.log_folder)?;
+    let device = log.metadata()?.dev();
+    let is_beside = |path: &Path| fs::metadata(path).is_ok_and(|it| it.dev() == device);
+    let own = || {
+        sync_folder(&config.log_folder)?;
+        if is_beside(&config.state_folder) {
+            sync_folder(&config.state_folder)?;
+        }
+        if is_beside(config.archive.as_ref()) {
+            sync_archive(config.archive.as_ref())?;
+        }
+        Ok(())
+    };
+    own().or_else(|error| sync_file_system(&log, &error))
+}
+
+/// Called by the runtime as it starts, with the folder of its storage. Only on these processors does
+/// `rustix` go to the kernel without coming back here.
+#[cfg(all(target_os = "linux", any(target_arch = "x86_64", target_arch = "aarch64")))]
+#[expect(unsafe_code, reason = "the runtime has no other way to leave other programs' files alone")]
+// SAFETY: the signature is the C library's. Only the runtime calls it, and needs only that folder synced.
+#[unsafe(no_mangle)]
+extern "C" fn syncfs(folder: std::ffi::c_int) -> std::ffi::c_int {
+    // SAFETY: the caller keeps the descriptor open during the call.
+    let descriptor = unsafe { std::os::fd::BorrowedFd::borrow_raw(folder) };
+    let synced = sync_folder(format!("/proc/self/fd/{folder}").as_ref())
+        .or_else(|error| sync_file_system(descriptor, &error))
+        .inspect_err(|error| tracing::error!(%error, "cannot sync the log"));
+    if synced.is_ok() { 0 } else { -1 }
+}
+
+/// With all that is in it, and the names that lead to it.
+fn sync_folder(folder: &Path) -> io::Result<()> {
+    sync_contents(folder)?;
+    sync_upwards(folder)
+}
+
+fn sync_contents(folder: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        let about = fs::metadata(&path)?;
+        if about.is_dir() {
+            sync_contents(&path)?;
+        } else if !about.is_file() {
+            // Opening a pipe would hang.
+            continue;
+        }
+        File::open(path)?.sync_all()?;
+    }
+    Ok(())
+}
+
+/// Each file of an archive is synced before it gets its name, and its folder right after. So only the
+/// folders that changed last can hold a name that is not synced.
+fn sync_archive(archive: &Path) -> io::Result<()> {
+    let mut chapters = Vec::new();
+    for entry in fs::read_dir(archive)? {
+        let path = entry?.path();
+        let about = fs::metadata(&path)?;
+        if about.is_dir() {
+            chapters.push((about.modified()?, path));
+        }
+    }
+    chapters.sort_unstable();
+    for (_, path) in chapters.iter().rev().take(CHAPTERS_MAX) {
+        File::open(path)?.sync_all()?;
+    }
+    sync_upwards(archive)
+}
+
+/// The folder itself and those above it, any of which the last process may have made.
+fn sync_upwards(folder: &Path) -> io::Result<()> {
+    let folder = fs::canonicalize(folder)?;
+    let device = fs::metadata(&folder)?.dev();
+    for path in folder.ancestors() {
+        match File::open(path) {
+            Ok(file) if file.metadata()?.dev() == device => file.sync_all()?,
+            Err(error) if error.kind() != ErrorKind::PermissionDenied => return Err(error),
+            // On another file system, or another user's.
+            _ => break,
+        }
+    }
+    Ok(())
+}
+
+/// A file that cannot be opened or synced must not stop a start that the kernel would allow.
+#[cfg(target_os = "linux")]
+fn sync_file_system(folder: impl std::os::fd::AsFd, cause: &io::Error) -> io::Result<()> {
+    tracing::warn!(%cause, "cannot sync each file, so the whole file system is synced");
+    // Linux reports an old error of any file here, but only once.
+    Ok(rustix::fs::syncfs(&folder).or_else(|_| rustix::fs::syncfs(&folder))?)
+}
+
+/// Elsewhere the runtime syncs each file as it opens it.
+#[cfg(not(target_os = "linux"))]
+fn sync_file_system(_folder: &File, _cause: &io::Error) -> io::Result<()> {
+    Ok(())
+}
