@@ -1,22 +1,23 @@
 # T9: after a quorum's clocks were ahead, the world stands still
 
-**Partly fixed.** A jump is not followed while a peer's clock contradicts it. The world still waits if all clocks were ahead, or a quorum's were so from their start, by small steps, or for over 15 minutes.
+**Partly fixed.** Neither a jump nor a run of small steps is followed while a peer's clock contradicts it. The world still waits if all clocks were ahead, or a quorum's were so from their start or for over 15 minutes.
 
 **How it showed.** Three clocks of four were 90 s ahead and were then set right. Nothing moved for 90 s, and 105 actions expired. Separately, one witness whose clock was an hour ahead sent fresh ticks without surroundings, which failed the audit's `plain` world with the seed 580213.
 
-**Cause.** A quorum certifies the ticks that its clocks call due, and those are final. The lone witness judged a tick's age by its own wall clock.
+**Cause.** A quorum certifies the ticks that its clocks call due, and those are final. The lone witness judged a tick's age by its own wall clock. A first fix counted each step from the highest time that was ever followed, so small steps added up, and a clock could jump to such a time again.
 
-**Fix.** The gateway now takes a tick to be no older than certified ticks and the monotonic clock show. Ordering notices a jump ahead of over 2 s against the monotonic clock, and counts on from the old time.
-It follows once more peers than can cheat go by the new time, or no peer contradicts it (as after their machine slept), or after 15 minutes. A start, or a new epoch, takes the clock as it finds it.
+**Fix.** The gateway now takes a tick to be no older than certified ticks and the monotonic clock show. Ordering notices steps ahead that add up to over 2 s against the monotonic clock, and counts on from the time before the last.
+It follows once more peers than can cheat go by the new time, or no peer contradicts it (as after their machine slept), or after 15 minutes. A peer's own small steps do not count for that, so witnesses cannot lift each other. A start, or a new epoch, takes the clock as it finds it.
+A time that a clock has left is doubted again once no peer goes by it, and the world can move by the earlier one. Until then a jump back to it looks like a clock that is set right.
 
 **What was tried.** For the rest, a world that was ahead went on at two thirds of its pace until the clocks had caught up. That was built, and the world did move. But each of those ticks is certified before its boundary
 by witnesses whose clocks are right, which the lab's checker and the audit forbid, so it was taken out. Once a tick is final early, the next must either wait or be early too. And witnesses whose clocks all agree have nothing by which to tell that they are wrong.
+Nor can those of a quorum that starts ahead tell a right clock from a liar's. Steps of up to 2 s in all are still followed, and so is a monotonic clock that runs fast.
 
-**Cost.** `Pong` has one more field. A witness that wakes from a suspend waits up to 5 s for its peers' answers before it follows its clock, and 15 s if all slept and one is gone. If a whole quorum's clocks were behind and are set right, one liar can keep the world behind them for 15 minutes, or until they restart.
+**Cost.** `Pong` has two more fields. A witness that wakes from a suspend waits up to 5 s for its peers' answers before it follows its clock, and 15 s if all slept and one is gone. If a whole quorum's clocks were behind and are set right, one liar can keep the world behind them for 15 minutes, or until they restart.
 A witness that starts in a halt refuses for about 4 s a stream that resumes just before its newest tick.
 
-**Attack.** The audit's `all_clocks_stepped` and the plot `clocks_ahead` pass, and the rest was only read. No halt was found: the time that ordering goes by is never later than the wall clock, and keeps its pace.
-The doubt is only for new heights, so a clock that was once followed ahead may jump that far again until its witness restarts.
+**Attack.** Of the first fix: the audit's `all_clocks_stepped` and the plot `clocks_ahead` pass, and the rest was only read. No halt was found: the time that ordering goes by is never later than the wall clock, and keeps its pace.
 
-**Tests.** `a_witness_whose_clock_is_ahead_sends_no_young_tick_without_its_surroundings` in `crates/gateway/tests/limits.rs`, `the_world_moves_on_once_a_quorums_clocks_are_set_right` in `crates/lab/tests/known_issues.rs`,
+**Tests.** `a_witness_whose_clock_is_ahead_sends_no_young_tick_without_its_surroundings` in `crates/gateway/tests/limits.rs`, `the_world_moves_on_once_a_quorums_clocks_are_set_right` and the two after it in `crates/lab/tests/known_issues.rs`,
 and those of `crates/ordering/src/steady_clock.rs`. Expected to fail: `the_world_moves_on_once_all_clocks_are_set_right`.

@@ -91,6 +91,23 @@ fn the_world_moves_on_once_a_quorums_clocks_are_set_right() {
     play("a-quorum-of-clocks-was-ahead");
 }
 
+/// A tick that came early is never late, so the judge alone may miss that the world stands still.
+fn play_without_expiry(name: &str) {
+    let Judged { report, failures, .. } = judged(name);
+    assert!(failures.is_empty() && report.ticks_late == 0, "{failures:?}\n{report}");
+    assert_eq!(report.phases[0].never_certified, 0, "{report}");
+}
+
+#[test]
+fn nor_does_it_wait_for_a_quorums_clocks_that_crept_ahead() {
+    play_without_expiry("a-quorum-of-clocks-crept-ahead");
+}
+
+#[test]
+fn nor_for_those_that_are_ahead_a_second_time() {
+    play_without_expiry("a-quorum-of-clocks-was-ahead-again");
+}
+
 /// Known issue T9.
 #[test]
 #[should_panic(expected = "was not signing 10 s after its clock_skew")]

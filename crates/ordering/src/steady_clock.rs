@@ -7,7 +7,7 @@ use hollowmere_host::time::{Instant, Now, UnixMs};
 use hollowmere_protocol::WitnessId;
 use std::{collections::BTreeMap, time::Duration};
 
-/// A smaller step is followed at once. It is more than any answer should take.
+/// Steps that add up to no more are followed at once. It is more than any answer should take.
 const STEP_MS_MAX: i128 = 2_000;
 /// Peers are pinged every 5 s, so an answer outlasts two lost ones.
 const ANSWER_LIFE: Duration = Duration::from_secs(15);
@@ -16,8 +16,13 @@ const DOUBT_MAX: Duration = Duration::from_mins(15);
 
 #[derive(Default)]
 pub struct SteadyClock {
-    /// The highest offset that was followed, so a clock that was set back can always be set right.
+    /// The offset from which jumps count. A small step does not raise it, or many would add up. Nor
+    /// does a step back lower it at once, so that such a clock can be set right.
     trusted_ms: Option<i128>,
+    /// The offset that the witness goes by.
+    followed_ms: i128,
+    /// The boundary of the newest final tick.
+    ordered_at: Option<UnixMs>,
     doubted_since: Option<Instant>,
     answers: BTreeMap<WitnessId, Answer>,
 }
@@ -34,7 +39,8 @@ fn offset_ms(wall: UnixMs, instant: Instant) -> i128 {
 }
 
 impl SteadyClock {
-    /// `wall` is the time that the peer goes by, and it `doubts` a jump of its own clock.
+    /// `wall` is the peer's time less its [small steps](Self::stepped_ms), and it `doubts` a jump of its
+    /// own clock.
     pub fn handle_pong(&mut self, from: WitnessId, wall: UnixMs, doubts: bool, now: Instant) {
         self.answers
             .insert(from, Answer { heard_at: now, offset_ms: offset_ms(wall, now), doubts });
@@ -44,14 +50,30 @@ impl SteadyClock {
         self.doubted_since.is_some()
     }
 
+    /// How much of the time that the witness goes by is owed to small steps that nobody has confirmed.
+    pub fn stepped_ms(&self) -> u16 {
+        self.trusted_ms.map_or(0, |trusted_ms| (self.followed_ms - trusted_ms).max(0) as u16)
+    }
+
+    pub fn handle_final(&mut self, boundary: UnixMs) {
+        self.ordered_at = Some(boundary);
+    }
+
     /// Takes the machine's clocks, and returns those to go by.
     pub fn read(&mut self, now: Now, faults_max: usize) -> Now {
         let own_ms = offset_ms(now.wall, now.instant);
-        let trusted_ms = self.trusted_ms.unwrap_or(own_ms);
-        if own_ms <= trusted_ms + STEP_MS_MAX || self.is_believed(own_ms, faults_max, now.instant) {
-            (self.trusted_ms, self.doubted_since) = (Some(trusted_ms.max(own_ms)), None);
+        let mut trusted_ms = self.trusted_ms.unwrap_or(own_ms);
+        if own_ms > trusted_ms + STEP_MS_MAX {
+            trusted_ms = self.confirmed_ms(own_ms, faults_max, now.instant).unwrap_or(trusted_ms);
+        } else if own_ms < trusted_ms - STEP_MS_MAX && self.has_world_settled(now, faults_max) {
+            trusted_ms = own_ms;
+        }
+        self.trusted_ms = Some(trusted_ms);
+        if own_ms <= trusted_ms + STEP_MS_MAX {
+            (self.followed_ms, self.doubted_since) = (own_ms, None);
             return now;
         }
+        self.followed_ms = self.followed_ms.max(trusted_ms);
         if !self.doubts() {
             let jump_ms = (own_ms - trusted_ms) as u64;
             tracing::warn!(
@@ -60,16 +82,34 @@ impl SteadyClock {
             );
             self.doubted_since = Some(now.instant);
         }
-        Now { wall: UnixMs((i128::from(now.instant.as_ms()) + trusted_ms) as u64), ..now }
+        Now { wall: UnixMs((i128::from(now.instant.as_ms()) + self.followed_ms) as u64), ..now }
     }
 
-    /// An honest peer goes by the new time, or all clocks have jumped, as when their machine slept.
-    fn is_believed(&self, own_ms: i128, faults_max: usize, now: Instant) -> bool {
-        let fresh = self.answers.values().filter(|it| now < it.heard_at + ANSWER_LIFE);
-        let agrees = |answer: &Answer| own_ms <= answer.offset_ms + STEP_MS_MAX;
-        fresh.clone().filter(|it| agrees(it)).count() > faults_max
-            || fresh.clone().all(|it| it.doubts || agrees(it))
-            || self.doubted_since.is_some_and(|since| now >= since + DOUBT_MAX)
+    fn fresh(&self, now: Instant) -> impl Iterator<Item = &Answer> {
+        self.answers.values().filter(move |it| now < it.heard_at + ANSWER_LIFE)
+    }
+
+    /// The offset to trust after a jump that is believed: an honest peer trusts the new time, or all
+    /// clocks have jumped, as when their machine slept. The result is no higher than what those peers
+    /// trust, or witnesses could lift each other by small steps.
+    fn confirmed_ms(&self, own_ms: i128, faults_max: usize, now: Instant) -> Option<i128> {
+        if self.doubted_since.is_some_and(|since| now >= since + DOUBT_MAX) {
+            return Some(own_ms);
+        }
+        let mut offsets_ms = Vec::from_iter(self.fresh(now).map(|it| it.offset_ms));
+        offsets_ms.sort_unstable();
+        let honest_ms = offsets_ms.into_iter().nth_back(faults_max);
+        let lowest_ms = self.fresh(now).filter(|it| !it.doubts).map(|it| it.offset_ms).min();
+        let confirmed_ms = lowest_ms.unwrap_or(own_ms).max(honest_ms.unwrap_or(i128::MIN));
+        (own_ms <= confirmed_ms + STEP_MS_MAX).then_some(confirmed_ms.min(own_ms))
+    }
+
+    /// After a step back: no peer is still ahead, and the world can move on by the earlier time.
+    fn has_world_settled(&self, now: Now, faults_max: usize) -> bool {
+        let own_ms = offset_ms(now.wall, now.instant);
+        self.ordered_at.is_some_and(|at| at <= now.wall)
+            && self.fresh(now.instant).count() > faults_max
+            && self.fresh(now.instant).all(|it| it.offset_ms <= own_ms + STEP_MS_MAX)
     }
 }
 
@@ -114,5 +154,63 @@ mod tests {
         for now in [at(0, HOUR_MS), at(1, 0), at(2, HOUR_MS)] {
             assert_eq!(clock.read(now, 1), now);
         }
+    }
+
+    /// Of four clocks, three take a step every 5 s. Returns how far ahead they then go.
+    fn after_small_steps(step_ms: u64, steady_ms: u64) -> u64 {
+        let mut clocks: [SteadyClock; 3] = Default::default();
+        let mut ahead_ms = 0;
+        for step in 0..=30_000 / step_ms.max(200) {
+            let (now, steady) = (at(5_000 * step, step_ms * step), at(5_000 * step, steady_ms));
+            let answers = clocks.each_mut().map(|clock| {
+                let wall = clock.read(now, 1).wall;
+                ahead_ms = wall.0 - now.instant.as_ms();
+                (UnixMs(wall.0 - u64::from(clock.stepped_ms())), clock.doubts())
+            });
+            for (me, clock) in (0..).zip(&mut clocks) {
+                clock.handle_pong(3, steady.wall, false, now.instant);
+                for (peer, (wall, doubts)) in (0..).zip(answers).filter(|&(peer, _)| peer != me) {
+                    clock.handle_pong(peer, wall, doubts, now.instant);
+                }
+            }
+        }
+        ahead_ms
+    }
+
+    #[test]
+    fn small_steps_do_not_add_up_while_a_peer_contradicts_them() {
+        for (step_ms, steady_ms) in [(2_000, 0), (1_500, 0), (200, 0), (200, 300)] {
+            let ahead_ms = after_small_steps(step_ms, steady_ms);
+            assert!((1_500..=2_000 + steady_ms).contains(&ahead_ms), "{step_ms}: {ahead_ms}");
+        }
+    }
+
+    #[test]
+    fn a_clock_that_is_behind_is_set_right_by_small_steps() {
+        let mut clock = SteadyClock::default();
+        for step in 0..=20 {
+            let now = at(step, 500 * step);
+            assert_eq!(clock.read(now, 1), now);
+            for (peer, ahead_ms) in [(1, 0), (2, 10_000), (3, 10_000)] {
+                clock.handle_pong(peer, at(step, ahead_ms).wall, false, now.instant);
+            }
+        }
+    }
+
+    #[test]
+    fn a_time_that_was_left_is_doubted_again_once_all_have_left_it_and_the_world_can_move() {
+        let follows_again = |ordered_at_ms, peer_ahead_ms| {
+            let mut clock = SteadyClock::default();
+            clock.read(at(0, HOUR_MS), 1);
+            clock.handle_final(UnixMs(ordered_at_ms));
+            for (peer, ahead_ms) in [(1, 0), (2, 0), (3, peer_ahead_ms)] {
+                clock.handle_pong(peer, UnixMs(ahead_ms), false, Instant::default());
+            }
+            clock.read(at(1, 0), 1);
+            clock.read(at(2, HOUR_MS), 1) == at(2, HOUR_MS)
+        };
+        assert!(!follows_again(0, 0));
+        assert!(follows_again(HOUR_MS, 0), "the world waits for that time");
+        assert!(follows_again(0, HOUR_MS), "a peer never left it");
     }
 }

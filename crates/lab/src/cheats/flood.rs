@@ -117,6 +117,7 @@ impl Cheater {
                 sync_ms: u16::MAX,
                 check_ms: 0,
                 wall: UnixMs(u64::MAX),
+                stepped_ms: 0,
                 doubts: false,
             },
         ];
