@@ -58,7 +58,7 @@ So an overload now serves 7 to 8% fewer actions. With the last program `mid-trip
 | The leader resigns when it is slow | Not built. In a general overload all would, one after another. |
 | **The leader resigns when most peers say that they are 200 ms quicker** | Chosen (689e34f). A `Pong` carries the figure. |
 
-Simulated, with a leader whose every job takes up to 800 ms, the wait from 10 to 30 s fell from 1,519 to 835 ms at the median, and from 2,431 to 1,145 ms at p99. Before, that leader was never replaced. The first 3 s were still bad, at up to 3,080 ms, and the test excuses them.
+Simulated, with a leader whose every job takes up to 800 ms, the wait from 10 to 30 s fell from 1,519 to 835 ms at the median, and from 2,431 to 1,145 ms at p99. Before, that leader was never replaced. The first 3 s were still bad, at up to 3,080 ms. The leader has since come to resign [a round sooner](bugs/T11-eased-tests.md).
 
 On real machines we slowed the leader in five runs, and **only once did its checks fall that far behind**. Then the run looked like the full-size one: ticks on time, and a median wait of up to 1,620 ms. The leader resigned after 5 s, and the median
 was 940 ms a second later. In the other four the phase's wait p99 was 1,297 to 1,481 ms, and [`slow-leader`](../bench/results/slow-leader) says nothing for or against the design. A limit of 100 ms would have acted sooner,

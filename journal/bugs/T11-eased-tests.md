@@ -15,14 +15,17 @@ That was one run of each, and points at the machine that runs the players. The t
 A player then heard nothing for 1.3 s, or its actions lay unread while one write followed another. So a heartbeat now goes ahead of an update with over 8 KiB of whole scenes, which costs one small frame, and a stream that is behind reads up to four messages after each update.
 The Rust and TypeScript clients give the long trial to a second connection after 0.65 s of quiet, in place of 0.98. This was measured only in the simulator, whose stream follows the real one and whose charges are unchanged.
 The pause now keeps every limit with 30 of the 32. With one a player opens a connection while all log in, and with one it leaves a door that refuses it after the pause.
+Both were traced, and in both the client is right, since another witness does better. With the seed 16 the world's first ticks are over 2 s late, and one gateway's link is full of logins.
+With the seed 20 one door is held to an even share for 7 s, while the other lanes still demand room for a backlog that is gone. Making such a lane halve its peak in each tick hardly lessened the refusals, and 4 seeds of 32 then failed, so that was taken out.
 
-**Tests.** `seeds_draw_the_cheats_that_grind_and_prod` in `crates/lab/tests/known_issues.rs`, and `the_rush_before_a_pause_costs_no_connection` in `players.rs`. There the seeds 2 and 3 keep every old limit, and six more count connections only from the pause on.
+**Tests.** `seeds_draw_the_cheats_that_grind_and_prod` in `crates/lab/tests/known_issues.rs`, and `the_rush_before_a_pause_costs_no_connection` in `players.rs`. There the seeds 2 and 3 keep every old limit, and eight more count connections only from the pause on.
 `a_pause_costs_one_connection_at_most_with_every_seed` is expected to fail.
 
 **Verdicts** of a second reader, who made none of these changes:
 
 - *45 s in place of 30* (d472601): **eased, and now fixed.** A player who acts seldom met a late action in too few ticks. In all three clients the tick of a late receipt now counts too, and the test allows 30 s again. Such a player also leaves a world that is late everywhere a little sooner.
-- *A slow leader's first 3 s* (fcfcdef): **eased, and open.** Players wait 2.8 s in the first second, before it can know that it is slow. `players_do_not_wait_for_a_leader_whose_checks_are_slow_before_it_resigns` in `crates/lab/tests/work.rs` excuses nothing, and is expected to fail.
+- *A slow leader's first 3 s* (fcfcdef): **eased, and open.** Players waited 2.8 s in the first second, before it can know that it is slow. It now holds its second slow round against what peers said after the first, and so resigns a round sooner (`answers_to_the_first_slow_round_count_after_the_second_and_only_then`).
+  That run's wait fell to 2.5 s, but 8 seeds of 32 still pass 2.6 s in some second, where 12 did. `players_do_not_wait_for_a_leader_whose_checks_are_slow_before_it_resigns` in `crates/lab/tests/work.rs` excuses nothing, looks for such a seed, and is expected to fail.
 - *Slow machines' 12 s* (2a1fbd1, fcfcdef): the test was wrong, since nobody can serve 1.5 times the cap in time. Only waits are excused; no tick may be late, and both loads are run.
 - *Seed 3200238* (84ff5be): the bots were wrong. They queued what their one reading bot could not send, and the judge laid that to the world. With the change undone the frozen seed still fails.
 - *Seed 2810939* (566c8eb): the simulator followed a real fix. The gateway does cork a backlog, for which half a frame is no less than was measured, and never served closed connections. With the old charge the frozen seed still fails.

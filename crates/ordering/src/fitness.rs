@@ -6,8 +6,8 @@
 //! witnesses are much quicker, so that no load makes leaders resign one after another, and no third
 //! can talk one into it.
 
-use crate::witness_set::WitnessSet;
 use hollowmere_protocol::WitnessId;
+use std::collections::BTreeMap;
 
 /// A leader may take this much longer than most to check a tick's last batches. A change of leader
 /// costs the players about as much, once.
@@ -17,8 +17,8 @@ const LAG_MS_MAX: u16 = 200;
 pub struct Fitness {
     /// How long this witness's checks took in the last two rounds that had any, the newer first.
     checks_ms: [u16; 2],
-    /// The peers who have said in this round that theirs are much quicker.
-    quicker: WitnessSet,
+    /// What peers have said of theirs since the last verdict.
+    peers_ms: BTreeMap<WitnessId, u16>,
 }
 
 impl Fitness {
@@ -32,19 +32,19 @@ impl Fitness {
         self.check_ms() > LAG_MS_MAX
     }
 
-    /// One slow round may be a stall, and does not count.
     pub fn handle_peer(&mut self, peer: WitnessId, check_ms: u16) {
-        if self.checks_ms.iter().all(|&own| own > check_ms.saturating_add(LAG_MS_MAX)) {
-            self.quicker.insert(peer);
-        }
+        self.peers_ms.insert(peer, check_ms);
     }
 
-    pub fn is_unfit(&self, witness_count: usize) -> bool {
-        self.quicker.count() > witness_count / 2
+    /// One slow round may be a stall, and does not count. Peers are asked after the first, so the
+    /// verdict can follow the second at once.
+    pub fn poll_unfit(&mut self, witness_count: usize) -> bool {
+        let own_ms = self.checks_ms[0].min(self.checks_ms[1]);
+        let peers_ms = std::mem::take(&mut self.peers_ms).into_values();
+        peers_ms.filter(|ms| own_ms > ms.saturating_add(LAG_MS_MAX)).count() > witness_count / 2
     }
 
     pub fn handle_round(&mut self, check_ms: Option<i64>) {
-        self.quicker = WitnessSet::default();
         if let Some(check_ms) = check_ms {
             self.checks_ms = [check_ms.try_into().unwrap_or(u16::MAX), self.checks_ms[0]];
         }
@@ -54,6 +54,18 @@ impl Fitness {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn answers_to_the_first_slow_round_count_after_the_second_and_only_then() {
+        let mut fitness = Fitness::default();
+        let verdicts = [true, false, false].map(|is_answered| {
+            fitness.handle_round(Some(400));
+            let is_unfit = fitness.poll_unfit(4);
+            (1..4).filter(|_| is_answered).for_each(|peer| fitness.handle_peer(peer, 50));
+            is_unfit
+        });
+        assert_eq!(verdicts, [false, true, false]);
+    }
 
     #[test]
     fn only_two_slow_rounds_and_a_quicker_majority_make_a_leader_unfit() {
@@ -66,7 +78,7 @@ mod tests {
             for (peer, check_ms) in twice {
                 fitness.handle_peer(peer, check_ms);
             }
-            fitness.is_unfit(7)
+            fitness.poll_unfit(7)
         };
         assert!(is_unfit([400, 400], [50, 50, 50, 50, u16::MAX, u16::MAX]), "two lie");
         assert!(!is_unfit([400, 400], [0, 0, 50, 300, 300, 300]), "most are as slow");
