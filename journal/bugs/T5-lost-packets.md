@@ -9,7 +9,7 @@
 **Fix.** A witness that hears just a quorum, the leader included, adds 2 s to its deadlines and does not complain of slow votes. It gives up as soon as another has. If a third are silent, whoever else cheats could halt the world anyway.
 A witness that has voted waits longer while nobody dissents. And 22 attestations stand in for the previews, since one of them is honest and has seen 43.
 
-**What remains.** No protocol can end this: a bare quorum needs a packet from each member, and one that TCP loses four times is 3 s late. The dead also count as living for 1.8 s, so the change of leader that follows their death gains less.
+**What remains.** No protocol can end this: a bare quorum needs a packet from each member, and all that one of them sends in 2 s may be lost. More copies could only make that rarer. With TCP, a packet that is lost four times is 3 s late. The dead also count as living for 1.8 s, so the change of leader that follows their death gains less.
 By `hollowmere-lab leaders dead --at-random --counts 5 --witnesses 16`, 1 of 60 such changes has a late tick at 3% loss, where 4 had. The first figure is from `--loss-percent 5 --for-s 60` with four seeds, which had 5 changes of leader in place of 67.
 At 15% loss nearly every tick is late. With 64 witnesses the rate was not measured again.
 

@@ -13,7 +13,11 @@ Three ways to rank spoilers last were weighed, and none was built.
 - To blame the heir of every failed term lets cheats bar honest witnesses. A cheating leader can make its heir bid twice, and a cheat that shows its ticket to a few makes an honest deputy fail.
 - If each witness keeps its own list, one that has restarted draws another leader than the rest, which is how [H4](H4-different-deputies.md) halted a world.
 
-A sound rule would have final cuts bar a failed heir together with the leader before it, of whom one is faulty. That leaves the deputies out.
-Nor would any such memory lower the rates above, which are those of each cheat's first turn. It would only keep a cheat from taking a second.
+A sound rule would have final cuts bar a failed heir together with the leader before it, of whom one is faulty. That was not built either. It leaves the deputies out, and cuts would have to carry a list that every witness holds before it can rank a bid.
+
+**What remains.** Until a view is final again, a leader and its failed heir already rank last. Without lost packets, two spoiled terms take 1,950 ms, so a late tick needs a third spoiler, and nothing that is certified marks that one beforehand.
+With the leader among the cheats, the chance of that is 20/63 x 19/62, or 9.7%, and 19 of 200 were measured. For 5 of 16 it is 5.7%, and the same command without loss gave 4 of 100, with 2,743 ms at worst.
+Once an honest witness leads, it does so for a million views, which is a week, or until it fails. In six runs of 40 s no spoiler got another turn. So a memory could only help at later changes of leader, and only against cheats who had shown themselves before.
+Nothing plain makes a spoiled term cheaper: its deadlines are those that an honest leader needs if one packet is lost.
 
 **Tests.** `leaders_in_a_row_that_spoil_their_terms_make_no_tick_late` in `crates/lab/tests/known_issues.rs` is expected to fail.
