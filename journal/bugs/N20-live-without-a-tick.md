@@ -1,15 +1,19 @@
-# N20: the TypeScript client said `live` after 12 s without a tick
+# N20: the TypeScript client said `live` after 10 s without a tick
 
-**Partly fixed.** With the fix, `nemesis4` still showed it once each with the seeds 280137 and 237374, on busy cores. That was not traced, and has no test yet.
+**Fixed.**
 
 **How it showed.** In the plot `nemesis` of `audit/users`, with the seed 412447, most witnesses were killed or paused. One client went on saying `live` for 12 s.
+After a first fix, `nemesis4` showed it once each with the seeds 280137 and 237374, on busy cores. Those records were not kept, and one more run of each with that client did not show it, so the cause below was found by reading and with pretend clocks.
 
-**Cause.** It gave up that word only once it had asked three other witnesses, and slow or silent ones took 4 s each.
+**Cause.** `live` was a stored word, which only a verdict on the halt took back. That verdict waited for three other witnesses, and after the first fix for at most 7 s.
+But those 7 s began anew whenever the program had not run for 1 s, as on a busy machine. They also went by the monotonic clock, which stands still while a device sleeps.
+The Rust client had a like fault: it went by the wall clock alone, so with one that was a minute slow it stayed `Live` for a minute of a halt.
 
-**Fix.** After 7 s it says `halted` or `unreachable`, whomever it has asked. The Rust client goes by the clock alone, and the Python client reports no health.
+**Fix.** `health` is worked out whenever it is read. Once the next tick is 7.2 s late by either clock it is never `live` or `catching_up`, and listeners hear so at the next timer, before anything else is judged.
+A client that has not yet been able to ask around says `connecting`. The Rust client takes the next boundary to be at most a tick after its last tick came.
+The page already had a limit of its own, and the Python client reports no health.
 
-**Cost.** It may say `halted` while its own witness is merely cut off, until it has found another. It already did once its budget of connections was spent.
+**Cost.** It may say `halted` while its own witness is merely cut off, until it has found another. After a sleep, or a step of the clock, it says `connecting` for a moment. A program that does not run is told nothing until it does.
 
-**Attack.** By reading, a tab whose timers are throttled never reported its health at all. It now does. The 7 s also leave out a sleep of the client's own. Neither has a test.
-
-**Tests.** "a client is not live after 9 s without a tick, however slowly the other witnesses answer" in `web/test/client.test.ts`.
+**Tests.** In `web/test/client.test.ts`: "no mix of faults, stalls and sleeps keeps a client live for 8 s without a tick", with 40 random schedules, "a client that wakes with an old tick…" and "a client is not live after 9 s…".
+`a_slow_clock_keeps_no_client_live_in_a_halt` in `crates/gateway/tests/failover.rs`.

@@ -25,6 +25,7 @@ beforeEach(() => {
 afterEach(() => {
   client.close();
   expect(script.links.size).toBe(0);
+  vi.restoreAllMocks();
   vi.useRealTimers();
 });
 
@@ -173,6 +174,49 @@ test("a client is not live after 9 s without a tick, however slowly the other wi
   expect(client.health).toBe("live");
   await pass(15, { isHalted: true });
   expect(client.health).toBe("halted");
+});
+
+test.each(Array.from({ length: 40 }, (_, i) => i + 1))(
+  "no mix of faults, stalls and sleeps keeps a client live for 8 s without a tick (seed %i)",
+  async (seed) => {
+    let state = seed * 7_919;
+    const random = () => (state = (state * 48_271) % 0x7fffffff) / 0x7fffffff;
+    const pick = <T>(items: readonly T[]) => items[Math.floor(random() * items.length)]!;
+    const monotonic = performance.now.bind(performance);
+    let [stalledMs, tickAt] = [0, Date.now()];
+    vi.spyOn(Math, "random").mockImplementation(random);
+    vi.spyOn(performance, "now").mockImplementation(() => monotonic() + stalledMs);
+    await play();
+    client.on("tick", () => (tickAt = Date.now()));
+    await pass(2);
+    const expectTrue = (health?: Health) => {
+      if (Date.now() > tickAt + 8_000) expect(health).not.toMatch(/live|catching_up/);
+    };
+    for (let step = 0; step < 300; step++) {
+      if (random() < 0.03) pick(script.witnesses).is = pick(["honest", "honest", "silent", "silent", "dead"] as const);
+      if (random() < 0.01) script.certify();
+      if (random() < 0.03) {
+        // No timer runs in a stall, and in a sleep the monotonic clock stands still too.
+        const ms = pick([1_100, 1_500, 3_000, 9_000]);
+        if (random() < 0.8) stalledMs += ms;
+        vi.setSystemTime(Date.now() + ms);
+        expectTrue(client.health);
+      }
+      await vi.advanceTimersByTimeAsync(100);
+      expectTrue(healths.at(-1));
+      if (step % 6 === 0) script.serve();
+    }
+  },
+);
+
+test("a client that wakes with an old tick blames nobody, and is live again with the next", async () => {
+  await play();
+  await pass(2);
+  for (let i = 0; i < 20; i++) script.certify();
+  vi.setSystemTime(Date.now() + 12_000);
+  expect(client.health).toBe("connecting");
+  await pass(1);
+  expect(healths).toEqual(["live", "connecting", "catching_up", "live"]);
 });
 
 test("when no witness answers we say so, not that the world has halted, and come back", async () => {

@@ -134,7 +134,8 @@ pub enum Event {
     },
 }
 
-/// Goes by the local clock, which should be right to within a second.
+/// Goes by the local clock, which should be right to within a second. Whatever that says, a client is not `Live` for
+/// longer than a tick and 2 s after its last tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Health {
     /// No witness answers, or none has given a tick yet.
@@ -762,7 +763,9 @@ impl Client {
 
     fn next_boundary(&self) -> Instant {
         let next = self.seen.as_ref().map_or(Tick(0), |seen| seen.tick() + 1);
-        self.now.instant_at(UnixMs(self.founding.boundary_ms(next)))
+        let by_wall = self.now.instant_at(UnixMs(self.founding.boundary_ms(next)));
+        // No tick comes before its boundary, so a slow clock cannot put the next one off.
+        by_wall.min(self.seen_at + self.founding.tick_length())
     }
 
     fn overdue_at(&self) -> Instant {

@@ -345,6 +345,33 @@ fn a_silent_witness_is_left_on_time_however_the_clock_is_set() {
     }
 }
 
+/// Its one person's clock is a minute slow.
+fn town_with_a_slow_clock() -> Town {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    town.people[0].is_asleep = true;
+    town.run(60_000);
+    (town.people[0].slow_ms, town.people[0].is_asleep) = (60_000, false);
+    town.run(3000);
+    town
+}
+
+#[test]
+fn a_slow_clock_keeps_no_client_live_in_a_halt() {
+    let mut town = town_with_a_slow_clock();
+    town.halted_until = town.now + 10_000;
+    town.run(2700);
+    assert_eq!(town.people[0].healths, [Health::Live, Health::Halted]);
+}
+
+#[test]
+fn a_slow_clock_keeps_no_client_with_a_witness_that_is_cut_off() {
+    let mut town = town_with_a_slow_clock();
+    town.moods[0] = Mood::CutOff(town.stage.newest());
+    town.run(4500);
+    assert_eq!(town.people[0].troubles, [Trouble::Stale]);
+}
+
 #[test]
 fn a_censor_cannot_keep_its_players_by_passing_itself_off_as_a_stalled_world() {
     let mut town = Town::new(4, 40, 1);
