@@ -118,6 +118,36 @@ test("a witness that is cut off is left, and is not taken for a halted world", a
   expect(healths).not.toContain("halted");
 });
 
+test("a spent budget keeps nobody with a witness that is cut off", async () => {
+  await play();
+  for (const witness of script.witnesses) witness.is = "censoring";
+  act();
+  await pass(21);
+  for (const witness of script.witnesses) witness.is = "honest";
+  // As a witness and its follower are.
+  const own = script.witnesses.findIndex(({ url }) => url === client.url);
+  script.witnesses[own]!.stuckAt = script.witnesses[(own + 1) % 4]!.stuckAt = script.newest;
+  const action = act();
+  await pass(13);
+  expect(ticks).toEqual(everyTick());
+  await pass(4);
+  expect(action.fate?.type).toBe("applied");
+});
+
+test.each(["dead", "silent"] as const)(
+  "whoever waits out a halt among %s witnesses at one that stays cut off is back with the world",
+  async (fault) => {
+    await play();
+    const [own, ...others] = script.witnesses;
+    own!.stuckAt = START;
+    for (const witness of others) witness.is = fault;
+    await pass(28, { isHalted: true });
+    for (const witness of others) witness.is = witness === others[1] ? "honest" : fault;
+    await pass(13);
+    expect(ticks).toEqual(everyTick());
+  },
+);
+
 test("a witness that feeds us true ticks slowly is left", async () => {
   await play();
   for (let i = 0; i < 8; i++) {

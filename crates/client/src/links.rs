@@ -6,6 +6,7 @@
 //! keeps up, that is a *tie* and the rival is closed, but the third rival in a row wins unless it is behind.
 //!
 //! Every connection that trouble causes is paid for from one [`Budget`], which bounds what players add to that trouble.
+//! But earlier trouble may have used that up, so a client that gets no tick at all asks on without it, more slowly.
 //!
 //! The second link can also be a *probe*, which says no hello and so gets no ticks. A probe times one ping to a witness
 //! that may be nearer, or carries swallowed actions to one more witness.
@@ -78,6 +79,8 @@ const TIES_MAX: u32 = 2;
 const TIES_KEPT: Duration = Duration::from_secs(120);
 /// A client that no witness answers tries this often, whatever its budget.
 const RETRY: Duration = Duration::from_secs(2);
+/// So many other witnesses are asked in each halt, whatever the budget.
+const OPINIONS: u32 = 3;
 /// A busy moment delays one answer, so the own link gets this many pings before it counts as far.
 const PINGS_MIN: u32 = 2;
 
@@ -241,6 +244,8 @@ pub struct Links {
     budget: Budget,
     /// When trouble last opened a connection.
     opened_at: Option<Instant>,
+    /// How many it has opened since the newest tick.
+    tries: u32,
     stay_until: Instant,
     choice: Choice,
     opened: u32,
@@ -270,6 +275,7 @@ impl Links {
             blame: None,
             budget: Budget::new(order.len()),
             opened_at: None,
+            tries: 0,
             stay_until: Instant::default(),
             choice: Choice::new(order),
             opened: 0,
@@ -423,7 +429,7 @@ impl Links {
             if now >= self.newest.1 + Budget::HALT {
                 self.budget.handle_halt_over(now);
             }
-            self.newest = (last, now);
+            (self.newest, self.tries) = ((last, now), 0);
         }
         let lag = last.saturating_add(1).since(own.next.unwrap_or_default());
         let is_at_ease = lag == 0 && is_timely && self.blame.is_none();
@@ -526,7 +532,20 @@ impl Links {
                 paid_at.min(retry_at).max(silent_at.unwrap_or_default())
             }
         };
+        let wanted_at = wanted_at.min(self.starved_at().max(overdue_at));
         wanted_at.max(self.rival.as_ref().map(Rival::verdict_at).unwrap_or_default())
+    }
+
+    /// When a client that gets no tick asks the next witness, whatever its budget and its stay. What looks like a halt
+    /// may be a witness that is cut off, so it seeks a second that answers, and will bring the next tick unasked.
+    fn starved_at(&self) -> Instant {
+        let Some(own) = self.own() else { return Instant::MAX };
+        let pause = match &self.rival {
+            _ if self.tries < OPINIONS => Duration::ZERO,
+            Some(rival) if own.heard_at < rival.link.heard_at + SILENCE => Budget::PRICE,
+            _ => RETRY.mul_f32(self.haste),
+        };
+        (self.newest.1 + Budget::HALT).max(self.opened_at.unwrap_or_default() + pause)
     }
 
     fn open(&mut self, now: Instant) {
@@ -551,6 +570,7 @@ impl Links {
     fn dial_next(&mut self, now: Instant) -> Link {
         if self.opened_at.replace(now).is_some() {
             self.budget.spend(now);
+            self.tries = self.tries.saturating_add(1);
         }
         let gateway = self.choice.next(self.own.as_ref().map(|own| own.gateway));
         self.dial(gateway, now)

@@ -135,6 +135,50 @@ fn the_end_of_a_halt_lets_players_leave_the_witness_at_which_it_gathered_them() 
 }
 
 #[test]
+fn a_spent_budget_keeps_nobody_with_a_witness_that_is_cut_off() {
+    let mut town = Town::new(5, 20, 1);
+    town.run(3500);
+    town.moods.fill(Mood::Censor);
+    town.run(14_000);
+    town.act_every_ms = 0;
+    town.moods.fill(Mood::Honest);
+    // As a witness and its follower are.
+    town.moods[..2].fill(Mood::CutOff(town.stage.newest()));
+    for person in &mut town.people {
+        person.act(&say("anyone?"), town.now).unwrap();
+    }
+    let cut_at = town.now;
+    town.run(8000);
+    for person in &town.people {
+        assert_eq!(person.client.seen().unwrap().tick(), town.stage.newest());
+    }
+    town.finish();
+    let mut ends = town.people.iter().flat_map(|person| &person.ends);
+    assert!(ends.all(|&(at, wait)| at < cut_at - 10 || wait < Millis::MAX), "an action expired");
+}
+
+#[test]
+fn whoever_waits_out_a_halt_at_a_witness_that_stays_cut_off_is_back_with_the_world() {
+    for (others, halt_ms) in [Mood::Dead, Mood::Paused, Mood::CatchingUp]
+        .into_iter()
+        .flat_map(|mood| [17_000, 23_000, 29_000].map(|ms| (mood, ms)))
+    {
+        let mut town = Town::new(4, 8, 1);
+        town.act_every_ms = 0;
+        town.run(3500);
+        town.moods.fill(others);
+        town.moods[0] = Mood::CutOff(town.stage.newest());
+        town.halted_until = town.now + halt_ms;
+        town.run(halt_ms);
+        town.moods[1..].fill(Mood::Honest);
+        town.run(3000);
+        for person in &town.people {
+            assert_eq!(person.client.seen().unwrap().tick(), town.stage.newest(), "{halt_ms} ms");
+        }
+    }
+}
+
+#[test]
 fn an_overload_is_not_multiplied_by_those_whom_it_refuses() {
     let mut town = Town::new(16, 120, 1);
     town.persist();

@@ -5,9 +5,9 @@ import type { Gateways } from "./gateways.ts";
 /** If a third of 64 witnesses are bad, one client in 90,000 meets the own one and this many more in a row. */
 const CAPACITY_MAX = 8;
 /** The time that earns one connection. In a halt or an overload nothing else does. */
-const PRICE_MS = 12_000;
+export const PRICE_MS = 12_000;
 /** So long without a tick is a halt. */
-const HALT_MS = 6_000;
+export const STARVED_MS = 6_000;
 /** Ten ticks in which all is well earn one as well. */
 const TICKS_PER_CONNECTION = 10;
 
@@ -44,7 +44,7 @@ export class Budget {
    * or they could not leave one that has more than it can serve.
    */
   handleTickAfter(quietMs: number, now: number): void {
-    if (quietMs < HALT_MS) return;
+    if (quietMs < STARVED_MS) return;
     this.#fullAt = Math.min(this.#fullAt, now + PRICE_MS * (this.#capacity - 1 - Math.floor(this.#capacity / 4)));
   }
 

@@ -1,0 +1,107 @@
+"""Which witness a client listens to, on a pretend clock and with pretend links."""
+
+import asyncio
+import math
+from collections.abc import Callable
+from typing import Any
+from unittest.mock import Mock
+
+import pytest
+from test_witnesses import story
+
+from hollowmere import Client, client, layouts
+from hollowmere.verifier import Tick
+
+TICK_S, STEP_S = 0.6, 0.1
+
+
+class Town:
+    """Four witnesses. Each is dead, or has all ticks but the last `behind`, and none after `stuck_at`."""
+
+    def __init__(self, monkeypatch: pytest.MonkeyPatch, slow_s: float = 0) -> None:
+        self.now, self.is_halted, self.newest = 600.0, False, 0
+        self.urls = [f"http://w{number}" for number in range(4)]
+        self.dead: set[str] = set()
+        self.behind = dict.fromkeys(self.urls, 0)
+        self.stuck_at = dict.fromkeys(self.urls, math.inf)
+        self.links: list[tuple[Mock, Callable[..., None]]] = []
+        monkeypatch.setattr(client, "time", Mock(monotonic=lambda: self.now))
+        monkeypatch.setattr(client, "random", Mock(random=lambda: 0.5))
+        monkeypatch.setattr(client, "Link", self._connect)
+        founding = Mock(newest_tick=0, record=Mock(tick_ms=600, witnesses=self.urls))
+        founding.age_s = lambda tick: self.now - slow_s - tick * TICK_S
+        self.client = Client(Mock(founding=founding, all=lambda: self.urls), layouts.FollowTicks(), None)
+        self.run(3)
+
+    def _connect(self, _: Any, url: str, __: Any, last: Tick | None, ___: Any, handle: Callable[..., None]) -> Mock:
+        brought = last.number if last else self.newest - 1
+        link = Mock(url=url, opened_at=self.now, heard_at=self.now, answered_at=None, brought=brought, claimed=brought)
+        link.task, link.has_withheld = asyncio.get_running_loop().create_future(), False
+        self.links.append((link, handle))
+        return link
+
+    def run(self, duration_s: float) -> None:
+        for _ in range(round(duration_s / STEP_S)):
+            self.now += STEP_S
+            self.newest = self.newest if self.is_halted else int((self.now - 0.4) / TICK_S)
+            self.client._steer()
+            for link, handle in [it for it in self.links if not it[0].task.done()]:
+                if link.url in self.dead:
+                    link.task.cancel()
+                    continue
+                link.heard_at, link.answered_at = self.now, link.answered_at or self.now
+                link.claimed = min(self.newest - self.behind[link.url], self.stuck_at[link.url])
+                handle(link, None)
+                while link.brought < link.claimed:
+                    link.brought += 1
+                    handle(link, Tick(Mock(tick=link.brought, previous=0, state_hash=0), [], None, None))
+
+    def halt(self, duration_s: float) -> None:
+        """All but the first witness are down meanwhile."""
+        self.dead, self.is_halted = set(self.urls[1:]), True
+        self.run(duration_s)
+        self.dead, self.is_halted = set(), False
+
+
+@story
+async def test_the_end_of_a_halt_lets_a_player_leave_the_witness_at_which_it_waited(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    town = Town(monkeypatch)
+    town.halt(16)
+    town.behind["http://w0"] = 4
+    town.run(5)
+    assert town.client.url != "http://w0"
+
+
+@story
+async def test_a_spent_budget_keeps_nobody_with_a_witness_that_is_cut_off(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch)
+    for _ in range(4):
+        town.dead = {str(town.client.url)}
+        town.run(2.5)
+    own, town.dead = town.urls.index(str(town.client.url)), set()
+    # As a witness and its follower are.
+    town.stuck_at[town.urls[own]] = town.stuck_at[town.urls[(own + 1) % 4]] = town.newest
+    town.run(8)
+    assert town.client.tick.number == town.newest
+
+
+@pytest.mark.parametrize("halt_s", [17, 23, 29])
+@story
+async def test_whoever_waits_out_a_halt_at_a_witness_that_stays_cut_off_is_back_with_the_world(
+    monkeypatch: pytest.MonkeyPatch, halt_s: float
+) -> None:
+    town = Town(monkeypatch)
+    town.stuck_at["http://w0"] = town.newest
+    town.halt(halt_s)
+    town.run(3)
+    assert town.client.tick.number == town.newest
+
+
+@story
+async def test_a_slow_clock_keeps_nobody_with_a_witness_that_is_cut_off(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch, slow_s=60)
+    town.stuck_at["http://w0"] = town.newest
+    town.run(4.5)
+    assert town.client.url == "http://w1"
