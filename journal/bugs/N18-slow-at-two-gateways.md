@@ -1,20 +1,20 @@
 # N18: players who ended a halt at two gateways stayed behind for over 10 s
 
-**Partly fixed.** They can now leave. If nearly all 40,000 are at two gateways, waits can still be long for up to 10 s after the ticks are back. No answer is wrong.
+**Fixed.**
 
 **How it showed.** The fix of [A5](A5-stale-nodes.md) changed the simulator's schedule, and the regression `two-gateways-replay-a-halt` failed. It had passed by the luck of its seed: 6 of 12 seeds failed, with waits that were long for up to 13.7 s after the ticks.
 
-**Cause.** A witness that restarts in a halt serves nobody, so players spend their budget of connections, and gather at those that stayed up. One gateway had 21,000, and a full link. No player could pay for a connection to an idle one.
+**Cause.** A witness that restarts in a halt serves nobody, so players spend their budget of connections, and gather at those that stayed up, whose links they fill. No player could pay for a connection to an idle one.
+Nor did it want one while it gained on the world, however slowly. If it did open one, the next tick from history on its own link closed that again, often before it had answered.
 Besides, a stream read its player's messages before a tick that history had ready, so the busiest players fell further behind.
 
-**Fix.** In all three clients, the first tick after 6 s without one pays for one connection. A stream sends a tick from history as soon as it has it, and reads messages while it waits for the next. The simulated gateway does the same.
-Then 1 of the 12 seeds failed, and the longest took 7.6 s.
+**Fix.** In all three clients, the first tick after 6 s without one pays for one connection, and a client that has not caught up 1.3 s later opens it.
+A tick from history ends the trial only of a rival that has sent a tick too. A link that then sends surroundings for a tick which the client got without them is closed, since its next changes would look like a lie.
+A stream sends a tick from history as soon as it has it, and reads messages while it waits for the next. The simulated gateway does the same.
+With all players at two of seven gateways, four seeds in five had failed. Now 8 of 8 pass, and the players are spread over all seven about 3 s after the first tick.
 
-**What was tried.** Nothing for the rest. A client that gains on the world does not look for another witness, since after a usual halt that would double every gateway's backlog.
+**Cost.** One more connection for a player who is behind after a halt. Where every gateway is slow to clear its backlog, that is a second stream for about a second, which helps nobody. This was measured only in the simulator.
 
-**Cost.** One more connection for a player who is behind after a halt. A line that stalls for 6 s again and again can so open three in 12 s, where it could open one.
-
-**Attack.** Read only: no hello and no refusal passes by its round of answers in the new order, and the simulated gateway has the same order of history and messages.
-
-**Tests.** `the_end_of_a_halt_lets_players_leave_the_witness_at_which_it_gathered_them` in `crates/gateway/tests/failover.rs`, and `web/test/budget.test.ts`. The Python client's rule and the order in a stream have no test of their own.
-`players_who_end_a_halt_at_two_gateways_are_back_within_ten_seconds` in `crates/lab/tests/known_issues.rs` is expected to fail.
+**Tests.** `players_who_end_a_halt_at_two_gateways_are_back_within_ten_seconds` in `crates/lab/tests/known_issues.rs`.
+`the_end_of_a_halt_lets_players_leave…` and `a_rival_that_has_surroundings…` in `crates/gateway/tests/failover.rs`, with their likes in `web/test/budget.test.ts`, `web/test/client.test.ts` and `python/tests/test_links.py`.
+`crates/gateway/tests/order.rs` pins the order in a real stream.

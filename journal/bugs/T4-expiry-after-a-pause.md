@@ -1,6 +1,6 @@
 # T4: a pause of 2 s, or cheats, made honest actions expire
 
-**Partly fixed.** The pause makes none expire. A player who meets many bad witnesses in a row can still lose one, and is given proof of that.
+**Partly fixed.** The pause makes none expire. A player who meets nine bad witnesses in a row, or fewer with a spent budget, can still lose one, and is given proof of that.
 
 **How it showed.** All witnesses paused for 2 s under load, and in 2 of 24 seeds actions expired. So did 195 beside 21 cheats in `box-cheats`, and some with slow disks beside two `stuff` cheats.
 
@@ -10,17 +10,21 @@ That was so in each case that we traced from `box-cheats` with 16 witnesses, whe
 
 **Fix.** A bid is repeated with each vote to nullify. A cut that closes three ticks or more does not count for the brake.
 In all three clients, an action in the second half of its life gets credit, and has its witness blamed, if it is stuck: see "Last call" in [protocol.md](../../docs/protocol.md#11-writing-a-good-client).
-To do that for every old action left none expired beside flooders, but quadrupled the refusals of a true overload, which then outlasted its cause.
+To give a last call to every old action left none expired beside flooders, but quadrupled the refusals of a true overload, which then outlasted its cause.
+A login that many witnesses had turned away left too few connections for a run of three flooders, and 11 actions expired. The first tick now fills the budget.
 
 No action now expires in 32 seeds of the pause, or in `box-cheats` simulated with 16 witnesses, where 12 did. It was not run with 64.
 
 **What remains.** With 2 of those 32 seeds a player opens more than one connection in the whole run: see [T11](T11-eased-tests.md).
-A client cannot tell a bad witness before it has tried it, an action lives for 20 ticks, and a client pays for only eight connections at once.
+A client cannot tell a bad witness before it has tried it, so only one that gives an action to 22 of 64 is sure of it. We built that in the Rust client: a stuck action went to 21 more witnesses, one after the other, free of the budget.
+It got past 21 cheats that answer at once, but not past 15 that sit on the connection for 1 s. And 21 cheats that say `busy` look just like a true overload, in which it made 3,958 connections of 1,167 and half as many knocks again.
+It also broke the bound on connections in lasting trouble, with 34 where 14 are allowed. So it was taken out: no rule can be sure of the action and keep that bound.
 
 **Cost.** In six times the load that doors bear, 120 players are refused 1,998 times in place of 1,484, and move 173 times in place of 27. A draw that takes over 2.8 hops repeats its bids.
 
 **Attack.** A second reader ran the pause with 32 seeds beside the other fixes: no action expired. The rest was only read. A leader that makes each cut close three ticks escapes one part of the brake, but not those that time execution and certificates, and on near links misses its deadlines.
 A last call sends at most four actions a tick, which is the allowance, and its moves are paid from the budget of connections.
 
-**Tests.** In `crates/lab/tests/players.rs`: `no_action_expires_after_a_pause_in_which_the_heirs_bid_is_lost`, `a_pause_keeps_its_limits_with_other_seeds` and `no_action_expires_at_the_doors_of_a_third_who_flood`.
-Also `a_bid_is_repeated_as_often_as_the_vote_to_nullify`, and one test of the last call each in `web/` and `python/`. `no_action_expires_in_a_long_run_of_censors` in `crates/gateway/tests/failover.rs` is expected to fail.
+**Tests.** In `crates/lab/tests/players.rs`: `no_action_expires_after_a_pause_in_which_the_heirs_bid_is_lost`, `a_pause_keeps_its_limits_with_other_seeds` and the two of a flood.
+Also `a_bid_is_repeated_as_often_as_the_vote_to_nullify`, and one test of the last call each in `web/` and `python/`.
+In `crates/gateway/tests/failover.rs`, `an_action_outlasts_a_run_of_eight_cheats` passes, and `no_action_expires_in_a_long_run_of_censors` and `no_action_expires_if_the_first_21_witnesses_censor` are expected to fail.

@@ -10,15 +10,20 @@ import pytest
 from test_witnesses import story
 
 from hollowmere import Client, client, layouts
+from hollowmere.scenes import Doubt
 from hollowmere.verifier import Tick
 
 TICK_S, STEP_S = 0.6, 0.1
 
 
+def tick(number: int) -> Tick:
+    return Tick(Mock(tick=number, previous=0, state_hash=0), [], None, None)
+
+
 class Town:
     """Four witnesses. Each is dead, or has all ticks but the last `behind`, and none after `stuck_at`."""
 
-    def __init__(self, monkeypatch: pytest.MonkeyPatch, slow_s: float = 0) -> None:
+    def __init__(self, monkeypatch: pytest.MonkeyPatch, slow_s: float = 0, down_s: float = 0) -> None:
         self.now, self.is_halted, self.newest = 600.0, False, 0
         self.urls = [f"http://w{number}" for number in range(4)]
         self.dead: set[str] = set()
@@ -29,8 +34,11 @@ class Town:
         monkeypatch.setattr(client, "random", Mock(random=lambda: 0.5))
         monkeypatch.setattr(client, "Link", self._connect)
         founding = Mock(newest_tick=0, record=Mock(tick_ms=600, witnesses=self.urls))
-        founding.age_s = lambda tick: self.now - slow_s - tick * TICK_S
+        founding.age_s = lambda number: self.now - slow_s - number * TICK_S
         self.client = Client(Mock(founding=founding, all=lambda: self.urls), layouts.FollowTicks(), None)
+        self.dead = set(self.urls)
+        self.run(down_s)
+        self.dead = set()
         self.run(3)
 
     def _connect(self, _: Any, url: str, __: Any, last: Tick | None, ___: Any, handle: Callable[..., None]) -> Mock:
@@ -54,7 +62,7 @@ class Town:
                 handle(link, None)
                 while link.brought < link.claimed:
                     link.brought += 1
-                    handle(link, Tick(Mock(tick=link.brought, previous=0, state_hash=0), [], None, None))
+                    handle(link, tick(link.brought))
 
     def halt(self, duration_s: float) -> None:
         """All but the first witness are down meanwhile."""
@@ -72,6 +80,29 @@ async def test_the_end_of_a_halt_lets_a_player_leave_the_witness_at_which_it_wai
     town.behind["http://w0"] = 4
     town.run(5)
     assert town.client.url != "http://w0"
+
+
+@story
+async def test_after_a_halt_a_witness_is_left_at_which_a_player_gains_only_slowly(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    town = Town(monkeypatch)
+    town.stuck_at["http://w0"] = town.newest
+    town.halt(16)
+    for _ in range(10):
+        town.stuck_at["http://w0"] += 1
+        town.run(0.3)
+    assert town.client.url != "http://w0"
+
+
+@story
+async def test_a_login_that_was_turned_away_leaves_the_whole_budget(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch, down_s=3)
+    own = town.urls.index(str(town.client.url))
+    town.stuck_at[town.urls[own]] = town.newest
+    town.dead = {town.urls[(own + 1) % 4]}
+    town.run(4.5)
+    assert town.client.tick.number == town.newest
 
 
 @story
@@ -105,3 +136,18 @@ async def test_a_slow_clock_keeps_nobody_with_a_witness_that_is_cut_off(monkeypa
     town.stuck_at["http://w0"] = town.newest
     town.run(4.5)
     assert town.client.url == "http://w1"
+
+
+@story
+async def test_a_link_that_lags_makes_no_client_skip_that_the_other_has_kept_close(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    town = Town(monkeypatch)
+    last, town.is_halted = town.newest, True
+    town.run(12)
+    (own, handle), (second, _) = (it for it in town.links if not it[0].task.done())
+    for second.brought in range(last + 1, last + 9):
+        handle(second, tick(second.brought))
+    with pytest.raises(Doubt):
+        handle(own, tick(last + 20))
+    assert town.client.tick.number == last + 8

@@ -148,6 +148,71 @@ test.each(["dead", "silent"] as const)(
   },
 );
 
+test("a link that lags makes no client skip that the other has kept close", async () => {
+  await play();
+  await pass(25);
+  const [own, last] = [script.witnesses[0]!, script.newest];
+  await pass(20, { isHalted: true });
+  for (let i = 0; i < 20; i++) script.certify();
+  // The own witness wakes to the whole backlog, of which the second has had the first part.
+  for (const witness of script.witnesses) witness.stuckAt = witness === own ? last : last + 8;
+  script.serve();
+  expect([client.url, client.tick!.tick]).toEqual([own.url, last + 8]);
+  for (const witness of script.witnesses) witness.stuckAt = Infinity;
+  await pass(2);
+  expect(ticks).toEqual(everyTick());
+});
+
+test("after a halt a witness is left at which we gain on the world only slowly", async () => {
+  await play();
+  const [own, ...others] = script.witnesses;
+  for (const witness of others) witness.is = "dead";
+  await pass(20, { isHalted: true });
+  for (let i = 0; i < 20; i++) script.certify();
+  for (const witness of others) witness.stuckAt = START;
+  // Its ticks come from history, and a new link is slower to its first than this one to its next.
+  [own!.is, own!.stuckAt] = ["bare", START + 2];
+  const connects = script.connects;
+  script.serve();
+  for (const witness of others) Object.assign(witness, { is: "forgetful", stuckAt: Infinity });
+  for (let ms = 10; ms <= 3_000; ms += 10) {
+    await vi.advanceTimersByTimeAsync(10);
+    if (ms % 600 === 0) script.certify();
+    const isRivalNew = script.connects > connects && own!.stuckAt < START + 10;
+    if (isRivalNew || ms % 400 === 0) own!.stuckAt++;
+    if (isRivalNew || ms % 400 === 0) script.serve(own);
+  }
+  script.serve();
+  expect(client.url).not.toBe(own!.url);
+  expect(ticks).toEqual(everyTick());
+});
+
+test("a rival that has surroundings which the own link left out is called no liar", async () => {
+  await play();
+  for (const witness of script.witnesses) witness.stuckAt = START;
+  await pass(10);
+  Object.assign(script.witnesses[0]!, { is: "bare", stuckAt: START + 2 });
+  script.serve();
+  const rival = [...script.links][1]!;
+  rival.witness.stuckAt = Infinity;
+  script.serve();
+  expect([script.links.has(rival), script.world.gateways.all().length]).toEqual([false, 4]);
+  expect(client.url).toBe("http://w0");
+});
+
+test("a login that was turned away leaves the budget for a run of cheats", async () => {
+  for (const witness of script.witnesses) witness.is = "unsure";
+  await play();
+  await pass(6);
+  for (const witness of script.witnesses) witness.is = "busy";
+  await pass(4);
+  const own = script.witnesses.findIndex(({ url }) => url === client.url);
+  script.witnesses[(own + 3) % 4]!.is = "honest";
+  const action = act();
+  await pass(21);
+  expect(action.fate?.type).toBe("applied");
+});
+
 test("a witness that feeds us true ticks slowly is left", async () => {
   await play();
   for (let i = 0; i < 8; i++) {

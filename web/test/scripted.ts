@@ -215,9 +215,9 @@ export class ScriptedWorld {
     });
   }
 
-  /** Every witness tells each of its players what it has. */
-  serve(): void {
-    for (const link of [...this.links]) this.#serve(link);
+  /** Every witness, or only this one, tells each of its players what it has. */
+  serve(only?: Witness): void {
+    for (const link of [...this.links]) if (!only || link.witness === only) this.#serve(link);
   }
 
   connect: Connect = (url, handlers) => {

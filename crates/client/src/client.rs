@@ -579,6 +579,19 @@ impl Client {
         if tick != due && !api::may_skip(due, link.skip_from, tick) {
             return Err(Trouble::Lied(Lie::OutOfOrder { sent: tick, due }));
         }
+        // This link's next tick would build on surroundings that the client got from neither link.
+        let is_bare = |seen: &Arc<Seen>| !seen.is_complete(self.config.follow);
+        if last == Some(tick)
+            && update.surroundings.is_some()
+            && self.seen.as_ref().is_some_and(is_bare)
+        {
+            return Err(Trouble::Stale);
+        }
+        // This link was far behind, but through the other one the client was not.
+        if tick != due && last.is_some_and(|last| last + 1 < tick && tick <= last + api::SKIP_TICKS)
+        {
+            return Err(Trouble::Stale);
+        }
         // Otherwise the other link was quicker with this tick.
         if last.is_none_or(|last| tick > last) {
             let (follow, cache) = (self.config.follow, self.config.certificates.as_deref());
@@ -596,8 +609,10 @@ impl Client {
             } else if is_after_gap && !seen.is_complete(follow) {
                 return Err(Trouble::Withholding);
             }
-            if last.is_none() || !seen.is_complete(follow) {
+            if last.is_none() {
                 self.links.keep_only(id, now.instant);
+            } else if !seen.is_complete(follow) {
+                self.links.handle_bare_tick(id, now.instant);
             }
             if seen.is_complete(follow) {
                 (self.withheld, self.told_time) = (0, None);

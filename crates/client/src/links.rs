@@ -81,6 +81,8 @@ const TIES_KEPT: Duration = Duration::from_secs(120);
 const RETRY: Duration = Duration::from_secs(2);
 /// So many other witnesses are asked in each halt, whatever the budget.
 const OPINIONS: u32 = 3;
+/// A client that has not caught up so long after a halt asks one more witness, however it gains.
+const CATCH_UP: Duration = Duration::from_millis(1300);
 /// A busy moment delays one answer, so the own link gets this many pings before it counts as far.
 const PINGS_MIN: u32 = 2;
 
@@ -129,6 +131,11 @@ impl Budget {
 
     fn handle_tick(&mut self) {
         self.full_at = self.full_at - Self::PRICE / Self::TICKS_PER_CONNECTION;
+    }
+
+    /// However many witnesses turned the login away, play begins with the whole budget.
+    fn handle_login(&mut self) {
+        self.full_at = Instant::default();
     }
 
     /// A halt uses the budget up, and gathers the players at the witnesses that stayed up. So its end
@@ -185,8 +192,9 @@ struct Rival {
     trial_ends_at: Instant,
     /// Since when it has been ahead of the own link without a break.
     ahead_since: Option<Instant>,
-    /// Whether the own link has sent a tick during the trial.
+    /// Whether the own link has sent a tick during the trial, and whether the rival has.
     has_own_kept_up: bool,
+    has_begun: bool,
     /// Whether it gets a copy of each action, since the own link is silent or far behind.
     is_carrying: bool,
 }
@@ -200,6 +208,7 @@ impl Rival {
             trial_ends_at,
             ahead_since: None,
             has_own_kept_up: false,
+            has_begun: false,
             is_carrying: false,
         }
     }
@@ -247,6 +256,8 @@ pub struct Links {
     /// How many it has opened since the newest tick.
     tries: u32,
     stay_until: Instant,
+    /// After a halt, until a tick is timely or another witness is asked.
+    catch_up_by: Option<Instant>,
     choice: Choice,
     opened: u32,
     /// This client's share of the longest waits, from 3/4 to 1, so that clients fall out of step.
@@ -277,6 +288,7 @@ impl Links {
             opened_at: None,
             tries: 0,
             stay_until: Instant::default(),
+            catch_up_by: None,
             choice: Choice::new(order),
             opened: 0,
             haste: 1.0 - luck / 4.0,
@@ -426,16 +438,21 @@ impl Links {
     pub fn handle_tick(&mut self, id: LinkId, last: Tick, is_timely: bool, now: Instant) {
         let Some(own) = &self.own else { return };
         if last > self.newest.0 {
-            if now >= self.newest.1 + Budget::HALT {
+            if self.newest.0 == Tick(0) {
+                self.budget.handle_login();
+            } else if now >= self.newest.1 + Budget::HALT {
                 self.budget.handle_halt_over(now);
+                self.catch_up_by = Some(now + CATCH_UP.mul_f32(self.haste));
             }
             (self.newest, self.tries) = ((last, now), 0);
         }
+        self.catch_up_by.take_if(|_| is_timely);
         let lag = last.saturating_add(1).since(own.next.unwrap_or_default());
         let is_at_ease = lag == 0 && is_timely && self.blame.is_none();
         if let Some(rival) = &mut self.rival {
             let is_abreast = rival.link.next > Some(last) && now <= self.newest.1 + NEAR;
             rival.has_own_kept_up |= own.id == id;
+            rival.has_begun |= own.id != id;
             rival.ahead_since = (lag > 0).then(|| rival.ahead_since.unwrap_or(now));
             if rival.is_nearer() {
                 if rival.link.id == id && is_abreast {
@@ -482,6 +499,14 @@ impl Links {
         }
     }
 
+    /// A tick without surroundings has come first on this link. The own link has a head start, so this ends the trial
+    /// only of a rival that has sent a tick too.
+    pub fn handle_bare_tick(&mut self, id: LinkId, now: Instant) {
+        if self.rival.as_ref().is_some_and(|rival| rival.has_begun || rival.link.id == id) {
+            self.keep_only(id, now);
+        }
+    }
+
     pub fn fail(&mut self, id: LinkId, trouble: Trouble) {
         let Some(link) = self.get(id) else { return };
         let (gateway, had_answered) = (link.gateway, link.has_answered());
@@ -524,7 +549,8 @@ impl Links {
         let wanted_at = match (&self.own, self.own()) {
             (_, Some(_)) if self.blame.is_some() => self.budget.holds_at(1),
             (_, Some(own)) => {
-                overdue_at.min(own.heard_at + SILENCE).max(self.stay_until).max(paid_at)
+                let late_at = overdue_at.min(own.heard_at + SILENCE).max(self.stay_until);
+                late_at.min(self.catch_up_by.unwrap_or(Instant::MAX)).max(paid_at)
             }
             (own, None) => {
                 let retry_at = self.opened_at.unwrap_or_default() + RETRY.mul_f32(self.haste);
@@ -557,6 +583,7 @@ impl Links {
         let greeting = self.own().and_then(|own| own.greeting).unwrap_or_default();
         let trial =
             if follows_silence { TRIAL_MAX } else { (4 * greeting).clamp(TRIAL, TRIAL_MAX) };
+        self.catch_up_by = None;
         self.close_probe();
         self.close_rival();
         let link = self.dial_next(now);

@@ -179,6 +179,43 @@ fn whoever_waits_out_a_halt_at_a_witness_that_stays_cut_off_is_back_with_the_wor
 }
 
 #[test]
+fn a_link_that_lags_makes_no_client_skip_that_the_other_has_kept_close() {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    town.run(20_000);
+    let last = town.stage.newest();
+    town.moods.fill(Mood::CutOff(last));
+    town.run(12_000);
+    // The own witness wakes to the whole backlog, of which the second has had the first part.
+    town.moods.fill(Mood::CutOff(last + 8));
+    town.moods[0] = Mood::CutOff(last);
+    town.run(300);
+    assert_eq!(town.people[0].client.seen().unwrap().tick(), last + 8);
+    town.moods.fill(Mood::Honest);
+    town.run(3000);
+    assert_eq!(town.people[0].client.seen().unwrap().tick(), town.stage.newest());
+    assert_eq!(town.people[0].ticks_skipped, 0);
+}
+
+#[test]
+fn a_rival_that_has_surroundings_which_the_own_link_left_out_is_called_no_liar() {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    town.run(3500);
+    let last = town.stage.newest();
+    town.moods.fill(Mood::CutOff(last));
+    town.run(6000);
+    assert!(town.people[0].rival().is_some());
+    town.moods[0] = Mood::Reminiscing(last + 2);
+    town.run(10);
+    assert_eq!(town.people[0].ticks_from_history, 2);
+    town.moods[1..].fill(Mood::Honest);
+    town.run(3000);
+    assert_eq!(town.people[0].client.seen().unwrap().tick(), town.stage.newest());
+    assert!(!town.people[0].troubles.iter().any(|it| matches!(it, Trouble::Lied(_))));
+}
+
+#[test]
 fn an_overload_is_not_multiplied_by_those_whom_it_refuses() {
     let mut town = Town::new(16, 120, 1);
     town.persist();
@@ -507,6 +544,18 @@ fn two_censors_in_a_row_cost_an_action_no_more_than_one() {
     assert!(matches!(town.finish()[..], [..=2400]));
 }
 
+#[test]
+fn an_action_outlasts_a_run_of_eight_cheats() {
+    for mood in [Mood::Censor, Mood::Busy] {
+        let mut town = Town::with(64, 1, 1, |it| Config { gateways: (0..64).collect(), ..it });
+        town.act_every_ms = 0;
+        town.run(9500);
+        town.moods[..8].fill(mood);
+        town.people[0].act(&say("hello"), town.now).unwrap();
+        assert_eq!(town.finish().len(), 1);
+    }
+}
+
 /// No client can tell a censor before it has tried it, and this one's order begins with censors.
 /// Known issue T4.
 #[test]
@@ -520,6 +569,18 @@ fn no_action_expires_in_a_long_run_of_censors() {
     town.run(15_000);
     assert!(town.connects <= 21, "it takes more censors than there may be");
     assert!(town.people[0].rejections.is_empty(), "the action expired");
+}
+
+/// The same in a world that a better client could get through. Known issue T4.
+#[test]
+#[should_panic(expected = "the action expired")]
+fn no_action_expires_if_the_first_21_witnesses_censor() {
+    let mut town = Town::with(64, 1, 1, |it| Config { gateways: (0..64).collect(), ..it });
+    town.act_every_ms = 0;
+    town.run(3500);
+    town.moods[..21].fill(Mood::Censor);
+    town.people[0].act(&say("hello"), town.now).unwrap();
+    assert!(!town.finish().is_empty(), "the action expired");
 }
 
 #[test]

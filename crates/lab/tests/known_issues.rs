@@ -103,11 +103,9 @@ fn the_only_holder_of_a_tick_is_asked_soon_after_a_heal() {
     play("the-only-holder-waits-behind-a-dead-cheat");
 }
 
-/// Known issue N18.
+/// Four seeds in five failed.
 #[test]
-#[should_panic(expected = "Players, for")]
 fn players_who_end_a_halt_at_two_gateways_are_back_within_ten_seconds() {
-    // Four seeds in five fail.
     for seed in 1..=5 {
         let workload = Workload { seed, ..read("players-catch-up-slowly-at-two-gateways") };
         let Judged { failures, .. } = judge(&workload);

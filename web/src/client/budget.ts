@@ -39,6 +39,11 @@ export class Budget {
     this.#fullAt = Math.min(Math.max(this.#fullAt, now) + PRICE_MS, now + PRICE_MS * this.#capacity);
   }
 
+  /** However many witnesses turned the login away, play begins with the whole budget. */
+  handleLogin(): void {
+    this.#fullAt = -Infinity;
+  }
+
   /**
    * A halt uses the budget up, and gathers the players at the witnesses that stayed up. So its end pays for one doubt,
    * or they could not leave one that has more than it can serve.

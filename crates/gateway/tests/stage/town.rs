@@ -41,6 +41,8 @@ pub enum Mood {
     CatchingUp,
     /// It loaded or downloaded this tick, and has those before it only as history.
     StartedAt(Tick),
+    /// It gives no tick after this one, and none with its surroundings.
+    Reminiscing(Tick),
     Liar(fn(&mut Update)),
     /// It answers a recall with the last tick asked for, whatever came before it.
     Hiding,
@@ -218,7 +220,7 @@ impl Town {
 
     fn recent(&self, mood: Mood) -> Recent {
         let newest = match mood {
-            Mood::CutOff(tick) => tick,
+            Mood::CutOff(tick) | Mood::Reminiscing(tick) => tick,
             Mood::Stale(ticks) => self.stage.newest().saturating_sub(ticks),
             _ => self.stage.newest(),
         };
@@ -245,6 +247,9 @@ impl Town {
                     for mut reply in self.serve(wire, mood, recent) {
                         if let (Mood::Liar(tell), Reply::Update(update)) = (mood, &mut reply) {
                             tell(update);
+                        }
+                        if let (Mood::Reminiscing(_), Reply::Update(update)) = (mood, &mut reply) {
+                            (update.record, update.surroundings) = (None, None);
                         }
                         person.client.handle_frame(wire.link, &encode(&reply), clocks);
                     }
