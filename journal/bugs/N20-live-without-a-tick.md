@@ -3,7 +3,7 @@
 **Fixed.**
 
 **How it showed.** In the plot `nemesis` of `audit/users`, with the seed 412447, most witnesses were killed or paused. One client went on saying `live` for 12 s.
-After a first fix, `nemesis4` showed it once each with the seeds 280137 and 237374, on busy cores. Those records were not kept, and one more run of each with that client did not show it, so the cause below was found by reading and with pretend clocks.
+After a first fix, `nemesis4` showed it once each with the seeds 280137 and 237374, on busy cores. Those records were not kept, and one more run of each with that client did not show it, so the cause below was found by reading and with pretend clocks. Clients on such cores were seen to run no timer for up to 24 s.
 
 **Cause.** `live` was a stored word, which only a verdict on the halt took back. That verdict waited for three other witnesses, and after the first fix for at most 7 s.
 But those 7 s began anew whenever the program had not run for 1 s, as on a busy machine. They also went by the monotonic clock, which stands still while a device sleeps.

@@ -324,6 +324,19 @@ test("when no witness answers we say so, not that the world has halted, and come
   expect([client.health, ticks]).toEqual(["live", everyTick()]);
 });
 
+// Known issue N-clients-3.
+test.fails("an action that is signed while we are over 96 ticks behind has its life before it", async () => {
+  await play();
+  for (let i = 0; i < 100; i++) script.certify();
+  vi.setSystemTime(Date.now() + 60_000);
+  script.witnesses[0]!.stuckAt = START + 1;
+  script.serve();
+  act();
+  script.witnesses[0]!.stuckAt = Infinity;
+  await pass(3);
+  expect(script.applied[0]!.expiry).toBeGreaterThan(START + 100);
+});
+
 test("an action whose number another took is rejected", async () => {
   await play();
   const action = act();
