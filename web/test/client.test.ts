@@ -25,6 +25,7 @@ beforeEach(() => {
 afterEach(() => {
   client.close();
   expect(script.links.size).toBe(0);
+  vi.restoreAllMocks();
   vi.useRealTimers();
 });
 
@@ -117,6 +118,101 @@ test("a witness that is cut off is left, and is not taken for a halted world", a
   expect(healths).not.toContain("halted");
 });
 
+test("a spent budget keeps nobody with a witness that is cut off", async () => {
+  await play();
+  for (const witness of script.witnesses) witness.is = "censoring";
+  act();
+  await pass(21);
+  for (const witness of script.witnesses) witness.is = "honest";
+  // As a witness and its follower are.
+  const own = script.witnesses.findIndex(({ url }) => url === client.url);
+  script.witnesses[own]!.stuckAt = script.witnesses[(own + 1) % 4]!.stuckAt = script.newest;
+  const action = act();
+  await pass(13);
+  expect(ticks).toEqual(everyTick());
+  await pass(4);
+  expect(action.fate?.type).toBe("applied");
+});
+
+test.each(["dead", "silent"] as const)(
+  "whoever waits out a halt among %s witnesses at one that stays cut off is back with the world",
+  async (fault) => {
+    await play();
+    const [own, ...others] = script.witnesses;
+    own!.stuckAt = START;
+    for (const witness of others) witness.is = fault;
+    await pass(28, { isHalted: true });
+    for (const witness of others) witness.is = witness === others[1] ? "honest" : fault;
+    await pass(13);
+    expect(ticks).toEqual(everyTick());
+  },
+);
+
+test("a link that lags makes no client skip that the other has kept close", async () => {
+  await play();
+  await pass(25);
+  const [own, last] = [script.witnesses[0]!, script.newest];
+  await pass(20, { isHalted: true });
+  for (let i = 0; i < 20; i++) script.certify();
+  // The own witness wakes to the whole backlog, of which the second has had the first part.
+  for (const witness of script.witnesses) witness.stuckAt = witness === own ? last : last + 8;
+  script.serve();
+  expect([client.url, client.tick!.tick]).toEqual([own.url, last + 8]);
+  for (const witness of script.witnesses) witness.stuckAt = Infinity;
+  await pass(2);
+  expect(ticks).toEqual(everyTick());
+});
+
+test("after a halt a witness is left at which we gain on the world only slowly", async () => {
+  await play();
+  const [own, ...others] = script.witnesses;
+  for (const witness of others) witness.is = "dead";
+  await pass(20, { isHalted: true });
+  for (let i = 0; i < 20; i++) script.certify();
+  for (const witness of others) witness.stuckAt = START;
+  // Its ticks come from history, and a new link is slower to its first than this one to its next.
+  [own!.is, own!.stuckAt] = ["bare", START + 2];
+  const connects = script.connects;
+  script.serve();
+  for (const witness of others) Object.assign(witness, { is: "forgetful", stuckAt: Infinity });
+  for (let ms = 10; ms <= 3_000; ms += 10) {
+    await vi.advanceTimersByTimeAsync(10);
+    if (ms % 600 === 0) script.certify();
+    const isRivalNew = script.connects > connects && own!.stuckAt < START + 10;
+    if (isRivalNew || ms % 400 === 0) own!.stuckAt++;
+    if (isRivalNew || ms % 400 === 0) script.serve(own);
+  }
+  script.serve();
+  expect(client.url).not.toBe(own!.url);
+  expect(ticks).toEqual(everyTick());
+});
+
+test("a rival that has surroundings which the own link left out is called no liar", async () => {
+  await play();
+  for (const witness of script.witnesses) witness.stuckAt = START;
+  await pass(10);
+  Object.assign(script.witnesses[0]!, { is: "bare", stuckAt: START + 2 });
+  script.serve();
+  const rival = [...script.links][1]!;
+  rival.witness.stuckAt = Infinity;
+  script.serve();
+  expect([script.links.has(rival), script.world.gateways.all().length]).toEqual([false, 4]);
+  expect(client.url).toBe("http://w0");
+});
+
+test("a login that was turned away leaves the budget for a run of cheats", async () => {
+  for (const witness of script.witnesses) witness.is = "unsure";
+  await play();
+  await pass(6);
+  for (const witness of script.witnesses) witness.is = "busy";
+  await pass(4);
+  const own = script.witnesses.findIndex(({ url }) => url === client.url);
+  script.witnesses[(own + 3) % 4]!.is = "honest";
+  const action = act();
+  await pass(21);
+  expect(action.fate?.type).toBe("applied");
+});
+
 test("a witness that feeds us true ticks slowly is left", async () => {
   await play();
   for (let i = 0; i < 8; i++) {
@@ -175,6 +271,49 @@ test("a client is not live after 9 s without a tick, however slowly the other wi
   expect(client.health).toBe("halted");
 });
 
+test.each(Array.from({ length: 40 }, (_, i) => i + 1))(
+  "no mix of faults, stalls and sleeps keeps a client live for 8 s without a tick (seed %i)",
+  async (seed) => {
+    let state = seed * 7_919;
+    const random = () => (state = (state * 48_271) % 0x7fffffff) / 0x7fffffff;
+    const pick = <T>(items: readonly T[]) => items[Math.floor(random() * items.length)]!;
+    const monotonic = performance.now.bind(performance);
+    let [stalledMs, tickAt] = [0, Date.now()];
+    vi.spyOn(Math, "random").mockImplementation(random);
+    vi.spyOn(performance, "now").mockImplementation(() => monotonic() + stalledMs);
+    await play();
+    client.on("tick", () => (tickAt = Date.now()));
+    await pass(2);
+    const expectTrue = (health?: Health) => {
+      if (Date.now() > tickAt + 8_000) expect(health).not.toMatch(/live|catching_up/);
+    };
+    for (let step = 0; step < 300; step++) {
+      if (random() < 0.03) pick(script.witnesses).is = pick(["honest", "honest", "silent", "silent", "dead"] as const);
+      if (random() < 0.01) script.certify();
+      if (random() < 0.03) {
+        // No timer runs in a stall, and in a sleep the monotonic clock stands still too.
+        const ms = pick([1_100, 1_500, 3_000, 9_000]);
+        if (random() < 0.8) stalledMs += ms;
+        vi.setSystemTime(Date.now() + ms);
+        expectTrue(client.health);
+      }
+      await vi.advanceTimersByTimeAsync(100);
+      expectTrue(healths.at(-1));
+      if (step % 6 === 0) script.serve();
+    }
+  },
+);
+
+test("a client that wakes with an old tick blames nobody, and is live again with the next", async () => {
+  await play();
+  await pass(2);
+  for (let i = 0; i < 20; i++) script.certify();
+  vi.setSystemTime(Date.now() + 12_000);
+  expect(client.health).toBe("connecting");
+  await pass(1);
+  expect(healths).toEqual(["live", "connecting", "catching_up", "live"]);
+});
+
 test("when no witness answers we say so, not that the world has halted, and come back", async () => {
   await play();
   for (const witness of script.witnesses) witness.is = "dead";
@@ -183,6 +322,19 @@ test("when no witness answers we say so, not that the world has halted, and come
   script.witnesses[2]!.is = "honest";
   await pass(20);
   expect([client.health, ticks]).toEqual(["live", everyTick()]);
+});
+
+// Known issue N-clients-3.
+test.fails("an action that is signed while we are over 96 ticks behind has its life before it", async () => {
+  await play();
+  for (let i = 0; i < 100; i++) script.certify();
+  vi.setSystemTime(Date.now() + 60_000);
+  script.witnesses[0]!.stuckAt = START + 1;
+  script.serve();
+  act();
+  script.witnesses[0]!.stuckAt = Infinity;
+  await pass(3);
+  expect(script.applied[0]!.expiry).toBeGreaterThan(START + 100);
 });
 
 test("an action whose number another took is rejected", async () => {

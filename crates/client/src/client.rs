@@ -134,7 +134,8 @@ pub enum Event {
     },
 }
 
-/// Goes by the local clock, which should be right to within a second.
+/// Goes by the local clock, which should be right to within a second. Whatever that says, a client is not `Live` for
+/// longer than a tick and 2 s after its last tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Health {
     /// No witness answers, or none has given a tick yet.
@@ -578,6 +579,19 @@ impl Client {
         if tick != due && !api::may_skip(due, link.skip_from, tick) {
             return Err(Trouble::Lied(Lie::OutOfOrder { sent: tick, due }));
         }
+        // This link's next tick would build on surroundings that the client got from neither link.
+        let is_bare = |seen: &Arc<Seen>| !seen.is_complete(self.config.follow);
+        if last == Some(tick)
+            && update.surroundings.is_some()
+            && self.seen.as_ref().is_some_and(is_bare)
+        {
+            return Err(Trouble::Stale);
+        }
+        // This link was far behind, but through the other one the client was not.
+        if tick != due && last.is_some_and(|last| last + 1 < tick && tick <= last + api::SKIP_TICKS)
+        {
+            return Err(Trouble::Stale);
+        }
         // Otherwise the other link was quicker with this tick.
         if last.is_none_or(|last| tick > last) {
             let (follow, cache) = (self.config.follow, self.config.certificates.as_deref());
@@ -595,8 +609,10 @@ impl Client {
             } else if is_after_gap && !seen.is_complete(follow) {
                 return Err(Trouble::Withholding);
             }
-            if last.is_none() || !seen.is_complete(follow) {
+            if last.is_none() {
                 self.links.keep_only(id, now.instant);
+            } else if !seen.is_complete(follow) {
+                self.links.handle_bare_tick(id, now.instant);
             }
             if seen.is_complete(follow) {
                 (self.withheld, self.told_time) = (0, None);
@@ -762,7 +778,9 @@ impl Client {
 
     fn next_boundary(&self) -> Instant {
         let next = self.seen.as_ref().map_or(Tick(0), |seen| seen.tick() + 1);
-        self.now.instant_at(UnixMs(self.founding.boundary_ms(next)))
+        let by_wall = self.now.instant_at(UnixMs(self.founding.boundary_ms(next)));
+        // No tick comes before its boundary, so a slow clock cannot put the next one off.
+        by_wall.min(self.seen_at + self.founding.tick_length())
     }
 
     fn overdue_at(&self) -> Instant {

@@ -5,9 +5,9 @@ import type { Gateways } from "./gateways.ts";
 /** If a third of 64 witnesses are bad, one client in 90,000 meets the own one and this many more in a row. */
 const CAPACITY_MAX = 8;
 /** The time that earns one connection. In a halt or an overload nothing else does. */
-const PRICE_MS = 12_000;
+export const PRICE_MS = 12_000;
 /** So long without a tick is a halt. */
-const HALT_MS = 6_000;
+export const STARVED_MS = 6_000;
 /** Ten ticks in which all is well earn one as well. */
 const TICKS_PER_CONNECTION = 10;
 
@@ -39,12 +39,17 @@ export class Budget {
     this.#fullAt = Math.min(Math.max(this.#fullAt, now) + PRICE_MS, now + PRICE_MS * this.#capacity);
   }
 
+  /** However many witnesses turned the login away, play begins with the whole budget. */
+  handleLogin(): void {
+    this.#fullAt = -Infinity;
+  }
+
   /**
    * A halt uses the budget up, and gathers the players at the witnesses that stayed up. So its end pays for one doubt,
    * or they could not leave one that has more than it can serve.
    */
   handleTickAfter(quietMs: number, now: number): void {
-    if (quietMs < HALT_MS) return;
+    if (quietMs < STARVED_MS) return;
     this.#fullAt = Math.min(this.#fullAt, now + PRICE_MS * (this.#capacity - 1 - Math.floor(this.#capacity / 4)));
   }
 
