@@ -13,7 +13,7 @@ from aiohttp import web
 from attacks import PROXY_PORT
 from nacl.signing import SigningKey
 from plots import plot
-from protocol import Action
+from protocol import Action, decode
 from stage import FOLLOWED_PORT, UNREACHABLE, Bot, Shell
 
 
@@ -70,6 +70,27 @@ async def asked_at_once(stage, _):
         stage.expect("", tried[fault] >= 10, f"{tried[fault]} of 15 joins were confirmed while a node was {fault}")
         stage.expect({"paused": "P19 P57 P60", "left alone": "P10 P60"}.get(fault, "P20 P60"), not routes, f"asked after {tried[fault]} confirmations, a node that was {fault} gave an older present at {routes or 'no route'}")
     stage.expect("P19 P20 P30", not looks, f"`look entity`, from a new home, printed a tick before the confirmed join {len(looks)} times: {looks[:4]}")
+
+
+@plot(witnesses=4, users=2)
+async def foresight(stage, _):
+    """A player asks every node in advance for a tick's inputs, and acts at every door the moment that it has the seed. That must be too late for the tick."""
+    async def seed_of(node, tick):
+        answer = await stage.get(node, "/v1/peer/inputs", data=tick.to_bytes(8, "little"))
+        return answer and isinstance(answer, bytes) and decode(lambda r: (r.list(Action.read), r.option(lambda r: r.take(50))), answer)[1]
+
+    delays = Counter()
+    for number in range(40):
+        tick, slot = stage.due() + 2, stage.chance.randrange(stage.founding["world"]["citizen_slots"] // 4)
+        action = Action.sign(stage.id, slot, SigningKey(os.urandom(32)), 0, tick + 15, game.join(f"Seer{number}"))
+        for question in asyncio.as_completed([seed_of(node, tick) for node in stage.nodes]):
+            if await question:
+                await asyncio.gather(*(stage.get(door, "/v1/actions", json=action.json()) for door in stage.witnesses))
+                if applied := await confirmed_at(stage, 0, action):
+                    delays[applied - tick] += 1
+                break
+    stage.expect("", delays.total() >= 20, f"{delays.total()} of 40 rounds had a seed, and an action that applied")
+    stage.expect("P39", min(delays) > 0, f"actions that were sent with a tick's seed in hand applied so many ticks after it: {dict(delays)}")
 
 
 @plot(witnesses=4, users=1)

@@ -1,12 +1,16 @@
 """Plots of lost disks and kills around hand-overs, and of a leaver that does what the guide says."""
 
 import asyncio
+import json
+import os
 import shutil
+import signal
 import time
 from asyncio import sleep
+from contextlib import suppress
 
 import protocol
-from losses import expect_no_fork, new_receipt
+from losses import expect_no_fork, new_receipt, run
 from operators import TIMED_OUT
 from plots import NEED_AN_HONEST_ADDRESS, plot
 from stage import PEER_PORT, Bot, Shell
@@ -160,11 +164,109 @@ async def leaver_with_a_short_history(stage, _):
     await leave_as_the_only_holder(stage)
 
 
+def half_copy(path, data, at):
+    path.write_bytes(data[:at])
+
+
+def bad_copy(path, data, at):
+    path.write_bytes(data[:at] + bytes(16) + data[at + 16:])
+
+
+def bad_copy_with_its_times(path, data, at):
+    """As by `cp -a`."""
+    times = path.stat()
+    bad_copy(path, data, at)
+    os.utime(path, ns=(times.st_atime_ns, times.st_mtime_ns))
+
+
+def bad_copy_by_a_rename(path, data, at):
+    """As by `rsync -a`."""
+    bad_copy_with_its_times(draft := shutil.copy2(path, path.with_suffix(".part")), data, at)
+    draft.replace(path)
+
+
+def lost_file(path, *_):
+    path.unlink()
+
+
+@plot(witnesses=4, users=1, newcomers=1, age_s=900)
+async def bad_copies_beside_a_leaver(stage, _):
+    """All who stay have checked their archives. Then half or bad copies overwrite a file in each, while they run, and the leaver asks `holders`."""
+    def files(node, folder):
+        with_mark = []
+        for path in (stage.home(node) / "data" / folder).rglob("*"):
+            with suppress(FileNotFoundError, IsADirectoryError):
+                with_mark += [path] * (mark in path.read_bytes())
+        return with_mark
+
+    def holders():
+        """By their disks, since a question would make them notice."""
+        return [node for node in stage.witnesses if files(node, "archive") or files(node, "log/files/history")]
+
+    async def all_mend():
+        end = time.time() + 30
+        while time.time() < end:
+            if all(it.get("state_hash") for it in await asyncio.gather(*(stage.get(node, "/v1/ticks/700") for node in stage.nodes))) and holders() == stage.witnesses:
+                return True
+            await sleep(1)
+
+    successor = await stage.hand_over(leaver := 3, follow=0)
+    await stage.step(leaver, "retire", must=True, seconds=200)
+    stage.nodes.remove(leaver)
+    stage.witnesses[leaver] = successor
+    mark = bytes.fromhex((await stage.get(0, "/v1/ticks/700"))["header"]["previous"])  # in the record of tick 700 alone
+    for harm in (half_copy, bad_copy, bad_copy_with_its_times, bad_copy_by_a_rename, lost_file):
+        if any(files(node, "log/files/history") for node in stage.nodes):  # as when the log has moved on by 64 MiB
+            await stage.kill(*stage.nodes, gently=True)
+            for path in (it for node in stage.nodes for it in files(node, "log/files/history")):
+                path.unlink()
+            stage.start(*stage.nodes)
+            await stage.recover("a stop")
+        await sleep(12)
+        code, words = await stage.step(leaver, "holders", seconds=60)
+        stage.expect("P69 P74", code == 0 and len(holders()) > 1, f"before a `{harm.__name__}`, `holders` exits with {code}, and {holders()} hold tick 700: {words[-100:]}")
+        for path in (it for node in stage.nodes for it in files(node, "archive")):
+            harm(path, data := path.read_bytes(), data.index(mark))
+        stage.expect("", not holders(), f"after it, {holders()} hold tick 700")
+        code, words = await stage.step(leaver, "holders", seconds=20)
+        stage.expect("P3 P24", code == TIMED_OUT or code == 0 and len(holders()) > 1, f"after a `{harm.__name__}`, `holders` exits with {code} while {holders()} hold tick 700: {words[-200:]}")
+        stage.expect("P3 P73 P74", is_mended := await all_mend(), f"after a `{harm.__name__}`, beside a leaver that runs and has it, {holders()} have got tick 700 again")
+        if not is_mended:
+            for node in stage.witnesses:
+                await stage.shell(node, f"cp -rn {stage.home(leaver)}/data/archive/. data/archive; sync -f data/archive")
+            stage.expect("P69 P74", is_mended := await all_mend(), f"after the guide's copy of its archive, which overwrites nothing, {holders()} have tick 700")
+        if not is_mended:
+            for node in stage.witnesses:
+                await stage.shell(node, f"cp -r {stage.home(leaver)}/data/archive/0* data/archive; sync -f data/archive")
+            assert await all_mend(), "not even a copy that overwrites mends them"
+    await stage.recover("the bad copies")
+
+
+async def back_up_at_one_moment(stage):
+    """Of copies that are made one after the other, the first may be found to be old, and then they all wait."""
+    await stage.kill(*stage.witnesses)
+    for node in stage.witnesses:
+        await run("cp", "-a", stage.home(node) / "data", stage.home(node) / "backup")
+    stage.start(*stage.witnesses)
+    await stage.recover("the backups")
+
+
+async def start_copies(stage, copies):
+    """From their backups, as a world of their own."""
+    for copy, node in copies.items():
+        shutil.copytree(stage.home(node), stage.home(copy), ignore=shutil.ignore_patterns("data", "output.log"))
+        (stage.home(copy) / "backup").rename(stage.home(copy) / "data")
+        (stage.home(copy) / "addresses.txt").write_text("".join(f"w{node} {stage.host(it)}:{PEER_PORT} {stage.url(it)}\n" for it, node in copies.items()))
+        stage.note("twin", node=copy, of=node)
+    await stage.kill(*stage.nodes)
+    stage.start(*copies)
+
+
 @plot(witnesses=4, users=0, newcomers=1)
 async def old_committee_goes_on(stage, _):
     """Copies of all four founders, from before a hand-over, go on as a second world. Clients that have seen the hand-over then reach only those."""
     stage.note("not judged", checks=NEED_AN_HONEST_ADDRESS)
-    await stage.back_up(*stage.witnesses)
+    await back_up_at_one_moment(stage)
     copies = {20 + node: node for node in stage.witnesses}
     false = [stage.url(copy) for copy in copies]
     successor = await stage.hand_over(3, follow=0)
@@ -175,13 +277,7 @@ async def old_committee_goes_on(stage, _):
     await ada.command("act", "say", "CALL")
     await sleep(5)
 
-    for copy, node in copies.items():
-        shutil.copytree(stage.home(node), stage.home(copy), ignore=shutil.ignore_patterns("data", "output.log"))
-        (stage.home(copy) / "backup").rename(stage.home(copy) / "data")
-        (stage.home(copy) / "addresses.txt").write_text("".join(f"w{node} {stage.host(it)}:{PEER_PORT} {stage.url(it)}\n" for it, node in copies.items()))
-        stage.note("twin", node=copy, of=node)
-    await stage.kill(*stage.nodes)
-    stage.start(*copies)
+    await start_copies(stage, copies)
     await sleep(20)
     tick = (await stage.get(20, "/v1/status")).get("newest") or 0
     stage.expect("", tick > stage.first_ticks[successor] + 10, f"the copies have reached tick {tick}")
@@ -192,3 +288,55 @@ async def old_committee_goes_on(stage, _):
     stage.start(*stage.nodes)
     await stage.recover("the copies were stopped")
     await sleep(15)
+
+
+@plot(witnesses=4, users=0, newcomers=1)
+async def two_chains(stage, _):
+    """The same, but the copies give the seat to another card. Every client that meets both chains must say so, and show nothing more."""
+    stage.note("not judged", checks=NEED_AN_HONEST_ADDRESS)
+    await back_up_at_one_moment(stage)
+    copies, bots = {20 + node: node for node in stage.witnesses}, ("py0", "py1", "ts0", "ts1")
+    false = [stage.url(copy) for copy in copies]
+    successor = await stage.hand_over(3, follow=0)
+    for name in bots:
+        stage.add(Bot(stage, name, [0, 1, *copies]))
+    await (ada := Shell(stage, "cli-ada")).join()
+    await stage.see_off(3, successor)
+    await ada.command("act", "say", "CALL")
+    await sleep(5)
+    lives = [f"{name}.{stage.users[name].process.pid}" for name in bots]
+
+    for name in bots:  # or they would shun the copies as liars before those have a chain to show
+        stage.users[name].signal("pause", signal.SIGSTOP)
+    stage.nodes.remove(rival := await stage.add_newcomer(0))
+    await start_copies(stage, copies)
+    shutil.copy(stage.card(rival), stage.shared)
+    shutil.copy(stage.home(20) / "addresses.txt", stage.home(rival))
+    stage.start(rival, more=[f"--follow={false[0]}"])
+    async with asyncio.timeout(90):
+        while await stage.phase(rival) != "following":
+            await sleep(0.5)
+        for copy in copies:
+            await stage.nominate(copy, 3, rival)
+        while not await stage.get(20, "/v1/handovers"):
+            await sleep(0.5)
+    for name in bots:
+        stage.users[name].signal("resume", signal.SIGCONT)
+    commands = [("look", "tick"), ("look", "me"), ("act", "say", "CALL")]
+    for words, (code, answer, error) in zip(commands, await asyncio.gather(*(ada.command(*words, at=false, kill_after=20) for words in commands))):
+        stage.expect("P55", code == 1 and not answer and "has forked" in error, f"`{' '.join(words[:2])}` at the copies exits with {code}: {answer or error[-150:]}")
+    await sleep(30)
+    stage.start(*stage.nodes)
+    await stage.recover("the return of the first world")
+    for words in (["replay", "--to=5", f"--work={stage.folder}/both"], ["verify", "--tick=5"]):
+        code, output = await stage.command(0, *words, f"--from={stage.url(0)}", f"--from={false[0]}")
+        stage.expect("P55 P88 P89", code != 0 and "has forked" in output, f"`{words[0]}` from both worlds exits with {code}: {output.strip()[-150:]}")
+    await stage.kill(*copies, rival)
+    await sleep(15)
+    for life in lives:
+        lines = (stage.folder / f"record/{life}.jsonl").read_text().splitlines()
+        said = next((number for number, line in enumerate(lines) if "two_chains" in line or "TwoChains" in line), len(lines))
+        shown = [event["tick"] for event in map(json.loads, lines[said:]) if event.get("hash")]
+        stage.expect("P55", said < len(lines) and not shown, f"{life} {'said' if said < len(lines) else 'never said'} that there are two chains, and then showed {len(shown)} ticks")
+    for name in bots:  # one that has ended, and stays, would never finish its calls
+        stage.users[name].signal("kill", signal.SIGKILL)

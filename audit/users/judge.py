@@ -12,6 +12,7 @@ import game
 import protocol
 from protocol import Action, Certificate, Reader
 from signatures import Chain
+from stage import named_in
 
 STALE_S = 2  # an answer is stale only if a later tick was shown this long before the question was sent
 CHECKS = []
@@ -59,6 +60,9 @@ class Facts:
             self.harm[event["life"]].append(event)
         answers = {event["call"]: event for event in self.of["answer"]}
         self.commands = [command | {"sent": command["at"]} | answers.get(command["call"], {"code": None, "answer": None, "at": self.end}) for command in self.of["command"]]
+        seats, self.left_at = {seat: f"w{seat}" for seat in range(self.count)}, {}
+        for handover in (it for event in self.of["handovers"] for it in event["chain"]):
+            self.left_at[seats[handover["seat"]]], seats[handover["seat"]] = handover["first_tick"], handover["name"]
         self.read_faults()
 
     def read_histories(self, histories):
@@ -100,17 +104,35 @@ class Facts:
         return purse[bisect_right(purse, tick, key=lambda it: it[0]) - 1][1]
 
     def last_of_leaver(self, node):
-        """The newest tick that it named since its last start, if it ends as `retired` and a hand-over has given its seat to another."""
-        seats, leavers = {seat: f"w{seat}" for seat in range(self.count)}, set()
-        for handover in (it for event in self.of["handovers"] for it in event["chain"]):
-            leavers.add(seats[handover["seat"]])
-            seats[handover["seat"]] = handover["name"]
-        if f"w{node}" in leavers and [event["phase"] for event in self.readiness[node][-1:]] == ["retired"]:
-            started = max(event["at"] for event in self.of["fault"] if event["fault"] == "start" and event["node"] == node)
-            return max((event["tick"] for event in [*self.readiness[node], *self.shown] if event.get("node") == node and event["at"] > started), default=None)
+        """The newest tick that it named since it last lost history to a wipe or a restore, if it ends as `retired` and a hand-over has given its seat to another."""
+        if f"w{node}" in self.left_at and [event["phase"] for event in self.readiness[node][-1:]] == ["retired"]:
+            lost = max((event["at"] for event in self.of["fault"] if event.get("node") == node and {"log", "archive"} & {*event.get("folders", [])}), default=0)
+            return max((event["tick"] for event in [*self.readiness[node], *self.shown] if event.get("node") == node and event["at"] > lost), default=None)
+
+    def last_sure(self, node, at):
+        """When it had last signed on the clock for 2 s in one life. Its log was then whole, and it was sure of that."""
+        since, sure, starts = None, 0, [event["at"] for event in self.of["fault"] if event["fault"] == "start" and event["node"] == node]
+        for before, poll in pairwise(it for it in self.readiness[node] if it["at"] < at):
+            is_signing = all(it["phase"] == "signing" and it["tick"] >= self.due(it["at"]) - 2 for it in (before, poll))
+            since = since or before["at"] if is_signing and poll["at"] - before["at"] < 1 and not any(before["at"] < it < poll["at"] for it in starts) else None
+            sure = poll["asked"] if since and poll["at"] - since >= 2 else sure
+        return sure
+
+    def standing(self, look):
+        """Of those who must sign the next tick, by the faults alone: who is absent, whose log may be old or lost, and who must be sure of its log.
+        A write that fails may remove the mark, as a reboot does."""
+        absent, lost, sure = {*look["seats"]} - self.during(look["looked"], look["looked"])[0][2], set(), set()
+        for node in {*look["seats"]} - absent:
+            since = self.last_sure(node, look["looked"])
+            faults = [event for event in self.of["fault"] if event.get("node") == node and since < event["at"] < look["looked"]]
+            if any(event["fault"] == "damage" or "log" in event.get("folders", []) for event in faults):
+                lost.add(node)
+            elif since and not any(event["fault"] in ("reboot", "fail writes") for event in faults):
+                sure.add(node)
+        return absent, lost, sure
 
     def read_faults(self):
-        """`spells` are (from, until, the nodes that run, the links that are cut, whether all clocks and syncs work)."""
+        """`spells` are (from, until, the nodes that run, the links that are cut, whether all clocks, syncs and memories work)."""
         up, cuts, clocks, self.spells, since = set(), {}, {}, [], self.began
         for event in [*self.of["fault"], {"at": self.end + 1000, "fault": None}]:
             self.spells.append((since, since := event["at"], frozenset(up), {tuple(link) for links in cuts.values() for link in links}, not any(clocks.values())))
@@ -120,23 +142,25 @@ class Facts:
                 case "cut": cuts[event["cut"]] = event["links"]
                 case "mend": del cuts[event["cut"]]
                 case "fail syncs" | "mend syncs": clocks["syncs", event["node"]] = event["fault"] == "fail syncs"
+                case "flip memory" | "mend memory": clocks["memory"] = event["fault"] == "flip memory"
                 case "set clock": clocks[event["node"]] = event["error_s"]
         self.readiness = defaultdict(list)
         for event in self.of["ready"]:
             self.readiness[event["node"]].append(event)
-        self.healthy = {tick for tick in range(1, self.due(self.end - 3)) if self.is_healthy(self.boundary(tick))}
+        self.healthy = {tick for tick in range(1, self.due(self.end - 3)) if self.is_healthy(tick)}
 
     def during(self, start, end):
         first = bisect_right(self.spells, start, key=lambda it: it[1])
         return self.spells[first:bisect_right(self.spells, end, key=lambda it: it[0])]
 
-    def is_healthy(self, at):
-        """A quorum that said `signing` 3 s before, and that ran and reached each other from 5 s before until 2 s after."""
+    def is_healthy(self, tick):
+        """A quorum that said `signing` 3 s before, and that ran and reached each other from 5 s before until 2 s after. A leaver counts up to its last tick."""
+        at = self.boundary(tick)
         spells = self.during(at - 5, at + 2)
         if not spells or not all(spell[4] for spell in spells):
             return False
         shut, sides = set().union(*(spell[3] for spell in spells)), []
-        for node in sorted(self.readiness):
+        for node in (it for it in sorted(self.readiness) if self.left_at.get(f"w{it}", tick + 1) > tick):
             polls = self.readiness[node]
             last = polls[index - 1] if (index := bisect_right(polls, at - 3, key=lambda it: it["at"])) else None
             if all(node in spell[2] for spell in spells) and last and last["phase"] == "signing" and last["asked"] > at - 5 and last["tick"] >= self.due(last["asked"]) - 2:
@@ -232,11 +256,13 @@ def halts_without_a_quorum(f):
 
 @check("P6 P13 P89")
 def replays(f):
-    """`hollowmere replay` ends at history's hash, and no node says that it diverged."""
+    """`hollowmere replay` ends at history's hash, and no node says that it diverged, unless the plot has changed some node's memory."""
     for event in f.of["replay"]:
         yield None if event["code"] == 0 and f.hashes.get(event["tick"], "?")[:12] in event["output"] else f"replay to {event['tick']}: {event['output'][-300:]}"
     twins = {*f.originals, *f.originals.values()}
-    yield from {f"node {event['node']} said {event['phase']}" for event in f.of["ready"] if event["phase"] in ("diverged", "split_vote", "stopped") or event["phase"] == "twin" and event["node"] not in twins}
+    flipped_at = min((event["at"] for event in f.of["fault"] if event["fault"] == "flip memory"), default=f.end + 1000)
+    yield from {f"node {event['node']} said {event['phase']}" for event in f.of["ready"]
+                if event["phase"] in ("diverged", "split_vote") and event["at"] < flipped_at or event["phase"] == "stopped" or event["phase"] == "twin" and event["node"] not in twins}
 
 
 @check("P11 P16")
@@ -249,9 +275,57 @@ def on_time(f):
 
 @check("P26 P76 P77")
 def recovers(f):
-    """When the faults end, all get ready and on the clock."""
+    """When the faults end, all get ready and on the clock. A wait that ends by the commands which `status` names is left to `no_operator_is_needed`."""
     yield from (None for _ in f.of["recovered"])
-    yield from (f"{event['took']:.0f} s after {event['after']}, at {event['at'] - f.began:.0f} s, the nodes were {event['phases']}" for event in f.of["stuck"])
+    for event in (it for it in f.of["stuck"] if not it.get("is_helped")):
+        if not any(wait["after"] == event["after"] and 0 < wait["looked"] - event["at"] < 10 and ended_as_named(wait) for wait in f.of["wait"]):
+            yield f"{event['took']:.0f} s after {event['after']}, at {event['at'] - f.began:.0f} s, the nodes were {event['phases']}"
+
+
+def ended_as_named(wait):
+    return wait["is_ended"] and all(it["is_named"] for it in wait["helps"])
+
+
+def given(wait):
+    return ", then ".join(f"`{it['step']}` at {it['nodes']}{'' if it['is_named'] else ', unnamed'}" for it in wait["helps"])
+
+
+@check("P26 P76 P77")
+def no_operator_is_needed(f):
+    """A connected quorum is enough. The documents admit that it is not always, as the price of S2's guard, and the promise stands."""
+    for wait in f.of["wait"]:
+        if wait["helps"]:
+            yield f"after {wait['after']}, at {wait['looked'] - f.began:.0f} s, the world waited with {wait['phases']}, and got {given(wait)}"
+
+
+@check("P18 P26 P71 P76")
+def help_is_predicted(f):
+    """A vouch is needed only beside an absent witness or a lost log, while at most a third are sure. A consent only if no quorum has its logs."""
+    for wait in f.of["wait"]:
+        for it in wait["helps"]:
+            absent, lost, sure = f.standing(it)
+            lacks_logs = f.count - len(absent | lost) < f.founding["quorum"]
+            is_predicted = lacks_logs or it["step"] == "vouch" and (absent or lost) and 3 * len(sure) <= f.count
+            yield None if is_predicted else f"at {it['looked'] - f.began:.0f} s `{it['step']}` was needed at {it['nodes']}. Of {it['seats']}, {[*absent]} were absent, {[*lost]} had old or lost logs, and {[*sure]} had to be sure"
+
+
+@check("P75")
+def status_names_the_wait(f):
+    """In such a wait, every witness's `status` names those who are `unsure` beside `vouch`, and those who `forgot` beside `consent`, and no others."""
+    for look in (it for wait in f.of["wait"] for it in [wait, *wait["helps"][1:]]):
+        for phase, command in (("unsure", "vouch"), ("forgot", "consent")):
+            waiting = {node for node, it in look["phases"] if it == phase and node in look["seats"]}
+            for node, status in (it for it in look["statuses"] if it[0] in look["seats"]):
+                named = named_in(status, command) & {*look["seats"]}
+                yield None if named == waiting else f"at {look['looked'] - f.began:.0f} s {[*waiting]} were `{phase}`, and node {node}'s `status` named {[*named]} for `{command}`"
+
+
+@check("P26 P75")
+def named_commands_end_the_wait(f):
+    """It ends when those whom `status` names give the commands that it names, with true words."""
+    for wait in f.of["wait"]:
+        if wait["helps"] or any(phase in ("unsure", "forgot") for _, phase in wait["phases"]):
+            yield None if ended_as_named(wait) else f"after {wait['after']}, at {wait['looked'] - f.began:.0f} s, the wait of {wait['phases']} {'needed' if wait['is_ended'] else 'outlasted'} {given(wait) or 'all that may be done'}"
 
 
 @check("P70")
@@ -601,6 +675,8 @@ def report(folder, copy=None):
              f"- The fullest tick held {max(sum(action.work() for action in inputs) for inputs in [[], *facts.inputs.values()])} of {facts.founding['tick_work']} units. "
              f"The slowest healthy tick took {max([facts.first_seen(tick) - facts.boundary(tick) for tick in facts.healthy] or [0]):.2f} s. Proxies told {len(facts.of['told a lie'])} lies.",
              f"- The runner itself stood still for {max(b - a for a, b in pairwise(pulses)):.2f} s at most, and its cores were all busy for {busy_s:.0f} s. The longest recovery took {max([it['took'] for it in facts.of['recovered']] or [0]):.1f} s."]
+    if helps := Counter(it["step"] for wait in facts.of["wait"] for it in wait["helps"] for _ in it["nodes"]):
+        lines.append(f"- Waits for operators: {sum(bool(wait['helps']) for wait in facts.of['wait'])}. Their commands: {dict(helps)}.")
     table, complaints, failed = ["| Check | Promises | Cases | Broken |\n| --- | --- | --- | --- |"], [], False
     counts = [(event["promises"], 1, not event["held"]) for event in facts.of["expect"]]
     for it, cases in verdicts(facts).items():

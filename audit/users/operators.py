@@ -2,11 +2,14 @@
 
 import asyncio
 import json
+import os
 import re
 import shutil
 from asyncio import sleep
+from pathlib import Path
 
 from plots import begin_flood, plot
+from protocol import EntityProof, decode
 from stage import ADMIN_PORT, Shell, strace
 
 TIMED_OUT = 124
@@ -165,6 +168,28 @@ async def states_lost(stage, _):
     await stage.recover("every state was lost", patience=45)
 
 
+@plot(witnesses=4, users=1)
+async def record_destroyed_in_a_halt(stage, _):
+    """Every witness loses the record of a recent tick, and three lose their states. The follower has it, and returns later. Then its archive is copied into theirs."""
+    await sleep(40)
+    mark = bytes.fromhex((await stage.get(0, f"/v1/ticks/{stage.due() - 40}"))["header"]["previous"])
+    await stage.kill(*stage.nodes, gently=True)
+    stage.nodes.remove(stage.follower)
+    for node in stage.witnesses:
+        for path in stage.log_files(node, "history"):
+            path.write_bytes(path.read_bytes().replace(mark, bytes(32)))
+        node and stage.wipe(node, ["state"])
+    stage.start(*stage.witnesses)
+    await stage.recover("a record and three states were lost")
+    stage.nodes.append(stage.follower)
+    stage.start(stage.follower)
+    await sleep(10)
+    for node in stage.witnesses:
+        await stage.shell(node, f"cp -rn {stage.home(stage.follower)}/data/archive/. data/archive; sync -f data/archive")
+    await stage.recover("the copy of the follower's archive", patience=45)
+    await sleep(15)
+
+
 async def swap_after_a_long_halt(stage):
     """Returns whether the witness died with a cut of over 32 ticks ordered and not certified."""
     await stage.kill(2, 3)
@@ -220,6 +245,60 @@ async def disk_errors(stage, _):
     await stage.recover("a bad sector at node 0, and an old error at node 1", patience=45)
     for node in (0, 1):
         stage.expect("P74", (phase := await stage.phase(node)) == "signing", f"node {node} is {phase}, and stopped-by-a-bug is in {[it.parent.name for it in stage.home(node).rglob('stopped-by-a-bug')]}")
+
+
+def flip_memory(stage, node, record, at):
+    """Flips a bit of that byte, in every copy of the record. Returns how many there were."""
+    stage.pause(node)
+    stage.note("fault", fault="flip memory", node=node)
+    count, process = 0, Path(f"/proc/{stage.processes[node].pid}")
+    with open(process / "mem", "r+b", buffering=0) as memory:
+        for start, end in re.findall(r"^(\w+)-(\w+) rw-p \S+ 00:00 ", (process / "maps").read_text(), re.MULTILINE):
+            for chunk in range(int(start, 16), int(end, 16), 1 << 24):
+                for found in re.finditer(re.escape(record), os.pread(memory.fileno(), min(int(end, 16) - chunk, (1 << 24) + len(record) - 1), chunk)):
+                    count += os.pwrite(memory.fileno(), bytes([record[at] ^ 32]), chunk + found.start() + at)
+    stage.resume(node)
+    return count
+
+
+async def bits_flip(stage, cases, field):
+    for number, nodes in enumerate(cases):
+        _, joined, _ = await (user := Shell(stage, f"cli-flip{number}")).join(at=(door := [stage.url(0)]))
+        await sleep(2)
+        record = decode(EntityProof.read, bytes.fromhex((await stage.get(0, f"/v1/entities/{joined['citizen']}"))["proof"])).record
+        copies = [await asyncio.to_thread(flip_memory, stage, node, record, record.index(field)) for node in nodes]
+        await sleep(3)
+        deed = asyncio.create_task(user.command("act", "deposit", 5, "coin", at=door))
+        await sleep(10)
+        reports = [len(list(stage.home(node).rglob("divergence-*.json"))) for node in nodes]
+        phases = [await stage.phase(node) for node in stage.witnesses]
+        for node in nodes:
+            if (stop := stage.home(node) / "data/log/stopped-by-a-bug").exists():  # `no_node_ends` reports it
+                stop.unlink()
+                stage.start(node)
+        if len(nodes) == 1:
+            stage.expect("P84", all(copies) and all(reports) and deed.done(), f"node {nodes[0]} had {copies[0]} copies of the record changed, and wrote {reports[0]} reports of a divergence")
+        else:
+            stage.expect("P84", all(copies) and phases == ["split_vote"] * 4 and not deed.done(), f"with two against two, the witnesses say {phases}")
+            await stage.kill(*nodes)
+            stage.start(*nodes)
+        stage.expect("P84", await stage.recover(f"a bit flipped at {nodes}"), f"the nodes {nodes} are mended")
+        stage.note("fault", fault="mend memory", node=nodes[0])
+        await deed
+        await user.command("look", "me", at=[stage.url(nodes[0])])
+        await sleep(3)
+
+
+@plot(witnesses=4, users=1)
+async def bad_memory(stage, _):
+    """A bit of a citizen's 30 coins flips in the memory of one witness, of the follower, and of two witnesses alike. Then that citizen acts."""
+    await bits_flip(stage, [[1], [stage.follower], [2, 3]], (30).to_bytes(8, "little"))
+
+
+@plot(witnesses=4, users=1)
+async def bad_memory_in_a_name(stage, _):
+    """The same with a letter of its name, which the scenes hold too."""
+    await bits_flip(stage, [[1], [stage.follower]], b"cli-flip")
 
 
 @plot(witnesses=4, users=1, newcomers=2)

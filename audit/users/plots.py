@@ -144,15 +144,21 @@ class Nemesis:
                 tasks.create_task(self.chance.choices(list(faults), faults.values())[0](leader))
                 await sleep(self.chance.expovariate(1 / gap))
 
+    async def recover(self, after):
+        """Once all sign again, no log is old or lost any more."""
+        if is_well := await self.stage.recover_with_help(after, patience=90):
+            self.forgetful.clear()
+            self.stage.forgetful.clear()
+        return is_well
+
 
 async def storms(stage, minutes):
     nemesis, end = Nemesis(stage), time.time() + 60 * minutes
     await stage.back_up(*stage.nodes)
     while time.time() < end:
         await nemesis.storm(30, gap=stage.chance.choice([1, 2, 4]))
-        if not await stage.recover("a storm"):
+        if not await nemesis.recover("a storm"):
             return
-        nemesis.forgetful.clear()
         await sleep(8)
 
 
@@ -184,9 +190,8 @@ async def storms_at_switches(stage, count):
             if (left := (stage.first_ticks[successor] - stage.due()) * 0.6) < 70:
                 await sleep(left - 15)
             await nemesis.storm(30, gap=stage.chance.choice([1, 2, 4]), longest=25)
-            if not await stage.recover(f"a storm, {stage.due() - stage.first_ticks[successor]:+} ticks from a switch"):
+            if not await nemesis.recover(f"a storm, {stage.due() - stage.first_ticks[successor]:+} ticks from a switch"):
                 return
-            nemesis.forgetful.clear()
         await stage.see_off(leaver, successor)
         await sleep(5)
 
@@ -368,6 +373,22 @@ async def clocks_ahead(stage, _):
         await sleep(seconds)
         await stage.recover(f"clocks were {seconds} s ahead")
         await sleep(15)
+
+
+@plot(witnesses=4, users=2, own_clocks=True)
+async def all_clocks_ahead(stage, _):
+    """Every node's clock jumps ahead by 30 s, stays so for 10 s, and is set right."""
+    stage.set_clocks(stage.nodes, 30)
+    await sleep(10)
+    stage.set_clocks(stage.nodes, 0)
+    await sleep(2)
+    ticks = [(await stage.get(0, "/ready", ADMIN_PORT))["tick"]]
+    await sleep(5)
+    ticks.append((await stage.get(0, "/ready", ADMIN_PORT))["tick"])
+    stage.expect("P26", ticks[1] > ticks[0], f"with all clocks right again, the world went from tick {ticks[0]} to {ticks[1]} in 5 s, and tick {stage.due()} is due")
+    await sleep(30)
+    await stage.recover("all clocks were ahead")
+    await sleep(15)
 
 
 @plot(witnesses=4, users=0)

@@ -41,6 +41,11 @@ def own_home(folder):
     return {"HOME": str(folder), "XDG_STATE_HOME": str(folder / ".local/state")}
 
 
+def named_in(status, command):
+    """The nodes that `hollowmere status` names just above its advice to see that command."""
+    return {int(node) for names in re.findall(rf"(.*)\n.*see `hollowmere {command}`", status) for node in re.findall(r"\bw(\d+)\b", names)}
+
+
 def strace(fault, files=()):
     return ["strace", "-fqq", "-o/dev/null", f"--trace={fault.split(':')[0]}", f"--inject={fault}", *(f"-P{file}" for file in files)]
 
@@ -53,7 +58,7 @@ class Stage(audit.World):
         self.chance, self.numbers = random.Random(seed), itertools.count()
         self.cuts, self.users, self.helpers, self.tasks, self.own_clocks = {}, {}, [], [], False
         self.spare, self.liars, self.first_ticks, self.forgetful = (witness_count - 1) // 3, None, {}, set()
-        self.sources, self.mounts = None, []
+        self.sources, self.mounts, self.leavers = None, [], {}
         self.shared, self.memory = folder / "shared", Path(tempfile.mkdtemp(prefix="audit-", dir="/dev/shm"))
         self.shared.mkdir()
         (folder / "bin").mkdir()
@@ -144,18 +149,38 @@ class Stage(audit.World):
         self.heal()
 
     async def recover_with_help(self, after, patience=30):
-        """A world that needs its operators has broken P26. They then take the guide's steps, so that the rest can be judged."""
+        """A world that needs its operators has broken P26. They then take the guide's steps, so that the rest can be judged.
+        Each acts where its own `status` names it. Only if that fails do all try every step, which is a breach too."""
         if await self.recover(after, patience):
             return True
+        wait, helps, is_well = await self.look_at_the_halt(), [], False
         gone = ",".join(f"w{node}" for node in self.witnesses if node not in self.nodes)
-        for name in (it for it in ("vouch", "consent", "newest", "without") if f"<!-- step: {it} -->" in GUIDE and (gone or it != "without")):
-            # Nobody may vouch for a log that was restored or lost.
-            nodes = [node for node in self.nodes if node != self.follower and (name != "vouch" or node not in self.forgetful)]
-            newest = max([(await self.get(node, "/ready", ADMIN_PORT)).get("tick") or 0 for node in self.nodes])
-            taken = [node for node in nodes if (await self.step(node, name, seconds=10, GONE=gone, NEWEST=str(newest)))[0] == 0]
-            if taken and await self.recover(f"the guide's `{name}` at the nodes {taken}", 20):
-                return True
-        return False
+        steps = ["vouch", "vouch", "consent", "newest", *(["without"] if gone else [])]  # a vouch may let others get as far as `unsure`
+        for is_named, name in itertools.product((True, False), steps):
+            now = await self.look_at_the_halt()
+            commands = {"vouch": ["vouch"], "without": ["consent", "vouch"]}.get(name, ["consent"])
+            nodes = [node for node, status in now["statuses"] if not is_named or any(node in named_in(status, it) or re.search(f"(?m)^here .*`hollowmere {it}`", status) for it in commands)]
+            # Nobody may vouch for a log that was restored, damaged or lost.
+            nodes = [node for node in nodes if (name != "vouch" or node not in self.forgetful) and not any(it["step"] == name and node in it["nodes"] for it in helps)]
+            if taken := [node for node in nodes if (await self.step(node, name, seconds=10, GONE=gone, NEWEST=str(now["newest"])))[0] == 0]:
+                helps.append({"step": name, "nodes": taken, "is_named": is_named, **now})
+                if is_well := await self.recover(f"the guide's `{name}` at the nodes {taken}", 20, is_helped=True):
+                    break
+        self.note("wait", after=after, helps=helps, is_ended=is_well, **wait)
+        return is_well
+
+    async def look_at_the_halt(self):
+        """What operators can know: each witness's phase and `status`, the newest tick that anybody has or was shown, and who must sign the next."""
+        nodes = [node for node in self.nodes if node != self.follower]
+        answers = await asyncio.gather(*(self.get(node, "/ready", ADMIN_PORT) for node in self.nodes))
+        statuses = await asyncio.gather(*(self.command(node, "status") for node in nodes))
+        shown = re.findall(r'"tick": (\d+), "hash"', (self.folder / "record/probe.jsonl").read_text())
+        newest, seats = max([*map(int, shown), *(it.get("tick") or 0 for it in answers)]), list(self.founders)
+        for successor, leaver in self.leavers.items():
+            if self.first_ticks[successor] <= newest + 1:
+                seats[seats.index(leaver)] = successor
+        return {"looked": time.time(), "newest": newest, "seats": seats, "phases": [(node, it.get("phase")) for node, it in zip(self.nodes, answers)],
+                "statuses": [(node, words) for node, (_, words) in zip(nodes, statuses)]}
 
     # Nodes
 
@@ -213,6 +238,10 @@ class Stage(audit.World):
     def wipe(self, node, folders=audit.WHOLE_DISK):
         self.forgetful |= {node} if "log" in folders else set()
         super().wipe(node, folders)
+
+    def damage(self, node, harm, chance):
+        self.forgetful.add(node)
+        super().damage(node, harm, chance)
 
     def roll_back(self, node, folders=audit.WHOLE_DISK):
         """The copy stays, so that it can be restored again."""
@@ -301,7 +330,7 @@ class Stage(audit.World):
             await self.nominate(node, leaver, successor)
         while not (changes := [it for it in await self.get(follow, "/v1/handovers") if it["name"] == f"w{successor}"]):
             await asyncio.sleep(0.5)
-        self.first_ticks[successor] = changes[0]["first_tick"]
+        self.first_ticks[successor], self.leavers[successor] = changes[0]["first_tick"], leaver
         return successor
 
     async def see_off(self, leaver, successor, patience=180):
@@ -314,7 +343,7 @@ class Stage(audit.World):
         self.nodes.remove(leaver)
         self.witnesses[self.witnesses.index(leaver)] = successor
 
-    async def recover(self, after, patience=90):
+    async def recover(self, after, patience=90, is_helped=False):
         """Waits until all are ready and on the clock."""
         began = time.time()
         while True:
@@ -322,7 +351,7 @@ class Stage(audit.World):
             is_well = all(it.get("phase") == "retired" or it.get("phase") in ("signing", "following", "joining" if self.is_early(node, it) else "signing") and it["tick"] >= max(1, self.due() - 1)
                           for node, it in zip(self.nodes, answers))
             if is_well or time.time() > began + patience:
-                self.note("recovered" if is_well else "stuck", after=after, took=time.time() - began, phases=[(it.get("phase"), it.get("tick")) for it in answers])
+                self.note("recovered" if is_well else "stuck", after=after, is_helped=is_helped, took=time.time() - began, phases=[(it.get("phase"), it.get("tick")) for it in answers])
                 print(f"  {'well' if is_well else 'STUCK'} {time.time() - began:.1f} s after {after}", flush=True)
                 return is_well
             await asyncio.sleep(0.3)
