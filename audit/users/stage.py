@@ -416,9 +416,11 @@ class User:
         return not (self.stage.folder / "stop").exists()
 
     def signal(self, fault, number):
-        with suppress(ProcessLookupError, AttributeError):
-            self.process.send_signal(number)
-            self.stage.note("user fault", fault=fault, user=self.name, life=f"{self.name}.{self.process.pid}")
+        """Not by `send_signal`, which reaps a process that has just ended: asyncio then makes up the exit code 255."""
+        if self.process and self.process.returncode is None:
+            with suppress(ProcessLookupError):
+                os.kill(self.process.pid, number)
+                self.stage.note("user fault", fault=fault, user=self.name, life=f"{self.name}.{self.process.pid}")
 
     async def run(self, *command, **options):
         self.process = await asyncio.create_subprocess_exec(*map(str, command), env=self.settings, **options)

@@ -15,5 +15,7 @@ A tick is also overdue by the time since the last one came.
 **Cost.** While only one witness answers, its players try another every 2 s, as those of none already did. A line that stalls for 6 s again and again can open three connections each time.
 The bound for a halt in which witnesses answer is unchanged. So after the first three, each further witness that answers and is cut off, too, still costs 12 s.
 
+**Attack.** A second reader tried six halts of 9 s in a row on the Rust client, with none, 5 or 12 of 13 witnesses dead. Players opened a bounded number of connections in each, and none from 3 s after the last: `halts_in_quick_succession…`. The other clients were only read.
+
 **Tests.** `a_spent_budget_keeps_nobody_with_a_witness_that_is_cut_off` and `whoever_waits_out_a_halt_at_a_witness_that_stays_cut_off_is_back_with_the_world` in `crates/gateway/tests/failover.rs`, and their likes in `web/test/client.test.ts` and `python/tests/test_links.py`.
 The Rust and Python files each have one with a slow clock.

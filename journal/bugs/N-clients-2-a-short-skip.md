@@ -11,4 +11,6 @@ The record does not show the links. A test with two of them gives the same short
 
 **Cost.** If the other link has gone meanwhile, the client needs a new connection.
 
+**Attack.** A second reader only read it. A cheat can have an honest link closed by this rule only by bringing the client to within 16 ticks of that link itself.
+
 **Tests.** `a_link_that_lags_makes_no_client_skip_that_the_other_has_kept_close` in `crates/gateway/tests/failover.rs`, and its likes in `web/test/client.test.ts` and `python/tests/test_links.py`.

@@ -15,5 +15,7 @@ The page already had a limit of its own, and the Python client reports no health
 
 **Cost.** It may say `halted` while its own witness is merely cut off, until it has found another. After a sleep, or a step of the clock, it says `connecting` for a moment. A program that does not run is told nothing until it does.
 
+**Attack.** A second reader, by reading alone, found no way to stay `live`. The limit counts from when the last tick came, which may itself have been 4 s late, and the README now says so.
+
 **Tests.** In `web/test/client.test.ts`: "no mix of faults, stalls and sleeps keeps a client live for 8 s without a tick", with 40 random schedules, "a client that wakes with an old tick…" and "a client is not live after 9 s…".
 `a_slow_clock_keeps_no_client_live_in_a_halt` in `crates/gateway/tests/failover.rs`.

@@ -24,6 +24,7 @@ It also broke the bound on connections in lasting trouble, with 34 where 14 are 
 
 **Attack.** A second reader ran the pause with 32 seeds beside the other fixes: no action expired. The rest was only read. A leader that makes each cut close three ticks escapes one part of the brake, but not those that time execution and certificates, and on near links misses its deadlines.
 A last call sends at most four actions a tick, which is the allowance, and its moves are paid from the budget of connections.
+A third reader, by reading, found that the first tick fills the budget only once for each client.
 
 **Tests.** In `crates/lab/tests/players.rs`: `no_action_expires_after_a_pause_in_which_the_heirs_bid_is_lost`, `a_pause_keeps_its_limits_with_other_seeds` and the two of a flood.
 Also `a_bid_is_repeated_as_often_as_the_vote_to_nullify`, and one test of the last call each in `web/` and `python/`.

@@ -9,7 +9,7 @@ from unittest.mock import Mock
 import pytest
 from test_witnesses import story
 
-from hollowmere import Client, client, layouts
+from hollowmere import Client, Key, client, layouts
 from hollowmere.scenes import Doubt
 from hollowmere.verifier import Tick
 
@@ -35,6 +35,7 @@ class Town:
         monkeypatch.setattr(client, "Link", self._connect)
         founding = Mock(newest_tick=0, record=Mock(tick_ms=600, witnesses=self.urls))
         founding.age_s = lambda number: self.now - slow_s - number * TICK_S
+        founding.tick_now = lambda: int((self.now - slow_s) / TICK_S)
         self.client = Client(Mock(founding=founding, all=lambda: self.urls), layouts.FollowTicks(), None)
         self.dead = set(self.urls)
         self.run(down_s)
@@ -151,3 +152,23 @@ async def test_a_link_that_lags_makes_no_client_skip_that_the_other_has_kept_clo
     with pytest.raises(Doubt):
         handle(own, tick(last + 20))
     assert town.client.tick.number == last + 8
+
+
+@story
+async def test_an_action_that_is_called_far_behind_is_signed_with_its_life_before_it(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    town = Town(monkeypatch)
+    town.client.key, town.client._follow, town.client.founding.id = Key(), layouts.FollowCitizen(0), bytes(32)
+    town.stuck_at = dict.fromkeys(town.urls, town.newest)
+    town.run(90)
+    town.stuck_at = {url: last + 1 for url, last in town.stuck_at.items()}
+    town.run(0.5)
+    action, called_in = asyncio.create_task(town.client.act(b"hello")), town.client.founding.tick_now()
+    await asyncio.sleep(0)
+    town.stuck_at = dict.fromkeys(town.urls, math.inf)
+    town.run(0.5)
+    for _ in range(10):
+        await asyncio.sleep(0)
+    assert [it.action.body.expiry for it in town.client._pending.waiting] == [called_in + 20]
+    action.cancel()

@@ -200,6 +200,22 @@ test("a rival that has surroundings which the own link left out is called no lia
   expect(client.url).toBe("http://w0");
 });
 
+test("a cheat cannot shake off every rival with a tick from history", async () => {
+  await play();
+  const cheat = Object.assign(script.witnesses[0]!, { is: "bare", stuckAt: START });
+  for (let i = 0; i < 12; i++) script.certify();
+  vi.setSystemTime(Date.now() + 7_200);
+  for (let ms = 5; ms <= 6_000; ms += 5) {
+    await vi.advanceTimersByTimeAsync(5);
+    if (ms % 600 === 0) script.certify();
+    // The rival has been given its hello, and the cheat is quicker with the tick that this asks for.
+    if ([...script.links][1]?.next === cheat.stuckAt + 1) cheat.stuckAt++;
+    script.serve(cheat);
+  }
+  script.serve();
+  expect(ticks).toEqual(everyTick());
+});
+
 test("a login that was turned away leaves the budget for a run of cheats", async () => {
   for (const witness of script.witnesses) witness.is = "unsure";
   await play();
@@ -324,8 +340,7 @@ test("when no witness answers we say so, not that the world has halted, and come
   expect([client.health, ticks]).toEqual(["live", everyTick()]);
 });
 
-// Known issue N-clients-3.
-test.fails("an action that is signed while we are over 96 ticks behind has its life before it", async () => {
+test("an action that is signed while we are over 96 ticks behind has its life before it", async () => {
   await play();
   for (let i = 0; i < 100; i++) script.certify();
   vi.setSystemTime(Date.now() + 60_000);
@@ -335,6 +350,52 @@ test.fails("an action that is signed while we are over 96 ticks behind has its l
   script.witnesses[0]!.stuckAt = Infinity;
   await pass(3);
   expect(script.applied[0]!.expiry).toBeGreaterThan(START + 100);
+});
+
+test("actions that are called on waking keep their order, and the life that they had then", async () => {
+  await play();
+  for (let i = 0; i < 200; i++) script.certify();
+  vi.setSystemTime(Date.now() + 120_000);
+  const actions = [act(), act(30)];
+  await pass(4);
+  expect(actions.map(({ fate }) => fate?.type)).toEqual(["applied", "applied"]);
+  expect(script.applied.map(({ expiry }) => expiry - START)).toEqual([220, 230]);
+  expect(script.applied[0]!.sequence).toBeLessThan(script.applied[1]!.sequence);
+});
+
+test("a clock that is set an hour ahead holds up one action, and makes none expire", async () => {
+  await play();
+  vi.setSystemTime(Date.now() + 3_600_000);
+  for (const ticks of [14, 3]) {
+    const action = act();
+    await pass(ticks);
+    expect(action.fate?.type).toBe("applied");
+  }
+});
+
+test("closing rejects an action that waits for us to catch up", async () => {
+  await play();
+  vi.setSystemTime(Date.now() + 120_000);
+  const pending = client.act(HELLO);
+  client.close();
+  await expect(pending).rejects.toThrow("closed");
+});
+
+// Known issue N-clients-3.
+test.fails("an action has its life before it though we stay over 96 ticks behind for 7 s", async () => {
+  await play();
+  for (let i = 0; i < 100; i++) script.certify();
+  vi.setSystemTime(Date.now() + 60_000);
+  for (const witness of script.witnesses) witness.stuckAt = START + 1;
+  script.serve();
+  act();
+  for (let i = 0; i < 12; i++) {
+    for (const witness of script.witnesses) witness.stuckAt++;
+    await pass(1);
+  }
+  for (const witness of script.witnesses) witness.stuckAt = Infinity;
+  await pass(3);
+  expect(script.applied[0]!.expiry).toBeGreaterThan(START + 112);
 });
 
 test("an action whose number another took is rejected", async () => {

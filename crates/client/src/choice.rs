@@ -125,6 +125,12 @@ impl Choice {
         self.order.push(gateway);
     }
 
+    /// Makes it the next after trouble.
+    pub fn bring_forward(&mut self, gateway: Gateway) {
+        self.send_back(gateway);
+        (self.turn, self.prefers_near) = (self.order.len() - 1, false);
+    }
+
     pub fn set_round_trip(&mut self, gateway: Gateway, round_trip: Duration) {
         self.round_trips.insert(gateway, round_trip);
     }

@@ -585,6 +585,7 @@ impl Client {
             && update.surroundings.is_some()
             && self.seen.as_ref().is_some_and(is_bare)
         {
+            self.links.handle_outrun(id, now.instant);
             return Err(Trouble::Stale);
         }
         // This link was far behind, but through the other one the client was not.

@@ -507,6 +507,15 @@ impl Links {
         }
     }
 
+    /// This link must be closed, since another was quicker with a tick without its surroundings. A cheat could shake
+    /// off every rival so. Hence a rival has tied, and one that has already won is asked again.
+    pub fn handle_outrun(&mut self, id: LinkId, now: Instant) {
+        match self.own.as_ref().filter(|own| own.id == id) {
+            Some(own) => self.choice.bring_forward(own.gateway),
+            None => self.tie(false, now),
+        }
+    }
+
     pub fn fail(&mut self, id: LinkId, trouble: Trouble) {
         let Some(link) = self.get(id) else { return };
         let (gateway, had_answered) = (link.gateway, link.has_answered());

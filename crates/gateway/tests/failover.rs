@@ -216,6 +216,48 @@ fn a_rival_that_has_surroundings_which_the_own_link_left_out_is_called_no_liar()
 }
 
 #[test]
+fn a_cheat_cannot_shake_off_every_rival_with_a_tick_from_history() {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    town.run(3500);
+    let mut last = town.stage.newest();
+    town.moods[0] = Mood::Reminiscing(last);
+    town.people[0].is_asleep = true;
+    town.run(5000);
+    town.people[0].is_asleep = false;
+    let mut connects = town.connects;
+    for _ in 0..800 {
+        town.run(10);
+        if std::mem::replace(&mut connects, town.connects) < town.connects {
+            // The rival is given its hello, and the cheat is quicker with the tick that this asks for.
+            town.run(10);
+            last += 1;
+            town.moods[0] = Mood::Reminiscing(last);
+        }
+    }
+    assert_eq!(town.people[0].client.seen().unwrap().tick(), town.stage.newest());
+}
+
+#[test]
+fn halts_in_quick_succession_cost_few_connections_and_none_once_they_are_over() {
+    for dead in [0, 5, 12] {
+        let mut town = Town::new(13, 13, 1);
+        town.run(3500);
+        town.moods[..dead].fill(Mood::Dead);
+        for _ in 0..6 {
+            town.halted_until = town.now + 9000;
+            town.run(9100);
+        }
+        assert!(town.connects <= 13 * (1 + 8 + 6 * 5), "{} connections", town.connects);
+        town.moods.fill(Mood::Honest);
+        town.run(3000);
+        let connects = town.connects;
+        town.run(15_000);
+        assert_eq!(town.connects, connects);
+    }
+}
+
+#[test]
 fn an_overload_is_not_multiplied_by_those_whom_it_refuses() {
     let mut town = Town::new(16, 120, 1);
     town.persist();

@@ -24,6 +24,8 @@ export class Choice {
   readonly roundTripsMs = new Map<string, number>();
   /** Those that have had a turn, with the longest ago first. */
   readonly #taken = new Set<string>();
+  /** The one that goes before all others, until it has had its turn. */
+  #first: string | undefined;
   readonly #left = new Set<string>();
   /** Since the last departure. */
   #probes = 0;
@@ -34,8 +36,10 @@ export class Choice {
 
   constructor(
     readonly gateways: Gateways,
-    readonly first?: string,
-  ) {}
+    first?: string,
+  ) {
+    this.#first = first;
+  }
 
   /**
    * After trouble: the nearest that is known, and then each in turn, so that a run of bad witnesses is no longer than
@@ -64,6 +68,12 @@ export class Choice {
   sendBack(url: string): void {
     this.#taken.delete(url);
     this.#taken.add(url);
+  }
+
+  /** Makes it the next after trouble. */
+  bringForward(url: string): void {
+    this.#taken.delete(url);
+    [this.#first, this.#prefersNear] = [url, false];
   }
 
   /** A witness is passed over until it has answered its probe. */
@@ -99,7 +109,7 @@ export class Choice {
 
   #round(): string[] {
     const all = this.gateways.all();
-    const urls = new Set([...all.filter((url) => url === this.first), ...all]);
+    const urls = new Set([...all.filter((url) => url === this.#first), ...all]);
     return [...[...urls].filter((url) => !this.#taken.has(url)), ...[...this.#taken].filter((url) => urls.has(url))];
   }
 }

@@ -20,6 +20,10 @@ import { OLD_MS, Stream, type Health, type StreamEvents, type StreamOptions } fr
 const LIFE_TICKS_DEFAULT = 20;
 /** A little short of what the rules allow, for a door that is a few ticks behind. */
 const LIFE_TICKS_MAX = LIFE_TICKS - 4;
+/** So far behind the world, we cannot give an action its usual life. */
+const FAR_TICKS = LIFE_TICKS_MAX - LIFE_TICKS_DEFAULT;
+/** An action then waits so long for us to catch up, before it is signed anyway. */
+const CATCH_UP_TICKS = LIFE_TICKS_DEFAULT / 2;
 /** Half a key's window, so that no action of ours shuts out another that is still being sent. */
 const ALIVE_MAX = 256;
 /** With those that only wait for the proof of their expiry, as in a long halt. */
@@ -120,6 +124,10 @@ export class Client extends Emitter<ClientEvents> {
   /** The fates of applied actions, each held until a record shows what it did. */
   #held: { tick: number; release(): void }[] = [];
   #tickAt = performance.now();
+  /** The least age at which a tick has come. Our clock is ahead by no more than that. */
+  #ageLeastMs = Infinity;
+  /** What actions wait for while we are far behind. They share it, and so keep their order. */
+  #catchingUp: Promise<void> | null = null;
   #sequence = 0n;
   readonly #leaps: boolean;
   /** Why the client has ended, if it has. */
@@ -203,6 +211,18 @@ export class Client extends Emitter<ClientEvents> {
     const bytes = encode(Verb, verb);
     if (bytes.length > VERB_BYTES_MAX) throw new RangeError(`a verb has at most ${VERB_BYTES_MAX} bytes`);
     if (!this.tick || this.#ending) await this.next();
+    const isUrgent = KEY_VERBS.includes(verb.type);
+    const wanted = Math.floor(lifeTicks ?? (isUrgent ? LIFE_TICKS_MAX : LIFE_TICKS_DEFAULT));
+    const life = Math.min(LIFE_TICKS_MAX, Math.max(1, wanted));
+    // Counting on from the last tick is safe, but too little if that tick was old. The wall clock may add as much as
+    // cannot make the action too early.
+    const { tick_ms } = this.founding.record;
+    const counted = () => this.tick!.tick + Math.floor((performance.now() - this.#tickAt) / tick_ms);
+    const byWall = this.tick!.tick + Math.floor((Date.now() - this.tick!.boundaryMs) / tick_ms);
+    const [lastTick, giveUpAt] = [Math.max(counted(), byWall) + life, performance.now() + life * tick_ms];
+    // It may be the world that is behind, and a thief would not wait for that.
+    if (!isUrgent && (this.#catchingUp || this.#isFarBehind())) await (this.#catchingUp ??= this.#catchUp());
+    if (this.#ending) throw this.#ending;
     // A witness could hold a later action back, take the lapsed id, add our key and let the action apply. It would then
     // pass for our citizen.
     const expiryMax = verb.type === "join" ? Infinity : (this.safeUntil ?? Infinity);
@@ -211,20 +231,12 @@ export class Client extends Emitter<ClientEvents> {
     if (waiting.filter(({ giveUpAt }) => now < giveUpAt).length >= ALIVE_MAX || waiting.length >= PENDING_MAX) {
       throw new Error("too many actions are waiting for their fate");
     }
-    const isUrgent = KEY_VERBS.includes(verb.type);
-    const wanted = Math.floor(lifeTicks ?? (isUrgent ? LIFE_TICKS_MAX : LIFE_TICKS_DEFAULT));
-    const life = Math.min(LIFE_TICKS_MAX, Math.max(1, wanted));
-    // Counting on from the last tick is safe, but too little if that tick was old. The wall clock may add as much as
-    // cannot make the action too early.
-    const { tick_ms } = this.founding.record;
-    const counted = Math.floor((now - this.#tickAt) / tick_ms);
-    const ahead = Math.max(counted, Math.floor((Date.now() - this.tick!.boundaryMs) / tick_ms));
-    const expiry = Math.min(expiryMax, this.tick!.tick + Math.min(ahead + life, counted + LIFE_TICKS_MAX));
+    const expiry = Math.min(expiryMax, lastTick, counted() + LIFE_TICKS_MAX);
     // No record has shown the key yet, but it may be live by the time that this arrives.
     if (this.#sequence === 0n && this.#leaps && verb.type !== "join") this.#sequence = leap();
     const action = key.sign(this.founding.id, { citizen, sequence: this.#sequence++, expiry, verb: bytes });
     return new Promise((resolve, reject) => {
-      const entry = { id: actionId(action.body), action, isUrgent, giveUpAt: now + life * tick_ms, resolve, reject };
+      const entry = { id: actionId(action.body), action, isUrgent, giveUpAt, resolve, reject };
       if (this.#pending.add(entry, this.#maySend(action), now)) this.#stream.submit(action);
     });
   }
@@ -272,6 +284,27 @@ export class Client extends Emitter<ClientEvents> {
     this.#release(Infinity);
     for (const { reject } of this.#pending.all()) reject(why);
     this.emit("closed", undefined);
+  }
+
+  /** How old the newest tick was when it came, with any time for which this device has slept since. */
+  #lagMs(): number {
+    return Date.now() - this.tick!.boundaryMs - (performance.now() - this.#tickAt);
+  }
+
+  #isFarBehind(): boolean {
+    return this.#lagMs() > this.#ageLeastMs + FAR_TICKS * this.founding.record.tick_ms;
+  }
+
+  /** A lag that outlasts this may be a clock that was set ahead, so it holds up no later action. */
+  async #catchUp(): Promise<void> {
+    let timer;
+    const timeout = new Promise((resolve) => {
+      timer = setTimeout(resolve, CATCH_UP_TICKS * this.founding.record.tick_ms);
+    });
+    await Promise.race([this.next(() => !this.#isFarBehind()).catch(() => {}), timeout]);
+    clearTimeout(timer);
+    if (this.#isFarBehind()) this.#ageLeastMs = this.#lagMs();
+    this.#catchingUp = null;
   }
 
   #maySend({ body }: Action): boolean {
@@ -351,7 +384,7 @@ export class Client extends Emitter<ClientEvents> {
     else if (now - (this.#recallingSince ?? now) >= RECALL_MS_MAX) {
       this.#stream.blame({ why: "it did not find our receipts" });
     } else if (hasApplied && !this.#stream.isMoving) this.#stream.blame(null);
-    this.#tickAt = now;
+    [this.#tickAt, this.#ageLeastMs] = [now, Math.min(this.#ageLeastMs, ageMs)];
     if (!this.#stream.isMoving) this.#sendHeld();
     if (gap) this.emit("skipped", gap);
     this.emit("tick", tick);
