@@ -18,6 +18,8 @@ Nor can those of a quorum that starts ahead tell a right clock from a liar's. St
 A witness that starts in a halt refuses for about 4 s a stream that resumes just before its newest tick.
 
 **Attack.** Of the first fix: the audit's `all_clocks_stepped` and the plot `clocks_ahead` pass, and the rest was only read. No halt was found: the time that ordering goes by is never later than the wall clock, and keeps its pace.
+The second fix had a new bug. Peers whose own small steps had added up to nearly 2 s could confirm no jump, so a machine that woke beside them stayed behind, and out of the quorum, for 15 minutes. It now goes by the time that more peers than can cheat go by, if that is within 2 s of its clock, and counts the last 2 s of it as small steps.
+By reading, slow drift costs at most what it adds in 15 minutes, and no number of a peer's can overflow.
 
 **Tests.** `a_witness_whose_clock_is_ahead_sends_no_young_tick_without_its_surroundings` in `crates/gateway/tests/limits.rs`, `the_world_moves_on_once_a_quorums_clocks_are_set_right` and the two after it in `crates/lab/tests/known_issues.rs`,
 and those of `crates/ordering/src/steady_clock.rs`. Expected to fail: `the_world_moves_on_once_all_clocks_are_set_right`.

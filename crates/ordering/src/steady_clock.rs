@@ -1,7 +1,7 @@
 //! Keeps a wall clock that jumps ahead from closing ticks early, for which the world would have to wait.
 //!
 //! A jump shows against the monotonic clock. While a peer's clock contradicts it, the witness counts on
-//! from the old time. So peers only choose between two readings of its own clocks, and only after a jump.
+//! from the old time. So peers only choose a time between two readings of its own clocks, after a jump.
 
 use hollowmere_host::time::{Instant, Now, UnixMs};
 use hollowmere_protocol::WitnessId;
@@ -29,7 +29,9 @@ pub struct SteadyClock {
 
 struct Answer {
     heard_at: Instant,
+    /// Less the peer's small steps.
     offset_ms: i128,
+    followed_ms: i128,
     doubts: bool,
 }
 
@@ -39,11 +41,18 @@ fn offset_ms(wall: UnixMs, instant: Instant) -> i128 {
 }
 
 impl SteadyClock {
-    /// `wall` is the peer's time less its [small steps](Self::stepped_ms), and it `doubts` a jump of its
-    /// own clock.
-    pub fn handle_pong(&mut self, from: WitnessId, wall: UnixMs, doubts: bool, now: Instant) {
-        self.answers
-            .insert(from, Answer { heard_at: now, offset_ms: offset_ms(wall, now), doubts });
+    /// The peer goes by `wall`, with so much of [small steps](Self::stepped_ms), and it `doubts` a jump
+    /// of its own clock.
+    pub fn handle_pong(
+        &mut self,
+        from: WitnessId,
+        (wall, stepped_ms): (UnixMs, u16),
+        doubts: bool,
+        now: Instant,
+    ) {
+        let followed_ms = offset_ms(wall, now);
+        let offset_ms = followed_ms - i128::from(stepped_ms);
+        self.answers.insert(from, Answer { heard_at: now, offset_ms, followed_ms, doubts });
     }
 
     pub fn doubts(&self) -> bool {
@@ -68,6 +77,14 @@ impl SteadyClock {
         } else if own_ms < trusted_ms - STEP_MS_MAX && self.has_world_settled(now, faults_max) {
             trusted_ms = own_ms;
         }
+        // Honest peers may go by the new time and owe the last of it to small steps. So may this one.
+        if own_ms > trusted_ms + STEP_MS_MAX
+            && let Some(peers_ms) = self.honest_ms(|it| it.followed_ms, faults_max, now.instant)
+            && own_ms <= peers_ms + STEP_MS_MAX
+        {
+            self.followed_ms = self.followed_ms.max(peers_ms.min(own_ms));
+            trusted_ms = trusted_ms.max(peers_ms.min(own_ms) - STEP_MS_MAX);
+        }
         self.trusted_ms = Some(trusted_ms);
         if own_ms <= trusted_ms + STEP_MS_MAX {
             (self.followed_ms, self.doubted_since) = (own_ms, None);
@@ -89,6 +106,13 @@ impl SteadyClock {
         self.answers.values().filter(move |it| now < it.heard_at + ANSWER_LIFE)
     }
 
+    /// An honest peer's offset is at least so high.
+    fn honest_ms(&self, of: fn(&Answer) -> i128, faults_max: usize, now: Instant) -> Option<i128> {
+        let mut offsets_ms = Vec::from_iter(self.fresh(now).map(of));
+        offsets_ms.sort_unstable();
+        offsets_ms.into_iter().nth_back(faults_max)
+    }
+
     /// The offset to trust after a jump that is believed: an honest peer trusts the new time, or all
     /// clocks have jumped, as when their machine slept. The result is no higher than what those peers
     /// trust, or witnesses could lift each other by small steps.
@@ -96,9 +120,7 @@ impl SteadyClock {
         if self.doubted_since.is_some_and(|since| now >= since + DOUBT_MAX) {
             return Some(own_ms);
         }
-        let mut offsets_ms = Vec::from_iter(self.fresh(now).map(|it| it.offset_ms));
-        offsets_ms.sort_unstable();
-        let honest_ms = offsets_ms.into_iter().nth_back(faults_max);
+        let honest_ms = self.honest_ms(|it| it.offset_ms, faults_max, now);
         let lowest_ms = self.fresh(now).filter(|it| !it.doubts).map(|it| it.offset_ms).min();
         let confirmed_ms = lowest_ms.unwrap_or(own_ms).max(honest_ms.unwrap_or(i128::MIN));
         (own_ms <= confirmed_ms + STEP_MS_MAX).then_some(confirmed_ms.min(own_ms))
@@ -129,7 +151,7 @@ mod tests {
         clock.read(at(0, 0), 1);
         let [_, last] = [1, 1 + after_ms].map(|ms| {
             for (peer, (ahead_ms, doubts)) in (1..).zip(peers) {
-                clock.handle_pong(peer, UnixMs(ms + ahead_ms), doubts, Instant::from_ms(ms));
+                clock.handle_pong(peer, (UnixMs(ms + ahead_ms), 0), doubts, Instant::from_ms(ms));
             }
             clock.read(at(ms, HOUR_MS), 1)
         });
@@ -150,7 +172,7 @@ mod tests {
     #[test]
     fn a_clock_that_was_set_back_is_set_right_at_once_whatever_peers_say() {
         let mut clock = SteadyClock::default();
-        clock.handle_pong(1, UnixMs(0), false, Instant::default());
+        clock.handle_pong(1, (UnixMs(0), 0), false, Instant::default());
         for now in [at(0, HOUR_MS), at(1, 0), at(2, HOUR_MS)] {
             assert_eq!(clock.read(now, 1), now);
         }
@@ -165,10 +187,10 @@ mod tests {
             let answers = clocks.each_mut().map(|clock| {
                 let wall = clock.read(now, 1).wall;
                 ahead_ms = wall.0 - now.instant.as_ms();
-                (UnixMs(wall.0 - u64::from(clock.stepped_ms())), clock.doubts())
+                ((wall, clock.stepped_ms()), clock.doubts())
             });
             for (me, clock) in (0..).zip(&mut clocks) {
-                clock.handle_pong(3, steady.wall, false, now.instant);
+                clock.handle_pong(3, (steady.wall, 0), false, now.instant);
                 for (peer, (wall, doubts)) in (0..).zip(answers).filter(|&(peer, _)| peer != me) {
                     clock.handle_pong(peer, wall, doubts, now.instant);
                 }
@@ -192,8 +214,23 @@ mod tests {
             let now = at(step, 500 * step);
             assert_eq!(clock.read(now, 1), now);
             for (peer, ahead_ms) in [(1, 0), (2, 10_000), (3, 10_000)] {
-                clock.handle_pong(peer, at(step, ahead_ms).wall, false, now.instant);
+                clock.handle_pong(peer, (at(step, ahead_ms).wall, 0), false, now.instant);
             }
+        }
+    }
+
+    /// Each answer took 100 ms, and one peer lies.
+    #[test]
+    fn a_machine_that_slept_is_not_held_back_by_small_steps_that_its_peers_once_took() {
+        for (slept_ms, stepped_ms) in [(HOUR_MS, 1_950), (HOUR_MS, 2_000), (2_500, 1_950)] {
+            let mut clock = SteadyClock::default();
+            clock.read(at(0, 0), 1);
+            let (now, honest) = (at(1, slept_ms), (at(1, slept_ms - 100).wall, stepped_ms));
+            for (peer, time) in [(1, honest), (2, honest), (3, (UnixMs(u64::MAX), u16::MAX))] {
+                clock.handle_pong(peer, time, false, now.instant);
+            }
+            assert_eq!(clock.read(now, 1).wall, honest.0);
+            assert_eq!(clock.stepped_ms(), 2_000, "or it could lift others");
         }
     }
 
@@ -204,7 +241,7 @@ mod tests {
             clock.read(at(0, HOUR_MS), 1);
             clock.handle_final(UnixMs(ordered_at_ms));
             for (peer, ahead_ms) in [(1, 0), (2, 0), (3, peer_ahead_ms)] {
-                clock.handle_pong(peer, UnixMs(ahead_ms), false, Instant::default());
+                clock.handle_pong(peer, (UnixMs(ahead_ms), 0), false, Instant::default());
             }
             clock.read(at(1, 0), 1);
             clock.read(at(2, HOUR_MS), 1) == at(2, HOUR_MS)
