@@ -153,9 +153,12 @@ class Pending:
             if it.sent_at is None or it.action.body.id != refusal.action:
                 continue
             if refusal.reason in ("busy", "over_allowance"):
+                self._credit = min(self._credit, 0)
+            # A spent allowance says nothing of the door, and comes back at the highest rate.
+            if refusal.reason == "busy":
                 if it.sent_at > self._halved_at:
                     self._rate, self._halved_at = max(RATE_MIN, self._rate / 2), now
-                self._credit, self._quiet_ticks = min(self._credit, 0), 0
+                self._quiet_ticks = 0
             it.misses += REFUSAL_MISSES
             it.refusals += 1
             self.patience.handle_miss(it.misses)

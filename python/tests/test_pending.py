@@ -53,6 +53,16 @@ def test_a_full_door_halves_the_rate_once_however_many_it_refuses() -> None:
     assert story.next_tick() == [waiting.action for waiting in story.signed[:2]]
 
 
+def test_a_spent_allowance_holds_actions_until_the_next_tick_and_does_not_lower_the_rate() -> None:
+    story = Story()
+    sent = [action for _ in range(10) for action in story.act()]
+    for _ in range(3):
+        for action in sent:
+            story.pending.handle_refusal(Refusal(action.body.id, "over_allowance", False), story.now)
+        assert not story.act()
+        assert len(sent := story.next_tick()) == 4
+
+
 def test_the_second_miss_is_blamed_unless_receipts_were_late_and_no_stall_excuses_seven() -> None:
     assert Story().ticks_until_blame() == 3
     late, stalled = Story(), Story()

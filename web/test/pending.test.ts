@@ -73,6 +73,17 @@ test("an action that is refused again and again is sent and blamed in every tick
   expect([blamed, sent].map((ticks) => ticks.filter((tick) => tick > 10))).toEqual([secondHalf, secondHalf]);
 });
 
+test("a spent allowance holds actions until the next tick, and does not lower the rate", () => {
+  const pending = new Pending(600);
+  for (let id = 0; id < 10; id++) pending.add(entry(`${id}`, 600), true, 600);
+  for (const now of [600, 1_200, 1_800]) {
+    for (const { id } of pending.all()) pending.handleRefusal(id, "over_allowance", now);
+    expect(pending.release(now, () => true)).toHaveLength(0);
+    pending.handleTick(now + 600, 600, 400);
+    expect(pending.release(now + 600, () => true)).toHaveLength(4);
+  }
+});
+
 /** After a stall, a tick has `receipts` and lacks one action. Later ones apply. Returns the ticks that resend that one. */
 function resends(receipts: number): number[] {
   const pending = new Pending(600);

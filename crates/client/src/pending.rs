@@ -222,12 +222,15 @@ impl Pending {
         self.patience.handle_miss(waiting.misses);
         self.refused_at = Some(now);
         if matches!(reason, Reason::Busy | Reason::OverAllowance) {
+            self.credit = self.credit.min(0.0);
+            self.is_paused = true;
+        }
+        // A spent allowance says nothing of the door, and comes back at the highest rate.
+        if reason == Reason::Busy {
             if sent_at > self.halved_at {
                 self.rate = (self.rate / 2.0).max(RATE_MIN);
                 self.halved_at = now;
             }
-            self.credit = self.credit.min(0.0);
-            self.is_paused = true;
             self.quiet_ticks = 0.0;
         }
     }
@@ -355,5 +358,36 @@ impl Waiting {
 
     fn is_held(&self, now: Instant) -> bool {
         self.sent_at.is_none() && now < self.give_up_at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hollowmere_protocol::SecretKey;
+    use hollowmere_testing::Deed;
+
+    #[test]
+    fn a_spent_allowance_holds_actions_until_the_next_tick_and_does_not_lower_the_rate() {
+        let (tick, key) = (Duration::from_millis(600), SecretKey::from_seed(&[1; 32]).public());
+        let (mut pending, mut now) = (Pending::new(tick), Instant::default() + tick);
+        let mut sent = Vec::from_iter((0..10).map(|sequence| {
+            let action = Deed { citizen: 1, key, sequence, expiry: 20, verb: Vec::new() }.action();
+            assert!(pending.add(action.clone(), false, now + 20 * tick, true, now));
+            action
+        }));
+        for _ in 0..3 {
+            sent.iter().for_each(|it| pending.handle_refusal(it.id(), Reason::OverAllowance, now));
+            assert!(pending.release(now, |_| true).is_empty());
+            now += tick;
+            pending.handle_tick(Arrival {
+                now,
+                since_last: tick,
+                since_boundary: tick,
+                receipts: 0,
+            });
+            sent = pending.release(now, |_| true);
+            assert_eq!(sent.len(), 4);
+        }
     }
 }

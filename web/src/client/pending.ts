@@ -175,12 +175,15 @@ export class Pending<T extends Entry> {
     // With these two, another copy is ahead of this one.
     if (!waiting || waiting.sentAt === null || reason === "duplicate" || reason === "number_used") return;
     if (reason === "busy" || reason === "over_allowance") {
+      this.#credit = Math.min(0, this.#credit);
+      this.#isPaused = true;
+    }
+    // A spent allowance says nothing of the door, and comes back at the highest rate.
+    if (reason === "busy") {
       if (waiting.sentAt > this.#halvedAt) {
         this.#rate = Math.max(RATE_MIN, this.#rate / 2);
         this.#halvedAt = now;
       }
-      this.#credit = Math.min(0, this.#credit);
-      this.#isPaused = true;
       this.#quietTicks = 0;
     }
     waiting.sentAt = null;
