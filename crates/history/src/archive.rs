@@ -349,6 +349,15 @@ impl WorldArchive {
         Ok(stamp)
     }
 
+    /// Gives a damaged segment a name that nobody reads. Its bytes may be all that is left of a tick.
+    pub async fn set_aside(&self, span: Span, stamp: Stamp) -> Result<(), ArchiveError> {
+        let path = self.path(span);
+        let aside = Path::from(format!("{path}.{stamp:.8}.damaged"));
+        self.pool.run(self.store.rename(&path, &aside)).await?;
+        tracing::warn!(file = %aside, "nobody can mend a damaged segment now: it is set aside");
+        Ok(())
+    }
+
     pub async fn delete(&self, span: Span) -> Result<(), ArchiveError> {
         match self.pool.run(self.store.delete(&self.path(span))).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => {}

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use hollowmere_protocol::{
-    Certificate, Domain, Founding, FoundingRecord, Hash, Inputs, Tick, TickRecord, decode,
+    Certificate, Domain, Epoch, Founding, FoundingRecord, Hash, Inputs, Tick, TickRecord, decode,
     decode_first, encode,
 };
 use std::ops::Range;
@@ -73,6 +73,11 @@ impl Frame {
 
     pub fn record_bytes(&self) -> Bytes {
         self.bytes.slice(FRAME_HEAD_BYTES..)
+    }
+
+    pub fn epoch(&self) -> Option<Epoch> {
+        let certificate: Certificate = decode_first(&mut &self.record_bytes()[..]).ok()?;
+        Some(certificate.header.epoch)
     }
 
     pub fn is_certified(&self, founding: &Founding) -> bool {
