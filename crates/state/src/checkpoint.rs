@@ -12,7 +12,10 @@ use crate::{
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_game::PAGES_MAX;
 use hollowmere_protocol::{Certificate, Domain, Hash, decode, encode};
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+};
 
 const CHECKSUM: Domain = Domain::named("hollowmere/checkpoint-1");
 const CHECKSUM_BYTES: usize = 32;
@@ -138,29 +141,43 @@ impl<'a> Writer<'a> {
     }
 }
 
-/// `None` for any kind of damage, here and below.
-pub(crate) fn read_index(disk: &dyn Disk, number: u64, file_length: u64) -> Option<Index> {
+/// Remembers a read that failed, since the bytes behind it may be sound.
+pub(crate) struct Reader<'a> {
+    pub disk: &'a dyn Disk,
+    pub error: OnceLock<String>,
+}
+
+impl Reader<'_> {
+    fn read(&self, number: u64, offset: u64, buffer: &mut [u8]) -> Option<()> {
+        let name = file_name(number);
+        let note = |error| self.error.get_or_init(|| format!("{name}: {error}"));
+        self.disk.read(&name, offset, buffer).map_err(note).ok()
+    }
+}
+
+/// `None` for a failed read or any kind of damage, here and below.
+pub(crate) fn read_index(disk: &Reader, number: u64, file_length: u64) -> Option<Index> {
     let (end, mut length) = (file_length.checked_sub(4)?, [0; 4]);
-    disk.read(&file_name(number), end, &mut length).ok()?;
+    disk.read(number, end, &mut length)?;
     let length = Some(u32::from_le_bytes(length)).filter(|&length| length <= INDEX_BYTES_MAX)?;
     let index: Index = read_checked(disk, number, end.checked_sub(length.into())?, length)?;
     let is_inside = |frame: &Frame| frame.offset.saturating_add(frame.length.into()) <= end;
     index.frames.iter().all(|frame| frame.block < BLOCKS_MAX && is_inside(frame)).then_some(index)
 }
 
-pub(crate) fn read_frame(disk: &dyn Disk, number: u64, frame: &Frame) -> Option<Vec<Entry>> {
+pub(crate) fn read_frame(disk: &Reader, number: u64, frame: &Frame) -> Option<Vec<Entry>> {
     let entries: Vec<Entry> = read_checked(disk, number, frame.offset, frame.length)?;
     entries.iter().all(|entry| entry.page_count <= PAGES_MAX).then_some(entries)
 }
 
 fn read_checked<T: BorshDeserializeBounded>(
-    disk: &dyn Disk,
+    disk: &Reader,
     number: u64,
     offset: u64,
     length: u32,
 ) -> Option<T> {
     let mut bytes = vec![0; length as usize];
-    disk.read(&file_name(number), offset, &mut bytes).ok()?;
+    disk.read(number, offset, &mut bytes)?;
     let (bytes, checksum) = bytes.split_last_chunk()?;
     (CHECKSUM.hash(bytes).0 == *checksum).then(|| decode(bytes).ok())?
 }

@@ -20,6 +20,7 @@ pub(crate) struct Loaded {
     pub saved: Saved,
     pub claim: Claim,
     pub damaged_blocks: BTreeSet<u32>,
+    pub read_error: Option<String>,
 }
 
 #[derive(Default)]
@@ -44,11 +45,12 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
         }
     }
 
+    let reader = checkpoint::Reader { disk, error: Default::default() };
     let mut claim = Claim::Unfinished;
     let mut lost_a_file = false;
     let mut frames: BTreeMap<u32, Vec<(u64, Frame)>> = BTreeMap::new();
     for (&number, &length) in &files {
-        let Some(index) = checkpoint::read_index(disk, number, length) else {
+        let Some(index) = checkpoint::read_index(&reader, number, length) else {
             tracing::warn!(file = checkpoint::file_name(number), "a checkpoint's index is damaged");
             claim = Claim::Unfinished;
             lost_a_file = true;
@@ -66,7 +68,7 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
 
     let blocks = threads.map(frames.iter().collect(), |(&block, frames)| {
         let read =
-            frames.iter().map(|(number, frame)| checkpoint::read_frame(disk, *number, frame));
+            frames.iter().map(|(number, frame)| checkpoint::read_frame(&reader, *number, frame));
         load_block(block, read, file, page_file_length)
     });
     let (mut leaves, mut slots, mut damaged_blocks) = (Vec::new(), Vec::new(), BTreeSet::new());
@@ -92,7 +94,7 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
         files: files.into_keys().collect(),
         whole_in: frames.iter().map(|(&block, frames)| (block, frames[0].0)).collect(),
     };
-    Ok(Loaded { saved, claim, damaged_blocks })
+    Ok(Loaded { saved, claim, damaged_blocks, read_error: reader.error.into_inner() })
 }
 
 fn load_block(

@@ -38,6 +38,7 @@ pub struct Store {
     closed: AtomicBool,
     /// Whether placing pages has failed. The lock keeps a spill and a checkpoint from placing one page twice.
     placing: Mutex<bool>,
+    read_error: Option<String>,
 }
 
 /// The last checkpoint.
@@ -125,8 +126,15 @@ impl Store {
             writing: RwLock::default(),
             closed: false.into(),
             placing: false.into(),
+            read_error: loaded.read_error,
         };
         Ok((store, loaded.claim))
+    }
+
+    /// Why a checkpoint could not be read when the store was opened. The disk may then hold a whole
+    /// state although it gave [`Opened::Scrap`], and any write may destroy that.
+    pub fn read_error(&self) -> Option<&str> {
+        self.read_error.as_deref()
     }
 
     /// The checkpoint on the disk, which has this header, may be all that is left of its ticks. Until

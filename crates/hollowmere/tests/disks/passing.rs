@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    path::PathBuf,
     process::Command,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -87,6 +88,46 @@ async fn a_young_state_that_outlived_its_log_is_not_overwritten_by_making_the_fi
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_young_state_that_outlived_its_log_is_not_overwritten_by_downloading_the_first() {
     assert_the_last_state_stays(50, true).await;
+}
+
+/// Puts a link that leads nowhere in place of a stopped node's newest checkpoint. Calling what it
+/// returns ends the fault.
+fn hide_checkpoint(world: &World, id: usize) -> impl FnOnce() + use<> {
+    let files = world.nodes[id].files("state").into_iter();
+    let is_checkpoint = |it: &PathBuf| it.to_string_lossy().contains("/checkpoint-");
+    let (file, aside) =
+        (files.filter(is_checkpoint).max().unwrap(), world.nodes[id].folder.join("aside"));
+    fs::rename(&file, &aside).unwrap();
+    std::os::unix::fs::symlink(&file, &file).unwrap();
+    move || fs::rename(aside, file).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_last_state_of_a_world_is_not_overwritten_while_it_cannot_be_read() {
+    let mut world = stopped_world(200).await;
+    let last = state_tick(&world, 0);
+    let reveal = hide_checkpoint(&world, 0);
+    shell(&world, 0, "rm -rf data/log data/archive");
+    (1..4).for_each(|id| shell(&world, id, "rm -r data"));
+    WITNESSES.for_each(|id| world.start(id));
+    for node in &world.nodes[1..4] {
+        let phase = async || Some(node.report().await?.status.phase);
+        until("the start", async || phase().await.filter(|it| *it != PhaseLabel::Opening)).await;
+    }
+    // Twice as long as a witness waits once no peer has a state.
+    sleep(Duration::from_secs(10)).await;
+    reveal();
+    let phase = async || Some(world.nodes[0].report().await?.status.phase);
+    until("a new try", async || phase().await.filter(|it| *it != PhaseLabel::Opening)).await;
+    world.kill(0);
+    assert_eq!(state_tick(&world, 0), last);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_state_that_cannot_be_read_is_replaced_while_the_world_goes_on() {
+    let mut world = stopped_world(0).await;
+    let _ = hide_checkpoint(&world, 0);
+    world.start_all().await;
 }
 
 fn shell(world: &World, id: usize, script: &str) {
