@@ -135,6 +135,87 @@ fn the_end_of_a_halt_lets_players_leave_the_witness_at_which_it_gathered_them() 
 }
 
 #[test]
+fn a_spent_budget_keeps_nobody_with_a_witness_that_is_cut_off() {
+    let mut town = Town::new(5, 20, 1);
+    town.run(3500);
+    town.moods.fill(Mood::Censor);
+    town.run(14_000);
+    town.act_every_ms = 0;
+    town.moods.fill(Mood::Honest);
+    // As a witness and its follower are.
+    town.moods[..2].fill(Mood::CutOff(town.stage.newest()));
+    for person in &mut town.people {
+        person.act(&say("anyone?"), town.now).unwrap();
+    }
+    let cut_at = town.now;
+    town.run(8000);
+    for person in &town.people {
+        assert_eq!(person.client.seen().unwrap().tick(), town.stage.newest());
+    }
+    town.finish();
+    let mut ends = town.people.iter().flat_map(|person| &person.ends);
+    assert!(ends.all(|&(at, wait)| at < cut_at - 10 || wait < Millis::MAX), "an action expired");
+}
+
+#[test]
+fn whoever_waits_out_a_halt_at_a_witness_that_stays_cut_off_is_back_with_the_world() {
+    for (others, halt_ms) in [Mood::Dead, Mood::Paused, Mood::CatchingUp]
+        .into_iter()
+        .flat_map(|mood| [17_000, 23_000, 29_000].map(|ms| (mood, ms)))
+    {
+        let mut town = Town::new(4, 8, 1);
+        town.act_every_ms = 0;
+        town.run(3500);
+        town.moods.fill(others);
+        town.moods[0] = Mood::CutOff(town.stage.newest());
+        town.halted_until = town.now + halt_ms;
+        town.run(halt_ms);
+        town.moods[1..].fill(Mood::Honest);
+        town.run(3000);
+        for person in &town.people {
+            assert_eq!(person.client.seen().unwrap().tick(), town.stage.newest(), "{halt_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_link_that_lags_makes_no_client_skip_that_the_other_has_kept_close() {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    town.run(20_000);
+    let last = town.stage.newest();
+    town.moods.fill(Mood::CutOff(last));
+    town.run(12_000);
+    // The own witness wakes to the whole backlog, of which the second has had the first part.
+    town.moods.fill(Mood::CutOff(last + 8));
+    town.moods[0] = Mood::CutOff(last);
+    town.run(300);
+    assert_eq!(town.people[0].client.seen().unwrap().tick(), last + 8);
+    town.moods.fill(Mood::Honest);
+    town.run(3000);
+    assert_eq!(town.people[0].client.seen().unwrap().tick(), town.stage.newest());
+    assert_eq!(town.people[0].ticks_skipped, 0);
+}
+
+#[test]
+fn a_rival_that_has_surroundings_which_the_own_link_left_out_is_called_no_liar() {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    town.run(3500);
+    let last = town.stage.newest();
+    town.moods.fill(Mood::CutOff(last));
+    town.run(6000);
+    assert!(town.people[0].rival().is_some());
+    town.moods[0] = Mood::Reminiscing(last + 2);
+    town.run(10);
+    assert_eq!(town.people[0].ticks_from_history, 2);
+    town.moods[1..].fill(Mood::Honest);
+    town.run(3000);
+    assert_eq!(town.people[0].client.seen().unwrap().tick(), town.stage.newest());
+    assert!(!town.people[0].troubles.iter().any(|it| matches!(it, Trouble::Lied(_))));
+}
+
+#[test]
 fn an_overload_is_not_multiplied_by_those_whom_it_refuses() {
     let mut town = Town::new(16, 120, 1);
     town.persist();
@@ -345,6 +426,33 @@ fn a_silent_witness_is_left_on_time_however_the_clock_is_set() {
     }
 }
 
+/// Its one person's clock is a minute slow.
+fn town_with_a_slow_clock() -> Town {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    town.people[0].is_asleep = true;
+    town.run(60_000);
+    (town.people[0].slow_ms, town.people[0].is_asleep) = (60_000, false);
+    town.run(3000);
+    town
+}
+
+#[test]
+fn a_slow_clock_keeps_no_client_live_in_a_halt() {
+    let mut town = town_with_a_slow_clock();
+    town.halted_until = town.now + 10_000;
+    town.run(2700);
+    assert_eq!(town.people[0].healths, [Health::Live, Health::Halted]);
+}
+
+#[test]
+fn a_slow_clock_keeps_no_client_with_a_witness_that_is_cut_off() {
+    let mut town = town_with_a_slow_clock();
+    town.moods[0] = Mood::CutOff(town.stage.newest());
+    town.run(4500);
+    assert_eq!(town.people[0].troubles, [Trouble::Stale]);
+}
+
 #[test]
 fn a_censor_cannot_keep_its_players_by_passing_itself_off_as_a_stalled_world() {
     let mut town = Town::new(4, 40, 1);
@@ -436,6 +544,18 @@ fn two_censors_in_a_row_cost_an_action_no_more_than_one() {
     assert!(matches!(town.finish()[..], [..=2400]));
 }
 
+#[test]
+fn an_action_outlasts_a_run_of_eight_cheats() {
+    for mood in [Mood::Censor, Mood::Busy] {
+        let mut town = Town::with(64, 1, 1, |it| Config { gateways: (0..64).collect(), ..it });
+        town.act_every_ms = 0;
+        town.run(9500);
+        town.moods[..8].fill(mood);
+        town.people[0].act(&say("hello"), town.now).unwrap();
+        assert_eq!(town.finish().len(), 1);
+    }
+}
+
 /// No client can tell a censor before it has tried it, and this one's order begins with censors.
 /// Known issue T4.
 #[test]
@@ -449,6 +569,18 @@ fn no_action_expires_in_a_long_run_of_censors() {
     town.run(15_000);
     assert!(town.connects <= 21, "it takes more censors than there may be");
     assert!(town.people[0].rejections.is_empty(), "the action expired");
+}
+
+/// The same in a world that a better client could get through. Known issue T4.
+#[test]
+#[should_panic(expected = "the action expired")]
+fn no_action_expires_if_the_first_21_witnesses_censor() {
+    let mut town = Town::with(64, 1, 1, |it| Config { gateways: (0..64).collect(), ..it });
+    town.act_every_ms = 0;
+    town.run(3500);
+    town.moods[..21].fill(Mood::Censor);
+    town.people[0].act(&say("hello"), town.now).unwrap();
+    assert!(!town.finish().is_empty(), "the action expired");
 }
 
 #[test]

@@ -70,16 +70,42 @@ fn leaders_in_a_row_that_spoil_their_terms_make_no_tick_late() {
     play("leaders-in-a-row-spoil-their-terms");
 }
 
-/// Known issue T8.
+/// The witness downloads, which costs a simulated one only round trips.
 #[test]
-#[should_panic(expected = "was not signing 10 s after its pause")]
 fn a_witness_signs_within_its_allowance_after_a_minutes_pause() {
     play("a-minutes-pause-at-the-peak");
+}
+
+/// The same with links that are at 1:100 too. Known issue T8.
+#[test]
+#[should_panic(expected = "was not signing 10 s after its pause")]
+fn so_does_one_that_must_fetch_that_minute_through_a_link_of_the_same_scale() {
+    let mut workload = read("a-minutes-pause-at-the-peak");
+    workload.network.witness_mbit_s = Some(10.0);
+    let Judged { report, failures, .. } = judge(&workload);
+    assert!(failures.is_empty(), "{failures:?}\n{report}");
 }
 
 #[test]
 fn the_world_moves_on_once_a_quorums_clocks_are_set_right() {
     play("a-quorum-of-clocks-was-ahead");
+}
+
+/// A tick that came early is never late, so the judge alone may miss that the world stands still.
+fn play_without_expiry(name: &str) {
+    let Judged { report, failures, .. } = judged(name);
+    assert!(failures.is_empty() && report.ticks_late == 0, "{failures:?}\n{report}");
+    assert_eq!(report.phases[0].never_certified, 0, "{report}");
+}
+
+#[test]
+fn nor_does_it_wait_for_a_quorums_clocks_that_crept_ahead() {
+    play_without_expiry("a-quorum-of-clocks-crept-ahead");
+}
+
+#[test]
+fn nor_for_those_that_are_ahead_a_second_time() {
+    play_without_expiry("a-quorum-of-clocks-was-ahead-again");
 }
 
 /// Known issue T9.
@@ -106,11 +132,9 @@ fn the_only_holder_of_a_tick_is_asked_soon_after_a_heal() {
     play("the-only-holder-waits-behind-a-dead-cheat");
 }
 
-/// Known issue N18.
+/// Four seeds in five failed.
 #[test]
-#[should_panic(expected = "Players, for")]
 fn players_who_end_a_halt_at_two_gateways_are_back_within_ten_seconds() {
-    // Four seeds in five fail.
     for seed in 1..=5 {
         let workload = Workload { seed, ..read("players-catch-up-slowly-at-two-gateways") };
         let Judged { failures, .. } = judge(&workload);

@@ -232,7 +232,12 @@ fn one_hash_breaks_on_a_forgotten_vote_unless_nobody_could_have_noticed() {
                 digest: Hash([byte; 32]),
             };
             story.signed.splice(..0, [vote(3_000, 1), vote(3_900, 2)]);
-            story.fault(Harm::Rollback { age_ms: 600, in_place: false }, &[3], 3_500, 3_600);
+            story.fault(
+                Harm::Rollback { age_ms: 600, in_place: false, copied: false },
+                &[3],
+                3_500,
+                3_600,
+            );
             story.fault(Harm::Kill, &[0, 1, 2], 3_500, 3_600);
             change(story);
         })
@@ -246,8 +251,14 @@ fn one_hash_breaks_on_a_forgotten_vote_unless_nobody_could_have_noticed() {
         |story| story.signed[..2].iter_mut().for_each(|it| it.kind = tap::Kind::Attestation),
         |story| story.signed[1].at_ms = 4_100,
         |story| story.faults.faults[0].started_ms = 2_900,
-        |story| story.faults.faults[0].harm = Harm::Rollback { age_ms: 400, in_place: false },
-        |story| story.faults.faults[0].harm = Harm::Rollback { age_ms: 600, in_place: true },
+        |story| {
+            story.faults.faults[0].harm =
+                Harm::Rollback { age_ms: 400, in_place: false, copied: false }
+        },
+        |story| {
+            story.faults.faults[0].harm =
+                Harm::Rollback { age_ms: 600, in_place: true, copied: false }
+        },
         |story| story.faults.faults[1].witnesses = vec![0],
         |story| story.faults.faults[0].harm = Harm::Wipe,
         |story| story.fault(Harm::Byzantine { how: Cheat::Censor }, &[0], 9_000, 9_100),
@@ -434,6 +445,27 @@ fn certified_only_breaks_on_a_skip_unless_a_halt_an_overload_or_a_stall_came_jus
         let excuse = skips(broken, &|story| story.bot.push(record(at_ms, what.clone())));
         assert_eq!(excuse, broken.is_empty().then_some(Excuse::SkipAfterItsOwnStall));
     }
+}
+
+#[test]
+fn a_skip_is_excused_if_only_a_cheat_that_the_quorum_needs_had_the_ticks_in_time() {
+    // The observers get every tick from witness 1, and witness 2 gives them all so much later.
+    let skips = |broken, cheat, deaf: &[usize], later_ms| {
+        breaks(broken, |story| {
+            skip(story);
+            let again =
+                |it: &Record| Record { witness: 2, at_ms: it.at_ms + later_ms, ..it.clone() };
+            let again = Vec::from_iter(story.observers[..TICKS as usize].iter().map(again));
+            story.observers.extend(again);
+            story.observers.sort_by_key(|it| (it.what == What::Ended, it.at_ms));
+            story.fault(Harm::Byzantine { how: Cheat::Skip }, &[cheat], 17_000, 21_000);
+            story.fault(Harm::Slow { delay_ms: 900 }, deaf, 17_000, 21_000);
+        });
+    };
+    skips(&[], 1, &[0], 1_601);
+    skips(&[CertifiedOnly], 1, &[0], 1_600);
+    skips(&[CertifiedOnly], 1, &[], 1_601);
+    skips(&[CertifiedOnly], 3, &[0], 1_601);
 }
 
 #[test]
