@@ -13,5 +13,7 @@ An unreadable log file goes only on the proof that [a leaver gets](N17-copied-fi
 
 **Cost.** To replay a log folder with a bad sector, that file must be moved aside. A witness with an unreadable log file checks, once, the part of its archive that has no proof.
 
+**Attack.** The changes were only read, and held. The same mistake in the state's checkpoints was real: [an unreadable state was overwritten](N-attack-archive-2-unreadable-state-overwritten.md).
+
 **Tests.** `a_copy_of_the_log_passes_over_a_pruned_file_but_tells_of_an_unreadable_one`, `a_note_that_cannot_be_read_stops_the_start_all_the_same`, `a_file_that_stays_unreadable_does_not_go_for_half_a_copy_of_its_ticks`,
 `a_copy_is_synced_before_it_counts` and `a_segment_that_a_read_finds_gone_is_a_hole_without_waiting_for_the_scrub`.

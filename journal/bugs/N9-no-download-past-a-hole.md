@@ -1,6 +1,6 @@
 # N9: in a halt, nobody downloaded past a record whose every copy was destroyed
 
-**Partly fixed.** The halt stays if the tick's batches are gone too, while witnesses run on a state before the hole and no more than a third on one beyond it. Batches are kept for about 16 ticks, so that is likely once a longer run of records is destroyed everywhere. Nothing is lost by that halt.
+**Partly fixed.** The halt stays if the tick's batches are gone too, while witnesses run on a state before the hole and no more than a third on one beyond it. Batches are kept for about 16 ticks, so that is likely once a longer run of records is destroyed everywhere. That includes a world whose states are all beyond the hole, but of different ticks, as is usual: all then go on from the oldest, and stand before its next tick. Nothing is lost by that halt.
 
 **How it showed.** All four witnesses were stopped. One of the last 128 records was damaged in every log, and two state folders were emptied.
 Those two witnesses stayed in their download, and the world stayed halted, although the other two had whole states. So it did if every state was beyond the last sound record.
@@ -20,6 +20,8 @@ The world stays halted while the downloaders' archives fail, and also while nobo
 
 **Attack.** The 60 s ran on while their conditions did not hold, and a holder that came back at their end got none of them. They now begin anew in both cases, so each cheat can add 60 s once.
 Each question also drew the whole record from every holder, 145 MB at the peak. Now only a tick's number comes back.
+A reader of the rule for a witness's own state found no way for a third of cheats, or for slow or restarting peers, to make it give up a record that an honest disk has and could give within the wait, and no way back to S1. That was only read.
+On real processes, states of ticks 53, 61, 66 and 67 without those records and batches all went back to 53, and the halt stayed. The test with every state beyond the record passed 60 times of 60, twenty at once on four cores, in 12 s at most of its 20.
 
 **Tests.** On real processes, `a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damaged`, `…_every_state_is_beyond_the_last_sound_record` and `the_inputs_of_a_tick_whose_record_is_given_up_are_kept`.
 In `witness`, `a_destroyed_ticks_batches_stay_until_its_inputs_are_archived_or_all_were_asked_in_vain`, and the first five tests of `feeds/tests.rs`.
