@@ -3,17 +3,15 @@
 //! A URL does not prove who answers there, and the address list is not trusted. Without a signature,
 //! whoever wrote a few of its lines could speak for as many witnesses.
 
-use std::sync::Arc;
-
-use axum::{Router, extract::DefaultBodyLimit, http::StatusCode, routing::post};
+use axum::{Router, extract::DefaultBodyLimit, http::StatusCode, middleware, routing::post};
 use bytes::Bytes;
+use hollowmere_gateway::refuse_query;
 use hollowmere_network::Peers;
 use hollowmere_protocol::{
     Founding, Hash, Tick, decode, encode,
     keys::{Namespace, PublicKey, SecretKey, Signature},
 };
 use hollowmere_witness::Handle;
-use tokio::sync::Mutex;
 
 use crate::remote::Remotes;
 
@@ -25,17 +23,17 @@ pub fn routes(handle: Handle, key: SecretKey) -> Router {
         let handle = handle.clone();
         async move { Some(handle.answer(topic, request).await) }
     });
-    // Strangers get one of history's readers between them.
-    let itself = Arc::new(Mutex::new(itself));
+    // All who wait share one listing of the archive, so no crowd can keep a leaver from its answer.
     let answer = async move |challenge: Bytes| {
         let challenge: Hash = decode(&challenge).or(Err(StatusCode::BAD_REQUEST))?;
-        let whole = hollowmere_history::whole_through(&*itself.lock().await, 0).await;
+        let whole = hollowmere_history::whole_through(&itself, 0).await;
         let whole = whole.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
         let signature = key.sign(&namespace, &encode(&(challenge, whole)));
         Ok::<_, StatusCode>(encode(&(whole, key.public(), signature)))
     };
     let limit = DefaultBodyLimit::max(size_of::<Hash>());
-    Router::new().route("/v1/peer/holding", post(answer).layer(limit))
+    let route = post(answer).layer(limit).route_layer(middleware::from_fn(refuse_query));
+    Router::new().route("/v1/peer/holding", route)
 }
 
 /// Who answers there, and up to which tick it holds all history. The caller sets a time limit.
