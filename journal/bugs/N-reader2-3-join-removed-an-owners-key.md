@@ -11,4 +11,6 @@
 
 **Cost.** None.
 
+**Attack.** A second reader only read the change, and found nothing.
+
 **Tests.** `a_backup_of_an_interrupted_join_is_not_removed_for_a_guests_key` in `crates/hollowmere/tests/players/interrupted.rs`.

@@ -12,4 +12,6 @@ The three libraries already report such an outcome as outdated.
 
 **Cost.** With an outdated build, `act` also exits with 1 for a success that it cannot read.
 
+**Attack.** A second reader only read the change, and found nothing.
+
 **Tests.** `a_look_whose_answer_is_lost_to_a_full_disk_fails` in `crates/hollowmere/tests/players/main.rs`, and `a_failure_that_only_newer_rules_know_is_no_success` in `crates/hollowmere/src/playing/words.rs`.

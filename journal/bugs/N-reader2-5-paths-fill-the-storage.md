@@ -11,4 +11,6 @@ The server that a link names chooses up to 128 addresses of 512 characters for t
 
 **Cost.** Two copies of the page on one host share these entries, so while the host is down only the one that was opened last can be reloaded. An entry of an older page is not used.
 
+**Attack.** A second reader only read the change, and found nothing.
+
 **Tests.** "nor can links that spell the page's path in many ways" in `web/test/keys.test.ts`.

@@ -11,4 +11,6 @@ which refused every request with status 400, and `World.open` failed. The pinned
 
 **Cost.** None: no witness sets a cookie.
 
+**Attack.** A second reader only read the change, and found nothing.
+
 **Tests.** `test_one_witnesss_cookies_do_not_lock_the_client_out_of_the_others` in `python/tests/test_cheats.py`.

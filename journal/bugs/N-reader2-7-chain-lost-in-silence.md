@@ -11,4 +11,6 @@ Every later run then began with the founders again, and lacked the guard of A11 
 
 **Cost.** None.
 
+**Attack.** A second reader only read the change, and found nothing.
+
 **Tests.** `test_a_chain_that_cannot_be_written_is_not_lost_in_silence` in `python/tests/test_cheats.py`.

@@ -11,4 +11,6 @@ but `hollowmere nominate` ended with "is not a URL like http://HOST:PORT". Each 
 
 **Cost.** None.
 
+**Attack.** A second reader only read the change, and found nothing.
+
 **Tests.** `one_witnesss_unsound_url_keeps_nobody_from_voting` in `crates/hollowmere/tests/operators/tools.rs`.
