@@ -80,7 +80,7 @@ impl Entity {
         hashed.map(|((id, entity), hash)| entity.with_hash(id, hash)).collect()
     }
 
-    fn with_hash(self, id: EntityId, hash: Hash) -> Leaf<Self> {
+    pub fn with_hash(self, id: EntityId, hash: Hash) -> Leaf<Self> {
         Leaf { index: id, hash, value: (hash != Hash::EMPTY).then(|| Arc::new(self)) }
     }
 }

@@ -10,7 +10,8 @@ use crate::{
 };
 use bytes::Bytes;
 use hollowmere_protocol::{
-    Area, Certified, ENTITY_DEPTH, EntityId, EntityProof, Hash, Roots, Tick, merkle::Proof,
+    Area, Certified, ENTITY_DEPTH, EntityId, EntityProof, Hash, Roots, Tick, entity_leaf,
+    merkle::Proof,
 };
 use std::sync::Arc;
 
@@ -163,6 +164,29 @@ impl World {
         let leaf = Entity { record: record.into(), pages }.into_leaf(id);
         let entities = self.entities.with(vec![leaf], &Threads::ONE);
         self.with_entities(entities, self.scenes.tick, &Threads::ONE).0
+    }
+
+    /// For tests: one record is replaced as by bad memory, so no hash and no scene follows.
+    pub fn with_rotten_record(&self, id: EntityId, record: Vec<u8>) -> Self {
+        let pages = Entity::or_vacant(self.entities.get(id)).pages.clone();
+        let leaf = Entity { record: record.into(), pages }.with_hash(id, self.entities.hash(0, id));
+        Self { entities: self.entities.with(vec![leaf], &Threads::ONE), ..self.clone() }
+    }
+
+    /// The same records, with their hashes and the scenes made anew, in case those no longer fit them.
+    pub fn derived_again(&self, threads: &Threads) -> Self {
+        let stale = threads.map(self.entities.occupied(BLOCK_LEVEL), |block| {
+            let mut leaves = Vec::new();
+            self.entities.each(BLOCK_LEVEL, block, |id, hash, Entity { record, pages }| {
+                if entity_leaf(record, &pages.hash()) != *hash {
+                    let entity = Entity { record: record.clone(), pages: pages.clone() };
+                    leaves.push(entity.into_leaf(id));
+                }
+            });
+            leaves
+        });
+        let entities = self.entities.with(stale.into_iter().flatten().collect(), threads);
+        Self::default().with_entities(entities, self.scenes.tick, threads).0
     }
 
     /// How its scenes differ from those of an earlier world.
