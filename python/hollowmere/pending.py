@@ -121,6 +121,8 @@ class Pending:
             if self._spent == BURST:
                 it.crowded_at = min(it.crowded_at, now)
             it.is_delayed |= age_s >= 2 * self._tick_s
+        # The stream can say no more of these. Each `act` asks for its proof, unless it was cancelled.
+        self.waiting = [it for it in self.waiting if tick < it.action.body.expiry]
         # Ticks that come in a rush bring no more credit than one.
         is_credited = now - self._credited_at >= self._tick_s / 2
         self._barren_ticks += is_credited

@@ -109,3 +109,13 @@ def test_an_action_that_a_tick_may_have_dropped_as_over_the_allowance_is_sent_ag
     sent = [story.next_tick(*others, after_s=7), *(story.next_tick(*story.act()) for _ in range(7))]
     assert not story.pending.is_blaming
     assert [tick for tick, actions in enumerate(sent) if dropped in actions] == resent_in
+
+
+def test_an_action_whose_expiry_the_stream_cannot_prove_is_not_kept_for_ever() -> None:
+    story = Story()
+    story.act()
+    story.next_tick(is_after_gap=True)
+    assert story.pending.waiting
+    story.tick += 100
+    story.next_tick(is_after_gap=True)
+    assert (story.pending.waiting, story.signed[0].fate) == ([], None)
