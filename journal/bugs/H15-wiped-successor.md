@@ -12,7 +12,7 @@ The audit's `handed` and `shaken` worlds failed on this with the seed 580213.
 It says "make a new key" only when it has caught up and still has no seat.
 If everybody under `follow` and in the list has left, the operator must still name a living witness, as the guide says.
 
-**Cost.** A newcomer can no longer be held to one source, and also asks founders that have left. Every answer is verified. One that knows a quorum's worth of URLs accepts its seat only while more than a third of the witnesses answer at theirs.
+**Cost.** A newcomer can no longer be held to one source, and also asks founders that have left. Every answer is verified.
 
 **Attack.** A second reader wiped a successor in a halt, beside a dead witness. It learned of its seat, and its operator's consent ended the halt.
 But beside the lease of A5 the fix caused a new bug. A newcomer now had a quorum's worth of sources, so it needed the word of more than a third, and once most founders had left it never caught up or accepted its seat.

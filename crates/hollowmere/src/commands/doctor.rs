@@ -41,6 +41,7 @@ enum Finding {
 
 pub async fn run(args: config::Args) -> anyhow::Result<()> {
     let config = args.load()?;
+    config.refuse_root_in_anothers_folder()?;
     let founding = files::read_founding(&config.founding)?;
     config.refuse_a_forgotten_key()?;
     let (peers, urls) = match config.key {

@@ -22,6 +22,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 pub async fn run(args: config::Args) -> anyhow::Result<()> {
     let config = args.load()?;
+    config.refuse_root_in_anothers_folder()?;
     let founding = files::read_founding(&config.founding)?;
     node::learn_chain(&config, &founding)?;
     let key = folder::witness_of(&config.log_folder).with_context(|| {

@@ -4,6 +4,7 @@ use std::{
     fs,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     num::NonZeroUsize,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -170,6 +171,18 @@ impl Config {
             "{} is here, but no setting names it; write `key = \"witness.key\"` into {FILE_NAME}, \
              or give a follower a folder of its own",
             path.display()
+        );
+        Ok(())
+    }
+
+    /// For a command that writes into the data folders. The witness could not use what root left there.
+    pub fn refuse_root_in_anothers_folder(&self) -> anyhow::Result<()> {
+        let folder = std::path::absolute(&self.log_folder)?;
+        let owner =
+            folder.ancestors().find_map(|it| fs::metadata(it).ok()).map_or(0, |it| it.uid());
+        ensure!(
+            owner == 0 || !rustix::process::geteuid().is_root(),
+            "this node's folders are not root's; run this as their owner, after `sudo -u '#{owner}'`"
         );
         Ok(())
     }

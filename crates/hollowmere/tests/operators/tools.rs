@@ -155,3 +155,24 @@ async fn no_other_site_can_work_the_controls_of_a_dev_world() {
     }
     person.stop(Signal::INT).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn root_leaves_nothing_of_its_own_in_the_folder_of_the_services_user() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: it needs root");
+    }
+    let home = tempfile::tempdir().unwrap();
+    let operators = draft(home.path()).await;
+    everyone(&operators, step("endorse")).await;
+    everyone(&operators, step("seal")).await;
+    let ada = &operators[0];
+    // As after a lost disk.
+    if ada.attempt("rm -rf data; chown -R 54321 .").await.is_err() {
+        return eprintln!("skipped: it needs a second user");
+    }
+    for command in ["doctor", "holders"] {
+        let said = ada.attempt(&format!("hollowmere {command}")).await.unwrap_err();
+        assert_eq!(ada.run("find . -user root").await, "", "{command} left these");
+        assert!(said.contains("sudo -u '#54321'"), "{said}");
+    }
+}
