@@ -18,7 +18,8 @@ const VOUCH_PATIENCE_MS: u64 = 1_000;
 pub struct Manner {
     /// Consents at each start, and does without the witnesses that never come back.
     pub consents_blindly: bool,
-    /// One more that those consents do without.
+    /// One more that those consents do without. An operator who is not blind consents to do without
+    /// it once the witness is `unsure`, and names no tick.
     pub without: Option<usize>,
     /// Whether links may be down that the schedule knows nothing of.
     pub has_unscheduled_cuts: bool,
@@ -30,7 +31,7 @@ pub struct Manner {
 /// it is blind and nobody is gone for good, the consent names the newest tick.
 ///
 /// Vouches only for a disk that no fault has touched, and only while a witness says that it waits for
-/// sure peers and somebody is really absent, or has lost a log. So a halt with every log there gets no help.
+/// sure peers and somebody is really absent, or has a lost or copied log. So a halt with every log there gets no help.
 pub async fn run(
     clock: impl WallClock,
     handle: Handle,
@@ -43,7 +44,10 @@ pub async fn run(
     while status.changed().await.is_ok() {
         let (start, asks_consent, asks_vouch, is_a_log_lost) = {
             let status = status.borrow();
-            let has_forgotten = status.phase == PhaseLabel::Forgot;
+            let is_copied = status.witness.is_some_and(|me| status.copied.contains(&me));
+            let has_forgotten = status.phase == PhaseLabel::Forgot
+                || is_copied
+                || status.phase == PhaseLabel::Unsure && manner.without.is_some();
             // A consent that does without somebody waits for sure peers too.
             let is_awaited = !status.unsure.is_empty()
                 || manner.without.is_some() && !status.forgetful.is_empty();
@@ -51,7 +55,7 @@ pub async fn run(
                 status.start,
                 has_forgotten,
                 !status.is_sure && is_awaited,
-                !status.forgetful.is_empty(),
+                !status.forgetful.is_empty() || !status.copied.is_empty(),
             )
         };
         let (at_ms, conditions) = (clock.wall().0, faults.conditions());
@@ -68,9 +72,10 @@ pub async fn run(
             note(Kind::Consent, start);
             tracing::info!("the operator consents");
             let gone =
-                conditions.gone.iter().chain(&manner.without).filter(|_| manner.consents_blindly);
+                conditions.gone.iter().filter(|_| manner.consents_blindly).chain(&manner.without);
             let gone = Vec::from_iter(gone.map(|&seat| seat as WitnessId));
-            let names_it = !manner.consents_blindly || !conditions.gone.is_empty();
+            let names_it =
+                !manner.consents_blindly && manner.without.is_none() || !conditions.gone.is_empty();
             let newest_tick = manner.newest_tick.as_ref().filter(|_| names_it);
             handle.consent(start, &gone, newest_tick.map(|look_up| look_up()));
         }
