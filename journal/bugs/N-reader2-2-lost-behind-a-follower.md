@@ -16,4 +16,7 @@ In eight starved runs of it with the fix, every action applied with at least 12 
 **Cost.** A follower holds about a second of its players' actions. A source that merely answers too slowly has up to that much sent twice, and the copies drop out in execution.
 A source that is killed and back between two requests, at most 2 s apart, is not noticed, and its players still wait for their own retry.
 
-**Tests.** `what_a_source_admits_just_before_it_dies_goes_to_another` in `crates/hollowmere/src/follower.rs`.
+**Attack.** A second reader gave the forwarder pretend sources that admit anything, and fail or stall at every twentieth request. Beside an honest source that cost under a fifth more traffic, and the honest one got no action twice.
+But with no honest source in reach the actions went round without end, 87 times each in 14 s. Now an action is sent again twice at most.
+
+**Tests.** `what_a_source_admits_just_before_it_dies_goes_to_another` and `a_source_that_admits_anything_and_fails_in_turn_gets_few_copies` in `crates/hollowmere/src/follower.rs`.
