@@ -8,7 +8,7 @@ But in place of repairing its state it exited with status 70, and waited for an 
 **Cause.** The repair took for granted that the local hashes and scenes fit the local records. It swapped the bad record for the right one, and applied that difference to a scene that had held the right name all along, which an assertion refuses.
 And a bad record that no tick had rewritten kept its old hash, so the repair would not have fetched it at all.
 
-**Fix.** After a divergence the download first hashes every record again, and derives the scenes anew.
+**Fix.** After a divergence the download first hashes every record again, and derives the scenes anew. With the same flips on real processes, both nodes now write their report and go on.
 
 **Cost.** A repair begins later by that much work, which every start also does. It was not measured on a large state.
 A flipped bit can still fail an assertion before any hash differs. The node then stops, as after a bug.
