@@ -11,4 +11,6 @@ or an absent witness no more than a third may become sure. But the advice to an 
 
 **Cost.** None.
 
+**Attack.** A second reader only read the advice. Around a hand-over the status [named the wrong witness](N-attack-olddisk-1-waiting-newcomer-not-named.md), which is mended.
+
 **Tests.** `the_status_names_the_consent_that_ends_a_halt_which_true_vouches_do_not` makes both halts with real processes, and ends each by that command.

@@ -11,4 +11,6 @@ That one then got 33 certificates at once, and its stream [skipped](../../docs/p
 
 **Cost.** The excuse `skip_after_a_halt` covers that case too. A skip beside a healthy quorum, or beside one honest witness that had the ticks in time, is still a breach.
 
+**Attack.** A second reader only read the change, and accepts it. The excuse grows only where no healthy quorum is connected, so where the same tick might lawfully have been late for all, and observers watch every witness.
+
 **Tests.** `a_skip_is_excused_if_only_a_cheat_that_the_quorum_needs_had_the_ticks_in_time` in `crates/lab/src/check/tests.rs`, and `crates/lab/tests/long-regressions/only-a-cheat-has-the-certificates.toml`.

@@ -32,6 +32,8 @@ pub struct Status {
     /// Those of whom this witness, while it is `unsure` itself, has heard that their log folders are
     /// copies. Beside one of them it is not enough that everybody answers.
     pub copied: Vec<WitnessId>,
+    /// The last three by name, since around a hand-over a seat has two holders.
+    pub names: Names,
     /// Whether this witness knows that its log is not from a backup.
     pub is_sure: bool,
     /// Whether the operator has consented, for this start, to voting without the lost log.
@@ -47,6 +49,14 @@ pub struct Status {
     /// How far its wall clock is at least ahead of most peers', or behind if negative. `None` for a
     /// follower, and while too few peers answer.
     pub clock_ahead_ms: Option<i64>,
+}
+
+/// `forgetful` and `unsure` also have a newcomer or a leaver that waits in the other open epoch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Names {
+    pub forgetful: Vec<String>,
+    pub unsure: Vec<String>,
+    pub copied: Vec<String>,
 }
 
 impl Status {

@@ -188,9 +188,12 @@ impl Admin {
         scrape.add("spare_seats", help, ConstGauge::new(report.spare_seats()));
         scrape.gauge("epoch", "How many seats have changed hands", report.epoch.0);
         let forgetful = rows.iter().map(|row| (&*row.name, row.lost_its_log.into()));
+        // Around a hand-over, one who waits may have no row.
+        let forgetful = forgetful.chain(status.names.forgetful.iter().map(|name| (&**name, 1)));
         let help = "Whether it has lost its log and waits for consent, in a halt";
         scrape.gauges("witness_awaits_consent", help, "witness", forgetful);
         let unsure = rows.iter().map(|row| (&*row.name, row.is_unsure.into()));
+        let unsure = unsure.chain(status.names.unsure.iter().map(|name| (&**name, 1)));
         let help = "Whether it cannot tell its log from a backup and waits for a vouch, in a halt";
         scrape.gauges("witness_needs_vouch", help, "witness", unsure);
         let leader = status.leader.and_then(|id| rows.get(usize::from(id)));

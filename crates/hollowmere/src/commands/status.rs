@@ -5,7 +5,7 @@ use std::fmt::Write;
 use anyhow::Context;
 use hollowmere_protocol::WitnessId;
 use hollowmere_witness::PhaseLabel;
-use hollowmere_witness::{Status, Work};
+use hollowmere_witness::{Names, Status, Work};
 
 use crate::{
     admin::{Report, WitnessRow, explain, stage_durations, stands_still},
@@ -60,14 +60,13 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         writeln!(out, "clock    {error}")?;
     }
 
-    let forgetful = witnesses.iter().filter(|row| row.lost_its_log);
-    let forgetful: Vec<_> = forgetful.map(|row| row.name.escape_debug().to_string()).collect();
+    let Names { forgetful, unsure, copied } = &status.names;
+    let [forgetful, unsure, copied] = [forgetful, unsure, copied]
+        .map(|names| Vec::from_iter(names.iter().map(|name| name.escape_debug().to_string())));
     if !forgetful.is_empty() {
         writeln!(out, "halted   lost logs keep these from voting: {}", forgetful.join(", "))?;
         writeln!(out, "         bring the others back, or else see `hollowmere consent`")?;
     }
-    let unsure = witnesses.iter().filter(|row| row.is_unsure);
-    let unsure: Vec<_> = unsure.map(|row| row.name.escape_debug().to_string()).collect();
     if !unsure.is_empty() {
         writeln!(out, "halted   these cannot tell their logs from backups: {}", unsure.join(", "))?;
         writeln!(
@@ -75,11 +74,9 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
             "         bring every witness back with its log, or else see `hollowmere vouch`"
         )?;
     }
-    if let Some(advice) = beyond_vouches(witnesses, *quorum) {
+    if let Some(advice) = beyond_vouches(report) {
         writeln!(out, "         {advice}")?;
     }
-    let copied = status.copied.iter().filter_map(|&id| witnesses.get(usize::from(id)));
-    let copied: Vec<_> = copied.map(|row| row.name.escape_debug().to_string()).collect();
     if !copied.is_empty() {
         writeln!(
             out,
@@ -164,14 +161,16 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
 }
 
 /// What ends a halt that true vouches do not. They give no lost log a vote, and nobody may vouch for a backup.
-fn beyond_vouches(witnesses: &[WitnessRow], quorum: usize) -> Option<String> {
+fn beyond_vouches(report: &Report) -> Option<String> {
+    let (status, witnesses, quorum) = (&report.status, &report.witnesses, report.quorum);
     let mut consent = "hollowmere consent --newest-tick TICK".to_owned();
     let absent = witnesses.iter().filter(|row| !row.connected);
     let absent = Vec::from_iter(absent.map(|row| row.name.escape_debug().to_string()));
     if !absent.is_empty() {
         consent += &format!(" --without {}", absent.join(","));
     }
-    let logs = witnesses.iter().filter(|row| row.connected && !row.lost_its_log).count();
+    let seats = (0..).zip(witnesses);
+    let logs = seats.filter(|(id, row)| row.connected && !status.forgetful.contains(id)).count();
     if witnesses.len() - absent.len() < quorum {
         None
     } else if logs < quorum {
@@ -179,7 +178,7 @@ fn beyond_vouches(witnesses: &[WitnessRow], quorum: usize) -> Option<String> {
             "too few logs are here for vouches to be enough: a lost one needs `{consent}`"
         ))
     } else {
-        let is_anybody_unsure = witnesses.iter().any(|row| row.is_unsure);
+        let is_anybody_unsure = !status.unsure.is_empty();
         is_anybody_unsure.then(|| format!("if too few can vouch, those who wait need `{consent}`"))
     }
 }
