@@ -6,7 +6,7 @@
 
 **Cause.** The runtime calls `syncfs` at its start, so that what a killed process wrote is durable before it is read, and has no setting for that. After a pause the witness executed every tick that it had missed, up to 400, however slow that was.
 
-**Fix.** The program defines `syncfs` itself. A start syncs each file and folder of the log and the folders above it. Where they share its file system, it also syncs the state, and the archive's 64 folders that changed last. If any of that fails, it syncs the whole file system as before.
+**Fix.** The program defines `syncfs` itself. A start syncs each file and folder of the log and the folders above it. Where they share its file system, it also syncs the state, the key, the founding record, the addresses, `hollowmere.toml`, and the archive's 64 folders that changed last. If any of that fails, it syncs the whole file system as before.
 A witness that had kept up and is now 50 ticks behind times four of them. If its replay would take over 12 s, it downloads the difference of the states, which is checked against a certificate like any download.
 
 | Signing again after 60 s; one run each, on a busy machine | Replay | Download |
@@ -21,5 +21,7 @@ A witness that had kept up and is now 50 ticks behind times four of them. If its
 A download needs the last 128 records too, or a tick could be lost, so it saves processor time and no bytes. The peak's 10.3 s lie under the bound, and stand. Hashing once for several ticks would meet that case, and [was not built](../signing-again.md#after-a-pause). Nothing was measured again at full size.
 
 **Cost.** One function of the C library is replaced, in `unsafe` code. Files that an operator copies into the archive are no longer synced by a start. A download costs peers the difference, and a short slow spell can set off one that takes longer than the replay would have.
+
+**Attack.** A second reader tried only the start. It no longer synced the key, the founding record and the settings, so a power cut soon after a first start could have left them empty. It also walked every folder inside the log's, such as an archive or an unreadable `lost+found`. Both are mended, and `a_start_syncs_its_key_and_settings_and_no_other_folder_in_the_logs` shows them.
 
 **Tests.** `a_start_syncs_all_that_it_inherits_and_nothing_of_other_programs` and `a_sync_that_fails_at_a_start_is_not_taken_for_a_bug` in `crates/hollowmere/tests/disks/room.rs`. `a_witness_signs_within_its_allowance_after_a_minutes_pause` in `crates/lab/tests/known_issues.rs`, where `so_does_one_that_must_fetch_that_minute_through_a_link_of_the_same_scale` is expected to fail.

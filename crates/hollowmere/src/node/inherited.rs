@@ -12,23 +12,34 @@ use std::{
     path::Path,
 };
 
-use super::config::Config;
+use super::{
+    config::{self, Config},
+    folder::files_in,
+};
 
 /// Of an archive's folders, which grow by 14 a day. Far fewer are written at a time.
 const CHAPTERS_MAX: usize = 64;
 
-/// For the log, and for the state and the archive where they share its file system.
+/// For the log, and for the state, the archive, the key and the settings where they share its file system.
 pub fn sync(config: &Config) -> io::Result<()> {
     let log = File::open(&config.log_folder)?;
     let device = log.metadata()?.dev();
     let is_beside = |path: &Path| fs::metadata(path).is_ok_and(|it| it.dev() == device);
     let own = || {
-        sync_folder(&config.log_folder)?;
+        sync_data_folder(&config.log_folder)?;
         if is_beside(&config.state_folder) {
-            sync_folder(&config.state_folder)?;
+            sync_data_folder(&config.state_folder)?;
         }
         if is_beside(config.archive.as_ref()) {
             sync_archive(config.archive.as_ref())?;
+        }
+        // Nobody else has synced these, and no start could do without them after a power cut.
+        let settings = config.home.join(config::FILE_NAME);
+        for file in [&config.founding, &config.addresses, &settings].into_iter().chain(&config.key)
+        {
+            if file.is_file() && is_beside(file) {
+                sync_upwards(file)?;
+            }
         }
         Ok(())
     };
@@ -48,6 +59,17 @@ extern "C" fn syncfs(folder: std::ffi::c_int) -> std::ffi::c_int {
         .or_else(|error| sync_file_system(descriptor, &error))
         .inspect_err(|error| tracing::error!(%error, "cannot sync the log"));
     if synced.is_ok() { 0 } else { -1 }
+}
+
+/// Other folders in it are not the node's concern: `lost+found`, or an archive of any size.
+fn sync_data_folder(folder: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        if path.is_file() {
+            File::open(path)?.sync_all()?;
+        }
+    }
+    sync_folder(&files_in(folder))
 }
 
 /// With all that is in it, and the names that lead to it.
@@ -89,11 +111,11 @@ fn sync_archive(archive: &Path) -> io::Result<()> {
     sync_upwards(archive)
 }
 
-/// The folder itself and those above it, any of which the last process may have made.
-fn sync_upwards(folder: &Path) -> io::Result<()> {
-    let folder = fs::canonicalize(folder)?;
-    let device = fs::metadata(&folder)?.dev();
-    for path in folder.ancestors() {
+/// This file or folder and the folders above it, any of which the last process may have made.
+fn sync_upwards(lowest: &Path) -> io::Result<()> {
+    let lowest = fs::canonicalize(lowest)?;
+    let device = fs::metadata(&lowest)?.dev();
+    for path in lowest.ancestors() {
         match File::open(path) {
             Ok(file) if file.metadata()?.dev() == device => file.sync_all()?,
             Err(error) if error.kind() != ErrorKind::PermissionDenied => return Err(error),

@@ -14,6 +14,7 @@ use std::{
 use super::{
     folder::{files_under, free_bytes, sync_parent},
     padding::HEADER_BYTES,
+    stamp,
 };
 
 /// Takes the place of a file that cannot be written where it lies.
@@ -53,7 +54,8 @@ fn settle(path: &Path, folder: &Path) -> io::Result<()> {
     let copy = folder.join(COPY);
     let copied = File::create(&copy).and_then(|it| write(&it, &bytes));
     let Err(error) = copied.and_then(|()| fs::rename(&copy, path)) else {
-        return sync_parent(path);
+        // A rename long after the last write would look like a restore.
+        return stamp::touch(path).and(sync_parent(path));
     };
     let _ = fs::remove_file(copy);
     // Nor must a full file system that never writes in place, since only a start can make room.

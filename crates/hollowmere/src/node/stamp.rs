@@ -45,15 +45,21 @@ pub fn is_copied(folder: &Path) -> io::Result<bool> {
     Ok(true)
 }
 
+/// Whether any file was written, or put there, at this Unix time or later.
+pub fn has_changed_since(folder: &Path, since_ms: u64) -> bool {
+    let mut times = files_under(folder).into_iter().filter_map(|file| times_ns(&file).ok());
+    times
+        .any(|(changed_ns, modified_ns)| changed_ns.max(modified_ns) / 1_000_000 >= since_ms.into())
+}
+
 /// Takes the files for the witness's own. Only for a log that is known to lack nothing.
 pub fn renew(folder: &Path) -> io::Result<()> {
     if is_intact(folder) {
         return Ok(());
     }
     for path in meddled_with(folder) {
-        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
         // A running witness may remove a file at any time.
-        unless_missing(set_times(&path, now).and_then(|()| File::open(&path)?.sync_all()))?;
+        unless_missing(touch(&path).and_then(|()| File::open(&path)?.sync_all()))?;
     }
     let stamp = folder.join(STAMP);
     // Only its owner may date a file.
@@ -120,6 +126,11 @@ fn times_ns(path: &Path) -> io::Result<(i128, i128)> {
         ns(about.st_ctime.into(), about.st_ctime_nsec.into()),
         ns(about.st_mtime.into(), about.st_mtime_nsec.into()),
     ))
+}
+
+/// Gives both its times the kernel's present one.
+pub(super) fn touch(path: &Path) -> io::Result<()> {
+    set_times(path, Timespec { tv_sec: 0, tv_nsec: UTIME_NOW })
 }
 
 fn set_times(path: &Path, time: Timespec) -> io::Result<()> {

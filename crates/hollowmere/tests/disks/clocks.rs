@@ -1,8 +1,9 @@
 //! The shipped program under libfaketime, which sets the wall clock of a whole process, libraries
 //! included, and leaves its monotonic clock alone.
 
+use hollowmere::node::stamp;
 use hollowmere_protocol::Tick;
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, process::Command};
 
 use crate::world::{World, until};
 
@@ -113,4 +114,22 @@ async fn a_witness_that_starts_a_year_off_is_linked_says_by_how_much_and_comes_b
         assert_eq!(until("a peer's estimate", of_peer).await.round(), 0.0);
         is_needed_once_set_right(world).await;
     }
+}
+
+/// A machine may boot with such a clock, and before the founding a copy is taken for the witness's own.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_start_with_a_clock_before_the_founding_does_not_wipe_out_the_signs_of_a_restore() {
+    let Some(library) = libfaketime() else { return };
+    let mut world = World::found(100, TICK_MS, 10);
+    let log = world.nodes[WRONG].folder.join("data/log");
+    let restore = ["-ec", "cp -r files backup; rm -r files; mv backup files"];
+    assert!(Command::new("sh").args(restore).current_dir(&log).status().unwrap().success());
+    let library = library.display().to_string();
+    let settings =
+        [("LD_PRELOAD", &*library), ("FAKETIME", "-1y"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")];
+    world.environment = settings.map(|(name, value)| (name.into(), value.into())).into();
+    world.start(WRONG);
+    let report = until("a start", async || world.nodes[WRONG].report().await).await;
+    assert_eq!(report.due, Tick(0));
+    assert!(stamp::is_copied(&log.join("files")).unwrap());
 }
