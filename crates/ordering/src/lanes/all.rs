@@ -25,6 +25,11 @@ use std::{
 
 /// Rations grow with no message to say so, so forked lanes are looked at this often.
 const RATION_GAP: Duration = Duration::from_millis(100);
+/// What all lanes may waste of the 2 GB that the guide gives the log. While ticks are certified on time,
+/// the log's start moves on before cheats can send so much.
+pub const WASTED_BYTES_MAX: usize = 1_500_000_000;
+/// What one lane may waste in any case: the backlog that an honest owner leaves behind at a restart.
+const LANE_WASTED_BYTES_FREE: usize = BATCHES_MAX * Batch::BYTES_MAX;
 
 /// Dereferences to the lanes, by owner.
 pub struct Lanes {
@@ -77,7 +82,9 @@ impl Lanes {
         let Some(batch) = Batch::parse(bytes, &self.founding).map(Arc::new) else {
             return self.blame(from, now);
         };
-        if from != batch.lane && self.peers.is_penalized(from, Offence::FalseBatch, now) {
+        if from != batch.lane && self.peers.is_penalized(from, Offence::FalseBatch, now)
+            || !self.has_room_for(&batch)
+        {
             return;
         }
         let want = wants.take(Name::Batch(batch.lane, batch.head), from, now);
@@ -98,6 +105,15 @@ impl Lanes {
         if is_admitted {
             effects.push(Effect::Check(Arrival { batch, from, at: now, suspect }));
         }
+    }
+
+    /// Only certified ticks shorten the log, and cheats whom the quorum needs decide how seldom those come.
+    /// So once too much is wasted, a wasteful lane gets in only what a final cut may need.
+    fn has_room_for(&self, batch: &Batch) -> bool {
+        let lane = &self.lanes[usize::from(batch.lane)];
+        batch.head.height <= lane.final_head().height
+            || lane.wasted_bytes() <= LANE_WASTED_BYTES_FREE
+            || self.lanes.iter().map(Lane::wasted_bytes).sum::<usize>() <= WASTED_BYTES_MAX
     }
 
     /// Splits a want for a chain into one for each batch. A false link names no batch that is wanted.
@@ -164,6 +180,11 @@ impl Lanes {
         report: Vec<(WitnessId, Vec<Claim>)>,
         now: Instant,
     ) {
+        // A whole report also replaces the claims in the lanes that it leaves out: a restart forgets them.
+        let mut listed = BTreeMap::from_iter(report.into_iter().take(self.lanes.len()));
+        let report =
+            self.founding.witness_ids().map(|id| (id, listed.remove(&id).unwrap_or_default()));
+        let report = report.collect();
         self.read_report(from, report, now, |it, claims| it.handle_report(from, claims, now));
     }
 

@@ -16,6 +16,8 @@ mod tests;
 mod timing;
 
 pub(crate) use all::Lanes;
+#[cfg(test)]
+pub(crate) use all::WASTED_BYTES_MAX;
 pub use batch::{Batch, BatchBody, Head, Link};
 pub(crate) use checker::{Arrival, Checker};
 pub use claims::Claim;
