@@ -353,7 +353,6 @@ fn the_spare_link_takes_over_from_one_that_breaks() {
     assert_eq!(choice.link, None);
 }
 
-/// The founders' addresses, by the names that tests give them.
 /// A leaver is answered in every epoch in which it has had its seat, and chooses in which it asks.
 #[test]
 fn answers_that_wait_for_a_leaver_take_no_room_from_its_newcomer() {
@@ -391,6 +390,7 @@ fn answers_that_wait_for_a_leaver_take_no_room_from_its_newcomer() {
     });
 }
 
+/// The founders' addresses, by the names that tests give them.
 fn named(addresses: &[Address]) -> BTreeMap<String, Address> {
     addresses.iter().enumerate().map(|(id, at)| (format!("witness-{id}"), at.clone())).collect()
 }

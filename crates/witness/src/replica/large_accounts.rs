@@ -19,8 +19,12 @@ const LAG_TICKS: usize = 3;
 
 /// One tick, in which the first `count` citizens act. Also returns the bytes of all changed records.
 fn act(town: &mut Town, count: u32, verb: Vec<u8>) -> (Executed, usize) {
+    act_as(town, 0..count, verb)
+}
+
+fn act_as(town: &mut Town, ids: impl Iterator<Item = u32>, verb: Vec<u8>) -> (Executed, usize) {
     let tick = town.header.tick.0 + 1;
-    let deeds = (0..count).map(|citizen| {
+    let deeds = ids.map(|citizen| {
         let keys = Account::of_record(town.world.record(citizen).unwrap()).unwrap().keys;
         let key = keys.iter().rfind(|key| key.owner).unwrap().public;
         Deed { citizen, key, sequence: tick, expiry: tick, verb: verb.clone() }
@@ -120,6 +124,48 @@ fn nor_do_the_largest_records_keep_more_after_ticks_that_no_brake_acts_on() {
     assert_eq!([600; 8].map(&mut kept_after)[7], 7);
     assert_eq!([2_200; 5].map(&mut kept_after), [7, 6, 3, 3, 3]);
     assert_eq!([600; 8].map(&mut kept_after)[7], 7);
+}
+
+/// Known issue H14. The store holds the last checkpoint's world until the next is written, as this
+/// test does. All 400,000 citizens have many keys and walk in turn, as quickly as the brake lets them.
+#[test]
+#[should_panic(expected = "MB of replaced records")]
+fn the_last_checkpoint_and_the_kept_ticks_together_keep_under_900_mb() {
+    const CITIZENS: u32 = 400_000 / SCALE as u32;
+    let params = Town::params(CITIZENS, 4);
+    let mut town = Town::new(4, &params, first_world(&params));
+    let founding = town.committee.founding.clone();
+    let execution =
+        Execution::new(founding.clone(), town.world.clone(), town.certified(), Instant::default());
+    for n in 1..=15 {
+        let key = PublicKey([n; 32]);
+        let add = AccountVerb::AddKey { key, owner: false };
+        let verb = if n < 8 { add } else { AccountVerb::ReplaceKey { key } };
+        act(&mut town, CITIZENS, verb.encode());
+    }
+
+    let (checkpoint, mut recent) = (town.world.clone(), Recent::default());
+    let (mut caps, mut walkers) = (vec![founding.tick_work; LAG_TICKS], (0..CITIZENS).cycle());
+    for tick in 0..10 {
+        let count = caps[tick].max(*founding.tick_work_range().start()) as usize / SCALE;
+        let walk = Verb::Move { to: Tile { x: 0, y: 0 } }.encode();
+        let (done, _) = act_as(&mut town, walkers.by_ref().take(count), walk);
+        let (work, record_bytes) = (SCALE * done.work, SCALE * done.record_bytes);
+        recent.push(Arc::new(SavedTick {
+            certified: town.certified(),
+            world: town.world.clone(),
+            executed: Some(Arc::new(Executed { work, record_bytes, ..done })),
+            stages: Stages { executing: Some(0), executed: Some(10), ..Stages::default() },
+        }));
+        caps.push(execution.cap_wanted(&recent.ticks));
+        let worlds = [&checkpoint].into_iter().chain(recent.ticks.iter().map(|it| &it.world));
+        let replaced = worlds.clone().zip(worlds.skip(1)).flat_map(|(old, new)| {
+            let records = (0..CITIZENS).map(|id| (old.record(id), new.record(id)));
+            records.filter(|(old, new)| old != new).map(|(old, _)| old.unwrap().len())
+        });
+        let mb = SCALE * replaced.sum::<usize>() / 1_000_000;
+        assert!(mb < 900, "{mb} MB of replaced records are kept after {} ticks", tick + 1);
+    }
 }
 
 #[test]
