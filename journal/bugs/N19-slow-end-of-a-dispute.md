@@ -9,12 +9,13 @@ A newcomer may sign nothing until that committee has certified its last tick, so
 The lab's terms let this allowance run only while a quorum of the others is up, or the lab would consent. The judge found that the lab would, but no consent can help a newcomer.
 
 **Fix.** While a tick is overdue, what is unsettled is repeated every 175 ms instead of every 350.
-In `lab/src/schedule/health.rs`, a newcomer's last 10 s wait until a quorum of the others has been up and connected since its seat began. That is what a wiped witness gets beside a split.
+In `lab/src/schedule/health.rs`, a newcomer's last 10 s wait while one that cannot sign has kept the others from a quorum since its seat began. That is what a wiped witness gets beside a split.
 Nothing changes if the old committee has a quorum at any time in the rest of the allowance. The newcomer signs 2.1 s after the dispute, and a test holds it to the 2.4 s that the regression had left it.
 
 **Cost.** Twice as many reports while ticks are ordered and not certified.
 
-**Attack.** Read only: the quicker repeats do no harm that was found.
+**Attack.** Read only: the quicker repeats do no harm that was found. A second reader agreed that the judge was wrong, but found its first change too lenient.
+It also waited beside cheats that do sign, such as a censor, and so excused the newcomer and every late tick for as long as those cheated. Now only a wrong hash, a bad build or a full disk makes it wait.
 
 **Tests.** That workload, in `long_workloads_that_found_bugs_pass`, and `a_dispute_does_not_use_up_a_newcomers_allowance` in `crates/lab/tests/known_issues.rs`.
 `a_newcomers_last_10_s_wait_only_while_the_old_committee_cannot_certify_its_last_tick` tests the judge.

@@ -129,7 +129,8 @@ impl Health {
     /// operator may consent. If a split divides that quorum, the last 10 s wait for the heal.
     ///
     /// A newcomer signs nothing before the old committee has certified its last tick, and no consent
-    /// changes that. So its last 10 s also wait until that committee has had a quorum.
+    /// changes that. So its last 10 s also wait while one that cannot sign has kept that committee
+    /// from a quorum since the seat began.
     fn run_allowances_of_the_forgetful(&mut self, mut left_ms: Vec<u64>) {
         let edges = |(fault, over_ms): &(Injected, u64)| {
             [fault.started_ms, fault.ended_ms.unwrap_or(NEVER), *over_ms]
@@ -139,10 +140,10 @@ impl Health {
             let splits = self.faults.iter().map(|(fault, _)| fault);
             let splits: Vec<_> =
                 splits.filter(|it| !it.sides.is_empty() && it.in_force_at(now)).collect();
-            if self.is_quorum_up(now, &splits) {
+            let is_split = !self.can_vouch(now, &splits);
+            if self.is_quorum_up(now, &splits) || !is_split && !self.lacks_a_signer(now) {
                 quorum_ms = Some(now);
             }
-            let is_split = !self.can_vouch(now, &splits);
             let held_ms = Vec::from_iter(self.faults.iter().map(|(fault, _)| {
                 let is_shut_out = fault.harm.newcomer().is_some() && quorum_ms < fault.ended_ms;
                 if is_split || is_shut_out { BASE_ALLOWANCE_MS } else { 0 }
@@ -164,6 +165,18 @@ impl Health {
             }
             now = next;
         }
+    }
+
+    /// Whether a witness runs that signs no true hash. Other cheats may well sign.
+    fn lacks_a_signer(&self, at_ms: u64) -> bool {
+        self.faults.iter().filter(|(fault, _)| fault.in_force_at(at_ms)).any(|(fault, _)| {
+            matches!(
+                fault.harm,
+                Harm::Byzantine { how: Cheat::WrongHash }
+                    | Harm::DiskFull
+                    | Harm::Diverge { bad_build: true }
+            )
+        })
     }
 
     /// Whether a quorum can certify ticks without those who wait for their memory, or else the lab

@@ -242,15 +242,17 @@ fn a_newcomer_inherits_no_fault_and_its_seat_has_a_wiped_witnesss_allowance() {
 
 #[test]
 fn a_newcomers_last_10_s_wait_only_while_the_old_committee_cannot_certify_its_last_tick() {
-    let due_ms = |cheats: &str, at_s: u64, for_s: u64| {
+    let due_ms_beside = |how: &str, cheats: &str, at_s: u64, for_s: u64| {
         let workload = workload(&format!(
             "{{ at_s = 5, do = 'replace', who = {{ ids = [2] }} }},
-            {{ at_s = {at_s}, for_s = {for_s}, do = 'byzantine', how = 'wrong_hash', who = {{ ids = {cheats} }} }}"
+            {{ at_s = {at_s}, for_s = {for_s}, do = 'byzantine', how = '{how}', who = {{ ids = {cheats} }} }}"
         ));
         let mut schedule = run(&workload, at_s + for_s);
         schedule.log.faults[0].ended_ms = Some(130_000);
         Health::new(&workload, schedule.log()).recoveries()[0].due_ms
     };
+    let due_ms = |cheats, at_s, for_s| due_ms_beside("wrong_hash", cheats, at_s, for_s);
+    assert_eq!(due_ms_beside("censor", "[0, 1]", 125, 100), 164_000, "these cheats do sign");
     assert_eq!(due_ms("[0, 1]", 125, 100), 235_000);
     assert_eq!(due_ms("[0, 1]", 125, 29), 164_000, "the dispute leaves it 10 s");
     assert_eq!(due_ms("[0, 1]", 131, 100), 164_000, "the old committee had finished");
