@@ -1,6 +1,6 @@
 # H14: four costs escaped their bounds
 
-**Fixed.** Tiny answers, pinned snapshots, forked lanes and large accounts are bounded.
+**Partly fixed.** Tiny answers, pinned snapshots, forked lanes and the kept ticks are bounded. With what the last checkpoint keeps, very many large accounts still pass the stated 0.9 GB.
 
 **How it showed.** *Forked lanes:* 21 cheats gave each honest witness another branch of their lanes, and one witness checked and logged 3.4 caps at once, where the protocol states 2.3.
 *Large accounts:* with citizens who each hold many keys, seven full ticks kept 1.4 GB of records, where the threat model allows 0.9 GB. No late tick was shown for either.
@@ -16,7 +16,10 @@ History now says how many bytes it read, and the gateway charges at least a quar
 Every 16 ticks a witness weighs what its pins alone keep, and lets the oldest go beyond 256 MiB.
 A tick counts the bytes of the records that it rewrites. While a witness keeps a tick with over 600 for each unit of the cap, its brake lowers the cap in proportion, and it keeps more than seven ticks only within 403 MB.
 The three ticks before the brake acts are still full, so beyond 728 MB of records it keeps fewer than seven.
-Three costs are as before, and none was shown to pass a stated bound: a witness that asks over its link pays by 3 ms a request and its share, slow readers hold the kernel's memory up to `tcp_mem`, and the last checkpoint keeps one old copy of each record.
+Two costs are as before, and were not shown to pass a stated bound: a witness that asks over its link pays by 3 ms a request and its share, and slow readers hold the kernel's memory up to `tcp_mem`.
+
+**What remains.** The last checkpoint keeps one old copy of each record. If 400,000 citizens with 16 keys each walk in turn, that and the kept ticks are 929 MB after 8 ticks, and by arithmetic 1.3 GB at most. No fix was built.
+An earlier checkpoint would come too late, since the old one is held until the new one is written. The store would have to remember the hashes of records in their place.
 
 **Cost.** A forked lane is fetched ahead more slowly. A leader may then name a branch that some voters have yet to fetch, which they ask of all holders at once; by reading, a league might so end an honest term now and then.
 A record of over 12 MB costs an honest follower up to a quarter more of its budget. A download in a world that replaces more than 256 MiB meanwhile goes on from a newer snapshot.
@@ -31,4 +34,4 @@ Two more were found by reading, and mended: short actions with a high price pass
 **Tests.** `a_short_answer_tells_how_much_was_read_for_it`, `a_follower_pays_for_what_was_read_however_short_the_answer` and `a_pin_ends_once_it_keeps_too_many_records_that_were_replaced` pass.
 So do `a_league_that_forks_its_lanes_gets_no_more_checked_than_the_protocol_states` and `a_league_that_claims_its_forks_by_turns_uses_up_its_own_rations_and_not_those_of_the_honest` in `crates/ordering/src/orderer/cheats.rs`. So do `a_league_that_forks_and_saves_up_for_large_shares_gets_no_more_checked_than_stated` and `a_final_cuts_batches_are_not_thrown_away_when_their_lane_turns_out_to_be_forked` there.
 `seven_full_ticks_of_walks_keep_under_900_mb_of_records_whatever_keys_the_walkers_hold` in `crates/witness/src/replica/large_accounts.rs` passes. It replaces a test of the executor alone, which no brake could pass.
-So do the two tests after it, `nor_does_one_whose_forks_are_of_short_actions_with_a_high_price` and `a_forged_batch_does_not_make_an_honest_lane_count_as_forked`.
+So do the two tests after it, `nor_does_one_whose_forks_are_of_short_actions_with_a_high_price` and `a_forged_batch_does_not_make_an_honest_lane_count_as_forked`. `the_last_checkpoint_and_the_kept_ticks_together_keep_under_900_mb` is expected to fail.

@@ -13,4 +13,7 @@ A start cannot tell from its log which batches a vote rests on, and keeps all fo
 
 **Cost.** None for honest lanes, whose batches a witness claims. If a later cut names a branch that has been dropped, the voter fetches it again.
 
+**Attack.** Only read: a cut that closes no tick, a child of a cut that the voter has not voted for, a lagging voter, a restart and a new epoch. No batch is dropped whose cut is final or can become so.
+The bound is in final ticks, though, and cheats can make those rare: see [N-reader1-2](N-reader1-2-logs-fill-in-a-halt.md).
+
 **Tests.** `a_leader_that_shows_a_voter_a_new_losing_branch_in_every_tick_does_not_fill_its_log` in `crates/ordering/src/orderer/cheats.rs`.

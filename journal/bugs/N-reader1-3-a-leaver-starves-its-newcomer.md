@@ -11,4 +11,6 @@ A leaver that asks every witness for history and reads slowly so keeps all large
 
 **Cost.** None. A cheat also no longer gets twice the bound by asking in two epochs.
 
+**Attack.** Only read, and nothing found: a message for an epoch in which no key has the seat is not counted, but is not sent either.
+
 **Tests.** `answers_that_wait_for_a_leaver_take_no_room_from_its_newcomer` in `crates/network/src/sockets/tests.rs`.

@@ -13,4 +13,6 @@ The same two floods now take 35% and 13% of a core.
 
 **Cost.** None. Cheats who send their long reports together can still hold the thread for about 0.15 s once in a round. Their requests for unknown cuts can fill it at 50 MB/s, but a step then waits only 11 ms.
 
+**Attack.** Only read. A whole report of an honest witness has at most 3,392 claims if a third of 64 lanes fork, and its news add about 4,000 in a round, so at ticks of 600 ms none is lost to the budget.
+
 **Tests.** `a_cheats_long_reports_are_read_no_quicker_than_an_honest_witness_could_send_them` in `crates/ordering/src/orderer/cheats.rs`, and `only_what_more_than_a_third_claim_is_walked_through` in `lanes/claims.rs`.

@@ -14,7 +14,7 @@ These requests are for one tick of at most 16 MiB, and each round of them replac
 
 **Cost.** While a fetch stalls, up to half of the peers send one tick each every 2 s. A tick of over 16 MiB is still asked of one peer at a time.
 
-**Attack.** The first part was only read, and nothing found.
+**Attack.** Only read. Cheats who claim the tick can bring the claimants above half, and the fetch is then as slow as before. Where the answers of one round take over 2 s together, as 16 full ticks do at 1 Gbit/s, they are wasted, and only the usual request helps.
 
 **Tests.** `crates/lab/tests/regressions/a-lost-ask-keeps-the-only-holder-out.toml`, `the_only_holder_of_a_tick_is_asked_soon_after_a_heal` in `crates/lab/tests/known_issues.rs`,
 and `a_dead_third_that_claims_a_tick_is_not_waited_for_one_by_one` in `crates/history/tests/history/fetch.rs`.
