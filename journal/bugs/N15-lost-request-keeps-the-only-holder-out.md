@@ -17,4 +17,4 @@ These requests are for one tick of at most 16 MiB, and each round of them replac
 **Attack.** The first part was only read, and nothing found.
 
 **Tests.** `crates/lab/tests/regressions/a-lost-ask-keeps-the-only-holder-out.toml`, `the_only_holder_of_a_tick_is_asked_soon_after_a_heal` in `crates/lab/tests/known_issues.rs`,
-and `a_dead_third_that_claims_a_tick_is_not_waited_for_one_by_one` in `crates/history/tests/history/fetch.rs`.
+and `a_dead_third_that_claims_a_tick_is_not_waited_for_one_by_one` in `crates/history/tests/history/fetch.rs`. Other fixes moved the schedule, so without the second part only that last one fails now, and `so_is_that_of_another_seed`.

@@ -22,4 +22,7 @@ A download needs the last 128 records too, or a tick could be lost, so it saves 
 
 **Cost.** One function of the C library is replaced, in `unsafe` code. Files that an operator copies into the archive are no longer synced by a start. A download costs peers the difference, and a short slow spell can set off one that takes longer than the replay would have.
 
+**Attack.** Of the download, simulated with four witnesses. With the woken one needed for the quorum, or beside a cheat with false snapshots, six runs had 0 to 14 late ticks where the replay had 15 to 36. With links at 1:100 the gain was as little as 3 s of 23, and it was never a loss.
+Wiping a peer, or cutting all peers' power, during the download lost no tick and left nobody waiting for good. Cheats cannot set one off by claims: an honest peer must have saved a certified tick 50 ahead. A download's processor time is not simulated, so a loss on real machines near the bound is not ruled out.
+
 **Tests.** `a_start_syncs_all_that_it_inherits_and_nothing_of_other_programs` and `a_sync_that_fails_at_a_start_is_not_taken_for_a_bug` in `crates/hollowmere/tests/disks/room.rs`. `a_witness_signs_within_its_allowance_after_a_minutes_pause` in `crates/lab/tests/known_issues.rs`, where `so_does_one_that_must_fetch_that_minute_through_a_link_of_the_same_scale` is expected to fail.

@@ -132,6 +132,15 @@ fn the_only_holder_of_a_tick_is_asked_soon_after_a_heal() {
     play("the-only-holder-waits-behind-a-dead-cheat");
 }
 
+/// About one seed in 24 was overdue. That workload's own no longer is without the fix, but this one is.
+#[test]
+fn so_is_that_of_another_seed() {
+    let workload =
+        Workload { seed: 5_000_177, ..read("the-only-holder-waits-behind-a-dead-cheat") };
+    let Judged { report, .. } = judge(&workload);
+    assert!(report.recoveries.iter().all(|it| !it.overdue), "{report}");
+}
+
 /// Four seeds in five failed.
 #[test]
 fn players_who_end_a_halt_at_two_gateways_are_back_within_ten_seconds() {
