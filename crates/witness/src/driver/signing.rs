@@ -7,15 +7,15 @@ use crate::{
     attester::Attester,
     epochs::Tenure,
     message::Message,
-    replica::{Event, Incident, Signer, SignerEffect, SignerEvent},
+    replica::{ANSWER_INTERVAL, Event, Incident, Signer, SignerEffect, SignerEvent},
 };
 use futures::{
     future::join_all,
     stream::{self, AbortHandle},
 };
-use hollowmere_host::{Runtime, watch};
+use hollowmere_host::{Runtime, time, watch};
 use hollowmere_network::{Asker, Channel, Inbox, Outbox, PeerTable, To, envelope::InEpoch};
-use hollowmere_ordering::{self as ordering, RollCall};
+use hollowmere_ordering::{self as ordering, Mark, RollCall};
 use hollowmere_protocol::{Committee, Epoch, Tick, decode, keys::WitnessKey};
 use std::{collections::BTreeMap, future::pending, sync::Arc};
 use tokio::sync::{mpsc, oneshot};
@@ -120,8 +120,7 @@ impl<E: Runtime> Driver<E> {
             door: self.shared.door.clone(),
             threads: threads.count(),
             lost_attestations: is_first && log.is_known_to_be_lost(),
-            // A later epoch follows the oldest, also in ceasing to count as old.
-            lacks_attestation: epochs.is_empty() && mark.attested() > attested,
+            lacks_attestation: lacks_attestation(committee, epochs.is_empty(), &mark, attested),
             mark,
             is_log_copied,
             progress: self.progress.subscribe(),
@@ -201,6 +200,13 @@ impl<E: Runtime> Driver<E> {
     }
 }
 
+/// Whether this epoch's log is old, since the mark names a tick after the newest `attested` on the disk.
+fn lacks_attestation(committee: &Committee, is_oldest: bool, mark: &Mark, attested: Tick) -> bool {
+    // A later epoch follows the oldest, also in ceasing to count as old. But once it has begun, the
+    // oldest may have no log left to say so, or may end before it has read that.
+    mark.attested() > attested && (is_oldest || mark.attested() >= committee.first_tick())
+}
+
 /// For the time between a disk's failure and the next start. It writes nothing, and never returns.
 ///
 /// In a halted world a witness that lost its log waits to hear from everybody, if only that they
@@ -218,7 +224,7 @@ pub async fn stand_by(context: impl Runtime, config: &Config) {
                 context.child("epoch"),
                 committee.clone(),
                 key,
-                config.is_log_copied,
+                (&config.mark, config.is_log_copied),
                 outbox,
                 inbox.of_epoch(epoch),
             )
@@ -232,21 +238,88 @@ async fn answer_from_disk(
     mut context: impl Runtime,
     committee: Arc<Committee>,
     key: &WitnessKey,
-    is_log_copied: bool,
+    (mark, is_log_copied): (&Mark, bool),
     outbox: InEpoch,
     inbox: Inbox,
 ) {
-    let mut on_disk = None;
+    let (mut on_disk, mut answered_at) = (None, BTreeMap::new());
     loop {
         let (from, message) = inbox.recv(Channel::Attestations).await;
         let Ok(Message::RollCall { nonce, .. }) = decode(&message) else { continue };
-        if on_disk.is_none() {
-            on_disk =
-                Some(ordering::seen_on_disk(&mut context, &committee, key, is_log_copied).await);
+        let now = time::instant(&context);
+        if answered_at.get(&from).is_some_and(|&at| now < at + ANSWER_INTERVAL) {
+            continue;
         }
-        if let Some(Ok(votes)) = &on_disk {
+        answered_at.insert(from, now);
+        if on_disk.is_none() {
+            let seen = ordering::seen_on_disk(&mut context, &committee, key, mark, is_log_copied);
+            on_disk = Some(seen.await);
+        }
+        if let Some(Ok(Some(votes))) = &on_disk {
             let (votes, attestations) = (votes.clone(), Vec::new());
             Message::RollCallAnswer { nonce, votes, attestations }.send(&outbox, To::One(from));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bytes::Bytes;
+    use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
+    use hollowmere_network::Deliver;
+    use hollowmere_protocol::encode;
+    use hollowmere_testing::TestCommittee;
+    use parking_lot::Mutex;
+    use std::time::Duration;
+
+    #[test]
+    fn the_epoch_of_a_forgotten_attestation_is_told_of_it_although_an_earlier_one_is_open() {
+        let mut world = TestCommittee::of(4);
+        world.hand_over(3, Tick(300));
+        let told = |marked, attested| {
+            let mark = Mark::default();
+            mark.handle_attested(Tick(marked));
+            let open = world.founding.committees.iter().enumerate();
+            Vec::from_iter(
+                open.map(|(at, it)| lacks_attestation(it, at == 0, &mark, Tick(attested))),
+            )
+        };
+        assert_eq!([told(310, 310), told(299, 298)], [[false, false], [true, false]]);
+        assert_eq!(told(310, 309), [true, true]);
+    }
+
+    #[derive(Default)]
+    struct Sent(Mutex<Vec<To>>);
+
+    impl Outbox for Sent {
+        fn send(&self, to: To, _: Channel, _: Bytes) {
+            self.0.lock().push(to);
+        }
+    }
+
+    #[test]
+    fn a_witness_whose_disk_is_full_gives_a_flood_of_roll_calls_ten_answers_a_second() {
+        deterministic::Runner::default().start(|context| async move {
+            let TestCommittee { founding, keys } = TestCommittee::of(4);
+            let (sent, inbox, mark) = (Arc::new(Sent::default()), Inbox::new(4), Mark::default());
+            let (committee, outbox) =
+                (founding.committees.newest().clone(), InEpoch(Epoch(0), sent.clone()));
+            let (child, disk) = (context.child("epoch"), (&mark, false));
+            let call = Message::RollCall { nonce: 1, needs_consent: false, needs_vouch: false };
+            let flood = async {
+                for from in [1; 100].into_iter().chain([2]) {
+                    inbox.deliver(from, Channel::Attestations, encode(&call).into());
+                    context.sleep(Duration::from_millis(5)).await;
+                }
+            };
+            commonware_macros::select! {
+                () = answer_from_disk(child, committee, &keys[0], disk, outbox, inbox.clone()) => {},
+                () = flood => {},
+            }
+            let count = |peer| sent.0.lock().iter().filter(|&&to| to == To::One(peer)).count();
+            assert!((4..=7).contains(&count(1)), "{} answers in half a second", count(1));
+            assert_eq!(count(2), 1);
+        });
     }
 }

@@ -15,7 +15,7 @@ use std::{
 
 const CALL_INTERVAL: Duration = Duration::from_millis(300);
 /// An answer is hundreds of times as large as a call, so a peer gets one at most this often.
-const ANSWER_INTERVAL: Duration = Duration::from_millis(100);
+pub const ANSWER_INTERVAL: Duration = Duration::from_millis(100);
 /// A peer's call counts for this long, which outlasts five lost ones.
 const CALL_MEMORY: Duration = Duration::from_millis(1_800);
 
