@@ -8,7 +8,7 @@
 //!
 //! Whoever needs something says so again and again while it does. A want that nobody repeats lapses.
 
-use crate::{lanes::Head, message::Wanted, witness_set::WitnessSet};
+use crate::{engine::View, lanes::Head, message::Wanted, witness_set::WitnessSet};
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::{Hash, WitnessId};
 use rand::{
@@ -37,6 +37,8 @@ pub struct Want {
     pub needed: bool,
     /// Whether it is needed only because of claims, and no cut is known to name it.
     pub is_ahead: bool,
+    /// The view whose proposal names it, if that is why it is needed. That cut may be invalid.
+    pub proposed_in: Option<View>,
     /// Somebody who should have it.
     pub holder: Option<WitnessId>,
     since: Instant,
@@ -77,6 +79,17 @@ pub enum Name {
 
 impl Wants {
     pub fn want(&mut self, wanted: Wanted, needed: bool, holder: Option<WitnessId>, now: Instant) {
+        self.want_for(None, wanted, needed, holder, now);
+    }
+
+    pub fn want_for(
+        &mut self,
+        proposed_in: Option<View>,
+        wanted: Wanted,
+        needed: bool,
+        holder: Option<WitnessId>,
+        now: Instant,
+    ) {
         let name = match wanted {
             Wanted::Cut(digest) => Name::Cut(digest),
             Wanted::Batches { lane, head, .. } => Name::Batch(lane, head),
@@ -88,6 +101,7 @@ impl Wants {
             wanted,
             needed,
             is_ahead: false,
+            proposed_in: None,
             holder,
             since: now,
             ask_at,
@@ -105,7 +119,7 @@ impl Wants {
             if !want.is_split {
                 want.wanted = wanted;
             }
-            (want.needed, want.is_ahead) = (true, false);
+            (want.needed, want.is_ahead, want.proposed_in) = (true, false, proposed_in);
             want.holder = holder.or(want.holder);
         }
         want.lapse_at = now + LAPSE;
@@ -115,7 +129,8 @@ impl Wants {
     pub fn want_ahead(&mut self, lane: WitnessId, head: Head, now: Instant) {
         let want = self.wants.get(&Name::Batch(lane, head));
         let is_ahead = want.is_none_or(|want| !want.needed || want.is_ahead);
-        self.want(Wanted::Batches { lane, head, above: head.height - 1 }, true, None, now);
+        let wanted = Wanted::Batches { lane, head, above: head.height - 1 };
+        self.want_for(want.and_then(|want| want.proposed_in), wanted, true, None, now);
         self.wants.entry(Name::Batch(lane, head)).and_modify(|want| want.is_ahead = is_ahead);
     }
 

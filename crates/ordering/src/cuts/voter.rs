@@ -1,6 +1,6 @@
 //! Answers the engine's questions by the rules of [`super::vote`], and fetches what an answer needs.
 
-use super::{Chain, ClosedCut, Cut, TICKS_AHEAD_MAX, Verdict, judge, omitted_lane};
+use super::{Chain, ClosedCut, Cut, Room, TICKS_AHEAD_MAX, Verdict, judge, omitted_lane};
 use crate::{
     effects::{Effect, Effects},
     engine::{Question, View, first_of_term},
@@ -128,7 +128,9 @@ impl Evidence<'_> {
             }
             Verdict::Wait(missing) => {
                 if (self.is_fetching)(view) {
-                    self.lanes.want_named(missing, Some(leader), wants, now.instant);
+                    let room = |share| Room::new(founding, share, cut.closed - parent.closed).work;
+                    let room = parent.shares(founding).into_iter().map(room);
+                    self.lanes.want_proposed(missing, (view, leader), room, wants, now.instant);
                 }
                 None
             }

@@ -7,6 +7,7 @@ use super::{
 };
 use crate::{
     effects::{Effect, Effects, Entry},
+    engine::View,
     message::Wanted,
     pace::Pace,
     wants::{Name, Wants},
@@ -25,6 +26,8 @@ use std::{
 
 /// Rations grow with no message to say so, so forked lanes are looked at this often.
 const RATION_GAP: Duration = Duration::from_millis(100);
+/// The engine asks about two views at a time.
+const ROOMS_KEPT: usize = 4;
 
 /// Dereferences to the lanes, by owner.
 pub struct Lanes {
@@ -35,6 +38,9 @@ pub struct Lanes {
     /// The lanes in which there may be more to fetch.
     to_fetch: WitnessSet,
     next_ration_at: Instant,
+    /// By view and lane: how much more work is checked because the proposal names it. `None` once
+    /// that has named more than a valid cut can. No proposal uses up the room of another.
+    rooms: BTreeMap<View, Vec<Option<usize>>>,
     /// By lane: how many milliseconds this round's last closing batch took to arrive, and to be checked.
     timings: BTreeMap<WitnessId, (i64, i64)>,
     /// The medians of the last round's timings, for the operator.
@@ -53,6 +59,7 @@ impl Lanes {
             reports: Reports::new(founding.witnesses.len()),
             to_fetch: WitnessSet::default(),
             next_ration_at: Instant::default(),
+            rooms: BTreeMap::new(),
             timings: BTreeMap::new(),
             spread_ms: None,
             check_ms: None,
@@ -81,9 +88,12 @@ impl Lanes {
             return;
         }
         let want = wants.take(Name::Batch(batch.lane, batch.head), from, now);
+        let proposed_in = want.and_then(|want| want.proposed_in);
+        let has_room = proposed_in.is_none_or(|view| self.take_room(view, &batch));
         let lane = &mut self.lanes[usize::from(batch.lane)];
-        let needed = want
-            .is_some_and(|want| want.needed && (!want.is_ahead || lane.is_paid_for(&batch, now)));
+        let needed = want.is_some_and(|want| {
+            want.needed && has_room && (!want.is_ahead || lane.is_paid_for(&batch, now))
+        });
         let suspect = self.peers.is_penalized(batch.lane, Offence::FalseBatch, now);
         let is_admitted = (want.is_some() || from == batch.lane)
             && lane.admit(&batch, from, needed, suspect, now);
@@ -93,11 +103,27 @@ impl Lanes {
         {
             // If they do not come, the sender has served all that it may, so others are asked.
             let holder = (!needed).then_some(from);
-            wants.want(Wanted::Batches { lane: id, head, above }, needed, holder, now);
+            wants.want_for(
+                proposed_in,
+                Wanted::Batches { lane: id, head, above },
+                needed,
+                holder,
+                now,
+            );
         }
         if is_admitted {
             effects.push(Effect::Check(Arrival { batch, from, at: now, suspect }));
         }
+    }
+
+    /// Whether the proposal of this view can be valid with this batch too.
+    fn take_room(&mut self, view: View, batch: &Batch) -> bool {
+        let Some(rooms) = self.rooms.get_mut(&view) else { return false };
+        let id = usize::from(batch.lane);
+        if !self.lanes[id].knows(&batch.head) {
+            rooms[id] = rooms[id].and_then(|left| left.checked_sub(batch.work));
+        }
+        rooms[id].is_some()
     }
 
     /// Splits a want for a chain into one for each batch. A false link names no batch that is wanted.
@@ -270,11 +296,30 @@ impl Lanes {
         }
     }
 
-    /// Asks for those of a cut's missing batches that are not being checked already.
+    /// As [`Self::want_named`], until more has come of some lane than the work that it has `room` for.
+    pub fn want_proposed(
+        &mut self,
+        missing: Vec<Wanted>,
+        (view, leader): (View, WitnessId),
+        room: impl Iterator<Item = usize>,
+        wants: &mut Wants,
+        now: Instant,
+    ) {
+        let left = self.rooms.entry(view).or_insert_with(|| room.map(Some).collect());
+        if !left.contains(&None) {
+            self.want_named(missing, Some((view, leader)), wants, now);
+        }
+        if self.rooms.len() > ROOMS_KEPT {
+            self.rooms.pop_first();
+        }
+    }
+
+    /// Asks for those of a cut's missing batches that are not being checked already. If the cut is
+    /// not final, `proposed` has its view and its leader.
     pub fn want_named(
         &self,
         missing: Vec<Wanted>,
-        holder: Option<WitnessId>,
+        proposed: Option<(View, WitnessId)>,
         wants: &mut Wants,
         now: Instant,
     ) {
@@ -282,7 +327,8 @@ impl Lanes {
             if let Wanted::Batches { lane, head, .. } = wanted
                 && !self.lanes[usize::from(lane)].knows(&head)
             {
-                wants.want(wanted, true, holder, now);
+                let (view, leader) = proposed.unzip();
+                wants.want_for(view, wanted, true, leader, now);
                 // The leader may have counted on a fetch that the rations did not allow.
                 if self.lanes[usize::from(lane)].is_rationed() {
                     wants.hurry();
