@@ -132,7 +132,7 @@ impl Folders {
 
     /// History has a bound of its own, which takes long to reach.
     pub fn log_bytes(&self) -> u64 {
-        let history = self.log.join("history");
+        let history = files_in(&self.log).join("history");
         let others = files(&self.log).into_iter().filter(|(path, _)| !path.starts_with(&history));
         others.map(|(_, about)| about.len()).sum()
     }
@@ -210,6 +210,18 @@ mod tests {
             .flat_map(files)
             .map(|(path, _)| fs::read(path).unwrap())
             .collect()
+    }
+
+    #[test]
+    fn history_does_not_count_towards_the_log() {
+        let root = tempfile::tempdir().unwrap();
+        let folders = Folders::under(root.path(), root.path());
+        for (partition, length) in [("history", 100), ("lanes", 7)] {
+            let folder = files_in(&folders.log).join(partition);
+            fs::create_dir_all(&folder).unwrap();
+            fs::write(folder.join("0"), vec![0; length]).unwrap();
+        }
+        assert_eq!(folders.log_bytes(), 7);
     }
 
     #[test]
