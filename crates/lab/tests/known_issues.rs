@@ -157,3 +157,16 @@ fn seeds_draw_the_cheats_that_grind_and_prod() {
         assert!((0..3_000).any(|seed| sim::draw(seed).contains(cheat)), "no seed draws {cheat}");
     }
 }
+
+/// The miss is half a second, so the next seeds are tried too. Known issue N-lead-3.
+#[test]
+#[should_panic(expected = "a lost log is readmitted too late")]
+fn lost_logs_beside_a_wait_for_vouches_are_readmitted_in_time_on_far_links() {
+    let mut workload = read("lost-logs-wait-for-vouches-on-far-links");
+    for _ in 0..10 {
+        let Judged { report, .. } = judge(&workload);
+        let is_late = report.vouches > 0 && report.recoveries.iter().any(|it| it.overdue);
+        assert!(!is_late, "a lost log is readmitted too late\n{report}");
+        workload.seed += 1;
+    }
+}
