@@ -20,7 +20,7 @@ The wasted batches are in memory too. Beyond their bound, cheats can make an hon
 
 **Attack.** A second reader broke the first fix twice in unit tests. A cheat let a bid that repeats its parent become final, which drops nothing but begins the count of terms anew, and so filled the log as before. Hence the bound in bytes, whose test begins with most of it used up.
 And a peer's claims outlived its restart, so a bid named a batch that this voter lacked and would not fetch. A whole report now replaces the claims in all lanes.
-In simulation, twelve kinds of cheats stayed through 24 halts of 96 s, in which one witness got no batches and all votes to notarize or to finalize were lost. In the eight that were counted, about 40 terms failed. Each world was on the clock within 4 s of the end.
+In simulation, twelve kinds of cheats stayed through 24 halts of 96 s, in which one witness got no batches and all votes to notarize or to finalize were lost. In the eight that were counted, about 40 terms failed. Each world was on the clock within 4 s of the end. So were 12 more with the bound on waste set to nothing, which shut lanes out in four of them.
 
 **Tests.** In `crates/ordering/src/orderer/cheats.rs`: `a_cheat_whose_bids_name_ever_new_branches_does_not_fill_the_log_in_a_halt`, `a_league_that_forks_its_lanes_does_not_fill_the_log_in_a_halt`
 and `after_very_many_failed_terms_a_bid_needs_no_fetch_and_a_final_view_lets_voters_fetch_again`, with `nor_does_one_that_makes_a_view_final_in_each_of_its_terms` and `after_very_many_failed_terms_a_bid_does_not_count_on_a_claim_from_before_a_restart`.
