@@ -364,7 +364,7 @@ impl Waiting {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use hollowmere_protocol::SecretKey;
+    use hollowmere_protocol::keys::SecretKey;
     use hollowmere_testing::Deed;
 
     #[test]
@@ -379,7 +379,7 @@ mod tests {
         for _ in 0..3 {
             sent.iter().for_each(|it| pending.handle_refusal(it.id(), Reason::OverAllowance, now));
             assert!(pending.release(now, |_| true).is_empty());
-            now += tick;
+            now = now + tick;
             pending.handle_tick(Arrival {
                 now,
                 since_last: tick,
