@@ -132,6 +132,15 @@ fn the_only_holder_of_a_tick_is_asked_soon_after_a_heal() {
     play("the-only-holder-waits-behind-a-dead-cheat");
 }
 
+/// About one seed in 24 was overdue. That workload's own no longer is without the fix, but this one is.
+#[test]
+fn so_is_that_of_another_seed() {
+    let workload =
+        Workload { seed: 5_000_177, ..read("the-only-holder-waits-behind-a-dead-cheat") };
+    let Judged { report, .. } = judge(&workload);
+    assert!(report.recoveries.iter().all(|it| !it.overdue), "{report}");
+}
+
 /// Four seeds in five failed.
 #[test]
 fn players_who_end_a_halt_at_two_gateways_are_back_within_ten_seconds() {
@@ -146,5 +155,18 @@ fn players_who_end_a_halt_at_two_gateways_are_back_within_ten_seconds() {
 fn seeds_draw_the_cheats_that_grind_and_prod() {
     for cheat in ["grind", "prod"] {
         assert!((0..3_000).any(|seed| sim::draw(seed).contains(cheat)), "no seed draws {cheat}");
+    }
+}
+
+/// The miss is half a second, so the next seeds are tried too. Known issue N-lead-3.
+#[test]
+#[should_panic(expected = "a lost log is readmitted too late")]
+fn lost_logs_beside_a_wait_for_vouches_are_readmitted_in_time_on_far_links() {
+    let mut workload = read("lost-logs-wait-for-vouches-on-far-links");
+    for _ in 0..10 {
+        let Judged { report, .. } = judge(&workload);
+        let is_late = report.vouches > 0 && report.recoveries.iter().any(|it| it.overdue);
+        assert!(!is_late, "a lost log is readmitted too late\n{report}");
+        workload.seed += 1;
     }
 }

@@ -7,6 +7,7 @@ use super::{
 };
 use crate::{
     effects::{Effect, Effects, Entry},
+    engine::View,
     message::Wanted,
     pace::Pace,
     wants::{Name, Wants},
@@ -25,6 +26,13 @@ use std::{
 
 /// Rations grow with no message to say so, so forked lanes are looked at this often.
 const RATION_GAP: Duration = Duration::from_millis(100);
+/// What all lanes may waste of the 2 GB that the guide gives the log. While ticks are certified on time,
+/// the log's start moves on before cheats can send so much.
+pub const WASTED_BYTES_MAX: usize = 1_500_000_000;
+/// What one lane may waste in any case: the backlog that an honest owner leaves behind at a restart.
+const LANE_WASTED_BYTES_FREE: usize = BATCHES_MAX * Batch::BYTES_MAX;
+/// The engine asks about two views at a time.
+const ROOMS_KEPT: usize = 4;
 
 /// Dereferences to the lanes, by owner.
 pub struct Lanes {
@@ -35,6 +43,9 @@ pub struct Lanes {
     /// The lanes in which there may be more to fetch.
     to_fetch: WitnessSet,
     next_ration_at: Instant,
+    /// By view and lane: how much more work is checked because the proposal names it. `None` once
+    /// that has named more than a valid cut can. No proposal uses up the room of another.
+    rooms: BTreeMap<View, Vec<Option<usize>>>,
     /// By lane: how many milliseconds this round's last closing batch took to arrive, and to be checked.
     timings: BTreeMap<WitnessId, (i64, i64)>,
     /// The medians of the last round's timings, for the operator.
@@ -53,6 +64,7 @@ impl Lanes {
             reports: Reports::new(founding.witnesses.len()),
             to_fetch: WitnessSet::default(),
             next_ration_at: Instant::default(),
+            rooms: BTreeMap::new(),
             timings: BTreeMap::new(),
             spread_ms: None,
             check_ms: None,
@@ -77,13 +89,18 @@ impl Lanes {
         let Some(batch) = Batch::parse(bytes, &self.founding).map(Arc::new) else {
             return self.blame(from, now);
         };
-        if from != batch.lane && self.peers.is_penalized(from, Offence::FalseBatch, now) {
+        if from != batch.lane && self.peers.is_penalized(from, Offence::FalseBatch, now)
+            || !self.has_room_for(&batch)
+        {
             return;
         }
         let want = wants.take(Name::Batch(batch.lane, batch.head), from, now);
+        let proposed_in = want.and_then(|want| want.proposed_in);
+        let has_room = proposed_in.is_none_or(|view| self.take_room(view, &batch));
         let lane = &mut self.lanes[usize::from(batch.lane)];
-        let needed = want
-            .is_some_and(|want| want.needed && (!want.is_ahead || lane.is_paid_for(&batch, now)));
+        let needed = want.is_some_and(|want| {
+            want.needed && has_room && (!want.is_ahead || lane.is_paid_for(&batch, now))
+        });
         let suspect = self.peers.is_penalized(batch.lane, Offence::FalseBatch, now);
         let is_admitted = (want.is_some() || from == batch.lane)
             && lane.admit(&batch, from, needed, suspect, now);
@@ -93,11 +110,36 @@ impl Lanes {
         {
             // If they do not come, the sender has served all that it may, so others are asked.
             let holder = (!needed).then_some(from);
-            wants.want(Wanted::Batches { lane: id, head, above }, needed, holder, now);
+            wants.want_for(
+                proposed_in,
+                Wanted::Batches { lane: id, head, above },
+                needed,
+                holder,
+                now,
+            );
         }
         if is_admitted {
             effects.push(Effect::Check(Arrival { batch, from, at: now, suspect }));
         }
+    }
+
+    /// Only certified ticks shorten the log, and cheats whom the quorum needs decide how seldom those come.
+    /// So once too much is wasted, a wasteful lane gets in only what a final cut may need.
+    fn has_room_for(&self, batch: &Batch) -> bool {
+        let lane = &self.lanes[usize::from(batch.lane)];
+        batch.head.height <= lane.final_head().height
+            || lane.wasted_bytes() <= LANE_WASTED_BYTES_FREE
+            || self.lanes.iter().map(Lane::wasted_bytes).sum::<usize>() <= WASTED_BYTES_MAX
+    }
+
+    /// Whether the proposal of this view can be valid with this batch too.
+    fn take_room(&mut self, view: View, batch: &Batch) -> bool {
+        let Some(rooms) = self.rooms.get_mut(&view) else { return false };
+        let id = usize::from(batch.lane);
+        if !self.lanes[id].knows(&batch.head) {
+            rooms[id] = rooms[id].and_then(|left| left.checked_sub(batch.work));
+        }
+        rooms[id].is_some()
     }
 
     /// Splits a want for a chain into one for each batch. A false link names no batch that is wanted.
@@ -164,6 +206,11 @@ impl Lanes {
         report: Vec<(WitnessId, Vec<Claim>)>,
         now: Instant,
     ) {
+        // A whole report also replaces the claims in the lanes that it leaves out: a restart forgets them.
+        let mut listed = BTreeMap::from_iter(report.into_iter().take(self.lanes.len()));
+        let report =
+            self.founding.witness_ids().map(|id| (id, listed.remove(&id).unwrap_or_default()));
+        let report = report.collect();
         self.read_report(from, report, now, |it, claims| it.handle_report(from, claims, now));
     }
 
@@ -270,11 +317,30 @@ impl Lanes {
         }
     }
 
-    /// Asks for those of a cut's missing batches that are not being checked already.
+    /// As [`Self::want_named`], until more has come of some lane than the work that it has `room` for.
+    pub fn want_proposed(
+        &mut self,
+        missing: Vec<Wanted>,
+        (view, leader): (View, WitnessId),
+        room: impl Iterator<Item = usize>,
+        wants: &mut Wants,
+        now: Instant,
+    ) {
+        let left = self.rooms.entry(view).or_insert_with(|| room.map(Some).collect());
+        if !left.contains(&None) {
+            self.want_named(missing, Some((view, leader)), wants, now);
+        }
+        if self.rooms.len() > ROOMS_KEPT {
+            self.rooms.pop_first();
+        }
+    }
+
+    /// Asks for those of a cut's missing batches that are not being checked already. If the cut is
+    /// not final, `proposed` has its view and its leader.
     pub fn want_named(
         &self,
         missing: Vec<Wanted>,
-        holder: Option<WitnessId>,
+        proposed: Option<(View, WitnessId)>,
         wants: &mut Wants,
         now: Instant,
     ) {
@@ -282,7 +348,8 @@ impl Lanes {
             if let Wanted::Batches { lane, head, .. } = wanted
                 && !self.lanes[usize::from(lane)].knows(&head)
             {
-                wants.want(wanted, true, holder, now);
+                let (view, leader) = proposed.unzip();
+                wants.want_for(view, wanted, true, leader, now);
                 // The leader may have counted on a fetch that the rations did not allow.
                 if self.lanes[usize::from(lane)].is_rationed() {
                     wants.hurry();
