@@ -130,6 +130,16 @@ async fn a_state_that_cannot_be_read_is_replaced_while_the_world_goes_on() {
     world.start_all().await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_is_one_whose_witness_the_quorum_needs() {
+    let mut world = stopped_world(0).await;
+    let _ = hide_checkpoint(&world, 0);
+    (0..3).for_each(|id| world.start(id));
+    for id in 0..3 {
+        world.recovers(id).await;
+    }
+}
+
 fn shell(world: &World, id: usize, script: &str) {
     let mut shell = Command::new("sh");
     shell.args(["-c", script]).current_dir(&world.nodes[id].folder);

@@ -141,7 +141,9 @@ impl Health {
             let splits: Vec<_> =
                 splits.filter(|it| !it.sides.is_empty() && it.in_force_at(now)).collect();
             let is_split = !self.can_vouch(now, &splits);
-            if self.is_quorum_up(now, &splits) || !is_split && !self.lacks_a_signer(now) {
+            let could_certify =
+                !self.lacks_a_signer(now) || self.is_quorum_beside(now, &splits, cannot_sign);
+            if self.is_quorum_up(now, &splits) || !is_split && could_certify {
                 quorum_ms = Some(now);
             }
             let held_ms = Vec::from_iter(self.faults.iter().map(|(fault, _)| {
@@ -167,16 +169,8 @@ impl Health {
         }
     }
 
-    /// Whether a witness runs that signs no true hash. Other cheats may well sign.
     fn lacks_a_signer(&self, at_ms: u64) -> bool {
-        self.faults.iter().filter(|(fault, _)| fault.in_force_at(at_ms)).any(|(fault, _)| {
-            matches!(
-                fault.harm,
-                Harm::Byzantine { how: Cheat::WrongHash }
-                    | Harm::DiskFull
-                    | Harm::Diverge { bad_build: true }
-            )
-        })
+        self.faults.iter().any(|(fault, _)| fault.in_force_at(at_ms) && cannot_sign(&fault.harm))
     }
 
     /// Whether a quorum can certify ticks without those who wait for their memory, or else the lab
@@ -190,13 +184,23 @@ impl Health {
     /// One that cheats, cannot write or miscalculates is no more up than one that is dead: the world
     /// may not move with it.
     fn is_quorum_up(&self, at_ms: u64, splits: &[&Injected]) -> bool {
+        self.is_quorum_beside(at_ms, splits, |_| true)
+    }
+
+    /// Of those who cheat, cannot write or miscalculate, only the ones that `is_out` names are not up.
+    fn is_quorum_beside(
+        &self,
+        at_ms: u64,
+        splits: &[&Injected],
+        is_out: fn(&Harm) -> bool,
+    ) -> bool {
         let stops = |(fault, over_ms): &&(Injected, u64)| match fault.harm {
             _ if forgets(fault) => (fault.started_ms..*over_ms).contains(&at_ms),
             Harm::Pause => fault.in_force_at(at_ms),
             // These two vote and attest as honest witnesses do.
             Harm::Byzantine { how: Cheat::LieToClients | Cheat::BadSnapshot } => false,
             Harm::Byzantine { .. } | Harm::DiskFull | Harm::Diverge { bad_build: true } => {
-                self.waits_for_lost_logs && fault.in_force_at(at_ms)
+                self.waits_for_lost_logs && fault.in_force_at(at_ms) && is_out(&fault.harm)
             }
             ref harm => harm.kills() && fault.in_force_at(at_ms),
         };
@@ -331,6 +335,16 @@ impl Health {
             })
             .min()
     }
+}
+
+/// Whether such a witness runs and signs no true hash. Other cheats may well sign.
+fn cannot_sign(harm: &Harm) -> bool {
+    matches!(
+        harm,
+        Harm::Byzantine { how: Cheat::WrongHash }
+            | Harm::DiskFull
+            | Harm::Diverge { bad_build: true }
+    )
 }
 
 fn forgets(fault: &Injected) -> bool {

@@ -257,4 +257,17 @@ fn a_newcomers_last_10_s_wait_only_while_the_old_committee_cannot_certify_its_la
     assert_eq!(due_ms("[0, 1]", 125, 29), 164_000, "the dispute leaves it 10 s");
     assert_eq!(due_ms("[0, 1]", 131, 100), 164_000, "the old committee had finished");
     assert_eq!(due_ms("[0]", 125, 100), 164_000, "the old committee has a quorum");
+
+    let mixed = workload(
+        "{ at_s = 5, do = 'replace', who = { ids = [2] } },
+        { at_s = 125, for_s = 100, do = 'byzantine', how = 'censor', who = { ids = [0] } },
+        { at_s = 125, for_s = 100, do = 'byzantine', how = 'wrong_hash', who = { ids = [1] } }",
+    );
+    let mut schedule = run(&mixed, 225);
+    schedule.log.faults[0].ended_ms = Some(130_000);
+    assert_eq!(
+        Health::new(&mixed, schedule.log()).recoveries()[0].due_ms,
+        164_000,
+        "five can sign"
+    );
 }
