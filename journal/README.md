@@ -148,7 +148,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [T5](bugs/T5-lost-packets.md) | with a bare quorum, lost packets make ticks late | partly fixed |
 | [T6](bugs/T6-starved-voters.md) | leaders that starved voters made ticks late | fixed |
 | [T7](bugs/T7-spoiled-terms.md) | leaders that spoil their terms make ticks late | open |
-| [T8](bugs/T8-slow-recoveries.md) | recoveries miss their allowance | open |
+| [T8](bugs/T8-slow-recoveries.md) | recoveries miss their allowance | partly fixed |
 | [T9](bugs/T9-clocks-ahead.md) | after a quorum's clocks were ahead, the world stands still | partly fixed |
 | [T10](bugs/T10-after-a-hand-over.md) | after a hand-over, honest answers counted as false, and advice was stale | fixed |
 | [T11](bugs/T11-eased-tests.md) | some tests were eased after a failure, or pass only with their seed | partly fixed |
@@ -167,9 +167,46 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [N12](bugs/N12-no-vouch-beside-an-empty-seat.md) | the lab's operator does not vouch beside a seat that was never filled | fixed |
 | [N13](bugs/N13-retired-witness-served-no-history.md) | a retired witness served no history | fixed |
 | [N14](bugs/N14-an-action-dropped-over-the-allowance.md) | an action that a tick dropped as over the allowance was not sent again | fixed |
-| [N15](bugs/N15-lost-request-keeps-the-only-holder-out.md) | a lost request kept the only holder of a tick from being asked for 30 s | partly fixed |
+| [N15](bugs/N15-lost-request-keeps-the-only-holder-out.md) | a lost request kept the only holder of a tick from being asked for 30 s | fixed |
 | [N16](bugs/N16-leavers-log-never-archived.md) | a leaver's newest ticks never reached its archive | fixed |
-| [N17](bugs/N17-copied-files-unnoticed.md) | holes in history stayed for minutes, although the ticks were at hand | partly fixed |
-| [N18](bugs/N18-slow-at-two-gateways.md) | players who ended a halt at two gateways stayed behind for over 10 s | partly fixed |
-| [N19](bugs/N19-slow-end-of-a-dispute.md) | the end of a dispute waited for the next repeat of the reports | partly fixed |
-| [N20](bugs/N20-live-without-a-tick.md) | the TypeScript client said `live` after 12 s without a tick | partly fixed |
+| [N17](bugs/N17-copied-files-unnoticed.md) | holes in history stayed for minutes, and a leaver could be told that the only sound copy may go | fixed |
+| [N18](bugs/N18-slow-at-two-gateways.md) | players who ended a halt at two gateways stayed behind for over 10 s | fixed |
+| [N19](bugs/N19-slow-end-of-a-dispute.md) | the end of a dispute waited for the next repeat of the reports | fixed |
+| [N20](bugs/N20-live-without-a-tick.md) | the TypeScript client said `live` after 10 s without a tick | fixed |
+| [N21](bugs/N21-errors-read-as-absence.md) | an error, or a name, was taken for an answer about a file | fixed |
+| [N22](bugs/N22-damaged-segment-never-mended.md) | a damaged segment was never mended from a leaver | fixed |
+| [N23](bugs/N23-unreadable-state-overwritten.md) | a world's last state was overwritten because it could not be read for a moment | fixed |
+| [N24](bugs/N24-consent-without-effect-released-votes.md) | a consent that had no effect let held votes leave | fixed |
+| [N25](bugs/N25-status-advised-only-a-vouch.md) | the status did not say when vouches are not enough | fixed |
+| [N26](bugs/N26-halt-hidden-by-a-cheat.md) | the lab took a halt behind a cheat for a running world | fixed |
+| [N27](bugs/N27-waiting-newcomer-not-named.md) | nobody named a newcomer that waited for a vouch | fixed |
+| [N28](bugs/N28-held-vote-left-after-restart.md) | a vote that was held back left after a restart, against one that its key had forgotten | fixed |
+| [N29](bugs/N29-lost-log-answered-probes-early.md) | a witness with a lost log could help to a lease on a stale tick | fixed |
+| [N30](bugs/N30-old-disk-unnoticed-after-hand-over.md) | just after a hand-over, a forgotten attestation did not make the new epoch's log old | fixed |
+| [N31](bugs/N31-full-disk-ignored-its-mark.md) | a witness with a full disk called its log whole, though its mark was ahead | fixed |
+| [N32](bugs/N32-unknown-cuts-were-free.md) | requests for unknown cuts could fill the ordering thread | fixed |
+| [N33](bugs/N33-losing-branches-kept.md) | a cheating leader could fill the logs of a third of the honest witnesses | fixed |
+| [N34](bugs/N34-logs-fill-in-a-halt.md) | in a halt, cheats could fill every witness's log and memory with batches | fixed |
+| [N35](bugs/N35-a-leaver-starves-its-newcomer.md) | from the second hand-over on, a leaver could keep its newcomer from catching up | fixed |
+| [N36](bugs/N36-checks-for-an-invalid-cut.md) | a cheating leader gets more signatures checked than the protocol states | partly fixed |
+| [N37](bugs/N37-floods-of-claims.md) | cheats' claims could keep the ordering thread busy | fixed |
+| [N38](bugs/N38-holders-believed-any-url.md) | `holders` took whoever answered at a URL for a witness | fixed |
+| [N39](bugs/N39-lost-behind-a-follower.md) | a follower's players lost what a dying source had admitted | fixed |
+| [N40](bugs/N40-join-removed-an-owners-key.md) | `join` removed the last copy of an owner's key | fixed |
+| [N41](bugs/N41-false-exit-statuses.md) | players' commands exited with 0 when they had not succeeded | fixed |
+| [N42](bugs/N42-paths-fill-the-storage.md) | links could still fill the page's storage | fixed |
+| [N43](bugs/N43-cookies-lock-python-out.md) | one witness's cookies could lock the Python client out of the others | fixed |
+| [N44](bugs/N44-chain-lost-in-silence.md) | the Python client failed to keep its chain, and said nothing | fixed |
+| [N45](bugs/N45-one-url-stopped-all-votes.md) | one witness's unsound URL kept every operator from voting | fixed |
+| [N46](bugs/N46-the-repair-of-bad-memory-panicked.md) | the repair of a divergence from bad memory ended in a panic | fixed |
+| [N47](bugs/N47-another-citizens-order-cancelled.md) | the page could cancel the order of a citizen who was just chosen | fixed |
+| [N48](bugs/N48-root-left-folders-behind.md) | `doctor` as root left folders that the service could not use | fixed |
+| [N49](bugs/N49-python-kept-cancelled-actions.md) | the Python client kept some cancelled actions for ever | fixed |
+| [N50](bugs/N50-stays-with-a-cut-off-witness.md) | a client that had spent its connections stayed with a witness that was cut off | fixed |
+| [N51](bugs/N51-a-short-skip.md) | a client skipped ticks although it was fewer than 16 behind | fixed |
+| [N52](bugs/N52-signed-too-far-behind.md) | an action that is signed while its client is over 96 ticks behind expires | partly fixed |
+| [N53](bugs/N53-a-cheat-shakes-off-rivals.md) | a cheat kept a client behind the world with well-timed ticks from history | fixed |
+| [N54](bugs/N54-spent-allowance-slows-a-client.md) | a spent allowance slowed a client for seconds after a halt | fixed |
+| [N55](bugs/N55-slow-download-after-a-storm.md) | after lost messages, a download took up to 22 s to go on | fixed |
+| [N56](bugs/N56-history-counted-as-log.md) | a trial took history that was filling its bound for a log without one | fixed |
+| [N57](bugs/N57-late-readmission-on-far-links.md) | on far links, lost logs beside a wait for vouches are readmitted late | open |

@@ -17,7 +17,7 @@ The check runs beside the scrub, and its stamps are saved in the log folder, one
 An answer may take 2 s. If a listing takes longer, the one before it answers, so in a huge archive the word is up to four listings old. The log folder gains 40 bytes for each chapter, and 48 for each segment of one that is not full.
 A `chown`, a hard link or a move to another disk changes stamps, so those files are checked again, as are those of a run's last ten minutes. Rot changes no stamp: only the scrub or a read finds it, as before.
 
-**Attack.** The plot `bad_copies_beside_a_leaver` spoils a checked file in five ways, and `holders` waited each time until enough disks had the tick again. It also showed that [a damaged segment was never mended from the leaver](N-attack-archive-1-damaged-segment-never-mended.md).
+**Attack.** The plot `bad_copies_beside_a_leaver` spoils a checked file in five ways, and `holders` waited each time until enough disks had the tick again. It also showed that [a damaged segment was never mended from the leaver](N22-damaged-segment-never-mended.md).
 By reading: a file under `inputs/` is safe from `holders`, since its tick is a hole for every honest witness. Rot that was found is forgotten if the witness is killed before it has mended the file, set it aside or saved its proofs; the next read or scrub finds it again.
 
 **Tests.** `a_leaver_is_not_told_of_ticks_whose_proven_segment_was_overwritten_with_half_a_copy`, `a_proven_file_counts_no_more_the_moment_that_it_is_removed_replaced_or_written_to`, `a_copy_is_synced_before_it_counts`,

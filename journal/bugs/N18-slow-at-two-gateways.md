@@ -15,7 +15,7 @@ With all players at two of seven gateways, four seeds in five had failed. Now 8 
 
 **Cost.** One more connection for a player who is behind after a halt. Where every gateway is slow to clear its backlog, that is a second stream for about a second, which helps nobody. This was measured only in the simulator.
 
-**Attack.** A second reader found that a cheat could use the closing of such a link to [shake off every rival](N-attack-clients-1-a-cheat-shakes-off-rivals.md), which is fixed. By reading, no order of ticks with and without surroundings makes an honest link look like a liar.
+**Attack.** A second reader found that a cheat could use the closing of such a link to [shake off every rival](N53-a-cheat-shakes-off-rivals.md), which is fixed. By reading, no order of ticks with and without surroundings makes an honest link look like a liar.
 
 **Tests.** `players_who_end_a_halt_at_two_gateways_are_back_within_ten_seconds` in `crates/lab/tests/known_issues.rs`.
 `the_end_of_a_halt_lets_players_leave…` and `a_rival_that_has_surroundings…` in `crates/gateway/tests/failover.rs`, with their likes in `web/test/budget.test.ts`, `web/test/client.test.ts` and `python/tests/test_links.py`.

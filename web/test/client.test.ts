@@ -381,7 +381,7 @@ test("closing rejects an action that waits for us to catch up", async () => {
   await expect(pending).rejects.toThrow("closed");
 });
 
-// Known issue N-clients-3.
+// Known issue N52.
 test.fails("an action has its life before it though we stay over 96 ticks behind for 7 s", async () => {
   await play();
   for (let i = 0; i < 100; i++) script.certify();

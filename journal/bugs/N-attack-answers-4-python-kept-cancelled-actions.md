@@ -1,13 +1,0 @@
-# N-attack-answers-4: the Python client kept some cancelled actions for ever
-
-**Fixed.** An action leaves the list of those that wait once its expiry has passed.
-
-**How it showed.** Found by reading, and then in a test. If an `act` was cancelled, as by a timeout, and the stream skipped a part of the action's life, the action stayed in memory, and every later tick looked at it.
-
-**Cause.** After a skip the stream cannot prove an expiry. Only `act` asks for that proof over HTTP, and only a proof took an action off the list.
-
-**Fix.** The list keeps no action beyond its expiry. An `act` that still waits holds its own, and asks for the proof as before.
-
-**Cost.** None.
-
-**Tests.** `test_an_action_whose_expiry_the_stream_cannot_prove_is_not_kept_for_ever` in `python/tests/test_pending.py`.

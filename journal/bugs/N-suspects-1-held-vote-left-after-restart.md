@@ -1,14 +1,0 @@
-# N-suspects-1: a vote that was held back left after a restart, against one that its key had forgotten
-
-**Fixed.**
-
-**How it showed.** By reading, and then in a unit test with the real engine. A restored witness has forgotten a vote to finalize, which only an absent peer has heard. Admitted beside sure peers, it votes to nullify that view, and the vote is logged and held.
-The absent peer returns, and the witness restarts. It is shown its forgotten vote, and sends the other all the same. With 22 such keys two cuts could become final, though nobody cheats. No run went as far as that.
-
-**Cause.** Votes were not held once everybody had answered, since all forgotten votes are then known and kept to. But a shown vote was ignored if the log had another in its place, and the engine repeats what the log has.
-
-**Fix.** A shown vote is compared with those in the log. If the key signed it and it contradicts one in an open view, a log that is not sure holds its votes, whoever has answered. A vote to nullify counts against any to finalize in the rest of its term.
-
-**Cost.** With fewer than 22 sure peers such a witness is `unsure` until that many are vouched for, or a consent names the newest tick. That also meets a key that has cheated or had a twin, if it reboots in a halt.
-
-**Tests.** `a_held_vote_that_contradicts_a_forgotten_one_is_still_held_after_a_restart` in `crates/ordering/src/rejoin.rs`.

@@ -1,0 +1,19 @@
+# N23: a world's last state was overwritten because it could not be read for a moment
+
+**Fixed.**
+
+**How it showed.** By reading, and then on real processes. One witness of four lost its log and its archive, and the others lost everything, as in [N7](N7-last-state-overwritten.md).
+The newest checkpoint of the one state could not be opened for ten seconds. After that its folder held tick 0, where it had held tick 209.
+
+**Cause.** A failed read of a checkpoint counted as damage. A damaged state is not kept, so the witness made the first state again, over the sound one.
+
+**Fix.** The store remembers a failed read. If the state is not whole then, the node writes nothing to it, and opens it again every 5 s.
+It counts as damaged only once the node knows a certificate for a tick that was not yet due at its start: a quorum then has a later state. So in a running world a bad sector still needs no operator.
+It also counts as damaged if the log has history, and more than a third of the peers have saved a tick that is less than 128 before its end.
+
+**Cost.** In a halted world whose peers have saved no such tick, or if its log is lost too, such a node stays `opening`, and serves no history, until the read works or its operator moves the state folder aside. In a running one it starts 5 s later, or once the world has caught up with the clock.
+A state whose bytes are read and are wrong is replaced at once, as before.
+
+**Attack.** A second reader saw that the first rule alone halted a quorum which needed that witness, where it had downloaded before. Hence the second, which trusts the log's end: beside a restored log it can still let a later state go, if every other signer of that has lost it too.
+
+**Tests.** `the_last_state_of_a_world_is_not_overwritten_while_it_cannot_be_read`, `a_state_that_cannot_be_read_is_replaced_while_the_world_goes_on` and `so_is_one_whose_witness_the_quorum_needs`.

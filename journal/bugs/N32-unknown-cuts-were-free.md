@@ -1,0 +1,13 @@
+# N32: requests for unknown cuts could fill the ordering thread
+
+**Fixed.** No late tick was shown.
+
+**How it showed.** By reading and timing. A `Want` for 256 unknown cuts took 169 µs, so 21 cheats could keep the thread busy with 50 MB/s. In a test one peer got 1.1 million searches in a second.
+
+**Cause.** A search goes through all cuts that peers have offered. One that found nothing was charged as one byte of the peer's budget.
+
+**Fix.** It is charged as 256 bytes, which leaves each of 63 peers some 3,600 a second. Beyond its budget nothing is searched.
+
+**Cost.** An honest peer that asks for a cut that is not there pays a twelfth of what the cut would have cost.
+
+**Tests.** `a_peer_gets_only_a_few_thousand_unknown_cuts_looked_for_in_a_second` in `crates/ordering/src/serving.rs`.
