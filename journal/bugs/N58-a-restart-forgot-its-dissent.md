@@ -1,0 +1,14 @@
+# N58: a restarted witness waited out a view that its own earlier vote had doomed
+
+**Fixed.**
+
+**How it showed.** With other fixes merged, the regression `proposal-takes-three-hops-after-a-halt` recovered 1.3 s late. A leader had lost power before its proposal was synced, and made another for the same view.
+One witness had voted for the first before its own restart, and a cheat voted to nullify. So the view could get no quorum, and yet it ran for 5 s.
+
+**Cause.** A witness gives a view up once more than a third have dissented. After a start the pacemaker chose the new proposal, while the engine rightly kept to its journal and did not vote again. Nobody counted that witness as a dissenter, not even itself.
+
+**Fix.** As its engine starts, a witness counts the votes to notarize in its journal beside those of its peers.
+
+**Cost.** None was measured.
+
+**Tests.** `a_vote_from_before_the_start_counts_against_another_proposal_for_its_view` in `crates/ordering/src/rejoin.rs`. The workload shows the bug only with the schedule of c1baa8d.
