@@ -7,8 +7,9 @@ One witness had voted for the first before its own restart, and a cheat voted to
 
 **Cause.** A witness gives a view up once more than a third have dissented. After a start the pacemaker chose the new proposal, while the engine rightly kept to its journal and did not vote again. Nobody counted that witness as a dissenter, not even itself.
 
-**Fix.** As its engine starts, a witness counts the votes to notarize in its journal beside those of its peers.
+**Fix.** As its engine starts, a witness counts the votes to notarize in its journal beside those of its peers. Its own dissent dooms a view of a bare quorum, as a peer's does.
+With that alone added to c1baa8d, the term ends after 1 s and no recovery is overdue.
 
 **Cost.** None was measured.
 
-**Tests.** `a_vote_from_before_the_start_counts_against_another_proposal_for_its_view` in `crates/ordering/src/rejoin.rs`. The workload shows the bug only with the schedule of c1baa8d.
+**Tests.** `a_vote_from_before_the_start_counts_against_another_proposal_for_its_view` in `crates/ordering/src/rejoin.rs`. The workload shows the bug only with the schedule of c1baa8d, so the rule for a bare quorum has no test of its own.
