@@ -14,4 +14,6 @@ A file keeps its name if it cannot be read, has changed during the attempt, or h
 **Cost.** A gap that nobody can fill takes 20 s to give up, where it took 10 s. The files that are set aside stay until the operator removes them.
 A copy that stalls for that long is set aside too, and must be made again. A file that keeps its name still counts as damaged and not as a hole, and only a copy that overwrites it can replace it.
 
+**Attack.** A second reader only read it: setting aside merely renames, and a segment's own name is overwritten only by a whole, certified one.
+
 **Tests.** `a_damaged_segment_that_no_peer_mends_is_mended_from_a_leaver`, `what_a_damaged_segment_lacks_is_a_hole_which_a_copy_that_overwrites_nothing_fills`, `a_segment_that_is_still_being_copied_keeps_its_name`, and the plot.

@@ -11,4 +11,6 @@ The absent peer returns, and the witness restarts. It is shown its forgotten vot
 
 **Cost.** With fewer than 22 sure peers such a witness is `unsure` until that many are vouched for, or a consent names the newest tick. That also meets a key that has cheated or had a twin, if it reboots in a halt.
 
+**Attack.** By reading, a second reader found that the contradicting vote still leaves if a consent admitted the witness beside fewer than 22 sure peers. That is one vote too many, of the kind that a consent risks. No fork was shown.
+
 **Tests.** `a_held_vote_that_contradicts_a_forgotten_one_is_still_held_after_a_restart` in `crates/ordering/src/rejoin.rs`.

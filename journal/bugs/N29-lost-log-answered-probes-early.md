@@ -11,4 +11,6 @@ With 21 cheats and 21 witnesses that missed the tick, that makes a lease on a ti
 
 **Cost.** It begins to answer probes one roll call later at most, where those peers answer.
 
+**Attack.** A second reader only read it, and found nothing.
+
 **Tests.** `a_lost_log_answers_no_probe_before_its_roll_call_has_shown_what_is_final` in `crates/witness/src/replica/tests.rs`, and `it_is_informed_by_43_peers_with_logs_or_by_everybody` in `crates/ordering/src/admission.rs`.

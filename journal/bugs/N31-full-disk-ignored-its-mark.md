@@ -11,4 +11,6 @@ If the other signers of a tick were restored and rebooted, its mark is all that 
 
 **Cost.** Whoever must hear everybody waits until that witness has room on its disk, or for a consent that does without it.
 
+**Attack.** A second reader only read it, and found nothing.
+
 **Tests.** `a_witness_whose_disk_is_full_answers_by_its_mark_too` in `crates/ordering/src/rejoin.rs`, and `a_witness_whose_disk_is_full_gives_a_flood_of_roll_calls_ten_answers_a_second` in `crates/witness/src/driver/signing.rs`.

@@ -14,5 +14,7 @@ Nothing was built against that. A voter cannot tell this cut from one that will 
 
 **Cost.** A voter may now let the view of a cut that is far over its share time out, where it refused the cut.
 
+**Attack.** A second reader only read it: a final cut's batches always have room, and a notarized one needs none.
+
 **Tests.** In `crates/ordering/src/orderer/cheats.rs`: `a_leaders_invalid_cut_gets_no_more_checked_than_the_protocol_states` and `an_invalid_cut_gets_only_its_room_checked_and_takes_none_from_the_next`.
 `a_leaders_valid_cut_gets_no_more_checked_than_the_protocol_states` is expected to fail.

@@ -1,6 +1,6 @@
 # N46: the repair of a divergence from bad memory ended in a panic
 
-**Fixed.** A diverged node no longer trusts anything that it has derived from its records.
+**Fixed.** A diverged node derives its records' hashes and its scenes anew.
 
 **How it showed.** One bit of a citizen's name was flipped in the memory of a running witness, and of a follower. At that citizen's next action each logged a divergence, as the guide says.
 But in place of repairing its state it exited with status 70, and waited for an operator. It signed nothing wrong.
@@ -12,5 +12,7 @@ And a bad record that no tick had rewritten kept its old hash, so the repair wou
 
 **Cost.** A repair begins later by that much work, which every start also does. It was not measured on a large state.
 A flipped bit can still fail an assertion before any hash differs. The node then stops, as after a bug.
+
+**Attack.** A second reader only read it. The inner nodes of the tree are not made anew, and what a flipped bit there does was not traced.
 
 **Tests.** `a_flipped_bit_of_a_name_in_memory_is_repaired_whether_or_not_its_citizen_acts` in `crates/witness/src/snapshot/tests.rs`.

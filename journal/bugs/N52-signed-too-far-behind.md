@@ -16,5 +16,7 @@ Rust's `act` returns the signed action at once, and `perform` was left like it. 
 
 **Cost.** One wait of up to 6 s when a clock is set ahead by over 46 s, or while the world makes up for a halt as long as that.
 
+**Attack.** A second reader saw that Python callers who gave up within the 6 s began the wait anew each time, and so never signed after a step of the clock. The wait is now the client's, as `test_callers_that_give_up_sooner_do_not_put_off_the_signing_for_ever` shows.
+
 **Tests.** In `web/test/client.test.ts`: "an action that is signed while we are over 96 ticks behind…" and the three after it. The next, "…though we stay over 96 ticks behind for 7 s", is expected to fail.
 `test_an_action_that_is_called_far_behind…` in `python/tests/test_links.py`.

@@ -12,4 +12,6 @@ The Python client checks each link by itself, and closes none for this.
 
 **Cost.** The cheat can still spend three of the player's connections, and keep it behind for some seconds. An honest witness that serves a backlog from history can now be left after two such ties.
 
+**Attack.** A second reader only read it, and found nothing.
+
 **Tests.** `a_cheat_cannot_shake_off_every_rival_with_a_tick_from_history` in `crates/gateway/tests/failover.rs`, and its like in `web/test/client.test.ts`.

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Attack.** A second reader agreed that the path was wrong, and that a trial now measures as the simulator does.
+
 **Tests.** `history_does_not_count_towards_the_log` in `crates/lab/src/trial/folders.rs`.

@@ -12,4 +12,6 @@ With that alone added to c1baa8d, the term ends after 1 s and no recovery is ove
 
 **Cost.** None was measured.
 
+**Attack.** A second reader saw that an older recalled vote could take a newer one's place. They are now counted in order.
+
 **Tests.** `a_vote_from_before_the_start_counts_against_another_proposal_for_its_view` in `crates/ordering/src/rejoin.rs`. The workload shows the bug only with the schedule of c1baa8d, so the rule for a bare quorum has no test of its own.

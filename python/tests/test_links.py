@@ -172,3 +172,23 @@ async def test_an_action_that_is_called_far_behind_is_signed_with_its_life_befor
         await asyncio.sleep(0)
     assert [it.action.body.expiry for it in town.client._pending.waiting] == [called_in + 20]
     action.cancel()
+
+
+@story
+async def test_callers_that_give_up_sooner_do_not_put_off_the_signing_for_ever(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch)
+    town.client.key, town.client._follow, town.client.founding.id = Key(), layouts.FollowCitizen(0), bytes(32)
+    town.stuck_at = dict.fromkeys(town.urls, town.newest)
+    town.run(90)
+    town.stuck_at = {url: last + 1 for url, last in town.stuck_at.items()}
+    town.run(0.5)
+    signed = []
+    for _ in range(3):
+        action = asyncio.create_task(town.client.act(b"hello"))
+        for _ in range(10):
+            await asyncio.sleep(0)
+        signed.append(len(town.client._pending.waiting))
+        action.cancel()
+        await asyncio.gather(action, return_exceptions=True)
+        town.run(4)
+    assert signed == [0, 0, 1]
