@@ -207,6 +207,8 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [N52](bugs/N52-signed-too-far-behind.md) | an action that is signed while its client is over 96 ticks behind expires | partly fixed |
 | [N53](bugs/N53-a-cheat-shakes-off-rivals.md) | a cheat kept a client behind the world with well-timed ticks from history | fixed |
 | [N54](bugs/N54-spent-allowance-slows-a-client.md) | a spent allowance slowed a client for seconds after a halt | fixed |
-| [N55](bugs/N55-slow-download-after-a-storm.md) | after lost messages, a download took up to 22 s to go on | fixed |
+| [N55](bugs/N55-slow-download-after-a-storm.md) | after lost messages, a download took up to 22 s to go on | partly fixed |
 | [N56](bugs/N56-history-counted-as-log.md) | a trial took history that was filling its bound for a log without one | fixed |
 | [N57](bugs/N57-late-readmission-on-far-links.md) | on far links, lost logs beside a wait for vouches are readmitted late | open |
+| [N58](bugs/N58-a-restart-forgot-its-dissent.md) | a restarted witness waited out a view that its own earlier vote had doomed | fixed |
+| [N59](bugs/N59-sixty-four-on-one-machine.md) | 64 witnesses on one machine miss their limits in a flood and after a blackout | open |

@@ -1,6 +1,6 @@
 # N55: after lost messages, a download took up to 22 s to go on
 
-**Fixed.**
+**Partly fixed.** One of 1,213 later storms, with the seed 7400070, still took 19 s. Its download stayed in one round, and why was not traced.
 
 **How it showed.** In 4 of 700 fresh storms a witness that the quorum needed was in a download as the storm ended. The world stood still for 12.7 to 22.4 s more, where 10 are allowed.
 
@@ -16,3 +16,4 @@ The cheat can now win a round although it has failed before. Every such download
 
 **Tests.** `a_download_goes_on_soon_after_all_its_requests_were_lost` and `a_download_does_not_wait_for_a_source_that_has_just_died` in `crates/lab/tests/storms.rs` play the four storms.
 `a_round_begins_although_every_peer_has_failed_lately` and `the_only_request_after_a_timeout_does_not_go_to_a_peer_that_has_just_died` do not depend on a schedule.
+`every_download_goes_on_within_ten_seconds_of_a_storms_end` is expected to fail.
