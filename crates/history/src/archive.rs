@@ -241,6 +241,17 @@ impl WorldArchive {
         Ok(folders.iter().filter_map(|folder| folder.as_ref().parse().ok()).collect())
     }
 
+    /// The last tick that any segment's name has, or 0.
+    pub async fn newest(&self) -> Result<Tick, ArchiveError> {
+        for chapter in self.chapters().await?.into_iter().rev() {
+            let spans: Vec<_> = self.list(Some(chapter)).try_collect().await?;
+            if let Some(last) = spans.iter().map(|span| span.last).max() {
+                return Ok(last);
+            }
+        }
+        Ok(Tick(0))
+    }
+
     pub async fn forget_listings(&self) {
         self.chapters.lock().await.clear();
     }

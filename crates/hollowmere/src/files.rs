@@ -2,7 +2,7 @@
 
 use std::{fs, io::Write, path::Path};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use hollowmere_protocol::Founding;
 use rustix::fs::{Mode, OFlags};
 use serde::{Serialize, de::DeserializeOwned};
@@ -20,6 +20,23 @@ pub fn read_founding(path: &Path) -> anyhow::Result<Founding> {
 pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> anyhow::Result<T> {
     let json = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     serde_json::from_slice(&json).with_context(|| format!("{} is not {what}", path.display()))
+}
+
+/// For a path that the user names. By a slip that may be a key's, so this replaces only a file that is
+/// empty, or JSON with none but the same fields.
+pub fn write_output(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    let new = serde_json::to_value(value)?;
+    let is_alike = || {
+        let old = read_json::<serde_json::Map<String, serde_json::Value>>(path, "");
+        old.is_ok_and(|old| old.keys().all(|field| new.get(field).is_some()))
+    };
+    let has_contents = fs::symlink_metadata(path).is_ok_and(|it| it.is_file() && it.len() > 0);
+    ensure!(
+        !has_contents || is_alike(),
+        "{} holds something else, and is left as it is; name another file",
+        path.display()
+    );
+    write_json(path, value)
 }
 
 /// Follows no link, since a stranger may have put one into a shared folder, and aimed it at a key.

@@ -180,6 +180,28 @@ fn nothing_to_replay_is_not_a_success() {
 }
 
 #[test]
+fn a_slip_in_the_name_of_an_output_destroys_no_key() {
+    let case = Case::new(None);
+    for name in ["a", "b", "c", "d"] {
+        case.expect(&format!("init {name} --dir {name}"), true, "your secret");
+    }
+    case.write("citizen.json", r#"{"world": "00", "keys": ["a secret"]}"#.into());
+    let assemble = "found assemble a/a.card.json b/b.card.json c/c.card.json d/d.card.json \
+        --name x --starts 1day --entities 2000 --state-mb 1 --out";
+    for (command, own) in [("verify --from whole --save", "tick.json"), (assemble, "draft.json")] {
+        for key in ["a/witness.key", "citizen.json"] {
+            let read = || fs::read(case.folder.path().join(key)).unwrap();
+            let before = read();
+            case.expect(&format!("{command} {key}"), false, "holds something else");
+            assert_eq!(read(), before);
+        }
+        for _ in 0..2 {
+            case.expect(&format!("{command} {own}"), true, "");
+        }
+    }
+}
+
+#[test]
 fn verify_takes_a_certified_tick_and_nothing_else() {
     let case = Case::new(None);
     case.expect("verify --from whole --tick 8 --save 8.json", true, &case.hash(8));

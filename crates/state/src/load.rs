@@ -2,7 +2,7 @@
 //! root then differs from the certified one, and a download fetches what differs.
 
 use crate::{
-    Threads,
+    Disk, Threads,
     checkpoint::{self, Claim, Entry, Frame, UNFINISHED},
     entity::{BLOCK_IDS, Entities, Entity, Pages},
     page::{Location, PAGE_FILE, Page, PageFile},
@@ -95,6 +95,16 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
         whole_in: frames.iter().map(|(&block, frames)| (block, frames[0].0)).collect(),
     };
     Ok(Loaded { saved, claim, damaged_blocks, read_error: reader.error.into_inner() })
+}
+
+/// What the newest checkpoint claims to be, by its index alone.
+pub(crate) fn newest_claim(disk: &dyn Disk) -> Option<Claim> {
+    let files = disk.list().ok()?.into_iter();
+    let numbered =
+        files.filter_map(|(name, length)| Some((checkpoint::file_number(&name)?, length)));
+    let (number, length) = numbered.max()?;
+    let reader = checkpoint::Reader { disk, error: Default::default() };
+    Some(checkpoint::read_index(&reader, number, length)?.claim)
 }
 
 fn load_block(

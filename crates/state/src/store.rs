@@ -9,7 +9,7 @@ use crate::{
     Disk, NewPages, PageName, Snapshot, Threads, World,
     checkpoint::{self, Claim, Writer},
     entity::{BLOCK_IDS, BLOCK_LEVEL, Entities, Entity},
-    load::load,
+    load::{load, newest_claim},
     page::{PAGE_FILE, Page, PageFile},
 };
 use hollowmere_protocol::{Certified, ENTITY_DEPTH, Founding, Header, Tick, page_hash};
@@ -113,6 +113,12 @@ impl Store {
         };
         store.saved.lock().is_certified = matches!(opened, Opened::Whole(_));
         Ok((store, opened))
+    }
+
+    /// The tick of the certificate in the newest checkpoint, whole or not, or else 0. This reads little.
+    pub fn tick_on(disk: &dyn Disk, founding: &Founding) -> Tick {
+        let Some(Claim::Certified(certificate)) = newest_claim(disk) else { return Tick(0) };
+        certificate.verify(founding).map_or(Tick(0), |certified| certified.tick())
     }
 
     pub(crate) fn load(disk: Arc<dyn Disk>, threads: &Threads) -> io::Result<(Self, Claim)> {

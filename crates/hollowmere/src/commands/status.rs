@@ -80,7 +80,7 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
     if !copied.is_empty() {
         writeln!(
             out,
-            "copied   the log folders of these were copied or changed by hand: {}",
+            "copied   the log folders of these end too early, or were copied or changed by hand: {}",
             copied.join(", ")
         )?;
         writeln!(

@@ -57,7 +57,7 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     if founding.committees.newest().epoch() > Epoch(0) {
         saved["handovers"] = serde_json::to_value(json::Handover::chain(&founding.committees))?;
     }
-    files::write_json(&path, &saved)
+    files::write_output(&path, &saved)
 }
 
 fn verify_files(program: Program, founding: &Founding, paths: &[PathBuf]) -> anyhow::Result<()> {

@@ -48,7 +48,7 @@ pub struct Drive {
     pub state: Mutex<Folder<String>>,
     /// By partition.
     pub log: Mutex<BTreeMap<String, Folder<Vec<u8>>>>,
-    archive: Arc<InMemory>,
+    pub archive: Arc<InMemory>,
     is_corrupted: AtomicBool,
 }
 

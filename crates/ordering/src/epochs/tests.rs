@@ -190,6 +190,7 @@ fn a_log_outlives_its_instance_until_its_last_tick_is_no_longer_needed() {
             mark: Default::default(),
             lacks_attestation: false,
             is_log_copied: false,
+            outlived: Tick(0),
             progress: progress.subscribe(),
         };
         let _ordering = crate::start(context.child("ordering"), config);

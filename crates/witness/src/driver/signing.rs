@@ -123,6 +123,7 @@ impl<E: Runtime> Driver<E> {
             lacks_attestation: lacks_attestation(committee, epochs.is_empty(), &mark, attested),
             mark,
             is_log_copied,
+            outlived: self.outlived,
             progress: self.progress.subscribe(),
         };
         let ordering = ordering::start(self.context.child("ordering"), config);
