@@ -11,6 +11,10 @@ use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
 
+/// The runtime begins each log file with a header of its own.
+const RUNTIME_MAGIC: &[u8] = b"CWIK";
+const RUNTIME_HEADER_BYTES: usize = 4096;
+
 #[derive(Debug, thiserror::Error)]
 pub enum ReadError {
     #[error(transparent)]
@@ -141,8 +145,9 @@ pub async fn copy_log(
             }
         };
         let mut writer = archive.write(founding);
-        // The runtime's own header is stepped over like damage.
-        for (_, frame) in segment::scan(&bytes.into(), 0, founding) {
+        // Any other header is stepped over like damage, after which each record must be checked.
+        let start = if bytes.starts_with(RUNTIME_MAGIC) { RUNTIME_HEADER_BYTES } else { 0 };
+        for (_, frame) in segment::scan(&bytes.into(), start, founding) {
             writer.push_frame(frame).await?;
         }
         writer.finish().await?;

@@ -95,28 +95,38 @@ pub(crate) fn decode_record(mut bytes: &[u8]) -> Option<TickRecord> {
 }
 
 /// Every whole frame from `offset` on, with its offset. Damage loses only the frames it touches.
+///
+/// Actions can hold the world id, good checksums, and with their signatures even a certificate. So a
+/// frame that does not go on from the last, or that has damage anywhere before it, must be certified whole.
 pub(crate) fn scan(bytes: &Bytes, mut offset: usize, founding: &Founding) -> Vec<(usize, Frame)> {
-    let mut frames = Vec::new();
-    while let Some((start, frame)) = Frame::at(bytes, offset, &founding.id())
-        .map(|frame| (offset, frame))
-        .or_else(|| find_after_damage(bytes, offset, founding))
-    {
+    let (mut frames, mut is_damaged) = (Vec::<(usize, Frame)>::new(), false);
+    loop {
+        let goes_on = |frame: &Frame| {
+            !is_damaged && frames.last().is_none_or(|(_, last)| frame.tick.since(last.tick) == 1)
+        };
+        let next = Frame::at(bytes, offset, &founding.id())
+            .filter(|it| it.tick > Tick(0) && (goes_on(it) || it.is_certified(founding)));
+        is_damaged |= next.is_none();
+        let next = next.map(|it| (offset, it));
+        let Some((start, frame)) = next.or_else(|| find_after_damage(bytes, offset, founding))
+        else {
+            return frames;
+        };
         offset = start + frame.bytes.len();
         frames.push((start, frame));
     }
-    frames
 }
 
-/// A record starts with the world id. A player can put that, and a good checksum, inside an
-/// action, so only a certificate proves that a frame really starts here.
+/// A record starts with the world id. Its certificate is checked first, since a false length could
+/// make each try hash the whole file. That of tick 0 proves nothing, and no frame has that tick.
 fn find_after_damage(bytes: &Bytes, from: usize, founding: &Founding) -> Option<(usize, Frame)> {
     let (world, head_bytes) = (founding.id(), Draft::head_bytes(founding));
     let bodies = bytes.get(from + FRAME_HEAD_BYTES..)?.windows(32).zip(from..);
     bodies.filter(|(start, _)| *start == world.0).find_map(|(_, offset)| {
         let head = bytes.get(offset + FRAME_HEAD_BYTES..offset + head_bytes)?;
         let certificate: Certificate = decode(head).ok()?;
-        certificate.verify(founding).ok()?;
-        Some((offset, Frame::at(bytes, offset, &world)?))
+        certificate.verify(founding).ok().filter(|it| it.tick() > Tick(0))?;
+        Some((offset, Frame::at(bytes, offset, &world).filter(|it| it.is_certified(founding))?))
     })
 }
 

@@ -3,7 +3,7 @@ use commonware_runtime::deterministic::{FaultConfig, PartialWriteMode, WriteConf
 use commonware_runtime::{Blob, Metrics, ReadOptions, Spawner, Storage, WriteOptions};
 use commonware_utils::probability;
 use hollowmere_history::Draft;
-use hollowmere_protocol::{Domain, encode};
+use hollowmere_protocol::{Certificate, Domain, encode};
 use object_store::ObjectStoreExt;
 use rand::RngExt;
 
@@ -119,6 +119,97 @@ fn a_frame_that_a_player_hid_in_an_action_is_not_taken_for_a_tick() {
             .await;
         });
     }
+}
+
+/// Actions that any lane may carry, and whose bytes read as frames of `ticks`, one after another.
+///
+/// Zeros are a key of small order, and its signature of anything. They also complete the certificate of
+/// tick 0, which is too long for a verb.
+fn actions_that_hide_frames(chain: &Chain, ticks: &[u64]) -> Vec<Action> {
+    let founding = &chain.committee.founding;
+    let starts = ticks.iter().map(|tick| encode(&(founding.id(), tick)));
+    let starts = [encode(&Certificate::of_founding(founding))].into_iter().chain(starts);
+    let mut actions = Vec::from_iter((0..).zip(starts).map(|(citizen, start)| {
+        let mut verb = [vec![0; 20], start].concat();
+        verb.resize(Action::VERB_BYTES_MAX, 0);
+        let (world, key) = (*founding.id().0.first_chunk().unwrap(), PublicKey([0; 32]));
+        let body =
+            ActionBody { world, citizen, key, sequence: 1, expiry: Tick(9), verb: verb.into() };
+        Action { body, signature: Signature([0; 64]) }
+    }));
+    for at in 0..actions.len() {
+        // Each frame ends where the next verb begins.
+        let bytes = Vec::from_iter(actions[at..].iter().take(2).flat_map(encode));
+        let verb_at = Action::HEAD_BYTES - 64;
+        let end = bytes.len().min(Action::HEAD_BYTES + Action::VERB_BYTES_MAX + verb_at);
+        let frame = frame_of(&bytes[verb_at + 20..end]);
+        actions[at].body.verb = frame[..Action::VERB_BYTES_MAX].to_vec().into();
+        assert!(actions[at].clone().check(founding).is_ok());
+    }
+    actions
+}
+
+#[test]
+fn frames_that_are_hidden_in_a_draft_take_the_place_of_no_tick_in_the_log_or_the_archive() {
+    let chain = Chain::new(5, |_| 1);
+    // After the first, they would make a segment with the name of the true one.
+    let inputs = Inputs::new(actions_that_hide_frames(&chain, &[3, 1, 2, 3, 4, 5]));
+    let draft = Draft::new(&inputs, &vec![None; inputs.len()]);
+    simulate(|context| async move {
+        life(&context, &chain, async |chain, history| {
+            chain.append(&history, 1..=5).await;
+            history.write_ahead(draft);
+            chain.append(&history, 5..=5).await;
+        })
+        .await;
+        let archive = Archive::memory();
+        let history = chain.open(&context, "history", &archive).await;
+        seconds(&context, 5).await;
+        let mut reader = archive.read(&chain.committee.founding, Tick(1));
+        for record in &chain.records {
+            assert_eq!(reader.next().await.unwrap().as_ref(), Some(&**record));
+        }
+        assert_eq!(chain.absent(&history, 1..=5).await, NONE);
+    });
+}
+
+/// With much work, the end of a true certificate can be made to lie in an action's signature.
+#[test]
+fn after_damage_a_true_certificate_vouches_for_no_false_frame() {
+    let mut chain = Arc::into_inner(Chain::new(3, |_| 1)).unwrap();
+    let bare = encode(&(chain.committee.founding.id(), 2u64));
+    let hidden = [encode(&chain.at(1).certificate), encode(&*chain.at(1)), bare];
+    chain.push(1, hidden.map(|body| frame_of(&body)).concat().into());
+    let chain = Arc::new(chain);
+    simulate(|context| async move {
+        life(&context, &chain, async |chain, history| {
+            chain.append(&history, 1..=3).await;
+            history.write_ahead(draft_of(&chain.at(4)));
+            chain.append(&history, 3..=3).await;
+        })
+        .await;
+        life(&context, &chain, async |chain, history| {
+            assert_eq!(chain.absent(&history, 1..=4).await, [4]);
+        })
+        .await;
+    });
+}
+
+/// A power cut can keep a frame, and lose the zeros that were to blank the rest of a longer draft.
+#[test]
+fn a_false_frame_that_lies_right_behind_the_last_takes_the_place_of_no_tick() {
+    let chain = Chain::new(3, |_| 1);
+    let frame = frame_of(&encode(&(chain.committee.founding.id(), 2u64)));
+    simulate(|context| async move {
+        life(&context, &chain, async |chain, history| chain.append(&history, 1..=3).await).await;
+        let (file, length) = context.open("history", &0u64.to_be_bytes()).await.unwrap();
+        file.write_at(length, frame, WriteOptions::SYNC).await.unwrap();
+        drop(file);
+        life(&context, &chain, async |chain, history| {
+            assert_eq!(chain.absent(&history, 1..=3).await, NONE);
+        })
+        .await;
+    });
 }
 
 #[test]
