@@ -1,7 +1,7 @@
 //! Which epoch a message between witnesses belongs to. A seat means a key only within one epoch.
 //!
 //! A message of a later epoch begins with a mark and the epoch's number. One of the founders' epoch
-//! has no such prefix, and no honest one begins with the mark: each has a tag or a signature there.
+//! has no such prefix, unless it begins with the mark itself, as a batch with a chosen signature can.
 
 use crate::{Channel, Outbox, To};
 use bytes::Bytes;
@@ -12,7 +12,7 @@ const MARK: [u8; 8] = [0xff; 8];
 pub const BYTES_MAX: usize = MARK.len() + size_of::<Epoch>();
 
 pub fn wrap(epoch: Epoch, message: Bytes) -> Bytes {
-    if epoch == Epoch(0) {
+    if epoch == Epoch(0) && !message.starts_with(&MARK) {
         return message;
     }
     [&MARK[..], &epoch.0.to_le_bytes(), &message].concat().into()

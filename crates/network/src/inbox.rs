@@ -159,6 +159,18 @@ mod tests {
         }
     }
 
+    /// A batch begins with its owner's signature, and is passed on as it came.
+    #[test]
+    fn a_message_that_looks_like_an_envelope_reaches_its_own_epoch_as_it_was() {
+        let (inbox, message) = (Inbox::new(4), Bytes::from(vec![0xff; 64]));
+        inbox.sort([Epoch(0), Epoch(1)]);
+        for epoch in [Epoch(0), Epoch(1)] {
+            inbox.deliver(1, Channel::Batches, envelope::wrap(epoch, message.clone()));
+            let arrived = inbox.of_epoch(epoch).try_recv(Channel::Batches);
+            assert_eq!(arrived, Some((1, message.clone())));
+        }
+    }
+
     #[test]
     fn a_flood_neither_grows_nor_delays_another_peer() {
         let inbox = Inbox::new(4);
