@@ -254,11 +254,12 @@ impl<W> Fetcher<W> {
         let patience = self.patience();
         let oldest = self.flights.values_mut().find(|flight| !flight.is_overdue)?;
         // The answers to requests that were sent together join the queue in any order.
-        if oldest.sent_at + ROUND_TRIP <= self.answered.0 {
-            // One quick answer is enough, even if only slow cheats had answered before it.
-            let patience = patience.min(3 * self.answered.1 + QUEUED);
-            oldest.is_overdue = now - oldest.sent_at >= patience;
+        let is_overtaken = oldest.sent_at + ROUND_TRIP <= self.answered.0;
+        // One quick answer is enough, even if only slow cheats had answered before it.
+        if is_overtaken && now - oldest.sent_at >= patience.min(3 * self.answered.1 + QUEUED) {
+            oldest.is_overdue = true;
         } else {
+            // Also for one that is overtaken: the answer that did that may have been held up for long.
             let limit = SILENCE_MAX.min(patience * BACKOFF_MAX.min(self.timeouts_in_a_row + 1));
             if now - self.silent_since.max(oldest.sent_at) >= limit {
                 oldest.is_overdue = true;
@@ -323,5 +324,17 @@ mod tests {
         for ms in 5_200..5_220 {
             assert_eq!(fetcher.choose(|_| Holds::Claims, at(ms)), Some(2));
         }
+    }
+
+    #[test]
+    fn an_answer_that_was_held_up_does_not_put_off_the_next_request() {
+        let (peers, at) = (Peers::new(1..=2, |_, _, _| async { None }), Instant::from_ms);
+        let mut fetcher = Fetcher::new(&peers, 4, at(0));
+        fetcher.handle_sent(1, "lost", at(0));
+        let held_up = fetcher.handle_sent(2, "held up", at(1_000));
+        let held_up = fetcher.take(held_up).unwrap();
+        fetcher.judge(&held_up, Verdict::Useful, at(11_000));
+        assert_eq!(fetcher.poll_overdue(at(11_000)), None);
+        assert_eq!(fetcher.poll_overdue(at(11_000) + SILENCE_MAX), Some(&"lost"));
     }
 }
