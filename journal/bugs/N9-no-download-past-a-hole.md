@@ -1,6 +1,6 @@
 # N9: in a halt, nobody downloaded past a record whose every copy was destroyed
 
-**Partly fixed.** The halt stays if the tick's batches are gone too, while witnesses run on a state before the hole and no more than a third on one beyond it. Batches are kept for about 16 ticks, so that is likely once a longer run of records is destroyed everywhere. That includes a world whose states are all beyond the hole, but of different ticks, as is usual: all then go on from the oldest, and stand before its next tick. Nothing is lost by that halt.
+**Partly fixed.** The halt stays if the tick's batches are gone too, while witnesses run on a state before the hole and no more than a third on one beyond it. Batches are kept for about 16 ticks, so that is likely once a longer run of records is destroyed everywhere. That includes a world whose states are all beyond the hole, but of different ticks, as is usual: all then go on from the oldest, and stand before its next tick. Nothing is lost by that halt, and [operators can end it](../../docs/operating.md#destroyed-ticks-in-a-halt), unless a witness is gone for good with its key.
 
 **How it showed.** All four witnesses were stopped. One of the last 128 records was damaged in every log, and two state folders were emptied.
 Those two witnesses stayed in their download, and the world stayed halted, although the other two had whole states. So it did if every state was beyond the last sound record.
@@ -12,8 +12,9 @@ The first fix then lost data: if the one honest copy was damaged and cheats with
 Either shows that a disk has really lost the record. A downloader then gives it up once all peers lack it, or a quorum has for 60 s. By its own state it does so only while no older state is to be had, from which the tick could be attested again.
 Before it passes the tick, it gets the batches from its log or its peers, and writes the tick's inputs to its archive. If it finds none, it waits until every peer has answered for 8 s. Nothing is deleted at a holder, and the hole is filled from one that returns.
 
-**What was tried.** For the rest, only on paper: a running witness that no peer gives the next tick's batches would have to look for a later certified state, and leave its own for a download.
-That is safe only if every witness answers, since an absent one may have the last batches and the later state may be a cheat's. It was not built.
+**What was tried.** Two ways for witnesses to end the rest by themselves, both only on paper. One that gets no batches could take any later certified state, once all lack the record. But it cannot tell this halt from S1 with lost batches, so a cheat could make it pass a tick that honest disks have.
+Or it could go back only to its own later state. That is safe, but ends at the second newest state, where one witness's word is again all there is. A safe rule needs a new message, by which every witness says that its log lacks the batches. That was not built.
+What works, on real processes, is that operators give every witness a copy of the newest state. The guide now says so, and a witness logs the tick of a state that has outlived its history.
 
 **Cost.** A download that is stuck for 4 s asks every peer whether it has one record, and for its states, every 4 s. History keeps the hole, and `history_missing_ticks` shows it. The inputs lie in `inputs/` in the archive, where no command reads them yet.
 The world stays halted while the downloaders' archives fail, and also while nobody present has the batches and a witness is absent, or silent. Without batches each run of 16 ticks takes 8 s.
@@ -25,4 +26,4 @@ On real processes, states of ticks 53, 61, 66 and 67 without those records and b
 
 **Tests.** On real processes, `a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damaged`, `…_every_state_is_beyond_the_last_sound_record` and `the_inputs_of_a_tick_whose_record_is_given_up_are_kept`.
 In `witness`, `a_destroyed_ticks_batches_stay_until_its_inputs_are_archived_or_all_were_asked_in_vain`, and the first five tests of `feeds/tests.rs`.
-`a_halted_world_goes_on_although_one_state_is_left_beyond_a_tick_without_record_or_batches` is expected to fail.
+`a_halted_world_goes_on_although_one_state_is_left_beyond_a_tick_without_record_or_batches` is expected to fail. `copies_of_the_newest_state_end_a_halt_before_a_tick_without_record_or_batches` and the test after it end that halt by the guide.

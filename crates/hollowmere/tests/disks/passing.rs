@@ -317,3 +317,48 @@ async fn a_halted_world_goes_on_although_one_state_is_left_beyond_a_tick_without
     let recovered = timeout(Duration::from_secs(20), signs_again(&world, 2)).await;
     recovered.expect("nobody downloads past the hole");
 }
+
+/// The operators' way out of that halt, by the guide. Witness 3 may have lost its disk too.
+async fn assert_copies_of_the_newest_state_end_the_halt(is_a_disk_lost: bool) {
+    let mut world = stopped_world(800).await;
+    let newest = state_tick(&world, 0).unwrap();
+    let hole = drop_cuts_before(&world, newest);
+    hole.through(world.founding.tick_at(SystemTime::now()))
+        .for_each(|it| destroy_record(&world, it));
+    (1..4).for_each(|id| shell(&world, id, "rm -r data/state"));
+    for node in &world.nodes[1..4] {
+        let disk =
+            Arc::new(state::Folder::open(files_in(&node.folder.join("data/state"))).unwrap());
+        hollowmere_testing::found(&world.founding.world, Some(disk), &Threads::ONE).unwrap();
+    }
+    WITNESSES.for_each(|id| world.start(id));
+    for node in &world.nodes[WITNESSES] {
+        let status = async || Some(node.report().await?.status);
+        let stands = |it: &Status| it.phase == PhaseLabel::NoQuorum && it.saved.next() == hole;
+        until("the halt", async || status().await.filter(stands)).await;
+    }
+    WITNESSES.for_each(|id| world.kill(id));
+    let log = fs::read_to_string(world.nodes[0].folder.join("log")).unwrap();
+    assert!(
+        log.contains(&format!("history lacks the tick of the state on the disk tick={newest}"))
+    );
+
+    (1..4).for_each(|id| shell(&world, id, "mv data/state aside && cp -a ../0/data/state data"));
+    if is_a_disk_lost {
+        shell(&world, 3, "rm -r data");
+    }
+    WITNESSES.for_each(|id| world.start(id));
+    for id in WITNESSES {
+        signs_again(&world, id).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copies_of_the_newest_state_end_a_halt_before_a_tick_without_record_or_batches() {
+    assert_copies_of_the_newest_state_end_the_halt(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn they_do_so_too_if_one_witness_comes_back_on_empty_folders() {
+    assert_copies_of_the_newest_state_end_the_halt(true).await;
+}
