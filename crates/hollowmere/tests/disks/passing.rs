@@ -334,7 +334,8 @@ async fn assert_copies_of_the_newest_state_end_the_halt(is_a_disk_lost: bool) {
     WITNESSES.for_each(|id| world.start(id));
     for node in &world.nodes[WITNESSES] {
         let status = async || Some(node.report().await?.status);
-        let stands = |it: &Status| it.phase == PhaseLabel::NoQuorum && it.saved.next() == hole;
+        let is_halted = |it: &Status| matches!(it.phase, PhaseLabel::NoQuorum | PhaseLabel::Forgot);
+        let stands = |it: &Status| is_halted(it) && it.saved.next() == hole;
         until("the halt", async || status().await.filter(stands)).await;
     }
     WITNESSES.for_each(|id| world.kill(id));
@@ -344,10 +345,30 @@ async fn assert_copies_of_the_newest_state_end_the_halt(is_a_disk_lost: bool) {
     );
 
     (1..4).for_each(|id| shell(&world, id, "mv data/state aside && cp -a ../0/data/state data"));
+    let due = world.founding.tick_at(SystemTime::now());
     if is_a_disk_lost {
         shell(&world, 3, "rm -r data");
     }
     WITNESSES.for_each(|id| world.start(id));
+    // A damaged log may count as lost. Two lost ones make a halt of their own, which consents end.
+    until("the world to go on", async || {
+        let mut forgetful = Vec::new();
+        for id in WITNESSES {
+            let status = world.nodes[id].report().await?.status;
+            if status.phase == PhaseLabel::Signing && status.saved > due {
+                return Some(());
+            }
+            forgetful.extend((status.phase == PhaseLabel::Forgot).then_some(id));
+        }
+        for &id in forgetful.iter().filter(|_| forgetful.len() > 1) {
+            let admin = format!("--listen-admin={}", world.nodes[id].admin);
+            let newest = format!("--newest-tick={newest}");
+            let consent = ["consent", "--risk-a-fork", &newest, "--key=witness.key", &admin];
+            world.command(id).args(consent).output().unwrap();
+        }
+        None
+    })
+    .await;
     for id in WITNESSES {
         signs_again(&world, id).await;
     }
