@@ -177,13 +177,17 @@ impl Config {
 
     /// For a command that writes into the data folders. The witness could not use what root left there.
     pub fn refuse_root_in_anothers_folder(&self) -> anyhow::Result<()> {
-        let folder = std::path::absolute(&self.log_folder)?;
-        let owner =
-            folder.ancestors().find_map(|it| fs::metadata(it).ok()).map_or(0, |it| it.uid());
-        ensure!(
-            owner == 0 || !rustix::process::geteuid().is_root(),
-            "this node's folders are not root's; run this as their owner, after `sudo -u '#{owner}'`"
-        );
+        // A new disk is root's, and says nothing of whose node this is.
+        let home = (!self.log_folder.exists()).then_some(&self.home);
+        for folder in [&self.log_folder, &self.state_folder].into_iter().chain(home) {
+            let folder = std::path::absolute(Path::new(".").join(folder))?;
+            let owner =
+                folder.ancestors().find_map(|it| fs::metadata(it).ok()).map_or(0, |it| it.uid());
+            ensure!(
+                owner == 0 || !rustix::process::geteuid().is_root(),
+                "this node's folders are not root's; run this as their owner, after `sudo -u '#{owner}'`"
+            );
+        }
         Ok(())
     }
 

@@ -175,4 +175,15 @@ async fn root_leaves_nothing_of_its_own_in_the_folder_of_the_services_user() {
         assert_eq!(ada.run("find . -user root").await, "", "{command} left these");
         assert!(said.contains("sudo -u '#54321'"), "{said}");
     }
+    // With disks of their own, whose new file systems are root's.
+    let disk = tempfile::tempdir().unwrap();
+    let disk = disk.path().display();
+    for flags in [
+        format!("--log-folder {disk}"),
+        format!("--log-folder {disk}/log --state-folder {disk}/state"),
+    ] {
+        let said = ada.attempt(&format!("hollowmere doctor {flags}")).await.unwrap_err();
+        assert_eq!(ada.run(&format!("find . {disk} -mindepth 1 -user root")).await, "", "{flags}");
+        assert!(said.contains("sudo -u '#54321'"), "{said}");
+    }
 }
