@@ -11,4 +11,7 @@ If the player changed citizen during such a lookup, it cancelled the new citizen
 
 **Cost.** None.
 
+**Attack.** A second reader ran 2,000 random orders of ticks, slow and failed lookups, and changes between two citizens and back, with a pretend game. Of some 3,800 cancels none hit an order that was not filled.
+By reading, a change of citizen also ends an errand, and an action that was shut out is not sent again for another citizen.
+
 **Tests.** `web/test/orders.test.ts`.

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Attack.** A second reader ran 150 random stories of calls, cancels, skips, steps of the clock and proofs that failed, on a pretend clock. Every call that was not cancelled got its fate, and the list ended empty.
+
 **Tests.** `test_an_action_whose_expiry_the_stream_cannot_prove_is_not_kept_for_ever` in `python/tests/test_pending.py`.

@@ -12,7 +12,7 @@ The rate needs up to eight ticks to grow back, and meanwhile new actions took al
 
 **Cost.** A client whose allowance another key uses up goes on sending four copies in each tick, which are refused.
 
-**Attack.** A second reader only read it, and found nothing.
+**Attack.** A second reader only read it, and found nothing. A third saw Rust's unit test fail without the fix.
 
 **Tests.** The test above, unchanged, in `crates/lab/tests/known_issues.rs`.
 `a_spent_allowance_holds_actions_until_the_next_tick_and_does_not_lower_the_rate` in `crates/client/src/pending.rs`, with its likes in `web/test/pending.test.ts` and `python/tests/test_pending.py`.
