@@ -16,7 +16,7 @@ import { isWorkable } from "../src/page/quests.ts";
 import { HOLLOWMERE, startDevWorld, type DevWorld } from "./dev-world.ts";
 import { present } from "./patron.ts";
 import { DESKTOP, launch, PHONE, Player } from "./player.ts";
-import { hostPage, startProxy } from "./servers.ts";
+import { hostPage, startCookieSetter, startProxy } from "./servers.ts";
 
 const MIDDLE = { x: DESKTOP.viewport.width / 2, y: DESKTOP.viewport.height / 2 };
 const TILE_PIXELS_ZOOMED_OUT = 26;
@@ -483,4 +483,22 @@ test("hosted as static files, the page plays the world that it is pinned to, and
   onTestFinished(() => [right, wrong].forEach((host) => host.close()));
   await enter("Ada", `${right.url}/game/`);
   await (await open(`${wrong.url}/game/?world=${dev.id}`)).sees("the founding record is another world's");
+});
+
+// Known issue N-clients-1.
+test.fails("one witness's cookies do not lock the browser out of others under the same domain", async () => {
+  const cheat = await startCookieSetter();
+  onTestFinished(cheat.close);
+  const { page } = await open(cheat.url);
+  const opens = (url: string) =>
+    page.evaluate(
+      (url) =>
+        new Promise((resolve) => {
+          const socket = new WebSocket(`${url.replace(/^http(.*?)\/?$/, "ws$1")}/v1/stream`);
+          socket.onopen = socket.onerror = ({ type }) => resolve(type === "open");
+        }),
+      url,
+    );
+  await opens(cheat.url);
+  expect(await opens(dev.witnesses[0]!.url)).toBe(true);
 });

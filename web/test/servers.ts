@@ -1,4 +1,4 @@
-// Two servers for the tests: a plain host of static files, and a proxy in front of a real witness.
+// Servers for the tests: a plain host of static files, a cheat that sets cookies, and a proxy in front of a real witness.
 
 import { once } from "node:events";
 import { readFile } from "node:fs/promises";
@@ -31,6 +31,17 @@ export function hostPage(world: { world: string; witnesses: string[] } | null, e
         : await readFile(join(WEB, "dist", path), "utf8").then(edit, () => null);
     response.writeHead(body ? 200 : 404, { "content-type": TYPES[extname(path)] ?? "application/json" }).end(body);
   });
+  return listen(server);
+}
+
+/** Sets 20 KB of cookies as a stream is opened. Cookies ignore ports, so all local witnesses share its domain. */
+export function startCookieSetter() {
+  const server = createServer((_, response) => response.writeHead(200, { "content-type": "text/html" }).end());
+  new WebSocketServer({ server })
+    .on("headers", (headers) =>
+      headers.push(...[..."abcde"].map((it) => `Set-Cookie: ${it}=${"x".repeat(4000)}; Path=/; HttpOnly`)),
+    )
+    .on("connection", (player) => player.on("error", () => {}));
   return listen(server);
 }
 
