@@ -192,3 +192,55 @@ async def test_callers_that_give_up_sooner_do_not_put_off_the_signing_for_ever(m
         await asyncio.gather(action, return_exceptions=True)
         town.run(4)
     assert signed == [0, 0, 1]
+
+
+async def spin() -> None:
+    for _ in range(10):
+        await asyncio.sleep(0)
+
+
+def far_behind(monkeypatch: pytest.MonkeyPatch) -> Town:
+    town = Town(monkeypatch)
+    town.client.key, town.client._follow, town.client.founding.id = Key(), layouts.FollowCitizen(0), bytes(32)
+    town.stuck_at = dict.fromkeys(town.urls, town.newest)
+    town.run(90)
+    town.stuck_at = {url: last + 1 for url, last in town.stuck_at.items()}
+    town.run(0.5)
+    return town
+
+
+@pytest.mark.parametrize(("behind_s", "count"), [(0, 1), (6, 0)])
+@story
+async def test_an_action_that_was_signed_too_far_behind_is_signed_anew_while_it_has_life(
+    monkeypatch: pytest.MonkeyPatch, behind_s: float, count: int
+) -> None:
+    town = far_behind(monkeypatch)
+    action, called_in = asyncio.create_task(town.client.act(b"hello")), town.client.founding.tick_now()
+    await spin()
+    town.run(6.5)
+    # The wait for catching up ends by the loop's clock.
+    loop = asyncio.get_running_loop()
+    monkeypatch.setattr(loop, "time", lambda real=loop.time: real() + 6.5)
+    await spin()
+    assert [it.action.body.expiry < called_in for it in town.client._pending.waiting] == [True]
+    town.run(behind_s)
+    town.stuck_at = dict.fromkeys(town.urls, math.inf)
+    town.run(0.5)
+    await spin()
+    assert [it.action.body.expiry for it in town.client._pending.waiting] == [called_in + 20] * count
+    assert action.done() == (count == 0)
+    action.cancel()
+
+
+@story
+async def test_a_change_of_keys_is_signed_anew_but_never_after_a_later_one(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = far_behind(monkeypatch)
+    verbs = [layouts.AddKey.tag, layouts.RevokeKey.tag]
+    first, second = (asyncio.create_task(town.client.act(verb)) for verb in verbs)
+    await spin()
+    town.stuck_at = dict.fromkeys(town.urls, math.inf)
+    town.run(0.5)
+    await spin()
+    assert first.result().kind == "expired"
+    assert [it.action.body.verb for it in town.client._pending.waiting] == verbs[1:]
+    second.cancel()

@@ -381,8 +381,7 @@ test("closing rejects an action that waits for us to catch up", async () => {
   await expect(pending).rejects.toThrow("closed");
 });
 
-// Known issue N52.
-test.fails("an action has its life before it though we stay over 96 ticks behind for 7 s", async () => {
+test("an action has its life before it though we stay over 96 ticks behind for 7 s", async () => {
   await play();
   for (let i = 0; i < 100; i++) script.certify();
   vi.setSystemTime(Date.now() + 60_000);
@@ -396,6 +395,57 @@ test.fails("an action has its life before it though we stay over 96 ticks behind
   for (const witness of script.witnesses) witness.stuckAt = Infinity;
   await pass(3);
   expect(script.applied[0]!.expiry).toBeGreaterThan(START + 112);
+});
+
+/** Every witness is 100 ticks behind, and we have just had a tick from one. */
+async function lagFarBehind(): Promise<void> {
+  await play();
+  for (let i = 0; i < 100; i++) script.certify();
+  vi.setSystemTime(Date.now() + 60_000);
+  for (const witness of script.witnesses) witness.stuckAt = START + 1;
+  script.serve();
+}
+
+async function catchUpAfter(ticks: number): Promise<void> {
+  for (let i = 0; i < ticks; i++) {
+    for (const witness of script.witnesses) witness.stuckAt++;
+    await pass(1);
+  }
+  for (const witness of script.witnesses) witness.stuckAt = Infinity;
+  await pass(4);
+}
+
+test("a change of keys that expires since we were far behind is signed anew, but never after a later one", async () => {
+  await lagFarBehind();
+  const key = new Key().public;
+  const fates = Promise.all([
+    client.act({ type: "add_key", key, owner: false }),
+    client.act({ type: "revoke_key", key }),
+  ]);
+  await catchUpAfter(0);
+  expect((await fates).map(({ type }) => type)).toEqual(["expired", "applied"]);
+  expect(script.applied.map(({ expiry }) => expiry - START)).toEqual([196]);
+});
+
+test("an action is not signed anew once its life is over by either clock", async () => {
+  for (const witness of script.witnesses) witness.is = "censoring";
+  await play();
+  vi.setSystemTime(Date.now() + 3_600_000);
+  const action = act();
+  await pass(11);
+  for (let i = 0; i < 100; i++) script.certify();
+  vi.setSystemTime(Date.now() + 60_000);
+  for (const witness of script.witnesses) witness.is = "honest";
+  await pass(4);
+  expect([action.fate?.type, script.applied]).toEqual(["expired", []]);
+});
+
+// Known issue N52.
+test.fails("an action applies though we stay over 96 ticks behind for all of its life", async () => {
+  await lagFarBehind();
+  const action = act();
+  await catchUpAfter(20);
+  expect(action.fate?.type).not.toBe("expired");
 });
 
 test("an action whose number another took is rejected", async () => {

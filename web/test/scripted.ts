@@ -174,7 +174,7 @@ export class ScriptedWorld {
   certify(): void {
     const tick = ++this.newest;
     const receipts = this.waiting.splice(0).flatMap((body) => {
-      if (this.applied.some(({ sequence }) => sequence === body.sequence)) return [];
+      if (body.expiry < tick || this.applied.some(({ sequence }) => sequence === body.sequence)) return [];
       this.applied.push(body);
       return {
         action: actionId(body),

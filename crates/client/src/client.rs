@@ -816,7 +816,7 @@ pub fn usual_life_ticks(verb: &[u8]) -> u64 {
     if changes_keys(verb) { LIFE_TICKS_MAX } else { LIFE_TICKS_DEFAULT }
 }
 
-fn is_join(verb: &[u8]) -> bool {
+pub(crate) fn is_join(verb: &[u8]) -> bool {
     verb.first() == Some(&Action::JOIN_TAG)
 }
 

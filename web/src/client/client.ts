@@ -24,6 +24,8 @@ const LIFE_TICKS_MAX = LIFE_TICKS - 4;
 const FAR_TICKS = LIFE_TICKS_MAX - LIFE_TICKS_DEFAULT;
 /** An action then waits so long for us to catch up, before it is signed anyway. */
 const CATCH_UP_TICKS = LIFE_TICKS_DEFAULT / 2;
+/** An action needs so many ticks even when all is well. */
+const LIFE_TICKS_USEFUL = 3;
 /** Half a key's window, so that no action of ours shuts out another that is still being sent. */
 const ALIVE_MAX = 256;
 /** With those that only wait for the proof of their expiry, as in a long halt. */
@@ -128,6 +130,8 @@ export class Client extends Emitter<ClientEvents> {
   #ageLeastMs = Infinity;
   /** What actions wait for while we are far behind. They share it, and so keep their order. */
   #catchingUp: Promise<void> | null = null;
+  /** How many changes of keys were called for. */
+  #keyChanges = 0;
   #sequence = 0n;
   readonly #leaps: boolean;
   /** Why the client has ended, if it has. */
@@ -217,11 +221,24 @@ export class Client extends Emitter<ClientEvents> {
     // Counting on from the last tick is safe, but too little if that tick was old. The wall clock may add as much as
     // cannot make the action too early.
     const { tick_ms } = this.founding.record;
-    const counted = () => this.tick!.tick + Math.floor((performance.now() - this.#tickAt) / tick_ms);
-    const byWall = this.tick!.tick + Math.floor((Date.now() - this.tick!.boundaryMs) / tick_ms);
-    const [lastTick, giveUpAt] = [Math.max(counted(), byWall) + life, performance.now() + life * tick_ms];
+    const [lastTick, giveUpAt] = [this.#present() + life, performance.now() + life * tick_ms];
+    const turn = isUrgent ? ++this.#keyChanges : 0;
     // It may be the world that is behind, and a thief would not wait for that.
     if (!isUrgent && (this.#catchingUp || this.#isFarBehind())) await (this.#catchingUp ??= this.#catchUp());
+    const sign = () => this.#signAndSend(key, citizen, verb, bytes, lastTick, giveUpAt);
+    // If we were too far behind to give the action its whole life, a new one gets the rest. But no change of keys may
+    // come after a later one, and a join is its caller's to repeat.
+    const hasLifeLeft = () =>
+      this.#present() + LIFE_TICKS_USEFUL <= lastTick &&
+      performance.now() < giveUpAt &&
+      this.tick!.tick < (this.safeUntil ?? Infinity) &&
+      (isUrgent ? turn === this.#keyChanges : verb.type !== "join");
+    let fate = await sign();
+    while (fate.type === "expired" && !this.#ending && hasLifeLeft()) fate = await sign();
+    return fate;
+  }
+
+  #signAndSend(key: Key, citizen: number, verb: Verb, bytes: Uint8Array, lastTick: number, giveUpAt: number) {
     if (this.#ending) throw this.#ending;
     // A witness could hold a later action back, take the lapsed id, add our key and let the action apply. It would then
     // pass for our citizen.
@@ -231,11 +248,12 @@ export class Client extends Emitter<ClientEvents> {
     if (waiting.filter(({ giveUpAt }) => now < giveUpAt).length >= ALIVE_MAX || waiting.length >= PENDING_MAX) {
       throw new Error("too many actions are waiting for their fate");
     }
-    const expiry = Math.min(expiryMax, lastTick, counted() + LIFE_TICKS_MAX);
+    const expiry = Math.min(expiryMax, lastTick, this.#counted() + LIFE_TICKS_MAX);
     // No record has shown the key yet, but it may be live by the time that this arrives.
     if (this.#sequence === 0n && this.#leaps && verb.type !== "join") this.#sequence = leap();
     const action = key.sign(this.founding.id, { citizen, sequence: this.#sequence++, expiry, verb: bytes });
-    return new Promise((resolve, reject) => {
+    const isUrgent = KEY_VERBS.includes(verb.type);
+    return new Promise<Fate>((resolve, reject) => {
       const entry = { id: actionId(action.body), action, isUrgent, giveUpAt, resolve, reject };
       if (this.#pending.add(entry, this.#maySend(action), now)) this.#stream.submit(action);
     });
@@ -284,6 +302,16 @@ export class Client extends Emitter<ClientEvents> {
     this.#release(Infinity);
     for (const { reject } of this.#pending.all()) reject(why);
     this.emit("closed", undefined);
+  }
+
+  #counted(): number {
+    return this.tick!.tick + Math.floor((performance.now() - this.#tickAt) / this.founding.record.tick_ms);
+  }
+
+  /** The tick that is due now, by whichever clock says the later one. */
+  #present(): number {
+    const byWall = this.tick!.tick + Math.floor((Date.now() - this.tick!.boundaryMs) / this.founding.record.tick_ms);
+    return Math.max(this.#counted(), byWall);
   }
 
   /** How old the newest tick was when it came, with any time for which this device has slept since. */
