@@ -86,6 +86,34 @@ fn so_does_one_that_must_fetch_that_minute_through_a_link_of_the_same_scale() {
     assert!(failures.is_empty(), "{failures:?}\n{report}");
 }
 
+/// A witness that never signs again is too slow for the usual ticks too, and does not count.
+/// Not every seed misses, so the next ones are tried too. Known issue N59.
+#[test]
+#[should_panic(expected = "the slowest machine signs too late")]
+fn the_slowest_machine_signs_within_its_allowance_after_a_blackout() {
+    let mut workload = read("the-slowest-machine-meets-the-backlog-of-a-blackout");
+    for _ in 0..10 {
+        let Judged { report, .. } = judge(&workload);
+        let is_late = report.recoveries.iter().any(|it| it.overdue && it.signing_again_s.is_some());
+        assert!(!is_late, "the slowest machine signs too late\n{report}");
+        workload.seed += 1;
+    }
+}
+
+/// Known issue N59.
+#[test]
+#[should_panic(expected = "the flood makes ticks late")]
+fn a_flood_makes_no_tick_late_on_machines_that_are_on_time_without_it() {
+    let mut workload = read("a-flood-on-machines-that-are-short-of-cores");
+    let Judged { report, .. } = judge(&Workload { faults: Vec::new(), ..workload.clone() });
+    assert_eq!(report.ticks_late, 0, "the machines are too slow anyway\n{report}");
+    for _ in 0..5 {
+        let Judged { report, .. } = judge(&workload);
+        assert_eq!(report.ticks_late, 0, "the flood makes ticks late\n{report}");
+        workload.seed += 1;
+    }
+}
+
 #[test]
 fn the_world_moves_on_once_a_quorums_clocks_are_set_right() {
     play("a-quorum-of-clocks-was-ahead");
