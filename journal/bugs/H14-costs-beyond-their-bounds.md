@@ -19,7 +19,7 @@ The three ticks before the brake acts are still full, so beyond 728 MB of record
 Two costs are as before, and were not shown to pass a stated bound: a witness that asks over its link pays by 3 ms a request and its share, and slow readers hold the kernel's memory up to `tcp_mem`.
 
 **What remains.** The last checkpoint keeps one old copy of each record. If 400,000 citizens with 16 keys each walk in turn, that and the kept ticks are 929 MB after 8 ticks, and by arithmetic 1.3 GB at most. No fix was built.
-An earlier checkpoint would come too late, since the old one is held until the new one is written. The store would have to remember the hashes of records in their place.
+An earlier checkpoint would come too late, since the old one is held until the new one is written. The store could let go of the old records, since it compares only their identities. But by arithmetic that gives no bound either: the world that is being written is held until that is done, and all of its records can be replaced in ten ticks.
 
 **Cost.** A forked lane is fetched ahead more slowly. A leader may then name a branch that some voters have yet to fetch, which they ask of all holders at once; by reading, a league might so end an honest term now and then.
 A record of over 12 MB costs an honest follower up to a quarter more of its budget. A download in a world that replaces more than 256 MiB meanwhile goes on from a newer snapshot.

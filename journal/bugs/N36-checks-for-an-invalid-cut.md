@@ -11,6 +11,7 @@ With its accomplices' votes, such a leader can do this to 21 honest voters in ev
 
 **What is left.** A valid cut that loses gets its room checked too. If it closes two ticks and cheats hold large shares, that is 1.6 caps, beside what the lanes get checked anyway: 2.46 in the test.
 Nothing was built against that. A voter cannot tell this cut from one that will win, and a quorum may need its vote for that one.
+To take what a lane had checked unasked off its room would keep the bound, but cheats who fork their lanes could then hold up the votes for an honest leader's cut.
 
 **Cost.** A voter may now let the view of a cut that is far over its share time out, where it refused the cut.
 
