@@ -241,6 +241,8 @@ async fn fate(visit: &Visit, action: &str) -> anyhow::Result<json::Fate> {
             crate::files::read_json::<json::SignedAction>(Path::new(action), "an action")?.into()
         }
     };
+    // Here it would be proved to have expired, though it may have applied in its own world.
+    action.check_form(&visit.founding)?;
     let mut fate = visit.fate(&action, false).await?;
     if fate.is_none() {
         // "Pending" comes with no proof, but the citizen's record shows whether the number is still free.

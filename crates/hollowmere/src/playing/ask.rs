@@ -71,7 +71,9 @@ pub async fn ask<T>(
                 if error.is::<NotYet>() && started_at.elapsed() < CATCH_UP_MAX {
                     asks.push(ask_at(remote, Instant::now() + RETRY));
                 }
-                failures.insert(remote, format!("{}: {error:#}", remotes.urls()[remote]));
+                // An error may quote the witness's answer.
+                let failure = format!("{}: {error:#}", remotes.urls()[remote]);
+                failures.insert(remote, failure.replace(char::is_control, " "));
             }
         }
     }

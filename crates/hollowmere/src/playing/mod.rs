@@ -124,7 +124,8 @@ impl Args {
         for mut more in [newcomers, saved, recommended(&given, &founding).await] {
             more.shuffle(&mut rand::rng());
             for url in more.iter().map(|url| url.trim_end_matches('/').to_owned()) {
-                if is_sound_url(&url) && !urls.contains(&url) {
+                // A stranger may have named it, and it is printed when it fails.
+                if is_sound_url(&url) && !url.contains(char::is_control) && !urls.contains(&url) {
                     urls.push(url);
                 }
             }

@@ -7,7 +7,8 @@ use crate::{
 use axum::{Json, Router, extract::Path, routing};
 use hollowmere_bot::{Bot, rules::Good};
 use hollowmere_gateway::json::SignedAction;
-use hollowmere_protocol::{Action, encode};
+use hollowmere_protocol::{Action, Founding, Tick, encode, keys::SecretKey};
+use hollowmere_testing::TestCommittee;
 use serde_json::Value;
 use std::sync::Arc;
 use tokio::net::TcpListener;
@@ -124,4 +125,37 @@ async fn the_next_holder_of_an_id_is_not_shown_as_oneself() {
         let refused = world.run(&format!("hollowmere {command}")).await.unwrap_err();
         assert!(refused.contains("may not act"), "{refused}");
     }
+}
+
+#[tokio::test]
+async fn an_action_of_another_world_is_not_called_rejected() {
+    let world = World::start().await;
+    let action = expired_in(&TestCommittee::of(4).founding);
+    let refused = look(&world, &format!("fate {action} --at $URL")).await.unwrap_err();
+    assert!(refused.contains("the action is for another world"), "{refused}");
+}
+
+/// An action of this world, in hex, whose last tick is the first.
+fn expired_in(founding: &Founding) -> String {
+    let key = SecretKey::from_seed(&[1; 32]);
+    hex::encode(encode(&Action::sign(founding, &key, 0, 0, Tick(1), Default::default())))
+}
+
+#[tokio::test]
+async fn a_witness_cannot_write_to_the_terminal() {
+    const FORGERY: &str = "\r\x1b[2KTick 5: deposited";
+    let world = World::start().await;
+    let mut status = get(&world.urls[0], "/v1/status").await.unwrap();
+    status["gateways"] = serde_json::json!([format!("http://127.0.0.1:1/{FORGERY}")]);
+    let fate = serde_json::json!({ "fate": FORGERY });
+    let liar = Router::new()
+        .route("/v1/status", routing::get(async move || Json(status)))
+        .route("/v1/fate/{action}", routing::get(async move || Json(fate)));
+    let liar = serve(liar).await;
+    let action = expired_in(&world.founding);
+    let words = format!("fate {action} {liar} --founding dev-world/founding.json");
+    let said = look(&world, &words).await.unwrap_err();
+    assert!(said.contains("unknown variant") && !said.contains(['\r', '\x1b']), "{said:?}");
+    // `watch` and `act` name the addresses that they leave, so this one is not even tried.
+    assert!(!said.contains("127.0.0.1:1/"), "{said:?}");
 }

@@ -1,0 +1,14 @@
+# N-reader2-4: a witness could write what it liked to a player's terminal
+
+**Fixed.** No control character from a witness's address list or lookup reaches the terminal through the players' commands.
+
+**How it showed.** Found by reading. A witness named an address, or a kind of fate, that held a carriage return, an escape sequence and "Tick 5: deposited".
+The command printed it as it came, on standard error, where it wipes the line and looks like a verified receipt. The exit status and standard output stayed true.
+
+**Cause.** Names, speech and a witness's error messages were escaped. Addresses were not, and a URL parser lets control characters pass. Nor was the parser's error, which quotes an unknown word.
+
+**Fix.** A named or saved address with a control character is passed over, and such characters in a lookup's failure become spaces.
+
+**Cost.** None.
+
+**Tests.** `a_witness_cannot_write_to_the_terminal` in `crates/hollowmere/tests/players/stale.rs`.
