@@ -120,6 +120,20 @@ test("an index that points at another action gets nothing shown, and the next in
   expect((await (await deceived(mislead, true)).explorer.action(wanted.id))?.value.tick).toBe(wanted.tick);
 });
 
+test("a liar cannot have an honest witness called a liar, by naming an address that cuts our question off", async () => {
+  const { explorer, lies, witness } = await deceived(() => {});
+  const framed = `${dev.witnesses[1]!.url}/v1/entities/0#`;
+  witness.doctorAnswer = (answer) => ((answer.others &&= [framed]), (answer.gateways &&= [framed]));
+  await explorer.past(ada.id, ada.record.allowance.at);
+  expect(lies).toEqual([]);
+
+  const misled = await World.open(witness.url, dev.id);
+  misled.gateways.on("lie", ({ lie }) => lies.push(lie));
+  witness.isShut = true;
+  await expect(misled.entity(1)).rejects.toThrow("No witness could prove it");
+  expect(lies).toEqual([]);
+});
+
 /** The best that a liar can do: the true proof of the leaves that it chooses to show, out of `all`. */
 function reproved(all: ActionsProof, shown: ActionsProof["actions"], through: number): ActionsProof {
   const receiptsOf = (id: number) =>
