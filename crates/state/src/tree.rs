@@ -62,6 +62,12 @@ impl<T: Send + Sync> Tree<T> {
         self.find(1, index / 4)?.leaves()[index as usize % 4].as_deref()
     }
 
+    /// A leaf that is not vacant, for another tree to share.
+    pub fn leaf(&self, index: u32) -> Leaf<T> {
+        let (node, at) = (self.find(1, index / 4).expect("it is occupied"), index as usize % 4);
+        Leaf { index, hash: node.hashes[at], value: node.leaves()[at].clone() }
+    }
+
     /// As `get` for each, but level by level, so that the waits for memory overlap.
     pub fn get_many(&self, indexes: &[u32]) -> Vec<Option<&T>> {
         let root = |index: &u32| self.root.as_deref().filter(|_| index >> (2 * self.depth) == 0);
@@ -150,6 +156,24 @@ impl<T: Send + Sync> Tree<T> {
         assert!(leaves.is_sorted_by(|a, b| a.index < b.index), "leaves rise strictly");
         let (hash, root) = update(self.root.as_deref(), self.depth, &mut leaves, threads);
         Self { depth: self.depth, hash, root }
+    }
+
+    /// For tests: a bit of one hash below the root is flipped, and no other hash follows.
+    pub fn with_rotten_hash(&self, level: u8, index: u32) -> Self {
+        fn copy<T>(node: &Node<T>, height: u8, index: u32) -> Arc<Node<T>> {
+            let (mut hashes, at) = (node.hashes, branch(index, height));
+            hashes[at].0[0] ^= u8::from(height == 1);
+            let mut children = match &node.children {
+                Children::Nodes(nodes) => Children::Nodes(nodes.clone()),
+                Children::Leaves(leaves) => Children::Leaves(leaves.clone()),
+            };
+            if let (Children::Nodes(nodes), 2..) = (&mut children, height) {
+                nodes[at] = nodes[at].as_deref().map(|node| copy(node, height - 1, index));
+            }
+            Arc::new(Node { children, hashes })
+        }
+        let root = self.root.as_deref().map(|root| copy(root, self.depth - level, index));
+        Self { root, ..*self }
     }
 }
 

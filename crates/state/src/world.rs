@@ -3,7 +3,7 @@
 use crate::{
     Damaged, PageName, Threads,
     cache::{touch, touch_bytes},
-    entity::{BLOCK_IDS, BLOCK_LEVEL, Entities, Entity},
+    entity::{BLOCK_IDS, BLOCK_LEVEL, Entities, Entity, Pages},
     page::Page,
     scenes::{self, SceneDeltas, Scenes, Sights},
     tree::Tree,
@@ -11,7 +11,7 @@ use crate::{
 use bytes::Bytes;
 use hollowmere_protocol::{
     Area, Certified, ENTITY_DEPTH, EntityId, EntityProof, Hash, Roots, Tick, entity_leaf,
-    merkle::Proof,
+    merkle::Proof, pages_hash,
 };
 use std::sync::Arc;
 
@@ -173,19 +173,30 @@ impl World {
         Self { entities: self.entities.with(vec![leaf], &Threads::ONE), ..self.clone() }
     }
 
-    /// The same records, with their hashes and the scenes made anew, in case those no longer fit them.
+    /// For tests: a bit flips in the hash of one node of the entities' tree.
+    pub fn with_rotten_hash(&self, level: u8, index: u32) -> Self {
+        Self { entities: self.entities.with_rotten_hash(level, index), ..self.clone() }
+    }
+
+    /// The same records, with all hashes above them and the scenes made anew, in case those no longer
+    /// fit them.
     pub fn derived_again(&self, threads: &Threads) -> Self {
-        let stale = threads.map(self.entities.occupied(BLOCK_LEVEL), |block| {
+        let blocks = threads.map(self.entities.occupied(BLOCK_LEVEL), |block| {
             let mut leaves = Vec::new();
             self.entities.each(BLOCK_LEVEL, block, |id, hash, Entity { record, pages }| {
-                if entity_leaf(record, &pages.hash()) != *hash {
-                    let entity = Entity { record: record.clone(), pages: pages.clone() };
-                    leaves.push(entity.into_leaf(id));
-                }
+                let fits = pages_hash(pages.iter().map(|page| page.hash)) == pages.hash()
+                    && entity_leaf(record, &pages.hash()) == *hash;
+                leaves.push(if fits {
+                    self.entities.leaf(id)
+                } else {
+                    let pages = Pages::new(pages.to_vec());
+                    Entity { record: record.clone(), pages }.into_leaf(id)
+                });
             });
             leaves
         });
-        let entities = self.entities.with(stale.into_iter().flatten().collect(), threads);
+        let leaves = blocks.into_iter().flatten().collect();
+        let entities = Tree::empty(ENTITY_DEPTH).with(leaves, threads);
         Self::default().with_entities(entities, self.scenes.tick, threads).0
     }
 
