@@ -81,15 +81,23 @@ fn a_record_is_given_up_only_if_an_honest_peer_has_saved_its_tick_and_a_quorum_l
     assert_eq!(given_up_after([Lacks, Holds, Absent], 3), None);
 }
 
-/// Peer 1 is a cheat. Peer 2 holds tick 1, and is down from its first reports until 100 s.
 #[test]
 fn the_wait_for_a_holder_begins_anew_when_it_reports_again_and_asks_for_no_records() {
+    assert_a_holder_is_awaited(100);
+    // Its first answer begins the wait anew too, but may come long after its reports.
+    assert_a_holder_is_awaited(150);
+}
+
+/// Peer 1 is a cheat. Peer 2 holds tick 1, and is down from its first reports until 100 s.
+fn assert_a_holder_is_awaited(answers_from_s: u64) {
     deterministic::Runner::default().start(|context| async move {
         let committee = TestCommittee::of(4);
         let lacking = history_of(&context, &committee, "lacking", [2]).await;
         let holding = history_of(&context, &committee, "holding", [1, 2]).await;
-        let (clock, back_at) =
-            (Arc::new(context.child("clock")), context.current() + Duration::from_secs(100));
+        let (clock, back_at) = (
+            Arc::new(context.child("clock")),
+            context.current() + Duration::from_secs(answers_from_s),
+        );
         let (sizes, mut answered) = mpsc::unbounded_channel();
         let peers = Peers::new(0..3, move |peer, _, request| {
             let (history, sizes) =
