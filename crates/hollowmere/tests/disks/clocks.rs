@@ -13,7 +13,7 @@ const TICK_MS: u32 = 600;
 const WRONG: usize = 2;
 
 /// A developer may do without it. CI may not.
-fn libfaketime() -> Option<PathBuf> {
+pub fn libfaketime() -> Option<PathBuf> {
     let folders = fs::read_dir("/usr/lib").into_iter().flatten().flatten();
     let mut paths = folders.map(|folder| folder.path().join("faketime/libfaketimeMT.so.1"));
     let found = paths.find(|path| path.exists());

@@ -16,6 +16,7 @@ use hollowmere_witness::{PhaseLabel, Status};
 use tokio::time::{sleep, timeout};
 
 use crate::{
+    clocks::libfaketime,
     players::Players,
     world::{WITNESSES, World, until},
 };
@@ -138,6 +139,63 @@ async fn so_is_one_whose_witness_the_quorum_needs() {
     for id in 0..3 {
         world.recovers(id).await;
     }
+}
+
+/// The peers come back from older backups. Witness 0 starts after `script`, with this environment.
+async fn assert_an_unreadable_state_outlasts_older_ones(script: &str, settings: &[(&str, &str)]) {
+    let mut world = stopped_world(0).await;
+    WITNESSES.for_each(|id| shell(&world, id, "cp -a data backup"));
+    let backed_up = world.founding.tick_at(SystemTime::now());
+    while state_tick(&world, 0) <= Some(backed_up) {
+        world.start_all().await;
+        WITNESSES.for_each(|id| world.kill(id));
+    }
+    let last = state_tick(&world, 0);
+    let reveal = hide_checkpoint(&world, 0);
+    shell(&world, 0, script);
+    (1..4).for_each(|id| shell(&world, id, "rm -r data && mv backup data"));
+    world.forget_marks();
+    (1..4).for_each(|id| world.start(id));
+    world.environment = settings.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+    world.start(0);
+    let has_opened = async |id: usize| {
+        let phase = async || Some(world.nodes[id].report().await?.status.phase);
+        until("the start", async || phase().await.filter(|it| *it != PhaseLabel::Opening)).await
+    };
+    for id in 1..4 {
+        has_opened(id).await;
+    }
+    // Two more tries, and time for a download.
+    sleep(Duration::from_secs(15)).await;
+    reveal();
+    has_opened(0).await;
+    world.kill(0);
+    assert_eq!(state_tick(&world, 0), last);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_unreadable_state_is_not_replaced_by_an_older_one_beside_a_restored_log() {
+    let script = "rm -rf data/log data/archive && mv backup/log data/";
+    assert_an_unreadable_state_outlasts_older_ones(script, &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_unreadable_state_is_not_replaced_by_an_older_one_under_a_clock_that_is_behind() {
+    let Some(library) = libfaketime() else { return };
+    let settings = [
+        ("LD_PRELOAD", library.to_str().unwrap()),
+        ("FAKETIME", "-1h"),
+        ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
+    ];
+    assert_an_unreadable_state_outlasts_older_ones("rm -rf data/log data/archive", &settings).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_unreadable_state_beside_a_lost_log_is_replaced_while_the_world_goes_on() {
+    let mut world = stopped_world(0).await;
+    let _ = hide_checkpoint(&world, 0);
+    shell(&world, 0, "rm -rf data/log data/archive");
+    world.start_all().await;
 }
 
 fn shell(world: &World, id: usize, script: &str) {

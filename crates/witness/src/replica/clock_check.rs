@@ -1,5 +1,5 @@
-//! How far this machine's wall clock is from its peers'. Only the operator is told: nothing in the
-//! protocol may follow it, or peers could steer this witness's idea of what is due.
+//! How far this machine's wall clock is from its peers'. The operator is told, and an unreadable state is
+//! kept longer. Nothing in the protocol may follow it, or peers could steer this witness's idea of what is due.
 //!
 //! A peer read its clock after we asked and before we heard, which bounds the difference on both
 //! sides however slow the link is. We report the least error that most answers prove, and more of
