@@ -13,5 +13,7 @@ With that alone added to c1baa8d, the term ends after 1 s and no recovery is ove
 **Cost.** None was measured.
 
 **Attack.** A second reader saw that an older recalled vote could take a newer one's place. They are now counted in order.
+A third read where else the witness's own vote now counts, and found no harm: it may support a motion, as an honest peer's does, and the links drop the cut that the witness then sends to itself.
 
-**Tests.** `a_vote_from_before_the_start_counts_against_another_proposal_for_its_view` in `crates/ordering/src/rejoin.rs`. The workload shows the bug only with the schedule of c1baa8d, so the rule for a bare quorum has no test of its own.
+**Tests.** `a_vote_from_before_the_start_counts_against_another_proposal_for_its_view` in `crates/ordering/src/rejoin.rs`, and
+`a_bare_quorum_does_not_wait_for_a_view_in_which_this_witness_voted_otherwise_before_its_start` in `pacemaker/tests.rs`. The workload shows the bug only with the schedule of c1baa8d.
