@@ -12,4 +12,6 @@ The guide says that a second round of vouches can be needed. A leaver and its ne
 
 **Cost.** `/status` has a new field, `names`. Until the newcomer's first tick its seat's row still bears the leaver's name, and `consent --without` takes that name.
 
+**Attack.** A second reader saw the test fail once the other epoch's callers were left out, and only read the rest. A liar can add no name but its own, and names are escaped.
+
 **Tests.** `a_newcomer_that_waits_in_a_halt_is_named_and_its_leaver_is_not_named_for_it` in `crates/hollowmere/tests/operators/succession.rs`. It halts during the notice, and not at its very last tick.

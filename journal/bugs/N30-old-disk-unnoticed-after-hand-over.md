@@ -11,4 +11,7 @@ The test covers only the rule for which epochs are told. No run has shown a stal
 
 **Cost.** None. Such a disk is an old one.
 
+**Attack.** A second reader only read it, with the epochs starting at once, in turn, and after the oldest has ended, and found no log that is wrongly sure or wrongly old.
+A witness whose disk is full does not compare its attestations with the mark. If it lacks one and no vote, it answers as a restore that went [unnoticed](S2-old-disks-fork.md), and never as sure.
+
 **Tests.** `the_epoch_of_a_forgotten_attestation_is_told_of_it_although_an_earlier_one_is_open` in `crates/witness/src/driver/signing.rs`.

@@ -10,4 +10,7 @@
 
 **Cost.** An honest peer that asks for a cut that is not there pays a twelfth of what the cut would have cost.
 
+**Attack.** A second reader timed what else a peer can send for nothing, on a busy machine: wants for cuts beyond the budget, for unknown and known batches, links, and cuts that nobody asked for.
+They cost 1 to 4 ns a byte, with decoding, where the search had cost 20. The dearest, the unasked cuts, would take half of the thread if they filled a link of 1 Gbit/s.
+
 **Tests.** `a_peer_gets_only_a_few_thousand_unknown_cuts_looked_for_in_a_second` in `crates/ordering/src/serving.rs`.

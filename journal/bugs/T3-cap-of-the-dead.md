@@ -22,3 +22,4 @@ Among 64, a cap amended to half or less stays at its floor while ticks have unde
 
 **Tests.** `the_dead_do_not_keep_the_cap_above_what_the_living_bear` and the tests after it in `crates/lab/tests/work.rs`, and `a_witness_abstains_by_a_missing_attestation_or_by_a_false_hash_that_it_takes_back`.
 Of those, `nor_do_cheats_who_sign_until_the_slow_machine_has_fallen_behind` is expected to fail.
+So is `nor_do_a_third_of_liars_beside_an_honest_witness_that_is_late` in `crates/ordering/src/bearing.rs`.

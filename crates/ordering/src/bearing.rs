@@ -58,4 +58,15 @@ mod tests {
         bearing.handle_peer(5, None);
         assert_eq!([6, 5].map(|count| bearing.cap(950, &peers[..count])), [900, 400]);
     }
+
+    /// Known issue T3. A peer that attests too late is left out as the dead are.
+    #[test]
+    #[should_panic(expected = "a third of liars lower the cap")]
+    fn nor_do_a_third_of_liars_beside_an_honest_witness_that_is_late() {
+        let mut bearing = Bearing::new(0, 7, 5);
+        for (peer, cap) in [(1, 0), (2, 0), (3, 900), (4, 900), (5, 900), (6, 900)] {
+            bearing.handle_peer(peer, Some(cap));
+        }
+        assert_eq!(bearing.cap(900, &[1, 2, 3, 4, 5]), 900, "a third of liars lower the cap");
+    }
 }
