@@ -19,6 +19,7 @@ An honest witness that is too late to attest counts as absent for that tick. By 
 Among 64, a cap amended to half or less stays at its floor while ticks have under about 870 units, since such ticks show too little: a lone busy lane then gets 406.
 
 **Attack.** Only read, and no false abstention found that lasts: an honest peer that executed another proposal counts as absent for a tick or two. But a cheating leader that starves one honest voter may make it the absentee that a third of liars need. No simulated cheat tells a low figure.
+In one run of the cheat `dawdle`, which starves voters, only the cheat itself counted as absent. So a test shows only what follows once an honest witness does.
 
 **Tests.** `the_dead_do_not_keep_the_cap_above_what_the_living_bear` and the tests after it in `crates/lab/tests/work.rs`, and `a_witness_abstains_by_a_missing_attestation_or_by_a_false_hash_that_it_takes_back`.
 Of those, `nor_do_cheats_who_sign_until_the_slow_machine_has_fallen_behind` is expected to fail.
