@@ -25,6 +25,10 @@ pub trait MarkStore: Send + Sync {
 
     /// When this returns, the store holds these bytes or nothing.
     fn write(&self, bytes: &[u8]);
+
+    /// The key's other logs and marks are about to be out of date, since a signature will leave or
+    /// this log is sure. Called before the write that says so.
+    fn handle_use(&self) {}
 }
 
 /// The default one lasts only as long as the process.
@@ -96,12 +100,18 @@ impl Mark {
         Self { contents: Arc::new(Mutex::new(contents)), store: Some(store) }
     }
 
+    /// The same as [`Self::attested`], of what a store holds.
+    pub fn attested_in(bytes: &[u8]) -> Tick {
+        decode::<Contents>(bytes).unwrap_or_default().attested
+    }
+
     /// The tick that the key attested last.
     pub fn attested(&self) -> Tick {
         self.contents.lock().attested
     }
 
     pub fn handle_attested(&self, tick: Tick) {
+        self.handle_use();
         let mut contents = self.contents.lock();
         contents.attested = tick;
         self.write(&contents);
@@ -124,6 +134,9 @@ impl Mark {
 
     /// Writes the mark even if nothing has changed, which makes it fresh.
     pub(crate) fn renew(&self, epoch: Epoch, is_sure: bool) {
+        if is_sure {
+            self.handle_use();
+        }
         self.change(epoch, |marked| {
             marked.is_sure = is_sure;
             true
@@ -144,6 +157,12 @@ impl Mark {
         }
     }
 
+    fn handle_use(&self) {
+        if let Some(store) = &self.store {
+            store.handle_use();
+        }
+    }
+
     fn write(&self, contents: &Contents) {
         if let Some(store) = &self.store {
             store.write(&encode(contents));
@@ -161,6 +180,7 @@ pub(crate) struct Marking {
 impl Outbox for Marking {
     fn send(&self, to: To, channel: Channel, message: Bytes) {
         if channel == Channel::Votes {
+            self.mark.handle_use();
             self.mark.change(self.epoch, |marked| marked.add(&message));
         }
         self.outbox.send(to, channel, message);

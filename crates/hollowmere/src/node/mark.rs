@@ -6,25 +6,90 @@ use std::{
     io::{self, Read, Write},
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
+    sync::{Arc, Once},
     time::Duration,
 };
 
 use anyhow::{Context, ensure};
 use hollowmere_protocol::{Hash, decode, encode, keys::PublicKey};
-use hollowmere_witness::MarkStore;
+use hollowmere_witness::{Mark, MarkStore};
 use parking_lot::Mutex;
 use rustix::{
     fs::{AtFlags, Mode, OFlags},
     io::Errno,
 };
 
+use super::{last_run::LastRun, stamp};
+
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 /// Marks of other worlds and keys are deleted at this age, so that they do not fill the memory.
 const ABANDONED: Duration = Duration::from_hours(24);
 const BYTES_MAX: u64 = 1 << 20;
+/// No note has this seal.
+const UNSEALED: &str = "none";
 
 pub fn default_folder() -> PathBuf {
     format!("/dev/shm/hollowmere-{}", rustix::process::geteuid().as_raw()).into()
+}
+
+/// What this process wrote last, for [`stamp::keep`] to copy into the log.
+pub type Newest = Arc<Mutex<Option<Vec<u8>>>>;
+
+/// The mark's file, if that is the one that the key last ran with. Any other, and the copies in the
+/// log, can still show that the log is old, but make it no surer than a mark of great age does.
+pub struct Marks {
+    file: Option<MarkFile>,
+    found: Option<(Vec<u8>, Duration)>,
+    /// Whether the file had the present seal at this start.
+    was_sealed: bool,
+    newest: Newest,
+    last_run: LastRun,
+    log: PathBuf,
+    first_use: Once,
+}
+
+impl Marks {
+    pub fn open(file: Option<MarkFile>, last_run: LastRun, log: PathBuf, newest: Newest) -> Self {
+        let (seal, found) = file.as_ref().and_then(MarkFile::read_with_seal).unzip();
+        let was_sealed = seal == Some(last_run.seal());
+        let found = if was_sealed {
+            found
+        } else {
+            let marks = stamp::mark_copies(&log).into_iter().rev().chain(found.map(|it| it.0));
+            marks.max_by_key(|mark| Mark::attested_in(mark)).map(|mark| (mark, Duration::MAX))
+        };
+        if let Some(file) = &file {
+            *file.seal.lock() = seal.filter(|_| was_sealed).unwrap_or(UNSEALED.into());
+        }
+        Self { file, found, was_sealed, newest, last_run, log, first_use: Once::new() }
+    }
+}
+
+impl MarkStore for Marks {
+    fn read(&self) -> Option<(Vec<u8>, Duration)> {
+        self.found.clone()
+    }
+
+    fn write(&self, bytes: &[u8]) {
+        if let Some(file) = &self.file {
+            file.write(bytes);
+        }
+        *self.newest.lock() = Some(bytes.into());
+    }
+
+    /// Not at the start, since a key that only waited on an empty disk has outdated nothing.
+    fn handle_use(&self) {
+        self.first_use.call_once(|| {
+            // A seal that stays leaves no moment at which a kill would find the mark without it.
+            let sealed = if self.was_sealed { Ok(()) } else { self.last_run.change_seal() };
+            if let Some(file) = self.file.as_ref().filter(|_| !self.was_sealed) {
+                *file.seal.lock() = self.last_run.seal();
+            }
+            if let Err(error) = self.last_run.count_a_start(&self.log).and(sealed) {
+                tracing::warn!(%error, "cannot note beside the key which log and mark it runs on");
+            }
+        });
+    }
 }
 
 pub struct MarkFile {
@@ -32,6 +97,8 @@ pub struct MarkFile {
     folder: Mutex<File>,
     name: String,
     boot: String,
+    /// Written after the boot's id: see [`LastRun`].
+    seal: Mutex<String>,
 }
 
 impl MarkFile {
@@ -41,7 +108,7 @@ impl MarkFile {
             .context("the boot's id cannot be read")?;
         let name = format!("{world:.32}-{key}.mark");
         delete_abandoned(path, &name);
-        Ok(Self { path: path.into(), folder, name, boot })
+        Ok(Self { path: path.into(), folder, name, boot, seal: Mutex::default() })
     }
 
     fn open_file(&self, name: &str, flags: OFlags) -> io::Result<File> {
@@ -49,9 +116,19 @@ impl MarkFile {
         Ok(rustix::fs::openat(&*self.folder.lock(), name, flags, Mode::RUSR | Mode::WUSR)?.into())
     }
 
+    fn read_with_seal(&self) -> Option<(String, (Vec<u8>, Duration))> {
+        let mut contents = Vec::new();
+        let file = self.open_file(&self.name, OFlags::RDONLY).ok()?;
+        file.take(BYTES_MAX).read_to_end(&mut contents).ok()?;
+        let (boot, written_s, bytes): (String, u64, Vec<u8>) = decode(&contents).ok()?;
+        let age_s = uptime_s().ok()?.checked_sub(written_s)?;
+        Some((boot.strip_prefix(&self.boot)?.into(), (bytes, Duration::from_secs(age_s))))
+    }
+
     /// By way of a second file, so that a kill leaves one mark or the other.
     fn replace(&self, bytes: &[u8]) -> io::Result<()> {
-        let contents = encode(&(&self.boot, uptime_s()?, bytes));
+        let boot = self.boot.clone() + &self.seal.lock();
+        let contents = encode(&(&boot, uptime_s()?, bytes));
         let new = format!("{}.new", self.name);
         self.open_file(&new, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?
             .write_all(&contents)?;
@@ -69,12 +146,7 @@ impl MarkFile {
 
 impl MarkStore for MarkFile {
     fn read(&self) -> Option<(Vec<u8>, Duration)> {
-        let mut contents = Vec::new();
-        let file = self.open_file(&self.name, OFlags::RDONLY).ok()?;
-        file.take(BYTES_MAX).read_to_end(&mut contents).ok()?;
-        let (boot, written_s, bytes): (String, u64, Vec<u8>) = decode(&contents).ok()?;
-        let age_s = uptime_s().ok()?.checked_sub(written_s)?;
-        (boot == self.boot).then_some((bytes, Duration::from_secs(age_s)))
+        Some(self.read_with_seal()?.1)
     }
 
     fn write(&self, bytes: &[u8]) {
@@ -128,6 +200,7 @@ fn delete_abandoned(folder: &Path, own_name: &str) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use hollowmere_protocol::Tick;
     use hollowmere_testing::TestCommittee;
     use std::{os::unix::fs::PermissionsExt, time::SystemTime};
 
@@ -155,6 +228,28 @@ mod tests {
         fs::set_permissions(&folder, fs::Permissions::from_mode(0o770)).unwrap();
         assert!(open(&folder, 1).is_err());
         assert!(open(Path::new("/proc"), 1).is_err_and(|it| it.to_string().contains("tmpfs")));
+    }
+
+    #[test]
+    fn only_the_mark_that_the_key_last_ran_with_is_fresh() {
+        let home = tempfile::tempdir_in("/dev/shm").unwrap();
+        let key = home.path().join("witness.key");
+        let last_run = LastRun::beside(&key, Hash([1; 32]), PublicKey([2; 32]));
+        let start = |name: &str| {
+            let file = open(&home.path().join(name), 1).ok();
+            Marks::open(file, last_run.clone(), home.path().into(), Newest::default())
+        };
+        let sign = |name| Mark::open(Arc::new(start(name))).handle_attested(Tick(1));
+        let is_fresh = |name| start(name).read().expect("there is a mark").1 < Duration::MAX;
+        for other in ["second", "no/such/folder"] {
+            sign("first");
+            // A start elsewhere that signs nothing, and one here that is killed before it writes.
+            start(other).write(b"two");
+            start("first").handle_use();
+            assert!(is_fresh("first") && !is_fresh("second"));
+            sign(other);
+            assert!(!is_fresh("first"));
+        }
     }
 
     #[test]

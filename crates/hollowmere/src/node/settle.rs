@@ -27,6 +27,8 @@ pub fn after_errors(folder: &Path) -> io::Result<()> {
     rustix::fs::access(folder, rustix::fs::Access::WRITE_OK)?;
     let _ = fs::remove_file(folder.join(COPY));
     let mut files = files_under(folder);
+    // A write would give them the present time, like a restore.
+    files.retain(|file| !stamp::is_stamp(file));
     files.sort();
     for log in files.chunk_by(|a, b| a.parent() == b.parent()) {
         // A log ends at its first error, and may have made its next file by then.

@@ -6,6 +6,9 @@
 //!   which no program can choose. The witness's own writes keep the two equal.
 //! - If it does not, it gives the present time to the *stamp*, an empty file that the witness dates in
 //!   1991. That date keeps moving, so a tool that skips unchanged files does not skip the stamp.
+//! - A tool that compares contents does skip it, and so does a restore of a part of the log. So two
+//!   more files of 1991 hold a *copy of the mark*. If they are restored, both have the present time,
+//!   which the witness gives to only one at a time. If they are not, they are ahead of the log.
 //!
 //! Devices, inode numbers, birth times and the clock play no part. A change of owner or mode looks
 //! just like a copy over the old files, and counts as one. An image of a disk leaves no trace.
@@ -15,23 +18,31 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind},
     ops::Range,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use hollowmere_host::watch;
+use hollowmere_protocol::{Domain, Hash, decode, encode};
 use hollowmere_witness::Status;
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW};
 
-use super::folder::{files_under, sync_parent};
+use super::{
+    folder::{files_under, sync_parent},
+    mark::Newest,
+};
 
+/// The names of all files that are no part of the log itself begin like this one.
 const STAMP: &str = "stamp";
+const MARK_COPIES: [&str; 2] = ["stamp-mark-a", "stamp-mark-b"];
+const MARK_COPY: Domain = Domain::named("hollowmere/mark-copy");
 /// The year 1991, in Unix seconds.
 const DATES_S: Range<i64> = 662_688_000..694_224_000;
 /// Shorter than a tick.
 const ADVANCE_INTERVAL: Duration = Duration::from_millis(500);
 /// A file system may read its clock once for each time. A backup that lacks a tick is older than this.
-const TOLERANCE_NS: u128 = 100_000_000;
+pub(super) const TOLERANCE_NS: u128 = 100_000_000;
 
 /// For the log's files, before anything writes to them, since that would wipe out a trace.
 /// The verdict lasts until [`renew`].
@@ -40,9 +51,51 @@ pub fn is_copied(folder: &Path) -> io::Result<bool> {
     if !has_a_log || is_intact(folder) {
         return Ok(false);
     }
-    let stamp = folder.join(STAMP);
-    unless_missing(fs::remove_file(&stamp).and_then(|()| sync_parent(&stamp)))?;
+    set_copied(folder)?;
     Ok(true)
+}
+
+/// Makes these files count as a copy until [`renew`].
+pub fn set_copied(folder: &Path) -> io::Result<()> {
+    let stamp = folder.join(STAMP);
+    unless_missing(fs::remove_file(&stamp).and_then(|()| sync_parent(&stamp)))
+}
+
+pub(super) fn is_stamp(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(STAMP.as_bytes()))
+}
+
+/// What the mark held some time ago, which no whole log lacks. A torn or damaged copy is left out.
+pub(super) fn mark_copies(folder: &Path) -> Vec<Vec<u8>> {
+    let read = |name| {
+        let contents = fs::read(folder.join(name)).ok()?;
+        // An earlier copy may have been longer.
+        let (length, rest) = contents.split_first_chunk()?;
+        let (hash, mark): (Hash, Vec<u8>) =
+            decode(rest.get(..u32::from_le_bytes(*length) as usize)?).ok()?;
+        (hash == MARK_COPY.hash(&mark)).then_some(mark)
+    };
+    MARK_COPIES.into_iter().filter_map(read).collect()
+}
+
+/// Needs no sync, since an earlier copy or none will do after a loss of power.
+fn copy_mark(folder: &Path, mark: &[u8]) -> io::Result<()> {
+    let contents = encode(&encode(&(MARK_COPY.hash(mark), mark)));
+    let date = Timespec { tv_sec: DATES_S.start, tv_nsec: 0 };
+    let [first, second] = MARK_COPIES.map(|name| folder.join(name));
+    // A kill may have left it with the time of its last write.
+    unless_missing(set_times(&second, date))?;
+    for path in [first, second] {
+        let file = File::options().write(true).create(true).truncate(false).open(&path)?;
+        let written = file.write_all_at(&contents, 0);
+        set_times(&path, date).and(written)?;
+    }
+    Ok(())
+}
+
+fn are_mark_copies_restored(folder: &Path) -> bool {
+    let mut paths = MARK_COPIES.iter().map(|name| folder.join(name));
+    paths.all(|path| path.exists() && date_s(&path).is_none())
 }
 
 /// Whether any file was written, or put there, at this Unix time or later.
@@ -63,6 +116,9 @@ pub fn renew(folder: &Path) -> io::Result<()> {
     }
     let stamp = folder.join(STAMP);
     // Only its owner may date a file.
+    for name in MARK_COPIES {
+        unless_missing(fs::remove_file(folder.join(name)))?;
+    }
     unless_missing(fs::remove_file(&stamp))?;
     let file = File::create(&stamp)?;
     // No backup is likely to hold a stamp of this date.
@@ -71,16 +127,19 @@ pub fn renew(folder: &Path) -> io::Result<()> {
     sync_parent(&stamp)
 }
 
-/// Keeps the stamp's date moving, and renews the stamp when the log is first sure. Only then, so that
-/// files which are put back under the running witness never pass for its own.
-pub async fn keep(folder: PathBuf, status: watch::Receiver<Status>) -> Infallible {
+/// Keeps the stamp's date moving and the mark copied, and renews the stamp when the log is first sure.
+/// Only then, so that files which are put back under the running witness never pass for its own.
+pub async fn keep(folder: PathBuf, mark: Newest, status: watch::Receiver<Status>) -> Infallible {
     let mut is_renewed = false;
     loop {
         let (folder, is_due) = (folder.clone(), !is_renewed && status.borrow().is_sure);
+        let mark = mark.lock().clone();
         // A disk that fails is reported by the witness's own writes.
         let work = move || {
             let _ = advance(&folder);
-            is_due && renew(&folder).is_ok()
+            let is_renewed = is_due && renew(&folder).is_ok();
+            let _ = mark.map(|mark| copy_mark(&folder, &mark));
+            is_renewed
         };
         is_renewed |= tokio::task::spawn_blocking(work).await.unwrap_or(false);
         tokio::time::sleep(ADVANCE_INTERVAL).await;
@@ -89,26 +148,28 @@ pub async fn keep(folder: PathBuf, status: watch::Receiver<Status>) -> Infallibl
 
 /// Needs no sync, since any of its dates will do after a loss of power.
 fn advance(folder: &Path) -> io::Result<()> {
-    let Some(date_s) = date_s(folder) else { return Ok(()) };
+    let Some(date_s) = date_s(&folder.join(STAMP)) else { return Ok(()) };
     // Some file systems and tools know only even seconds.
     let tv_sec = Some(date_s + 2).filter(|it| DATES_S.contains(it)).unwrap_or(DATES_S.start);
     set_times(&folder.join(STAMP), Timespec { tv_sec, tv_nsec: 0 })
 }
 
 fn is_intact(folder: &Path) -> bool {
-    date_s(folder).is_some() && meddled_with(folder).is_empty()
+    date_s(&folder.join(STAMP)).is_some()
+        && !are_mark_copies_restored(folder)
+        && meddled_with(folder).is_empty()
 }
 
-/// The stamp's date, if that is one of the witness's.
-fn date_s(folder: &Path) -> Option<i64> {
-    let (_, modified_ns) = times_ns(&folder.join(STAMP)).ok()?;
+/// The file's date, if that is one of the witness's.
+fn date_s(path: &Path) -> Option<i64> {
+    let (_, modified_ns) = times_ns(path).ok()?;
     i64::try_from(modified_ns / 1_000_000_000).ok().filter(|it| DATES_S.contains(it))
 }
 
-/// The files and folders, at any depth and but for the stamp, whose last change was not a write.
+/// The files and folders, at any depth and but for the stamps, whose last change was not a write.
 fn meddled_with(path: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(path).into_iter().flatten().flatten();
-    let entries = entries.filter(|entry| entry.file_name() != STAMP);
+    let entries = entries.filter(|entry| !is_stamp(&entry.path()));
     let mut found = Vec::from_iter(entries.flat_map(|entry| meddled_with(&entry.path())));
     let differ =
         |(changed_ns, modified_ns): (i128, _)| changed_ns.abs_diff(modified_ns) > TOLERANCE_NS;
@@ -119,7 +180,7 @@ fn meddled_with(path: &Path) -> Vec<PathBuf> {
 }
 
 /// When it was last changed in any way, and when its contents were.
-fn times_ns(path: &Path) -> io::Result<(i128, i128)> {
+pub(super) fn times_ns(path: &Path) -> io::Result<(i128, i128)> {
     let about = rustix::fs::stat(path)?;
     let ns = |seconds: i128, nanoseconds: i128| seconds * 1_000_000_000 + nanoseconds;
     Ok((
@@ -158,9 +219,11 @@ mod tests {
         };
         run("mkdir -p log/lanes; echo vote > log/lanes/0");
         renew(&log).unwrap();
+        copy_mark(&log, b"one").unwrap();
         run("sleep 0.2; cp -a log backup; tar -cf backup.tar log
             sleep 0.2; echo vote >> log/lanes/0; echo vote > log/lanes/1");
         advance(&log).unwrap();
+        copy_mark(&log, b"two").unwrap();
         run(script);
         let verdict = is_copied(&log).unwrap();
         // A start writes the end of the log again, and the verdict must outlast that.
@@ -190,6 +253,29 @@ mod tests {
         ] {
             assert!(is_copied_after(restore), "{restore}");
         }
+    }
+
+    #[test]
+    fn a_restore_that_compares_contents_is_noticed() {
+        for options in ["", "--delete", "--inplace", "--existing"] {
+            assert!(is_copied_after(&format!("rsync -r --checksum {options} backup/ log")));
+        }
+    }
+
+    #[test]
+    fn a_kill_or_a_loss_of_power_while_the_mark_is_copied_leaves_no_sign_and_no_false_mark() {
+        for name in MARK_COPIES {
+            assert!(!is_copied_after(&format!("touch log/{name}")));
+        }
+        let log = tempfile::tempdir().unwrap();
+        copy_mark(log.path(), b"a long mark").unwrap();
+        copy_mark(log.path(), b"short").unwrap();
+        assert_eq!(mark_copies(log.path()), [b"short"; 2]);
+        let [first, second] = MARK_COPIES.map(|name| log.path().join(name));
+        File::options().write(true).open(first).unwrap().write_all_at(b"S", 40).unwrap();
+        assert_eq!(mark_copies(log.path()), [b"short"]);
+        File::create(second).unwrap();
+        assert!(mark_copies(log.path()).is_empty());
     }
 
     #[test]
