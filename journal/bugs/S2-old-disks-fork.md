@@ -9,7 +9,7 @@
 **Fix.** An answer to a roll call shows the newest notarization, and the engine starts beyond it. A log ends a halt only if it is *sure*, or 22 sure peers have answered, or everybody has with a whole log. Until then it serves no player and answers no probe. It is sure by a mark on a tmpfs that agrees with it, by `hollowmere vouch`, or once the tick of its nonce is certified. A mark that is ahead, or a finalization with a forgotten signature, makes it *old*, and it waits for a consent unless the mark holds all that it lacks.
 Attacks on that rule found three more forks. A wiped signer's answer counted towards everybody, and no longer does. Restored logs voted against their forgotten votes in an open view, which an absent witness held: now each of their votes waits until 22 sure peers have cast the same, and an answer also shows the caller's votes in nullifications. And a consent gave up ticks that were known of: now it has no effect while the witness's state, its mark, or the `--newest-tick` that it names is beyond every log. It must name that tick, unless 22 are sure or the key's own mark holds all its later votes.
 Last, a restore from copied files is noticed by their times, and such a log does not count towards everybody. Inode numbers and birth times would miss a copy over the old files, and a file that never changes would be skipped by `rsync`, so neither is used.
-Five more ways back went unnoticed, and with real processes the old logs voted unasked in each: `rsync -r --checksum`, `cp -r` of the log's subfolders, a folder that is moved back, a link that is pointed back, and an agreeing mark in a second mark folder. Now the log folder holds two dated copies of the mark: restored, they lose their date, and left alone, they are ahead of the log. And before its first signature a start notes beside the key which log and mark it uses. A first version noted that at each start, and would have doubted a true disk after a start without it.
+Five more ways back went unnoticed, and with real processes the old logs voted unasked in each: `rsync -r --checksum`, `cp -r` of one or all of the log's subfolders, a folder that is moved back, a link that is pointed back, and an agreeing mark in a second mark folder. Now the log folder holds two dated copies of the mark: restored, they lose their date, and left alone, they are ahead of the log. And before its first signature a start notes beside the key which log and mark it uses. A first version noted that at each start, and would have doubted a true disk after a start without it.
 
 **Cost.** If a witness is absent or has lost its log, and fewer than 22 are sure, a connected quorum waits for vouches. So does a founding that lacks a witness. Beside an absent witness, a rebooted one's first votes take a hop longer, and it needs a vouch if too few of the sure go on voting. More restores need a consent, and beside fewer than 22 sure logs its operator must find out the newest tick. Each vote writes a small file in memory. The roll call's messages, the journal and the signed consent have new fields, so all witnesses must run the new build. Those waits are not rare in a storm of kills, reboots and lost disks: two of the four random plots of `audit/users` ended in one.
 If the whole world reboots, a log that was moved to a new disk or given a new owner or mode since its last sure start needs its operator's vouch. So does one that is moved before a late founding, and a key whose folder was renamed. A copy, `chown` or `chmod` that includes the notes beside the key makes the mark unsure. Two files of a few kilobytes are written twice a second without a sync, and a start's first vote waits for four syncs.
