@@ -14,6 +14,6 @@ And a bad record that no tick had rewritten kept its old hash, so the repair wou
 A flipped bit can still fail an assertion before any hash differs. The node then stops, as after a bug.
 
 **Attack.** The first fix kept the tree's inner nodes. A bit that flipped there made the repair panic, or, inside a block of 1,024 ids, never end. Neither gave a wrong answer, and a unit test shows both.
-The hash of an entity's list of pages is now made anew too, which has no test.
+The hash of an entity's list of pages is now made anew too, which has no test. A third reader only read the new repair, and found nothing.
 
 **Tests.** `a_flipped_bit_of_a_name_in_memory_is_repaired_whether_or_not_its_citizen_acts` and `so_is_one_in_a_hash_of_the_tree_within_a_block_or_above_the_blocks` in `crates/witness/src/snapshot/tests.rs`.
