@@ -114,6 +114,15 @@ fn a_flood_makes_no_tick_late_on_machines_that_are_on_time_without_it() {
     }
 }
 
+/// Known issue N-attack-prover-1.
+#[test]
+#[should_panic(expected = "the overdue ticks make new ones late")]
+fn ticks_are_on_time_once_a_healthy_quorum_is_back_from_a_long_halt() {
+    let Judged { report, .. } = judged("a-long-halt");
+    assert!(report.ticks >= 1_900, "the world never catches up\n{report}");
+    assert_eq!(report.ticks_late, 0, "the overdue ticks make new ones late\n{report}");
+}
+
 #[test]
 fn the_world_moves_on_once_a_quorums_clocks_are_set_right() {
     play("a-quorum-of-clocks-was-ahead");
