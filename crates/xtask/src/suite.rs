@@ -48,6 +48,7 @@ const SIMULATED: &[&str] = &[
     "lab/storms",
     "lab/succession",
     "lab/work",
+    "network/successors",
     "ordering/lib",
     "protocol/lib",
     "state/determinism",

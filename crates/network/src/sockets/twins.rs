@@ -6,6 +6,9 @@
 //! up that link. A beacon repeats the one that it answers. So a process that gets one from another
 //! process, which repeats a recent one of its own, has proof that both are alive. No peer can forge
 //! that, and no process that ended before this one began can have signed it.
+//!
+//! A successor is refused too, by a peer that has forgotten its hand-over and may have nobody else to
+//! learn it from. So a peer that does not know a beacon's card asks the caller for the next hand-over.
 
 use crate::{Channel, Deliver};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -15,7 +18,7 @@ use commonware_runtime::{Clock, Sink, Stream};
 use commonware_stream::Upgrader;
 use hollowmere_host::time::{self, Instant};
 use hollowmere_protocol::{
-    Founding, WitnessId, decode, encode,
+    Epoch, Founding, Handover, WitnessId, decode, encode,
     keys::{Namespace, SecretKey, Signature, WitnessKey},
 };
 use parking_lot::Mutex;
@@ -28,6 +31,12 @@ const ANSWER_AGE_MAX: Duration = Duration::from_secs(6);
 const BEACON_BYTES: usize = 98;
 /// Stands for no beacon, since its signature is never good.
 const BLANK: [u8; BEACON_BYTES] = [0; BEACON_BYTES];
+/// In place of a beacon: "Which hand-over follows this epoch?" No card has the number that it begins with.
+const QUESTION: [u8; BEACON_BYTES - size_of::<Epoch>()] = [0xff; _];
+/// A hand-over has about 2 KB.
+const HANDOVER_BYTES_MAX: u16 = 16 << 10;
+/// Anybody can offer one, and to check it takes milliseconds.
+const HANDOVER_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A process, by its random number, and a moment on its own clock.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserializeBounded)]
@@ -57,6 +66,8 @@ pub struct Twins {
     /// The last beacon that came up each peer's link.
     kept: Mutex<BTreeMap<WitnessId, Bytes>>,
     callees: Mutex<BTreeMap<PublicKey, Callee>>,
+    /// Until then no caller's hand-over is checked.
+    busy_until: Mutex<Instant>,
 }
 
 #[derive(Default)]
@@ -85,6 +96,7 @@ impl Twins {
             relay,
             kept: Mutex::default(),
             callees: Mutex::default(),
+            busy_until: Mutex::default(),
         };
         (Arc::new(twins), to_relay)
     }
@@ -139,14 +151,56 @@ impl Twins {
         };
         sink.send([&[1], &self.sign(heard, time::instant(clock))[..]].concat()).await.ok()?;
         let answer = stream.recv(BEACON_BYTES).await.ok()?.coalesce();
+        if let Some(epoch) = answer.as_ref().strip_prefix(&QUESTION) {
+            self.teach(decode(epoch).ok()?, sink).await;
+            return None;
+        }
         self.handle_own(&self.check(answer.as_ref())?, time::instant(clock))
     }
 
-    async fn answer(&self, stream: &mut impl Stream, sink: &mut impl Sink) -> Option<()> {
+    async fn teach(&self, known: Epoch, sink: &mut impl Sink) -> Option<()> {
+        let next = self.founding.committees.iter().find(|it| it.epoch() > known)?;
+        let handover = encode(next.handover()?);
+        let length = u16::try_from(handover.len()).ok()?;
+        sink.send([&length.to_le_bytes()[..], &handover].concat()).await.ok()
+    }
+
+    /// A hand-over proves itself, so it does not matter who calls.
+    async fn learn(
+        &self,
+        clock: &impl Clock,
+        (stream, sink): (&mut impl Stream, &mut impl Sink),
+    ) -> Option<bool> {
+        let known = self.founding.committees.newest().epoch();
+        sink.send([&QUESTION[..], &encode(&known)].concat()).await.ok()?;
+        let length = decode(stream.recv(size_of::<u16>()).await.ok()?.coalesce().as_ref()).ok();
+        let length: u16 = length.filter(|it| (1..=HANDOVER_BYTES_MAX).contains(it))?;
+        let bytes = stream.recv(length.into()).await.ok()?.coalesce();
+        // A stranger gets no say on earlier epochs, whose keys may have leaked.
+        let handover = decode::<Handover>(bytes.as_ref()).ok();
+        let handover = handover.filter(|it| it.certificate.header.epoch == known)?;
+        let (now, mut busy_until) = (time::instant(clock), self.busy_until.lock());
+        if now < *busy_until {
+            return None;
+        }
+        *busy_until = now + HANDOVER_INTERVAL;
+        drop(busy_until);
+        self.founding.learn(handover).ok()
+    }
+
+    async fn answer(
+        &self,
+        clock: &impl Clock,
+        (stream, sink): (&mut impl Stream, &mut impl Sink),
+    ) -> Option<()> {
         if stream.recv(1).await.ok()?.coalesce().as_ref() != [1] {
             return Some(());
         }
         let bytes = stream.recv(BEACON_BYTES).await.ok()?.coalesce();
+        let caller = decode::<Beacon>(bytes.as_ref()).ok().map(|it| usize::from(it.witness));
+        if caller.is_some_and(|number| number >= self.founding.committees.cards().count()) {
+            return self.learn(clock, (stream, sink)).await.map(drop);
+        }
         let kept = self.check(bytes.as_ref()).and_then(|Beacon { witness, .. }| {
             let _ = self.relay.try_send((witness, Bytes::copy_from_slice(bytes.as_ref())));
             self.kept.lock().get(&witness).cloned()
@@ -208,7 +262,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for WithBeacons<U> {
         B: FnOnce(PublicKey) -> F + Send,
         F: Future<Output = bool> + Send,
     {
-        self.twins.answer(&mut stream, &mut sink).await;
+        self.twins.answer(&context, (&mut stream, &mut sink)).await;
         self.inner.listen(context, namespace, bytes_max, bouncer, stream, sink).await
     }
 }
