@@ -16,6 +16,7 @@ use hollowmere_witness::{PhaseLabel, Status};
 use tokio::time::{sleep, timeout};
 
 use crate::{
+    clocks::libfaketime,
     players::Players,
     world::{WITNESSES, World, until},
 };
@@ -138,6 +139,63 @@ async fn so_is_one_whose_witness_the_quorum_needs() {
     for id in 0..3 {
         world.recovers(id).await;
     }
+}
+
+/// The peers come back from older backups. Witness 0 starts after `script`, with this environment.
+async fn assert_an_unreadable_state_outlasts_older_ones(script: &str, settings: &[(&str, &str)]) {
+    let mut world = stopped_world(0).await;
+    WITNESSES.for_each(|id| shell(&world, id, "cp -a data backup"));
+    let backed_up = world.founding.tick_at(SystemTime::now());
+    while state_tick(&world, 0) <= Some(backed_up) {
+        world.start_all().await;
+        WITNESSES.for_each(|id| world.kill(id));
+    }
+    let last = state_tick(&world, 0);
+    let reveal = hide_checkpoint(&world, 0);
+    shell(&world, 0, script);
+    (1..4).for_each(|id| shell(&world, id, "rm -r data && mv backup data"));
+    world.forget_marks();
+    (1..4).for_each(|id| world.start(id));
+    world.environment = settings.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+    world.start(0);
+    let has_opened = async |id: usize| {
+        let phase = async || Some(world.nodes[id].report().await?.status.phase);
+        until("the start", async || phase().await.filter(|it| *it != PhaseLabel::Opening)).await
+    };
+    for id in 1..4 {
+        has_opened(id).await;
+    }
+    // Two more tries, and time for a download.
+    sleep(Duration::from_secs(15)).await;
+    reveal();
+    has_opened(0).await;
+    world.kill(0);
+    assert_eq!(state_tick(&world, 0), last);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_unreadable_state_is_not_replaced_by_an_older_one_beside_a_restored_log() {
+    let script = "rm -rf data/log data/archive && mv backup/log data/";
+    assert_an_unreadable_state_outlasts_older_ones(script, &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_unreadable_state_is_not_replaced_by_an_older_one_under_a_clock_that_is_behind() {
+    let Some(library) = libfaketime() else { return };
+    let settings = [
+        ("LD_PRELOAD", library.to_str().unwrap()),
+        ("FAKETIME", "-1h"),
+        ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
+    ];
+    assert_an_unreadable_state_outlasts_older_ones("rm -rf data/log data/archive", &settings).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_unreadable_state_beside_a_lost_log_is_replaced_while_the_world_goes_on() {
+    let mut world = stopped_world(0).await;
+    let _ = hide_checkpoint(&world, 0);
+    shell(&world, 0, "rm -rf data/log data/archive");
+    world.start_all().await;
 }
 
 fn shell(world: &World, id: usize, script: &str) {
@@ -316,4 +374,70 @@ async fn a_halted_world_goes_on_although_one_state_is_left_beyond_a_tick_without
     WITNESSES.for_each(|id| world.start(id));
     let recovered = timeout(Duration::from_secs(20), signs_again(&world, 2)).await;
     recovered.expect("nobody downloads past the hole");
+}
+
+/// The operators' way out of that halt, by the guide. Witness 3 may have lost its disk too.
+async fn assert_copies_of_the_newest_state_end_the_halt(is_a_disk_lost: bool) {
+    let mut world = stopped_world(800).await;
+    let newest = state_tick(&world, 0).unwrap();
+    let hole = drop_cuts_before(&world, newest);
+    hole.through(world.founding.tick_at(SystemTime::now()))
+        .for_each(|it| destroy_record(&world, it));
+    (1..4).for_each(|id| shell(&world, id, "rm -r data/state"));
+    for node in &world.nodes[1..4] {
+        let disk =
+            Arc::new(state::Folder::open(files_in(&node.folder.join("data/state"))).unwrap());
+        hollowmere_testing::found(&world.founding.world, Some(disk), &Threads::ONE).unwrap();
+    }
+    WITNESSES.for_each(|id| world.start(id));
+    for node in &world.nodes[WITNESSES] {
+        let status = async || Some(node.report().await?.status);
+        let is_halted = |it: &Status| matches!(it.phase, PhaseLabel::NoQuorum | PhaseLabel::Forgot);
+        let stands = |it: &Status| is_halted(it) && it.saved.next() == hole;
+        until("the halt", async || status().await.filter(stands)).await;
+    }
+    WITNESSES.for_each(|id| world.kill(id));
+    let log = fs::read_to_string(world.nodes[0].folder.join("log")).unwrap();
+    assert!(
+        log.contains(&format!("history lacks the tick of the state on the disk tick={newest}"))
+    );
+
+    (1..4).for_each(|id| shell(&world, id, "mv data/state aside && cp -a ../0/data/state data"));
+    let due = world.founding.tick_at(SystemTime::now());
+    if is_a_disk_lost {
+        shell(&world, 3, "rm -r data");
+    }
+    WITNESSES.for_each(|id| world.start(id));
+    // A damaged log may count as lost. Two lost ones make a halt of their own, which consents end.
+    until("the world to go on", async || {
+        let mut forgetful = Vec::new();
+        for id in WITNESSES {
+            let status = world.nodes[id].report().await?.status;
+            if status.phase == PhaseLabel::Signing && status.saved > due {
+                return Some(());
+            }
+            forgetful.extend((status.phase == PhaseLabel::Forgot).then_some(id));
+        }
+        for &id in forgetful.iter().filter(|_| forgetful.len() > 1) {
+            let admin = format!("--listen-admin={}", world.nodes[id].admin);
+            let newest = format!("--newest-tick={newest}");
+            let consent = ["consent", "--risk-a-fork", &newest, "--key=witness.key", &admin];
+            world.command(id).args(consent).output().unwrap();
+        }
+        None
+    })
+    .await;
+    for id in WITNESSES {
+        signs_again(&world, id).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copies_of_the_newest_state_end_a_halt_before_a_tick_without_record_or_batches() {
+    assert_copies_of_the_newest_state_end_the_halt(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn they_do_so_too_if_one_witness_comes_back_on_empty_folders() {
+    assert_copies_of_the_newest_state_end_the_halt(true).await;
 }
