@@ -14,3 +14,4 @@ That proves itself, so the caller need not be trusted. Call by call the peer com
 A flood of those slows the successor down. If the successor is down, or lacks their addresses, it is an absent witness like any other, and `follow` still helps.
 
 **Tests.** `a_successors_calls_teach_the_hand_overs_that_lead_to_it` and `a_stranger_teaches_only_what_a_quorum_has_signed` in `crates/network/tests/successors.rs`.
+In both plots the three now reach epoch 1 by themselves. Three lost logs of four still need a consent that names the newest tick, and with that the world resumed in 0.5 s.
