@@ -10,6 +10,8 @@ The TypeScript and Python clients did compare them.
 
 **Fix.** `look fate` fails with "the action is for another world".
 
-**Cost.** None. `GET /v1/fate` still answers for its own world, whatever the action names.
+**Cost.** None.
 
-**Tests.** `an_action_of_another_world_is_not_called_rejected` in `crates/hollowmere/tests/players/stale.rs`.
+**Attack.** A second reader looked at every use of a proof of fate in the Rust. `GET /v1/fate`, which the playing guide calls with `curl`, still said `expired`. It now answers `not_found`.
+
+**Tests.** `an_action_of_another_world_is_not_called_rejected` and `a_witness_gives_no_fate_for_an_action_of_another_world` in `crates/hollowmere/tests/players/stale.rs`.

@@ -12,4 +12,6 @@ The other clients need no change: Python's `liars` names the whole address, and 
 
 **Cost.** None: no such address ever worked.
 
+**Attack.** A second reader, by reading only, tried paths, escaped characters and user names in an address. A path leads to no route, and a failed request is no lie. The page names the host that answered, and indexes pass the same filter. It held.
+
 **Tests.** "a liar cannot have an honest witness called a liar, by naming an address that cuts our question off" in `web/test/explorer.test.ts`.

@@ -11,4 +11,7 @@ The command printed it as it came, on standard error, where it wipes the line an
 
 **Cost.** None.
 
-**Tests.** `a_witness_cannot_write_to_the_terminal` in `crates/hollowmere/tests/players/stale.rs`.
+**Attack.** A second reader went through what the commands print. The error for a file, such as a founding record that was saved from a witness, still quoted its unknown fields as they came.
+No command's last error now has a control character, but for line ends.
+
+**Tests.** `a_witness_cannot_write_to_the_terminal` and `nor_can_it_through_a_record_that_was_saved_from_it` in `crates/hollowmere/tests/players/stale.rs`.

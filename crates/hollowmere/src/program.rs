@@ -82,7 +82,9 @@ pub fn main<C: clap::Subcommand>(run: impl FnOnce(C) -> anyhow::Result<()>) -> E
     match run(cli.command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            // It may quote a file that a witness gave.
+            let text = format!("{error:#}").replace(|c: char| c.is_control() && c != '\n', " ");
+            eprintln!("error: {text}");
             ExitCode::FAILURE
         }
     }

@@ -11,8 +11,9 @@ use axum::{
     http::StatusCode,
 };
 use hollowmere_protocol::{
-    Action, Area, CROWD_MAX, Certified, ENTITY_DEPTH, EntityId, Fate, FateProof, FoundingRecord,
-    Hash, PageProof, Receipts, ReceiptsProof, SceneProof, Tick, api::Reason, decode, encode,
+    Action, ActionError, Area, CROWD_MAX, Certified, ENTITY_DEPTH, EntityId, Fate, FateProof,
+    FoundingRecord, Hash, PageProof, Receipts, ReceiptsProof, SceneProof, Tick, api::Reason,
+    decode, encode,
 };
 use hollowmere_state::Describer;
 use hollowmere_witness::PhaseLabel;
@@ -217,6 +218,10 @@ async fn fate(
 ) -> Answer<json::Fate> {
     let action = hex::decode(parts?.0).ok().and_then(|bytes| decode::<Action>(&bytes).ok());
     let action = action.ok_or_else(|| Problem::not_found("this is not the hex of an action"))?;
+    // Here it would be proved to have expired, though it may have applied in its own world.
+    if matches!(action.check_form(gateway.source.founding()), Err(ActionError::OtherWorld)) {
+        return Err(Problem::not_found("the action is for another world"));
+    }
     let citizen = in_tree(action.citizen)?;
     let (describer, mut ticks) = (gateway.describer()?, Vec::new());
     let mut is_confirmed = false;

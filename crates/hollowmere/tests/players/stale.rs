@@ -135,6 +135,17 @@ async fn an_action_of_another_world_is_not_called_rejected() {
     assert!(refused.contains("the action is for another world"), "{refused}");
 }
 
+#[tokio::test]
+async fn a_witness_gives_no_fate_for_an_action_of_another_world() {
+    let world = World::start().await;
+    let [own, foreign] = [&world.founding, &TestCommittee::of(4).founding]
+        .map(|founding| format!("/v1/fate/{}", expired_in(founding)));
+    until(async || get(&world.urls[0], &own).await.filter(|it| it["fate"] == "expired")).await;
+    let http = reqwest::Client::builder().tls_certs_only([]).build().unwrap();
+    let answer = http.get(format!("{}{foreign}", world.urls[0])).send().await.unwrap();
+    assert_eq!(answer.status(), 404, "{:?}", answer.text().await);
+}
+
 /// An action of this world, in hex, whose last tick is the first.
 fn expired_in(founding: &Founding) -> String {
     let key = SecretKey::from_seed(&[1; 32]);
@@ -158,4 +169,13 @@ async fn a_witness_cannot_write_to_the_terminal() {
     assert!(said.contains("unknown variant") && !said.contains(['\r', '\x1b']), "{said:?}");
     // `watch` and `act` name the addresses that they leave, so this one is not even tried.
     assert!(!said.contains("127.0.0.1:1/"), "{said:?}");
+}
+
+#[tokio::test]
+async fn nor_can_it_through_a_record_that_was_saved_from_it() {
+    let world = World::start().await;
+    let save = r#"printf %s '{"\r\u001b[2KTick 5 is certified.": 0}' > saved.json"#;
+    world.run(save).await.unwrap();
+    let said = world.run("hollowmere verify --founding saved.json --from $URL").await.unwrap_err();
+    assert!(said.contains("unknown field") && !said.contains(['\r', '\x1b']), "{said:?}");
 }
