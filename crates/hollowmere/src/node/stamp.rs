@@ -81,7 +81,8 @@ pub(super) fn mark_copies(folder: &Path) -> Vec<Vec<u8>> {
 /// Needs no sync, since an earlier copy or none will do after a loss of power.
 fn copy_mark(folder: &Path, mark: &[u8]) -> io::Result<()> {
     let contents = encode(&encode(&(MARK_COPY.hash(mark), mark)));
-    let date = Timespec { tv_sec: DATES_S.start, tv_nsec: 0 };
+    // A tool that skips unchanged files would leave them ahead of the log, which is a harder verdict.
+    let date = Timespec { tv_sec: rand::random_range(DATES_S), tv_nsec: 0 };
     let [first, second] = MARK_COPIES.map(|name| folder.join(name));
     // A kill may have left it with the time of its last write.
     unless_missing(set_times(&second, date))?;
@@ -253,6 +254,11 @@ mod tests {
         ] {
             assert!(is_copied_after(restore), "{restore}");
         }
+    }
+
+    #[test]
+    fn a_restore_that_compares_dates_does_not_skip_the_copies_of_the_mark() {
+        assert!(is_copied_after("rsync -r backup/ log; grep -q one log/stamp-mark-a"));
     }
 
     #[test]
