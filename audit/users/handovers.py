@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import re
 import shutil
 import signal
 import time
@@ -14,6 +15,9 @@ from losses import expect_no_fork, new_receipt, run
 from operators import TIMED_OUT
 from plots import NEED_AN_HONEST_ADDRESS, plot
 from stage import PEER_PORT, Bot, Shell
+
+# The reasons of Python, TypeScript and the command line for refusing a tick of an earlier committee.
+HANDED_OVER = "after it had handed over|by another committee than its tick|names epoch 0, which no known hand-over gives that tick"
 
 
 async def until_tick(stage, tick):
@@ -275,7 +279,7 @@ async def old_committee_goes_on(stage, _):
     copies = {20 + node: node for node in stage.witnesses}
     false = [stage.url(copy) for copy in copies]
     successor = await stage.hand_over(3, follow=0)
-    for name in ("py0", "py1", "ts0", "ts1"):
+    for name in (bots := ("py0", "py1", "ts0", "ts1")):
         stage.add(Bot(stage, name, [0, 1, *copies]))
     await (ada := Shell(stage, "cli-ada")).join()
     await stage.see_off(3, successor)
@@ -287,8 +291,17 @@ async def old_committee_goes_on(stage, _):
     tick = (await stage.get(20, "/v1/status")).get("newest") or 0
     stage.expect("", tick > stage.first_ticks[successor] + 10, f"the copies have reached tick {tick}")
     commands = [("look", "tick"), ("look", "me"), ("look", "tick", stage.first_ticks[successor] + 2), ("act", "say", "CALL")]
-    answers = await asyncio.gather(*(ada.command(*words, at=false, kill_after=15) for words in commands))
-    stage.expect("P55 P87", not any(answer for _, answer, _ in answers), f"four commands at the copies print {[answer or words[-80:] for _, answer, words in answers]}")
+    answers = await asyncio.gather(*(ada.command(*words, at=false, kill_after=60) for words in commands))
+    for words, (code, answer, error) in zip(commands, answers):
+        reasons = [line.strip() for line in error.splitlines() if re.search(HANDED_OVER, line) and any(url in line for url in false)]
+        stage.expect("P55 P87", code == 1 and not answer and reasons, f"`{' '.join(map(str, words))}` at the copies exits with {code}, and gives its reason: {answer or reasons[:1] or error[-200:]}")
+    # A control. It leaves no trace in the record, which is of the first world.
+    code, words = await stage.shell(stage.follower, f"HOME=$PWD/new XDG_STATE_HOME=$PWD/new hollowmere look tick --as new/nobody.json --at {false[0]}", 15)
+    stage.expect("", code == 0, f"a client that has seen no hand-over is served by the copies: {words[:100]}")
+    for name in bots:
+        lines = [line for path in stage.folder.glob(f"record/{name}.*.jsonl") for line in path.read_text().splitlines()]
+        lies = [event for event in map(json.loads, lines) if event["kind"] == "lie" and any(url in str(event) for url in false)]
+        stage.expect("P55 P87", any(re.search(HANDED_OVER, str(it)) for it in lies), f"{name} names a copy as a liar, and gives its reason: {lies[-1:]}")
     await stage.kill(*copies)
     stage.start(*stage.nodes)
     await stage.recover("the copies were stopped")

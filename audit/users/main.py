@@ -11,12 +11,15 @@ import time
 import traceback
 from pathlib import Path
 
+import aftermath  # noqa: F401
 import attacks  # noqa: F401
 import doubles  # noqa: F401
 import freshness  # noqa: F401
 import handovers  # noqa: F401
+import images  # noqa: F401
 import losses  # noqa: F401
 import operators  # noqa: F401
+import slips  # noqa: F401
 from plots import PLOTS
 from stage import Stage
 

@@ -58,7 +58,7 @@ class Stage(audit.World):
         self.chance, self.numbers = random.Random(seed), itertools.count()
         self.cuts, self.users, self.helpers, self.tasks, self.own_clocks = {}, {}, [], [], False
         self.spare, self.liars, self.first_ticks, self.forgetful = (witness_count - 1) // 3, None, {}, set()
-        self.sources, self.mounts, self.leavers = None, [], {}
+        self.sources, self.mounts, self.leavers, self.delay_s = None, [], {}, 0
         self.shared, self.memory = folder / "shared", Path(tempfile.mkdtemp(prefix="audit-", dir="/dev/shm"))
         self.shared.mkdir()
         (folder / "bin").mkdir()
@@ -284,9 +284,14 @@ class Stage(audit.World):
             with suppress(OSError):
                 while data := await reader.read(65536):
                     await self.links[link].wait()
-                    writer.write(data)
+                    if self.delay_s:
+                        asyncio.get_running_loop().call_later(self.delay_s, lambda data=data: writer.is_closing() or writer.write(data))
+                    else:
+                        writer.write(data)
                     await writer.drain()
             await self.links[link].wait()
+            if self.delay_s:
+                await asyncio.sleep(self.delay_s)
             writer.close()
 
         self.relayed[a, b].add(to_a)
