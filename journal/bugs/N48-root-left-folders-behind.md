@@ -7,11 +7,11 @@ After a lost disk, `sudo hollowmere doctor` made the data folders as root's, and
 
 **Cause.** Both commands write where the witness does, and neither asked whose folder that is.
 
-**Fix.** They look at the owners of the log and state folders, or of the nearest folders above them that exist, and without a log folder also at that of the settings. The guide names the command to use.
+**Fix.** They look at the owners of the log and state folders, or of the nearest folders above them that exist, and while either is missing also at that of the settings. The guide names the command to use.
 
 **Cost.** Whoever runs a node as root in another user's folder must make the log and state folders before the first `doctor`.
 
-**Attack.** A second reader put the log on a disk of its own, whose new file system is root's. The first fix asked only about the log, so `doctor` still made the state folder as root's. That is mended, and in the test.
+**Attack.** A second reader put the log on a disk of its own, whose new file system is root's. The first fix asked only about the log, so `doctor` still made the state folder as root's. A third gave the state a new disk too, with the same result. Both are mended, and in the test.
 By reading, `hollowmere witness` does not refuse root, since a container may run it so in a mounted folder. The guide says as whom to run it.
 
 **Tests.** `root_leaves_nothing_of_its_own_in_the_folder_of_the_services_user` in `crates/hollowmere/tests/operators/tools.rs`, which needs root.

@@ -18,7 +18,9 @@ Rust's `act` returns the one action that it signed. Its callers can wait for `He
 **Cost.** One wait of up to 6 s when a clock is set ahead by over 46 s, or while the world makes up for a halt as long as that. An action that is signed anew can apply after ones that were called later.
 
 **Attack.** A second reader saw that Python callers who gave up within the 6 s began the wait anew each time, and so never signed after a step of the clock. The wait is now the client's, as `test_callers_that_give_up_sooner_do_not_put_off_the_signing_for_ever` shows.
-A third ran 150 random stories of calls, cancels and steps of the clock, and no call was left unsigned. Nobody has attacked the signing anew.
+A third ran 150 random stories of calls, cancels and steps of the clock, and no call was left unsigned.
+A fourth looked for one call that applies twice. Each client signs anew only on the proof that it would have reported, which waits for the search of skipped ticks, and `hollowmere act` does not sign anew. In 24 random stories of lags, skips and lying witnesses, TypeScript signed anew 59 times, and every fate was true.
+One slip is mended: TypeScript and Python asked three ticks of the wall clock alone, so after it was set back an action could get a second life in the last moment of its life.
 
-**Tests.** In `web/test/client.test.ts`: "an action that is signed while we are over 96 ticks behind…" and the six after it. The next, "…though we stay over 96 ticks behind for all of its life", is expected to fail.
-The last four of `python/tests/test_links.py`, and `what_is_performed_far_behind_and_expires_is_signed_anew` in `crates/gateway/tests/liars.rs`.
+**Tests.** In `web/test/client.test.ts`: "an action that is signed while we are over 96 ticks behind…" and the eight after it. "…though we stay over 96 ticks behind for all of its life", is expected to fail.
+The last five of `python/tests/test_links.py`, and `what_is_performed_far_behind_and_expires_is_signed_anew` in `crates/gateway/tests/liars.rs`.

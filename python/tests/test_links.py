@@ -233,6 +233,23 @@ async def test_an_action_that_was_signed_too_far_behind_is_signed_anew_while_it_
 
 
 @story
+async def test_an_action_is_not_signed_anew_with_under_three_ticks_left(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch)
+    town.client.key, town.client._follow, town.client.founding.id = Key(), layouts.FollowCitizen(0), bytes(32)
+    town.run(0.3)
+    # The clock is ahead at the call, and is then set right.
+    with monkeypatch.context() as ahead:
+        ahead.setattr(town.client, "_present", lambda: town.newest + 50)
+        action = asyncio.create_task(town.client.act(b"hello", 96))
+        await spin()
+    [first] = town.client._pending.waiting
+    while not first.fate:
+        town.run(0.1)
+    await spin()
+    assert action.done()
+
+
+@story
 async def test_a_change_of_keys_is_signed_anew_but_never_after_a_later_one(monkeypatch: pytest.MonkeyPatch) -> None:
     town = far_behind(monkeypatch)
     verbs = [layouts.AddKey.tag, layouts.RevokeKey.tag]

@@ -485,6 +485,36 @@ test("hosted as static files, the page plays the world that it is pinned to, and
   await (await open(`${wrong.url}/game/?world=${dev.id}`)).sees("the founding record is another world's");
 });
 
+/** The player opens a stream to a cheat under the same domain, which sets cookies for that path. */
+async function meetCheat({ page }: Player, path: string): Promise<void> {
+  const cheat = await startCookieSetter(path);
+  onTestFinished(cheat.close);
+  const address = cheat.url.replace("http", "ws");
+  await page.evaluate((address) => new Promise((resolve) => (new WebSocket(address).onopen = resolve)), address);
+}
+
+test("cookies that make its host refuse world.json do not let a link choose the page's world", async () => {
+  const host = await hostPage({ world: "00".repeat(32), witnesses: [] });
+  onTestFinished(host.close);
+  const ada = await open(`${host.url}/game/`);
+  await meetCheat(ada, "/game/world.json");
+  await ada.page.goto(`${host.url}/game/?world=${dev.id}&witness=${dev.witnesses[0]!.url}`);
+  // The host may also hang up before its refusal is read.
+  const failure = ada.page.getByText(/world.json could not be read|Failed to fetch/);
+  await failure.or(ada.page.getByLabel("Your name")).waitFor();
+  expect(await ada.page.getByLabel("Your name").count()).toBe(0);
+});
+
+test("a reload works though cookies make the page's host refuse every request", async () => {
+  const host = await hostPage({ world: dev.id, witnesses: dev.witnesses.map(({ url }) => url) });
+  onTestFinished(host.close);
+  const ada = await enter("Ada", `${host.url}/game/`);
+  await ada.page.evaluate(() => navigator.serviceWorker.ready);
+  await meetCheat(ada, "/game");
+  expect((await ada.page.reload())?.status()).toBe(200);
+  await ada.page.getByLabel("Your citizen").waitFor();
+});
+
 // Known issue N-clients-1.
 test.fails("one witness's cookies do not lock the browser out of others under the same domain", async () => {
   const cheat = await startCookieSetter();

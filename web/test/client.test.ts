@@ -440,6 +440,53 @@ test("an action is not signed anew once its life is over by either clock", async
   expect([action.fate?.type, script.applied]).toEqual(["expired", []]);
 });
 
+test("an action is not signed anew with under three ticks left, though the clock was set back meanwhile", async () => {
+  for (const witness of script.witnesses) witness.is = "censoring";
+  await play();
+  vi.setSystemTime(Date.now() + 30_000);
+  const action = act(96);
+  vi.setSystemTime(Date.now() - 30_000);
+  await pass(98);
+  expect(action.fate?.type).toBe("expired");
+});
+
+test.each(["honest", "hiding"] as const)(
+  "an action that applied in a skipped tick is not signed anew, at witnesses that are %s",
+  async (kind) => {
+    await play();
+    for (let i = 0; i < 90; i++) script.certify();
+    vi.setSystemTime(Date.now() + 54_000);
+    for (const witness of script.witnesses) Object.assign(witness, { is: kind, stuckAt: START + 1 });
+    script.serve();
+    const fate = client.act({ type: "add_key", key: new Key().public, owner: false });
+    await catchUpAfter(10);
+    await pass(10);
+    expect([(await fate).type, script.applied.length]).toEqual(["applied", 1]);
+    expect(ticks).not.toContain((await fate).tick);
+    expect(script.applied[0]!.expiry).toBeLessThan(START + 100);
+  },
+);
+
+// Known issue N-attack-clients-1.
+test.fails("a client whose clock is ahead is live while every tick comes on time", async () => {
+  vi.setSystemTime(Date.now() + 30_000);
+  await play();
+  await pass(30);
+  expect(client.health).toBe("live");
+});
+
+test("a client that every witness keeps 30 s behind is not live", async () => {
+  for (let i = 0; i < 50; i++) script.certify();
+  vi.setSystemTime(Date.now() + 30_000);
+  for (const witness of script.witnesses) witness.stuckAt = START;
+  await play();
+  for (let i = 0; i < 30; i++) {
+    for (const witness of script.witnesses) witness.stuckAt++;
+    await pass(1);
+  }
+  expect([ticks.at(-1), healths.at(-1), healths.includes("live")]).toEqual([START + 30, "catching_up", false]);
+});
+
 // Known issue N52.
 test.fails("an action applies though we stay over 96 ticks behind for all of its life", async () => {
   await lagFarBehind();

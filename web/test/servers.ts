@@ -35,11 +35,11 @@ export function hostPage(world: { world: string; witnesses: string[] } | null, e
 }
 
 /** Sets 20 KB of cookies as a stream is opened. Cookies ignore ports, so all local witnesses share its domain. */
-export function startCookieSetter() {
+export function startCookieSetter(path = "/") {
   const server = createServer((_, response) => response.writeHead(200, { "content-type": "text/html" }).end());
   new WebSocketServer({ server })
     .on("headers", (headers) =>
-      headers.push(...[..."abcde"].map((it) => `Set-Cookie: ${it}=${"x".repeat(4000)}; Path=/; HttpOnly`)),
+      headers.push(...[..."abcde"].map((it) => `Set-Cookie: ${it}=${"x".repeat(4000)}; Path=${path}; HttpOnly`)),
     )
     .on("connection", (player) => player.on("error", () => {}));
   return listen(server);

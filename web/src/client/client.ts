@@ -230,7 +230,7 @@ export class Client extends Emitter<ClientEvents> {
     // come after a later one, and a join is its caller's to repeat.
     const hasLifeLeft = () =>
       this.#present() + LIFE_TICKS_USEFUL <= lastTick &&
-      performance.now() < giveUpAt &&
+      performance.now() + LIFE_TICKS_USEFUL * tick_ms <= giveUpAt &&
       this.tick!.tick < (this.safeUntil ?? Infinity) &&
       (isUrgent ? turn === this.#keyChanges : verb.type !== "join");
     let fate = await sign();

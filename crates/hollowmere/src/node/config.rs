@@ -178,8 +178,9 @@ impl Config {
     /// For a command that writes into the data folders. The witness could not use what root left there.
     pub fn refuse_root_in_anothers_folder(&self) -> anyhow::Result<()> {
         // A new disk is root's, and says nothing of whose node this is.
-        let home = (!self.log_folder.exists()).then_some(&self.home);
-        for folder in [&self.log_folder, &self.state_folder].into_iter().chain(home) {
+        let folders = [&self.log_folder, &self.state_folder];
+        let home = folders.iter().any(|it| !it.exists()).then_some(&self.home);
+        for folder in folders.into_iter().chain(home) {
             let folder = std::path::absolute(Path::new(".").join(folder))?;
             let owner =
                 folder.ancestors().find_map(|it| fs::metadata(it).ok()).map_or(0, |it| it.uid());

@@ -181,6 +181,7 @@ async fn root_leaves_nothing_of_its_own_in_the_folder_of_the_services_user() {
     for flags in [
         format!("--log-folder {disk}"),
         format!("--log-folder {disk}/log --state-folder {disk}/state"),
+        format!("--log-folder {disk} --state-folder {disk}/state"),
     ] {
         let said = ada.attempt(&format!("hollowmere doctor {flags}")).await.unwrap_err();
         assert_eq!(ada.run(&format!("find . {disk} -mindepth 1 -user root")).await, "", "{flags}");
