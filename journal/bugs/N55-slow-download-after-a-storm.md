@@ -16,6 +16,7 @@ After 6 s without any answer the oldest request goes to another peer, whether it
 
 **Attack.** A second reader saw the first two unit tests fail without the first fix, and then gave a download two sources: a cheat that names an invented tick at once, and an honest one that takes over a second.
 The cheat can now win a round although it has failed before. Every such download still ended (`a_cheat_that_has_failed_does_not_outrun_the_only_honest_source_for_ever`).
+A third reader only read the bound of 6 s. An overdue answer still counts when it comes, so a slow link loses no piece by it.
 
 **Tests.** `a_download_goes_on_soon_after_all_its_requests_were_lost`, `a_download_does_not_wait_for_a_source_that_has_just_died` and `every_download_goes_on_within_ten_seconds_of_a_storms_end` in `crates/lab/tests/storms.rs` play the five storms.
 `a_round_begins_although_every_peer_has_failed_lately`, `the_only_request_after_a_timeout_does_not_go_to_a_peer_that_has_just_died` and `an_answer_that_was_held_up_does_not_put_off_the_next_request` do not depend on a schedule.

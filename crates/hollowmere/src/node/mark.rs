@@ -40,7 +40,7 @@ pub type Newest = Arc<Mutex<Option<Vec<u8>>>>;
 pub struct Marks {
     file: Option<MarkFile>,
     found: Option<(Vec<u8>, Duration)>,
-    /// Whether the file had the present seal at this start.
+    /// Whether the file had the present seal at this start, or any if none is noted.
     was_sealed: bool,
     newest: Newest,
     last_run: LastRun,
@@ -51,7 +51,10 @@ pub struct Marks {
 impl Marks {
     pub fn open(file: Option<MarkFile>, last_run: LastRun, log: PathBuf, newest: Newest) -> Self {
         let (seal, found) = file.as_ref().and_then(MarkFile::read_with_seal).unzip();
-        let was_sealed = seal == Some(last_run.seal());
+        // A note that was lost with its disk or its container does not speak against the mark.
+        let noted = last_run.seal();
+        let was_sealed =
+            seal.as_ref().is_some_and(|it| *it == noted || noted.is_empty() && it != UNSEALED);
         let found = if was_sealed {
             found
         } else {
@@ -250,6 +253,28 @@ mod tests {
             sign(other);
             assert!(!is_fresh("first"));
         }
+    }
+
+    #[test]
+    fn a_mark_stays_fresh_if_the_key_comes_back_from_a_backup_without_its_notes() {
+        let [home, marks] = [(); 2].map(|()| tempfile::tempdir_in("/dev/shm").unwrap());
+        let key = home.path().join("witness.key");
+        let last_run = LastRun::beside(&key, Hash([1; 32]), PublicKey([2; 32]));
+        let start = |name: &str| {
+            let file = open(&marks.path().join(name), 1).ok();
+            Marks::open(file, last_run.clone(), home.path().into(), Newest::default())
+        };
+        let sign = |name| Mark::open(Arc::new(start(name))).handle_attested(Tick(1));
+        let is_fresh = |name| start(name).read().expect("there is a mark").1 < Duration::MAX;
+        sign("first");
+        start("second").write(b"two");
+        fs::remove_dir_all(&home).unwrap();
+        fs::create_dir(&home).unwrap();
+        assert!(is_fresh("first") && !is_fresh("second"));
+        sign("first");
+        assert!(is_fresh("first"));
+        sign("second");
+        assert!(!is_fresh("first") && is_fresh("second"));
     }
 
     #[test]

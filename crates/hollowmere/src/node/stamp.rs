@@ -128,6 +128,13 @@ pub fn renew(folder: &Path) -> io::Result<()> {
     sync_parent(&stamp)
 }
 
+/// For a log that no witness has run on. Its backups must hold copies of the mark too, since a restore
+/// that deleted them would leave no sign.
+pub fn begin(folder: &Path) -> io::Result<()> {
+    renew(folder)?;
+    copy_mark(folder, &[])
+}
+
 /// Keeps the stamp's date moving and the mark copied, and renews the stamp when the log is first sure.
 /// Only then, so that files which are put back under the running witness never pass for its own.
 pub async fn keep(folder: PathBuf, mark: Newest, status: watch::Receiver<Status>) -> Infallible {
