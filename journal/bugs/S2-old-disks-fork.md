@@ -16,8 +16,7 @@ If the whole world reboots, a log that was moved to a new disk or given a new ow
 
 **Attack.** A second reader found that a consent which named no tick still forked the world, also where a sure mark had merely fallen behind and its witness then counted as one more log. Hence the last rule above. A witness that its mark had admitted also answered probes with an earlier tick than the mark's, which a unit test showed, and which is mended. Held votes in certificates, suspended journals and the rule of 22 signers were only read, and no fork was found there.
 A third reader attacked the rule for copies. A start with a clock before the founding wiped out the signs of a restore: now the files' own times count too. A start that had replaced a failing log file on a slow disk, and was then killed, left a false sign: now it dates the file after the rename.
-A script that writes as a log does lost power ten times each on ext4 (plain, with fast commits, and without a journal), XFS and btrfs, and left no false sign. A backup that touches its source (`cp -al`, `tar --atime-preserve`) leaves one, like a change of owner. The guide says so.
-A fourth reader attacked the notes and the mark's copies. A key that came from a backup without its notes had lost its sure mark, so a halt needed vouches or a named tick: now a missing note says nothing (`the_marks_still_count_…`). A restore by checksums of a backup from before the first start deleted the copies and the notes, and the logs voted unasked: now a new log has the copies at once (`old_logs_wait_if_a_backup_from_before_…`). By reading, a `chmod` or `chown` of the key's folder looks like a move once its parent has changed too. That costs a vouch if the next start follows a reboot of the whole world, and the guide says so.
+A script that writes as a log does lost power ten times each on ext4 (plain, with fast commits, and without a journal), XFS and btrfs, and left no false sign. A backup that touches its source (`cp -al`, `tar --atime-preserve`) leaves one, like a change of owner. The guide says so. A fourth reader attacked the notes and the mark's copies. A key that came from a backup without its notes had lost its sure mark, so a halt needed vouches or a named tick: now a missing note says nothing (`the_marks_still_count_…`). A restore by checksums of a backup from before the first start deleted the copies and the notes, and the logs voted unasked: now a new log has the copies at once (`old_logs_wait_if_a_backup_from_before_…`). By reading, a `chmod` or `chown` of the key's folder looks like a move once its parent has changed too. That costs a vouch if the next start follows a reboot of the whole world, and the guide says so.
 
 **Tests.** In `crates/lab/tests/lost_disks.rs`: `old_disks_that_nobody_contradicts_wait_for_the_witness_that_has_the_newest_ticks`, `a_certificate_that_is_completed_after_the_roll_call_makes_no_fork`, `only_reboots_beside_an_absent_witness_need_vouches`, `the_answer_of_a_wiped_witness_lets_no_restored_logs_fork_the_world`, `restored_logs_do_not_vote_against_their_votes_in_a_view_that_was_still_open`, `a_consent_that_names_the_newest_tick_has_no_effect_while_no_log_reaches_it` and `a_consent_that_names_no_tick_has_no_effect_if_the_mark_is_ahead_or_too_few_logs_are_left`. The fork through a nullification was only read: `an_answer_shows_the_callers_vote_in_a_nullification_of_an_open_view` tests the answer.
 With real processes: `beside_an_absent_witness_a_kill_needs_no_operator_and_a_reboot_needs_vouches`. Seeds from 1,000 on draw old disks beyond a third, with and without a reboot. From the attack: `a_consent_that_names_no_tick_forks_no_world_whose_signers_were_restored_or_wiped`, `a_mark_that_fell_behind_lets_no_other_consent_do_without_the_newest_tick` and `a_witness_that_lost_its_disk_answers_a_probe_with_the_tick_in_its_mark`.
