@@ -18,6 +18,7 @@ pub struct Inbox {
     witness_count: usize,
     /// `None` until it is told to [sort](Self::sort).
     epochs: Arc<Mutex<Option<OpenEpochs>>>,
+    is_chain_loaded: Arc<Mutex<bool>>,
 }
 
 /// Each with its own inbox. The founders' messages have no envelope, and need none.
@@ -30,7 +31,13 @@ impl Inbox {
             let peers = vec![Waiting::default(); witness_count];
             (Mutex::new(Queue { peers, turns: VecDeque::new(), bytes_max }), Notify::new())
         });
-        Self { channels: Arc::new(channels), witness_count, epochs: Arc::default() }
+        let (epochs, is_chain_loaded) = Default::default();
+        Self { channels: Arc::new(channels), witness_count, epochs, is_chain_loaded }
+    }
+
+    /// See [`Deliver::is_chain_loaded`].
+    pub fn handle_chain_loaded(&self) {
+        *self.is_chain_loaded.lock() = true;
     }
 
     /// From now on the messages of these epochs wait in [`Self::of_epoch`], out of their envelopes,
@@ -79,6 +86,10 @@ impl Inbox {
 }
 
 impl Deliver for Inbox {
+    fn is_chain_loaded(&self) -> bool {
+        *self.is_chain_loaded.lock()
+    }
+
     fn deliver(&self, from: WitnessId, channel: Channel, message: Bytes) {
         let open = self.epochs.lock();
         let Some(open) = open.as_ref().filter(|_| channel != Channel::Asks) else {

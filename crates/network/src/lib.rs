@@ -71,4 +71,10 @@ pub trait Deliver: Send + Sync + 'static {
     /// Never waits. `from` is authenticated. An empty message from this witness itself says that
     /// another live process has its key.
     fn deliver(&self, from: WitnessId, channel: Channel, message: Bytes);
+
+    /// Whether the hand-overs on the witness's own disk are known. Until then no caller may teach
+    /// any, or one with an old committee's keys could get ahead of them with a second chain.
+    fn is_chain_loaded(&self) -> bool {
+        false
+    }
 }

@@ -19,6 +19,7 @@ fn start(
     key: &WitnessKey,
 ) -> (Arc<dyn Outbox>, Inbox) {
     let (own, inbox) = (context.child("witness").with_attribute("id", id), Inbox::new(4));
+    inbox.handle_chain_loaded();
     let list = [("witness-0".into(), home(0).into())].into();
     (connect(own, founding, key, home(id), list, Arc::new(inbox.clone())), inbox)
 }
@@ -39,6 +40,22 @@ fn a_successors_calls_teach_the_hand_overs_that_lead_to_it() {
             assert!(inbox.try_recv(Channel::Votes).is_some());
         });
     }
+}
+
+/// Once its link is open, it calls no more, and the founder asks only the founders' seats.
+#[test]
+fn a_successor_teaches_the_hand_overs_after_its_own_too() {
+    deterministic::Runner::default().start(|context| async move {
+        let mut world = TestCommittee::of(4);
+        let wiped = Arc::new(world.founding.fresh());
+        world.hand_over(3, Tick(300));
+        world.hand_over(2, Tick(600));
+        world.hand_over(1, Tick(900));
+        let _founder = start(&context, 0, &wiped, &world.keys[0]);
+        let _successor = start(&context, 3, &world.founding, &world.keys[3]);
+        context.sleep(Duration::from_secs(5)).await;
+        assert_eq!(wiped.committees.newest().epoch(), Epoch(3));
+    });
 }
 
 /// Calls as a card that nobody knows, and offers these bytes as the next hand-over.

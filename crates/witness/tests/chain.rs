@@ -1,10 +1,10 @@
 //! How a witness keeps the chain of hand-overs, and gets it back.
 
 use bytes::Bytes;
-use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};
+use commonware_runtime::{Clock, Network, Runner, Sink, Spawner, Supervisor, deterministic};
 use hollowmere_history::{Archive, History};
 use hollowmere_host::time::WallClock;
-use hollowmere_network::{Channel, Deliver, Inbox, Outbox, Peers, To};
+use hollowmere_network::{Channel, Deliver, Inbox, Outbox, Peers, To, connect};
 use hollowmere_protocol::{Epoch, Founding, Header, Inputs, Receipts, Tick, TickRecord, encode};
 use hollowmere_rules::Hollowmere;
 use hollowmere_state::Threads;
@@ -13,7 +13,7 @@ use hollowmere_witness::{
     Config, Handle, Role,
     message::{Message, Report},
 };
-use std::{sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 /// Witness 0 of 4, or a follower, with a state folder that holds only the first state.
 fn start(context: deterministic::Context, founding: Arc<Founding>, role: Role) -> Handle {
@@ -57,6 +57,45 @@ fn history_keeps_its_newest_ticks_when_the_state_folder_is_lost_and_no_peer_answ
             context.sleep(Duration::from_secs(1)).await;
             assert_eq!(context.child(name).spawn(run).await.unwrap(), tick, "{name}");
         }
+    });
+}
+
+/// The links open before the log is read. The founders' keys have leaked, and sign a second chain.
+#[test]
+fn a_caller_cannot_get_ahead_of_the_chain_in_the_log() {
+    deterministic::Runner::default().start(|context| async move {
+        let [mut world, mut thief] = [(); 2].map(|()| founders(context.wall().0));
+        world.hand_over(3, Tick(201));
+        thief.hand_over(2, Tick(201));
+        let before = world.founding.clone();
+        let save = |context: deterministic::Context| async move {
+            let peers = Peers::new([1], |_, _, _| async { None });
+            let _node = start(context.child("node"), before, Role::Follower { peers });
+            context.sleep(Duration::from_secs(2)).await;
+        };
+        context.child("before").spawn(save).await.unwrap();
+
+        let (founding, inbox) = (Arc::<Founding>::from(world.founding.fresh()), Inbox::new(4));
+        let (key, home) = (world.keys[0].clone(), SocketAddr::from(([127, 0, 1, 0], 1000)));
+        let links = context.child("links");
+        let outbox = connect(links, &founding, &key, home, [].into(), Arc::new(inbox.clone()));
+        let offer = async |chain: &Founding, after| {
+            context.sleep(Duration::from_secs(1)).await;
+            let handover = encode(&chain.committees.handovers_after(after)[0]);
+            let length = (handover.len() as u16).to_le_bytes();
+            let (mut sink, _stream) = context.dial(home).await.unwrap();
+            sink.send([&[1, 9][..], &[0; 97], &length, &handover].concat()).await.unwrap();
+            context.sleep(Duration::from_secs(1)).await;
+        };
+        offer(&thief.founding, Epoch(0)).await;
+        let role = Role::Witness { key, outbox, inbox };
+        let _witness = start(context.child("after"), founding.clone(), role);
+        context.sleep(Duration::from_secs(1)).await;
+        assert_eq!(founding.committees.newest().id(), world.founding.committees.newest().id());
+
+        world.hand_over(2, Tick(402));
+        offer(&world.founding, Epoch(1)).await;
+        assert_eq!(founding.committees.newest().epoch(), Epoch(2), "now callers are heard");
     });
 }
 

@@ -162,6 +162,7 @@ impl<C: Clock> Outbox for FaultyOutbox<C> {
 }
 
 pub struct Arrivals<C> {
+    inner: Arc<dyn Deliver>,
     clock: C,
     shared: Arc<Mutex<(Line, (Cap, Distance))>>,
 }
@@ -181,14 +182,19 @@ impl<C: Clock + Spawner> Arrivals<C> {
             Distance::new(network, witness, witness_count, seed),
         );
         let shared = Arc::new(Mutex::new((Line::new(witness_count), wire)));
+        let receiver = inner.clone();
         release(&context, shared.clone(), move |from, channel, message| {
-            inner.deliver(from, channel, message);
+            receiver.deliver(from, channel, message);
         });
-        Self { clock: context, shared }
+        Self { inner, clock: context, shared }
     }
 }
 
 impl<C: Clock> Deliver for Arrivals<C> {
+    fn is_chain_loaded(&self) -> bool {
+        self.inner.is_chain_loaded()
+    }
+
     fn deliver(&self, from: WitnessId, channel: Channel, message: Bytes) {
         let now = self.clock.current();
         let (line, (cap, distance)) = &mut *self.shared.lock();

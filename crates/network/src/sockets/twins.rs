@@ -8,7 +8,8 @@
 //! that, and no process that ended before this one began can have signed it.
 //!
 //! A successor is refused too, by a peer that has forgotten its hand-over and may have nobody else to
-//! learn it from. So a peer that does not know a beacon's card asks the caller for the next hand-over.
+//! learn it from. So a peer that does not know a beacon's card asks the caller for the hand-overs
+//! that it lacks, one by one.
 
 use crate::{Channel, Deliver};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -150,17 +151,18 @@ impl Twins {
             return None;
         };
         sink.send([&[1], &self.sign(heard, time::instant(clock))[..]].concat()).await.ok()?;
-        let answer = stream.recv(BEACON_BYTES).await.ok()?.coalesce();
-        if let Some(epoch) = answer.as_ref().strip_prefix(&QUESTION) {
-            self.teach(decode(epoch).ok()?, sink).await;
-            return None;
+        let mut answer = stream.recv(BEACON_BYTES).await.ok()?.coalesce();
+        while let Some(epoch) = answer.as_ref().strip_prefix(&QUESTION) {
+            self.teach(decode(epoch).ok()?, sink).await?;
+            answer = stream.recv(BEACON_BYTES).await.ok()?.coalesce();
         }
         self.handle_own(&self.check(answer.as_ref())?, time::instant(clock))
     }
 
+    /// A length of 0 says that none follows.
     async fn teach(&self, known: Epoch, sink: &mut impl Sink) -> Option<()> {
-        let next = self.founding.committees.iter().find(|it| it.epoch() > known)?;
-        let handover = encode(next.handover()?);
+        let next = self.founding.committees.iter().find(|it| it.epoch() > known);
+        let handover = next.and_then(|it| it.handover()).map(encode).unwrap_or_default();
         let length = u16::try_from(handover.len()).ok()?;
         sink.send([&length.to_le_bytes()[..], &handover].concat()).await.ok()
     }
@@ -198,8 +200,13 @@ impl Twins {
         }
         let bytes = stream.recv(BEACON_BYTES).await.ok()?.coalesce();
         let caller = decode::<Beacon>(bytes.as_ref()).ok().map(|it| usize::from(it.witness));
-        if caller.is_some_and(|number| number >= self.founding.committees.cards().count()) {
-            return self.learn(clock, (stream, sink)).await.map(drop);
+        let is_unknown = caller.is_some_and(|it| it >= self.founding.committees.cards().count());
+        if is_unknown && self.inbox.is_chain_loaded() {
+            // To the chain's end, since the caller calls no more once its own card is known.
+            while self.learn(clock, (&mut *stream, &mut *sink)).await == Some(true) {
+                // Each hand-over is news only once, so these need no limit.
+                *self.busy_until.lock() = time::instant(clock);
+            }
         }
         let kept = self.check(bytes.as_ref()).and_then(|Beacon { witness, .. }| {
             let _ = self.relay.try_send((witness, Bytes::copy_from_slice(bytes.as_ref())));
