@@ -13,5 +13,6 @@ The TypeScript and Python clients did compare them.
 **Cost.** None.
 
 **Attack.** A second reader looked at every use of a proof of fate in the Rust. `GET /v1/fate`, which the playing guide calls with `curl`, still said `expired`. It now answers `not_found`.
+A third read that against the OpenAPI document, the clients and the audit. The document lists the 404, and none of the others asks for the fate of another world's action.
 
 **Tests.** `an_action_of_another_world_is_not_called_rejected` and `a_witness_gives_no_fate_for_an_action_of_another_world` in `crates/hollowmere/tests/players/stale.rs`.
