@@ -121,6 +121,37 @@ impl Archive {
         Self(Arc::new(store), Arc::default(), None)
     }
 
+    /// The newest tick beyond `after` whose certificate it holds, as far as a few reads tell. A name
+    /// alone proves nothing, since the file may have been copied from a cheat.
+    pub async fn newest_after(
+        &self,
+        after: Tick,
+        founding: &Founding,
+    ) -> Result<Option<Tick>, ArchiveError> {
+        let archive = WorldArchive::new(self, founding.id());
+        for chapter in archive.chapters().await?.into_iter().rev() {
+            if chapter < after.0 / CHAPTER_TICKS {
+                break;
+            }
+            let mut spans: Vec<_> = archive.list(Some(chapter)).try_collect().await?;
+            spans.sort_by_key(|span| span.last);
+            for span in spans.into_iter().rev().take_while(|span| span.last > after) {
+                for tick in [span.last, span.first.max(after.next())] {
+                    let bytes = archive.read_part(span, tick, 1, 0).await.unwrap_or_default();
+                    let frame = Frame::at(&bytes, 0, &founding.id()).filter(|it| it.tick == tick);
+                    let Some(certificate) = frame.and_then(|it| it.certificate()) else { continue };
+                    if certificate.header.epoch > founding.committees.newest().epoch() {
+                        let _ = self.read_chain(founding).await;
+                    }
+                    if certificate.verify(founding).is_ok() {
+                        return Ok(Some(tick));
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// Learns the hand-overs that it holds, up to the first that is missing or damaged.
     pub async fn read_chain(&self, founding: &Founding) -> Result<(), ArchiveError> {
         let archive = WorldArchive::new(self, founding.id());
@@ -239,17 +270,6 @@ impl WorldArchive {
     pub async fn chapters(&self) -> Result<BTreeSet<u64>, ArchiveError> {
         let folders = self.pool.run(self.store.list_with_delimiter(None)).await?.common_prefixes;
         Ok(folders.iter().filter_map(|folder| folder.as_ref().parse().ok()).collect())
-    }
-
-    /// The last tick that any segment's name has, or 0.
-    pub async fn newest(&self) -> Result<Tick, ArchiveError> {
-        for chapter in self.chapters().await?.into_iter().rev() {
-            let spans: Vec<_> = self.list(Some(chapter)).try_collect().await?;
-            if let Some(last) = spans.iter().map(|span| span.last).max() {
-                return Ok(last);
-            }
-        }
-        Ok(Tick(0))
     }
 
     pub async fn forget_listings(&self) {

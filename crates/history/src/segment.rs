@@ -75,9 +75,12 @@ impl Frame {
         self.bytes.slice(FRAME_HEAD_BYTES..)
     }
 
+    pub fn certificate(&self) -> Option<Certificate> {
+        decode_first(&mut &self.record_bytes()[..]).ok()
+    }
+
     pub fn epoch(&self) -> Option<Epoch> {
-        let certificate: Certificate = decode_first(&mut &self.record_bytes()[..]).ok()?;
-        Some(certificate.header.epoch)
+        Some(self.certificate()?.header.epoch)
     }
 
     pub fn is_certified(&self, founding: &Founding) -> bool {

@@ -35,7 +35,7 @@ pub use cuts::{Agenda, ClosedCut, Fork, TICKS_AHEAD_MAX, UNSAVED_TICKS_MAX};
 pub use epochs::{found_log, is_whole_before};
 pub use lanes::{Busy, Door};
 pub use mark::{Mark, MarkStore};
-pub use rejoin::{Origin, RollCall, SeenVotes, seen_on_disk};
+pub use rejoin::{Origin, RollCall, SeenVotes, seen_on_disk, within_epoch};
 pub use witness_set::WitnessSet;
 
 /// Nothing more may be vouched for. After a failure of the log, the witness starts again from its disk.

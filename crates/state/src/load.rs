@@ -97,14 +97,16 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
     Ok(Loaded { saved, claim, damaged_blocks, read_error: reader.error.into_inner() })
 }
 
-/// What the newest checkpoint claims to be, by its index alone.
-pub(crate) fn newest_claim(disk: &dyn Disk) -> Option<Claim> {
-    let files = disk.list().ok()?.into_iter();
+/// What the checkpoints claim to be, by their indexes alone, from the newest back.
+pub(crate) fn claims(disk: &dyn Disk) -> impl Iterator<Item = Claim> {
+    let files = disk.list().unwrap_or_default().into_iter();
     let numbered =
         files.filter_map(|(name, length)| Some((checkpoint::file_number(&name)?, length)));
-    let (number, length) = numbered.max()?;
     let reader = checkpoint::Reader { disk, error: Default::default() };
-    Some(checkpoint::read_index(&reader, number, length)?.claim)
+    let newest_first = BTreeMap::from_iter(numbered).into_iter().rev();
+    newest_first.filter_map(move |(number, length)| {
+        Some(checkpoint::read_index(&reader, number, length)?.claim)
+    })
 }
 
 fn load_block(

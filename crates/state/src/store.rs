@@ -9,7 +9,7 @@ use crate::{
     Disk, NewPages, PageName, Snapshot, Threads, World,
     checkpoint::{self, Claim, Writer},
     entity::{BLOCK_IDS, BLOCK_LEVEL, Entities, Entity},
-    load::{load, newest_claim},
+    load::{claims, load},
     page::{PAGE_FILE, Page, PageFile},
 };
 use hollowmere_protocol::{Certified, ENTITY_DEPTH, Founding, Header, Tick, page_hash};
@@ -115,10 +115,12 @@ impl Store {
         Ok((store, opened))
     }
 
-    /// The tick of the certificate in the newest checkpoint, whole or not, or else 0. This reads little.
-    pub fn tick_on(disk: &dyn Disk, founding: &Founding) -> Tick {
-        let Some(Claim::Certified(certificate)) = newest_claim(disk) else { return Tick(0) };
-        certificate.verify(founding).map_or(Tick(0), |certified| certified.tick())
+    /// The certified header of the newest checkpoint that has one, whole or not. This reads little.
+    pub fn header_on(disk: &dyn Disk, founding: &Founding) -> Option<Header> {
+        claims(disk).find_map(|claim| match claim {
+            Claim::Certified(certificate) => Some(certificate.verify(founding).ok()?.header),
+            Claim::Unfinished | Claim::FirstState => None,
+        })
     }
 
     pub(crate) fn load(disk: Arc<dyn Disk>, threads: &Threads) -> io::Result<(Self, Claim)> {

@@ -195,6 +195,18 @@ impl Drive {
         self.is_corrupted.load(Relaxed)
     }
 
+    /// Flips bits all over each, but spares the index at its end.
+    pub fn damage_checkpoints(&self) {
+        self.is_corrupted.store(true, Relaxed);
+        for (_, file) in self.state.lock().iter().filter(|it| it.0.starts_with("checkpoint-")) {
+            let File { now, synced } = &mut *file.lock();
+            for offset in (0..now.length().saturating_sub(1_024)).step_by(256) {
+                now.flip(offset, 1);
+                synced.flip(offset, 1);
+            }
+        }
+    }
+
     /// Flips one bit in each of `count` bytes.
     pub fn corrupt(&self, count: u64, rng: &mut impl Rng) {
         self.is_corrupted.store(true, Relaxed);

@@ -212,11 +212,12 @@ fn lacks_attestation(committee: &Committee, is_oldest: bool, mark: &Mark, attest
 ///
 /// In a halted world a witness that lost its log waits to hear from everybody, if only that they
 /// vouch for nothing. So one whose disk is full still says what its next start would say first.
-pub async fn stand_by(context: impl Runtime, config: &Config) {
+pub async fn stand_by(context: impl Runtime, config: &Config, outlived: Tick) {
     if let Role::Witness { key, outbox, inbox } = &config.role
         && let Tenure::Seated(open) = Tenure::of(&key.ed25519().public(), &config.founding, Tick(0))
     {
         inbox.sort(open.iter().map(|committee| committee.epoch()));
+        let outlived_in = |epoch| ordering::within_epoch(outlived, epoch, &config.founding);
         let answer = |committee: &Arc<Committee>| {
             let epoch = committee.epoch();
             let outbox = InEpoch(epoch, outbox.clone());
@@ -225,7 +226,7 @@ pub async fn stand_by(context: impl Runtime, config: &Config) {
                 context.child("epoch"),
                 committee.clone(),
                 key,
-                (&config.mark, config.is_log_copied),
+                (&config.mark, config.is_log_copied, outlived_in(epoch)),
                 outbox,
                 inbox.of_epoch(epoch),
             )
@@ -239,7 +240,7 @@ async fn answer_from_disk(
     mut context: impl Runtime,
     committee: Arc<Committee>,
     key: &WitnessKey,
-    (mark, is_log_copied): (&Mark, bool),
+    (mark, is_log_copied, outlived): (&Mark, bool, Tick),
     outbox: InEpoch,
     inbox: Inbox,
 ) {
@@ -253,7 +254,14 @@ async fn answer_from_disk(
         }
         answered_at.insert(from, now);
         if on_disk.is_none() {
-            let seen = ordering::seen_on_disk(&mut context, &committee, key, mark, is_log_copied);
+            let seen = ordering::seen_on_disk(
+                &mut context,
+                &committee,
+                key,
+                mark,
+                is_log_copied,
+                outlived,
+            );
             on_disk = Some(seen.await);
         }
         if let Some(Ok(Some(votes))) = &on_disk {
@@ -306,7 +314,7 @@ mod tests {
             let (sent, inbox, mark) = (Arc::new(Sent::default()), Inbox::new(4), Mark::default());
             let (committee, outbox) =
                 (founding.committees.newest().clone(), InEpoch(Epoch(0), sent.clone()));
-            let (child, disk) = (context.child("epoch"), (&mark, false));
+            let (child, disk) = (context.child("epoch"), (&mark, false, Tick(0)));
             let call = Message::RollCall { nonce: 1, needs_consent: false, needs_vouch: false };
             let flood = async {
                 for from in [1; 100].into_iter().chain([2]) {
