@@ -12,6 +12,8 @@ False frames then took the true ones' places, and were sealed under whatever nam
 **Fix.** After damage, every frame of the file must be a whole certified record. So must one that does not follow the tick before it, since a power cut can leave the rest of a longer draft right behind a frame. No frame has tick 0.
 A copy of a log now steps over the runtime's header by its length, so that a sound file needs no such checks.
 
-**Cost.** Each record behind damage is verified whenever its file is scanned: at most 1,000 certificates, or about 2 s by estimate. A record behind damage or a gap whose hand-over is unknown counts as damaged too. A draft has no frame behind it, so a usual restart costs no more.
+**Cost.** Each record behind damage is verified whenever its file is scanned: at most 1,000 certificates, or about 2 s by estimate. A record behind damage or a gap whose hand-over is unknown counts as damaged too, until a start knows it. A draft has no frame behind it, so a usual restart costs no more.
+
+**Attack.** A second reader found that a start which had lost both copies of the hand-overs sealed a file only up to a gap, and then deleted it with the sound ticks behind that. Such a file is now kept for a later start. `sound_ticks_behind_a_gap_are_kept_while_their_hand_over_is_unknown` failed before.
 
 **Tests.** In `crates/history/tests/history/log.rs`: `frames_that_are_hidden_in_a_draft_take_the_place_of_no_tick_in_the_log_or_the_archive`, `after_damage_a_true_certificate_vouches_for_no_false_frame` and `a_false_frame_that_lies_right_behind_the_last_takes_the_place_of_no_tick`. Each failed without the fix. No whole world was run with such a cheat.

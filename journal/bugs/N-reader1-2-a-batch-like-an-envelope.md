@@ -12,4 +12,6 @@ A cut with that batch could become final while a third of the honest could fetch
 
 **Cost.** None.
 
+**Attack.** A second reader only read the envelope and its callers, and found nothing. The limit on a message's size already allows for an envelope.
+
 **Tests.** `a_message_that_looks_like_an_envelope_reaches_its_own_epoch_as_it_was` in `crates/network/src/inbox.rs` failed without the fix.

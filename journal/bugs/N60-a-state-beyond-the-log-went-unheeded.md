@@ -7,10 +7,14 @@ In `signers_imaged_but_archives` only the archives kept the later ticks, and nob
 
 **Cause.** Whole logs everywhere were taken for a loss of power, [which looks the same](S2-old-disks-fork.md). But that leaves no state and no archive beyond the log, and nothing compared them.
 
-**Fix.** Before it answers a roll call, a start reads the tick of its newest checkpoint and the name of its archive's last segment. If either is beyond the log's history, the log counts as a copied one, and no consent has effect, until a final cut that closes that tick is shown.
+**Fix.** Before it answers a roll call, a start looks for a certificate beyond the log's history in its checkpoints and its archive. If it finds one, the log counts as a copied one, and no mark, vouch or consent has effect, until a final cut that closes that tick is shown.
 So one such witness keeps the world waiting. One that was merely killed after a download learns that cut from its peers, and needs nobody.
 
-**Cost.** One small read and two listings at each start. An archive that hangs delays the start by 2 s, and then tells nothing. Nor does a witness that cannot start for a full disk tell of its state.
+**Cost.** One small read and two listings at each start. An archive that hangs delays the start by 2 s, and then tells nothing.
 To go on from an earlier tick, operators must now set later segments aside too.
 
-**Tests.** `restored_images_fork_no_world_in_which_one_state_is_beyond_them` and `…_one_archive_is_beyond_them` in `crates/lab/tests/lost_disks.rs` fork without the fix.
+**Attack.** A second reader reran both plots, which no longer fork, and broke the first fix in four ways, each now mended. A damaged state was overwritten by an older download, and the next reboot forked: it is now kept.
+A witness with a full disk answered as if nothing were beyond its log, and the others forked. A vouch, a mark or sure peers outweighed the certificate. And a cheat's file with a late name, once copied into an archive, would have blocked every consent.
+No false wait showed in losses of power soon after a long absence, beside a full disk, or with one history destroyed, also at a hand-over. Followers and newcomers are still not asked.
+
+**Tests.** `restored_images_fork_no_world_in_which_one_state_is_beyond_them` and `…_one_archive_is_beyond_them` in `crates/lab/tests/lost_disks.rs` fork without the fix. The five tests after them cover the attack, with `no_vouch_ends_a_halt_for_a_witness_whose_state_is_beyond_every_log` in `crates/ordering/src/admission.rs` and `only_a_certificate_shows_that_an_archive_is_beyond_a_log` in `crates/history/tests/history/archive.rs`.

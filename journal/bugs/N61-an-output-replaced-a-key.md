@@ -10,4 +10,6 @@
 
 **Cost.** A file that an interrupted run has left torn must be removed by hand.
 
+**Attack.** A second reader reran the plot, in which no file was lost, and read the other places where the program and the three clients write, rename or remove a file. None had the mistake.
+
 **Tests.** `a_slip_in_the_name_of_an_output_destroys_no_key` in `crates/hollowmere/tests/replay.rs`.

@@ -212,6 +212,37 @@ fn a_false_frame_that_lies_right_behind_the_last_takes_the_place_of_no_tick() {
     });
 }
 
+/// A download leaves a gap in a file. One start has lost both copies of the hand-overs.
+#[test]
+fn sound_ticks_behind_a_gap_are_kept_while_their_hand_over_is_unknown() {
+    let mut chain = Arc::into_inner(Chain::new(301, |_| 1)).unwrap();
+    let forgetful = Chain::new(0, |_| 0);
+    chain.committee.hand_over(0, Tick(300));
+    for record in &mut chain.records[299..] {
+        let header = Header { epoch: hollowmere_protocol::Epoch(1), ..record.certificate.header };
+        Arc::make_mut(record).certificate = chain.committee.certificate(header, 0..3);
+    }
+    let chain = Arc::new(chain);
+    simulate(|context| async move {
+        life(&context, &chain, async |chain, history| {
+            chain.append(&history, 1..=2).await;
+            chain.append(&history, 300..=301).await;
+        })
+        .await;
+        let archive = Archive::memory();
+        let (config, later) = (forgetful.config("history", &archive), chain.clone());
+        let run = context.child("run").spawn(|context| async move {
+            let history = History::open(context.child("history"), config).await.unwrap();
+            later.append(&history, 3..=200).await;
+            seconds(&context, 10).await;
+        });
+        run.await.unwrap();
+        seconds(&context, 1).await;
+        let history = chain.open(&context, "history", &archive).await;
+        assert_eq!(chain.absent(&history, 300..=301).await, NONE);
+    });
+}
+
 #[test]
 fn a_newest_tick_with_a_good_checksum_and_a_false_certificate_is_not_believed() {
     let chain = Chain::new(3, |_| 1);
