@@ -18,7 +18,7 @@ Every read for the witness or a player checks the certificate and both roots aga
   so the next is made while the current one fills.
 - **Finding the next frame after damage is an attack surface.** The usual way, a marker and a checksum, lets a player put a false frame
   inside an action, where it would wait for a torn tail and then claim tick 1,000,000. So a frame found by searching counts only if its whole
-  record is certified. Its certificate alone was [not enough](bugs/N-reader1-1-frames-hidden-in-a-draft.md).
+  record is certified. Its certificate alone was [not enough](bugs/N62-frames-hidden-in-a-draft.md).
 - **Segments end by size, not at fixed ticks.** A fixed count needs no listing, but 32 ticks are 9 KB when empty and over 300 MB in a surge. Names carry the range,
   in folders of 10,000 ticks, so a lookup lists one folder, and memory holds only the holes and eight listings.
 

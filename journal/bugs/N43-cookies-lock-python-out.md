@@ -7,7 +7,7 @@ which refused every request with status 400, and `World.open` failed. The pinned
 
 **Cause.** All witnesses shared the session's default cookie jar. It ignores ports, and it takes `Domain=org` from any host under that name.
 
-**Fix.** The session has a jar that stores nothing. The Rust client and the TypeScript one under Node keep no cookies. A browser shares them only among the hosts of one registered domain: see [N-clients-1](N-clients-1-cookies-under-one-domain.md).
+**Fix.** The session has a jar that stores nothing. The Rust client and the TypeScript one under Node keep no cookies. A browser shares them only among the hosts of one registered domain: see [N71](N71-cookies-under-one-domain.md).
 
 **Cost.** None: no witness sets a cookie.
 

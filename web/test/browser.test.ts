@@ -515,7 +515,7 @@ test("a reload works though cookies make the page's host refuse every request", 
   await ada.page.getByLabel("Your citizen").waitFor();
 });
 
-// Known issue N-clients-1.
+// Known issue N71.
 test.fails("one witness's cookies do not lock the browser out of others under the same domain", async () => {
   const cheat = await startCookieSetter();
   onTestFinished(cheat.close);

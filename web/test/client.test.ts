@@ -467,7 +467,7 @@ test.each(["honest", "hiding"] as const)(
   },
 );
 
-// Known issue N-attack-clients-1.
+// Known issue N72.
 test.fails("a client whose clock is ahead is live while every tick comes on time", async () => {
   vi.setSystemTime(Date.now() + 30_000);
   await play();

@@ -114,7 +114,7 @@ fn a_flood_makes_no_tick_late_on_machines_that_are_on_time_without_it() {
     }
 }
 
-/// Known issue N-attack-prover-1.
+/// Known issue N73.
 #[test]
 #[should_panic(expected = "the overdue ticks make new ones late")]
 fn ticks_are_on_time_once_a_healthy_quorum_is_back_from_a_long_halt() {

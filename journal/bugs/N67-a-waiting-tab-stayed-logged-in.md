@@ -1,4 +1,4 @@
-# N-reader2-2: a tab that was waiting for its first tick kept a key that was to be forgotten
+# N67: a tab that was waiting for its first tick kept a key that was to be forgotten
 
 **Fixed.** Logging out reloads such a tab too.
 

@@ -1,8 +1,8 @@
-# N-attack-clients-2: cookies could unpin the page, so that a link chose its world
+# N70: cookies could unpin the page, so that a link chose its world
 
 **Fixed.**
 
-**How it showed.** Found while reading for [N-clients-1](N-clients-1-cookies-under-one-domain.md), and shown in Chromium. A cheat under the domain of the page's host set 20 KB of cookies for the path of `world.json` alone.
+**How it showed.** Found while reading for [N71](N71-cookies-under-one-domain.md), and shown in Chromium. A cheat under the domain of the page's host set 20 KB of cookies for the path of `world.json` alone.
 The page loaded, the host refused that one file with status 431, and the page offered the world that a link named. It would have shown a forger's world as proved. By reading, `v1/status` of a witness that serves the page was open to the same.
 
 **Cause.** The page took every refusal but 429 and those from 500 on to mean that there is no such file.

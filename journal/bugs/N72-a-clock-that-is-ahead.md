@@ -1,4 +1,4 @@
-# N-attack-clients-1: a client whose clock is ahead never says that it is live
+# N72: a client whose clock is ahead never says that it is live
 
 **Open.** Ticks and fates are true and on time. Only `health` is wrong, and on the cautious side.
 

@@ -1,4 +1,4 @@
-# N-halts-1: witnesses that had forgotten a hand-over never heard of it from the successor
+# N64: witnesses that had forgotten a hand-over never heard of it from the successor
 
 **Fixed.** A witness asks a caller that it does not know for the next hand-over.
 

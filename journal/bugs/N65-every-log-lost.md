@@ -1,4 +1,4 @@
-# N-halts-2: a world in which every witness has lost its log never resumes
+# N65: a world in which every witness has lost its log never resumes
 
 **Open.** It halts, and gives no wrong answer. States, archives and followers keep what they had.
 

@@ -1,4 +1,4 @@
-# N-reader2-3: one cheat could make the page say that an honest witness had lied
+# N68: one cheat could make the page say that an honest witness had lied
 
 **Fixed.** The TypeScript client takes no address with a `?` or `#`.
 

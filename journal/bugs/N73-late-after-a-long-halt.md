@@ -1,4 +1,4 @@
-# N-attack-prover-1: after a long halt, new ticks are late until the overdue ones are certified
+# N73: after a long halt, new ticks are late until the overdue ones are certified
 
 **Open.** Nothing is lost, no answer is wrong, and the world returns to its clock by itself.
 

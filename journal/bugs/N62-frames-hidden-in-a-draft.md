@@ -1,4 +1,4 @@
-# N-reader1-1: one cheat and a kill could overwrite archived history with junk
+# N62: one cheat and a kill could overwrite archived history with junk
 
 **Fixed.**
 

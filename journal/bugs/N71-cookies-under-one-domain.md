@@ -1,4 +1,4 @@
-# N-clients-1: a witness's cookies can lock a browser out of others under its domain
+# N71: a witness's cookies can lock a browser out of others under its domain
 
 **Partly fixed.** A page that was loaded before still loads, and can play through witnesses under other domains. Streams to those under the cheat's domain stay shut. It needs witnesses whose URLs share a host or a registered domain, such as `ada.example.org` and `bram.example.org`. Nothing is lost, and no answer is false.
 
@@ -15,6 +15,6 @@ That is the way left to try. It was not built: every stream would have to pass f
 
 **Cost.** None.
 
-**Attack.** A second reader found that such cookies could also [unpin the page](N-attack-clients-2-cookies-unpinned-the-page.md).
+**Attack.** A second reader found that such cookies could also [unpin the page](N70-cookies-unpinned-the-page.md).
 
 **Tests.** "a reload works though cookies make the page's host refuse every request" passes. "one witness's cookies do not lock the browser out of others under the same domain" in `web/test/browser.test.ts` is expected to fail.

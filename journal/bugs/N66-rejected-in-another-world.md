@@ -1,4 +1,4 @@
-# N-reader2-1: `look fate` called an action rejected that had applied in its own world
+# N66: `look fate` called an action rejected that had applied in its own world
 
 **Fixed.** The command refuses an action that was signed for another world.
 

@@ -1,4 +1,4 @@
-# N-reader2-4: a witness could write what it liked to a player's terminal
+# N69: a witness could write what it liked to a player's terminal
 
 **Fixed.** No control character from a witness's address list or lookup reaches the terminal through the players' commands.
 

@@ -1,4 +1,4 @@
-# N-reader1-2: a batch that looked like an envelope could not be passed on
+# N63: a batch that looked like an envelope could not be passed on
 
 **Fixed.**
 
