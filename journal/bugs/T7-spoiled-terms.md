@@ -18,6 +18,7 @@ A sound rule would have final cuts bar a failed heir together with the leader be
 **What remains.** Until a view is final again, a leader and its failed heir already rank last. Without lost packets, two spoiled terms take 1,950 ms, so a late tick needs a third spoiler, and nothing that is certified marks that one beforehand.
 With the leader among the cheats, the chance of that is 20/63 x 19/62, or 9.7%, and 19 of 200 were measured. For 5 of 16 it is 5.7%, and the same command without loss gave 4 of 100, with 2,743 ms at worst.
 Once an honest witness leads, it does so for a million views, which is a week, or until it fails. In six runs of 40 s no spoiler got another turn. So a memory could only help at later changes of leader, and only against cheats who had shown themselves before.
+On longer round trips one spoiler can be enough: in the seed 8100936, at 281 ms, a `mutate` leader spoiled a view and died, its term took 9 hops and the next one with its draw 6, and so a tick took 2,088 ms.
 Nothing plain makes a spoiled term cheaper: its deadlines are those that an honest leader needs if one packet is lost.
 
 **Tests.** `leaders_in_a_row_that_spoil_their_terms_make_no_tick_late` in `crates/lab/tests/known_issues.rs` is expected to fail.

@@ -1,6 +1,6 @@
 # T8: recoveries miss their allowance
 
-**Partly fixed.** A start no longer waits for other programs' writes, and a witness whose replay is slow downloads. After a minute's pause under heavy load, signing can still take more than 10 s.
+**Partly fixed.** A start no longer waits for other programs' writes, and a witness whose replay is slow downloads. After a minute's pause or outage under heavy load, signing can still take more than 10 s.
 
 **How it showed.** After a pause of a minute a witness signed again in 10.3 s at the peak, and in 22.6 s with full ticks, where 10 s are allowed. Beside a busy file system a start has taken 97 s.
 
@@ -19,6 +19,7 @@ A witness that had kept up and is now 50 ticks behind times four of them. If its
 
 **What remains.** A witness cannot sign a state that it does not hold, so it must fetch either the inputs or the difference, and neither is bounded by 10 s of its link. A minute of full ticks has up to 1.7 GB of inputs, which take 14 s at 1 Gbit/s, and the allowance is the same after any pause.
 A download needs the last 128 records too, or a tick could be lost, so it saves processor time and no bytes. The peak's 10.3 s lie under the bound, and stand. Hashing once for several ticks would meet that case, and [was not built](../signing-again.md#after-a-pause). Nothing was measured again at full size.
+A witness that has just started does not take the shortcut at all: in the seed 8100589 two replayed 80 s of the peak in 17 s, and in about 9 s with half the load or half the outage.
 
 **Cost.** One function of the C library is replaced, in `unsafe` code. Files that an operator copies into the archive are no longer synced by a start. A download costs peers the difference, and a short slow spell can set off one that takes longer than the replay would have.
 
@@ -26,4 +27,4 @@ A download needs the last 128 records too, or a tick could be lost, so it saves 
 Another tried the download, simulated with four witnesses. With the woken one needed for the quorum, or beside a cheat with false snapshots, six runs had 0 to 14 late ticks where the replay had 15 to 36. With links at 1:100 the gain was as little as 3 s of 23, and it was never a loss.
 Wiping a peer, or cutting all peers' power, during the download lost no tick and left nobody waiting for good. Cheats cannot set one off by claims: an honest peer must have saved a certified tick 50 ahead. A download's processor time is not simulated, so a loss on real machines near the bound is not ruled out.
 
-**Tests.** `a_start_syncs_all_that_it_inherits_and_nothing_of_other_programs` and `a_sync_that_fails_at_a_start_is_not_taken_for_a_bug` in `crates/hollowmere/tests/disks/room.rs`. `a_witness_signs_within_its_allowance_after_a_minutes_pause` in `crates/lab/tests/known_issues.rs`, where `so_does_one_that_must_fetch_that_minute_through_a_link_of_the_same_scale` is expected to fail.
+**Tests.** `a_start_syncs_all_that_it_inherits_and_nothing_of_other_programs` and `a_sync_that_fails_at_a_start_is_not_taken_for_a_bug` in `crates/hollowmere/tests/disks/room.rs`. `a_witness_signs_within_its_allowance_after_a_minutes_pause` in `crates/lab/tests/known_issues.rs`, where `so_does_one_that_must_fetch_that_minute_through_a_link_of_the_same_scale` and `so_does_one_that_starts_after_a_long_outage_at_the_peak` are expected to fail.

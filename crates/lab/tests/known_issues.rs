@@ -86,6 +86,13 @@ fn so_does_one_that_must_fetch_that_minute_through_a_link_of_the_same_scale() {
     assert!(failures.is_empty(), "{failures:?}\n{report}");
 }
 
+/// A witness that has just started replays, however slow that is. Known issue T8.
+#[test]
+#[should_panic(expected = "was not signing 10.002 s after its power_loss")]
+fn so_does_one_that_starts_after_a_long_outage_at_the_peak() {
+    play("a-long-outage-at-the-peak");
+}
+
 /// A witness that never signs again is too slow for the usual ticks too, and does not count.
 /// Not every seed misses, so the next ones are tried too. Known issue N59.
 #[test]
@@ -204,6 +211,36 @@ fn lost_logs_beside_a_wait_for_vouches_are_readmitted_in_time_on_far_links() {
         let Judged { report, .. } = judge(&workload);
         let is_late = report.vouches > 0 && report.recoveries.iter().any(|it| it.overdue);
         assert!(!is_late, "a lost log is readmitted too late\n{report}");
+        workload.seed += 1;
+    }
+}
+
+/// The next term must also begin with a draw, so the next seeds are tried too. Known issue N74.
+#[test]
+#[should_panic(expected = "the quorum waits too long for lost votes")]
+fn a_bare_quorum_on_far_links_signs_within_its_allowance_after_a_short_split() {
+    let mut workload = read("a-short-split-of-a-bare-quorum-on-far-links");
+    for _ in 0..30 {
+        let Judged { report, .. } = judge(&workload);
+        let mut overdue = report.recoveries.iter().filter(|it| it.overdue);
+        let is_late = overdue.any(|it| it.fault == "partition" && it.signing_again_s.is_some());
+        assert!(!is_late, "the quorum waits too long for lost votes\n{report}");
+        workload.seed += 1;
+    }
+}
+
+/// A player must meet the dead in its search, so the next seeds are tried too. Known issue N75.
+#[test]
+#[should_panic(expected = "the leaver's players wait too long")]
+fn players_whom_a_leaver_sends_away_soon_after_a_halt_do_not_wait_long() {
+    let mut workload = read("a-leaver-sends-players-away-after-a-halt");
+    for _ in 0..5 {
+        let Judged { report, failures, .. } = judge(&workload);
+        // The leaver sends them away at 121 s.
+        let mut seconds = report.series.seconds.iter().filter(|it| it.at_s >= 120);
+        let is_late = seconds.any(|it| it.wait_p99_ms.is_none_or(|ms| ms > 2_600))
+            && failures.iter().any(|it| it.starts_with("Players"));
+        assert!(!is_late, "the leaver's players wait too long: {failures:?}\n{report}");
         workload.seed += 1;
     }
 }
