@@ -3,7 +3,7 @@
 **Open.** Nothing is lost, and no answer is wrong.
 
 **How it showed.** In the seed 8100958 two witnesses of eight are dead, and a seat changes hands 14 s after the second of two halts. One player waited 5 s for a receipt, where 2.6 s are allowed, although no tick was late.
-With 100 players and seven witnesses, waits of 8.7 s were seen.
+With 100 players and seven witnesses, waits of 8.7 s were seen. In the seed 8200460 nobody is dead, and a player waited 3.2 s since its first try went to the leaver again.
 
 **Cause.** The halts had used up the client's budget of connections, and their end refills only a part. The leaver sends its players away three ticks before its last, and without a budget a client tries one witness every 1.5 to 2 s, even if the last refused at once.
 This one tried a dead witness, the leaver again and the other dead one before it found a living one. A spent budget is also part of what remains of [T4](T4-expiry-after-a-pause.md).
