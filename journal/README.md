@@ -186,7 +186,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [N31](bugs/N31-full-disk-ignored-its-mark.md) | a witness with a full disk called its log whole, though its mark was ahead | fixed |
 | [N32](bugs/N32-unknown-cuts-were-free.md) | requests for unknown cuts could fill the ordering thread | fixed |
 | [N33](bugs/N33-losing-branches-kept.md) | a cheating leader could fill the logs of a third of the honest witnesses | fixed |
-| [N34](bugs/N34-logs-fill-in-a-halt.md) | in a halt, cheats could fill every witness's log and memory with batches | fixed |
+| [N34](bugs/N34-logs-fill-in-a-halt.md) | in a halt, cheats could fill every witness's log and memory with batches | partly fixed |
 | [N35](bugs/N35-a-leaver-starves-its-newcomer.md) | from the second hand-over on, a leaver could keep its newcomer from catching up | fixed |
 | [N36](bugs/N36-checks-for-an-invalid-cut.md) | a cheating leader gets more signatures checked than the protocol states | partly fixed |
 | [N37](bugs/N37-floods-of-claims.md) | cheats' claims could keep the ordering thread busy | fixed |
@@ -207,8 +207,22 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [N52](bugs/N52-signed-too-far-behind.md) | an action that is signed while its client is over 96 ticks behind expires | partly fixed |
 | [N53](bugs/N53-a-cheat-shakes-off-rivals.md) | a cheat kept a client behind the world with well-timed ticks from history | fixed |
 | [N54](bugs/N54-spent-allowance-slows-a-client.md) | a spent allowance slowed a client for seconds after a halt | fixed |
-| [N55](bugs/N55-slow-download-after-a-storm.md) | after lost messages, a download took up to 22 s to go on | partly fixed |
+| [N55](bugs/N55-slow-download-after-a-storm.md) | after lost messages, a download took up to 22 s to go on | fixed |
 | [N56](bugs/N56-history-counted-as-log.md) | a trial took history that was filling its bound for a log without one | fixed |
 | [N57](bugs/N57-late-readmission-on-far-links.md) | on far links, lost logs beside a wait for vouches are readmitted late | open |
 | [N58](bugs/N58-a-restart-forgot-its-dissent.md) | a restarted witness waited out a view that its own earlier vote had doomed | fixed |
 | [N59](bugs/N59-sixty-four-on-one-machine.md) | 64 witnesses on one machine miss their limits in a flood and after a blackout | open |
+| [N60](bugs/N60-a-state-beyond-the-log-went-unheeded.md) | signers forked the world although their own states or archives had the later ticks | fixed |
+| [N61](bugs/N61-an-output-replaced-a-key.md) | `verify --save` and `found assemble --out` overwrote keys | fixed |
+| [N62](bugs/N62-frames-hidden-in-a-draft.md) | one cheat and a kill could overwrite archived history with junk | fixed |
+| [N63](bugs/N63-a-batch-like-an-envelope.md) | a batch that looked like an envelope could not be passed on | fixed |
+| [N64](bugs/N64-a-forgotten-successor.md) | witnesses that had forgotten a hand-over never heard of it from the successor | fixed |
+| [N65](bugs/N65-every-log-lost.md) | a world in which every witness has lost its log never resumes | open |
+| [N66](bugs/N66-rejected-in-another-world.md) | `look fate` called an action rejected that had applied in its own world | fixed |
+| [N67](bugs/N67-a-waiting-tab-stayed-logged-in.md) | a tab that was waiting for its first tick kept a key that was to be forgotten | fixed |
+| [N68](bugs/N68-an-honest-witness-framed.md) | one cheat could make the page say that an honest witness had lied | fixed |
+| [N69](bugs/N69-a-witness-wrote-to-the-terminal.md) | a witness could write what it liked to a player's terminal | fixed |
+| [N70](bugs/N70-cookies-unpinned-the-page.md) | cookies could unpin the page, so that a link chose its world | fixed |
+| [N71](bugs/N71-cookies-under-one-domain.md) | a witness's cookies can lock a browser out of others under its domain | partly fixed |
+| [N72](bugs/N72-a-clock-that-is-ahead.md) | a client whose clock is ahead never says that it is live | open |
+| [N73](bugs/N73-late-after-a-long-halt.md) | after a long halt, new ticks are late until the overdue ones are certified | open |

@@ -8,6 +8,7 @@
 Every roll call was answered after 2.4 s, and every nonce was in a final cut after 7.2 s. The first signatures came at 7.3 s. Of the four slowest we followed three: each executed tick after tick with hardly a pause,
 first its replay and then all that players sent again, but a quorum had certified those ticks before. It signed at 17.5 to 17.9 s, when it drew level. The profile is flat: no function of ours had over 0.6% of it.
 On a quiet machine, three runs each of 58e2bd5 and 9a37ac1 in turn had no overdue recovery. But the fixes took 13% more processor time, and the ticks were on the clock after 9.6 to 11.9 s, against 6.6 to 7.2 s.
+With 21 dead the p99 wait was 2,231, 3,196 and 3,391 ms, against 2,160, 1,498 and 1,699, where the limit is 2,600.
 So they have used up some of the room. Which of them did is not known.
 
 The flood was not traced. The witnesses of `box-cheats` take 24 of the cores on average, so the machine is probably short of them there too. In the flood alone, `flood-short`, 58e2bd5 does no better: run in turn, it had 24, 10 and 5 late ticks, and ae39f13 had 11, 10 and 1.
