@@ -218,6 +218,10 @@ mod tests {
 
     /// A log is backed up and goes on, and then this is done to it.
     fn is_copied_after(script: &str) -> bool {
+        is_copied_beside(copy_mark, script)
+    }
+
+    fn is_copied_beside(copy_mark: fn(&Path, &[u8]) -> io::Result<()>, script: &str) -> bool {
         let home = tempfile::tempdir().unwrap();
         let log = home.path().join("log");
         let run = |script: &str| {
@@ -260,6 +264,7 @@ mod tests {
             "rsync -r --inplace backup/ log",
         ] {
             assert!(is_copied_after(restore), "{restore}");
+            assert!(is_copied_beside(|_, _| Ok(()), restore), "{restore}, by the stamp alone");
         }
     }
 
