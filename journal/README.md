@@ -226,3 +226,5 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [N71](bugs/N71-cookies-under-one-domain.md) | a witness's cookies can lock a browser out of others under its domain | partly fixed |
 | [N72](bugs/N72-a-clock-that-is-ahead.md) | a client whose clock is ahead never says that it is live | open |
 | [N73](bugs/N73-late-after-a-long-halt.md) | after a long halt, new ticks are late until the overdue ones are certified | open |
+| [N74](bugs/N74-short-split-on-far-links.md) | on far links, a bare quorum can miss its allowance after a short split | open |
+| [N75](bugs/N75-sent-away-with-a-spent-budget.md) | soon after a halt, players whom a leaver sends away can wait for seconds | open |
