@@ -228,3 +228,5 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [N73](bugs/N73-late-after-a-long-halt.md) | after a long halt, new ticks are late until the overdue ones are certified | open |
 | [N74](bugs/N74-short-split-on-far-links.md) | on far links, a bare quorum can miss its allowance after a short split | open |
 | [N75](bugs/N75-sent-away-with-a-spent-budget.md) | soon after a halt, players whom a leaver sends away can wait for seconds | open |
+| [N76](bugs/N76-held-up-answers-slow-a-download.md) | after answers that were held up, a download can wait twice for 6 s | open |
+| [N77](bugs/N77-newcomer-on-far-links.md) | on far links, a newcomer does not take its seat while the world moves | open |

@@ -244,3 +244,11 @@ fn players_whom_a_leaver_sends_away_soon_after_a_halt_do_not_wait_long() {
         workload.seed += 1;
     }
 }
+
+/// Known issue N77.
+#[test]
+#[should_panic(expected = "the newcomer does not take its seat")]
+fn a_newcomer_on_far_links_takes_its_seat() {
+    let Judged { report, .. } = judged("a-newcomer-on-far-links");
+    assert!(!report.successions[0].overdue, "the newcomer does not take its seat\n{report}");
+}
