@@ -8,7 +8,7 @@ import type { Browser } from "playwright-core";
 import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vitest";
 import { RULES_VERSION, World } from "../src/client/index.ts";
 import { HOLLOWMERE, startDevWorld, WEB, type DevWorld } from "./dev-world.ts";
-import { launch, Player } from "./player.ts";
+import { DESKTOP, launch, Player } from "./player.ts";
 import { hostPage, startProxy } from "./servers.ts";
 
 let dev: DevWorld;
@@ -199,6 +199,21 @@ test("logging out ends every tab, and a key is forgotten only once it has been s
   await ada.page.getByLabel("Your code").fill(`${citizen}-${secret}`);
   await ada.press("Sign in");
   await ada.page.getByLabel("Your citizen").getByText("Ada").waitFor();
+});
+
+test("a page that has logged out plays no more, however long its reload takes", async () => {
+  const host = await hostPage({ world: dev.id, witnesses: dev.witnesses.map(({ url }) => url) });
+  onTestFinished(host.close);
+  players.push(await Player.open(browser, `${host.url}/game/`, { ...DESKTOP, serviceWorkers: "block" }));
+  const ada = await players[0]!.join("Ada");
+  await ada.press("Keys");
+  // With this status a browser stays on the page that it has.
+  await ada.page.route(`${host.url}/game/`, (route) => route.fulfill({ status: 204 }));
+  await Promise.all([ada.page.waitForResponse(`${host.url}/game/`), ada.press("Log out")]);
+  const { tick } = await world.tick();
+  await expect.poll(async () => (await world.tick()).tick).toBeGreaterThan(tick + 3);
+  expect(ada.errors).toEqual([]);
+  expect(await ada.page.getByLabel("Your citizen").count()).toBe(0);
 });
 
 test("an amendment opens its recipe, and a page that does not know it says that it is outdated", async () => {
