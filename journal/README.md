@@ -230,3 +230,4 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [N75](bugs/N75-sent-away-with-a-spent-budget.md) | soon after a halt, players whom a leaver sends away can wait for seconds | open |
 | [N76](bugs/N76-held-up-answers-slow-a-download.md) | after answers that were held up, a download can wait twice for 6 s | open |
 | [N77](bugs/N77-newcomer-on-far-links.md) | on far links, a newcomer does not take its seat while the world moves | open |
+| [N78](bugs/N78-a-tick-after-logging-out.md) | a tick that came between logging out and the reload broke the page | fixed |
