@@ -62,7 +62,11 @@ impl Disk for Folder {
         let mut files = Vec::new();
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
-            files.push((entry.file_name().to_string_lossy().into(), entry.metadata()?.len()));
+            match entry.metadata() {
+                // Commands look into the folder of a running node, which removes and renames files.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                about => files.push((entry.file_name().to_string_lossy().into(), about?.len())),
+            }
         }
         Ok(files)
     }
@@ -100,5 +104,31 @@ impl Disk for Folder {
 
     fn rest(&self) {
         std::thread::sleep(std::time::Duration::from_millis(40));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn a_folder_can_be_listed_while_its_owner_removes_files() {
+        let home = tempfile::tempdir_in("/dev/shm").unwrap();
+        let [owner, reader] = [(); 2].map(|()| Folder::open(home.path()).unwrap());
+        owner.write("kept", 0, b"abc").unwrap();
+        thread::scope(|scope| {
+            let pruning = scope.spawn(|| {
+                for _ in 0..200 {
+                    let names = || (0..100).map(|number| number.to_string());
+                    names().for_each(|name| owner.write(&name, 0, b"x").unwrap());
+                    names().for_each(|name| owner.remove(&name).unwrap());
+                }
+            });
+            while !pruning.is_finished() {
+                assert!(reader.list().unwrap().contains(&("kept".into(), 3)));
+            }
+        });
     }
 }

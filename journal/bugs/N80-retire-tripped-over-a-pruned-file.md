@@ -1,0 +1,13 @@
+# N80: `retire` failed when its running witness removed a file
+
+**Fixed.** No key was erased, and the command could be given again.
+
+**How it showed.** In the plot `bad_copies_beside_a_leaver` of `audit/users`, with the seed 139894, `hollowmere retire` ended with "cannot read the hand-overs in data/state/files: No such file or directory" while it waited for its hand-over.
+
+**Cause.** To find the hand-overs, a command lists the state's folder with each file's length. The running witness had removed a file between the listing and the question for its length. `doctor` and the other commands that read the hand-overs could fail so too.
+
+**Fix.** A file that has gone by then is left out of the list.
+
+**Cost.** None.
+
+**Tests.** `a_folder_can_be_listed_while_its_owner_removes_files` in `crates/state/src/disk.rs`.
