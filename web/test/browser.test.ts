@@ -42,6 +42,7 @@ afterEach(async () => {
   await Promise.all(players.splice(0).map(({ page }) => page.context().close()));
   await dev.control("heal");
   await dev.control("start", { witnesses: dev.witnesses.map(({ id }) => id) });
+  await dev.allListen();
   expect(errors).toEqual([]);
 });
 
@@ -502,6 +503,16 @@ test("cookies that make its host refuse world.json do not let a link choose the 
   // The host may also hang up before its refusal is read.
   const failure = ada.page.getByText(/world.json could not be read|Failed to fetch/);
   await failure.or(ada.page.getByLabel("Your name")).waitFor();
+  expect(await ada.page.getByLabel("Your name").count()).toBe(0);
+});
+
+test("nor do cookies that its host's firewall refuses as it would a missing file", async () => {
+  const host = await hostPage({ world: "00".repeat(32), witnesses: [] }, undefined, ({ headers }) => !headers.cookie);
+  onTestFinished(host.close);
+  const ada = await open(`${host.url}/game/`);
+  await ada.page.context().addCookies([{ name: "a", value: "x", domain: "127.0.0.1", path: "/game/world.json" }]);
+  await ada.page.goto(`${host.url}/game/?world=${dev.id}&witness=${dev.witnesses[0]!.url}`);
+  await ada.page.getByText("the founding record is another world's").or(ada.page.getByLabel("Your name")).waitFor();
   expect(await ada.page.getByLabel("Your name").count()).toBe(0);
 });
 

@@ -6,6 +6,7 @@ import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
+import { setTimeout } from "node:timers/promises";
 
 export const WEB = resolve(import.meta.dirname, "..");
 export const HOLLOWMERE =
@@ -27,12 +28,25 @@ export async function startDevWorld(...flags: string[]) {
     throw new Error(`hollowmere dev printed no address: ${line}`);
   }
   const { world, witnesses } = await (await fetch(`${url}/dev`)).json();
+  /** The address is printed once any witness listens, and the order `start` waits for none. */
+  async function allListen(): Promise<void> {
+    for (const { url } of witnesses)
+      while (
+        !(await fetch(`${url}/v1/status`).then(
+          (answer) => answer.text(),
+          () => "",
+        ))
+      )
+        await setTimeout(50);
+  }
+  await allListen();
 
   return {
     url,
     folder,
     id: world as string,
     witnesses: witnesses as { id: number; name: string; url: string }[],
+    allListen,
     async control(order: string, body = {}): Promise<void> {
       const headers = { "content-type": "application/json" };
       const response = await fetch(`${url}/dev/${order}`, { method: "POST", headers, body: JSON.stringify(body) });

@@ -33,8 +33,8 @@ test("a newcomer whom a door sends elsewhere joins at another", async () => {
 });
 
 /** A door that sends every newcomer elsewhere, as a follower's does, and one that loses the first join, as in a halt. */
-async function startDoors(): Promise<[closed: string, losing: string]> {
-  const [closed, losing] = [await startProxy(dev.witnesses[2]!.url), await startProxy(dev.witnesses[3]!.url)];
+async function startDoors({ witnesses } = dev): Promise<[closed: string, losing: string]> {
+  const [closed, losing] = [await startProxy(witnesses[2]!.url), await startProxy(witnesses[3]!.url)];
   doors.push(closed, losing);
   [closed.passesAction, closed.refusal] = [() => false, "join_elsewhere"];
   let lost: number | undefined;
@@ -42,8 +42,8 @@ async function startDoors(): Promise<[closed: string, losing: string]> {
   return [closed.url, losing.url];
 }
 
-function joinOnCommandLine(name: string, urls: string[]): Promise<unknown> {
-  const flags = [...urls.flatMap((url) => ["--at", url]), "--world", dev.id, "--as", join(dev.folder, `${name}.json`)];
+function joinOnCommandLine(name: string, urls: string[], { id, folder } = dev): Promise<unknown> {
+  const flags = [...urls.flatMap((url) => ["--at", url]), "--world", id, "--as", join(folder, `${name}.json`)];
   return promisify(execFile)(HOLLOWMERE, ["join", name, ...flags]);
 }
 
@@ -54,8 +54,13 @@ test.concurrent("a join that one door refused and another lost is sent again", a
   expect(drawn).toContain(me.citizen);
 });
 
-test.concurrent("and the command line does not blame the newcomer's network for it", async ({ expect }) => {
-  await expect(joinOnCommandLine("Bram", await startDoors())).rejects.toThrow("the join expired");
+test.concurrent("and the command line does not blame the newcomer's network for it", async (context) => {
+  // Where others join, one may take the id that it drew, and then it rightly draws again and gets in.
+  const empty = await startDevWorld("--bots", "0");
+  context.onTestFinished(empty.stop);
+  const watcher = (await World.open(empty.url, empty.id)).watch();
+  await watcher.next().finally(() => watcher.close());
+  await context.expect(joinOnCommandLine("Bram", await startDoors(empty), empty)).rejects.toThrow("the join expired");
 });
 
 test.concurrent("a newcomer whom every door refuses is told so", async ({ expect }) => {

@@ -30,6 +30,7 @@ afterEach(async () => {
   const errors = players.flatMap((player) => player.errors);
   await Promise.all(players.splice(0).map(({ page }) => page.context().close()));
   await dev.control("start", { witnesses: dev.witnesses.map(({ id }) => id) });
+  await dev.allListen();
   expect(errors).toEqual([]);
 });
 
@@ -63,6 +64,21 @@ test("a held key keeps walking, typing does not walk, and the minimap takes clic
   await page.keyboard.up(key);
   await page.getByLabel("Minimap").click({ position: axis === 0 ? { x: 20, y: 76 } : { x: 76, y: 20 } });
   await expect.poll(async () => (await place())[axis]).toBeLessThan(start[axis]! + 6);
+});
+
+test("Enter leads to the chat from the moment that it is shown", async () => {
+  const ada = await Player.open(browser, dev.url);
+  players.push(ada);
+  // The key is pressed before the next frame, as it may be on a slow device.
+  await ada.page.evaluate(() =>
+    new MutationObserver((_, observer) => {
+      if (!document.querySelector(".chat")) return;
+      observer.disconnect();
+      document.body.dispatchEvent(new KeyboardEvent("keydown", { key: "Enter", bubbles: true }));
+    }).observe(document.body, { childList: true, subtree: true }),
+  );
+  await ada.join("Ada");
+  expect(await ada.page.evaluate(() => document.activeElement?.ariaLabel)).toBe("Say something");
 });
 
 test("the chat scrolls back, and a muted citizen stays unheard", async () => {
@@ -214,6 +230,50 @@ test("a page that has logged out plays no more, however long its reload takes", 
   await expect.poll(async () => (await world.tick()).tick).toBeGreaterThan(tick + 3);
   expect(ada.errors).toEqual([]);
   expect(await ada.page.getByLabel("Your citizen").count()).toBe(0);
+});
+
+/** After `holdReloads`, a tab stays on the page that it has. */
+async function enterWithoutReloads() {
+  const host = await hostPage({ world: dev.id, witnesses: dev.witnesses.map(({ url }) => url) });
+  onTestFinished(host.close);
+  const url = `${host.url}/game/`;
+  players.push(await Player.open(browser, url, { ...DESKTOP, serviceWorkers: "block" }));
+  const holdReloads = ({ page }: Player) => page.route(url, (route) => route.fulfill({ status: 204 }));
+  return { ada: await players[0]!.join("Ada"), url, holdReloads };
+}
+
+test("nor does its other tab", async () => {
+  const { ada, url, holdReloads } = await enterWithoutReloads();
+  const tab = await ada.openTab(url);
+  await tab.page.getByLabel("Your citizen").waitFor();
+  await holdReloads(tab);
+  await ada.press("Keys");
+  await Promise.all([tab.page.waitForResponse(url), ada.press("Log out")]);
+  expect([await tab.page.getByLabel("Your citizen").count(), tab.errors]).toEqual([0, []]);
+});
+
+test("nor does a sign-in that was still being checked bring it back", async () => {
+  const { ada, url, holdReloads } = await enterWithoutReloads();
+  const saved = async () => JSON.parse(await ada.page.evaluate((key) => localStorage[key], `hollowmere:${dev.id}`));
+  const { citizen, secret } = await saved();
+  await holdReloads(ada);
+  // The lookup's answer is kept from the page until it is released.
+  await ada.page.evaluate(`{
+    const post = Worker.prototype.postMessage;
+    Worker.prototype.postMessage = function (call) {
+      const handle = this.onmessage;
+      if (call.name === "entity")
+        this.onmessage = (event) => event.data.number === call.number ? (window.release = () => handle(event)) : handle(event);
+      post.call(this, call);
+    };
+  }`);
+  await ada.press("Keys");
+  await ada.page.getByLabel("Your code").fill(`${citizen}-${secret}`);
+  await ada.press("Sign in");
+  await ada.page.waitForFunction(() => "release" in window);
+  await Promise.all([ada.page.waitForResponse(url), ada.press("Log out")]);
+  await ada.page.evaluate(() => (window as any).release());
+  expect((await saved()).secret).toBeUndefined();
 });
 
 test("an amendment opens its recipe, and a page that does not know it says that it is outdated", async () => {

@@ -2,7 +2,7 @@
 
 import { once } from "node:events";
 import { readFile } from "node:fs/promises";
-import { createServer, type Server } from "node:http";
+import { createServer, type IncomingMessage, type Server } from "node:http";
 import type { AddressInfo } from "node:net";
 import { extname, join } from "node:path";
 import { WebSocket, WebSocketServer } from "ws";
@@ -22,9 +22,14 @@ async function listen(server: Server) {
 }
 
 /** Serves the built page under /game/, with this `world.json` beside it. `edit` may change its files. */
-export function hostPage(world: { world: string; witnesses: string[] } | null, edit = (text: string) => text) {
-  const server = createServer(async ({ url }, response) => {
-    const path = new URL(url!, "http://host").pathname.replace(/^\/game\//, "") || "index.html";
+export function hostPage(
+  world: { world: string; witnesses: string[] } | null,
+  edit = (text: string) => text,
+  admits = (_: IncomingMessage) => true,
+) {
+  const server = createServer(async (request, response) => {
+    if (!admits(request)) return void response.writeHead(403).end();
+    const path = new URL(request.url!, "http://host").pathname.replace(/^\/game\//, "") || "index.html";
     const body =
       path === "world.json"
         ? world && JSON.stringify(world)

@@ -1,4 +1,4 @@
-import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { isValidText, SPEECH_BYTES_MAX } from "../../client/index.ts";
 import { nextStep } from "../quests.ts";
 import type { Props } from "./parts.tsx";
@@ -15,7 +15,8 @@ export function Chat({ game }: Props) {
     // Gives the keys back to walking.
     input.current!.blur();
   };
-  useEffect(() => {
+  // Before the next frame, or an early Enter would be lost, and the words after it would walk.
+  useLayoutEffect(() => {
     const focus = (event: KeyboardEvent) => {
       if (event.key !== "Enter" || event.target !== document.body) return;
       event.preventDefault();
