@@ -138,8 +138,8 @@ test("two tabs that do the same in one tick make two actions, though the first s
   const ada = await enter("Ada", `${host.url}/game/`);
   const tabs = [ada, await ada.openTab(`${host.url}/game/`)];
   const coins = await ada.carries("coin");
-  const numbers: bigint[] = [];
-  only.passesAction = ({ body }) => (numbers.push(body.sequence), false);
+  const held = new Map<bigint, () => void>();
+  only.passesAction = ({ body }, passLater) => (held.set(body.sequence, passLater), false);
   for (const each of tabs) {
     await each.press("Bank");
     await each.page.getByLabel("Amount of coin").fill("1");
@@ -148,9 +148,11 @@ test("two tabs that do the same in one tick make two actions, though the first s
   await dev.control("stop", { witnesses: [2, 3] });
   for (const each of tabs) await each.press("Deposit");
   // With one number and one expiry, the two would be one action.
-  await expect.poll(() => new Set(numbers).size).toBe(2);
-  const lower = numbers.reduce((least, number) => (number < least ? number : least));
+  await expect.poll(() => held.size).toBe(2);
+  const [lower, higher] = [...held.keys()].sort((one, other) => Number(one - other));
   only.passesAction = ({ body }) => body.sequence !== lower;
+  // The tab would send it again only if the world were back within the action's life.
+  held.get(higher!)!();
   await dev.control("start", { witnesses: [2, 3] });
   await expect.poll(() => ada.carries("coin")).toBe(coins - 2);
 });

@@ -56,7 +56,7 @@ export async function startProxy(witness: string, delayMs = 0) {
     isShut: false,
     doctorUpdate: (_: Update) => {},
     doctorAnswer: (_: any) => {},
-    passesAction: (_: Action): boolean => true,
+    passesAction: (_: Action, _passLater: () => void): boolean => true,
     /** What it says of an action that it does not pass on. */
     refusal: null as Reason | null,
   };
@@ -74,11 +74,12 @@ export async function startProxy(witness: string, delayMs = 0) {
     const opened = new Promise((resolve) => upstream.on("open", resolve));
     player.on("message", (frame: Buffer) => {
       const request = decode(Request, frame);
-      if (request.type === "submit" && !proxy.passesAction(request.action)) {
+      const pass = () => void opened.then(() => late(() => upstream.send(frame)));
+      if (request.type === "submit" && !proxy.passesAction(request.action, pass)) {
         const [action, reason] = [actionId(request.action.body), proxy.refusal];
         return reason && player.send(encode(Reply, { type: "refusal", action, reason, is_final: false }));
       }
-      void opened.then(() => late(() => upstream.send(frame)));
+      pass();
     });
     upstream.on("message", (frame: Buffer) => {
       const reply = decode(Reply, frame);
