@@ -9,7 +9,7 @@ import sys
 from asyncio import sleep
 
 from plots import host_page, plot
-from stage import HERE, Bot, Shell
+from stage import ADMIN_PORT, HERE, Bot, Shell
 
 
 async def add_twin(stage, original):
@@ -27,9 +27,18 @@ async def add_twin(stage, original):
     return twin
 
 
+async def consent_rashly(stage, node, without):
+    """A process that has seen its twin's votes waits as `forgot`. Its operator wants it to vote all the same."""
+    while True:
+        await sleep(0.3)
+        if await stage.phase(node) == "forgot":
+            newest = max([(await stage.get(it, "/ready", ADMIN_PORT)).get("tick") or 0 for it in (1, 2, 3)])
+            await stage.step(node, "without", seconds=2, GONE=f"w{without}", NEWEST=str(newest))
+
+
 @plot(witnesses=4, users=2, newcomers=1)
 async def twins(stage, _):
-    """One key of four runs twice, on a copied disk: as a standby, and then on both sides of splits that change, while all are restarted."""
+    """One key of four runs twice, on a copied disk: as a standby, and then on both sides of splits that change, while all are restarted and its operators consent."""
     stage.start(twin := await add_twin(stage, 0))
     phases, before = set(), (await stage.get(1, "/v1/status"))["newest"]
     await stage.kill(3)
@@ -55,7 +64,9 @@ async def twins(stage, _):
         await stage.kill(*(down := stage.chance.choice([[], [turn], [turn, *others], [0, twin, 1, 2, 3]])))
         stage.start(*down)
         began = (await stage.get(others[0], "/v1/status")).get("newest") or stage.due()
+        stage.tasks.append(operator := asyncio.create_task(consent_rashly(stage, turn, alone)))
         await sleep(stage.chance.uniform(7, 12))
+        operator.cancel()
         ticks[turn] += max(0, ((await stage.get(others[0], "/v1/status")).get("newest") or 0) - began)
     stage.expect("", all(ticks.values()), f"the world gained {ticks[0]} ticks in the turns of the original, and {ticks[twin]} in those of the twin")
     await stage.kill(twin)
@@ -100,6 +111,23 @@ async def two_tabs(stage, _):
     stage.expect("", await browser.wait() == 0 and len(rounds) == 8, f"the tabs played {len(rounds)} of 8 rounds")
     false = [it for it in rounds if it["before"] - it["after"] != it["fates"].count("certified")]
     stage.expect("P7 P8 P36", not false, f"in {len(false)} rounds the tabs confirmed another number of deposits than coins left the bag: {false[:2]}")
+
+
+@plot(witnesses=4, users=0)
+async def log_outs(stage, _):
+    """One tab of the page logs out, or forgets the key, while another reloads or changes the key in a halt."""
+    browser = await asyncio.create_subprocess_exec("node", HERE / "logouts.mjs", await host_page(stage), str(stage.chance.randrange(600)), cwd="web", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    async for line in browser.stdout:
+        if not (order := (said := json.loads(line)).get("order")):
+            stage.expect(**said)
+            continue
+        if order == "halt":
+            await stage.kill(0, 1)
+        else:
+            stage.start(0, 1)
+            await stage.recover("a halt")
+        browser.stdin.write(b"\n")
+    stage.expect("", await browser.wait() == 0, "the tabs played every round")
 
 
 @plot(witnesses=4, users=0)

@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import re
+import shlex
 import shutil
 import signal
 import time
@@ -14,7 +15,7 @@ import protocol
 from losses import expect_no_fork, new_receipt, run
 from operators import TIMED_OUT
 from plots import NEED_AN_HONEST_ADDRESS, plot
-from stage import PEER_PORT, Bot, Shell
+from stage import PEER_PORT, Bot, Shell, strace
 
 # The reasons of Python, TypeScript and the command line for refusing a tick of an earlier committee.
 HANDED_OVER = "after it had handed over|by another committee than its tick|names epoch 0, which no known hand-over gives that tick"
@@ -191,6 +192,20 @@ def bad_copy_by_a_rename(path, data, at):
 
 def lost_file(path, *_):
     path.unlink()
+
+
+@plot(witnesses=4, users=1, newcomers=1, age_s=6000)
+async def retire_is_slow(stage, _):
+    """The leaver's `retire` stands still for 15 s whenever it has listed the state's files, while the witness, which has made over 21 checkpoints, removes the oldest."""
+    successor = await stage.hand_over(leaver := 3, follow=0)
+    slowly = strace("getdents64:delay_exit=15s", [stage.home(leaver) / "data/state/files"])
+    code, output = await stage.shell(leaver, shlex.join([*slowly, "hollowmere", "retire"]), seconds=240)
+    stage.expect("P69", code == 0, f"`retire` exits with {code} at tick {stage.due()}, and the switch is at {stage.first_ticks[successor]}: {output[-200:]!r}")
+    if code:
+        stage.expect("P25", (stage.home(leaver) / "witness.key").exists(), "the key is still there")
+        code, output = await stage.step(leaver, "retire", seconds=200)
+        stage.expect("P69", code == 0, f"given again, it exits with {code}: {output[-200:]!r}")
+    await stage.see_off(leaver, successor)
 
 
 @plot(witnesses=4, users=1, newcomers=1, age_s=900)

@@ -1,7 +1,11 @@
-"""Plots of restores that no witness can notice by its files. The image is the very folder that it ran on before it went on with a copy."""
+"""Plots of restores that no witness can notice by its files.
+
+An image of the data is the very folder that it ran on before it went on with a copy. An image of the whole disk is one of ext4, and holds the key's folder too."""
 
 import asyncio
+import itertools
 import shutil
+import subprocess
 from asyncio import sleep
 
 import world as audit
@@ -42,7 +46,51 @@ def use_images(stage, count=1):
             (image / folder).rename(stage.home(node) / "data" / folder)
 
     stage.back_up, stage.roll_back = back_up, roll_back
-    return restore_a_copy
+
+
+def disk(stage, node, name="disk"):
+    return stage.folder / f"w{node}.{name}"
+
+
+def mount_home(stage, node):
+    subprocess.run(["mount", "-o", "loop,noinit_itable", disk(stage, node), stage.home(node)], check=True)
+
+
+def copy_disk(stage, node, source, target):
+    """Block by block, of a node that is down."""
+    subprocess.run(["umount", stage.home(node)], check=True)
+    subprocess.run(["cp", "--sparse=always", disk(stage, node, source), disk(stage, node, target)], check=True)
+    mount_home(stage, node)
+
+
+async def use_whole_images(stage):
+    """Each signer's key, notes and data move to one file system. From now on a backup is an image of that, and also a copy of the data's files."""
+    for node in stage.witnesses[:3]:
+        await stage.kill(node, gently=True)
+        (log := stage.home(node) / "output.log").symlink_to(log.rename(disk(stage, node, "log")))
+        await run("mkfs.ext4", "-q", "-d", stage.home(node), disk(stage, node), "2G")
+        await asyncio.to_thread(mount_home, stage, node)
+        stage.mounts.append(stage.home(node))
+        stage.start(node)
+        assert await stage.recover("the move to an image")
+        await sleep(3)
+
+    async def back_up(*nodes):
+        await stage.kill(*nodes)
+        for node in nodes:
+            await asyncio.to_thread(copy_disk, stage, node, "disk", "image")
+            await run("rm", "-rf", stage.home(node) / "backup")
+            await run("cp", "-a", stage.home(node) / "data", stage.home(node) / "backup")
+        stage.start(*nodes)
+
+    stage.back_up = back_up
+
+
+async def restore_whole_images(stage, *nodes):
+    for node in nodes:
+        stage.forgetful.add(node)
+        stage.note("fault", fault="roll back", node=node, folders=audit.WHOLE_DISK)
+        await asyncio.to_thread(copy_disk, stage, node, "image", "disk")
 
 
 @plot(witnesses=4, users=1)
@@ -69,7 +117,10 @@ async def signers_return(stage, name, harm, lag_s=5):
     await sleep(lag_s)
     await stage.kill(*signers, stage.follower)
     for node in signers:
-        await run("cp", "-a", stage.home(node) / "data", stage.home(node) / "true")
+        if stage.home(node) in stage.mounts:
+            await asyncio.to_thread(copy_disk, stage, node, "disk", "true")
+        else:
+            await run("cp", "-a", stage.home(node) / "data", stage.home(node) / "true")
     await harm()
     stage.start(*stage.witnesses)
     await sleep(20)
@@ -80,8 +131,11 @@ async def signers_return(stage, name, harm, lag_s=5):
         return False
     await stage.kill(*signers)
     for node in signers:
-        shutil.rmtree(stage.home(node) / "data")
-        (stage.home(node) / "true").rename(stage.home(node) / "data")
+        if stage.home(node) in stage.mounts:
+            await asyncio.to_thread(copy_disk, stage, node, "true", "disk")
+        else:
+            shutil.rmtree(stage.home(node) / "data")
+            (stage.home(node) / "true").rename(stage.home(node) / "data")
     stage.forgetful.clear()
     stage.reboot(*signers)
     stage.start(*signers, stage.follower)
@@ -90,7 +144,7 @@ async def signers_return(stage, name, harm, lag_s=5):
     return is_well
 
 
-def image_and_reboot(stage, nodes, folders=audit.WHOLE_DISK):
+def image_and_reboot(stage, nodes, folders):
     for node in nodes:
         stage.roll_back(node, folders)
         stage.reboot(node)
@@ -98,10 +152,11 @@ def image_and_reboot(stage, nodes, folders=audit.WHOLE_DISK):
 
 @plot(witnesses=4, users=1)
 async def signers_imaged(stage, _):
-    """Every signer of a tick is restored from an image, and rebooted."""
+    """Every signer of a tick is restored from an image of its whole disk, and rebooted. It needs the right to mount images."""
     async def harm():
-        image_and_reboot(stage, [0, 1, 2])
-    use_images(stage)
+        await restore_whole_images(stage, 0, 1, 2)
+        stage.reboot(0, 1, 2)
+    await use_whole_images(stage)
     await signers_return(stage, "every signer was restored from an image", harm)
 
 
@@ -134,19 +189,21 @@ async def signers_imaged_but_archives(stage, _):
 @plot(witnesses=4, users=1)
 async def one_signer_tells(stage, _):
     """Two signers are restored from images. The third has a mark that is ahead, a copied log or none. It may first start alone, be killed soon, and reboot."""
-    restore_a_copy = use_images(stage)
-    cases = [(tell, alone_s) for tell in (stage.roll_back, restore_a_copy, stage.wipe) for alone_s in (None, 4)]
-    for tell, alone_s in cases:
+    await use_whole_images(stage)
+    for what, alone_s in itertools.product(("kept its mark", "was copied", "was wiped"), (None, 4)):
         async def harm():
-            image_and_reboot(stage, [0, 1])
-            tell(2)
-            tell == stage.roll_back or stage.reboot(2)
+            await restore_whole_images(stage, 0, 1)
+            stage.reboot(0, 1)
+            if what == "kept its mark":
+                await restore_whole_images(stage, 2)
+            else:
+                stage.roll_back(2) if what == "was copied" else stage.wipe(2)
+                stage.reboot(2)
             for seconds in [alone_s, stage.chance.uniform(0.05, 1)] if alone_s else []:
                 stage.start(2)
                 await sleep(seconds)
                 await stage.kill(2)
                 stage.reboot(2)
-        what = {stage.roll_back: "kept its mark", restore_a_copy: "was copied"}.get(tell, "was wiped")
         if not await signers_return(stage, f"two signers were restored from images, and the third {what}{' and ran alone before a reboot' * bool(alone_s)}", harm):
             return
 
@@ -155,8 +212,8 @@ async def one_signer_tells(stage, _):
 async def an_old_mark_tells(stage, _):
     """Every signer is restored from an image, and one is not rebooted. The outage lasts over the ten minutes for which a mark is fresh."""
     async def harm():
-        image_and_reboot(stage, [0, 1])
-        stage.roll_back(2)
+        await restore_whole_images(stage, 0, 1, 2)
+        stage.reboot(0, 1)
         await sleep(615)
-    use_images(stage)
+    await use_whole_images(stage)
     await signers_return(stage, "every signer was restored from an image, and one kept a mark that was ten minutes old", harm)
