@@ -487,6 +487,17 @@ test("a client that every witness keeps 30 s behind is not live", async () => {
   expect([ticks.at(-1), healths.at(-1), healths.includes("live")]).toEqual([START + 30, "catching_up", false]);
 });
 
+// Known issue N81. Each certificate takes some 35 ms, which is 40 s after a halt of 11 minutes.
+test.fails("a client that wants every tick checks few certificates of those that a halt left overdue", async () => {
+  await play(true);
+  await pass(30, { isHalted: true });
+  for (let i = 0; i < 30; i++) script.certify();
+  const verify = vi.spyOn(script.world.founding, "verify");
+  await pass(5);
+  expect(ticks).toEqual(everyTick());
+  expect(new Set(verify.mock.calls.map(([{ header }]) => header.tick)).size).toBeLessThan(20);
+});
+
 // Known issue N52.
 test.fails("an action applies though we stay over 96 ticks behind for all of its life", async () => {
   await lagFarBehind();
