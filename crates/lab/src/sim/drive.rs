@@ -207,6 +207,16 @@ impl Drive {
         }
     }
 
+    /// Flips a bit in the state folder's last hand-over, and one in the log's first.
+    pub fn damage_chains(&self) {
+        let (state, log) = (self.state.lock(), self.log.lock());
+        for file in log["handovers"].values().take(1).chain([&state["handovers"]]) {
+            let File { now, synced } = &mut *file.lock();
+            now.flip(now.length() - 1, 1);
+            synced.flip(synced.length() - 1, 1);
+        }
+    }
+
     /// Flips one bit in each of `count` bytes.
     pub fn corrupt(&self, count: u64, rng: &mut impl Rng) {
         self.is_corrupted.store(true, Relaxed);
