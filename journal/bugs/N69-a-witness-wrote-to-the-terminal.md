@@ -13,5 +13,6 @@ The command printed it as it came, on standard error, where it wipes the line an
 
 **Attack.** A second reader went through what the commands print. The error for a file, such as a founding record that was saved from a witness, still quoted its unknown fields as they came.
 No command's last error now has a control character, but for line ends.
+A third undid each of the three parts. The last one hid the lack of the second from its test, which now forges a line end too.
 
 **Tests.** `a_witness_cannot_write_to_the_terminal` and `nor_can_it_through_a_record_that_was_saved_from_it` in `crates/hollowmere/tests/players/stale.rs`.

@@ -158,7 +158,7 @@ async fn a_witness_cannot_write_to_the_terminal() {
     let world = World::start().await;
     let mut status = get(&world.urls[0], "/v1/status").await.unwrap();
     status["gateways"] = serde_json::json!([format!("http://127.0.0.1:1/{FORGERY}")]);
-    let fate = serde_json::json!({ "fate": FORGERY });
+    let fate = serde_json::json!({ "fate": format!("{FORGERY}\nTick 6: deposited") });
     let liar = Router::new()
         .route("/v1/status", routing::get(async move || Json(status)))
         .route("/v1/fate/{action}", routing::get(async move || Json(fate)));
@@ -167,6 +167,7 @@ async fn a_witness_cannot_write_to_the_terminal() {
     let words = format!("fate {action} {liar} --founding dev-world/founding.json");
     let said = look(&world, &words).await.unwrap_err();
     assert!(said.contains("unknown variant") && !said.contains(['\r', '\x1b']), "{said:?}");
+    assert!(!said.contains("\nTick 6"), "{said:?}");
     // `watch` and `act` name the addresses that they leave, so this one is not even tried.
     assert!(!said.contains("127.0.0.1:1/"), "{said:?}");
 }
