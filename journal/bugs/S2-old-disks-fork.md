@@ -22,4 +22,4 @@ A script that writes as a log does lost power ten times each on ext4 (plain, wit
 With real processes: `beside_an_absent_witness_a_kill_needs_no_operator_and_a_reboot_needs_vouches`. Seeds from 1,000 on draw old disks beyond a third, with and without a reboot. From the attack: `a_consent_that_names_no_tick_forks_no_world_whose_signers_were_restored_or_wiped`, `a_mark_that_fell_behind_lets_no_other_consent_do_without_the_newest_tick` and `a_witness_that_lost_its_disk_answers_a_probe_with_the_tick_in_its_mark`.
 Copies: `a_world_does_not_fork_if_every_signer_is_rebooted_and_any_is_restored_from_files`, `every_usual_restore_of_files_is_noticed`, and with real processes `signers_that_are_all_restored_from_files_…`, `a_move_to_a_new_disk_…`, `a_start_with_a_clock_before_the_founding_…` and `a_start_that_is_killed_after_it_has_replaced_a_log_file_…`.
 The five other ways: `old_logs_wait_…` in `crates/hollowmere/tests/operators/mishaps.rs`. Against false signs: `a_loss_of_power_after_edits_and_backups_needs_no_operator` and `a_start_without_the_disk_…`.
-`a_world_does_not_fork_if_every_signer_is_restored_and_rebooted` shows what is left, and is expected to fail. So are `a_return_to_the_old_folder_after_the_key_has_run_from_a_copy_of_it_is_noticed` and `a_key_that_comes_back_with_its_old_folder_is_noticed_after_an_edit_there`.
+`a_world_does_not_fork_if_every_signer_is_restored_and_rebooted` shows what is left, and is expected to fail. So are `a_return_to_the_old_folder_after_the_key_has_run_from_a_copy_of_it_is_noticed`, `a_key_that_comes_back_with_its_old_folder_is_noticed_after_an_edit_there`, `a_restore_by_contents_that_takes_only_the_last_half_second_is_noticed` and the two `…_although_the_notes_are_lost`. The other exceptions in Old disks have no test of their own.

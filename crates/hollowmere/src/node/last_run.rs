@@ -166,6 +166,15 @@ mod tests {
         assert!(is_noticed(&[elsewhere], "true"), "the old log passes for the newest");
     }
 
+    /// Known issue S2.
+    #[test]
+    #[should_panic(expected = "the old log passes for the newest")]
+    fn a_log_that_was_set_aside_is_noticed_although_the_notes_are_lost() {
+        let aside = ("cd top/home; mv data old; cp -a old data", HOME);
+        let back = "cd top/home; rm -r data .last-run-*; mv old data";
+        assert!(is_noticed(&[aside], back), "the old log passes for the newest");
+    }
+
     /// The edit leaves the times that it would have left without the move. Known issue S2.
     #[test]
     #[should_panic(expected = "the old log passes for the newest")]

@@ -277,6 +277,24 @@ mod tests {
         assert!(!is_fresh("first") && is_fresh("second"));
     }
 
+    /// Known issue S2.
+    #[test]
+    #[should_panic(expected = "the old mark passes for the last")]
+    fn an_earlier_mark_is_not_fresh_although_the_notes_are_lost() {
+        let [home, marks] = [(); 2].map(|()| tempfile::tempdir_in("/dev/shm").unwrap());
+        let key = home.path().join("witness.key");
+        let last_run = LastRun::beside(&key, Hash([1; 32]), PublicKey([2; 32]));
+        let start = |name: &str| {
+            let file = open(&marks.path().join(name), 1).ok();
+            Marks::open(file, last_run.clone(), home.path().into(), Newest::default())
+        };
+        Mark::open(Arc::new(start("first"))).handle_attested(Tick(1));
+        Mark::open(Arc::new(start("second"))).handle_attested(Tick(2));
+        fs::remove_dir_all(&home).unwrap();
+        let (_, age) = start("first").read().expect("there is a mark");
+        assert_eq!(age, Duration::MAX, "the old mark passes for the last");
+    }
+
     #[test]
     fn a_write_that_fails_leaves_no_mark() {
         let home = tempfile::tempdir_in("/dev/shm").unwrap();

@@ -296,6 +296,20 @@ mod tests {
         assert!(mark_copies(log.path()).is_empty());
     }
 
+    /// Neither the stamp nor the copies of the mark have moved since the backup. Known issue S2.
+    #[test]
+    #[should_panic(expected = "the old log passes for the newest")]
+    fn a_restore_by_contents_that_takes_only_the_last_half_second_is_noticed() {
+        let log = tempfile::tempdir().unwrap();
+        let votes = log.path().join("lanes/0");
+        fs::create_dir(log.path().join("lanes")).unwrap();
+        begin(log.path()).unwrap();
+        for contents in ["backed up", "backed up, and one more vote", "backed up"] {
+            fs::write(&votes, contents).unwrap();
+        }
+        assert!(is_copied(log.path()).unwrap(), "the old log passes for the newest");
+    }
+
     #[test]
     fn writing_backing_up_and_renaming_the_folder_above_are_no_restore() {
         for script in [
