@@ -1,6 +1,6 @@
 # N18: players who ended a halt at two gateways stayed behind for over 10 s
 
-**Fixed.**
+**Fixed.** Beside dead witnesses a few players can still be late: see [N79](N79-behind-after-a-halt-beside-the-dead.md).
 
 **How it showed.** The fix of [A5](A5-stale-nodes.md) changed the simulator's schedule, and the regression `two-gateways-replay-a-halt` failed. It had passed by the luck of its seed: 6 of 12 seeds failed, with waits that were long for up to 13.7 s after the ticks.
 

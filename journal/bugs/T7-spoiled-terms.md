@@ -21,4 +21,4 @@ Once an honest witness leads, it does so for a million views, which is a week, o
 On longer round trips one spoiler can be enough: in the seed 8100936, at 281 ms, a `mutate` leader spoiled a view and died, its term took 9 hops and the next one with its draw 6, and so a tick took 2,088 ms.
 Nothing plain makes a spoiled term cheaper: its deadlines are those that an honest leader needs if one packet is lost.
 
-**Tests.** `leaders_in_a_row_that_spoil_their_terms_make_no_tick_late` in `crates/lab/tests/known_issues.rs` is expected to fail.
+**Tests.** `leaders_in_a_row_that_spoil_their_terms_make_no_tick_late` in `crates/lab/tests/known_issues.rs` is expected to fail. So is `nor_does_one_such_leader_on_long_round_trips`, which is cut from that seed.

@@ -70,6 +70,13 @@ fn leaders_in_a_row_that_spoil_their_terms_make_no_tick_late() {
     play("leaders-in-a-row-spoil-their-terms");
 }
 
+/// Known issue T7.
+#[test]
+#[should_panic(expected = "BROKEN: TwoSeconds")]
+fn nor_does_one_such_leader_on_long_round_trips() {
+    play("one-leader-spoils-its-term");
+}
+
 /// The witness downloads, which costs a simulated one only round trips.
 #[test]
 fn a_witness_signs_within_its_allowance_after_a_minutes_pause() {
@@ -251,4 +258,17 @@ fn players_whom_a_leaver_sends_away_soon_after_a_halt_do_not_wait_long() {
 fn a_newcomer_on_far_links_takes_its_seat() {
     let Judged { report, .. } = judged("a-newcomer-on-far-links");
     assert!(!report.successions[0].overdue, "the newcomer does not take its seat\n{report}");
+}
+
+/// Not every seed misses, so the next ones are tried too. Known issue N79.
+#[test]
+#[should_panic(expected = "players are not back in time")]
+fn players_are_back_within_ten_seconds_of_a_halt_beside_dead_witnesses() {
+    let mut workload = read("players-end-a-halt-at-the-last-witness-back");
+    for _ in 0..10 {
+        let Judged { report, failures, .. } = judge(&workload);
+        let is_late = failures.iter().any(|it| it.starts_with("Players"));
+        assert!(!is_late, "players are not back in time: {failures:?}\n{report}");
+        workload.seed += 1;
+    }
 }
