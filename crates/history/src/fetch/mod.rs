@@ -13,7 +13,7 @@ use futures::stream::{self, FuturesUnordered, StreamExt};
 use hollowmere_host::{Tasks, or_never};
 use hollowmere_network::{Offence, Peers, Topic, fetcher::ASK_TIME_MAX};
 use hollowmere_protocol::{
-    Certificate, Founding, Tick, TickRecord, WitnessId, decode, decode_first, encode,
+    Certificate, Certified, Founding, Tick, TickRecord, WitnessId, decode, decode_first, encode,
 };
 use plan::{Ask, Outcome, Plan};
 use std::collections::BTreeMap;
@@ -96,6 +96,20 @@ pub async fn newest_of(
             Some(certificate.verify(founding).ok()?.tick())
         }
     }
+}
+
+/// This peer's own certificate of the tick, which comes with the whole record. The caller sets a time limit.
+pub async fn certificate_of(
+    founding: &Founding,
+    peers: &Peers,
+    peer: WitnessId,
+    tick: Tick,
+) -> Option<Certified> {
+    let request = encode(&Request { from: tick, count: 1, piece: 0, wait: false });
+    let answer = peers.ask(peer, Topic::History, request.into()).await?;
+    let record = decode::<Answer>(&answer).ok()?.records.pop()?;
+    let certificate: Certificate = decode_first(&mut &record[..]).ok()?;
+    certificate.verify(founding).ok().filter(|it| it.tick() == tick)
 }
 
 struct Driver {

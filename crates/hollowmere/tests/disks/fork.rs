@@ -32,8 +32,10 @@ async fn nodes_that_meet_a_fork_write_the_evidence_and_keep_the_true_history_rea
         said.lines().find(|line| line.contains("has the state hash")).expect(&said).to_owned()
     };
     let true_hash = state_hash(&world, 0);
-    world.kill(0);
     world.kill(FOLLOWER);
+    // So witness 0 can give the follower a next tick that is on its own branch.
+    world.recovers(0).await;
+    world.kill(0);
     // So the follower meets the other branch in a download.
     fs::remove_dir_all(world.nodes[FOLLOWER].folder.join("data/state")).unwrap();
     for id in [1, 2] {

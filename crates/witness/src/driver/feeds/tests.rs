@@ -222,6 +222,42 @@ fn a_state_beyond_a_destroyed_record_is_gone_on_from_only_if_no_older_one_is_to_
     assert_eq!(stranded_for([none; 3], None), None);
 }
 
+/// Every peer in turn is the one that has this node's own tick 2, and answers long before the others.
+#[test]
+fn a_peer_on_a_nodes_own_branch_does_not_hide_a_fork_from_it() {
+    let is_found = |own_peers: RangeInclusive<WitnessId>, opinion_count| {
+        deterministic::Runner::default().start(|context| async move {
+            let committee = TestCommittee::of(4);
+            let own = history_of(&context, &committee, "own", [1]).await;
+            let ahead = history_of(&context, &committee, "ahead", [1]).await;
+            let other = history_of(&context, &committee, "other", [1, 2]).await;
+            let base = own.inputs(Tick(1)).await.unwrap().certified.header;
+            let header = Header { tick: Tick(2), previous: base.state_hash(), ..base };
+            let certificate = committee.certificate(header, 0..3);
+            let record = TickRecord::new(certificate, Inputs::default(), &Receipts::new([]));
+            ahead.append(record.into()).await.unwrap();
+            let clock = Arc::new(context.child("clock"));
+            let peers = Peers::new(0..4, move |peer, _, request| {
+                let (history, delay_ms) = if own_peers.contains(&peer) {
+                    (ahead.clone(), 0)
+                } else {
+                    (other.clone(), 1500)
+                };
+                let clock = clock.clone();
+                async move {
+                    clock.sleep(Duration::from_millis(delay_ms)).await;
+                    Some(history.answer(request).await)
+                }
+            });
+            let found = fork(committee.founding, (own, peers), None, opinion_count).await;
+            found.is_some()
+        })
+    };
+    assert!(!(0..4).all(|peer| is_found(peer..=peer, 0)), "the first answer is enough");
+    assert!((0..4).all(|peer| is_found(peer..=peer, 2)));
+    assert!(!is_found(0..=3, 2));
+}
+
 /// How long after an outage the copy has the next record, while peers serve the same snapshot.
 fn copy_resumes_after(outage: Duration) -> Duration {
     deterministic::Runner::default().start(|context| async move {

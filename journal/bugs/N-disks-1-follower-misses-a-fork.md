@@ -1,0 +1,16 @@
+# N-disks-1: a follower downloaded the other branch of a fork unawares
+
+**Fixed.** It needs a world that has forked already, so more than a third of the witnesses must have cheated or forgotten.
+
+**How it showed.** The test of [S7](S7-panic-at-a-fork.md) failed once, on a crowded machine. The follower had lost its state, and its history ended at tick 19 of the true branch.
+It downloaded tick 56 of the other branch, wrote no evidence, filled its history from both, and served players.
+
+**Cause.** A download begins by comparing the node's newest tick with the peers' next one, and that came from one peer. The witness with the true branch had stopped, but still gave its history, which reached tick 20. So the comparison could succeed.
+A witness also sees the other branch's cuts. A follower has only this comparison.
+
+**Fix.** A follower then asks more than a third of the committee's number of sources for their own certificate of that tick, or all if it has fewer. The other branch has a quorum, so one of them is on it.
+
+**Cost.** A follower that has some history fetches up to 22 more records as a download begins, in a world of 64. If it has so few sources that a silent one counts, the download begins up to 4 s later.
+As before, it goes on without the comparison after those 4 s.
+
+**Tests.** `a_peer_on_a_nodes_own_branch_does_not_hide_a_fork_from_it`, in simulated time. In `nodes_that_meet_a_fork_write_the_evidence_and_keep_the_true_history_readable` the true witness is now always ahead of the follower, which it was only by chance.
