@@ -14,7 +14,7 @@ async fn three_of_four_double_the_cap_and_a_wiped_witness_learns_it() {
     world.start_all().await;
     let players = Players::start(&world.founding, world.urls(WITNESSES), 0..8);
     let usual = world.founding.tick_work as usize;
-    let first_tick = world.nodes[0].shown().await.unwrap() + AHEAD_TICKS;
+    let first_tick = until("a tick", async || world.nodes[0].shown().await).await + AHEAD_TICKS;
     // Machines that have timed only light ticks vouch for half of the world's cap.
     let flags = [format!("--tick-work={}", 4 * usual), format!("--first-tick={first_tick}")];
     tokio::task::block_in_place(|| {

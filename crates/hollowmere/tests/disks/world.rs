@@ -250,8 +250,11 @@ impl Node {
     }
 
     pub fn fetched_tick_1(&self) -> bool {
-        let log = fs::read_to_string(self.folder.join("log")).unwrap();
-        log.contains("filling history from peers first=1 ")
+        self.has_logged("filling history from peers first=1 ")
+    }
+
+    pub fn has_logged(&self, text: &str) -> bool {
+        fs::read_to_string(self.folder.join("log")).unwrap().contains(text)
     }
 
     pub fn process_id(&self) -> u32 {
