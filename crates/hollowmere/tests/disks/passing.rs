@@ -10,6 +10,7 @@ use std::{
 
 use hollowmere::node::folder::files_in;
 use hollowmere_history::read_log;
+use hollowmere_host::wal::checksum;
 use hollowmere_protocol::{Inputs, Tick, decode, encode};
 use hollowmere_state::{self as state, Opened, Store, Threads};
 use hollowmere_witness::{PhaseLabel, Status};
@@ -270,6 +271,7 @@ async fn signs_again(world: &World, id: usize) {
     until("a new tick", async || status().await.filter(signs)).await;
 }
 
+/// The lab plays this test and the next in simulated time too, and there they have 20 s.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damaged() {
     let mut world = stopped_world(800).await;
@@ -278,12 +280,9 @@ async fn a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damage
         fs::remove_dir_all(world.nodes[id].folder.join("data/state")).unwrap();
     }
     WITNESSES.for_each(|id| world.start(id));
-    let recovers = async {
-        signs_again(&world, 2).await;
-        let missing = async || world.nodes[2].metric("history_missing_ticks").await;
-        until("all other ticks", async || missing().await.filter(|&it| it == 1.0)).await;
-    };
-    timeout(Duration::from_secs(20), recovers).await.expect("nobody downloads past the hole");
+    signs_again(&world, 2).await;
+    let missing = async || world.nodes[2].metric("history_missing_ticks").await;
+    until("all other ticks", async || missing().await.filter(|&it| it == 1.0)).await;
 }
 
 /// Every state has outlived its history, so no witness runs or reports a saved tick.
@@ -296,8 +295,7 @@ async fn a_halted_world_goes_on_although_every_state_is_beyond_the_last_sound_re
     );
     oldest.through(due).for_each(|tick| destroy_record(&world, tick));
     WITNESSES.for_each(|id| world.start(id));
-    let recovered = timeout(Duration::from_secs(20), signs_again(&world, 2)).await;
-    recovered.expect("nobody downloads past the hole");
+    signs_again(&world, 2).await;
 }
 
 /// What players did in the tick is then in the batches alone, which go once the tick is passed.
@@ -329,8 +327,10 @@ async fn the_inputs_of_a_tick_whose_record_is_given_up_are_kept() {
     assert!(kept.any(|inputs| inputs == record.inputs), "the tick's actions are lost");
 }
 
-/// Zeroes the checksum of each cut in the logs that pruning up to this tick would have dropped, and
-/// returns the last tick of the oldest that stays.
+/// Takes each cut from the logs that pruning up to this tick would have dropped, and returns the last
+/// tick of the oldest that stays.
+///
+/// It becomes a sound entry of no known kind. Two damaged entries in a row would hide the votes after them.
 fn drop_cuts_before(world: &World, tick: Tick) -> Tick {
     // An entry has a length and a checksum. A cut's then has the kind 1, its parent and its last tick.
     let cuts_in = |bytes: &[u8]| {
@@ -348,8 +348,15 @@ fn drop_cuts_before(world: &World, tick: Tick) -> Tick {
     let closed = logs.iter().flat_map(|(bytes, _)| cuts_in(bytes)).map(|(_, closed)| closed);
     let floor = closed.filter(|&closed| closed <= tick).max().unwrap();
     for (mut bytes, file) in logs {
+        let segment = u64::from_str_radix(file.file_name().unwrap().to_str().unwrap(), 16).unwrap();
         for (at, _) in cuts_in(&bytes).into_iter().filter(|&(_, closed)| closed < floor) {
-            bytes[at + 4..at + 12].fill(0);
+            let (length, stored): (u32, u64) = decode(&bytes[at..at + 12]).unwrap();
+            // The kill may have torn the last one.
+            let Some(body) = bytes.get_mut(at + 12..at + 12 + length as usize) else { continue };
+            let secret = stored ^ checksum(segment, at - HEADER_BYTES, body);
+            body[0] = u8::MAX;
+            let stored = secret ^ checksum(segment, at - HEADER_BYTES, body);
+            bytes[at + 4..at + 12].copy_from_slice(&stored.to_le_bytes());
         }
         fs::write(file, bytes).unwrap();
     }
@@ -392,8 +399,7 @@ async fn assert_copies_of_the_newest_state_end_the_halt(is_a_disk_lost: bool) {
     WITNESSES.for_each(|id| world.start(id));
     for node in &world.nodes[WITNESSES] {
         let status = async || Some(node.report().await?.status);
-        let is_halted = |it: &Status| matches!(it.phase, PhaseLabel::NoQuorum | PhaseLabel::Forgot);
-        let stands = |it: &Status| is_halted(it) && it.saved.next() == hole;
+        let stands = |it: &Status| it.phase == PhaseLabel::NoQuorum && it.saved.next() == hole;
         until("the halt", async || status().await.filter(stands)).await;
     }
     WITNESSES.for_each(|id| world.kill(id));
@@ -403,30 +409,10 @@ async fn assert_copies_of_the_newest_state_end_the_halt(is_a_disk_lost: bool) {
     );
 
     (1..4).for_each(|id| shell(&world, id, "mv data/state aside && cp -a ../0/data/state data"));
-    let due = world.founding.tick_at(SystemTime::now());
     if is_a_disk_lost {
         shell(&world, 3, "rm -r data");
     }
     WITNESSES.for_each(|id| world.start(id));
-    // A damaged log may count as lost. Two lost ones make a halt of their own, which consents end.
-    until("the world to go on", async || {
-        let mut forgetful = Vec::new();
-        for id in WITNESSES {
-            let status = world.nodes[id].report().await?.status;
-            if status.phase == PhaseLabel::Signing && status.saved > due {
-                return Some(());
-            }
-            forgetful.extend((status.phase == PhaseLabel::Forgot).then_some(id));
-        }
-        for &id in forgetful.iter().filter(|_| forgetful.len() > 1) {
-            let admin = format!("--listen-admin={}", world.nodes[id].admin);
-            let newest = format!("--newest-tick={newest}");
-            let consent = ["consent", "--risk-a-fork", &newest, "--key=witness.key", &admin];
-            world.command(id).args(consent).output().unwrap();
-        }
-        None
-    })
-    .await;
     for id in WITNESSES {
         signs_again(&world, id).await;
     }
