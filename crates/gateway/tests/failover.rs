@@ -355,6 +355,29 @@ fn after_a_long_absence_every_tick_comes_from_history_for_those_who_want_it() {
     }
 }
 
+/// As for those who play through one follower. The longest outage is longer than an action's life.
+#[test]
+fn a_restart_of_the_only_gateway_costs_no_tick_and_no_action() {
+    for down_ms in [1000, 4000, 10_000] {
+        let mut town = Town::with(4, 8, 1, |config| Config { gateways: vec![0], ..config });
+        town.run(3450);
+        for (mood, duration) in [(Mood::Dead, down_ms), (Mood::CatchingUp, 5000)] {
+            town.moods[0] = mood;
+            town.run(duration);
+        }
+        town.moods[0] = Mood::Honest;
+        town.run(3000);
+        for person in &town.people {
+            assert_eq!(person.client.seen().unwrap().tick(), town.stage.newest(), "{down_ms}");
+        }
+        town.finish();
+        for person in &town.people {
+            assert_eq!(person.ticks_skipped, 0, "{down_ms}");
+            assert!(person.rejections.is_empty() || down_ms > 4000, "{down_ms}");
+        }
+    }
+}
+
 #[test]
 fn a_witness_that_has_just_started_gives_no_young_tick_from_history() {
     for is_halted in [false, true] {
