@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    ops::Range,
     path::PathBuf,
     process::Command,
     sync::Arc,
@@ -11,7 +12,7 @@ use std::{
 use hollowmere::node::folder::files_in;
 use hollowmere_history::read_log;
 use hollowmere_host::wal::checksum;
-use hollowmere_protocol::{Inputs, Tick, decode, encode};
+use hollowmere_protocol::{Domain, Hash, Inputs, Tick, decode, encode};
 use hollowmere_state::{self as state, Opened, Store, Threads};
 use hollowmere_witness::{PhaseLabel, Status};
 use tokio::time::{sleep, timeout};
@@ -332,12 +333,21 @@ async fn the_inputs_of_a_tick_whose_record_is_given_up_are_kept() {
 ///
 /// It becomes a sound entry of no known kind. Two damaged entries in a row would hide the votes after them.
 fn drop_cuts_before(world: &World, tick: Tick) -> Tick {
+    struct Logged {
+        body: Range<usize>,
+        digest: Hash,
+        parent: Hash,
+        closed: Tick,
+    }
     // An entry has a length and a checksum. A cut's then has the kind 1, its parent and its last tick.
     let cuts_in = |bytes: &[u8]| {
         let (mut cuts, mut at) = (Vec::new(), HEADER_BYTES);
         while let Some(Ok(length)) = bytes.get(at..at + 4).map(decode::<u32>) {
-            if let Some([1, cut @ ..]) = bytes.get(at + 12..at + 53) {
-                cuts.push((at, decode::<Tick>(&cut[32..]).unwrap()));
+            if let Some([1, cut @ ..]) = bytes.get(at + 12..at + 12 + length as usize) {
+                let (parent, closed) = decode::<(Hash, Tick)>(&cut[..40]).unwrap();
+                let mut digest = Domain::named("hollowmere/cut").hash(cut);
+                digest.0[30..].fill(0);
+                cuts.push(Logged { body: at + 12..at + 13 + cut.len(), digest, parent, closed });
             }
             at += 12 + length as usize;
         }
@@ -345,18 +355,22 @@ fn drop_cuts_before(world: &World, tick: Tick) -> Tick {
     };
     let logs = world.nodes[WITNESSES].iter().flat_map(|node| node.files("log/files/lanes"));
     let logs = Vec::from_iter(logs.map(|file| (fs::read(&file).unwrap(), file)));
-    let closed = logs.iter().flat_map(|(bytes, _)| cuts_in(bytes)).map(|(_, closed)| closed);
-    let floor = closed.filter(|&closed| closed <= tick).max().unwrap();
+    let cuts = Vec::from_iter(logs.iter().flat_map(|(bytes, _)| cuts_in(bytes)));
+    let parent_of = |cut: &Logged| cuts.iter().find(|it| it.digest == cut.parent);
+    assert!(cuts.iter().any(|cut| parent_of(cut).is_some()), "a cut's digest is made otherwise");
+    // The newest cut up to the tick may never have become final. A later one needs its own parent.
+    let newest = cuts.iter().map(|cut| cut.closed).filter(|&closed| closed <= tick).max().unwrap();
+    let parents = cuts.iter().filter(|cut| cut.closed > tick).filter_map(parent_of);
+    let floor = parents.map(|cut| cut.closed).fold(newest, Tick::min);
     for (mut bytes, file) in logs {
         let segment = u64::from_str_radix(file.file_name().unwrap().to_str().unwrap(), 16).unwrap();
-        for (at, _) in cuts_in(&bytes).into_iter().filter(|&(_, closed)| closed < floor) {
-            let (length, stored): (u32, u64) = decode(&bytes[at..at + 12]).unwrap();
-            // The kill may have torn the last one.
-            let Some(body) = bytes.get_mut(at + 12..at + 12 + length as usize) else { continue };
-            let secret = stored ^ checksum(segment, at - HEADER_BYTES, body);
-            body[0] = u8::MAX;
-            let stored = secret ^ checksum(segment, at - HEADER_BYTES, body);
-            bytes[at + 4..at + 12].copy_from_slice(&stored.to_le_bytes());
+        for Logged { body, .. } in cuts_in(&bytes).into_iter().filter(|cut| cut.closed < floor) {
+            let (offset, sum) = (body.start - 12 - HEADER_BYTES, body.start - 8..body.start);
+            let stored: u64 = decode(&bytes[sum.clone()]).unwrap();
+            let secret = stored ^ checksum(segment, offset, &bytes[body.clone()]);
+            bytes[body.start] = u8::MAX;
+            let stored = secret ^ checksum(segment, offset, &bytes[body]);
+            bytes[sum].copy_from_slice(&stored.to_le_bytes());
         }
         fs::write(file, bytes).unwrap();
     }
