@@ -3,13 +3,14 @@
 
 use std::{
     fs,
-    net::{TcpListener, UdpSocket},
+    net::{TcpListener, TcpStream, UdpSocket},
     path::Path,
     process::{Child, Command, Stdio},
     thread,
     time::Duration,
 };
 
+use hollowmere::{dev::ReservedPort, node::folder::DataFolder};
 use hollowmere_lab::{
     check::{Promise, Report},
     run::{self, Crash, read_json, unix_ms},
@@ -158,7 +159,8 @@ fn a_fault_from_outside_is_held_against_those_that_it_really_hit() {
 #[test]
 fn machines_that_meet_learn_one_time_and_the_counter_fails_if_one_is_missing() {
     let meet = |others: usize, within_s: u64| {
-        let at = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let port = ReservedPort::new().unwrap();
+        let at = port.address;
         let come = |flags: String| {
             let mut lab = Command::new(env!("CARGO_BIN_EXE_hollowmere-lab"));
             lab.args(format!("meet {at} --within-s {within_s} {flags}").split_whitespace());
@@ -173,6 +175,38 @@ fn machines_that_meet_learn_one_time_and_the_counter_fails_if_one_is_missing() {
     assert!(!meet(3, 1)[2].status.success());
 }
 
+#[test]
+fn a_host_does_not_wait_for_other_programs_writes_while_its_start_draws_near() {
+    if !Command::new("strace").args(["-o/dev/null", "true"]).status().is_ok_and(|it| it.success()) {
+        return eprintln!("skipped: it needs strace");
+    }
+    let home = home_with(&format!("{SMALL}phase = [{{ for_s = 14, {LOAD} }}]"));
+    Lab::start(home.path(), "prepare workload.toml --work w").finish();
+    let ((_claims, addresses), start_ms) = (claim_addresses(), unix_ms() + 600_000);
+    let host = format!(
+        "host --work w --out out --witness 0 --threads 1 --addresses {addresses} --start-ms {start_ms}"
+    );
+    // With `-D` the host is the child, and so ends with the test.
+    let mut strace = Command::new("strace");
+    strace.args(["-Dyo", "calls", "-etrace=fsync,syncfs", env!("CARGO_BIN_EXE_hollowmere-lab")]);
+    let _host = Lab(strace.args(host.split(' ')).current_dir(&home).spawn().unwrap());
+    eventually(|| TcpStream::connect(addresses.split(',').next().unwrap()).is_ok());
+    let calls = fs::read_to_string(home.path().join("calls")).unwrap();
+    assert!(!calls.contains("syncfs(") && calls.contains(run::FOUNDING), "{calls}");
+}
+
+/// Four, as a trial claims them. A port is tried only once it is claimed, or that could take it from
+/// another trial's witness.
+fn claim_addresses() -> (Vec<UdpSocket>, String) {
+    let claim = |port: u16| {
+        let claim = UdpSocket::bind(("127.0.0.1", port)).ok()?;
+        (0..2).all(|next| TcpListener::bind(("127.0.0.1", port + next)).is_ok()).then_some(claim)
+    };
+    let claims = Vec::from_iter((24_000..32_000).step_by(2).filter_map(claim).take(4));
+    let addresses = Vec::from_iter(claims.iter().map(|it| it.local_addr().unwrap().to_string()));
+    (claims, addresses.join(","))
+}
+
 /// If the fault is `from_outside`, the hosts of witnesses 0 and 1 are killed and started again.
 fn on_many_machines(fault: &str, from_outside: bool) -> Report {
     let home =
@@ -181,16 +215,9 @@ fn on_many_machines(fault: &str, from_outside: bool) -> Report {
     (0..4).for_each(|n| lab(format!("prepare workload.toml --work w{n}")).finish());
     (0..2).for_each(|n| lab(format!("prepare workload.toml --work b{n} --bots")).finish());
 
-    // Claimed as a trial claims them.
-    let free =
-        |port: &u16| (0..2).all(|next| TcpListener::bind(("127.0.0.1", port + next)).is_ok());
-    let claim = |port| UdpSocket::bind(("127.0.0.1", port)).ok();
-    let claims: Vec<_> =
-        (24_000..32_000).step_by(2).filter(free).filter_map(claim).take(4).collect();
-    let addresses: Vec<_> =
-        claims.iter().map(|claim| claim.local_addr().unwrap().to_string()).collect();
+    let (_claims, addresses) = claim_addresses();
     let start_ms = unix_ms() + 12_000;
-    let all = format!("--threads 1 --addresses {} --start-ms {start_ms}", addresses.join(","));
+    let all = format!("--threads 1 --addresses {addresses} --start-ms {start_ms}");
     let flag = if from_outside { " --faults-from-outside" } else { "" };
     let host = |n| lab(format!("host --work w{n} --out all/w{n} --witness {n} {all}{flag}"));
     let play = |n| lab(format!("play --work b{n} --out all/b{n} --machine {n} --machines 2 {all}"));
@@ -199,6 +226,9 @@ fn on_many_machines(fault: &str, from_outside: bool) -> Report {
         eventually(|| unix_ms() > start_ms + 2_000);
         hosts.drain(..2);
         thread::sleep(Duration::from_secs(3));
+        // A process that is killed in a sync keeps its folders and ports until the disk has answered.
+        let is_gone = |n| DataFolder::lock(&home.path().join(format!("w{n}/log"))).is_ok();
+        eventually(|| is_gone(0) && is_gone(1));
         hosts.extend([0, 1].map(host));
     }
     plays.into_iter().for_each(Lab::finish);

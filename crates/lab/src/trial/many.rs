@@ -177,6 +177,15 @@ impl Common {
         self.work.join(RECORDS).join(format!("roots-{}.json", self.start_ms))
     }
 
+    /// Not the whole file system: the start is near, and does not wait for other programs' writes.
+    fn sync_records(&self) -> io::Result<()> {
+        for entry in fs::read_dir(self.records())? {
+            fs::File::open(entry?.path())?.sync_all()?;
+        }
+        fs::File::open(self.records())?.sync_all()?;
+        fs::File::open(&self.work)?.sync_all()
+    }
+
     fn found(
         &self,
         resumes: bool,
@@ -225,7 +234,7 @@ impl Host {
                 let _ = fs::remove_dir_all(folder);
             }
             hollowmere::node::found_log(&folders.log, &world::key(&workload, self.witness))?;
-            rustix::fs::syncfs(fs::File::open(&common.work)?)?;
+            common.sync_records()?;
         }
         // A newcomer shares its leaver's host, on ports above those of every founder.
         let ports = common.addresses.iter().map(|address| Ok(super::witness::split(address)?.1));
