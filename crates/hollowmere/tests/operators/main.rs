@@ -55,9 +55,7 @@ async fn four_operators_found_a_world_run_it_restart_in_turn_amend_it_and_a_fift
     let urls: Arc<[String]> = operators.iter().map(|operator| operator.url.clone()).collect();
     let (stop, stopped) = watch::channel(false);
     let load = (0..PLAYERS).map(|citizen| {
-        let player =
-            players::player(&founding, &urls, citizen, &SecretKey::from_seed(&rand::random()));
-        tokio::spawn(players::play(player, stopped.clone()))
+        tokio::spawn(players::play(players::newcomer(&founding, &urls, citizen), stopped.clone()))
     });
     let load: Vec<_> = load.collect();
     let weaver = tokio::spawn(weaver::prepare(founding.clone(), urls.clone(), PLAYERS + 1));

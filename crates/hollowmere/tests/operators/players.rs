@@ -13,9 +13,18 @@ pub fn player(
     citizen: EntityId,
     key: &SecretKey,
 ) -> Player {
+    Player::new(founding.clone(), urls.clone(), config(urls, citizen, key))
+}
+
+/// One for [`play`]. Any other may skip once it is 16 ticks behind, as it is when a stall of 10 s ends.
+pub fn newcomer(founding: &Arc<Founding>, urls: &Arc<[String]>, citizen: EntityId) -> Player {
+    let config = config(urls, citizen, &SecretKey::from_seed(&rand::random()));
+    Player::new(founding.clone(), urls.clone(), Config { every_tick: true, ..config })
+}
+
+fn config(urls: &[String], citizen: EntityId, key: &SecretKey) -> Config {
     let gateways = (0..urls.len()).map(|at| (at + citizen as usize) % urls.len()).collect();
-    let config = Config::new(Follow::Citizen(citizen), Some(key.clone()), gateways);
-    Player::new(founding.clone(), urls.clone(), config)
+    Config::new(Follow::Citizen(citizen), Some(key.clone()), gateways)
 }
 
 pub async fn outcome_of(player: &mut Player, verb: Vec<u8>) -> bytes::Bytes {
