@@ -52,7 +52,8 @@ fn a_witness_stops_for_good_if_ordering_panics_while_its_loop_is_at_work() {
     let role = Role::Witness { key, outbox, inbox };
     let config = Config::new(founding, &Hollowmere, role, disk, Archive::memory(), Threads::ONE);
 
-    let log = tempfile::tempdir().unwrap();
+    // The runtime begins by syncing this file system, which on a disk waits for every program's writes.
+    let log = tempfile::tempdir_in("/dev/shm").unwrap();
     let settings = runtime::Config::new().with_storage_directory(log.path());
     let (sender, stopped) = mpsc::channel();
     // A runtime with a task that never yields would not end, and neither would the test.

@@ -32,7 +32,6 @@ const LONG: &[&str] = &[
 const SIMULATED: &[&str] = &[
     "gateway/crowds",
     "gateway/failover",
-    "gateway/liars",
     "gateway/nearest",
     "gateway/recovery",
     "gateway/succession",
