@@ -8,6 +8,6 @@
 
 **Fix.** The 50 players ask for every tick, and no assertion has changed. That any other client skips nothing when its witness dies is asserted on a simulated clock, in `crates/gateway/tests/failover.rs`.
 
-**Cost.** None.
+**Cost.** None. The test still demands that no action expires. That failed twice while its cores were so overloaded that ticks were late for a minute or more.
 
 **Tests.** `four_operators_found_a_world_…` in `crates/hollowmere/tests/operators/main.rs`. It passed with two witnesses paused for 16 s, and for 25 s.
