@@ -7,6 +7,7 @@
 **Cause.** As in [T12](T12-a-day-under-load.md): the test forbids any gap, but its players did not ask for every tick, and such a client may skip once it is 16 ticks behind. So it asserted that the machine never stalls for 10 s.
 
 **Fix.** The 50 players ask for every tick, and no assertion has changed. That any other client skips nothing when its witness dies is asserted on a simulated clock, in `crates/gateway/tests/failover.rs`.
+The players of `a_follower_with_only_the_founding_record_…` had the same gap when their follower was paused for 14 s, and ask for every tick too. `a_restart_of_the_only_gateway_costs_no_tick_and_no_action` plays that for other clients.
 
 **Cost.** None. The test still demands that no action expires. That failed twice while its cores were so overloaded that ticks were late for a minute or more.
 

@@ -83,6 +83,8 @@ pub fn run(part: Part) -> Result {
     if cores >= CORES_FOR_BROWSERS {
         jobs.splice(..0, last.drain(..));
     }
+    // A witness begins by syncing its file system, and would wait for all that the build has written.
+    output_of(Command::new("sync").args(["-f", "."]))?;
     let count = jobs.len() + last.len();
     let started = Instant::now();
     let failed = [run_jobs(jobs, cores), run_jobs(last, 1)].concat();

@@ -3,10 +3,8 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use hollowmere::replay::{Replay, Source};
-use hollowmere_client::{CertificateCache, Config, Event, Fate, Follow, LIFE_TICKS_MAX, Player};
-use hollowmere_protocol::{
-    ActionId, EntityId, Founding, Hash, Tick, api::SKIP_TICKS, keys::SecretKey,
-};
+use hollowmere_client::{CertificateCache, Config, Event, Fate, Follow, Player};
+use hollowmere_protocol::{ActionId, EntityId, Founding, Hash, Tick, keys::SecretKey};
 use hollowmere_rules::{Good, Hollowmere, Verb};
 use hollowmere_state::Threads;
 use tokio::{
@@ -42,7 +40,7 @@ impl Players {
         Self::start_asking(founding, urls, citizens, false)
     }
 
-    /// Half of them ask for `every_tick` in any case. The others skip if a busy machine holds them up.
+    /// A client that does not ask for `every_tick` may skip once it is 16 ticks behind.
     pub fn start_asking(
         founding: &Arc<Founding>,
         urls: Arc<[String]>,
@@ -54,11 +52,12 @@ impl Players {
             let key = SecretKey::of_founding_citizen(founding.world.seed, citizen);
             let gateways = (0..urls.len()).map(|at| (at + citizen as usize) % urls.len()).collect();
             let mut config = Config::new(Follow::Citizen(citizen), Some(key), gateways);
-            let every_tick = every_tick || citizen % 8 < 4;
             config.every_tick = every_tick;
             config.certificates = Some(certificates.clone());
-            let player = Player::new(founding.clone(), urls.clone(), config);
-            tokio::spawn(play(player, every_tick, stop.subscribe()))
+            tokio::spawn(play(
+                Player::new(founding.clone(), urls.clone(), config),
+                stop.subscribe(),
+            ))
         });
         Self { tasks: tasks.collect(), stop }
     }
@@ -78,27 +77,20 @@ impl Players {
     }
 }
 
-async fn play(mut player: Player, every_tick: bool, stop: watch::Receiver<bool>) -> Diary {
-    let (mut diary, mut sent, mut due) = (Diary::default(), 0, None);
+async fn play(mut player: Player, stop: watch::Receiver<bool>) -> Diary {
+    let (mut diary, mut sent) = (Diary::default(), 0);
     let mut beat = interval(Duration::from_millis(300));
     let goes_on = |sent| !*stop.borrow() || sent < 4;
     while goes_on(sent) || diary.fates.len() < sent {
         tokio::select! {
             _ = beat.tick() => if goes_on(sent) && player.client().waiting() < 8 {
-                // The usual life is over in 20 ticks, which a busy machine may take for a restart.
-                let verb = verb(sent as u64).encode();
-                sent += usize::from(player.act_within(verb, LIFE_TICKS_MAX).is_ok());
+                sent += usize::from(player.act(verb(sent as u64).encode()).is_ok());
             },
             event = player.next() => match event {
                 Event::Tick(seen) => {
-                    assert!(due.is_none_or(|due| seen.tick() == due), "a gap from {due:?}");
-                    due = Some(seen.tick() + 1);
+                    let last = diary.hashes.last_key_value().map(|(tick, _)| *tick);
+                    assert!(last.is_none_or(|last| seen.tick() == last + 1), "a gap after {last:?}");
                     diary.hashes.insert(seen.tick(), seen.state_hash);
-                }
-                Event::Skipped(ticks) => {
-                    let may_skip = !every_tick && ticks.end - ticks.start >= SKIP_TICKS;
-                    assert!(may_skip, "skipped {ticks:?}");
-                    assert_eq!(due.replace(ticks.end), Some(ticks.start));
                 }
                 Event::Settled { action, fate } => {
                     assert!(diary.fates.insert(action.id(), fate).is_none(), "a second fate");
