@@ -11,4 +11,6 @@ Also, "and the command line does not blame the newcomer's network for it" shared
 
 **Cost.** None.
 
+**Attack.** A second reader read the changes. They only add waits before tests and a world, and remove no expectation. `web/test/joining.test.ts` passed four times in four.
+
 **Tests.** `allListen` in `web/test/dev-world.ts`, and `web/test/joining.test.ts`.

@@ -516,6 +516,17 @@ test("nor do cookies that its host's firewall refuses as it would a missing file
   expect(await ada.page.getByLabel("Your name").count()).toBe(0);
 });
 
+test.each([404, 200])("nor does a firewall that answers them with a page of its own and status %i", async (status) => {
+  const pinned = { world: "00".repeat(32), witnesses: [] };
+  const host = await hostPage(pinned, undefined, ({ headers }) => !headers.cookie, status);
+  onTestFinished(host.close);
+  const ada = await open(`${host.url}/game/`);
+  await ada.page.context().addCookies([{ name: "a", value: "x", domain: "127.0.0.1", path: "/game/world.json" }]);
+  await ada.page.goto(`${host.url}/game/?world=${dev.id}&witness=${dev.witnesses[0]!.url}`);
+  await ada.page.getByText("the founding record is another world's").or(ada.page.getByLabel("Your name")).waitFor();
+  expect(await ada.page.getByLabel("Your name").count()).toBe(0);
+});
+
 test("a reload works though cookies make the page's host refuse every request", async () => {
   const host = await hostPage({ world: dev.id, witnesses: dev.witnesses.map(({ url }) => url) });
   onTestFinished(host.close);

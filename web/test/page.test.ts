@@ -278,6 +278,24 @@ test("nor does a sign-in that was still being checked bring it back", async () =
   expect((await saved()).secret).toBeUndefined();
 });
 
+test("a chat that scrolls as the player logs out breaks nothing", async () => {
+  const { ada, url, holdReloads } = await enterWithoutReloads();
+  await holdReloads(ada);
+  await ada.press("Keys");
+  const logOut = ada.page
+    .getByRole("button", { name: "Log out", exact: true })
+    .evaluate(async (button: HTMLElement) => {
+      const list = document.querySelector(".chat ol")!;
+      list.insertAdjacentHTML("beforeend", "<li>A line</li>".repeat(100));
+      // The browser reports this in the next frame, when the chat has gone.
+      list.scrollTop = 50;
+      button.click();
+      await new Promise(requestAnimationFrame);
+    });
+  await Promise.all([ada.page.waitForResponse(url), logOut]);
+  expect(ada.errors).toEqual([]);
+});
+
 test("an amendment opens its recipe, and a page that does not know it says that it is outdated", async () => {
   // The page as it would be had it been built before the newest version.
   const host = await hostPage({ world: dev.id, witnesses: dev.witnesses.map(({ url }) => url) }, (text) =>

@@ -26,9 +26,10 @@ export function hostPage(
   world: { world: string; witnesses: string[] } | null,
   edit = (text: string) => text,
   admits = (_: IncomingMessage) => true,
+  refusal = 403,
 ) {
   const server = createServer(async (request, response) => {
-    if (!admits(request)) return void response.writeHead(403).end();
+    if (!admits(request)) return void response.writeHead(refusal, { "content-type": "text/html" }).end();
     const path = new URL(request.url!, "http://host").pathname.replace(/^\/game\//, "") || "index.html";
     const body =
       path === "world.json"

@@ -53,7 +53,9 @@ function Log({ game }: Props) {
     if (!held) list.current!.scrollTop = list.current!.scrollHeight;
   }, [lines.at(-1), lines.length, held]);
   const handleScroll = () => {
-    const { scrollHeight, scrollTop, clientHeight } = list.current!;
+    // A scroll is reported in the next frame, by which the chat may have gone.
+    if (!list.current) return;
+    const { scrollHeight, scrollTop, clientHeight } = list.current;
     hold(scrollHeight - scrollTop - clientHeight < 8 ? null : (held ?? [...game.lines]));
   };
   return (
