@@ -11,6 +11,6 @@ Also, "and the command line does not blame the newcomer's network for it" shared
 
 **Cost.** None.
 
-**Attack.** A second reader read the changes. They only add waits before tests and a world, and remove no expectation. `web/test/joining.test.ts` passed four times in four.
+**Attack.** A second reader read the changes. They only add waits before tests and a world, and remove no expectation. But in its new world the test of the command line failed in two runs of eight, and so showed [a bug in the client](N-check-web-3-a-refusal-at-the-wrong-door.md).
 
 **Tests.** `allListen` in `web/test/dev-world.ts`, and `web/test/joining.test.ts`.

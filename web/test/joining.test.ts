@@ -88,3 +88,15 @@ test.concurrent("a newcomer gets in though a witness takes every id first that i
   me.close();
   expect([me.tick?.me?.name, ...thefts.slice(0, 2), thefts.at(-1)]).toEqual(["Dara", true, true, false]);
 });
+
+test("the command line does not take one door's refusal for that of another, which has fallen silent", async (context) => {
+  const empty = await startDevWorld("--bots", "0");
+  context.onTestFinished(empty.stop);
+  const watcher = (await World.open(empty.url, empty.id)).watch();
+  await watcher.next(({ tick }) => tick > 5).finally(() => watcher.close());
+  const [[closed], silent] = [await startDoors(empty), await startProxy(empty.witnesses[0]!.url)];
+  doors.push(silent);
+  // The closed door then gets a copy of the join, while the client is still with this one.
+  silent.passesAction = () => ((silent.isMute = true), false);
+  await expect(joinOnCommandLine("Edda", [silent.url, closed], empty)).rejects.toThrow("the join expired");
+});

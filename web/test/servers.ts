@@ -55,6 +55,8 @@ export function startCookieSetter(path = "/") {
 export async function startProxy(witness: string, delayMs = 0) {
   const proxy = {
     isShut: false,
+    /** Its streams stay open, and bring nothing. */
+    isMute: false,
     doctorUpdate: (_: Update) => {},
     doctorAnswer: (_: any) => {},
     passesAction: (_: Action, _passLater: () => void): boolean => true,
@@ -83,6 +85,7 @@ export async function startProxy(witness: string, delayMs = 0) {
       pass();
     });
     upstream.on("message", (frame: Buffer) => {
+      if (proxy.isMute) return;
       const reply = decode(Reply, frame);
       if (reply.type === "update") proxy.doctorUpdate(reply);
       late(() => player.send(encode(Reply, reply)));

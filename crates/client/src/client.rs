@@ -546,6 +546,10 @@ impl Client {
     }
 
     fn handle_refusal(&mut self, link: LinkId, refusal: Refusal, now: Now) {
+        // The event names no witness, so a rival's closed door would be taken for the own one's.
+        if refusal.reason == Reason::JoinElsewhere && !self.links.is_own(link) {
+            return;
+        }
         if let Some(action) = refusal.action.filter(|_| self.links.is_own(link)) {
             self.pending.handle_refusal(action, refusal.reason, now.instant);
             if refusal.reason == Reason::JoinElsewhere {
