@@ -26,9 +26,10 @@ export function hostPage(
   world: { world: string; witnesses: string[] } | null,
   edit = (text: string) => text,
   admits = (_: IncomingMessage) => true,
+  refusal = 403,
 ) {
   const server = createServer(async (request, response) => {
-    if (!admits(request)) return void response.writeHead(403).end();
+    if (!admits(request)) return void response.writeHead(refusal, { "content-type": "text/html" }).end();
     const path = new URL(request.url!, "http://host").pathname.replace(/^\/game\//, "") || "index.html";
     const body =
       path === "world.json"
@@ -54,6 +55,8 @@ export function startCookieSetter(path = "/") {
 export async function startProxy(witness: string, delayMs = 0) {
   const proxy = {
     isShut: false,
+    /** Its streams stay open, and bring nothing. */
+    isMute: false,
     doctorUpdate: (_: Update) => {},
     doctorAnswer: (_: any) => {},
     passesAction: (_: Action, _passLater: () => void): boolean => true,
@@ -82,6 +85,7 @@ export async function startProxy(witness: string, delayMs = 0) {
       pass();
     });
     upstream.on("message", (frame: Buffer) => {
+      if (proxy.isMute) return;
       const reply = decode(Reply, frame);
       if (reply.type === "update") proxy.doctorUpdate(reply);
       late(() => player.send(encode(Reply, reply)));
