@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Attack.** The test traces only the host's first thread. A second reader traced all its threads and its witness: the old program made one `syncfs`, and the new makes none. The test passed 40 times of 40.
+
 **Tests.** `a_host_does_not_wait_for_other_programs_writes_while_its_start_draws_near` in `crates/lab/tests/trial.rs`.

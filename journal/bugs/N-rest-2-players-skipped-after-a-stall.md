@@ -11,4 +11,6 @@ The players of `a_follower_with_only_the_founding_record_…` had the same gap w
 
 **Cost.** None. The test still demands that no action expires. That failed twice while its cores were so overloaded that ticks were late for a minute or more.
 
+**Attack.** A second reader compared the tests, by reading. The old ones forbade a skip that the protocol allows. The new ones forbid any gap as before, and are now owed that. Other real players in `a_follower_with_only_the_founding_record_…` still do not ask for every tick, and still may see no gap.
+
 **Tests.** `four_operators_found_a_world_…` in `crates/hollowmere/tests/operators/main.rs`. It passed with two witnesses paused for 16 s, and for 25 s.

@@ -11,4 +11,6 @@ The tests of many machines also tried each TCP port before they claimed it, whic
 
 **Cost.** None.
 
+**Attack.** A second reader found no assertion changed, and no wait that could hide a failure: a folder that stays locked still fails the test. That was by reading.
+
 **Tests.** Those named, in `crates/witness/tests/failures.rs`, `crates/lab/tests/trial.rs` and `crates/gateway/tests/liars.rs`.

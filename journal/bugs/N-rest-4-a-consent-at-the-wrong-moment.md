@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Attack.** A second reader found, by reading, that the tests still need every consent to be taken and the world to go on. They no longer demand that a witness asks for it without a break, also before the first consent.
+
 **Tests.** That one, `three_lost_disks_of_four_resume_by_plain_consents_…` and `operators_who_cannot_vouch_…`, in `crates/hollowmere/tests/operators/mishaps.rs`.

@@ -17,7 +17,7 @@ To go on from an earlier tick, operators must now set later segments aside too.
 A witness with a full disk answered as if nothing were beyond its log, and the others forked. A vouch, a mark or sure peers outweighed the certificate. And a cheat's file with a late name, once copied into an archive, would have blocked every consent.
 No false wait showed in losses of power soon after a long absence, beside a full disk, or with one history destroyed, also at a hand-over. Followers and newcomers are still not asked.
 A third reader found one more fork, also mended: a state whose folder had lost its hand-overs was judged before the log's were read.
-A fourth broke that mend: with the last hand-over damaged in the state's folder and the first in the log, the chain was whole only together, the state was not judged again, and the world forked. It is now judged again whenever more is known than its folder holds.
+A fourth broke that mend: with the last hand-over damaged in the state's folder and the first in the log, the chain was whole only together, the state was not judged again, and the world forked. It is now judged again whenever more is known than its folder holds. A fifth only read that mend: it judges again in every case in which the last did, and only a certificate that verifies counts.
 By reading, a state tells nothing if its epoch's hand-over is in neither place. To believe it unchecked would let a cheat's state folder, which operators may copy, block a witness. So that is left to [S2](S2-old-disks-fork.md). In the one such run that was tried, the newcomer had the ticks, and nothing forked.
 
 **Tests.** `restored_images_fork_no_world_in_which_one_state_is_beyond_them` and `…_one_archive_is_beyond_them` in `crates/lab/tests/lost_disks.rs` fork without the fix. The seven tests after them cover the attack, with `no_vouch_ends_a_halt_for_a_witness_whose_state_is_beyond_every_log` in `crates/ordering/src/admission.rs` and `only_a_certificate_shows_that_an_archive_is_beyond_a_log` in `crates/history/tests/history/archive.rs`.

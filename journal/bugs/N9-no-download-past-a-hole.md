@@ -23,7 +23,7 @@ The world stays halted while the downloaders' archives fail, and also while nobo
 Each question also drew the whole record from every holder, 145 MB at the peak. Now only a tick's number comes back.
 A reader of the rule for a witness's own state found no way for a third of cheats, or for slow or restarting peers, to make it give up a record that an honest disk has and could give within the wait, and no way back to S1. That was only read.
 On real processes, states of ticks 53, 61, 66 and 67 without those records and batches all went back to 53, and the halt stayed. The test with every state beyond the record passed 60 times of 60, twenty at once on four cores, in 12 s at most of its 20.
-On cores so crowded that a start took 4 s, it and the first test ran past their 20 s, although the world did go on. Five of those seconds went on waiting for a snapshot that no records led up to. A round now gives that up after 1 s, if no peer claims such records and another snapshot is in reach. The 20 s are now asserted in simulated time, where both take 4 to 6 s.
+On cores so crowded that a start took 4 s, it and the first test ran past their 20 s, although the world did go on. Five of those seconds went on waiting for a snapshot that no records led up to. A round now gives that up after 1 s, if no peer claims such records and another snapshot is in reach. The 20 s are now asserted in simulated time, where both take 4 to 6 s. A second reader found, by reading, that this bounds every wait of the protocol as before, now at all four witnesses. The time that real processes take to start, compute and sync has only the tests' usual patience.
 
 **Tests.** On real processes, `a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damaged`, `…_every_state_is_beyond_the_last_sound_record` and `the_inputs_of_a_tick_whose_record_is_given_up_are_kept`. The lab's two `a_halt_ends_in_20_s_…` play the first two in simulated time.
 In `witness`, `a_destroyed_ticks_batches_stay_until_its_inputs_are_archived_or_all_were_asked_in_vain`, `a_round_does_not_wait_for_records_that_no_peer_claims`, and the first five tests of `feeds/tests.rs`.

@@ -83,8 +83,9 @@ pub fn run(part: Part) -> Result {
     if cores >= CORES_FOR_BROWSERS {
         jobs.splice(..0, last.drain(..));
     }
-    // A witness begins by syncing its file system, and would wait for all that the build has written.
-    output_of(Command::new("sync").args(["-f", "."]))?;
+    // Some tests sync their file system, and would wait for all that the build has written. This may
+    // report an old error of any file there, which is no test's failure.
+    let _ = output_of(Command::new("sync").args(["-f", "."]));
     let count = jobs.len() + last.len();
     let started = Instant::now();
     let failed = [run_jobs(jobs, cores), run_jobs(last, 1)].concat();

@@ -225,7 +225,7 @@ fn a_state_beyond_a_destroyed_record_is_gone_on_from_only_if_no_older_one_is_to_
 /// Every peer in turn is the one that has this node's own tick 2, and answers long before the others.
 #[test]
 fn a_peer_on_a_nodes_own_branch_does_not_hide_a_fork_from_it() {
-    let is_found = |own_peers: RangeInclusive<WitnessId>, opinion_count| {
+    let is_found = |own_peers: RangeInclusive<WitnessId>, is_follower| {
         deterministic::Runner::default().start(|context| async move {
             let committee = TestCommittee::of(4);
             let own = history_of(&context, &committee, "own", [1]).await;
@@ -249,13 +249,15 @@ fn a_peer_on_a_nodes_own_branch_does_not_hide_a_fork_from_it() {
                     Some(history.answer(request).await)
                 }
             });
-            let found = fork(committee.founding, (own, peers), None, opinion_count).await;
+            let found = fork(committee.founding, (own, peers), None, is_follower).await;
             found.is_some()
         })
     };
-    assert!(!(0..4).all(|peer| is_found(peer..=peer, 0)), "the first answer is enough");
-    assert!((0..4).all(|peer| is_found(peer..=peer, 2)));
-    assert!(!is_found(0..=3, 2));
+    assert!(!(0..4).all(|peer| is_found(peer..=peer, false)), "the first answer is enough");
+    assert!((0..4).all(|peer| is_found(peer..=peer, true)));
+    // A cheat that has signed the other branch can show this one.
+    assert!((0..3).all(|peer| is_found(peer..=peer + 1, true)), "a cheat hides the fork");
+    assert!(!is_found(0..=3, true));
 }
 
 /// How long after an outage the copy has the next record, while peers serve the same snapshot.
