@@ -231,3 +231,19 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [N76](bugs/N76-held-up-answers-slow-a-download.md) | after answers that were held up, a download can wait twice for 6 s | open |
 | [N77](bugs/N77-newcomer-on-far-links.md) | on far links, a newcomer does not take its seat while the world moves | open |
 | [N78](bugs/N78-a-tick-after-logging-out.md) | a tick that came between logging out and the reload broke the page | fixed |
+| [N79](bugs/N79-behind-after-a-halt-beside-the-dead.md) | beside dead witnesses, a few players stay behind for over 10 s after a halt | open |
+| [N80](bugs/N80-retire-tripped-over-a-pruned-file.md) | `retire` failed when its running witness removed a file | fixed |
+| [N81](bugs/N81-every-tick-after-a-long-halt.md) | after a long halt, a TypeScript client that wants every tick lags behind | open |
+| [N82](bugs/N82-an-early-enter-was-lost.md) | an Enter that came just as the chat appeared was lost | fixed |
+| [N83](bugs/N83-logged-out-and-playing-on.md) | after logging out, another tab played on until its reload, and a late sign-in undid it | fixed |
+| [N84](bugs/N84-a-firewall-unpinned-the-page.md) | cookies could still unpin the page, at a host that refuses them with 403 | fixed |
+| [N85](bugs/N85-tests-that-counted-on-luck.md) | tests of the page and the library counted on luck | fixed |
+| [N86](bugs/N86-a-test-counted-on-a-quick-restart.md) | a test of two tabs counted on a restart within 12 s | fixed |
+| [N87](bugs/N87-follower-misses-a-fork.md) | a follower downloaded the other branch of a fork unawares | fixed |
+| [N88](bugs/N88-host-waited-for-the-whole-disk.md) | a trial's host waited for every program's writes, and missed its start | fixed |
+| [N89](bugs/N89-players-skipped-after-a-stall.md) | the test of four operators failed after a stall | fixed |
+| [N90](bugs/N90-tests-on-a-busy-machine.md) | tests that depended on other programs' use of the machine | fixed |
+| [N91](bugs/N91-a-consent-at-the-wrong-moment.md) | a test gave a consent while its witness asked for none | fixed |
+| [N92](bugs/N92-a-scroll-after-the-chat.md) | a chat that scrolled just as it was removed threw an error | fixed |
+| [N93](bugs/N93-a-firewall-s-own-page.md) | cookies could still unpin the page, at a host that answers them with 404 or a page of its own | fixed |
+| [N94](bugs/N94-a-refusal-at-the-wrong-door.md) | the command line took one door's refusal for another's, and blamed the newcomer's network | fixed |

@@ -11,6 +11,6 @@ The page loaded, the host refused that one file with status 431, and the page of
 
 **Cost.** A host that answers a missing `world.json` with another status no longer serves the page without one. 403 still counts as missing, since some hosts of static files say so.
 
-**Attack.** A second reader found that a host which answers cookies with 403 [still unpinned the page](N-web-3-a-firewall-unpinned-the-page.md). By reading, other spellings of the path, a password in the link and the world that was last played do not.
+**Attack.** A second reader found that a host which answers cookies with 403 [still unpinned the page](N84-a-firewall-unpinned-the-page.md). By reading, other spellings of the path, a password in the link and the world that was last played do not.
 
 **Tests.** "cookies that make its host refuse world.json do not let a link choose the page's world" in `web/test/browser.test.ts`.

@@ -1,8 +1,8 @@
-# N-check-web-2: cookies could still unpin the page, at a host that answers them with 404 or a page of its own
+# N93: cookies could still unpin the page, at a host that answers them with 404 or a page of its own
 
 **Fixed.**
 
-**How it showed.** Found in the attack on [N-web-3](N-web-3-a-firewall-unpinned-the-page.md), and shown in Chromium with a host that answers a request with a cookie with 404, or with 200 and HTML, as some web firewalls do.
+**How it showed.** Found in the attack on [N84](N84-a-firewall-unpinned-the-page.md), and shown in Chromium with a host that answers a request with a cookie with 404, or with 200 and HTML, as some web firewalls do.
 With a cookie for the path of `world.json` alone, the page offered the world that a link named.
 
 **Cause.** Those answers meant that there is no such file, and only a 403 made the page ask again without cookies.

@@ -1,4 +1,4 @@
-# N-rest-3: tests that depended on other programs' use of the machine
+# N90: tests that depended on other programs' use of the machine
 
 **Fixed.** The tests were wrong. No assertion or limit has changed.
 

@@ -1,4 +1,4 @@
-# N-web-5: a test of two tabs counted on a restart within 12 s
+# N86: a test of two tabs counted on a restart within 12 s
 
 **Fixed.** The test was wrong, and the system was not.
 

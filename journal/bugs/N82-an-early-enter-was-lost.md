@@ -1,4 +1,4 @@
-# N-web-1: an Enter that came just as the chat appeared was lost
+# N82: an Enter that came just as the chat appeared was lost
 
 **Fixed.**
 
@@ -11,6 +11,6 @@ The test "a held key keeps walking, typing does not walk, and the minimap takes 
 
 **Cost.** None.
 
-**Attack.** A second reader only read the fix and its test, and found no gap. The chat did have [another race](N-check-web-1-a-scroll-after-the-chat.md).
+**Attack.** A second reader only read the fix and its test, and found no gap. The chat did have [another race](N92-a-scroll-after-the-chat.md).
 
 **Tests.** "Enter leads to the chat from the moment that it is shown" in `web/test/page.test.ts`.

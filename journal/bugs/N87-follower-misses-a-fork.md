@@ -1,4 +1,4 @@
-# N-disks-1: a follower downloaded the other branch of a fork unawares
+# N87: a follower downloaded the other branch of a fork unawares
 
 **Fixed.** It needs a world that has forked already, so more than a third of the witnesses must have cheated or forgotten.
 

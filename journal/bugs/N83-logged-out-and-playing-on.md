@@ -1,4 +1,4 @@
-# N-web-2: after logging out, another tab played on until its reload, and a late sign-in undid it
+# N83: after logging out, another tab played on until its reload, and a late sign-in undid it
 
 **Fixed.**
 

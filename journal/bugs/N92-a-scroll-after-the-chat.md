@@ -1,4 +1,4 @@
-# N-check-web-1: a chat that scrolled just as it was removed threw an error
+# N92: a chat that scrolled just as it was removed threw an error
 
 **Fixed.**
 

@@ -1,4 +1,4 @@
-# N-rest-1: a trial's host waited for every program's writes, and missed its start
+# N88: a trial's host waited for every program's writes, and missed its start
 
 **Fixed.**
 

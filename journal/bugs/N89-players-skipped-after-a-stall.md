@@ -1,4 +1,4 @@
-# N-rest-2: the test of four operators failed after a stall
+# N89: the test of four operators failed after a stall
 
 **Fixed.** The test was wrong.
 

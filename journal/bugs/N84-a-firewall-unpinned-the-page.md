@@ -1,4 +1,4 @@
-# N-web-3: cookies could still unpin the page, at a host that refuses them with 403
+# N84: cookies could still unpin the page, at a host that refuses them with 403
 
 **Fixed.**
 
@@ -11,6 +11,6 @@ With a cookie for the path of `world.json` alone, which any host under the domai
 
 **Cost.** One more request where a host says 403 for a missing file. If such a host also wants a password, it now needs a `world.json`.
 
-**Attack.** A second reader found that a firewall which answers with 404, or with a page of its own, [still unpinned the page](N-check-web-2-a-firewall-s-own-page.md). The page still loads at hosts that say 403, 404 or 200 for a missing file.
+**Attack.** A second reader found that a firewall which answers with 404, or with a page of its own, [still unpinned the page](N93-a-firewall-s-own-page.md). The page still loads at hosts that say 403, 404 or 200 for a missing file.
 
 **Tests.** "nor do cookies that its host's firewall refuses as it would a missing file" in `web/test/browser.test.ts`.

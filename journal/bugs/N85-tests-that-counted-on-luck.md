@@ -1,4 +1,4 @@
-# N-web-4: tests of the page and the library counted on luck
+# N85: tests of the page and the library counted on luck
 
 **Fixed.** The tests were wrong, and the system was not.
 
@@ -11,6 +11,6 @@ Also, "and the command line does not blame the newcomer's network for it" shared
 
 **Cost.** None.
 
-**Attack.** A second reader read the changes. They only add waits before tests and a world, and remove no expectation. But in its new world the test of the command line failed in two runs of eight, and so showed [a bug in the client](N-check-web-3-a-refusal-at-the-wrong-door.md).
+**Attack.** A second reader read the changes. They only add waits before tests and a world, and remove no expectation. But in its new world the test of the command line failed in two runs of eight, and so showed [a bug in the client](N94-a-refusal-at-the-wrong-door.md).
 
 **Tests.** `allListen` in `web/test/dev-world.ts`, and `web/test/joining.test.ts`.

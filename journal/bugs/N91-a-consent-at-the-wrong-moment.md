@@ -1,4 +1,4 @@
-# N-rest-4: a test gave a consent while its witness asked for none
+# N91: a test gave a consent while its witness asked for none
 
 **Fixed.** The test was wrong.
 
