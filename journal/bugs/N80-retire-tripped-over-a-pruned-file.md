@@ -13,4 +13,4 @@
 **Attack.** By reading, a second reader found that it hides no loss: a node lists its state under its own lock, and a file that is left out counts as one that was gone before. `retire` erases a key only for a certificate of a later committee.
 `holders`, `doctor` and the readers of a running node's log already step over a file that has gone. The test passed 60 times of 60, and once at the lowest priority on busy cores.
 
-**Tests.** `a_folder_can_be_listed_while_its_owner_removes_files` in `crates/state/src/disk.rs`.
+**Tests.** `a_folder_can_be_listed_while_its_owner_removes_files` in `crates/state/src/disk.rs`. That plot with that seed now passes, and so does `retire_is_slow`, which showed the bug on purpose.
