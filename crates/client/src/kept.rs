@@ -1,10 +1,10 @@
 //! The chain of hand-overs on disk, a file for each. Runs side by side only ever add files.
 
+use crate::durable::{self, Readers};
 use hollowmere_protocol::{Epoch, Founding, HandoverError, decode, encode};
 use std::{
-    env,
-    fs::{self, File},
-    io::{self, Write},
+    env, fs,
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -13,7 +13,8 @@ use std::{
 #[error("the chain of hand-overs in {} is refused: {error}", folder.display())]
 pub struct KeptChainError {
     pub folder: PathBuf,
-    pub error: HandoverError,
+    /// A [`HandoverError`], or why a file cannot be read.
+    pub error: Box<dyn std::error::Error + Send + Sync>,
 }
 
 pub struct KeptChain {
@@ -30,13 +31,18 @@ impl KeptChain {
         let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
         let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")));
         let folder = state.map(|state| state.join(format!("hollowmere/{}.chain", founding.id())));
+        Self::open_in(folder, founding)
+    }
+
+    fn open_in(folder: Option<PathBuf>, founding: &Arc<Founding>) -> Result<Self, KeptChainError> {
         let mut epoch = Epoch(0);
-        while let Some(folder) = &folder
-            && let Ok(bytes) = fs::read(folder.join(epoch.next().0.to_string()))
-        {
+        while let Some(folder) = &folder {
+            let refused = |error| KeptChainError { folder: folder.clone(), error };
+            let Some(bytes) = read(folder, epoch.next()).map_err(|it| refused(it.into()))? else {
+                break;
+            };
             let handover = decode(&bytes).map_err(|_| HandoverError::Invalid);
-            let learned = handover.and_then(|handover| founding.learn(handover));
-            learned.map_err(|error| KeptChainError { folder: folder.clone(), error })?;
+            handover.and_then(|it| founding.learn(it)).map_err(|it| refused(it.into()))?;
             epoch = epoch.next();
         }
         Ok(Self { founding: founding.clone(), folder, epoch })
@@ -61,15 +67,38 @@ impl Drop for KeptChain {
     }
 }
 
-/// A kill leaves the whole file or none.
+/// To go on without a file that is there would be to trust the keys that its hand-over retired.
+fn read(folder: &Path, epoch: Epoch) -> Result<Option<Vec<u8>>, String> {
+    fs::read(folder.join(epoch.0.to_string())).map(Some).or_else(|error| match error.kind() {
+        ErrorKind::NotFound | ErrorKind::NotADirectory => Ok(None),
+        _ => Err(format!(
+            "cannot read file {}: {error}; make it readable, or set XDG_STATE_HOME to another folder",
+            epoch.0
+        )),
+    })
+}
+
 fn write(folder: &Path, epoch: Epoch, bytes: &[u8]) -> io::Result<()> {
+    durable::create_folder(folder)?;
     let path = folder.join(epoch.0.to_string());
-    if path.exists() {
-        return Ok(());
+    match durable::create(&path, bytes, Readers::All) {
+        // Another run was first, and may have been killed before its sync.
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => durable::sync_parent(&path),
+        written => written,
     }
-    fs::create_dir_all(folder)?;
-    let draft = folder.join(format!("{:x}.new", rand::random::<u64>()));
-    let mut file = File::create_new(&draft)?;
-    let written = file.write_all(bytes).and_then(|()| file.sync_all());
-    written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| _ = fs::remove_file(&draft))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hollowmere_testing::TestCommittee;
+
+    #[test]
+    fn a_hand_over_that_cannot_be_read_is_not_the_end_of_the_chain() {
+        let (home, founding) = (tempfile::tempdir().unwrap(), TestCommittee::of(4).founding);
+        let open = || KeptChain::open_in(Some(home.path().into()), &founding);
+        assert!(open().is_ok());
+        std::os::unix::fs::symlink("1", home.path().join("1")).unwrap();
+        assert!(open().is_err_and(|error| error.to_string().contains("cannot read file 1")));
+    }
 }

@@ -12,6 +12,7 @@ mod choice;
 mod client;
 #[cfg(feature = "discover")]
 mod discover;
+pub mod durable;
 mod gaps;
 mod join;
 mod kept;

@@ -4,6 +4,7 @@ use std::{path::Path, time::Duration};
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
+use hollowmere_client::durable::{self, Readers};
 use hollowmere_gateway::json;
 use hollowmere_protocol::{Epoch, Founding, Handover, HandoverError, decode, encode};
 use tokio::time::timeout;
@@ -64,8 +65,7 @@ pub fn read(path: &Path, founding: &Founding) -> anyhow::Result<()> {
 
 /// Whoever reads the file meanwhile sees the old chain or the new.
 pub fn write(path: &Path, founding: &Founding) -> anyhow::Result<()> {
-    let draft = path.with_extension(format!("{}.new", std::process::id()));
-    files::write_json(&draft, &json::Handover::chain(&founding.committees))?;
-    std::fs::File::open(&draft)?.sync_all()?;
-    std::fs::rename(draft, path).with_context(|| format!("cannot write {}", path.display()))
+    let json = serde_json::to_string_pretty(&json::Handover::chain(&founding.committees))? + "\n";
+    durable::replace(path, json.as_bytes(), Readers::All)
+        .with_context(|| format!("cannot write {}", path.display()))
 }
