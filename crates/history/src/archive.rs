@@ -11,6 +11,7 @@ use object_store::{
     memory::InMemory, path::Path, prefix::PrefixStore,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::pin::pin;
 use std::sync::Arc;
@@ -122,7 +123,8 @@ impl Archive {
     }
 
     /// The newest tick beyond `after` whose certificate it holds, as far as a few reads tell. A name
-    /// alone proves nothing, since the file may have been copied from a cheat.
+    /// alone proves nothing, since the file may have been copied from a cheat. After an error nobody
+    /// knows how far the archive reaches.
     pub async fn newest_after(
         &self,
         after: Tick,
@@ -137,11 +139,11 @@ impl Archive {
             spans.sort_by_key(|span| span.last);
             for span in spans.into_iter().rev().take_while(|span| span.last > after) {
                 for tick in [span.last, span.first.max(after.next())] {
-                    let bytes = archive.read_part(span, tick, 1, 0).await.unwrap_or_default();
+                    let bytes = archive.read_part(span, tick, 1, 0).await?;
                     let frame = Frame::at(&bytes, 0, &founding.id()).filter(|it| it.tick == tick);
                     let Some(certificate) = frame.and_then(|it| it.certificate()) else { continue };
                     if certificate.header.epoch > founding.committees.newest().epoch() {
-                        let _ = self.read_chain(founding).await;
+                        self.read_chain(founding).await?;
                     }
                     if certificate.verify(founding).is_ok() {
                         return Ok(Some(tick));
@@ -321,7 +323,7 @@ impl WorldArchive {
         let path = self.path(span);
         let end = from.saturating_add(count).min(span.last + 1);
         let table = span.table_entry(from)..span.table_entry(end + 1);
-        let table = self.pool.run(self.store.get_range(&path, table)).await?;
+        let table = self.read_range(&path, table).await?;
         let mut offsets = table.as_chunks().0.iter().map(|at| u64::from(u32::from_le_bytes(*at)));
         let (Some(start), Some(second)) = (offsets.next(), offsets.next()) else {
             return Ok(Bytes::new());
@@ -330,7 +332,19 @@ impl WorldArchive {
         if start >= end || end > SEGMENT_BYTES_MAX {
             return Ok(Bytes::new());
         }
-        Ok(self.pool.run(self.store.get_range(&path, start..end)).await?)
+        self.read_range(&path, start..end).await
+    }
+
+    /// Short or empty if the object is gone, or ends too early. An error says nothing about its bytes.
+    async fn read_range(&self, path: &Path, range: Range<u64>) -> Result<Bytes, ArchiveError> {
+        let error = match self.pool.run(self.store.get_range(path, range.clone())).await {
+            Ok(bytes) => return Ok(bytes),
+            Err(object_store::Error::NotFound { .. }) => return Ok(Bytes::new()),
+            Err(error) => error,
+        };
+        // A range that starts beyond the end has no error of its own.
+        let object = self.pool.run(self.store.head(path)).await?;
+        if object.size <= range.start { Ok(Bytes::new()) } else { Err(error.into()) }
     }
 
     /// Succeeds only once the very same bytes were synced and read back.

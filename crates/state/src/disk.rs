@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -59,6 +59,12 @@ impl Disk for Folder {
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
         // The last process may have died between a rename and its sync.
         self.sync_names()?;
+        // An operator may have moved files aside, and their names must not lead to them any more.
+        let identity = |about: fs::Metadata| (about.dev(), about.ino());
+        self.open.write().retain(|name, file| {
+            let both = file.metadata().and_then(|it| Ok((it, fs::metadata(self.path.join(name))?)));
+            both.is_ok_and(|(open, named)| identity(open) == identity(named))
+        });
         let mut files = Vec::new();
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
@@ -112,6 +118,17 @@ mod tests {
     use std::thread;
 
     use super::*;
+
+    #[test]
+    fn a_file_that_was_moved_aside_is_not_written_to_after_the_next_listing() {
+        let home = tempfile::tempdir().unwrap();
+        let folder = Folder::open(home.path().join("state")).unwrap();
+        folder.write("pages", 0, b"old").unwrap();
+        fs::rename(home.path().join("state/pages"), home.path().join("aside")).unwrap();
+        assert_eq!(folder.list().unwrap(), []);
+        folder.write("pages", 0, b"new").unwrap();
+        assert_eq!(fs::read(home.path().join("aside")).unwrap(), b"old");
+    }
 
     #[test]
     fn a_folder_can_be_listed_while_its_owner_removes_files() {

@@ -6,6 +6,7 @@
 //! against their hash on every read, so a bad disk can stop a tick but never change one.
 
 pub mod amendment;
+mod aside;
 mod ballot;
 mod cache;
 pub mod catch_up;
@@ -29,6 +30,7 @@ mod tree;
 mod turns;
 mod world;
 
+pub use aside::unreadable_prefix;
 pub use ballot::{Ballot, Choice};
 pub use describe::Describer;
 pub use disk::{Disk, Folder};

@@ -1,8 +1,8 @@
-//! Reading checkpoints back. Damage is never an error here: what cannot be read is left out, the
-//! root then differs from the certified one, and a download fetches what differs.
+//! Reading checkpoints back. Damage is no error here: what is damaged is left out, the root then
+//! differs from the certified one, and a download fetches what differs. A failed read is reported.
 
 use crate::{
-    Disk, Threads,
+    Disk, Threads, aside,
     checkpoint::{self, Claim, Entry, Frame, UNFINISHED},
     entity::{BLOCK_IDS, Entities, Entity, Pages},
     page::{Location, PAGE_FILE, Page, PageFile},
@@ -35,7 +35,7 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
     let disk = &*file.disk;
     let mut files = BTreeMap::new();
     let mut page_file_length = 0;
-    for (name, length) in disk.list()? {
+    for (name, length) in aside::finish(disk)? {
         if let Some(number) = checkpoint::file_number(&name) {
             files.insert(number, length);
         } else if name == UNFINISHED {
@@ -97,16 +97,20 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
     Ok(Loaded { saved, claim, damaged_blocks, read_error: reader.error.into_inner() })
 }
 
-/// What the checkpoints claim to be, by their indexes alone, from the newest back.
-pub(crate) fn claims(disk: &dyn Disk) -> impl Iterator<Item = Claim> {
-    let files = disk.list().unwrap_or_default().into_iter();
+/// What the checkpoints claim to be, by their indexes alone, from the newest back. A damaged index
+/// is left out, and one that cannot be read is an error.
+pub(crate) fn claims(disk: &dyn Disk) -> io::Result<impl Iterator<Item = io::Result<Claim>>> {
+    let files = disk.list()?.into_iter();
     let numbered =
         files.filter_map(|(name, length)| Some((checkpoint::file_number(&name)?, length)));
-    let reader = checkpoint::Reader { disk, error: Default::default() };
     let newest_first = BTreeMap::from_iter(numbered).into_iter().rev();
-    newest_first.filter_map(move |(number, length)| {
-        Some(checkpoint::read_index(&reader, number, length)?.claim)
-    })
+    Ok(newest_first.filter_map(move |(number, length)| {
+        let reader = checkpoint::Reader { disk, error: Default::default() };
+        match checkpoint::read_index(&reader, number, length) {
+            Some(index) => Some(Ok(index.claim)),
+            None => reader.error.into_inner().map(|error| Err(io::Error::other(error))),
+        }
+    }))
 }
 
 fn load_block(

@@ -6,13 +6,15 @@
 //! behind is unknown, and opening it again is the one way back.
 
 use crate::{
-    Disk, NewPages, PageName, Snapshot, Threads, World,
+    Disk, NewPages, PageName, Snapshot, Threads, World, aside,
     checkpoint::{self, Claim, Writer},
     entity::{BLOCK_IDS, BLOCK_LEVEL, Entities, Entity},
     load::{claims, load},
     page::{PAGE_FILE, Page, PageFile},
 };
-use hollowmere_protocol::{Certified, ENTITY_DEPTH, Founding, Header, Tick, page_hash};
+use hollowmere_protocol::{
+    Certificate, Certified, ENTITY_DEPTH, Founding, Header, Tick, page_hash,
+};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -96,12 +98,17 @@ impl Store {
         founding: &Founding,
         threads: &Threads,
     ) -> io::Result<(Self, Opened)> {
-        let (store, claim) = Self::load(disk, threads)?;
+        let (mut store, claim) = Self::load(disk, threads)?;
         let entities = store.saved.lock().entities.clone();
         let certified = match claim {
             Claim::Unfinished => None,
             Claim::FirstState => Some(Certified::of_founding(founding)),
-            Claim::Certified(certificate) => certificate.verify(founding).ok(),
+            Claim::Certified(certificate) => {
+                verify(*certificate, founding).unwrap_or_else(|error| {
+                    store.read_error = Some(error.to_string());
+                    None
+                })
+            }
         };
         let tick = certified.as_ref().map_or(Tick(0), Certified::tick);
         let world = World::default().with_entities(entities, tick, threads).0;
@@ -112,15 +119,21 @@ impl Store {
             None => Opened::Scrap(world),
         };
         store.saved.lock().is_certified = matches!(opened, Opened::Whole(_));
+        store.read_error.take_if(|_| matches!(opened, Opened::Whole(_)));
         Ok((store, opened))
     }
 
     /// The certified header of the newest checkpoint that has one, whole or not. This reads little.
-    pub fn header_on(disk: &dyn Disk, founding: &Founding) -> Option<Header> {
-        claims(disk).find_map(|claim| match claim {
-            Claim::Certified(certificate) => Some(certificate.verify(founding).ok()?.header),
-            Claim::Unfinished | Claim::FirstState => None,
-        })
+    /// After an error nobody knows how far the state on this disk has come.
+    pub fn header_on(disk: &dyn Disk, founding: &Founding) -> io::Result<Option<Header>> {
+        for claim in claims(disk)? {
+            if let Claim::Certified(certificate) = claim?
+                && let Some(certified) = verify(*certificate, founding)?
+            {
+                return Ok(Some(certified.header));
+            }
+        }
+        Ok(None)
     }
 
     pub(crate) fn load(disk: Arc<dyn Disk>, threads: &Threads) -> io::Result<(Self, Claim)> {
@@ -139,10 +152,19 @@ impl Store {
         Ok((store, loaded.claim))
     }
 
-    /// Why a checkpoint could not be read when the store was opened. The disk may then hold a whole
-    /// state although it gave [`Opened::Scrap`], and any write may destroy that.
+    /// Why the state could not be read or verified when the store was opened. The disk may then hold a
+    /// whole state although it gave [`Opened::Scrap`], so the store refuses every write.
     pub fn read_error(&self) -> Option<&str> {
         self.read_error.as_deref()
+    }
+
+    /// Closes the store, and gives its files names that nothing reads or writes. The next `open`
+    /// finds an empty disk.
+    pub fn set_aside(&self) -> io::Result<()> {
+        self.close();
+        let files = aside::set_aside(&*self.pages.disk)? + "*";
+        tracing::warn!(error = self.read_error(), files, "an unreadable state is set aside");
+        Ok(())
     }
 
     /// The checkpoint on the disk, which has this header, may be all that is left of its ticks. Until
@@ -231,6 +253,9 @@ impl Store {
 
     pub(crate) fn write<T>(&self, write: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
         let _writing = self.writing.read();
+        if let Some(error) = &self.read_error {
+            return Err(io::Error::other(format!("an unreadable state is kept as it is: {error}")));
+        }
         if self.closed.load(Ordering::Relaxed) {
             return Err(io::Error::other("the store is closed, or an earlier write failed"));
         }
@@ -351,4 +376,13 @@ impl Store {
         }
         Ok(whole)
     }
+}
+
+/// `None` for a false certificate. One whose committee is not known yet may well be true.
+fn verify(certificate: Certificate, founding: &Founding) -> io::Result<Option<Certified>> {
+    let Header { world, epoch, .. } = certificate.header;
+    if world == founding.id() && epoch > founding.committees.newest().epoch() {
+        return Err(io::Error::other(format!("the hand-over to epoch {} is not known", epoch.0)));
+    }
+    Ok(certificate.verify(founding).ok())
 }

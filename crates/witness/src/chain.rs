@@ -15,7 +15,7 @@ use hollowmere_host::{
 };
 use hollowmere_network::{Peers, Topic};
 use hollowmere_protocol::{Epoch, Founding, Handover, HandoverError, Tick, decode, encode};
-use hollowmere_state::Disk;
+use hollowmere_state::{Disk, unreadable_prefix};
 use std::{io, sync::Arc, time::Duration};
 
 const FILE: &str = "handovers";
@@ -30,20 +30,31 @@ const ASKED_AT_ONCE: usize = 3;
 
 /// Learns the hand-overs in a state folder, as far as they are sound. Returns the last epoch there.
 pub fn load(disk: &dyn Disk, founding: &Founding) -> io::Result<Epoch> {
+    // A bad sector must not stop the start. The log folder and the peers have the chain too, and
+    // whatever cannot be verified without it is kept meanwhile.
+    Ok(try_load(disk, founding)?.unwrap_or_else(|error| {
+        tracing::warn!(%error, "the hand-overs in the state folder cannot be read");
+        Epoch(0)
+    }))
+}
+
+/// The outer error is the folder's, and the inner one the file's.
+fn try_load(disk: &dyn Disk, founding: &Founding) -> io::Result<io::Result<Epoch>> {
     let Some((_, length)) = disk.list()?.into_iter().find(|(name, _)| name == FILE) else {
-        return Ok(Epoch(0));
+        return Ok(Ok(Epoch(0)));
     };
     let mut bytes = vec![0; length as usize];
-    // A bad sector is damage like any other. The log folder and the peers have the chain too.
-    if let Err(error) = disk.read(FILE, 0, &mut bytes) {
-        tracing::warn!(%error, "the hand-overs in the state folder cannot be read");
-        return Ok(Epoch(0));
-    }
-    Ok(learn(founding, &bytes))
+    Ok(disk.read(FILE, 0, &mut bytes).map(|()| learn(founding, &bytes)))
 }
 
 /// Returns the last epoch that it wrote.
 pub(crate) fn save(disk: &dyn Disk, founding: &Founding) -> io::Result<Epoch> {
+    // A file that the start could not read may reach further than what is known.
+    if let Err(error) = try_load(disk, founding)? {
+        let file = unreadable_prefix(disk)? + FILE;
+        disk.rename(FILE, &file)?;
+        tracing::warn!(%error, file, "the unreadable hand-overs are set aside");
+    }
     let chain = founding.committees.handovers_after(Epoch(0));
     let _ = disk.remove(NEW_FILE);
     disk.write(NEW_FILE, 0, &encode(&chain))?;
