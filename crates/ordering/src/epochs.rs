@@ -2,15 +2,15 @@
 //! it may begin. Nothing else, since its lanes and its first cut follow from the hand-over alone.
 //!
 //! Each epoch has its own log. A new one is whole if the witness's newest earlier log is whole,
-//! because a key that had voted in this epoch would have a log of it. As ever, the roll call may
-//! still show the disk to be old.
+//! because a key that had voted in this epoch would have a log of it. As ever, a whole log may
+//! still be a backup.
 
 #[cfg(test)]
 mod model;
 #[cfg(test)]
 mod tests;
 
-use crate::{Error, Status, engine::Journal};
+use crate::{Error, Standing, Status, engine::Journal};
 use commonware_runtime::Storage;
 use hollowmere_host::{Runtime, wal::Log, watch};
 use hollowmere_protocol::{Epoch, keys::WitnessKey};
@@ -73,7 +73,7 @@ pub async fn inherit_log(
     if let Some(previous) = previous {
         let _ = previous.wait_for(|status| status.has_read_log).await;
         let status = previous.borrow();
-        is_whole = status.has_read_log.then_some(status.remembers);
+        is_whole = status.has_read_log.then_some(status.standing > Standing::Lost);
     }
     let is_whole = match is_whole {
         Some(is_whole) => is_whole,

@@ -22,7 +22,9 @@ mod pace;
 pub mod pacemaker;
 mod quorums;
 mod rejoin;
+mod seconding;
 mod serving;
+mod standing;
 mod steady_clock;
 #[cfg(test)]
 mod testing;
@@ -30,12 +32,13 @@ mod wants;
 mod witness_set;
 
 pub use actor::{Config, Ordering, Progress, Status, Work, start};
-pub use admission::{Standing, Word};
 pub use cuts::{Agenda, ClosedCut, Fork, TICKS_AHEAD_MAX, UNSAVED_TICKS_MAX};
 pub use epochs::{found_log, is_whole_before};
 pub use lanes::{Busy, Door};
 pub use mark::{Mark, MarkStore};
-pub use rejoin::{Origin, RollCall, SeenVotes, seen_on_disk, within_epoch};
+pub use rejoin::{Elsewhere, Word};
+pub use seconding::Backers;
+pub use standing::{Evidence, LogIs, MarkSays, Standing, StandingWord};
 pub use witness_set::WitnessSet;
 
 /// Nothing more may be vouched for. After a failure of the log, the witness starts again from its disk.

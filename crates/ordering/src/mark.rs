@@ -4,11 +4,13 @@
 //! that it was, and a fresh one that agrees with the log shows that it was not. Every vote and
 //! attestation is marked after its sync and before it leaves, so a mark is never ahead of a whole log.
 
-use crate::engine::{self, VOTES_KEPT, View};
+use crate::{
+    MarkSays, Standing,
+    engine::{self, VOTES_KEPT, View},
+};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use commonware_consensus::Viewable;
-use hollowmere_network::{Channel, Outbox, To};
 use hollowmere_protocol::{Epoch, Tick, decode, encode};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -23,11 +25,16 @@ pub trait MarkStore: Send + Sync {
     /// What was last written since the machine booted, and how long ago.
     fn read(&self) -> Option<(Vec<u8>, Duration)>;
 
+    /// Whether that is the mark that the key last ran with. Any other can only show a log to be old.
+    fn is_sealed(&self) -> bool {
+        true
+    }
+
     /// When this returns, the store holds these bytes or nothing.
     fn write(&self, bytes: &[u8]);
 
-    /// The key's other logs and marks are about to be out of date, since a signature will leave or
-    /// this log is sure. Called before the write that says so.
+    /// The key's other marks are about to be out of date, since a signature will leave or this
+    /// mark will vouch for a log. Called before the write that says so.
     fn handle_use(&self) {}
 }
 
@@ -42,26 +49,24 @@ pub struct Mark {
 struct Contents {
     attested: Tick,
     epochs: Vec<(Epoch, Marked)>,
+    /// Stored after the rest, and only if it is not empty.
+    #[borsh(skip)]
+    reopening: Vec<u8>,
 }
 
 /// What the mark says of one epoch.
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Marked {
-    pub is_sure: bool,
+    pub says: MarkSays,
     /// The journal has a finalization of this view, or of a later one.
     pub floor: View,
-    /// The newest view of a vote that `votes` had no room for.
-    dropped: View,
+    /// Keeps its place in the stored format.
+    _unused: View,
     /// Oldest view first.
     pub votes: Vec<(View, Bytes)>,
 }
 
 impl Marked {
-    /// The view after which the key has cast no vote but [`Self::votes`], if that is known.
-    pub fn complete_after(&self) -> Option<View> {
-        self.is_sure.then_some(self.floor.max(self.dropped))
-    }
-
     fn add(&mut self, vote: &Bytes) -> bool {
         let Some(view) = engine::decode_vote(vote).map(|it| View::from(it.view())) else {
             return false;
@@ -72,37 +77,72 @@ impl Marked {
         let place = self.votes.partition_point(|&(earlier, _)| earlier <= view);
         self.votes.insert(place, (view, vote.clone()));
         if self.votes.len() > VOTES_KEPT {
-            self.dropped = self.dropped.max(self.votes.remove(0).0);
+            self.votes.remove(0);
         }
         true
     }
 }
 
 impl Contents {
-    /// The key has not voted in an epoch that the mark lacks, if the mark is sure of the one before.
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let longer = decode(bytes).map(|(contents, reopening)| Self { reopening, ..contents });
+        longer.or_else(|_| decode(bytes)).ok()
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        if self.reopening.is_empty() { encode(self) } else { encode(&(self, &self.reopening)) }
+    }
+
+    /// The key has not voted in an epoch that the mark lacks, so the standing in the one before holds there too.
     fn of(&self, epoch: Epoch) -> Marked {
         match self.epochs.iter().rfind(|&&(marked, _)| marked <= epoch) {
             Some((same, marked)) if *same == epoch => marked.clone(),
-            earlier => {
-                Marked { is_sure: earlier.is_some_and(|(_, it)| it.is_sure), ..Marked::default() }
-            }
+            earlier => Marked {
+                says: earlier.map(|(_, it)| it.says).unwrap_or_default(),
+                ..Marked::default()
+            },
         }
     }
 }
 
 impl Mark {
     pub fn open(store: Arc<dyn MarkStore>) -> Self {
-        let read = store.read().and_then(|(bytes, age)| Some((decode(&bytes).ok()?, age)));
+        let read = store.read().and_then(|(bytes, age)| Some((Contents::decode(&bytes)?, age)));
         let (mut contents, age): (Contents, _) = read.unwrap_or_default();
         for (_, marked) in &mut contents.epochs {
-            marked.is_sure &= age < AGE_MAX;
+            if !store.is_sealed() {
+                marked.says = MarkSays::Nothing;
+            } else if age >= AGE_MAX && marked.says != MarkSays::Nothing {
+                marked.says = MarkSays::Stale;
+            }
         }
         Self { contents: Arc::new(Mutex::new(contents)), store: Some(store) }
     }
 
-    /// The same as [`Self::attested`], of what a store holds.
-    pub fn attested_in(bytes: &[u8]) -> Tick {
-        decode::<Contents>(bytes).unwrap_or_default().attested
+    /// The word that this key has never run. A mark that knows better is left as it is.
+    pub fn vouch_for_founding(&self) {
+        let is_blank = |(_, it): &(_, Marked)| it.floor == View(0) && it.votes.is_empty();
+        let has_voted = !self.contents.lock().epochs.iter().all(is_blank);
+        if !has_voted && self.attested() == Tick(0) {
+            self.renew(Epoch(0), Standing::Vouched);
+        }
+    }
+
+    /// The witness enters a reopening of this epoch, in whose votes its key has had no part yet.
+    pub fn enter(&self, epoch: Epoch) {
+        self.handle_journal(epoch, View(0), &[]);
+        self.renew(epoch, Standing::Sure);
+    }
+
+    /// What [`Self::set_reopening`] was last given.
+    pub fn reopening(&self) -> Vec<u8> {
+        self.contents.lock().reopening.clone()
+    }
+
+    pub fn set_reopening(&self, bytes: Vec<u8>) {
+        let mut contents = self.contents.lock();
+        contents.reopening = bytes;
+        self.write(&contents);
     }
 
     /// The tick that the key attested last.
@@ -124,7 +164,7 @@ impl Mark {
     /// The journal lacks nothing that this mark could tell it, and holds this floor and these votes.
     pub(crate) fn handle_journal(&self, epoch: Epoch, floor: View, votes: &[Bytes]) {
         self.change(epoch, |marked| {
-            *marked = Marked { is_sure: marked.is_sure, floor, ..Marked::default() };
+            *marked = Marked { says: marked.says, floor, ..Marked::default() };
             for vote in votes {
                 marked.add(vote);
             }
@@ -132,13 +172,30 @@ impl Mark {
         });
     }
 
+    pub(crate) fn handle_vote(&self, epoch: Epoch, vote: &Bytes) {
+        self.handle_use();
+        self.change(epoch, |marked| marked.add(vote));
+    }
+
+    /// The journal has synced a finalization of this view.
+    pub(crate) fn raise_floor(&self, epoch: Epoch, floor: View) {
+        self.change(epoch, |marked| {
+            marked.floor = marked.floor.max(floor);
+            true
+        });
+    }
+
     /// Writes the mark even if nothing has changed, which makes it fresh.
-    pub(crate) fn renew(&self, epoch: Epoch, is_sure: bool) {
-        if is_sure {
+    pub(crate) fn renew(&self, epoch: Epoch, standing: Standing) {
+        if standing.is_counted() {
             self.handle_use();
         }
         self.change(epoch, |marked| {
-            marked.is_sure = is_sure;
+            marked.says = match standing {
+                Standing::Sure => MarkSays::Sure,
+                Standing::Vouched => MarkSays::Vouched,
+                Standing::Unsure | Standing::Lost => MarkSays::Nothing,
+            };
             true
         });
     }
@@ -165,25 +222,8 @@ impl Mark {
 
     fn write(&self, contents: &Contents) {
         if let Some(store) = &self.store {
-            store.write(&encode(contents));
+            store.write(&contents.encode());
         }
-    }
-}
-
-/// The engine's outbox, which marks each vote before it leaves.
-pub(crate) struct Marking {
-    pub outbox: Arc<dyn Outbox>,
-    pub mark: Mark,
-    pub epoch: Epoch,
-}
-
-impl Outbox for Marking {
-    fn send(&self, to: To, channel: Channel, message: Bytes) {
-        if channel == Channel::Votes {
-            self.mark.handle_use();
-            self.mark.change(self.epoch, |marked| marked.add(&message));
-        }
-        self.outbox.send(to, channel, message);
     }
 }
 
@@ -207,18 +247,21 @@ mod tests {
     #[test]
     fn a_mark_is_sure_of_later_epochs_and_not_of_earlier_ones() {
         let store = Arc::new(Memory::default());
-        Mark::open(store.clone()).renew(Epoch(1), true);
+        Mark::open(store.clone()).renew(Epoch(1), Standing::Sure);
         let mark = Mark::open(store);
-        assert_eq!([0, 1, 2].map(|epoch| mark.of(Epoch(epoch)).is_sure), [false, true, true]);
+        assert_eq!(
+            [0, 1, 2].map(|epoch| mark.of(Epoch(epoch)).says == MarkSays::Sure),
+            [false, true, true]
+        );
     }
 
     #[test]
     fn a_mark_that_has_grown_old_is_not_made_sure_again_by_a_later_write() {
         let store = Arc::new(Memory::default());
-        Mark::open(store.clone()).renew(Epoch(0), true);
+        Mark::open(store.clone()).renew(Epoch(0), Standing::Sure);
         store.0.lock().as_mut().unwrap().1 = AGE_MAX;
         Mark::open(store.clone()).handle_attested(Tick(5));
         let mark = Mark::open(store);
-        assert_eq!((mark.of(Epoch(0)).is_sure, mark.attested()), (false, Tick(5)));
+        assert_eq!((mark.of(Epoch(0)).says, mark.attested()), (MarkSays::Stale, Tick(5)));
     }
 }

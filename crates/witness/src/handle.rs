@@ -13,8 +13,7 @@ use hollowmere_host::{time::Now, watch};
 use hollowmere_network::Topic;
 use hollowmere_ordering::{Busy, Door, Word};
 use hollowmere_protocol::{
-    Certified, CheckedAction, Founding, Inputs, Receipts, Tick, WitnessId, decode, encode,
-    keys::PublicKey,
+    Certified, CheckedAction, Founding, Inputs, Receipts, Tick, decode, encode, keys::PublicKey,
 };
 use hollowmere_state::{Executed, World};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -191,22 +190,6 @@ impl Handle {
     /// Without the progress of a download.
     pub fn watch_status(&self) -> watch::Receiver<Status> {
         self.status.clone()
-    }
-
-    /// The operator's word that this witness may help to end a halt although its log is lost. That
-    /// can fork the world. The consent holds only for the [`Status::start`] that it names, and
-    /// waits for an answer from every witness but those that it does `without`.
-    ///
-    /// If it names the `newest_tick` that was ever certified, it has effect only once a log reaches
-    /// that tick, and then one log is enough. Otherwise it needs more than a third who are sure, or the mark.
-    pub fn consent(&self, start: u64, without: &[WitnessId], newest_tick: Option<Tick>) {
-        // Its own seat never answers, and must not stand in for one that is awaited.
-        let own = self.status.borrow().witness;
-        let others = self.founding.witness_ids().filter(|&seat| Some(seat) != own);
-        let without = others.filter(|seat| without.contains(seat)).collect();
-        self.word.send_modify(|word| {
-            *word = Word { consent: Some(start), without, newest_tick, ..*word }
-        });
     }
 
     /// The operator's word that the log of this [`Status::start`] was not put back from a backup. If

@@ -3,25 +3,17 @@
 use crate::proof::SignedAnswer;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_network::{Channel, Outbox, To};
-use hollowmere_ordering::SeenVotes;
+use hollowmere_ordering::Standing;
 use hollowmere_protocol::{Attestation, Certificate, Founding, Hash, Tick, encode};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub enum Message {
     Report(Report),
-    /// From a witness that has just started: "What have you seen my key sign?"
-    RollCall {
+    /// From a sure witness to one whose report said that it is unsure: "I have attested these."
+    Attested {
+        /// Of that report.
         nonce: u64,
-        /// The sender has lost its log and finds the world halted. Only operators are told.
-        needs_consent: bool,
-        /// The sender finds the world halted, and waits because its log may be from a backup.
-        needs_vouch: bool,
-    },
-    RollCallAnswer {
-        nonce: u64,
-        votes: SeenVotes,
-        /// The caller's, of the ticks that lack a certificate or have only just got one.
-        attestations: Vec<Attestation>,
+        hashes: Vec<(Tick, Hash)>,
     },
     /// "What is the newest tick that you have signed?" The answers earn a [`crate::Lease`].
     Probe {
@@ -48,9 +40,12 @@ pub enum Message {
 pub struct Report {
     /// The sender's newest saved tick, which is how certificates spread.
     pub saved: Box<Certificate>,
-    /// False until the sender has saved the ticks that it showed or signed before this start, and
-    /// while it catches up.
+    /// False until the sender has saved the ticks that it showed or signed before this start,
+    /// while it catches up, and while it is unsure.
     pub is_reliable: bool,
+    pub standing: Standing,
+    /// Random, and new for each start.
+    pub nonce: u64,
     pub previews: Vec<Preview>,
     pub attestations: Vec<Attestation>,
 }
@@ -61,6 +56,8 @@ impl Message {
         Self::Report(Report {
             saved: Box::new(Certificate::of_founding(founding)),
             is_reliable: false,
+            standing: Standing::Lost,
+            nonce: 0,
             previews: Vec::new(),
             attestations: Vec::new(),
         })

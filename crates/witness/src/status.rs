@@ -1,5 +1,6 @@
 //! What a witness says about itself, for operators. None of it is evidence.
 
+use hollowmere_ordering::{Standing, StandingWord};
 use hollowmere_protocol::{Tick, WitnessId};
 use serde::{Deserialize, Serialize};
 
@@ -21,25 +22,21 @@ pub struct Status {
     pub work: Option<hollowmere_ordering::Work>,
     /// By witness id; empty for a follower.
     pub peers: Vec<PeerStatus>,
-    /// The nonce of this start, which a consent must name. `None` for a follower, and while it opens.
+    /// The nonce of this start, which a vouch must name. `None` for a follower, and while it opens.
     pub start: Option<u64>,
     /// While the world is halted: the witnesses that have lost their logs, by their own word. Each
-    /// waits for the world to move without it, or for its operator's consent.
+    /// waits for the world to move without it, or for a reopening.
     pub forgetful: Vec<WitnessId>,
     /// While the world is halted: the witnesses that wait only because their logs may be from backups,
-    /// by their own word. Each waits for sure peers, for everybody, or for its operator's vouch.
+    /// by their own word. Each waits for sure peers, or for its operator's vouch.
     pub unsure: Vec<WitnessId>,
-    /// Those of whom this witness, while it is `unsure` itself, has heard that their log folders are
-    /// copies. Beside one of them it is not enough that everybody answers.
-    pub copied: Vec<WitnessId>,
-    /// The last three by name, since around a hand-over a seat has two holders.
+    /// The last two by name, since around a hand-over a seat has two holders.
     pub names: Names,
-    /// Whether this witness knows that its log is not from a backup.
-    pub is_sure: bool,
-    /// Whether the operator has consented, for this start, to voting without the lost log.
-    pub has_consent: bool,
-    /// Whether that consent has no effect, since no log that has answered is known to reach the newest tick.
-    pub lacks_newest_tick: bool,
+    /// How far it may trust its log. `None` for a follower, and while it opens.
+    pub standing: Option<Standing>,
+    pub standing_word: StandingWord,
+    /// Whether it is unsure, and no word counts until its state and its archive have been read.
+    pub is_unread: bool,
     /// How often it started again from its disk, after the disk failed.
     pub restarts: u32,
     pub divergences: u32,
@@ -56,7 +53,6 @@ pub struct Status {
 pub struct Names {
     pub forgetful: Vec<String>,
     pub unsure: Vec<String>,
-    pub copied: Vec<String>,
 }
 
 impl Status {
@@ -102,6 +98,8 @@ pub enum PhaseLabel {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct PeerStatus {
     pub connected: bool,
+    /// By its own last word.
+    pub standing: Option<Standing>,
     pub previewed: Tick,
     pub attested: Tick,
 }

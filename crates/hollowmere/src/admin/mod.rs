@@ -1,5 +1,5 @@
 //! The operator's port: `/metrics`, `/health`, `/ready`, and `/status` for `hollowmere status`.
-//! This port changes nothing but for a signed [`Consent`] or [`Vouch`], and is never part of the public port.
+//! This port changes nothing but for a signed [`Vouch`], and is never part of the public port.
 
 mod consent;
 mod metrics;
@@ -24,7 +24,7 @@ use hollowmere_witness::{Handle, PhaseLabel, Stages, Status};
 use serde_json::{Value, json};
 
 use crate::node::config::Config;
-pub use consent::{Consent, Vouch};
+pub use consent::Vouch;
 use metrics::Timings;
 pub use metrics::stage_durations;
 pub use report::{PHASES, Report, WitnessRow, explain, stands_still};
@@ -71,7 +71,6 @@ impl Admin {
             .route("/status", get(async |admin: Shared| Json(admin.report())))
             .route("/health", get(async |admin: Shared| verdict(admin.status(), is_healthy)))
             .route("/ready", get(async |admin: Shared| verdict(admin.confirmed().await, is_ready)))
-            .route("/consent", post(async |admin: Shared, Json(consent)| admin.consent(consent)))
             .route("/vouch", post(async |admin: Shared, Json(vouch)| admin.vouch(vouch)))
             .route_layer(middleware::from_fn(refuse_query))
             .with_state(self.clone())

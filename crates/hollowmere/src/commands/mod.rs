@@ -2,7 +2,6 @@
 
 pub mod act;
 pub mod amend;
-pub mod consent;
 pub mod dev;
 pub mod doctor;
 pub mod found;
@@ -10,6 +9,7 @@ pub mod holders;
 pub mod init;
 pub mod join;
 pub mod look;
+pub mod move_out;
 pub mod nominate;
 pub mod replay;
 pub mod retire;
@@ -76,8 +76,6 @@ pub enum EngineCommand {
     Holders(crate::node::config::Args),
     /// Check this machine's peers, clock, disks and limits.
     Doctor(crate::node::config::Args),
-    /// Let a witness that has lost its log help to end a halt, at the risk of a fork.
-    Consent(consent::Args),
     /// Tell a witness that waits in a halt that its log is not from a backup.
     Vouch(vouch::Args),
     /// Vote for a new version of the rules.
@@ -86,6 +84,8 @@ pub enum EngineCommand {
     Nominate(nominate::Args),
     /// Wait until this witness's seat has changed hands, and then erase its key.
     Retire(crate::node::config::Args),
+    /// Give up this machine's trust in its log, before the key runs anywhere else.
+    MoveOut(crate::node::config::Args),
     /// Print this build's version.
     Version,
 }
@@ -106,11 +106,11 @@ impl EngineCommand {
             Self::Status(args) => block_on(status::run(args)),
             Self::Holders(args) => block_on(holders::run(args)),
             Self::Doctor(args) => block_on(doctor::run(args)),
-            Self::Consent(args) => block_on(consent::run(args)),
             Self::Vouch(args) => block_on(vouch::run(args)),
             Self::Amend(args) => block_on(amend::run(program, args)),
             Self::Nominate(args) => block_on(nominate::run(args)),
             Self::Retire(args) => block_on(retire::run(args)),
+            Self::MoveOut(args) => move_out::run(args),
             Self::Version => version::run(program),
         }
     }

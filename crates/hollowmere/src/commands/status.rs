@@ -4,7 +4,6 @@ use std::fmt::Write;
 
 use anyhow::Context;
 use hollowmere_protocol::WitnessId;
-use hollowmere_witness::PhaseLabel;
 use hollowmere_witness::{Names, Status, Work};
 
 use crate::{
@@ -60,8 +59,8 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         writeln!(out, "clock    {error}")?;
     }
 
-    let Names { forgetful, unsure, copied } = &status.names;
-    let [forgetful, unsure, copied] = [forgetful, unsure, copied]
+    let Names { forgetful, unsure } = &status.names;
+    let [forgetful, unsure] = [forgetful, unsure]
         .map(|names| Vec::from_iter(names.iter().map(|name| name.escape_debug().to_string())));
     if !forgetful.is_empty() {
         writeln!(out, "halted   lost logs keep these from voting: {}", forgetful.join(", "))?;
@@ -76,27 +75,6 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
     }
     if let Some(advice) = beyond_vouches(report) {
         writeln!(out, "         {advice}")?;
-    }
-    if !copied.is_empty() {
-        writeln!(
-            out,
-            "copied   the log folders of these end too early, or were copied or changed by hand: {}",
-            copied.join(", ")
-        )?;
-        writeln!(
-            out,
-            "         each needs `hollowmere vouch` if it lacks nothing, and else its newer disk,"
-        )?;
-        writeln!(out, "         or `hollowmere consent --newest-tick TICK`")?;
-    }
-    let is_waiting = matches!(status.phase, PhaseLabel::Forgot | PhaseLabel::Unsure);
-    if status.lacks_newest_tick && is_waiting {
-        writeln!(
-            out,
-            "consent  given, to no effect: it needs --newest-tick, and a log that reaches the newest tick"
-        )?;
-    } else if status.has_consent && status.phase == PhaseLabel::Forgot {
-        writeln!(out, "consent  given; it needs everybody's answer")?;
     }
 
     let mut times: Vec<_> = report.stages.iter().filter_map(|stages| stages.saved).collect();

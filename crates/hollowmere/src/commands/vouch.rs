@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use hollowmere_witness::PhaseLabel;
+use hollowmere_witness::{PhaseLabel, Standing};
 
 use crate::{
     admin::{Vouch, explain},
@@ -35,7 +35,7 @@ pub async fn run(Args { not_from_a_backup, config }: Args) -> anyhow::Result<()>
     let (phase, meaning) = explain(&status.phase);
     // One that does not wait itself may be the sure witness that others wait for.
     let is_halted = matches!(status.phase, PhaseLabel::Unsure | PhaseLabel::NoQuorum);
-    let start = status.start.filter(|_| is_halted && !status.is_sure);
+    let start = status.start.filter(|_| is_halted && status.standing == Some(Standing::Unsure));
     let start =
         start.with_context(|| format!("this witness needs no vouch; it is {phase}: {meaning}"))?;
     ensure!(not_from_a_backup, RISK);
@@ -44,7 +44,7 @@ pub async fn run(Args { not_from_a_backup, config }: Args) -> anyhow::Result<()>
     let answer = request.json(&Vouch::sign(&founding, &key, start)).send().await?;
     ensure!(answer.status().is_success(), "the witness refused: {}", answer.text().await?);
     for _ in 0..100 {
-        if super::status::fetch(&url).await?.status.is_sure {
+        if super::status::fetch(&url).await?.status.standing.is_some_and(Standing::is_counted) {
             println!("This witness is now sure of its log, until its machine next reboots.");
             return Ok(());
         }

@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, anyhow, ensure};
 use hollowmere_gateway::Limits;
+use hollowmere_witness::StandingWord;
 use serde::Deserialize;
 
 /// Every key with its default, commented out. `hollowmere init` writes it.
@@ -56,6 +57,9 @@ pub struct Settings {
     /// A folder on a tmpfs, for the mark by which a restart knows that its log is no backup.
     #[arg(long, env = "HOLLOWMERE_MARK_FOLDER", value_name = "FOLDER")]
     pub mark_folder: Option<PathBuf>,
+    /// What you vouch for at every start: none, key-never-moves or never-restored.
+    #[arg(long, env = "HOLLOWMERE_STANDING_WORD", value_name = "WORD")]
+    pub standing_word: Option<StandingWord>,
     /// Where all of history is kept: a folder, or s3://BUCKET/PREFIX.
     #[arg(long, env = "HOLLOWMERE_ARCHIVE", value_name = "FOLDER_OR_URL")]
     pub archive: Option<String>,
@@ -133,6 +137,7 @@ pub struct Config {
     pub log_folder: PathBuf,
     pub state_folder: PathBuf,
     pub mark_folder: PathBuf,
+    pub standing_word: StandingWord,
     pub archive: String,
     pub index_hours: u32,
     pub index_folder: PathBuf,
@@ -236,6 +241,7 @@ impl Config {
             state_folder: path(flags.state_folder, file.state_folder, "data/state"),
             mark_folder: (flags.mark_folder.or(file.mark_folder.map(|folder| home.join(folder))))
                 .unwrap_or_else(super::mark::default_folder),
+            standing_word: flags.standing_word.or(file.standing_word).unwrap_or_default(),
             archive: flags.archive.unwrap_or(archive),
             index_hours: flags.index_hours.or(file.index_hours).unwrap_or(0),
             index_folder: path(flags.index_folder, file.index_folder, "data/index"),

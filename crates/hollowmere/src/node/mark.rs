@@ -7,11 +7,11 @@ use std::{
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{Arc, Once},
-    time::Duration,
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context, ensure};
-use hollowmere_protocol::{Hash, decode, encode, keys::PublicKey};
+use hollowmere_protocol::{Founding, Hash, Tick, decode, encode, keys::PublicKey};
 use hollowmere_witness::{Mark, MarkStore};
 use parking_lot::Mutex;
 use rustix::{
@@ -19,99 +19,151 @@ use rustix::{
     io::Errno,
 };
 
-use super::{last_run::LastRun, stamp};
+use super::seal::Seal;
 
 const TMPFS_MAGIC: u64 = 0x0102_1994;
-/// Marks of other worlds and keys are deleted at this age, so that they do not fill the memory.
-const ABANDONED: Duration = Duration::from_hours(24);
 const BYTES_MAX: u64 = 1 << 20;
-/// No note has this seal.
+/// No seal reads like this.
 const UNSEALED: &str = "none";
 
 pub fn default_folder() -> PathBuf {
     format!("/dev/shm/hollowmere-{}", rustix::process::geteuid().as_raw()).into()
 }
 
-/// What this process wrote last, for [`stamp::keep`] to copy into the log.
-pub type Newest = Arc<Mutex<Option<Vec<u8>>>>;
-
-/// The mark's file, if that is the one that the key last ran with. Any other, and the copies in the
-/// log, can still show that the log is old, but make it no surer than a mark of great age does.
-pub struct Marks {
-    file: Option<MarkFile>,
-    found: Option<(Vec<u8>, Duration)>,
-    /// Whether the file had the present seal at this start, or any if none is noted.
-    was_sealed: bool,
-    newest: Newest,
-    last_run: LastRun,
-    log: PathBuf,
-    first_use: Once,
+/// For a key that has never run, at its founding. No key can have signed before the first tick is due,
+/// so the mark's age counts from then.
+pub fn vouch_for_founding(
+    folder: &Path,
+    key_file: &Path,
+    founding: &Founding,
+    key: PublicKey,
+) -> anyhow::Result<()> {
+    let mut store = SealedMark::open(folder, key_file, founding.id(), key)?;
+    let begins = UNIX_EPOCH + Duration::from_millis(founding.boundary_ms(Tick(1)));
+    store.file.as_mut().context("there is no `mark_folder`")?.postdated =
+        begins.duration_since(SystemTime::now()).unwrap_or_default();
+    Mark::open(Arc::new(store)).vouch_for_founding();
+    Ok(())
 }
 
-impl Marks {
-    pub fn open(file: Option<MarkFile>, last_run: LastRun, log: PathBuf, newest: Newest) -> Self {
-        let (seal, found) = file.as_ref().and_then(MarkFile::read_with_seal).unzip();
-        // A note that was lost with its disk or its container does not speak against the mark.
-        let noted = last_run.seal();
-        let was_sealed =
-            seal.as_ref().is_some_and(|it| *it == noted || noted.is_empty() && it != UNSEALED);
-        let found = if was_sealed {
-            found
-        } else {
-            let marks = stamp::mark_copies(&log).into_iter().rev().chain(found.map(|it| it.0));
-            marks.max_by_key(|mark| Mark::attested_in(mark)).map(|mark| (mark, Duration::MAX))
-        };
-        if let Some(file) = &file {
-            *file.seal.lock() = seal.filter(|_| was_sealed).unwrap_or(UNSEALED.into());
-        }
-        Self { file, found, was_sealed, newest, last_run, log, first_use: Once::new() }
+/// After this, no start on this machine is sure of a log by what the key did here before.
+pub fn move_out(
+    folder: &Path,
+    key_file: &Path,
+    founding: &Founding,
+    key: PublicKey,
+) -> anyhow::Result<()> {
+    // The seal alone decides, and also covers a mark in another folder, such as the service unit's.
+    let seal = Seal::beside(key_file, founding.id(), key);
+    seal.remove().with_context(|| format!("cannot remove {}", seal.path.display()))?;
+    let mark = folder.join(file_name(founding.id(), key));
+    match fs::remove_file(&mark) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed.with_context(|| format!("cannot remove {}", mark.display())),
     }
 }
 
-impl MarkStore for Marks {
+/// The mark's file, with the [`Seal`] that says whether the key last ran with it.
+pub struct SealedMark {
+    file: Option<MarkFile>,
+    found: Option<(Vec<u8>, Duration)>,
+    was_sealed: bool,
+    seal: Seal,
+    first_use: Once,
+}
+
+impl SealedMark {
+    /// Fails if a mark or a seal cannot be read, since that may be all that shows a log to be old.
+    pub fn open(
+        folder: &Path,
+        key_file: &Path,
+        world: Hash,
+        key: PublicKey,
+    ) -> anyhow::Result<Self> {
+        let shown = folder.display();
+        let file = MarkFile::open(folder, world, key).inspect_err(|error| {
+            tracing::warn!("cannot use {shown} as the `mark_folder`, so each start counts as a reboot: {error:#}");
+        });
+        let (file, seal) = (file.ok(), Seal::beside(key_file, world, key));
+        let found = file.as_ref().map(MarkFile::read).transpose();
+        let (sealed_with, found) =
+            found.with_context(|| format!("cannot read the mark in {shown}"))?.flatten().unzip();
+        let present =
+            seal.read().with_context(|| format!("cannot read {}", seal.path.display()))?;
+        let present = present.filter(|present| Some(present) == sealed_with.as_ref());
+        let was_sealed = present.is_some();
+        if let Some((file, present)) = file.as_ref().zip(present) {
+            *file.seal.lock() = present;
+        }
+        Ok(Self { file, found, was_sealed, seal, first_use: Once::new() })
+    }
+
+    fn change_seal(&self) {
+        let path = self.seal.path.display();
+        if let Err(error) = self.seal.remove() {
+            // Another mark would go on vouching for a log that lacks what is about to be signed.
+            tracing::error!(%error, "cannot remove {path}; let this user write to the key's folder");
+            std::process::exit(1);
+        }
+        match (self.seal.create(), &self.file) {
+            (Ok(Some(seal)), Some(file)) => *file.seal.lock() = seal,
+            (Err(error), _) => {
+                tracing::warn!(%error, "cannot create {path}, so each start counts as a reboot")
+            }
+            (Ok(_), _) => {}
+        }
+    }
+}
+
+impl MarkStore for SealedMark {
     fn read(&self) -> Option<(Vec<u8>, Duration)> {
         self.found.clone()
+    }
+
+    fn is_sealed(&self) -> bool {
+        self.was_sealed
     }
 
     fn write(&self, bytes: &[u8]) {
         if let Some(file) = &self.file {
             file.write(bytes);
         }
-        *self.newest.lock() = Some(bytes.into());
     }
 
     /// Not at the start, since a key that only waited on an empty disk has outdated nothing.
     fn handle_use(&self) {
-        self.first_use.call_once(|| {
-            // A seal that stays leaves no moment at which a kill would find the mark without it.
-            let sealed = if self.was_sealed { Ok(()) } else { self.last_run.change_seal() };
-            if let Some(file) = self.file.as_ref().filter(|_| !self.was_sealed) {
-                *file.seal.lock() = self.last_run.seal();
-            }
-            if let Err(error) = self.last_run.count_a_start(&self.log).and(sealed) {
-                tracing::warn!(%error, "cannot note beside the key which log and mark it runs on");
-            }
-        });
+        // A seal that stays leaves no moment at which a kill would find the mark without it.
+        if !self.was_sealed {
+            self.first_use.call_once(|| self.change_seal());
+        }
     }
 }
 
-pub struct MarkFile {
+fn file_name(world: Hash, key: PublicKey) -> String {
+    format!("{world:.32}-{key}.mark")
+}
+
+/// A mark's seal, its contents and its age.
+type Found = (String, (Vec<u8>, Duration));
+
+struct MarkFile {
     path: PathBuf,
     folder: Mutex<File>,
     name: String,
     boot: String,
-    /// Written after the boot's id: see [`LastRun`].
+    /// Written after the boot's id.
     seal: Mutex<String>,
+    /// The age of what is written counts from so much later.
+    postdated: Duration,
 }
 
 impl MarkFile {
-    pub fn open(path: &Path, world: Hash, key: PublicKey) -> anyhow::Result<Self> {
+    fn open(path: &Path, world: Hash, key: PublicKey) -> anyhow::Result<Self> {
         let folder = Mutex::new(open_folder(path)?);
         let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")
             .context("the boot's id cannot be read")?;
-        let name = format!("{world:.32}-{key}.mark");
-        delete_abandoned(path, &name);
-        Ok(Self { path: path.into(), folder, name, boot, seal: Mutex::default() })
+        let (name, seal) = (file_name(world, key), Mutex::new(UNSEALED.into()));
+        Ok(Self { path: path.into(), folder, name, boot, seal, postdated: Duration::ZERO })
     }
 
     fn open_file(&self, name: &str, flags: OFlags) -> io::Result<File> {
@@ -119,19 +171,22 @@ impl MarkFile {
         Ok(rustix::fs::openat(&*self.folder.lock(), name, flags, Mode::RUSR | Mode::WUSR)?.into())
     }
 
-    fn read_with_seal(&self) -> Option<(String, (Vec<u8>, Duration))> {
+    fn read(&self) -> io::Result<Option<Found>> {
         let mut contents = Vec::new();
-        let file = self.open_file(&self.name, OFlags::RDONLY).ok()?;
-        file.take(BYTES_MAX).read_to_end(&mut contents).ok()?;
-        let (boot, written_s, bytes): (String, u64, Vec<u8>) = decode(&contents).ok()?;
-        let age_s = uptime_s().ok()?.checked_sub(written_s)?;
-        Some((boot.strip_prefix(&self.boot)?.into(), (bytes, Duration::from_secs(age_s))))
+        match self.open_file(&self.name, OFlags::RDONLY) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file?.take(BYTES_MAX).read_to_end(&mut contents)?,
+        };
+        let (boot, written_s, bytes): (String, u64, Vec<u8>) =
+            decode(&contents).map_err(io::Error::other)?;
+        let age = Duration::from_secs(uptime_s()?.saturating_sub(written_s));
+        Ok(boot.strip_prefix(&self.boot).map(|seal| (seal.into(), (bytes, age))))
     }
 
     /// By way of a second file, so that a kill leaves one mark or the other.
     fn replace(&self, bytes: &[u8]) -> io::Result<()> {
         let boot = self.boot.clone() + &self.seal.lock();
-        let contents = encode(&(&boot, uptime_s()?, bytes));
+        let contents = encode(&(&boot, uptime_s()? + self.postdated.as_secs(), bytes));
         let new = format!("{}.new", self.name);
         self.open_file(&new, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?
             .write_all(&contents)?;
@@ -144,12 +199,6 @@ impl MarkFile {
         let mut folder = self.folder.lock();
         folder.metadata().is_ok_and(|it| it.nlink() == 0)
             && open_folder(&self.path).map(|new| *folder = new).is_ok()
-    }
-}
-
-impl MarkStore for MarkFile {
-    fn read(&self) -> Option<(Vec<u8>, Duration)> {
-        Some(self.read_with_seal()?.1)
     }
 
     fn write(&self, bytes: &[u8]) {
@@ -188,24 +237,11 @@ fn uptime_s() -> io::Result<u64> {
     text.split('.').next().unwrap_or_default().parse().map_err(io::Error::other)
 }
 
-fn delete_abandoned(folder: &Path, own_name: &str) {
-    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
-        let name = entry.file_name().to_string_lossy().into_owned();
-        let age =
-            entry.metadata().and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok());
-        let is_mark = name.ends_with(".mark") || name.ends_with(".mark.new");
-        if is_mark && name != own_name && age.is_some_and(|age| age > ABANDONED) {
-            let _ = fs::remove_file(entry.path());
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use hollowmere_protocol::Tick;
     use hollowmere_testing::TestCommittee;
-    use std::{os::unix::fs::PermissionsExt, time::SystemTime};
+    use std::os::unix::fs::PermissionsExt;
 
     fn open(folder: &Path, world: u8) -> anyhow::Result<MarkFile> {
         MarkFile::open(folder, Hash([world; 32]), TestCommittee::of(4).keys[0].ed25519().public())
@@ -216,9 +252,12 @@ mod tests {
         let home = tempfile::tempdir_in("/dev/shm").unwrap();
         let folder = home.path().join("marks");
         open(&folder, 1).unwrap().write(b"one");
-        assert_eq!(open(&folder, 1).unwrap().read().unwrap().0, b"one");
-        assert_eq!(open(&folder, 2).unwrap().read(), None);
-        assert_eq!(MarkFile { boot: "another".into(), ..open(&folder, 1).unwrap() }.read(), None);
+        assert_eq!(open(&folder, 1).unwrap().read().unwrap().unwrap().1.0, b"one");
+        assert_eq!(open(&folder, 2).unwrap().read().unwrap(), None);
+        assert_eq!(
+            MarkFile { boot: "another".into(), ..open(&folder, 1).unwrap() }.read().unwrap(),
+            None
+        );
     }
 
     #[test]
@@ -233,66 +272,79 @@ mod tests {
         assert!(open(Path::new("/proc"), 1).is_err_and(|it| it.to_string().contains("tmpfs")));
     }
 
-    #[test]
-    fn only_the_mark_that_the_key_last_ran_with_is_fresh() {
-        let home = tempfile::tempdir_in("/dev/shm").unwrap();
-        let key = home.path().join("witness.key");
-        let last_run = LastRun::beside(&key, Hash([1; 32]), PublicKey([2; 32]));
-        let start = |name: &str| {
-            let file = open(&home.path().join(name), 1).ok();
-            Marks::open(file, last_run.clone(), home.path().into(), Newest::default())
-        };
-        let sign = |name| Mark::open(Arc::new(start(name))).handle_attested(Tick(1));
-        let is_fresh = |name| start(name).read().expect("there is a mark").1 < Duration::MAX;
-        for other in ["second", "no/such/folder"] {
-            sign("first");
-            // A start elsewhere that signs nothing, and one here that is killed before it writes.
-            start(other).write(b"two");
-            start("first").handle_use();
-            assert!(is_fresh("first") && !is_fresh("second"));
-            sign(other);
-            assert!(!is_fresh("first"));
+    /// A key's folder, and a place for its marks.
+    struct Machine([tempfile::TempDir; 2], TestCommittee);
+
+    impl Machine {
+        fn new() -> Self {
+            Self([(); 2].map(|()| tempfile::tempdir_in("/dev/shm").unwrap()), TestCommittee::of(4))
+        }
+
+        fn with<T>(
+            &self,
+            marks: &str,
+            call: impl Fn(&Path, &Path, &Founding, PublicKey) -> T,
+        ) -> T {
+            let (key_file, folder) = (self.0[0].path().join("key"), self.0[1].path().join(marks));
+            call(&folder, &key_file, &self.1.founding, PublicKey([2; 32]))
+        }
+
+        fn start(&self, marks: &str) -> anyhow::Result<SealedMark> {
+            self.with(marks, |folder, file, founding, key| {
+                SealedMark::open(folder, file, founding.id(), key)
+            })
+        }
+
+        fn sign(&self, marks: &str) {
+            Mark::open(Arc::new(self.start(marks).unwrap())).handle_attested(Tick(1));
+        }
+
+        fn is_sealed(&self, marks: &str) -> bool {
+            self.start(marks).unwrap().is_sealed()
         }
     }
 
     #[test]
-    fn a_mark_stays_fresh_if_the_key_comes_back_from_a_backup_without_its_notes() {
-        let [home, marks] = [(); 2].map(|()| tempfile::tempdir_in("/dev/shm").unwrap());
-        let key = home.path().join("witness.key");
-        let last_run = LastRun::beside(&key, Hash([1; 32]), PublicKey([2; 32]));
-        let start = |name: &str| {
-            let file = open(&marks.path().join(name), 1).ok();
-            Marks::open(file, last_run.clone(), home.path().into(), Newest::default())
-        };
-        let sign = |name| Mark::open(Arc::new(start(name))).handle_attested(Tick(1));
-        let is_fresh = |name| start(name).read().expect("there is a mark").1 < Duration::MAX;
-        sign("first");
-        start("second").write(b"two");
-        fs::remove_dir_all(&home).unwrap();
-        fs::create_dir(&home).unwrap();
-        assert!(is_fresh("first") && !is_fresh("second"));
-        sign("first");
-        assert!(is_fresh("first"));
-        sign("second");
-        assert!(!is_fresh("first") && is_fresh("second"));
+    fn only_the_mark_that_the_key_last_ran_with_is_sealed() {
+        let machine = Machine::new();
+        for other in ["second", "no/such/folder"] {
+            machine.sign("first");
+            // A start elsewhere that signs nothing, and one here that is killed before it writes.
+            machine.start(other).unwrap().write(b"two");
+            machine.start("first").unwrap().handle_use();
+            assert!(machine.is_sealed("first") && !machine.is_sealed("second"));
+            machine.sign(other);
+            assert!(!machine.is_sealed("first"));
+        }
     }
 
-    /// Known issue S2.
     #[test]
-    #[should_panic(expected = "the old mark passes for the last")]
-    fn an_earlier_mark_is_not_fresh_although_the_notes_are_lost() {
-        let [home, marks] = [(); 2].map(|()| tempfile::tempdir_in("/dev/shm").unwrap());
-        let key = home.path().join("witness.key");
-        let last_run = LastRun::beside(&key, Hash([1; 32]), PublicKey([2; 32]));
-        let start = |name: &str| {
-            let file = open(&marks.path().join(name), 1).ok();
-            Marks::open(file, last_run.clone(), home.path().into(), Newest::default())
-        };
-        Mark::open(Arc::new(start("first"))).handle_attested(Tick(1));
-        Mark::open(Arc::new(start("second"))).handle_attested(Tick(2));
-        fs::remove_dir_all(&home).unwrap();
-        let (_, age) = start("first").read().expect("there is a mark");
-        assert_eq!(age, Duration::MAX, "the old mark passes for the last");
+    fn no_mark_is_sealed_once_the_seal_is_lost() {
+        let machine = Machine::new();
+        machine.sign("first");
+        machine.sign("second");
+        fs::remove_dir_all(&machine.0[0]).unwrap();
+        assert!(!machine.is_sealed("first"), "the old mark passes for the last");
+        machine.sign("second");
+        assert!(!machine.is_sealed("second"), "no seal could be written");
+    }
+
+    #[test]
+    fn moving_out_unseals_the_mark_whichever_folder_is_named() {
+        let machine = Machine::new();
+        for named in ["first", "other"] {
+            machine.sign("first");
+            machine.with(named, move_out).unwrap();
+            assert!(!machine.is_sealed("first"));
+        }
+    }
+
+    #[test]
+    fn a_mark_that_cannot_be_read_does_not_pass_for_a_reboot() {
+        let machine = Machine::new();
+        let file = machine.start("first").unwrap().file.unwrap();
+        fs::create_dir(file.path.join(&file.name)).unwrap();
+        assert!(machine.start("first").is_err_and(|it| it.to_string().contains("cannot read")));
     }
 
     #[test]
@@ -303,7 +355,7 @@ mod tests {
         mark.write(b"one");
         fs::create_dir(folder.join(format!("{}.new", mark.name))).unwrap();
         mark.write(b"two");
-        assert_eq!(mark.read(), None);
+        assert_eq!(mark.read().unwrap(), None);
     }
 
     #[test]
@@ -314,20 +366,6 @@ mod tests {
         mark.write(b"one");
         fs::remove_dir_all(&folder).unwrap();
         mark.write(b"two");
-        assert_eq!(open(&folder, 1).unwrap().read().expect("there is a mark").0, b"two");
-    }
-
-    #[test]
-    fn a_start_deletes_the_marks_that_others_have_abandoned() {
-        let home = tempfile::tempdir_in("/dev/shm").unwrap();
-        let folder = home.path().join("marks");
-        let marks = [1, 2, 3].map(|world| open(&folder, world).unwrap());
-        marks.iter().for_each(|mark| mark.write(b"one"));
-        for mark in &marks[..2] {
-            let file = mark.open_file(&mark.name, OFlags::WRONLY).unwrap();
-            file.set_modified(SystemTime::now() - 2 * ABANDONED).unwrap();
-        }
-        open(&folder, 1).unwrap();
-        assert_eq!(marks.map(|mark| mark.read().is_some()), [true, false, true]);
+        assert_eq!(open(&folder, 1).unwrap().read().unwrap().expect("there is a mark").1.0, b"two");
     }
 }

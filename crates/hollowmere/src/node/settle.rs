@@ -14,7 +14,6 @@ use std::{
 use super::{
     folder::{files_under, free_bytes, sync_parent},
     padding::HEADER_BYTES,
-    stamp,
 };
 
 /// Takes the place of a file that cannot be written where it lies.
@@ -27,8 +26,6 @@ pub fn after_errors(folder: &Path) -> io::Result<()> {
     rustix::fs::access(folder, rustix::fs::Access::WRITE_OK)?;
     let _ = fs::remove_file(folder.join(COPY));
     let mut files = files_under(folder);
-    // A write would give them the present time, like a restore.
-    files.retain(|file| !stamp::is_stamp(file));
     files.sort();
     for log in files.chunk_by(|a, b| a.parent() == b.parent()) {
         // A log ends at its first error, and may have made its next file by then.
@@ -56,8 +53,7 @@ fn settle(path: &Path, folder: &Path) -> io::Result<()> {
     let copy = folder.join(COPY);
     let copied = File::create(&copy).and_then(|it| write(&it, &bytes));
     let Err(error) = copied.and_then(|()| fs::rename(&copy, path)) else {
-        // A rename long after the last write would look like a restore.
-        return stamp::touch(path).and(sync_parent(path));
+        return sync_parent(path);
     };
     let _ = fs::remove_file(copy);
     // Nor must a full file system that never writes in place, since only a start can make room.

@@ -5,12 +5,12 @@
 //! the cut and the batches that the vote vouches for.
 //!
 //! The journal also knows whether it is *whole*: whether it holds every vote of this key that still
-//! matters. Only the founding and a readmission make it so. Its entries are numbered, and each says
+//! matters. Only the founding and rejoining make it so. Its entries are numbered, and each says
 //! which earlier ones are needed and which were synced, so a start can tell a lost vote from a write
 //! that a power cut tore. What it cannot tell from a power cut is the loss of the log's very end.
 //!
 //! What cannot be read now may read later. So a journal that is lost for that reason is *suspended*:
-//! it writes nothing until a readmission, and a later start judges the same entries afresh.
+//! it writes nothing until the witness rejoins, and a later start judges the same entries afresh.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use commonware_runtime::{

@@ -49,8 +49,16 @@ impl Bench {
         .await;
         let (sent, inbox) = (Arc::new(Sent::default()), Inbox::new(witness_count));
         let tasks = hollowmere_host::Tasks::new(context.child("links"));
-        let (links, reports) =
-            Links::new(&engine, 0, sent.clone(), inbox.clone(), <_>::default(), tasks);
+        let (links, reports) = Links::new(
+            &engine,
+            0,
+            <_>::default(),
+            sent.clone(),
+            inbox.clone(),
+            <_>::default(),
+            tasks,
+        );
+        links.gate().poll(crate::Standing::Sure, <_>::default());
         let signers = committee.keys.iter().take(committee.founding.quorum());
         let schemes =
             signers.map(|key| scheme(committee.founding.committees.newest(), key)).collect();

@@ -173,7 +173,7 @@ fn a_log_outlives_its_instance_until_its_last_tick_is_no_longer_needed() {
         let key = keys[0].clone();
         found_log(&context, &key).await.unwrap();
         let committee = founding.committees.newest().clone();
-        let status = Status { has_read_log: true, remembers: true, ..Status::default() };
+        let status = Status { has_read_log: true, ..Status::default() };
         let (previous, progress) = (watch::Sender::new(status), watch::Sender::default());
         let config = Config {
             founding,
@@ -188,9 +188,10 @@ fn a_log_outlives_its_instance_until_its_last_tick_is_no_longer_needed() {
             threads: 1,
             lost_attestations: false,
             mark: Default::default(),
-            lacks_attestation: false,
-            is_log_copied: false,
-            outlived: Tick(0),
+            is_disk_old: false,
+            standing_word: Default::default(),
+            word: watch::Sender::default().subscribe(),
+            elsewhere: watch::Sender::default().subscribe(),
             progress: progress.subscribe(),
         };
         let _ordering = crate::start(context.child("ordering"), config);

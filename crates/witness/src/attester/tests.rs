@@ -48,7 +48,10 @@ impl Story {
     }
 
     fn signs(&mut self) -> Option<Hash> {
-        self.attester.poll_sign(&BTreeSet::new()).pop().map(|attestation| attestation.state_hash)
+        self.attester
+            .poll_sign(&BTreeSet::new(), |_, _| true)
+            .pop()
+            .map(|attestation| attestation.state_hash)
     }
 
     fn assemble(&mut self) -> Option<Assembled> {
@@ -90,11 +93,9 @@ fn an_even_split_signs_nothing_and_resumes_once_a_fixed_build_runs() {
 }
 
 #[test]
-fn a_hash_signed_before_a_lost_disk_rules_out_any_other() {
+fn a_hash_signed_before_this_start_rules_out_any_other() {
     let mut story = story();
-    let not_its_own = story.attestation(5, story.bad);
-    assert!(story.attester.handle_shown(&[not_its_own]).is_empty());
-    story.attester.handle_shown(&[story.attestation(0, story.bad)]);
+    story.attester.remember(story.attestation(0, story.bad));
     story.execute_final(story.good);
     story.previews(1..64, story.good);
     assert_eq!(story.signs(), None);
@@ -135,7 +136,7 @@ fn a_key_signs_no_tick_beyond_its_committees_last_whatever_is_final() {
         story.attester.handle_final(tick);
         story.previews(1..64, header);
     }
-    let signed = story.attester.poll_sign(&BTreeSet::new());
+    let signed = story.attester.poll_sign(&BTreeSet::new(), |_, _| true);
     assert_eq!(Vec::from_iter(signed.iter().map(|it| it.tick)), [Tick(1)]);
 }
 

@@ -3,22 +3,17 @@
 
 use super::{Driver, Error, attestation_log::AttestationLog, blocking, events::Events, feeds};
 use crate::{
-    Config, Role,
+    Config,
     attester::Attester,
-    epochs::Tenure,
-    message::Message,
-    replica::{ANSWER_INTERVAL, Event, Incident, Signer, SignerEffect, SignerEvent},
+    replica::{Event, Incident, Signer, SignerEffect, SignerEvent},
 };
-use futures::{
-    future::join_all,
-    stream::{self, AbortHandle},
-};
-use hollowmere_host::{Runtime, time, watch};
+use futures::stream::{self, AbortHandle};
+use hollowmere_host::{Runtime, watch};
 use hollowmere_network::{Asker, Channel, Inbox, Outbox, PeerTable, To, envelope::InEpoch};
-use hollowmere_ordering::{self as ordering, Mark, RollCall};
-use hollowmere_protocol::{Committee, Epoch, Tick, decode, keys::WitnessKey};
+use hollowmere_ordering::{self as ordering, Elsewhere, Mark};
+use hollowmere_protocol::{Committee, Epoch, Tick, keys::WitnessKey};
 use std::{collections::BTreeMap, future::pending, sync::Arc};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
 /// So many messages are handled before any other event gets its turn.
 const MESSAGES_AT_ONCE: usize = 64;
@@ -27,6 +22,7 @@ pub struct Signing {
     pub log: AttestationLog,
     key: WitnessKey,
     nonce: u64,
+    elsewhere: watch::Receiver<Elsewhere>,
     outbox: Arc<dyn Outbox>,
     inbox: Inbox,
     asker: Arc<Asker>,
@@ -37,8 +33,6 @@ pub struct Signing {
 struct OpenEpoch {
     outbox: Arc<dyn Outbox>,
     table: PeerTable,
-    /// If it is full, the roll call is repeated.
-    roll_call: mpsc::Sender<RollCall>,
     status: watch::Receiver<ordering::Status>,
     /// Ends its events, and ordering with them.
     events: AbortHandle,
@@ -52,12 +46,13 @@ impl<E: Runtime> Driver<E> {
         outbox: Arc<dyn Outbox>,
         inbox: Inbox,
         asker: Arc<Asker>,
+        elsewhere: watch::Receiver<Elsewhere>,
     ) -> Result<(), Error> {
         let (log, log_writer) = AttestationLog::open(self.context.child("attestations")).await?;
         self.events.add(async { Err(Error::Log(log_writer.await?)) });
         let nonce = self.context.next_u64();
         let epochs = BTreeMap::new();
-        self.signing = Some(Signing { log, key, nonce, outbox, inbox, asker, epochs });
+        self.signing = Some(Signing { log, key, nonce, elsewhere, outbox, inbox, asker, epochs });
         self.follow_chain().await
     }
 
@@ -90,8 +85,8 @@ impl<E: Runtime> Driver<E> {
 
     /// `is_first` if the epoch is open from the start of this run.
     fn start_epoch(&mut self, committee: &Arc<Committee>, table: PeerTable, is_first: bool) {
-        let Config { founding, executor, threads, mark, is_log_copied, .. } = self.config.clone();
-        let Signing { log, key, nonce, outbox, inbox, epochs, .. } =
+        let Config { founding, executor, threads, mark, standing_word, .. } = self.config.clone();
+        let Signing { log, key, nonce, elsewhere, outbox, inbox, epochs, .. } =
             self.signing.as_mut().expect("it is a witness");
         let epoch = committee.epoch();
         if epochs.contains_key(&epoch) {
@@ -120,10 +115,11 @@ impl<E: Runtime> Driver<E> {
             door: self.shared.door.clone(),
             threads: threads.count(),
             lost_attestations: is_first && log.is_known_to_be_lost(),
-            lacks_attestation: lacks_attestation(committee, epochs.is_empty(), &mark, attested),
+            is_disk_old: lacks_attestation(committee, epochs.is_empty(), &mark, attested),
             mark,
-            is_log_copied,
-            outlived: self.outlived,
+            standing_word,
+            word: self.shared.word.subscribe(),
+            elsewhere: elsewhere.clone(),
             progress: self.progress.subscribe(),
         };
         let ordering = ordering::start(self.context.child("ordering"), config);
@@ -143,8 +139,6 @@ impl<E: Runtime> Driver<E> {
         events.add_watch(ordering.agenda, move |agenda| Event::Agenda(epoch, agenda));
         let status = ordering.status;
         events.add_watch(status.clone(), move |status| signer_event(SignerEvent::Ordering(status)));
-        let word = self.shared.word.subscribe();
-        events.add_watch(word, move |word| signer_event(SignerEvent::Word(word)));
         events.add_stream(stream::unfold(inbox, move |inbox| async move {
             inbox.ready(Channel::Attestations).await;
             let waiting = std::iter::from_fn(|| inbox.try_recv(Channel::Attestations));
@@ -152,16 +146,13 @@ impl<E: Runtime> Driver<E> {
             Some((signer_event(SignerEvent::Messages(messages)), inbox))
         }));
         let events = self.events.add_group(events);
-        epochs.insert(
-            epoch,
-            OpenEpoch { outbox, table, roll_call: ordering.roll_call, status, events },
-        );
+        epochs.insert(epoch, OpenEpoch { outbox, table, status, events });
     }
 
     pub(super) fn perform_signing(&mut self, epoch: Epoch, effect: SignerEffect) {
         let Signing { log, epochs, .. } =
             self.signing.as_mut().expect("only `start_signing` gives the replica a signer");
-        let OpenEpoch { outbox, roll_call, .. } = &epochs[&epoch];
+        let OpenEpoch { outbox, .. } = &epochs[&epoch];
         match effect {
             SignerEffect::Broadcast(message) => message.send(&**outbox, To::All),
             SignerEffect::Send(to, message) => message.send(&**outbox, To::One(to)),
@@ -178,7 +169,6 @@ impl<E: Runtime> Driver<E> {
                     Ok(Event::Signer(epoch, SignerEvent::Synced(attestations)))
                 });
             }
-            SignerEffect::Remember(attestations) => log.append(&attestations, || ()),
             SignerEffect::Assemble(assembly) => {
                 let founding = self.config.founding.clone();
                 let sum = blocking(&self.context, move || assembly.run(&founding));
@@ -186,101 +176,21 @@ impl<E: Runtime> Driver<E> {
                     Ok(Event::Signer(epoch, SignerEvent::Assembled(sum.await?)))
                 });
             }
-            SignerEffect::AnswerRollCall { to, nonce, attestations } => {
-                let outbox = outbox.clone();
-                let reply = Box::new(move |votes| {
-                    Message::RollCallAnswer { nonce, votes, attestations }
-                        .send(&*outbox, To::One(to));
-                });
-                let _ = roll_call.try_send(RollCall::Asked { peer: to, reply });
-            }
-            SignerEffect::JudgeVotes(peer, seen) => {
-                let _ = roll_call.try_send(RollCall::Answered { peer, seen });
-            }
         }
     }
 }
 
 /// Whether this epoch's log is old, since the mark names a tick after the newest `attested` on the disk.
 fn lacks_attestation(committee: &Committee, is_oldest: bool, mark: &Mark, attested: Tick) -> bool {
-    // A later epoch follows the oldest, also in ceasing to count as old. But once it has begun, the
+    // A later epoch follows the oldest. But once it has begun, the
     // oldest may have no log left to say so, or may end before it has read that.
     mark.attested() > attested && (is_oldest || mark.attested() >= committee.first_tick())
-}
-
-/// For the time between a disk's failure and the next start. It writes nothing, and never returns.
-///
-/// In a halted world a witness that lost its log waits to hear from everybody, if only that they
-/// vouch for nothing. So one whose disk is full still says what its next start would say first.
-pub async fn stand_by(context: impl Runtime, config: &Config, outlived: Tick) {
-    if let Role::Witness { key, outbox, inbox } = &config.role
-        && let Tenure::Seated(open) = Tenure::of(&key.ed25519().public(), &config.founding, Tick(0))
-    {
-        inbox.sort(open.iter().map(|committee| committee.epoch()));
-        let outlived_in = |epoch| ordering::within_epoch(outlived, epoch, &config.founding);
-        let answer = |committee: &Arc<Committee>| {
-            let epoch = committee.epoch();
-            let outbox = InEpoch(epoch, outbox.clone());
-            Message::empty_report(&config.founding).send(&outbox, To::All);
-            answer_from_disk(
-                context.child("epoch"),
-                committee.clone(),
-                key,
-                (&config.mark, config.is_log_copied, outlived_in(epoch)),
-                outbox,
-                inbox.of_epoch(epoch),
-            )
-        };
-        join_all(open.iter().map(answer)).await;
-    }
-    pending().await
-}
-
-async fn answer_from_disk(
-    mut context: impl Runtime,
-    committee: Arc<Committee>,
-    key: &WitnessKey,
-    (mark, is_log_copied, outlived): (&Mark, bool, Tick),
-    outbox: InEpoch,
-    inbox: Inbox,
-) {
-    let (mut on_disk, mut answered_at) = (None, BTreeMap::new());
-    loop {
-        let (from, message) = inbox.recv(Channel::Attestations).await;
-        let Ok(Message::RollCall { nonce, .. }) = decode(&message) else { continue };
-        let now = time::instant(&context);
-        if answered_at.get(&from).is_some_and(|&at| now < at + ANSWER_INTERVAL) {
-            continue;
-        }
-        answered_at.insert(from, now);
-        if on_disk.is_none() {
-            let seen = ordering::seen_on_disk(
-                &mut context,
-                &committee,
-                key,
-                mark,
-                is_log_copied,
-                outlived,
-            );
-            on_disk = Some(seen.await);
-        }
-        if let Some(Ok(Some(votes))) = &on_disk {
-            let (votes, attestations) = (votes.clone(), Vec::new());
-            Message::RollCallAnswer { nonce, votes, attestations }.send(&outbox, To::One(from));
-        }
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use bytes::Bytes;
-    use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
-    use hollowmere_network::Deliver;
-    use hollowmere_protocol::encode;
     use hollowmere_testing::TestCommittee;
-    use parking_lot::Mutex;
-    use std::time::Duration;
 
     #[test]
     fn the_epoch_of_a_forgotten_attestation_is_told_of_it_although_an_earlier_one_is_open() {
@@ -296,39 +206,5 @@ mod tests {
         };
         assert_eq!([told(310, 310), told(299, 298)], [[false, false], [true, false]]);
         assert_eq!(told(310, 309), [true, true]);
-    }
-
-    #[derive(Default)]
-    struct Sent(Mutex<Vec<To>>);
-
-    impl Outbox for Sent {
-        fn send(&self, to: To, _: Channel, _: Bytes) {
-            self.0.lock().push(to);
-        }
-    }
-
-    #[test]
-    fn a_witness_whose_disk_is_full_gives_a_flood_of_roll_calls_ten_answers_a_second() {
-        deterministic::Runner::default().start(|context| async move {
-            let TestCommittee { founding, keys } = TestCommittee::of(4);
-            let (sent, inbox, mark) = (Arc::new(Sent::default()), Inbox::new(4), Mark::default());
-            let (committee, outbox) =
-                (founding.committees.newest().clone(), InEpoch(Epoch(0), sent.clone()));
-            let (child, disk) = (context.child("epoch"), (&mark, false, Tick(0)));
-            let call = Message::RollCall { nonce: 1, needs_consent: false, needs_vouch: false };
-            let flood = async {
-                for from in [1; 100].into_iter().chain([2]) {
-                    inbox.deliver(from, Channel::Attestations, encode(&call).into());
-                    context.sleep(Duration::from_millis(5)).await;
-                }
-            };
-            commonware_macros::select! {
-                () = answer_from_disk(child, committee, &keys[0], disk, outbox, inbox.clone()) => {},
-                () = flood => {},
-            }
-            let count = |peer| sent.0.lock().iter().filter(|&&to| to == To::One(peer)).count();
-            assert!((4..=7).contains(&count(1)), "{} answers in half a second", count(1));
-            assert_eq!(count(2), 1);
-        });
     }
 }

@@ -66,11 +66,9 @@ impl Phase {
         certified_tip: Tick,
         now: Now,
     ) -> PhaseLabel {
-        let standing =
-            ordering.map(|it| if it.has_twin { Standing::Twin } else { it.told_standing() });
         let (execution, is_serving) = match self {
             Self::Stopped(reason) => return PhaseLabel::Stopped(reason.clone()),
-            _ if standing == Some(Standing::Twin) => return PhaseLabel::Twin,
+            _ if ordering.is_some_and(|it| it.has_twin) => return PhaseLabel::Twin,
             Self::Opening => return PhaseLabel::Opening,
             Self::Downloading { diverged: None } => return PhaseLabel::Downloading,
             Self::Downloading { diverged: Some(_) } => return PhaseLabel::Diverged,
@@ -79,17 +77,20 @@ impl Phase {
             }
         };
         let is_halted = execution.is_overdue(HALT, now);
-        match standing {
+        let is_waiting = is_halted || execution.base_tick() == Tick(0);
+        match ordering.map(|it| (it.standing, it.is_voting)) {
             _ if execution.has_diverged() => PhaseLabel::Diverged,
             // An epoch that has not begun looks halted to its ordering, while the world moves on.
-            Some(Standing::Forgot) if is_halted || execution.base_tick() == Tick(0) => {
+            Some((Standing::Lost, _)) if is_waiting && ordering.is_some_and(|it| it.is_halted) => {
                 PhaseLabel::Forgot
             }
-            Some(Standing::Unsure) if is_halted => PhaseLabel::Unsure,
+            Some((Standing::Unsure, true)) if is_waiting && !execution.is_disputed() => {
+                PhaseLabel::Unsure
+            }
             _ if !is_serving && certified_tip > execution.base_tick() => PhaseLabel::CatchingUp,
             _ if is_halted && execution.is_disputed() => PhaseLabel::SplitVote,
             _ if is_halted => PhaseLabel::NoQuorum,
-            Some(Standing::Voting) => PhaseLabel::Signing,
+            Some((_, true)) => PhaseLabel::Signing,
             Some(_) => PhaseLabel::Joining,
             None if is_serving => PhaseLabel::Following,
             None => PhaseLabel::CatchingUp,

@@ -4,7 +4,7 @@ use super::phase::Readiness;
 use crate::{PeerStatus, message::Report};
 use hollowmere_host::time::Instant;
 use hollowmere_network::{Offence, PeerTable};
-use hollowmere_ordering::WitnessSet;
+use hollowmere_ordering::Standing;
 use hollowmere_protocol::{Certificate, Certified, Conflict, Founding, Tick, WitnessId};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -13,6 +13,8 @@ use std::{collections::BTreeMap, sync::Arc};
 struct Reported {
     saved: Tick,
     is_reliable: bool,
+    standing: Option<Standing>,
+    nonce: u64,
     previewed: Tick,
     attested: Tick,
 }
@@ -37,6 +39,7 @@ impl PeerReports {
         let last = self.reports.entry(from).or_default();
         last.saved = report.saved.header.tick;
         last.is_reliable = report.is_reliable;
+        (last.standing, last.nonce) = (Some(report.standing), report.nonce);
         last.previewed = report.previews.last().map_or(last.previewed, |it| it.tick);
         last.attested = report.attestations.last().map_or(last.attested, |it| it.tick);
     }
@@ -76,10 +79,10 @@ impl PeerReports {
 
     /// What the reports allow, since they say how far the world is. Serving needs reliable ones, for
     /// players must never be shown an older tick than anybody was before.
-    pub fn allowed(&self, certified_tip: Tick, is_log_whole: bool) -> Readiness {
+    pub fn allowed(&self, certified_tip: Tick, is_counted: bool) -> Readiness {
         let reports = self.reports.values();
-        // A witness with a lost log is not one of the quorum for serving: the rest may be stale or lie.
-        if self.suffice(reports.clone().filter(|it| it.is_reliable), is_log_whole, certified_tip) {
+        // A lost or unsure witness is not one of the quorum for serving: the rest may be stale or lie.
+        if self.suffice(reports.clone().filter(|it| it.is_reliable), is_counted, certified_tip) {
             Readiness::Serving
         } else if self.suffice(reports, true, certified_tip) {
             Readiness::Voting
@@ -88,15 +91,15 @@ impl PeerReports {
         }
     }
 
-    /// Whether they allow a vote by a consent that does `without` some. All the rest must have reported.
-    pub fn suffice_without(&self, without: WitnessSet) -> bool {
-        let heard = WitnessSet::from_iter(self.reports.keys().copied()) | without;
-        let count = self.reports.values().filter(|it| it.saved > Tick(0)).count();
-        heard.count() + 1 == self.founding.witness_ids().len() && count > self.founding.faults_max()
-    }
-
-    pub fn are_from_everybody(&self) -> bool {
-        self.reports.len() + 1 == self.founding.witness_ids().len()
+    /// The peers that are connected and say that they have this standing, with their nonces.
+    pub fn with_standing(
+        &self,
+        standing: Standing,
+        now: Instant,
+    ) -> impl Iterator<Item = (WitnessId, u64)> {
+        let said = self.reports.iter().filter(move |(_, it)| it.standing == Some(standing));
+        said.map(|(&peer, it)| (peer, it.nonce))
+            .filter(move |&(peer, _)| self.table.is_live(peer, now))
     }
 
     /// A peer whose disk is empty or old reports tick 0. Such a report counts only at the founding,
@@ -115,9 +118,9 @@ impl PeerReports {
 
     pub fn statuses(&self, now: Instant) -> Vec<PeerStatus> {
         let status = |peer| {
-            let Reported { previewed, attested, .. } =
+            let Reported { standing, previewed, attested, .. } =
                 self.reports.get(&peer).copied().unwrap_or_default();
-            PeerStatus { connected: self.table.is_live(peer, now), previewed, attested }
+            PeerStatus { connected: self.table.is_live(peer, now), standing, previewed, attested }
         };
         self.founding.witness_ids().map(status).collect()
     }
@@ -130,11 +133,11 @@ mod tests {
 
     #[test]
     fn a_lost_log_does_not_serve_on_the_word_of_one_cheat_and_one_stale_witness() {
-        let serves = |is_log_whole, peer_count| {
+        let serves = |is_counted, peer_count| {
             let mut peers = PeerReports::new(TestCommittee::of(4).founding, PeerTable::default());
             let report = Reported { saved: Tick(5), is_reliable: true, ..Reported::default() };
             peers.reports.extend((1..=peer_count).map(|peer| (peer, report)));
-            peers.allowed(Tick(5), is_log_whole) == Readiness::Serving
+            peers.allowed(Tick(5), is_counted) == Readiness::Serving
         };
         assert_eq!([serves(true, 2), serves(false, 2), serves(false, 3)], [true, false, true]);
     }

@@ -1,0 +1,46 @@
+//! The seal: an empty file beside the key, whose times name the one mark that the key last ran with.
+//!
+//! A mark that was left alone while the key ran with another shows no sign of that itself. So a key
+//! that takes up another mark first changes the seal. An empty file can be made on a full disk, has
+//! no contents to damage, and has other times once it has been copied or restored.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use hollowmere_protocol::{Hash, keys::PublicKey};
+
+pub struct Seal {
+    pub path: PathBuf,
+}
+
+impl Seal {
+    pub fn beside(key_file: &Path, world: Hash, key: PublicKey) -> Self {
+        Self { path: key_file.with_file_name(format!(".last-run-{world:.8}-{key:.8}.seal")) }
+    }
+
+    pub fn read(&self) -> io::Result<Option<String>> {
+        if !self.path.try_exists()? {
+            return Ok(None);
+        }
+        let about = fs::metadata(&self.path)?;
+        let ns = |seconds: i64, rest: i64| i128::from(seconds) * 1_000_000_000 + i128::from(rest);
+        let times = (ns(about.ctime(), about.ctime_nsec()), ns(about.mtime(), about.mtime_nsec()));
+        Ok(Some(format!("{times:?}")))
+    }
+
+    /// From then on no mark is sealed. This needs no sync, since no mark outlives a loss of power.
+    pub fn remove(&self) -> io::Result<()> {
+        if self.path.try_exists()? { fs::remove_file(&self.path) } else { Ok(()) }
+    }
+
+    pub fn create(&self) -> io::Result<Option<String>> {
+        let date = UNIX_EPOCH + Duration::from_secs(rand::random_range(1 << 29..1 << 30));
+        File::create_new(&self.path)?.set_modified(date)?;
+        self.read()
+    }
+}
