@@ -1,0 +1,228 @@
+//! The I/O of a [reopening](crate::reopening): its record in the log folder, the peers' notices, and
+//! the change from one generation's log to the next.
+
+use super::{Driver, Error, Shared, attestation_log::AttestationLog, blocking};
+use crate::{
+    Config, Role, Status,
+    reopening::{Ceremony, Change, Record},
+    replica::POLL_INTERVAL,
+};
+use bytes::Bytes;
+use hollowmere_host::{
+    Runtime,
+    files::{Folder, Partition},
+    time::{self, Instant},
+    watch,
+};
+use hollowmere_network::{Peers, Topic};
+use hollowmere_ordering::{self as ordering, Mark};
+use hollowmere_protocol::{Certified, Tick, decode, encode};
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+
+/// Longer than a tick.
+const ASK_INTERVAL: Duration = Duration::from_secs(1);
+const ASK_PATIENCE: Duration = Duration::from_secs(4);
+/// So many peers are asked in turn while ordering stands still, unless a reopening is under way.
+const ASKED_AT_ONCE: usize = 3;
+
+/// What holds for one run of the driver.
+#[derive(Default)]
+pub struct Reopened {
+    pub record: Record,
+    /// The ticks that may be passed without their records, oldest first.
+    pub holes: Vec<Tick>,
+    poll_at: Instant,
+}
+
+impl Reopened {
+    /// No state or attestation up to this tick shows the running generation's log to be old.
+    pub fn base(&self) -> Tick {
+        self.record.running().map_or(Tick(0), |statement| statement.base)
+    }
+
+    pub fn last_hole(&self) -> Tick {
+        self.holes.last().copied().unwrap_or_default()
+    }
+}
+
+/// Each version of the record is a new file, numbered from 1. The mark has the newest number.
+fn records(context: &impl Runtime) -> impl Folder {
+    Partition { storage: context.child("reopening"), name: "reopening".into() }
+}
+
+/// Also returns whether a later record was written. Earlier files are removed before a write counts as
+/// done, so a bad file after a good one was torn, and nothing has relied on it.
+async fn read(folder: &impl Folder, mark: &Mark) -> Result<(Record, bool), commonware_runtime::Error> {
+    let marked: u64 = decode(&mark.reopening()).unwrap_or(0);
+    let mut is_damaged = false;
+    for number in folder.list().await?.into_iter().rev() {
+        let (file, length) = folder.open(number).await?;
+        let bytes = if length == 0 { Bytes::new() } else { file.read(0, length as usize).await? };
+        if let Some(record) = Record::from_bytes(&bytes) {
+            return Ok((record, marked > number));
+        }
+        // A full disk leaves an empty first file.
+        is_damaged |= length > 0 || number > 1;
+    }
+    Ok((Record::default(), is_damaged || marked > 0))
+}
+
+async fn write(
+    folder: &impl Folder,
+    mark: &Mark,
+    record: &Record,
+) -> Result<(), commonware_runtime::Error> {
+    let earlier = folder.list().await?;
+    let marked: u64 = decode(&mark.reopening()).unwrap_or(0);
+    let number = earlier.last().map_or(marked, |&last| last.max(marked)) + 1;
+    let written = async { folder.open(number).await?.0.write_and_sync(0, record.to_bytes()).await };
+    if let Err(error) = written.await {
+        let _ = folder.remove(number).await;
+        return Err(error);
+    }
+    mark.set_reopening(encode(&number));
+    for number in earlier {
+        folder.remove(number).await?;
+    }
+    Ok(())
+}
+
+async fn sync(context: &impl Runtime, mark: &Mark, ceremony: &Mutex<Ceremony>) -> Result<(), Error> {
+    let Some(record) = ceremony.lock().unsynced() else { return Ok(()) };
+    write(&records(context), mark, &record).await.map_err(Error::Record)?;
+    ceremony.lock().handle_synced(record);
+    Ok(())
+}
+
+/// Before ordering starts: reads the record, and changes the generation if that is due.
+pub async fn prepare(
+    context: &impl Runtime,
+    Config { role, mark, .. }: &Config,
+    shared: &Shared,
+) -> Result<Reopened, Error> {
+    let (Role::Witness { key, .. }, Some(ceremony)) = (role, &shared.ceremony) else {
+        return Ok(Reopened::default());
+    };
+    if !ceremony.lock().has_read_disk() {
+        let (record, is_old) = read(&records(context), mark).await.map_err(Error::Record)?;
+        ceremony.lock().handle_read(record, is_old);
+    }
+    let change = ceremony.lock().change();
+    if let Some(change) = change {
+        let Change { reopening, is_member } = &change;
+        let (epoch, generation) = (reopening.statement.epoch, reopening.statement.generation());
+        tracing::warn!(hash = %generation.id, base = generation.base.0, is_member, "the world is reopened");
+        // After a crash between these steps the witness is still stopped, or else it is lost.
+        if *is_member {
+            ordering::begin_generation(context, epoch, generation, key).await?;
+        }
+        ceremony.lock().handle_changed(change);
+    }
+    sync(context, mark, ceremony).await?;
+
+    // Only now may the witness forget what it signed in the old generation.
+    let changed = ceremony.lock().changed().cloned();
+    if let Some(Change { reopening, is_member }) = changed {
+        let statement = reopening.statement;
+        if is_member {
+            AttestationLog::delete(context).await?;
+            mark.handle_attested(statement.base);
+            mark.enter(statement.epoch);
+        } else {
+            mark.forget(statement.epoch);
+        }
+        ceremony.lock().handle_forgotten();
+    }
+
+    let (record, holes, stop) = {
+        let ceremony = ceremony.lock();
+        (ceremony.record().clone(), ceremony.holes().to_vec(), ceremony.stop_number())
+    };
+    shared.word.send_modify(|word| word.stop = stop);
+    for (epoch, generation) in record.ended_logs() {
+        ordering::delete_generation(context, epoch, generation).await?;
+    }
+    Ok(Reopened { record, holes, poll_at: Instant::default() })
+}
+
+/// Asks peers for their notices while ordering stands still, as it does in a generation that has ended.
+pub async fn listen(
+    context: impl Runtime,
+    ceremony: Arc<Mutex<Ceremony>>,
+    peers: Peers,
+    status: watch::Receiver<Status>,
+) {
+    let mut turns = peers.ids().iter().copied().cycle();
+    loop {
+        let ordered = status.borrow().ordered;
+        context.sleep(ASK_INTERVAL).await;
+        let stands_still = status.borrow().ordered == ordered;
+        let count = match (ceremony.lock().is_under_way(), stands_still) {
+            (true, _) => usize::MAX,
+            (false, true) => ASKED_AT_ONCE,
+            (false, false) => 0,
+        };
+        for peer in turns.by_ref().take(count.min(peers.ids().len())) {
+            let answer = peers.ask(peer, Topic::Reopening, Bytes::new());
+            let ceremony = ceremony.clone();
+            context.child("notice").spawn(move |context| async move {
+                if let Ok(Some(notice)) = context.timeout(ASK_PATIENCE, answer).await {
+                    let now = time::instant(&context);
+                    let read = move || ceremony.lock().handle_notice(peer, &notice, now);
+                    let _ = blocking(&context, read).await;
+                }
+            });
+        }
+    }
+}
+
+impl<E: Runtime> Driver<E> {
+    /// Gives the ceremony its facts, and does what it asks. Ends the run if the generation or the holes change.
+    pub(super) async fn follow_reopening(&mut self) -> Result<(), Error> {
+        let now = time::now(&self.context);
+        let (Some(ceremony), Some(signing)) = (self.shared.ceremony.clone(), &self.signing) else {
+            return Ok(());
+        };
+        if now.instant < self.reopened.poll_at {
+            return Ok(());
+        }
+        self.reopened.poll_at = now.instant + POLL_INTERVAL;
+
+        let mut facts = self.replica.facts();
+        facts.due = self.config.founding.tick_at_ms(now.wall.0);
+        facts.state = facts.state.into_iter().chain(self.kept.clone()).max_by_key(Certified::tick);
+        facts.attested = signing.log.attestations().map(|it| (it.tick, it.state_hash)).collect();
+        facts.marked = self.config.mark.attested();
+        if facts.stopped.is_some() {
+            let is_held = |&tick: &Tick| self.history.held_through(tick - 1) >= tick;
+            facts.held = facts.recent_ticks().filter(is_held).collect();
+        }
+        let (stop, certified, assemblies, must_end) = {
+            let mut ceremony = ceremony.lock();
+            ceremony.poll(facts, now.instant);
+            let must_end = ceremony.change().is_some() || ceremony.holes() != self.reopened.holes;
+            (ceremony.stop_number(), ceremony.certified().clone(), ceremony.assemblies(), must_end)
+        };
+        self.shared.word.send_if_modified(|word| std::mem::replace(&mut word.stop, stop) != stop);
+        sync(&self.context, &self.config.mark, &ceremony).await?;
+        if must_end {
+            return Err(Error::Reopened);
+        }
+
+        self.replica.handle_certified(certified);
+        for assembly in assemblies {
+            let founding = self.config.founding.clone();
+            let assembled = blocking(&self.context, move || assembly.run(&founding)).await?;
+            let Some(certified) = assembled.certified else { break };
+            self.replica.handle_certified(certified);
+        }
+        Ok(())
+    }
+
+    /// The last of the ticks after `tick` that history holds without a gap, or that operators have given up.
+    pub(super) fn held_through(history: &hollowmere_history::History, holes: &[Tick], tick: Tick) -> Tick {
+        let pass = |held: Tick, &hole| if held.next() == hole { history.held_through(hole) } else { held };
+        holes.iter().fold(history.held_through(tick), pass)
+    }
+}

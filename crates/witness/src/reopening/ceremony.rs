@@ -1,0 +1,527 @@
+//! One witness's part in a reopening: stop, approve, sign, attest up to the base, enter.
+//!
+//! Disk first: a stop or a signature is shown to peers only once the [`Record`] of it is synced, and
+//! ordering has confirmed the stop.
+
+use super::{
+    Command, Draft, Facts, Record, Refusal, Step, Veto, View,
+    notice::{self, Notice, Stop},
+    statement::{Accepted, Member, Reopening, Statement},
+};
+use crate::attester::Assembly;
+use hollowmere_host::time::Instant;
+use hollowmere_ordering::Standing;
+use hollowmere_protocol::{
+    Attestation, Certified, Committee, Domain, Founding, Hash, Header, Tick, WitnessId, decode,
+    encode,
+    keys::{Signature, WitnessKey},
+};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+/// A peer that has been silent for so long is in no new draft.
+const NOTICE_LIFE: Duration = Duration::from_secs(10);
+/// Rounds start from the tick that is due, so that they rise even if every disk has forgotten the last.
+/// This bound on how far they run ahead keeps a cheat from using up the numbers.
+const ROUNDS_AHEAD_MAX: u64 = 1_000_000;
+
+/// Lasts as long as the process.
+pub struct Ceremony {
+    founding: Arc<Founding>,
+    key: WitnessKey,
+    /// Random. Nonces follow from it.
+    secret: Hash,
+    command_count: u64,
+    record: Record,
+    /// `None` until the disk has been read.
+    synced: Option<Record>,
+    facts: Facts,
+    certified: Certified,
+    newest: Option<Reopening>,
+    notices: BTreeMap<WitnessId, (Instant, Notice)>,
+    without: Vec<WitnessId>,
+    /// Rises with each stop and each signature, so that only a later nonce lets ordering rejoin.
+    stop_number: u64,
+    round: Option<Round>,
+}
+
+#[derive(Default)]
+struct Round {
+    nonce: Hash,
+    waives: bool,
+    may_cancel: bool,
+    /// The last stop that ordering has confirmed in this round.
+    confirmed: Option<u64>,
+    approved: Option<Statement>,
+    signature: Option<Signature>,
+    /// Of the approved statement, and checked.
+    signatures: BTreeMap<WitnessId, Signature>,
+    /// Made once every member has signed.
+    attestations: Option<Vec<Attestation>>,
+}
+
+/// The witness must move to this reopening's generation.
+#[derive(Clone)]
+pub struct Change {
+    pub reopening: Reopening,
+    /// A member begins a whole log, and is sure. Anybody else is lost until it rejoins.
+    pub is_member: bool,
+}
+
+impl Round {
+    fn complete(&self) -> Option<Reopening> {
+        let statement = self.approved.clone().filter(|_| self.signature.is_some())?;
+        let signatures = statement.members.iter().map(|it| self.signatures.get(&it.seat).copied());
+        Some(Reopening { signatures: signatures.collect::<Option<_>>()?, statement })
+    }
+}
+
+impl Ceremony {
+    pub fn new(founding: Arc<Founding>, key: WitnessKey, secret: Hash) -> Self {
+        Self {
+            certified: Certified::of_founding(&founding),
+            founding,
+            key,
+            secret,
+            command_count: 0,
+            record: Record::default(),
+            synced: None,
+            facts: Facts::default(),
+            newest: None,
+            notices: BTreeMap::new(),
+            without: Vec::new(),
+            stop_number: 0,
+            round: None,
+        }
+    }
+
+    pub fn has_read_disk(&self) -> bool {
+        self.synced.is_some()
+    }
+
+    /// `is_old` if a later record than this one was written.
+    pub fn handle_read(&mut self, record: Record, is_old: bool) {
+        self.synced = Some(record.clone());
+        self.newest = record.reopenings.last().cloned();
+        self.record = Record { is_old: record.is_old || is_old, ..record };
+        if self.record.is_stopped {
+            self.stop(false);
+        }
+    }
+
+    pub fn record(&self) -> &Record {
+        &self.record
+    }
+
+    /// The caller syncs this, and then calls [`Self::handle_synced`].
+    pub fn unsynced(&self) -> Option<Record> {
+        (self.synced.as_ref() != Some(&self.record)).then(|| self.record.clone())
+    }
+
+    pub fn handle_synced(&mut self, record: Record) {
+        self.synced = Some(record);
+    }
+
+    /// The stop that ordering must obey.
+    pub fn stop_number(&self) -> Option<u64> {
+        self.round.as_ref().map(|_| self.stop_number)
+    }
+
+    /// The ticks that may be passed without their records, oldest first.
+    pub fn holes(&self) -> &[Tick] {
+        let approved = self.round.as_ref().and_then(|round| round.approved.as_ref());
+        approved.or(self.record.running()).map_or(&[], |statement| &statement.holes)
+    }
+
+    /// The newest certificate that anybody has shown.
+    pub fn certified(&self) -> &Certified {
+        &self.certified
+    }
+
+    /// Whether a reopening is under way, so that every peer's notice is wanted.
+    pub fn is_under_way(&self) -> bool {
+        self.round.is_some()
+            || self.notices.values().any(|(_, notice)| notice.stop.is_some())
+            || self.unproven().is_some()
+    }
+
+    /// The running generation, until it has certified a tick of its own.
+    fn unproven(&self) -> Option<&Statement> {
+        self.record.running().filter(|statement| self.facts.certified <= statement.base)
+    }
+
+    /// The committee of the first uncertified tick.
+    fn committee(&self) -> &Arc<Committee> {
+        self.founding.committees.at(self.certified.tick().next())
+    }
+
+    fn seat(&self) -> Option<WitnessId> {
+        self.founding.committees.seat_of(&self.key.ed25519().public())
+    }
+
+    fn draw(&self, purpose: &str) -> Hash {
+        let seed = (self.secret, purpose, self.command_count);
+        Domain::named("hollowmere/reopening/nonce").hash_encoded(&seed)
+    }
+
+    pub fn handle_command(&mut self, command: Command) -> Result<(), Refusal> {
+        self.command_count += 1;
+        self.synced.as_ref().ok_or(Refusal::Opening)?;
+        self.seat().ok_or(Refusal::NoSeat)?;
+        match command {
+            Command::Stop { waive } => self.stop(waive),
+            Command::Without(seats) => self.without = seats,
+            Command::Show(certificate) => self.learn(certificate.verify(&self.founding)?),
+            Command::Approve { hash, accepted } => self.approve(hash, accepted)?,
+            Command::Cancel if self.round.as_ref().ok_or(Refusal::NotStopped)?.may_cancel => {
+                self.end_stop();
+            }
+            Command::Cancel => return Err(Refusal::MayHaveSigned),
+        }
+        Ok(())
+    }
+
+    fn stop(&mut self, waives: bool) {
+        let may_cancel = self.round.as_ref().map_or(!self.record.is_stopped, |it| it.may_cancel);
+        let nonce = self.draw("stop");
+        self.round = Some(Round { nonce, waives, may_cancel, ..Round::default() });
+        self.stop_number += 1;
+        self.record.is_stopped = true;
+    }
+
+    fn end_stop(&mut self) {
+        self.round = None;
+        self.without.clear();
+        self.record.is_stopped = false;
+    }
+
+    fn approve(&mut self, hash: Hash, accepted: Accepted) -> Result<(), Refusal> {
+        let round = self.round.as_ref().ok_or(Refusal::NotStopped)?;
+        if round.approved.as_ref().is_some_and(|approved| approved.hash() == hash) {
+            return Ok(());
+        }
+        if round.signature.is_some() {
+            return Err(Refusal::SignedAnother);
+        }
+        let of_peers = self.peer_stops().filter_map(|(_, stop)| stop.approved.clone());
+        let statement = self.draft().into_iter().chain(of_peers).find(|it| it.hash() == hash);
+        let statement = statement.ok_or(Refusal::UnknownDraft)?;
+        let committee = statement.committee(&self.founding).ok_or(Refusal::UnknownDraft)?;
+        let risks = statement.risks(committee);
+        if !accepted.covers(risks) {
+            return Err(Refusal::Risks(risks));
+        }
+        let round = self.round.as_mut().expect("it was checked above");
+        (round.approved, round.signatures) = (Some(statement), BTreeMap::new());
+        Ok(())
+    }
+
+    pub fn learn(&mut self, certified: Certified) {
+        self.facts.certified = self.facts.certified.max(certified.tick());
+        if certified.tick() > self.certified.tick() {
+            self.certified = certified;
+        }
+    }
+
+    /// A peer's answer costs at most one certificate's check, and one reopening's.
+    pub fn handle_notice(&mut self, from: WitnessId, bytes: &[u8], now: Instant) {
+        let bytes = Some(bytes).filter(|bytes| bytes.len() <= Notice::BYTES_MAX);
+        let Some(Ok(mut notice)) = bytes.map(decode::<Notice>) else { return };
+        if notice.certificate.header.tick > self.certified.tick()
+            && let Ok(certified) = notice.certificate.clone().verify(&self.founding)
+        {
+            self.learn(certified);
+        }
+        if let Some(reopening) = notice.reopening.take() {
+            self.handle_reopening(reopening);
+        }
+        if let Some(Round { approved: Some(statement), signatures, .. }) = &mut self.round
+            && let Some(signature) = notice.stop.as_ref().and_then(|stop| stop.signature)
+            && !signatures.contains_key(&from)
+            && let Some(committee) = statement.committee(&self.founding)
+            && statement.is_signed_by(committee, from, &signature)
+        {
+            signatures.insert(from, signature);
+        }
+        self.notices.insert(from, (now, notice));
+    }
+
+    fn handle_reopening(&mut self, reopening: Reopening) {
+        let statement = &reopening.statement;
+        let is_newer = self.newest.as_ref().is_none_or(|it| statement.rank() > it.statement.rank());
+        let awaits = |round: &&mut Round| {
+            round.approved.as_ref() == Some(statement) && round.attestations.is_none()
+        };
+        let round = self.round.as_mut().filter(awaits);
+        if !is_newer && round.is_none() || !reopening.is_valid(&self.founding) {
+            return;
+        }
+        if let Some(round) = round {
+            let seats = statement.members.iter().map(|member| member.seat);
+            round.signatures = seats.zip(reopening.signatures.iter().copied()).collect();
+        }
+        if is_newer {
+            self.newest = Some(reopening);
+        }
+    }
+
+    /// Does all that the notices and these facts allow.
+    pub fn poll(&mut self, facts: Facts, now: Instant) {
+        self.facts = Facts { certified: facts.certified.max(self.facts.certified), ..facts };
+        if let Some(state) = self.facts.state.clone() {
+            self.learn(state);
+        }
+        self.notices.retain(|_, (heard_at, _)| now - *heard_at < NOTICE_LIFE);
+        self.record.is_old &= !self.facts.has_rejoined;
+        let Some(round) = &mut self.round else { return };
+        if self.facts.stopped == Some(self.stop_number) {
+            round.confirmed = self.facts.stopped;
+            self.poll_sign();
+            self.poll_attest();
+        } else if self.facts.has_rejoined && round.confirmed == Some(self.stop_number) {
+            tracing::info!("the world has moved without a reopening, so this witness goes on");
+            self.end_stop();
+        }
+    }
+
+    fn poll_sign(&mut self) {
+        let Some(round @ Round { approved: Some(statement), signature: None, .. }) = &self.round
+        else {
+            return;
+        };
+        if self.check(round, statement).is_ok() {
+            tracing::warn!(hash = %statement.hash(), base = statement.base.0, "signing a reopening");
+            self.record.round = statement.round;
+            self.record.base = Some((statement.base, statement.base_hash));
+            self.stop_number += 1;
+            let signature = statement.sign(&self.key);
+            let round = self.round.as_mut().expect("it was matched above");
+            (round.signature, round.may_cancel) = (Some(signature), false);
+        }
+    }
+
+    fn poll_attest(&mut self) {
+        let (Some(signature), Some(seat)) = (self.signature(), self.seat()) else { return };
+        let Some(round) = self.round.as_mut().filter(|it| it.attestations.is_none()) else {
+            return;
+        };
+        round.signatures.insert(seat, signature);
+        let Some(reopening) = round.complete() else { return };
+        let Statement { base, base_hash, .. } = reopening.statement;
+        let headers = self.facts.executed.iter().filter(|header| header.tick <= base);
+        // Each hash covers the one before it, so all of these lead to the signed base.
+        if headers.clone().any(|header| header.state_hash() == base_hash) {
+            let attest =
+                |it: &Header| Attestation::sign(&self.founding, &self.key, it.tick, it.state_hash());
+            round.attestations = Some(headers.map(attest).collect());
+        }
+        if self.newest.as_ref().is_none_or(|it| reopening.statement.rank() > it.statement.rank()) {
+            self.newest = Some(reopening);
+        }
+    }
+
+    /// This witness's signature, once it may leave.
+    fn signature(&self) -> Option<Signature> {
+        let round = self.round.as_ref().filter(|it| it.confirmed == Some(self.stop_number))?;
+        round.signature.filter(|_| self.synced.as_ref() == Some(&self.record))
+    }
+
+    /// The facts, with what the record adds and without what the operator has waived.
+    fn binding_facts(&self, round: &Round) -> Facts {
+        let mut facts = self.facts.clone();
+        facts.attested.extend(self.record.base);
+        if round.waives {
+            (facts.attested, facts.marked) = (Vec::new(), Tick(0));
+        }
+        facts
+    }
+
+    fn check(&self, round: &Round, statement: &Statement) -> Result<(), Veto> {
+        let (seat, own) = self.own_stop().ok_or(Veto::Outdated)?;
+        let is_true = |it: &Member| it.nonce == own.nonce && it.is_counted <= own.is_counted;
+        if statement.epoch != own.epoch
+            || !statement.member(seat).is_some_and(is_true)
+            || !(self.last_round() + 1..=self.round_max()).contains(&statement.round)
+        {
+            return Err(Veto::Outdated);
+        }
+        self.binding_facts(round).check_base(statement.base, statement.base_hash)
+    }
+
+    fn last_round(&self) -> u64 {
+        self.record.round.max(self.record.running().map_or(0, |statement| statement.round))
+    }
+
+    fn round_max(&self) -> u64 {
+        self.facts.due.0.saturating_add(ROUNDS_AHEAD_MAX).max(self.last_round() + 1)
+    }
+
+    fn own_stop(&self) -> Option<(WitnessId, Stop)> {
+        let round = self.round.as_ref().filter(|round| round.confirmed.is_some())?;
+        self.synced.as_ref().filter(|synced| synced.is_stopped)?;
+        let seat = self.committee().witness_with(&self.key.ed25519().public())?;
+        let facts = self.binding_facts(round);
+        let reached = facts.executed.iter().rfind(|header| header.tick <= facts.owed());
+        let stop = Stop {
+            epoch: self.committee().epoch(),
+            nonce: round.nonce,
+            is_counted: facts.standing.is_counted()
+                && !round.waives
+                && !self.record.bars(seat, facts.certified),
+            round: round.number,
+            reaches: reached.map(|header| (header.tick, header.state_hash())),
+            state: facts.state.as_ref().map_or(Tick(0), Certified::tick),
+            held: facts.held,
+            approved: round.approved.clone(),
+            signature: self.signature(),
+            attestations: round.attestations.clone().unwrap_or_default(),
+        };
+        Some((seat, stop))
+    }
+
+    fn peer_stops(&self) -> impl Iterator<Item = (WitnessId, &Stop)> {
+        self.notices.iter().filter_map(|(&seat, (_, notice))| Some((seat, notice.stop.as_ref()?)))
+    }
+
+    fn stops<'a>(&'a self, own: &'a Option<(WitnessId, Stop)>) -> BTreeMap<WitnessId, &'a Stop> {
+        let all = self.peer_stops().chain(own.iter().map(|(seat, stop)| (*seat, stop)));
+        let (epoch, round_max) = (self.committee().epoch(), self.round_max());
+        all.filter(|(_, stop)| stop.epoch == epoch && stop.round <= round_max).collect()
+    }
+
+    fn draft(&self) -> Option<Statement> {
+        let own = Some(self.own_stop()?);
+        let mut stops = self.stops(&own);
+        stops.retain(|seat, _| !self.without.contains(seat));
+        notice::draft(self.committee(), &self.certified.header, &stops)
+    }
+
+    pub fn notice(&self) -> Vec<u8> {
+        let entered = self.record.running().filter(|_| self.facts.standing > Standing::Lost);
+        encode(&Notice {
+            certificate: self.certified.certificate().clone(),
+            reopening: self.newest.clone(),
+            entered: entered.map(Statement::hash),
+            stop: self.own_stop().map(|(_, stop)| stop),
+        })
+    }
+
+    /// The ticks up to the base that a quorum of members has attested.
+    pub fn assemblies(&self) -> Vec<Assembly> {
+        let own = self.own_stop().filter(|(_, stop)| !stop.attestations.is_empty());
+        let Some((seat, own)) = &own else { return Vec::new() };
+        let assembly = |header: &Header| {
+            let hash = header.state_hash();
+            let share = |(seat, stop): (WitnessId, &Stop)| {
+                let is_it = |it: &&Attestation| (it.tick, it.state_hash) == (header.tick, hash);
+                Some((seat, *stop.attestations.iter().find(is_it)?))
+            };
+            let shares = Vec::from_iter(self.peer_stops().chain([(*seat, own)]).filter_map(share));
+            (shares.len() >= self.founding.quorum()).then(|| Assembly::of(*header, shares))
+        };
+        self.facts.executed.iter().filter_map(assembly).collect()
+    }
+
+    /// A member moves once it has saved the base. Anybody else waits for a later certificate, since the
+    /// batches in its log may be needed until honest witnesses have saved the base.
+    pub fn change(&self) -> Option<Change> {
+        if let Some(reopening) = self.signature().and(self.round.as_ref()).and_then(Round::complete)
+        {
+            let Statement { base, base_hash, .. } = reopening.statement;
+            let is_there = |saved: Header| saved.tick > base || saved.state_hash() == base_hash;
+            if self.facts.saved.is_some_and(is_there) {
+                return Some(Change { reopening, is_member: true });
+            }
+        }
+        let newest = self.newest.as_ref()?;
+        (Some(newest.statement.rank()) > self.record.running().map(Statement::rank)
+            && self.facts.certified > newest.statement.base)
+            .then(|| Change { reopening: newest.clone(), is_member: false })
+    }
+
+    /// The old generation's ordering has ended, and a member's new log is on the disk.
+    pub fn handle_changed(&mut self, change: Change) {
+        self.end_stop();
+        self.record.is_old = false;
+        self.record.reopenings.push(change.reopening);
+    }
+
+    pub fn view(&self) -> View {
+        let own = self.own_stop();
+        let stops = self.stops(&own);
+        let approved = self.round.as_ref().and_then(|round| round.approved.clone());
+        let statement = approved.or_else(|| self.draft());
+        let generation = self.record.running().map(Statement::hash);
+        let has_not_entered = |_: &Member, notice: Option<&Notice>| {
+            notice.is_none_or(|notice| notice.entered != generation)
+        };
+        View {
+            challenge: self.draw("command"),
+            step: self.round.as_ref().map_or(Step::Running, |it| self.step(it, statement.as_ref())),
+            stopped: self.names(stops.keys().copied()),
+            draft: statement.and_then(|statement| self.describe(statement, &stops)),
+            generation,
+            not_entered: self.unproven().map_or(Vec::new(), |it| self.others(it, has_not_entered)),
+        }
+    }
+
+    fn step(&self, round: &Round, statement: Option<&Statement>) -> Step {
+        let Some(statement) = statement else { return Step::Gathering };
+        if round.complete().is_some() {
+            return Step::Entering(self.others(statement, |_, notice| {
+                notice.and_then(|it| it.stop.as_ref()).is_none_or(|it| it.attestations.is_empty())
+                    && notice.is_none_or(|it| it.certificate.header.tick < statement.base)
+            }));
+        }
+        let spoilers = self.others(statement, |member, notice| {
+            let may_sign = |stop: &Stop| {
+                stop.nonce == member.nonce
+                    && (stop.signature.is_none() || stop.approved.as_ref() == Some(statement))
+            };
+            !round.signatures.contains_key(&member.seat)
+                && notice.is_some_and(|notice| !notice.stop.as_ref().is_some_and(may_sign))
+        });
+        match self.check(round, statement) {
+            _ if !spoilers.is_empty() => Step::Spoiled(spoilers),
+            Err(veto) if round.signature.is_none() => Step::Vetoed(veto),
+            _ if round.approved.is_none() => Step::Approve,
+            _ => Step::AwaitingSignatures(
+                self.others(statement, |member, _| !round.signatures.contains_key(&member.seat)),
+            ),
+        }
+    }
+
+    fn describe(&self, statement: Statement, stops: &BTreeMap<WitnessId, &Stop>) -> Option<Draft> {
+        let committee = statement.committee(&self.founding)?;
+        let Statement { base, base_hash, .. } = statement;
+        let seats = statement.members.iter().map(|member| member.seat);
+        let has_base = |seat: &WitnessId| {
+            stops.get(seat).is_some_and(|it| it.state == base || it.reaches == Some((base, base_hash)))
+        };
+        Some(Draft {
+            hash: statement.hash(),
+            base,
+            base_hash,
+            base_holders: self.names(seats.clone().filter(has_base)),
+            members: self.names(seats.clone()),
+            seats: seats.collect(),
+            counted: statement.counted(committee),
+            needs: statement.risks(committee),
+            holes: statement.holes,
+        })
+    }
+
+    /// The names of the other members that `is_named` picks by their last notices.
+    fn others(
+        &self,
+        statement: &Statement,
+        is_named: impl Fn(&Member, Option<&Notice>) -> bool,
+    ) -> Vec<String> {
+        let notice = |member: &Member| self.notices.get(&member.seat).map(|(_, notice)| notice);
+        let others = statement.members.iter().filter(|member| Some(member.seat) != self.seat());
+        self.names(others.filter(|it| is_named(it, notice(it))).map(|member| member.seat))
+    }
+
+    fn names(&self, seats: impl Iterator<Item = WitnessId>) -> Vec<String> {
+        seats.map(|seat| self.committee().cards()[usize::from(seat)].name.clone()).collect()
+    }
+}

@@ -1,0 +1,74 @@
+//! What a witness knows by itself, and which bases that forbids it to sign.
+
+use hollowmere_ordering::Standing;
+use hollowmere_protocol::{Certified, Hash, Header, Tick};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Default)]
+pub struct Facts {
+    /// The lowest in any open epoch.
+    pub standing: Standing,
+    /// The stop that ordering obeys in every open epoch.
+    pub stopped: Option<u64>,
+    /// Whether ordering has seen the world move, and obeys no stop.
+    pub has_rejoined: bool,
+    /// By the wall clock.
+    pub due: Tick,
+    /// The newest tick that is known to be certified.
+    pub certified: Tick,
+    /// The newest state that the witness can serve, which may have outlived its history.
+    pub state: Option<Certified>,
+    /// The newest saved tick, while the witness executes.
+    pub saved: Option<Header>,
+    /// The results for the uncertified ticks whose inputs are final, oldest first.
+    pub executed: Vec<Header>,
+    /// By the log of attestations.
+    pub attested: Vec<(Tick, Hash)>,
+    /// The newest tick that the key has attested, by the mark.
+    pub marked: Tick,
+    /// The recent ticks whose records history holds.
+    pub held: Vec<Tick>,
+}
+
+/// Why a witness does not sign a statement, or not yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Veto {
+    #[error("the draft does not describe this witness as it is now")]
+    Outdated,
+    #[error("the draft leaves out tick {0}, which is certified")]
+    Certified(Tick),
+    #[error("the draft leaves out tick {0}, which this witness has attested")]
+    Attested(Tick),
+    #[error("this witness does not have the state of tick {0} yet")]
+    LacksBase(Tick),
+}
+
+impl Facts {
+    pub fn recent_ticks(&self) -> impl Iterator<Item = Tick> + use<> {
+        super::notice::recent_ticks(self.certified)
+    }
+
+    /// The newest tick that a base must include.
+    pub(super) fn owed(&self) -> Tick {
+        self.attested.iter().map(|it| it.0).fold(self.marked.max(self.certified), Tick::max)
+    }
+
+    pub(super) fn check_base(&self, base: Tick, hash: Hash) -> Result<(), Veto> {
+        if self.certified > base {
+            return Err(Veto::Certified(self.certified));
+        }
+        if self.owed() > base {
+            return Err(Veto::Attested(self.owed()));
+        }
+        let mut own = self.saved.iter().chain(&self.executed);
+        if !own.any(|header| (header.tick, header.state_hash()) == (base, hash)) {
+            return Err(Veto::LacksBase(base));
+        }
+        // A certificate outweighs an attestation, so only uncertified ticks are compared.
+        let is_contradicted = |&&(tick, hash): &&(Tick, Hash)| {
+            self.executed.iter().any(|header| header.tick == tick && header.state_hash() != hash)
+        };
+        self.attested.iter().find(is_contradicted).map_or(Ok(()), |it| Err(Veto::Attested(it.0)))
+    }
+}

@@ -1,0 +1,58 @@
+//! What a witness keeps of reopenings in its log folder.
+
+use super::statement::{Reopening, Statement};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use hollowmere_ordering::TICKS_AHEAD_MAX;
+use hollowmere_protocol::{Committee, Domain, Hash, Tick, WitnessId, decode, encode};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Record {
+    pub is_stopped: bool,
+    /// Whether a later record is known to be lost. The witness is then lost too, until it rejoins or enters.
+    pub is_old: bool,
+    /// Of the last statement that the witness signed.
+    pub round: u64,
+    /// That statement's base, which counts as attested.
+    pub base: Option<(Tick, Hash)>,
+    /// Those whose generations the witness has run, oldest first.
+    pub reopenings: Vec<Reopening>,
+}
+
+impl Record {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode(&(self.checksum(), self))
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (checksum, record): (Hash, Self) = decode(bytes).ok()?;
+        (checksum == record.checksum()).then_some(record)
+    }
+
+    fn checksum(&self) -> Hash {
+        Domain::named("hollowmere/reopening/record/1").hash_encoded(self)
+    }
+
+    /// The statement of the generation that the witness runs.
+    pub fn running(&self) -> Option<&Statement> {
+        self.reopenings.last().map(|it| &it.statement)
+    }
+
+    /// Entering makes a witness sure, but tells it nothing of what its key attested before. So whoever
+    /// a reopening did not count stays uncounted until all those ticks have certificates.
+    pub fn bars(&self, seat: WitnessId, certified: Tick) -> bool {
+        self.running().is_some_and(|statement| {
+            !statement.member(seat).is_some_and(|it| it.is_counted)
+                && certified.since(statement.base) < TICKS_AHEAD_MAX
+        })
+    }
+
+    /// The open committees, as ordering must see them. An epoch before a reopened one is over.
+    pub fn apply(&self, open: Vec<Arc<Committee>>) -> Vec<Arc<Committee>> {
+        let is_open = |it: &&Statement| open.iter().any(|open| open.epoch() == it.epoch);
+        let Some(statement) = self.running().filter(is_open) else { return open };
+        let mut open = Vec::from_iter(open.into_iter().filter(|it| it.epoch() >= statement.epoch));
+        open[0] = Arc::new(open[0].reopened(statement.generation()));
+        open
+    }
+}

@@ -1,0 +1,86 @@
+//! What an operator can tell a witness about reopening, and what the operator sees.
+
+use super::{Accepted, Veto};
+use borsh::BorshSerialize;
+use hollowmere_protocol::{Certificate, CertificateError, Hash, Tick, WitnessId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, BorshSerialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Command {
+    /// Stops the witness, or begins a new round with a new nonce. A witness that waives its
+    /// attestations accepts a base without them, and is not counted.
+    Stop { waive: bool },
+    /// Leaves these seats out of the draft.
+    Without(Vec<WitnessId>),
+    /// No base may leave out this certificate.
+    Show(Box<Certificate>),
+    /// Lets the witness sign this draft: its own, or one that a peer's operator has approved.
+    Approve { hash: Hash, accepted: Accepted },
+    Cancel,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("only a witness that has a seat takes part in a reopening")]
+    NoSeat,
+    #[error("this witness has not read its log folder yet")]
+    Opening,
+    #[error("this witness has not stopped")]
+    NotStopped,
+    #[error("this witness knows no draft with that hash")]
+    UnknownDraft,
+    #[error("that draft has risks that were not accepted")]
+    Risks(Accepted),
+    #[error("this witness has signed another draft, and must stop again for a new round")]
+    SignedAnother,
+    #[error("this witness has signed a draft, or may have before its restart, so its stop is final")]
+    MayHaveSigned,
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct View {
+    /// Changes with each command, so that a signed command cannot be used twice.
+    pub challenge: Hash,
+    pub step: Step,
+    /// The witnesses that are heard to have stopped, this one included.
+    pub stopped: Vec<String>,
+    /// The approved one, or else this witness's own.
+    pub draft: Option<Draft>,
+    /// The hash of the reopening that this witness runs in.
+    pub generation: Option<Hash>,
+    /// Until that generation has certified a tick: its members that are not heard to have entered.
+    pub not_entered: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    #[default]
+    Running,
+    /// Fewer than a quorum have stopped.
+    Gathering,
+    Approve,
+    Vetoed(Veto),
+    AwaitingSignatures(Vec<String>),
+    /// These members can no longer sign the approved draft.
+    Spoiled(Vec<String>),
+    /// All have signed. These have yet to attest the ticks up to the base.
+    Entering(Vec<String>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Draft {
+    pub hash: Hash,
+    pub base: Tick,
+    pub base_hash: Hash,
+    /// The members that say that they have the base's state.
+    pub base_holders: Vec<String>,
+    pub members: Vec<String>,
+    pub seats: Vec<WitnessId>,
+    pub counted: usize,
+    pub holes: Vec<Tick>,
+    pub needs: Accepted,
+}

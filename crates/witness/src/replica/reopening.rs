@@ -1,0 +1,47 @@
+//! What a reopening needs to know of the replica, and the two things that it changes there.
+
+use super::{Download, Replica, Signer, execution::Exit};
+use crate::{reopening::Facts, snapshot::Wanted};
+use hollowmere_protocol::{Certified, Tick};
+
+impl Replica {
+    /// The driver adds what the clock, the mark and the disks say.
+    pub fn facts(&self) -> Facts {
+        let orderings = || self.signers.iter().map(Signer::ordering);
+        let stopped = orderings().next().and_then(|first| first.stopped);
+        let (execution, newest) = (self.phase.execution(), self.shown.newest());
+        let executed = execution.into_iter().flat_map(|execution| {
+            let ticks = execution.base_tick().next().through(execution.executed_tick());
+            ticks.map_while(|tick| execution.final_header(tick))
+        });
+        Facts {
+            standing: orderings().map(|it| it.standing).min().unwrap_or_default(),
+            stopped: stopped.filter(|_| orderings().all(|it| it.stopped == stopped)),
+            has_rejoined: orderings().any(|it| it.has_rejoined && it.stopped.is_none()),
+            certified: self.certified_tip,
+            state: newest.map(|saved| saved.certified.clone()),
+            saved: execution.and(newest).map(|saved| saved.certified.header),
+            executed: executed.collect(),
+            ..Facts::default()
+        }
+    }
+
+    /// A certificate that came by another way than a peer's report.
+    pub fn handle_certified(&mut self, certified: Certified) {
+        self.learn(certified.tick());
+        if let Some(execution) = self.phase.execution_mut() {
+            execution.handle_certificate(certified);
+        }
+    }
+
+    /// Operators have given up this tick's record, so only a download leads past it.
+    pub fn handle_hole(&mut self, hole: Tick) {
+        if let (Some(execution), Some(newest)) = (self.phase.execution(), self.shown.newest())
+            && execution.base_tick() < hole
+        {
+            let wanted = Wanted { at_least: hole, preferred: None };
+            let download = Download { local: newest.world.clone(), wanted };
+            self.exit(Exit::Download { download, diverged: None });
+        }
+    }
+}
