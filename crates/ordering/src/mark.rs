@@ -256,6 +256,30 @@ mod tests {
     }
 
     #[test]
+    fn a_mark_without_a_reopening_has_the_bytes_of_the_first_release() {
+        let (is_sure, votes) = (true, vec![(View(8), Bytes::from("a vote"))]);
+        let bytes = encode(&(Tick(5), vec![(Epoch(0), is_sure, View(7), View(3), votes)]));
+        let store = Arc::new(Memory(Mutex::new(Some((bytes.clone(), Duration::from_mins(9))))));
+        Mark::open(store.clone()).set_reopening(vec![1, 2]);
+        let mark = Mark::open(store.clone());
+        let Marked { says, floor, .. } = mark.of(Epoch(0));
+        assert_eq!((says, floor, mark.reopening()), (MarkSays::Sure, View(7), vec![1, 2]));
+        mark.set_reopening(Vec::new());
+        assert_eq!(store.read().unwrap().0, bytes);
+    }
+
+    #[test]
+    fn the_word_at_a_founding_does_not_cover_a_key_that_has_signed() {
+        let says = [0, 5].map(|attested| {
+            let mark = Mark::default();
+            mark.handle_attested(Tick(attested));
+            mark.vouch_for_founding();
+            mark.of(Epoch(0)).says
+        });
+        assert_eq!(says, [MarkSays::Vouched, MarkSays::Nothing]);
+    }
+
+    #[test]
     fn a_mark_that_has_grown_old_is_not_made_sure_again_by_a_later_write() {
         let store = Arc::new(Memory::default());
         Mark::open(store.clone()).renew(Epoch(0), Standing::Sure);

@@ -132,6 +132,8 @@ fn a_cheat_that_shows_old_certificates_one_by_one_cannot_hide_a_hand_over() {
             let report = Message::Report(Report {
                 saved: founders.certificate(header, 0..3).into(),
                 is_reliable: true,
+                standing: hollowmere_witness::Standing::Sure,
+                nonce: 0,
                 previews: Vec::new(),
                 attestations: Vec::new(),
             });

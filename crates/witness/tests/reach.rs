@@ -6,7 +6,6 @@ use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
 use hollowmere_history::Archive;
 use hollowmere_host::time::WallClock;
 use hollowmere_network::{Channel, Deliver, Inbox, Outbox, To};
-use hollowmere_ordering::SeenVotes;
 use hollowmere_protocol::{Header, Tick, WitnessId, encode};
 use hollowmere_rules::Hollowmere;
 use hollowmere_state::Threads;
@@ -50,6 +49,8 @@ fn conduct_with(claimant_count: WitnessId) -> Conduct {
         let claim = Message::Report(Report {
             saved: committee.certificate(header, 1..4).into(),
             is_reliable: true,
+            standing: hollowmere_witness::Standing::Sure,
+            nonce: 0,
             previews: Vec::new(),
             attestations: Vec::new(),
         });
@@ -63,7 +64,7 @@ fn conduct_with(claimant_count: WitnessId) -> Conduct {
         let witness = hollowmere_witness::start(context.child("node"), config);
 
         let mut downloads = false;
-        // The claims begin after 1 s. The roll call is answered from 5 s on, so no vote comes before them.
+        // The claims begin after 1 s. The operator vouches after 5 s, so no vote comes before them.
         for round in 1..=60 {
             context.sleep(Duration::from_millis(500)).await;
             let status = witness.status();
@@ -71,11 +72,9 @@ fn conduct_with(claimant_count: WitnessId) -> Conduct {
             for peer in 1..4 {
                 let report = if round > 2 && peer <= claimant_count { &claim } else { &no_claim };
                 inbox.deliver(peer, Channel::Attestations, encode(report).into());
-                if let Some(nonce) = status.start.filter(|_| round >= 10) {
-                    let votes = SeenVotes { is_log_whole: true, ..SeenVotes::default() };
-                    let answer = Message::RollCallAnswer { nonce, votes, attestations: Vec::new() };
-                    inbox.deliver(peer, Channel::Attestations, encode(&answer).into());
-                }
+            }
+            if round == 10 {
+                witness.vouch(status.start.unwrap());
             }
         }
         Conduct { votes: has_voted.0.load(SeqCst), downloads }
