@@ -42,6 +42,8 @@ pub enum Topic {
     Handovers = 5,
     /// A proof of how far the world is. Only for followers.
     Lease = 6,
+    /// What a witness knows of reopenings. Only over witnesses' links.
+    Reopening = 7,
 }
 
 type Ask = dyn Fn(WitnessId, Topic, Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync;
@@ -192,14 +194,15 @@ impl Asker {
         let share = QUORUM_BYTES_PER_S / (quorum as u64 - 1).max(1);
         let new_account = || Account { in_flight: 0, bytes: Budget::per_second(share, share) };
         let starts = Mutex::new(Budget::new(1, GAP, 1));
-        let is_refused = |(peer, is_newcomer): (WitnessId, bool)| {
-            !is_newcomer && self.table.is_penalized(peer, Offence::FalseBatch, tasks.now())
+        // The batches of a witness that has missed a reopening seem false, and it must hear why.
+        let is_refused = |(peer, is_newcomer): (WitnessId, bool), topic| {
+            topic != Topic::Reopening && !is_newcomer && self.table.is_penalized(peer, Offence::FalseBatch, tasks.now())
         };
         let in_turn = async |asker, debt, topic, request| {
             tasks.wait(debt).await;
             let turn = starts.lock().charge(1, tasks.now());
             tasks.wait(turn).await;
-            if is_refused(asker) { Bytes::new() } else { answer(topic, request).await }
+            if is_refused(asker, topic) { Bytes::new() } else { answer(topic, request).await }
         };
         let mut answering = FuturesUnordered::new();
         loop {
@@ -219,7 +222,7 @@ impl Asker {
                     let account = accounts.entry(asker).or_insert_with(new_account);
                     match topic {
                         Some(_) if turn.is_lt() => {}
-                        Some(_) if account.in_flight == Peers::IN_FLIGHT_MAX || is_refused(asker) => {}
+                        Some(topic) if account.in_flight == Peers::IN_FLIGHT_MAX || is_refused(asker, topic) => {}
                         Some(topic) => {
                             account.in_flight += 1;
                             let debt = account.bytes.charge(LEAST_BYTES, tasks.now());
@@ -248,7 +251,7 @@ impl Asker {
 /// A message without a topic is an answer.
 fn take_head(message: &mut Bytes) -> Option<(Option<Topic>, u64)> {
     let (kind, number) = (message.try_get_u8().ok()?, message.try_get_u64_le().ok()?);
-    let topic = [Topic::History, Topic::Snapshot, Topic::Handovers]
+    let topic = [Topic::History, Topic::Snapshot, Topic::Handovers, Topic::Reopening]
         .into_iter()
         .find(|&topic| topic as u8 == kind);
     Some((topic, number))

@@ -14,6 +14,7 @@ mod epochs;
 #[cfg(test)]
 mod exploring;
 mod fitness;
+mod generations;
 pub mod lanes;
 mod mark;
 pub mod message;
@@ -34,6 +35,7 @@ mod witness_set;
 pub use actor::{Config, Ordering, Progress, Status, Work, start};
 pub use cuts::{Agenda, ClosedCut, Fork, TICKS_AHEAD_MAX, UNSAVED_TICKS_MAX};
 pub use epochs::{found_log, is_whole_before};
+pub use generations::{begin_generation, delete_generation};
 pub use lanes::{Busy, Door};
 pub use mark::{Mark, MarkStore};
 pub use rejoin::{Elsewhere, Word};

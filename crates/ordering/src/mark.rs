@@ -134,6 +134,12 @@ impl Mark {
         self.renew(epoch, Standing::Sure);
     }
 
+    /// The witness moves to a reopening of this epoch that it is no member of.
+    pub fn forget(&self, epoch: Epoch) {
+        self.handle_journal(epoch, View(0), &[]);
+        self.renew(epoch, Standing::Lost);
+    }
+
     /// What [`Self::set_reopening`] was last given.
     pub fn reopening(&self) -> Vec<u8> {
         self.contents.lock().reopening.clone()

@@ -24,7 +24,18 @@ pub struct Committee {
     leaders: Vec<WitnessId>,
     /// `None` for the founders.
     origin: Option<(SeatChange, Handover)>,
-    next: OnceLock<Arc<Committee>>,
+    /// Shared with this committee's [reopened](Self::reopened) copies.
+    next: Arc<OnceLock<Arc<Committee>>>,
+    generation: Option<Generation>,
+}
+
+/// Ordering that operators have begun anew within an epoch. Only witnesses know of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Generation {
+    /// The hash of the statement that began it.
+    pub id: Hash,
+    /// The last tick before it.
+    pub base: Tick,
 }
 
 fn proven_key(card: &Card) -> Result<ProvenKey, FoundingError> {
@@ -55,7 +66,8 @@ impl Committee {
             bls_keys,
             leaders,
             origin: None,
-            next: OnceLock::new(),
+            next: Arc::default(),
+            generation: None,
         })
     }
 
@@ -66,7 +78,7 @@ impl Committee {
             bls_keys: self.bls_keys.clone(),
             leaders: self.leaders.clone(),
             origin: self.origin.clone(),
-            next: OnceLock::new(),
+            next: Arc::default(),
             ..*self
         }
     }
@@ -96,6 +108,31 @@ impl Committee {
     /// The world id for the founders. For a later committee, a hash of all that led to it.
     pub fn id(&self) -> Hash {
         self.id
+    }
+
+    /// The same committee, as it orders ticks in this generation. Nothing that a client verifies differs.
+    pub fn reopened(&self, generation: Generation) -> Self {
+        Self { next: self.next.clone(), generation: Some(generation), ..self.without_next() }
+    }
+
+    /// `None` for the ordering that the epoch began with.
+    pub fn generation(&self) -> Option<Generation> {
+        self.generation
+    }
+
+    /// Names this committee in its generation.
+    pub fn ordering_id(&self) -> Hash {
+        self.generation.map_or(self.id, |generation| generation.id)
+    }
+
+    /// Like [`Self::namespace`], for votes, tickets and batches, which count in one generation only.
+    pub fn ordering_namespace(&self, purpose: &str) -> Namespace {
+        Namespace::new(purpose, &self.ordering_id())
+    }
+
+    /// The first tick that its generation orders.
+    pub fn first_ordered_tick(&self) -> Tick {
+        self.generation.map_or(self.first_tick(), |generation| generation.base.next())
     }
 
     pub fn epoch(&self) -> Epoch {

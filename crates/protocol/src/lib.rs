@@ -26,7 +26,7 @@ pub mod time;
 
 pub use action::{Action, ActionBody, ActionError, ActionId, CheckedAction};
 pub use certificate::{Attestation, Certificate, CertificateError, Certified, Conflict, Signers};
-pub use committee::{Committee, Committees};
+pub use committee::{Committee, Committees, Generation};
 pub use encoding::{DecodeError, decode, decode_first, encode};
 pub use entity::{
     ENTITY_DEPTH, EntityProof, PageProof, area_of, entity_leaf, entity_leaves, for_each_sight,

@@ -2,6 +2,7 @@
 
 use crate::{
     Lease, ahead,
+    reopening::{Ceremony, Command, Refusal, View},
     rounds::Rounds,
     snapshot::Snapshots,
     status::{Stages, Status},
@@ -16,6 +17,7 @@ use hollowmere_protocol::{
     Certified, CheckedAction, Founding, Inputs, Receipts, Tick, decode, encode, keys::PublicKey,
 };
 use hollowmere_state::{Executed, World};
+use parking_lot::Mutex;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// A tick that is certified, and whose record is on this witness's disk.
@@ -130,6 +132,7 @@ pub struct Handle {
     pub(crate) stores: watch::Receiver<Option<Stores>>,
     pub(crate) door: Door,
     pub(crate) word: watch::Sender<Word>,
+    pub(crate) ceremony: Option<Arc<Mutex<Ceremony>>>,
 }
 
 impl Handle {
@@ -198,6 +201,15 @@ impl Handle {
         self.word.send_modify(|word| word.vouch = Some(start));
     }
 
+    /// One step of a [reopening](crate::reopening), on the operator's word.
+    pub fn reopen(&self, command: Command) -> Result<(), Refusal> {
+        self.ceremony.as_ref().ok_or(Refusal::NoSeat)?.lock().handle_command(command)
+    }
+
+    pub fn reopening(&self) -> View {
+        self.ceremony.as_ref().map(|ceremony| ceremony.lock().view()).unwrap_or_default()
+    }
+
     /// Puts an action into this witness's lane. That is no promise: only a receipt is.
     pub fn submit(&self, action: CheckedAction) -> Result<(), Busy> {
         self.door.submit(action)
@@ -236,6 +248,9 @@ impl Handle {
         if topic == Topic::Handovers {
             return crate::chain::answer(&self.founding, &request);
         }
+        if let (Topic::Reopening, Some(ceremony)) = (topic, &self.ceremony) {
+            return ceremony.lock().notice().into();
+        }
         if topic == Topic::Lease {
             let Ok(challenge) = decode(&request) else { return Bytes::new() };
             return commonware_macros::select! {
@@ -248,7 +263,7 @@ impl Handle {
                 Topic::History => Some(stores.history.answer(request).await),
                 _ if stores.snapshots.is_none() => None,
                 Topic::Snapshot => Some(stores.snapshots?.answer(request).await),
-                Topic::Handovers | Topic::Lease => None,
+                Topic::Handovers | Topic::Lease | Topic::Reopening => None,
                 Topic::Inputs => ahead::serve_inputs(self.watch_upcoming(), &request).await,
                 Topic::Certificate => ahead::serve_certificate(self.watch(), &request).await,
             }

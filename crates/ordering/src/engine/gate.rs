@@ -139,7 +139,7 @@ impl Gate {
             }
             Message::Cast { nonce, committee, votes } => {
                 if (self.standing, nonce, committee)
-                    == (Standing::Unsure, self.nonce, self.committee.id())
+                    == (Standing::Unsure, self.nonce, self.committee.ordering_id())
                 {
                     self.backers.handle_answer(from, votes);
                     self.release();
@@ -171,7 +171,7 @@ impl Gate {
 
     fn back(&self, peer: WitnessId, nonce: u64, votes: Vec<Subject>) {
         if self.standing == Standing::Sure {
-            let answer = Message::Cast { nonce, committee: self.committee.id(), votes };
+            let answer = Message::Cast { nonce, committee: self.committee.ordering_id(), votes };
             answer.send(&*self.outbox, To::One(peer));
         }
     }

@@ -107,7 +107,7 @@ impl Batch {
     }
 
     pub fn namespace(committee: &Committee) -> Namespace {
-        committee.namespace("hollowmere/batch")
+        committee.ordering_namespace("hollowmere/batch")
     }
 
     pub fn seal(namespace: &Namespace, key: &SecretKey, body: BatchBody) -> Self {

@@ -66,7 +66,7 @@ impl OwnLane {
             key,
             namespace: Batch::namespace(committee),
             final_head: Head::default(),
-            final_tick: committee.first_tick() - 1,
+            final_tick: committee.first_ordered_tick() - 1,
             share: even_share(&founding, committee.tick_work()),
             is_held_up: false,
             final_cap: committee.tick_work(),

@@ -28,6 +28,10 @@ impl Assembled {
 }
 
 impl Assembly {
+    pub fn of(header: Header, shares: Vec<Share>) -> Self {
+        Self { header, trusted: shares, suspect: Vec::new() }
+    }
+
     pub fn run(self, founding: &Founding) -> Assembled {
         let mut checked = Vec::new();
         let mut is_valid = |&(witness, share): &Share| {

@@ -12,6 +12,8 @@ use hollowmere_host::{
 use hollowmere_protocol::{Attestation, Tick, decode, encode};
 use std::collections::BTreeMap;
 
+const NAME: &str = "promises";
+
 pub struct AttestationLog {
     log: Log,
     open: BTreeMap<Tick, Attestation>,
@@ -23,12 +25,17 @@ impl AttestationLog {
         context: impl Runtime,
     ) -> Result<(Self, Handle<commonware_runtime::Error>), Error> {
         let Opened { log, entries, writer } =
-            Log::open(context, "promises", 256 << 10, 0).await.map_err(Error::Log)?;
+            Log::open(context, NAME, 256 << 10, 0).await.map_err(Error::Log)?;
         log.await_unreadable(log.last_unreadable().filter(|_| log.has_unreadable_end()));
         let last = entries.iter().rev().find_map(|(_, entry)| decode(entry).ok());
         let held: Vec<Attestation> = last.unwrap_or_default();
         let open = held.iter().map(|&signed| (signed.tick, signed)).collect();
         Ok((Self { log, open }, writer))
+    }
+
+    /// For a member of a reopening, all of whose attestations are certified or waived. The log must not be open.
+    pub async fn delete(context: &impl Runtime) -> Result<(), Error> {
+        Log::delete(context, NAME).await.map_err(Error::Log)
     }
 
     /// The attestations of the ticks that history may lack.

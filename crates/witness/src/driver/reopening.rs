@@ -8,6 +8,7 @@ use crate::{
     replica::POLL_INTERVAL,
 };
 use bytes::Bytes;
+use hollowmere_history::History;
 use hollowmere_host::{
     Runtime,
     files::{Folder, Partition},
@@ -16,9 +17,9 @@ use hollowmere_host::{
 };
 use hollowmere_network::{Peers, Topic};
 use hollowmere_ordering::{self as ordering, Mark};
-use hollowmere_protocol::{Certified, Tick, decode, encode};
+use hollowmere_protocol::{Certified, Committee, Tick, decode, encode};
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{sync::{Arc, OnceLock}, time::Duration};
 
 /// Longer than a tick.
 const ASK_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,7 +32,8 @@ const ASKED_AT_ONCE: usize = 3;
 pub struct Reopened {
     pub record: Record,
     /// The ticks that may be passed without their records, oldest first.
-    pub holes: Vec<Tick>,
+    holes: Vec<Tick>,
+    committee: OnceLock<Arc<Committee>>,
     poll_at: Instant,
 }
 
@@ -39,6 +41,25 @@ impl Reopened {
     /// No state or attestation up to this tick shows the running generation's log to be old.
     pub fn base(&self) -> Tick {
         self.record.running().map_or(Tick(0), |statement| statement.base)
+    }
+
+    /// Like [`History::held_through`], but past the holes.
+    pub fn held_through(&self, history: &History, tick: Tick) -> Tick {
+        self.holes.iter().fold(history.held_through(tick), |held, &hole| {
+            if held.next() == hole { history.held_through(hole) } else { held }
+        })
+    }
+
+    /// The open committees, as ordering must see them. An epoch before a reopened one is over.
+    pub fn apply(&self, mut open: Vec<Arc<Committee>>) -> Vec<Arc<Committee>> {
+        if let Some(statement) = self.record.running()
+            && let Some(at) = open.iter().position(|it| it.epoch() == statement.epoch)
+        {
+            let reopened = || Arc::new(open[at].reopened(statement.generation()));
+            let reopened = self.committee.get_or_init(reopened).clone();
+            open.splice(..=at, [reopened]);
+        }
+        open
     }
 
     pub fn last_hole(&self) -> Tick {
@@ -98,7 +119,7 @@ async fn sync(context: &impl Runtime, mark: &Mark, ceremony: &Mutex<Ceremony>) -
 /// Before ordering starts: reads the record, and changes the generation if that is due.
 pub async fn prepare(
     context: &impl Runtime,
-    Config { role, mark, .. }: &Config,
+    Config { role, mark, founding, .. }: &Config,
     shared: &Shared,
 ) -> Result<Reopened, Error> {
     let (Role::Witness { key, .. }, Some(ceremony)) = (role, &shared.ceremony) else {
@@ -140,14 +161,14 @@ pub async fn prepare(
         (ceremony.record().clone(), ceremony.holes().to_vec(), ceremony.stop_number())
     };
     shared.word.send_modify(|word| word.stop = stop);
-    for (epoch, generation) in record.ended_logs() {
+    for (epoch, generation) in record.ended_logs(founding.committees.newest().epoch()) {
         ordering::delete_generation(context, epoch, generation).await?;
     }
-    Ok(Reopened { record, holes, poll_at: Instant::default() })
+    Ok(Reopened { record, holes, ..Reopened::default() })
 }
 
 /// Asks peers for their notices while ordering stands still, as it does in a generation that has ended.
-pub async fn listen(
+async fn listen(
     context: impl Runtime,
     ceremony: Arc<Mutex<Ceremony>>,
     peers: Peers,
@@ -178,6 +199,12 @@ pub async fn listen(
 }
 
 impl<E: Runtime> Driver<E> {
+    pub(super) fn start_listening(&self) {
+        let ceremony = self.shared.ceremony.clone().expect("it is a witness");
+        let (peers, status) = (self.peers.clone(), self.shared.status.subscribe());
+        self.context.child("notices").spawn(|context| listen(context, ceremony, peers, status));
+    }
+
     /// Gives the ceremony its facts, and does what it asks. Ends the run if the generation or the holes change.
     pub(super) async fn follow_reopening(&mut self) -> Result<(), Error> {
         let now = time::now(&self.context);
@@ -218,11 +245,5 @@ impl<E: Runtime> Driver<E> {
             self.replica.handle_certified(certified);
         }
         Ok(())
-    }
-
-    /// The last of the ticks after `tick` that history holds without a gap, or that operators have given up.
-    pub(super) fn held_through(history: &hollowmere_history::History, holes: &[Tick], tick: Tick) -> Tick {
-        let pass = |held: Tick, &hole| if held.next() == hole { history.held_through(hole) } else { held };
-        holes.iter().fold(history.held_through(tick), pass)
     }
 }

@@ -42,11 +42,14 @@ pub struct Ceremony {
     /// Rises with each stop and each signature, so that only a later nonce lets ordering rejoin.
     stop_number: u64,
     round: Option<Round>,
+    changed: Option<Change>,
 }
 
 #[derive(Default)]
 struct Round {
     nonce: Hash,
+    /// Set when ordering first confirms the stop.
+    number: u64,
     waives: bool,
     may_cancel: bool,
     /// The last stop that ordering has confirmed in this round.
@@ -91,6 +94,7 @@ impl Ceremony {
             without: Vec::new(),
             stop_number: 0,
             round: None,
+            changed: None,
         }
     }
 
@@ -272,9 +276,12 @@ impl Ceremony {
         }
         self.notices.retain(|_, (heard_at, _)| now - *heard_at < NOTICE_LIFE);
         self.record.is_old &= !self.facts.has_rejoined;
+        let number = self.facts.due.0.max(self.last_round() + 1);
         let Some(round) = &mut self.round else { return };
         if self.facts.stopped == Some(self.stop_number) {
-            round.confirmed = self.facts.stopped;
+            if round.confirmed.replace(self.stop_number).is_none() {
+                round.number = number;
+            }
             self.poll_sign();
             self.poll_attest();
         } else if self.facts.has_rejoined && round.confirmed == Some(self.stop_number) {
@@ -434,6 +441,7 @@ impl Ceremony {
         }
         let newest = self.newest.as_ref()?;
         (Some(newest.statement.rank()) > self.record.running().map(Statement::rank)
+            && !self.record.reopenings.contains(newest)
             && self.facts.certified > newest.statement.base)
             .then(|| Change { reopening: newest.clone(), is_member: false })
     }
@@ -442,7 +450,17 @@ impl Ceremony {
     pub fn handle_changed(&mut self, change: Change) {
         self.end_stop();
         self.record.is_old = false;
-        self.record.reopenings.push(change.reopening);
+        self.record.reopenings.push(change.reopening.clone());
+        self.changed = Some(change);
+    }
+
+    /// The last change, until the mark and the log of attestations have forgotten the old generation.
+    pub fn changed(&self) -> Option<&Change> {
+        self.changed.as_ref()
+    }
+
+    pub fn handle_forgotten(&mut self) {
+        self.changed = None;
     }
 
     pub fn view(&self) -> View {

@@ -3,8 +3,7 @@
 use super::statement::{Reopening, Statement};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_ordering::TICKS_AHEAD_MAX;
-use hollowmere_protocol::{Committee, Domain, Hash, Tick, WitnessId, decode, encode};
-use std::sync::Arc;
+use hollowmere_protocol::{Domain, Epoch, Generation, Hash, Tick, WitnessId, decode, encode};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Record {
@@ -47,12 +46,21 @@ impl Record {
         })
     }
 
-    /// The open committees, as ordering must see them. An epoch before a reopened one is over.
-    pub fn apply(&self, open: Vec<Arc<Committee>>) -> Vec<Arc<Committee>> {
-        let is_open = |it: &&Statement| open.iter().any(|open| open.epoch() == it.epoch);
-        let Some(statement) = self.running().filter(is_open) else { return open };
-        let mut open = Vec::from_iter(open.into_iter().filter(|it| it.epoch() >= statement.epoch));
-        open[0] = Arc::new(open[0].reopened(statement.generation()));
-        open
+    /// The ordering logs that are needed no more. One that a reopening with holes has ended is kept, since
+    /// its batches may be the last trace of those ticks.
+    pub fn ended_logs(&self, newest: Epoch) -> Vec<(Epoch, Option<Generation>)> {
+        let (mut ended, mut last) = (Vec::new(), None);
+        for Reopening { statement, .. } in &self.reopenings {
+            if statement.holes.is_empty() {
+                ended.extend(last);
+                if last.is_none_or(|(epoch, _)| epoch != statement.epoch) {
+                    ended.push((statement.epoch, None));
+                }
+            }
+            last = Some((statement.epoch, Some(statement.generation())));
+        }
+        // Only the two newest epochs can be open.
+        ended.extend(last.filter(|(epoch, _)| epoch.next() < newest));
+        ended
     }
 }
