@@ -1,18 +1,21 @@
 //! A model check of rejoining: four witnesses, of which one cheats and another loses its log.
 //!
-//! The rule is the shipped [`Admission`]. Around it stands as little of `simplex` as the argument
+//! The rules are the shipped [`Admission`] and [`Evidence`], with as little of `simplex` as the argument
 //! needs. A vote, once sent, reaches anybody at any time or never. The cheat signs everything, so two
 //! honest votes make a quorum, and it leads every view, so each voter may be offered either cut.
 //! Each view closes one tick.
 
-use super::{Admission, Memory, Seen, Standing};
-use crate::engine::View;
+mod seconding;
+
+use super::{Admission, Seen};
+use crate::{
+    engine::View,
+    standing::{Evidence, LogIs},
+};
 use hollowmere_host::time::Instant;
-use hollowmere_protocol::Founding;
 use hollowmere_protocol::Tick;
-use hollowmere_testing::TestCommittee;
 use stateright::{Checker, Model, Property};
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
 /// Enough for the nonce's cut, the view that an earlier process can run ahead, and a vote beyond both.
 const VIEWS: u64 = 3;
@@ -31,10 +34,10 @@ const REJOINS: &str = "the later process votes";
 #[derive(Clone, Copy, PartialEq)]
 enum Rule {
     Shipped,
-    /// Everybody's answer is enough, as if the operator had always consented.
-    NeedsNoConsent,
-    /// An empty log counts as whole until somebody shows a final view.
-    FoundsAgain,
+    /// The operator vouches for a restored log.
+    FalseWord,
+    /// An unsure witness votes freely as soon as a halt starts its engine.
+    HaltIsEnough,
     /// The engine starts right after the nonce's view.
     ForgetsTheViewAhead,
 }
@@ -121,7 +124,6 @@ impl State {
 }
 
 struct Rejoining {
-    founding: Arc<Founding>,
     rule: Rule,
 }
 
@@ -129,51 +131,36 @@ impl Rejoining {
     /// Shows a fresh [`Admission`] each part of what has happened, with or without a long wait.
     fn admissions(&self, state: &State) -> BTreeSet<Admitted> {
         let finals = (0..=VIEWS).filter(|&view| view == 0 || state.is_final(view));
-        // An empty log, or an old one together with a vote that it lacks.
-        let old = (1..=VIEWS).filter(|&view| state.has_voted(EARLIER_LIFE, view));
-        let shown_votes: Vec<_> = old.map(Some).chain([None]).collect();
-        let mut admitted = BTreeSet::new();
-        for floor in finals {
-            for &shown in &shown_votes {
-                for answer_count in 0..=3 {
-                    for certified in 0..=floor {
-                        let seen = Admitted { floor, certified };
-                        if self.admits(state, seen, shown, answer_count) {
-                            admitted.insert(seen);
-                        }
-                    }
-                }
-            }
-        }
-        admitted
+        let seen = finals
+            .flat_map(|floor| (0..=floor).map(move |certified| Admitted { floor, certified }));
+        let logs = [LogIs::Missing, LogIs::Old, LogIs::Whole];
+        seen.filter(|&seen| logs.into_iter().any(|log| self.admits(state, seen, log))).collect()
     }
 
-    fn admits(&self, state: &State, seen: Admitted, shown: Option<u64>, answer_count: u16) -> bool {
+    /// Whether the later process may vote freely. [`seconding`] checks what it may do before that.
+    fn admits(&self, state: &State, seen: Admitted, log: LogIs) -> bool {
         let (Admitted { floor, certified }, start) = (seen, Instant::from_ms(0));
-        let seems_whole = shown.is_some() || self.rule == Rule::FoundsAgain && floor == 0;
-        let mut admission = Admission::new(NONCE, &self.founding, seems_whole, start);
-        if self.rule == Rule::NeedsNoConsent {
-            admission.handle_consent(Default::default());
-        }
+        let mut evidence =
+            Evidence { log, is_vouched: self.rule == Rule::FalseWord, ..Evidence::default() };
+        let mut admission = Admission::new(NONCE, start);
         for view in (1..=floor).filter(|&view| state.is_final(view)) {
             let has_nonce = state.has_quorum(view, Vote::Finalize(Cut::WithNonce));
             admission.handle_cut(View(view), Tick(view), has_nonce.then_some(NONCE), start);
-        }
-        if let Some(view) = shown {
-            admission.handle_forgotten_vote(View(view), start);
-        }
-        for peer in 0..answer_count {
-            admission.handle_answer(peer, Memory::Sure);
         }
         let final_view = floor + u64::from(self.rule == Rule::ForgetsTheViewAhead);
         let seen = Seen {
             final_view: View(final_view),
             certified: Tick(certified),
-            is_ready: true,
+            is_caught_up: true,
+            is_due: true,
             has_begun: true,
         };
-        let mut waits = [0, 1_000, 60_000].map(Instant::from_ms).into_iter();
-        waits.any(|now| admission.poll(seen, now) == Standing::Voting)
+        [0, 1_000, 60_000].map(Instant::from_ms).into_iter().any(|now| {
+            admission.poll(seen, evidence.standing(), now);
+            evidence.has_rejoined = admission.has_rejoined();
+            admission.is_voting()
+                && (evidence.standing().is_counted() || self.rule == Rule::HaltIsEnough)
+        })
     }
 }
 
@@ -252,7 +239,7 @@ impl Model for Rejoining {
 
 /// The properties for which the checker found an example: a breach, but for [`REJOINS`].
 fn found_with(rule: Rule) -> BTreeSet<&'static str> {
-    let model = Rejoining { founding: TestCommittee::of(4).founding, rule };
+    let model = Rejoining { rule };
     let checker = model.checker().spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     let found = checker.discoveries().into_iter().map(|(name, path)| {
@@ -268,13 +255,13 @@ fn a_lost_log_rejoins_and_never_votes_or_attests_twice() {
 }
 
 #[test]
-fn the_model_forks_if_everybodys_answer_is_enough() {
-    assert!(found_with(Rule::NeedsNoConsent).contains(NO_FORK));
+fn the_model_forks_if_a_restored_log_is_vouched_for_beside_a_cheat() {
+    assert!(found_with(Rule::FalseWord).contains(NO_FORK));
 }
 
 #[test]
-fn the_model_forks_if_an_empty_log_may_found_the_world() {
-    assert!(found_with(Rule::FoundsAgain).contains(NO_FORK));
+fn the_model_forks_if_a_halt_lets_an_unsure_witness_vote_freely() {
+    assert!(found_with(Rule::HaltIsEnough).contains(NO_FORK));
 }
 
 #[test]

@@ -1,20 +1,20 @@
 //! A model check of a hand-over: four seats, of which one cheats and another changes hands.
 //!
-//! Whether a witness may vote is the shipped [`Admission`]'s decision, in each epoch. The rest is the
+//! The shipped [`Admission`] and [`Evidence`] decide in each epoch who votes freely. The rest is the
 //! rules of `docs/witness-protocol.md`, restated. Within an epoch the engine is taken on trust, so a
 //! tick has one cut there and a key that votes for it twice has forgotten. The cheat signs everything
 //! and shows any quorum to anybody at any time, so two honest signatures are enough to do harm. It
 //! may also fall silent for good, so all three honest ones are needed to go on.
 
 use crate::{
-    admission::{Admission, Memory, Seen, Standing},
+    admission::{Admission, Seen},
     engine::View,
+    standing::{Evidence, LogIs},
 };
 use hollowmere_host::time::Instant;
-use hollowmere_protocol::{Founding, Tick};
-use hollowmere_testing::TestCommittee;
+use hollowmere_protocol::Tick;
 use stateright::{Checker, Model, Property};
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
 /// The tick whose state holds the hand-over, and the new committee's first.
 const ACCEPTED: u8 = 1;
@@ -23,7 +23,7 @@ const NONCE: u64 = 7;
 
 const OLD: usize = 0;
 const NEW: usize = 1;
-/// Nodes 0 and 1 stay. Node 0 may lose its disk.
+/// Nodes 0 and 1 stay. Node 0 may lose its disk, or get it back as it was at the start.
 const LEAVER: usize = 2;
 const NEWCOMER: usize = 3;
 const MEMBERS: [[usize; 3]; 2] = [[0, 1, LEAVER], [0, 1, NEWCOMER]];
@@ -41,6 +41,8 @@ enum Rule {
     /// An empty log of the new epoch is lost, like any other.
     NewLogsAreLost,
     NewLogsAreWhole,
+    /// The operator vouches for a restored disk.
+    FalseWord,
     /// The new committee need not wait for the old one's last tick to be final.
     VotesEarly,
     /// The first tick is attested without the certificate of the one before.
@@ -57,8 +59,9 @@ struct Node {
     saved: u8,
     /// In its process, by epoch: the floor with which it was admitted.
     floor: [Option<u8>; 2],
-    /// [`Admission::revised`] of the old epoch.
-    revised: Option<bool>,
+    has_rejoined_the_old_epoch: bool,
+    /// What its operator knows, by epoch: the disk was replaced since the key was last sure.
+    is_replaced: [bool; 2],
     /// What its key has sent: by epoch a bit for each tick's vote, and one for each attestation.
     voted: [u8; 2],
     attested: u8,
@@ -82,8 +85,10 @@ enum Action {
     Attest(usize, u8),
     Save(usize),
     Leave,
-    LoseDisk,
-    /// Of node 0. That of all nodes at once is tried in every state by [`GOES_ON`].
+    LoseDisk {
+        is_restored: bool,
+    },
+    /// A reboot of node 0. That of all nodes at once is tried in every state by [`GOES_ON`].
     Restart,
 }
 
@@ -101,7 +106,7 @@ enum Cheat {
 impl Node {
     fn restart(&mut self) {
         self.floor = [None; 2];
-        self.revised = None;
+        self.has_rejoined_the_old_epoch = false;
     }
 }
 
@@ -133,7 +138,6 @@ impl State {
 }
 
 struct Handover {
-    founding: Arc<Founding>,
     rule: Rule,
 }
 
@@ -141,32 +145,33 @@ impl Handover {
     /// The floor with which the shipped rule admits this node, if it does.
     fn admit(&self, state: &State, id: usize, epoch: usize, cheat: Cheat) -> Option<u8> {
         let (node, start) = (&state.nodes[id], Instant::default());
-        let mut admission = Admission::new(NONCE, &self.founding, node.is_whole[epoch]?, start);
-        if let (NEW, Some(is_whole)) = (epoch, node.revised) {
-            admission.handle_previous_log(is_whole);
-        }
-        let peers = MEMBERS[epoch].into_iter().filter(|&peer| peer != id);
-        for peer in peers.filter(|&peer| !state.nodes[peer].is_gone) {
-            if let Some(is_whole) = state.nodes[peer].is_whole[epoch] {
-                let memory = if is_whole { Memory::Sure } else { Memory::Lost };
-                admission.handle_answer(peer as u16, memory);
-            }
-        }
-        if cheat == Cheat::Helps {
-            admission.handle_answer(9, Memory::Sure);
-        }
+        let mut admission = Admission::new(NONCE, start);
+        let mut evidence = Evidence {
+            has_rejoined: node.has_rejoined_the_old_epoch,
+            log: if node.is_whole[epoch]? { LogIs::Whole } else { LogIs::Missing },
+            is_vouched: !node.is_replaced[epoch]
+                || self.rule == Rule::FalseWord
+                // No word may help a wiped disk.
+                || node.is_whole[OLD] == Some(false),
+            ..Evidence::default()
+        };
         // A cut can hold the nonce only if it was not final when the disk was lost.
         let newest = state.newest_final(epoch);
         let has_nonce =
-            !admission.remembers() && state.lost_at.is_some_and(|at| newest > at[epoch]);
+            !evidence.standing().is_counted() && state.lost_at.is_some_and(|at| newest > at[epoch]);
         if has_nonce {
             admission.handle_cut(View(1), Tick(newest.into()), Some(NONCE), start);
         }
         let is_due =
             epoch == OLD || self.rule == Rule::VotesEarly || state.is_final(OLD, FIRST - 1, cheat);
         let certified = Tick(node.saved.into());
-        let seen = Seen { final_view: View(2), certified, is_ready: is_due, has_begun: true };
-        let is_admitted = admission.poll(seen, Instant::from_ms(60_000)) == Standing::Voting;
+        let seen =
+            Seen { final_view: View(2), certified, is_caught_up: true, is_due, has_begun: true };
+        for now in [60_000, 61_000].map(Instant::from_ms) {
+            admission.poll(seen, evidence.standing(), now);
+        }
+        evidence.has_rejoined |= admission.has_rejoined();
+        let is_admitted = admission.is_voting() && evidence.standing().is_counted();
         is_admitted.then_some(if has_nonce { newest } else { 0 })
     }
 
@@ -255,7 +260,12 @@ impl Model for Handover {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.extend(self.steps(state, Cheat::Helps));
-        actions.push(if state.lost_at.is_none() { Action::LoseDisk } else { Action::Restart });
+        match state.lost_at {
+            None => {
+                actions.extend([false, true].map(|is_restored| Action::LoseDisk { is_restored }))
+            }
+            Some(_) => actions.push(Action::Restart),
+        }
         let may_leave = match self.rule {
             Rule::LeavesEarly => state.nodes[LEAVER].saved == FIRST - 1,
             _ => state.is_certified(FIRST, Cheat::Helps),
@@ -277,9 +287,9 @@ impl Model for Handover {
             }
             Action::Admit(id, epoch, floor) => {
                 let node = &mut nodes[id];
-                if node.is_whole[epoch].replace(true) == Some(false) && epoch == OLD {
-                    node.revised = Some(true);
-                }
+                node.is_whole[epoch] = Some(true);
+                node.has_rejoined_the_old_epoch |= epoch == OLD && floor > 0;
+                node.is_replaced[epoch..].fill(false);
                 node.floor[epoch] = Some(floor);
                 node.logged[epoch] = node.logged[epoch].max(floor);
             }
@@ -292,10 +302,12 @@ impl Model for Handover {
             Action::Attest(id, tick) => nodes[id].attested |= 1 << tick,
             Action::Save(id) => nodes[id].saved += 1,
             Action::Leave => nodes[LEAVER].is_gone = true,
-            Action::LoseDisk => {
+            Action::LoseDisk { is_restored } => {
                 let Node { voted, attested, .. } = nodes[0];
+                let (is_whole, is_replaced) = ([Some(is_restored), None], [true; 2]);
+                let logged = [if is_restored { ACCEPTED } else { 0 }, 0];
                 nodes[0] =
-                    Node { is_whole: [Some(false), None], voted, attested, ..Node::default() };
+                    Node { is_whole, is_replaced, logged, voted, attested, ..Node::default() };
                 next.lost_at = Some([OLD, NEW].map(|epoch| state.newest_final(epoch)));
             }
             Action::Restart => nodes[0].restart(),
@@ -319,7 +331,7 @@ impl Model for Handover {
 
 /// The promises that the checker found broken.
 fn broken_by(rule: Rule) -> BTreeSet<&'static str> {
-    let model = Handover { founding: TestCommittee::of(4).founding, rule };
+    let model = Handover { rule };
     let checker = model.checker().spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     let mut found = BTreeSet::new();
@@ -345,7 +357,7 @@ fn the_model_forks_if_the_old_committee_can_reach_the_first_tick() {
 
 #[test]
 fn the_model_votes_twice_if_a_new_log_is_trusted_too_soon() {
-    for rule in [Rule::NewLogsAreWhole, Rule::VotesEarly] {
+    for rule in [Rule::NewLogsAreWhole, Rule::FalseWord, Rule::VotesEarly] {
         assert!(broken_by(rule).contains(NO_SECOND_VOTE));
     }
 }
