@@ -1,10 +1,10 @@
-//! A record of every vote, preview and attestation that a witness sends, and of every consent and vouch, for the checker's audit.
+//! A record of every vote, preview and attestation that a witness sends, and of what its operator sees and does, for the checker's audit.
 //!
 //! It lies outside the witness's folders, so it remembers what a wiped witness has forgotten. Each
 //! entry is written before the message leaves. A file is a run of borsh-encoded [`Signed`].
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     fmt, fs,
     path::Path,
     sync::Arc,
@@ -17,7 +17,7 @@ use commonware_consensus::Viewable;
 use hollowmere_host::time::WallClock;
 use hollowmere_network::{Channel, Outbox, To, envelope};
 use hollowmere_ordering::engine::{Vote, decode_vote};
-use hollowmere_protocol::{Epoch, Hash, Tick, decode, decode_first};
+use hollowmere_protocol::{Epoch, Hash, decode, decode_first};
 use hollowmere_witness::message::{Message, Report};
 use parking_lot::Mutex;
 
@@ -37,10 +37,16 @@ pub enum Kind {
     Finalize,
     Preview,
     Attestation,
-    /// No signature, but its operator's word that it may vote without its log.
-    Consent,
-    /// Its operator's word that its log is not from a backup.
+    /// No signature, like all that follow: its operator saw it wait in a halt without its log.
+    Lost,
+    /// Its operator's word that its log was never put back.
     Vouch,
+    /// Its operator saw that it was sure.
+    Sure,
+    /// Its operator stopped it, for a reopening.
+    Stop,
+    /// Its operator approved a statement. The number is the base tick, and the digest its hash.
+    Approval,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserializeBounded)]
@@ -53,20 +59,22 @@ pub struct Signed {
     /// A vote's epoch, and otherwise 0.
     pub epoch: Epoch,
     pub kind: Kind,
-    /// A vote's view, the start that a consent or a vouch names, or else the tick.
+    /// A vote's view, the tick, or the start that an operator acted on.
     pub number: u64,
     /// A vote's cut (empty for a nullification), or else the state hash.
     pub digest: Hash,
 }
 
-/// The newest tick of which a quorum has attested one hash, so that somebody may hold a certificate.
-pub fn newest_attested(signed: &[Signed], quorum: usize) -> Tick {
-    let mut signers = BTreeMap::<_, BTreeSet<_>>::new();
-    for it in signed.iter().filter(|it| it.kind == Kind::Attestation) {
-        signers.entry((it.number, it.digest)).or_default().insert(it.witness);
+impl Kind {
+    pub fn is_signature(self) -> bool {
+        self <= Self::Attestation
     }
-    let newest = signers.iter().rfind(|(_, signers)| signers.len() >= quorum);
-    Tick(newest.map_or(0, |((tick, _), _)| *tick))
+}
+
+/// When this machine's operator last saw its witness become sure, or 0.
+pub fn last_sure_ms<'a>(signed: impl IntoIterator<Item = &'a Signed>, machine: usize) -> u64 {
+    let own = signed.into_iter().filter(|it| it.machine == machine && it.kind == Kind::Sure);
+    own.map(|it| it.at_ms).max().unwrap_or(0)
 }
 
 /// Two things that no honest key signs both of.
@@ -141,12 +149,16 @@ fn statements(channel: Channel, message: &Bytes) -> Vec<Statement> {
 pub fn read(run: &Path) -> Result<Vec<Signed>> {
     let mut signed = Vec::new();
     for path in run::witness_files(run, FILE) {
-        let bytes = fs::read(path)?;
-        let mut rest = &bytes[..];
-        signed.extend(std::iter::from_fn(|| decode_first::<Signed>(&mut rest).ok()));
+        signed.extend(read_file(&path)?);
     }
     signed.sort_by_key(|signed| signed.at_ms);
     Ok(signed)
+}
+
+pub fn read_file(path: &Path) -> Result<Vec<Signed>> {
+    let bytes = fs::read(path)?;
+    let mut rest = &bytes[..];
+    Ok(std::iter::from_fn(|| decode_first::<Signed>(&mut rest).ok()).collect())
 }
 
 /// A preview may be replaced, so it contradicts nothing. What a key signs while it cheats is left out.
@@ -169,7 +181,8 @@ pub fn contradictions_beyond(
         })
     };
     let mut firsts = BTreeMap::new();
-    let honest = signed.iter().filter(|signed| signed.kind != Kind::Preview && !cheats(signed));
+    let binding = signed.iter().filter(|it| it.kind.is_signature() && it.kind != Kind::Preview);
+    let honest = binding.filter(|signed| !cheats(signed));
     honest
         .filter_map(|&second| {
             // To finalize a view and to nullify it exclude each other, so they share a slot.

@@ -188,14 +188,7 @@ impl Cheater {
         }
         let wanted = (0..).zip(heads).map(|(lane, head)| Wanted::Batches { lane, head, above: 0 });
         add(Channel::Cuts, encode(&Message::Want(wanted.collect())));
-        add(
-            Channel::Attestations,
-            encode(&WitnessMessage::RollCall {
-                nonce: round,
-                needs_consent: true,
-                needs_vouch: true,
-            }),
-        );
+        add(Channel::Cuts, encode(&Message::Unsure { nonce: round }));
         let blocks = (0..8).map(|block| catch_up::BlockRequest { block, fingerprints: Vec::new() });
         let blocks =
             catch_up::Request::Blocks { tick: status.saved, salt: 0, blocks: blocks.collect() };

@@ -29,7 +29,7 @@ pub enum Excuse {
     CertifiedAsQuorumWasLost,
     CertifiedAcrossALeakySplit,
     ForgottenVote,
-    ConsentAfterCheating,
+    LostLogAfterCheating,
     SignedJustAfterCheating,
     LieSeenAfterCheating,
     RecoveryPostponed,
@@ -44,6 +44,8 @@ pub enum Excuse {
     TickOnOneDiskOnly,
     LateOnSlowLinks,
     LateForSpoiledTerms,
+    AttestedBeyondAReopening,
+    HaltedWithoutASafeReopening,
 }
 
 /// How often each was granted. One that never was is left out.

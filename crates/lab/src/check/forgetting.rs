@@ -1,85 +1,118 @@
-//! The two cases in which an honest key may vote twice, both in a halted world whose peers know of
-//! no vote that it forgot. Either its disk is old or damaged and cannot know it, and then it counts
-//! among the faulty third. Or its operator consented. A wiped witness knows, and needs the consent.
-//! One that was restored with no reboot knows from its mark.
+//! What lost and restored disks excuse, and what the lab's operators may do about them.
+//!
+//! An honest key may contradict a vote only if a fault took that vote from its disk, and a reboot took
+//! the mark that would have told. A restored key must then be seconding: more than a third of its peers
+//! have cast the new vote before it. A key whose log was silently damaged counts among the cheats.
 
 use std::collections::BTreeSet;
 
 use super::{Evidence, Excuse, Excuses, Findings, Promise};
 use crate::{
     schedule::Injected,
-    tap::{Contradiction, Kind, Signed},
-    workload::{Cheat, Harm},
+    tap::{self, Contradiction, Kind, Signed},
+    workload::Harm,
 };
 
-/// How long after a fault a link may still be down.
-const RECONNECT_MS: u64 = 1_000;
-/// How long the world must stand still after a start, before a witness trusts its disk.
-const HALT_MS: u64 = 2_500;
-const LAG_MS: u64 = 2_000;
-
 impl Evidence<'_> {
-    /// Those that are excused, and the others. If the disks that cannot know and the cheats are
-    /// more than may be faulty, no such disk is excused.
+    /// Those that are excused, and the others. Beside a cheat or a damaged log, none is excused if
+    /// they and the forgetful are more than may be faulty.
     pub(super) fn sort_out(
         &self,
         all: Vec<Contradiction>,
     ) -> (Vec<Contradiction>, Vec<Contradiction>) {
-        let is_unnoticed = |Contradiction(first, second): &Contradiction| {
-            first.kind != Kind::Attestation
-                && self
-                    .forgot_at_ms(first, second)
-                    .is_some_and(|at_ms| self.was_halted(first, second.at_ms.min(at_ms + HALT_MS)))
-                && self.was_halted(first, second.at_ms.saturating_sub(self.lag_ms(first, second)))
-                && self.may_be_unknown(first, second)
-        };
-        let cannot_know = |it: &Contradiction| {
-            is_unnoticed(it)
-                && !self.has_consent(it)
-                && self.was_wiped_at_ms(it).is_none()
-                && !self.has_its_mark(it)
-        };
-        let cheats =
-            self.faults.faults.iter().filter(|it| matches!(it.harm, Harm::Byzantine { .. }));
-        let forgetters = all.iter().filter(|it| cannot_know(it)).map(|it| &it.0.witness);
-        let faulty: BTreeSet<_> = cheats.flat_map(|it| &it.witnesses).chain(forgetters).collect();
+        let is_excused = |it: &Contradiction| self.is_seconded(it) || self.is_by_silent_damage(it);
+        let mut faulty = self.cheats_until(u64::MAX);
+        faulty.extend(all.iter().filter(|it| self.is_by_silent_damage(it)).map(|it| it.0.witness));
+        if !faulty.is_empty() {
+            faulty.extend(all.iter().filter(|it| is_excused(it)).map(|it| it.0.witness));
+        }
         let is_within_bound = faulty.len() <= self.plan.founding.faults_max();
-        all.into_iter().partition(|it| {
-            is_unnoticed(it) && self.has_consent(it) || is_within_bound && cannot_know(it)
-        })
+        all.into_iter().partition(|it| is_within_bound && is_excused(it))
     }
 
-    /// The last wipe between the two votes, unless a backup has since replaced the empty disk.
-    fn was_wiped_at_ms(&self, Contradiction(first, second): &Contradiction) -> Option<u64> {
-        let between = first.at_ms..=second.at_ms;
-        let losses = self.faults_on(first.witness).filter(|fault| {
-            matches!(fault.harm, Harm::Wipe | Harm::Rollback { .. })
-                && between.contains(&fault.started_ms)
+    fn is_seconded(&self, contradiction @ Contradiction(first, second): &Contradiction) -> bool {
+        let mut replacements = self.between(contradiction).filter(|it| it.harm.replaces_a_disk());
+        let is_restored = replacements.next_back().is_some_and(|it| it.harm != Harm::Wipe);
+        let is_erased = self.between(contradiction).any(|fault| match fault.harm {
+            Harm::Rollback { age_ms, .. } => fault.started_ms <= first.at_ms + age_ms,
+            _ => false,
         });
-        let last = losses.max_by_key(|fault| fault.started_ms)?;
-        (last.harm == Harm::Wipe).then_some(last.started_ms)
+        let subject = |it: &Signed| (it.epoch, it.generation, it.number, it.digest);
+        let earlier = self.of(second.kind).filter(|it| it.at_ms <= second.at_ms);
+        // A cheat can claim a vote that it never sent.
+        let mut backers = self.cheats_until(second.at_ms);
+        backers.extend(earlier.filter(|it| subject(it) == subject(second)).map(|it| it.witness));
+        backers.remove(&second.witness);
+        is_restored
+            && is_erased
+            && self.is_a_vote_across_a_reboot(contradiction)
+            && backers.len() > self.plan.founding.faults_max()
     }
 
-    /// Whether its disk was only ever restored in place between the two votes, and it never rebooted.
-    fn has_its_mark(&self, Contradiction(first, second): &Contradiction) -> bool {
-        let faults = self.faults_between(first.witness, first, second);
-        let mut harms = faults.map(|fault| &fault.harm);
-        !harms.any(|harm| match harm {
-            Harm::Rollback { in_place, .. } => !in_place,
-            harm => harm.loses_a_disk() || *harm == Harm::PowerLoss,
+    /// Damage to a log's very end looks like a write that a power cut tore.
+    fn is_by_silent_damage(&self, contradiction: &Contradiction) -> bool {
+        self.between(contradiction).any(|it| matches!(it.harm, Harm::CorruptDisk { .. }))
+            && self.is_a_vote_across_a_reboot(contradiction)
+    }
+
+    fn is_a_vote_across_a_reboot(&self, contradiction: &Contradiction) -> bool {
+        let Contradiction(first, second) = contradiction;
+        // The blackout that ends a simulated run is in no fault log.
+        let is_after_the_run = self.verdict.watched_until_ms.is_some_and(|ms| ms < second.at_ms);
+        let reboots = |it: &Injected| {
+            matches!(it.harm, Harm::PowerLoss | Harm::Wipe | Harm::Rollback { in_place: false, .. })
+        };
+        first.kind != Kind::Attestation
+            && (is_after_the_run || self.between(contradiction).any(reboots))
+    }
+
+    fn between(
+        &self,
+        Contradiction(first, second): &Contradiction,
+    ) -> impl DoubleEndedIterator<Item = &Injected> {
+        self.faults.faults.iter().filter(move |fault| {
+            fault.hits(first.witness)
+                && fault.started_ms <= second.at_ms
+                && fault.ended_ms.is_none_or(|ended_ms| first.at_ms <= ended_ms)
         })
     }
 
-    /// A consent is for the log that was lost then, and not for one that is wiped later.
-    fn has_consent(&self, contradiction @ Contradiction(first, second): &Contradiction) -> bool {
-        let span = self.was_wiped_at_ms(contradiction).unwrap_or(first.at_ms)..=second.at_ms;
-        self.consents().any(|it| it.witness == first.witness && span.contains(&it.at_ms))
+    fn cheats_until(&self, at_ms: u64) -> BTreeSet<usize> {
+        let earlier = self.faults.faults.iter().filter(|it| it.started_ms <= at_ms);
+        let cheats = earlier.filter(|it| matches!(it.harm, Harm::Byzantine { .. }));
+        cheats.flat_map(|it| it.witnesses.iter().copied()).collect()
     }
 
-    /// A crash must not look like a lost log, or the lab's consents would hide halts that it causes.
+    /// The attestations that a later reopening made void, and all else. An attestation is void if its
+    /// tick is beyond the base, no quorum shares it, and its key was no member or had lost its disk.
+    pub(super) fn part_at_reopenings(&self) -> (Vec<Signed>, Vec<Signed>) {
+        let approvals = Vec::from_iter(self.of(Kind::Approval));
+        let is_void = |signed: &Signed| {
+            let passes_over = |approval: &&Signed| {
+                let span = signed.at_ms..approval.at_ms;
+                let is_member = || {
+                    let mut own = approvals.iter().filter(|it| it.machine == signed.machine);
+                    own.any(|it| it.digest == approval.digest)
+                };
+                let has_lost_it = || {
+                    let mut own = self.faults_on(signed.witness);
+                    own.any(|it| it.harm.loses_a_disk() && span.contains(&it.started_ms))
+                };
+                !span.is_empty() && approval.number < signed.number && (!is_member() || has_lost_it())
+            };
+            let signers = || {
+                let is_alike = |it: &&Signed| (it.number, it.digest) == (signed.number, signed.digest);
+                BTreeSet::from_iter(self.of(Kind::Attestation).filter(is_alike).map(|it| it.witness))
+            };
+            approvals.iter().any(passes_over) && signers().len() < self.plan.founding.quorum()
+        };
+        self.signed.iter().partition(|it| it.kind == Kind::Attestation && is_void(it))
+    }
+
+    /// A crash must not look like a lost log, or the lab's reopenings would hide halts that it causes.
     /// Some cheats do sign votes that their log lacks.
-    pub(super) fn judge_consents(&self, findings: &mut Findings, excuses: &mut Excuses) {
-        for &Signed { witness, at_ms, .. } in self.consents() {
+    pub(super) fn judge_lost_logs(&self, findings: &mut Findings, excuses: &mut Excuses) {
+        for &Signed { witness, at_ms, .. } in self.of(Kind::Lost) {
             let earlier = || self.faults_on(witness).filter(|fault| fault.started_ms <= at_ms);
             if earlier().any(|fault| fault.harm.loses_a_disk()) {
                 continue;
@@ -87,126 +120,22 @@ impl Evidence<'_> {
             if earlier().any(
                 |fault| matches!(fault.harm, Harm::Byzantine { how } if how.signs_unlogged_votes()),
             ) {
-                excuses.grant(Excuse::ConsentAfterCheating);
+                excuses.grant(Excuse::LostLogAfterCheating);
             } else {
                 findings.add(Promise::Saved, format!("witness {witness} lost its log to no fault"));
             }
         }
     }
 
-    /// A vouch for a disk that may be old would be the lab's own false word.
+    /// A vouch for a disk that was replaced since its key was last sure would be the lab's own false word.
     pub(super) fn judge_vouches(&self, findings: &mut Findings) {
-        for &Signed { witness, machine, at_ms, .. } in self.vouches() {
+        for &Signed { witness, machine, at_ms, .. } in self.of(Kind::Vouch) {
+            let earlier = self.signed.iter().filter(|it| it.at_ms <= at_ms);
+            let span = tap::last_sure_ms(earlier, machine)..at_ms;
             let mut faults = self.faults.faults_of(machine);
-            if faults.any(|fault| fault.harm.loses_a_disk() && fault.started_ms < at_ms) {
+            if faults.any(|it| it.harm.replaces_a_disk() && span.contains(&it.started_ms)) {
                 findings.add(Promise::Saved, format!("witness {witness} got a false vouch"));
             }
         }
-    }
-
-    pub(super) fn vouches(&self) -> impl Iterator<Item = &Signed> {
-        self.signed.iter().filter(|signed| signed.kind == Kind::Vouch)
-    }
-
-    pub(super) fn consents(&self) -> impl Iterator<Item = &Signed> {
-        self.signed.iter().filter(|signed| signed.kind == Kind::Consent)
-    }
-
-    /// When it first had a disk again from which a fault had taken the first vote.
-    fn forgot_at_ms(&self, first: &Signed, second: &Signed) -> Option<u64> {
-        let erases = |fault: &&Injected| match fault.harm {
-            Harm::Wipe => first.at_ms <= fault.started_ms,
-            Harm::Rollback { age_ms, .. } => {
-                (first.at_ms..=first.at_ms + age_ms).contains(&fault.started_ms)
-            }
-            // Damage to a log's very end looks like a write that a power cut tore.
-            Harm::CorruptDisk { .. } => true,
-            _ => false,
-        };
-        let faults = self.faults_between(first.witness, first, second);
-        faults.filter(erases).filter_map(|fault| fault.ended_ms).min()
-    }
-
-    /// How long a vote that was admitted in a halt may lag behind the first new certificate.
-    fn lag_ms(&self, first: &Signed, second: &Signed) -> u64 {
-        let own = self.faults_between(first.witness, first, second);
-        let stalls = own.filter(|it| {
-            matches!(it.harm, Harm::Pause | Harm::SlowDisk { .. } | Harm::Slow { .. })
-        });
-        let length_ms = |it: &Injected| it.ended_ms.unwrap_or(second.at_ms) - it.started_ms;
-        LAG_MS + stalls.map(length_ms).sum::<u64>()
-    }
-
-    /// No tick that came due after the vote was certified between the vote and then. One that clocks
-    /// which ran ahead had certified before the vote says nothing of the time after it.
-    fn was_halted(&self, vote: &Signed, until_ms: u64) -> bool {
-        let mut later = self.verdict.held_ms.range(self.plan.tick_at(vote.at_ms) + 1..);
-        later.all(|(_, held_ms)| !(vote.at_ms..until_ms).contains(held_ms))
-    }
-
-    /// Whether the faults left all the peers that it had to ask without word of the first vote.
-    fn may_be_unknown(&self, first: &Signed, second: &Signed) -> bool {
-        let own = || self.faults_between(first.witness, first, second);
-        let delay_ms = |fault: &Injected| match fault.harm {
-            Harm::Slow { delay_ms } if fault.in_force_at(first.at_ms) => delay_ms,
-            _ => 0,
-        };
-        let left_ms = first.at_ms + own().map(delay_ms).sum::<u64>();
-        let while_sent = |fault: &Injected| fault.started_ms <= left_ms + RECONNECT_MS;
-        let just_before = |fault: &Injected| fault.ended_ms.is_some_and(|ms| ms <= first.at_ms);
-        // Its links were still coming up, or it stopped while the vote was held back.
-        let was_unheard = own().any(|fault| {
-            let stops = fault.harm.kills() || fault.harm == Harm::Pause;
-            let restarts = fault.harm == Harm::Diverge { bad_build: true };
-            // A bad build's process is replaced when its fault ends, unless another such fault
-            // still holds. The new process repeats a vote to nullify from its journal.
-            let is_replaced = restarts
-                && first.kind != Kind::Nullify
-                && fault.ended_ms.is_some_and(|ms| {
-                    ms < left_ms
-                        && !own().any(|it| {
-                            it.harm == fault.harm
-                                && it.started_ms <= ms
-                                && it.ended_ms.is_none_or(|end| end > ms)
-                        })
-                });
-            (stops || restarts) && just_before(fault)
-                || first.at_ms < left_ms && (stops && fault.started_ms < left_ms || is_replaced)
-        });
-        let may_not_know = |&peer: &usize| {
-            self.faults_between(peer, first, second).any(|fault| match fault.harm {
-                Harm::Pause => while_sent(fault),
-                Harm::Partition { .. } => {
-                    let has_both =
-                        |side: &Vec<usize>| side.contains(&peer) && side.contains(&first.witness);
-                    while_sent(fault)
-                        && fault.hits(first.witness)
-                        && !fault.sides.iter().any(has_both)
-                }
-                // Peers keep votes in memory. These restart them, or may answer through a twin.
-                Harm::DiskFull
-                | Harm::Diverge { bad_build: true }
-                | Harm::Byzantine { how: Cheat::Equivocate } => true,
-                ref harm => harm.kills(),
-            })
-        };
-        // With a consent it must hear from everybody.
-        let founding = &self.plan.founding;
-        let has_consent = self.has_consent(&Contradiction(*first, *second));
-        let asked = if has_consent { founding.witnesses.len() } else { founding.quorum() };
-        let peers = (0..founding.witnesses.len()).filter(|&peer| peer != first.witness);
-        was_unheard || peers.filter(may_not_know).count() + 1 >= asked
-    }
-
-    fn faults_between(
-        &self,
-        witness: usize,
-        first: &Signed,
-        second: &Signed,
-    ) -> impl Iterator<Item = &Injected> {
-        self.faults_on(witness).filter(move |fault| {
-            fault.started_ms <= second.at_ms
-                && fault.ended_ms.is_none_or(|ended_ms| first.at_ms <= ended_ms + RECONNECT_MS)
-        })
     }
 }

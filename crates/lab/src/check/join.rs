@@ -1,6 +1,6 @@
 //! The second step: the verdicts together, with the faults, the signatures and the replay.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::{BTreeMap, BTreeSet}, ops::Range};
 
 use anyhow::{Context, Result, ensure};
 use hollowmere_protocol::Tick;
@@ -59,7 +59,7 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
     evidence.judge_early_certificates(&health, &mut findings, &mut excuses);
     let votes_forgotten_unnoticed = evidence.judge_signatures(&mut findings, &mut excuses);
     evidence.judge_keys(&mut findings);
-    evidence.judge_consents(&mut findings, &mut excuses);
+    evidence.judge_lost_logs(&mut findings, &mut excuses);
     evidence.judge_vouches(&mut findings);
     evidence.judge_lies(&mut findings, &mut excuses);
     evidence.judge_skips(&health, &mut findings, &mut excuses);
@@ -90,11 +90,10 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
         ticks: verdict.hashes.len() as u64 - 1,
         ticks_late: ticks.iter().filter(|point| point.late).count() as u64,
         last_state_hash: *verdict.hashes.last().context("a history begins with tick 0")?,
-        signatures_audited: evidence.signed.len()
-            - evidence.consents().count()
-            - evidence.vouches().count(),
-        consents: evidence.consents().count(),
-        vouches: evidence.vouches().count(),
+        signatures_audited: evidence.signed.iter().filter(|it| it.kind.is_signature()).count(),
+        reopenings: BTreeSet::from_iter(evidence.of(tap::Kind::Approval).map(|it| it.digest)).len(),
+        // Earlier ones are the founding's.
+        vouches: evidence.of(tap::Kind::Vouch).filter(|it| it.at_ms >= plan.start_ms).count(),
         votes_forgotten_unnoticed,
         bots_sharing_nothing: verdict.sharing_nothing,
         lies_caught: verdict.lies.len(),
@@ -241,15 +240,18 @@ impl Evidence<'_> {
         })
     }
 
-    fn attestations(&self) -> impl Iterator<Item = &Signed> {
-        self.signed.iter().filter(|signed| signed.kind == tap::Kind::Attestation)
+    pub(super) fn of(&self, kind: tap::Kind) -> impl Iterator<Item = &Signed> {
+        self.signed.iter().filter(move |signed| signed.kind == kind)
     }
 
     /// No honest key contradicts itself, the history, or another honest key. Returns how many
     /// votes were excused.
     fn judge_signatures(&self, findings: &mut Findings, excuses: &mut Excuses) -> usize {
-        let contradictions = tap::contradictions(self.signed, self.faults);
-        let with_lingering = tap::contradictions_beyond(self.signed, self.faults, 0).len();
+        let (void, signed) =
+            self.part_at_reopenings();
+        excuses.add(Excuse::AttestedBeyondAReopening, void.len());
+        let contradictions = tap::contradictions(&signed, self.faults);
+        let with_lingering = tap::contradictions_beyond(&signed, self.faults, 0).len();
         let lingering = with_lingering.saturating_sub(contradictions.len());
         excuses.add(Excuse::SignedJustAfterCheating, lingering);
         let (excused, others) = self.sort_out(contradictions);
@@ -257,7 +259,7 @@ impl Evidence<'_> {
         others.iter().for_each(|case| findings.add(Promise::OneHash, case.to_string()));
         let mut agreed: BTreeMap<Tick, _> =
             Tick(0).through(Tick::MAX).zip(self.verdict.hashes.iter().copied()).collect();
-        for &Signed { at_ms, witness, number, digest, .. } in self.attestations() {
+        for &Signed { at_ms, witness, number, digest, .. } in signed.iter().filter(|it| it.kind == tap::Kind::Attestation) {
             let tick = Tick(number);
             let cheats = |from_ms| {
                 self.cheats(witness, &[Cheat::WrongHash, Cheat::Mutate], from_ms..at_ms + 1)
@@ -389,7 +391,7 @@ impl Evidence<'_> {
     /// use: no more than a tick after the certificate appeared. A laggard's do not count.
     fn signing(&self) -> BTreeMap<usize, Vec<(u64, Tick)>> {
         let mut signing = BTreeMap::<usize, Vec<_>>::new();
-        for &Signed { at_ms, witness, number, digest, .. } in self.attestations() {
+        for &Signed { at_ms, witness, number, digest, .. } in self.of(tap::Kind::Attestation) {
             let tick = Tick(number);
             let held_ms = self.verdict.held_ms.get(&tick);
             if held_ms.is_some_and(|held_ms| at_ms <= held_ms + self.plan.tick_ms())

@@ -26,11 +26,11 @@ pub struct Report {
     pub ticks_late: u64,
     pub last_state_hash: Hash,
     pub signatures_audited: usize,
-    /// Ordering votes that contradict one which their witness lost with its disk, and of which too
-    /// few peers could still know: after a consent, or on an old disk that counts among the faults.
+    /// Ordering votes that contradict one which their witness's disk lost unnoticed.
     pub votes_forgotten_unnoticed: usize,
-    /// How often the lab, as an operator, let a witness vote without its log.
-    pub consents: usize,
+    /// How many statements to reopen the world the lab approved, as the operators.
+    #[serde(default)]
+    pub reopenings: usize,
     /// How often it told a witness that its log was not from a backup.
     #[serde(default)]
     pub vouches: usize,
@@ -318,8 +318,8 @@ impl fmt::Display for Report {
              refusals {refusals:?}",
             connections.count, connections.most_by_one_player, moves.count, moves.players_percent,
         )?;
-        if self.consents > 0 {
-            writeln!(f, "Operators consented {} times to votes without a log.", self.consents)?;
+        if self.reopenings > 0 {
+            writeln!(f, "Operators approved {} statements to reopen the world.", self.reopenings)?;
         }
         if self.vouches > 0 {
             writeln!(f, "Operators vouched {} times for a log after a reboot.", self.vouches)?;

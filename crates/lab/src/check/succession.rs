@@ -49,7 +49,7 @@ impl Evidence<'_> {
             let committee = match kind {
                 Kind::Attestation => Some(committees.at(Tick(number))),
                 Kind::Notarize | Kind::Nullify | Kind::Finalize => committees.of(epoch),
-                Kind::Preview | Kind::Consent | Kind::Vouch => None,
+                _ => None,
             };
             // A witness may know of a hand-over that the run's records end before.
             let Some(committee) = committee else { continue };

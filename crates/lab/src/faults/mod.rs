@@ -26,7 +26,7 @@ pub use disk::{FaultyDisk, Flip, flips};
 pub use executor::FaultyExecutor;
 use hollowmere_protocol::WitnessId;
 pub use links::{Arrivals, FaultyOutbox};
-pub use operator::Manner;
+pub use operator::Operator;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 pub use rig::Rig;
 pub use unsynced::Unsynced;

@@ -7,7 +7,7 @@ use hollowmere_host::Runtime;
 use hollowmere_witness::{Config, Handle, Role};
 
 use super::{
-    Faults, FaultyContext, FaultyDisk, FaultyExecutor, FaultyOutbox, faulty_archive, operator,
+    Faults, FaultyContext, FaultyDisk, FaultyExecutor, FaultyOutbox, Operator, faulty_archive,
 };
 use crate::{
     cheats::Cheaters,
@@ -25,7 +25,7 @@ pub struct Rig {
     pub may_cheat: bool,
     pub has_successions: bool,
     pub stuffers_citizens: std::ops::Range<u32>,
-    pub operator: operator::Manner,
+    pub operator: Operator,
 }
 
 impl Rig {
@@ -47,7 +47,7 @@ impl Rig {
             may_cheat,
             has_successions,
             stuffers_citizens,
-            operator: manner,
+            operator,
         } = self;
         let tap: Arc<dyn Fn(Signed) + Send + Sync> = tap.into();
         let (operating, record) = (context.child("operator"), tap.clone());
@@ -68,7 +68,7 @@ impl Rig {
             may_cheat.then(|| Cheaters::take_over(&cheating, &mut config, faults.clone()));
         let handle = hollowmere_witness::start(FaultyContext::new(context, faults.clone()), config);
         let watched = handle.clone();
-        operating.spawn(move |clock| operator::run(clock, watched, faults, manner, record));
+        operating.spawn(move |clock| operator.run(clock, watched, faults, record));
         let source = match cheater.flatten() {
             Some(cheater) => {
                 cheater.start(cheating, handle.clone(), network, stuffers_citizens, has_successions)

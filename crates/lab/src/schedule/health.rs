@@ -5,9 +5,9 @@
 //! its own allowance is over. So a side that holds a quorum, with the bridge if there is one, stays
 //! healthy throughout.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
-use super::{FaultLog, Injected, NOT_INJECTED, Succession, may_consent};
+use super::{FaultLog, Injected, NOT_INJECTED, Succession, operators::hinders_a_reopening};
 use crate::workload::{Cheat, Harm, Workload};
 
 const BASE_ALLOWANCE_MS: u64 = 10_000;
@@ -37,6 +37,8 @@ pub struct Health {
     faults: Vec<(Injected, u64)>,
     /// Whether a lost log's allowance also stands still in the two cases that the terms do not name.
     waits_for_lost_logs: bool,
+    /// Those who may have entered a reopening uncounted, and so may not count in the next.
+    barred: BTreeSet<usize>,
 }
 
 impl Health {
@@ -57,6 +59,7 @@ impl Health {
             state_mb: world.state_mb,
             faults: Vec::new(),
             waits_for_lost_logs,
+            barred: BTreeSet::new(),
         };
         let over = |fault: &Injected| match fault.ended_ms {
             Some(ended_ms) if !forgets(fault) => ended_ms + health.allowance_ms(&fault.harm),
@@ -102,7 +105,7 @@ impl Health {
             witnesses.retain(|&id| damages.clone().any(|fault| fault.hits(id)));
             if !witnesses.is_empty() {
                 let (index, harm) =
-                    (NOT_INJECTED, Harm::Rollback { age_ms: 0, in_place: false, copied: false });
+                    (NOT_INJECTED, Harm::Rollback { age_ms: 0, in_place: false });
                 let start = Injected { index, harm, witnesses, started_ms, ..stop.clone() };
                 starts.push((start, self.allowance_ms(&stop.harm)));
             }
@@ -126,9 +129,9 @@ impl Health {
     }
 
     /// After a wipe or a rollback the allowance runs only while a quorum of the others is up, or the
-    /// operator may consent. If a split divides that quorum, the last 10 s wait for the heal.
+    /// operators may reopen. If a split divides that quorum, the last 10 s wait for the heal.
     ///
-    /// A newcomer signs nothing before the old committee has certified its last tick, and no consent
+    /// A newcomer signs nothing before the old committee has certified its last tick, and no reopening
     /// changes that. So its last 10 s also wait while one that cannot sign has kept that committee
     /// from a quorum since the seat began.
     fn run_allowances_of_the_forgetful(&mut self, mut left_ms: Vec<u64>) {
@@ -140,7 +143,7 @@ impl Health {
             let splits = self.faults.iter().map(|(fault, _)| fault);
             let splits: Vec<_> =
                 splits.filter(|it| !it.sides.is_empty() && it.in_force_at(now)).collect();
-            let is_split = !self.can_vouch(now, &splits);
+            let is_split = !self.can_move_on(now, &splits);
             let could_certify =
                 !self.lacks_a_signer(now) || self.is_quorum_beside(now, &splits, cannot_sign);
             if self.is_quorum_up(now, &splits) || !is_split && could_certify {
@@ -153,13 +156,15 @@ impl Health {
             let running: Vec<_> = (0..self.faults.len())
                 .filter(|&at| self.faults[at].1 == NEVER)
                 .filter(|&at| self.faults[at].0.ended_ms.is_some_and(|ended_ms| ended_ms <= now))
-                .filter(|&at| left_ms[at] > held_ms[at] && self.can_vouch(now, &[]))
+                .filter(|&at| left_ms[at] > held_ms[at] && self.can_move_on(now, &[]))
                 .collect();
             let next = (self.faults.iter().flat_map(edges).filter(|&edge| edge > now))
                 .chain(running.iter().map(|&at| now + left_ms[at] - held_ms[at]))
                 .min()
                 .unwrap_or(NEVER);
+            let is_reopening = !self.is_quorum_up(now, &[]);
             for at in running {
+                self.barred.extend(self.faults[at].0.witnesses.iter().filter(|_| is_reopening));
                 left_ms[at] -= next - now;
                 if left_ms[at] == 0 {
                     self.faults[at].1 = next;
@@ -174,11 +179,26 @@ impl Health {
     }
 
     /// Whether a quorum can certify ticks without those who wait for their memory, or else the lab
-    /// would consent to their votes.
-    fn can_vouch(&self, at_ms: u64, splits: &[&Injected]) -> bool {
+    /// would reopen the world.
+    fn can_move_on(&self, at_ms: u64, splits: &[&Injected]) -> bool {
         let others = self.faults.iter().map(|(fault, _)| fault).filter(|it| it.sides.is_empty());
-        self.is_quorum_up(at_ms, splits)
-            || may_consent(others.chain(splits.iter().copied()), self.witnesses, at_ms)
+        let is_hindered = others.chain(splits.iter().copied()).any(|fault| {
+            fault.in_force_at(at_ms)
+                && (hinders_a_reopening(&fault.harm) || matches!(fault.harm, Harm::Byzantine { .. }))
+        });
+        self.is_quorum_up(at_ms, splits) || !is_hindered && self.is_reopening_safe(at_ms)
+    }
+
+    /// Whether more than a third would be counted.
+    fn is_reopening_safe(&self, at_ms: u64) -> bool {
+        let lost = self.felt(at_ms..at_ms + 1).filter(|it| forgets(it));
+        let uncounted: BTreeSet<_> = lost.flat_map(|it| &it.witnesses).chain(&self.barred).collect();
+        uncounted.len() < self.quorum
+    }
+
+    /// Whether a quorum lost or restored their disks together. No reopening is safe then.
+    pub fn may_halt_for_good(&self) -> bool {
+        self.felt(NEVER - 1..NEVER).any(forgets) && !self.is_reopening_safe(NEVER - 1)
     }
 
     /// One that cheats, cannot write or miscalculates is no more up than one that is dead: the world

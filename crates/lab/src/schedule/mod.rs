@@ -6,6 +6,7 @@
 //! folded from all faults in force, so faults may overlap in any way.
 
 mod health;
+mod operators;
 mod succession;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ use std::{
 };
 
 pub use health::{Health, Recovery, SEAT_BEGINS_MS_MAX};
+pub use operators::Knowledge;
 use serde::{Deserialize, Serialize};
 pub use succession::Succession;
 
@@ -84,18 +86,7 @@ pub struct Conditions {
     pub cheats: BTreeSet<Cheat>,
     /// All who cheat at this time, if it does.
     pub accomplices: BTreeSet<usize>,
-    /// Whether its operator would refuse to let it vote without its log: see [`may_consent`].
-    pub withholds_consent: bool,
-    /// Whether a fault has ever wiped, restored or damaged its disk. Its operator then never vouches.
-    pub is_disk_touched: bool,
-    /// Whether some witness may be unable or unwilling to answer a roll call.
-    pub is_somebody_absent: bool,
-    /// Whether any disk was ever touched, or any key has cheated and so may have signed past its log.
-    pub may_a_log_be_lost: bool,
-    /// Whether a witness was destroyed to be replaced. It is absent for as long as its epoch is needed.
-    pub is_somebody_replaced: bool,
-    /// The seats that are down and never come back.
-    pub gone: BTreeSet<usize>,
+    pub knowledge: Knowledge,
 }
 
 pub struct Schedule {
@@ -246,24 +237,7 @@ impl Schedule {
             let cheats = self.log.in_force().filter(|f| matches!(f.harm, Harm::Byzantine { .. }));
             now.accomplices = cheats.flat_map(|fault| fault.witnesses.iter().copied()).collect();
         }
-        now.withholds_consent = !may_consent(&self.log.of_seats().faults, self.witnesses, u64::MAX);
-        now.is_disk_touched = self.log.faults_of(machine).any(|fault| fault.harm.loses_a_disk());
-        now.is_somebody_replaced = self.log.successions().any(|it| it.fault.harm.kills());
-        let loses_a_log =
-            |it: &&Injected| it.harm.loses_a_disk() || matches!(it.harm, Harm::Byzantine { .. });
-        let lost = Vec::from_iter(self.log.faults.iter().filter(loses_a_log));
-        now.may_a_log_be_lost = !lost.is_empty();
-        for fault in self.log.of_seats().in_force() {
-            // On a full disk a witness answers that its log is lost, and asks for no consent.
-            now.is_somebody_absent |= matches!(fault.harm, Harm::DiskFull)
-                && fault.witnesses.iter().any(|&id| lost.iter().any(|it| it.hits(id)));
-            let silences =
-                matches!(fault.harm, Harm::Pause | Harm::Partition { .. } | Harm::Byzantine { .. });
-            now.is_somebody_absent |= silences || fault.harm.kills();
-            if fault.harm.kills() && self.faults[fault.index].for_ms.is_none() {
-                now.gone.extend(&fault.witnesses);
-            }
-        }
+        now.knowledge = self.knowledge(machine);
         now
     }
 
@@ -272,41 +246,10 @@ impl Schedule {
     }
 }
 
-/// The lab consents to votes without a log only while every witness is connected, and nobody cheats
-/// or cheats and lost disks together are at most a third. A disk counts as lost for the rest of the run.
-pub fn may_consent<'a>(
-    faults: impl IntoIterator<Item = &'a Injected>,
-    witnesses: usize,
-    at_ms: u64,
-) -> bool {
-    let (mut cheats, mut lost) = (BTreeSet::<usize>::new(), BTreeSet::<usize>::new());
-    for fault in faults.into_iter().filter(|fault| fault.started_ms <= at_ms) {
-        if fault.harm.loses_a_disk() {
-            lost.extend(&fault.witnesses);
-        }
-        match fault.harm {
-            _ if !fault.in_force_at(at_ms) => {}
-            Harm::Byzantine { .. } => cheats.extend(&fault.witnesses),
-            Harm::Pause | Harm::Partition { .. } => return false,
-            ref harm if harm.kills() => return false,
-            _ => {}
-        }
-    }
-    cheats.is_empty() || cheats.union(&lost).count() <= (witnesses - 1) / 3
-}
-
 impl Conditions {
     /// Only what its operator goes by, and no fault.
     pub fn for_the_operator(self) -> Self {
-        Self {
-            withholds_consent: self.withholds_consent,
-            is_disk_touched: self.is_disk_touched,
-            is_somebody_absent: self.is_somebody_absent,
-            may_a_log_be_lost: self.may_a_log_be_lost,
-            is_somebody_replaced: self.is_somebody_replaced,
-            gone: self.gone,
-            ..Self::default()
-        }
+        Self { knowledge: self.knowledge, ..Self::default() }
     }
 
     pub fn runs(&self) -> bool {

@@ -107,8 +107,7 @@ fn the_allowance_after_a_wipe_waits_for_a_quorum_of_the_others() {
     assert_eq!(due_ms(wipe), 44_000);
     let pause = "{ at_s = 20, do = 'pause', who = { ids = [1, 2] }, for_s = 50 }";
     assert_eq!(due_ms(&format!("{wipe}, {pause}")), 94_000);
-    // One with a full disk is connected, so the lab may consent and the allowance runs on.
-    assert_eq!(due_ms(&format!("{wipe}, {}", pause.replace("pause", "disk_full"))), 44_000);
+    assert_eq!(due_ms(&format!("{wipe}, {}", pause.replace("pause", "disk_full"))), 94_000);
     let cheats = pause.replace("'pause'", "'byzantine', how = 'withhold'");
     assert_eq!(due_ms(&format!("{wipe}, {cheats}")), 94_000);
     assert_eq!(due_ms(&format!("{wipe}, {}", cheats.replace("1, 2", "1"))), 44_000);
@@ -156,22 +155,38 @@ fn a_start_soon_after_signing_unlogged_votes_waits_for_a_quorum_of_the_others() 
 }
 
 #[test]
-fn the_lab_consents_only_while_all_are_connected_and_cheats_and_lost_disks_are_few() {
-    let consents = |more: &str| {
-        let wipe = "{ at_s = 0, do = 'wipe', who = { ids = [0] }, for_s = 1 }";
-        let workload = workload(&format!("{wipe}, {{ at_s = 2, for_s = 2, {more} }}"));
-        [3, 5].map(|at_s| !run(&workload, at_s).conditions(0).withholds_consent)
+fn operators_await_repairs_and_count_restored_disks_as_faulty_only_beside_a_cheat() {
+    let knows = |more: &str| {
+        let old = "{ at_s = 0, do = 'rollback', age_s = 1, who = { ids = [0] }, for_s = 1 }";
+        let workload = workload(&format!("{old}, {{ at_s = 2, for_s = 2, {more} }}"));
+        let knowledge = [3, 5].map(|at_s| run(&workload, at_s).conditions(0).knowledge);
+        knowledge.map(|it| (it.awaits_a_repair, it.faulty_count))
     };
     for (more, meanwhile) in [
-        ("do = 'kill', who = { ids = [1] }", false),
-        ("do = 'pause', who = { ids = [1] }", false),
-        ("do = 'partition', sides = [6, 1], one_way = true", false),
-        ("do = 'byzantine', how = 'censor', who = { ids = [1, 2] }", false),
-        ("do = 'byzantine', how = 'censor', who = { ids = [0, 1] }", true),
-        ("do = 'corrupt_disk', bytes = 1, who = { ids = [1, 2] }", true),
+        ("do = 'kill', who = { ids = [1] }", (true, 0)),
+        ("do = 'pause', who = { ids = [1] }", (true, 0)),
+        ("do = 'partition', sides = [6, 1], one_way = true", (true, 0)),
+        ("do = 'byzantine', how = 'censor', who = { ids = [1, 2] }", (false, 3)),
+        ("do = 'byzantine', how = 'censor', who = { ids = [0, 1] }", (false, 2)),
+        ("do = 'corrupt_disk', bytes = 1, who = { ids = [1, 2] }", (false, 0)),
     ] {
-        assert_eq!(consents(more), [meanwhile, true], "{more}");
+        assert_eq!(knows(more), [meanwhile, (false, 0)], "{more}");
     }
+}
+
+#[test]
+fn a_world_may_halt_for_good_only_if_a_quorum_is_uncounted_at_once() {
+    let may_halt = |first: &str, second: &str, at_s: u32| {
+        let wipe = "do = 'wipe', for_s = 1";
+        health(&format!(
+            "{{ at_s = 0, {wipe}, who = {{ ids = {first} }} }},
+            {{ at_s = {at_s}, {wipe}, who = {{ ids = {second} }} }}"
+        ))
+        .may_halt_for_good()
+    };
+    assert!(may_halt("[0, 1]", "[2, 3, 4]", 1) && !may_halt("[0, 1]", "[2, 3]", 1));
+    assert!(!may_halt("[0, 1]", "[2, 3, 4]", 40), "the first two have rejoined");
+    assert!(may_halt("[0, 1, 2]", "[3, 4, 5]", 40), "a reopening does not make them count at once");
 }
 
 #[test]

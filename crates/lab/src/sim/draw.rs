@@ -21,8 +21,8 @@ pub const FULL_COMMITTEE_EVERY: u64 = 50;
 pub const FIRST_WITH_SUCCESSION: u64 = 1_000;
 /// Earlier seeds stay as they were before `bury`, `skip`, `strand` and `orphan` were drawn.
 const FIRST_WITH_BURIAL: u64 = 1_000;
-/// From this seed on, the odd ones restore their many old disks from copies of files, and not from images.
-const FIRST_WITH_COPIES: u64 = 100_000;
+/// From this seed on, every fifth is [a storm of restores](super::restores) with no cheat.
+pub const FIRST_WITH_RESTORES: u64 = 4_000_000;
 const OLD_DISKS: &str = "\n# More than a third come back on old disks.";
 const SMALL_STEP_MS_MAX: f64 = 8_000.0;
 const YEAR_MS: f64 = 365.0 * 86_400_000.0;
@@ -95,6 +95,9 @@ struct Draw {
 }
 
 pub fn draw(seed: u64) -> String {
+    if seed >= FIRST_WITH_RESTORES && seed % 5 == 1 {
+        return super::restores::draw(seed);
+    }
     let mut draw = draw_without_succession(seed);
     draw.pin(seed);
     draw.grind_or_prod(seed);
@@ -117,7 +120,7 @@ pub fn draw(seed: u64) -> String {
         && draw.recovers_fully
         && draw.percent(12)
     {
-        draw.old_disks(seed >= FIRST_WITH_COPIES && seed % 2 == 1);
+        draw.old_disks();
     }
     draw.text
 }
@@ -302,7 +305,7 @@ impl Draw {
             "wipe" => Some(self.some_of(self.wipeable.clone())),
             "rollback" | "corrupt_disk" | "byzantine" => Some(self.ids(suspects)),
             "diverge" => Some(self.ids(self.witnesses - suspects - 1)),
-            // Without the suspects, a wiped witness could wait for ever: a consent needs everybody.
+            // Without the suspects, a wiped witness could wait for ever: too few may be left to reopen.
             _ if self.wipes_only_suspects() && self.percent(16) => {
                 (for_s, self.recovers_fully) = (None, false);
                 Some(self.ids(suspects))
@@ -566,7 +569,7 @@ impl Draw {
 
     /// Once all else is over, some stop and the world goes on. Then the rest stop, and the first return
     /// beside more than a third on backups. Those who have the newest ticks return last.
-    fn old_disks(&mut self, are_copied: bool) {
+    fn old_disks(&mut self) {
         let (third, mut ids) = (self.faults_max(), self.ranked.clone());
         ids.shuffle(&mut self.rng);
         let old = ids.split_off(self.rng.random_range(third + 1..self.witnesses - third));
@@ -587,9 +590,6 @@ impl Draw {
             self.line(format!("who = {{ ids = {ids:?} }}"));
             if kind == "rollback" {
                 self.line(format!("age_s = {age_s:.3}\nin_place = {in_place}"));
-                if are_copied {
-                    self.line("copied = true");
-                }
             }
         }
         self.line(format!("\n[[phase]]\nfor_s = {}", (apart_s + away_s).ceil() + 38.0));

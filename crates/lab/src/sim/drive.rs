@@ -43,8 +43,6 @@ pub type Folder<Name> = BTreeMap<Name, Arc<Mutex<File>>>;
 
 #[derive(Default)]
 pub struct Drive {
-    /// Whether its files were put back from a copy, and the witness has not been sure of them since.
-    pub is_copied: AtomicBool,
     pub state: Mutex<Folder<String>>,
     /// By partition.
     pub log: Mutex<BTreeMap<String, Folder<Vec<u8>>>>,
@@ -152,7 +150,6 @@ impl Drive {
             log: Mutex::new(log.iter().map(|(name, it)| (name.clone(), map(it, change))).collect()),
             archive: Arc::new(self.archive.fork()),
             is_corrupted: self.is_corrupted().into(),
-            is_copied: self.is_copied.load(Relaxed).into(),
         }
     }
 

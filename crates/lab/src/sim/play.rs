@@ -30,7 +30,7 @@ use crate::{
     bots::{Distant, Observers, Plan, Players, Share, Troupe, record::Record},
     check::Excuse,
     run::{Inside, Usage},
-    schedule::{Conditions, FaultLog, Injected, Memento, Observed, Schedule, Step, mementos},
+    schedule::{Conditions, FaultLog, Injected, Knowledge, Memento, Observed, Schedule, Step, mementos},
     tap::Signed,
     trial::world,
     workload::{Cheat, Harm, Setup, Who, Workload},
@@ -216,19 +216,13 @@ impl Director {
     async fn black_out(&mut self, seen: Tick) -> bool {
         tracing::info!("the power fails everywhere");
         self.machines.values_mut().for_each(|machine| machine.cut_power(&self.stage));
-        // A witness that was destroyed does not come back, and its newcomer may have no seat yet.
-        let is_somebody_absent = (self.schedule.log().successions())
-            .any(|it| it.fault.harm.kills() && it.fault.ended_ms.is_none());
         for (&number, machine) in &mut self.machines {
-            let Conditions { is_disk_touched, may_a_log_be_lost, is_somebody_replaced, .. } =
-                self.schedule.conditions(number);
-            let conditions = Conditions {
-                is_disk_touched,
-                is_somebody_absent,
-                may_a_log_be_lost,
-                is_somebody_replaced,
-                ..Conditions::default()
-            };
+            let Knowledge { disk_replaced_ms, mut gone, .. } =
+                self.schedule.conditions(number).knowledge;
+            // Only a witness that was destroyed does not come back.
+            gone.retain(|&seat| self.schedule.log().is_replaced(seat));
+            let knowledge = Knowledge { disk_replaced_ms, gone, ..Knowledge::default() };
+            let conditions = Conditions { knowledge, ..Conditions::default() };
             machine.impose(&self.stage, conditions);
             machine.tend(&self.context, &self.stage);
         }

@@ -17,6 +17,4 @@ pub struct Script {
     pub span_ms: Range<u64>,
     /// Whether a message gets from the first to the second, if it is sent so long after the founding.
     pub is_up: fn(End, End, u64) -> bool,
-    /// Whether operators consent at every start, whatever the guide says.
-    pub consents_blindly: bool,
 }

@@ -51,6 +51,12 @@ pub fn judge(played: &Played) -> Result<Judged> {
         replayed: true,
     })?;
 
+    if Health::new(&plan.workload, faults).may_halt_for_good() && has_halted(played) {
+        report.excuses.grant(Excuse::HaltedWithoutASafeReopening);
+        let failures = breaches_in_a_halt(played, &report);
+        return Ok(Judged { report, failures, close_calls: Vec::new() });
+    }
+
     let has_slow_links = plan.workload.network.round_trip_ms > ROUND_TRIP_MAX_MS;
     let spoiled = SpoiledTerms::new(signed, faults, plan.founding.quorum());
     let mut failures = Vec::new();
@@ -91,6 +97,18 @@ pub fn judge(played: &Played) -> Result<Judged> {
     );
     let close_calls = close_calls(played, &spoiled, &report);
     Ok(Judged { report, failures, close_calls })
+}
+
+fn has_halted(Played { plan, history, inside, .. }: &Played) -> bool {
+    inside.stalled_after_blackout || (history.len() as u64) < plan.tick_at(plan.end_ms()).0
+}
+
+/// A world that has lost a quorum's disks may lack its newest ticks, and gives no more fates. It may not fork.
+fn breaches_in_a_halt(played: &Played, report: &Report) -> Vec<String> {
+    let broken = report.findings.0.iter();
+    let broken = broken.filter(|(it, _)| matches!(it, Promise::OneHash | Promise::Replay));
+    let broken = broken.map(|(promise, breaches)| format!("{promise:?}: {}", breaches.first[0]));
+    broken.chain(played.inside.panics.first().map(|panic| format!("Panic: {panic}"))).collect()
 }
 
 /// What this tick left of its 2 s, and of what spoiled terms add to them. `None` if it took longer.
@@ -153,8 +171,8 @@ struct Summary {
     excuses: Excuses,
     /// Seeds in which a witness that lost its disk voted twice, as the threat model allows.
     forgot_unnoticed: Vec<u64>,
-    /// Seeds in which operators consented to votes without a log, and how often.
-    consents: BTreeMap<u64, usize>,
+    /// Seeds in which operators reopened the world, and how often.
+    reopenings: BTreeMap<u64, usize>,
     /// And those in which they vouched for a log.
     vouches: BTreeMap<u64, usize>,
     close_calls: BTreeMap<u64, String>,
@@ -197,8 +215,8 @@ impl Summary {
             self.close_calls.insert(seed, calls);
         }
         self.forgot_unnoticed.extend((judged.report.votes_forgotten_unnoticed > 0).then_some(seed));
-        if judged.report.consents > 0 {
-            self.consents.insert(seed, judged.report.consents);
+        if judged.report.reopenings > 0 {
+            self.reopenings.insert(seed, judged.report.reopenings);
         }
         if judged.report.vouches > 0 {
             self.vouches.insert(seed, judged.report.vouches);

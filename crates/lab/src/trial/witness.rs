@@ -24,7 +24,7 @@ use rustix::process::{Signal, getpid, kill_process};
 use super::{keeper::Notice, machine, site::Layout, world};
 use crate::{
     cheats,
-    faults::{Arrivals, Faults, FaultyContext, Manner, Rig},
+    faults::{Arrivals, Faults, FaultyContext, Operator, Rig},
     run,
     tap::{self, Signed},
     workload::Workload,
@@ -144,6 +144,7 @@ pub fn run(args: Args) -> Result<()> {
     let records = run::witness_folder(&args.run, machine);
     let append = |name| File::options().create(true).append(true).open(records.join(name));
     let (signed, stages) = (append(tap::FILE)?, append(run::STAGES)?);
+    let last_sure_ms = tap::last_sure_ms(&tap::read_file(&records.join(tap::FILE))?, machine);
     let tap = Box::new(move |entry: Signed| {
         let written = borsh::to_vec(&entry).and_then(|bytes| (&signed).write_all(&bytes));
         written.unwrap_or_else(|error| give_up(&error.into()));
@@ -177,7 +178,7 @@ pub fn run(args: Args) -> Result<()> {
             may_cheat: cheats::are_in(&workload),
             has_successions: workload.has_successions(),
             stuffers_citizens: workload.stuffers_citizens(),
-            operator: Manner::default(),
+            operator: Operator { last_sure_ms, ..Operator::default() },
         };
         let (handle, source) = rig.start(context.child("node"), config)?;
         let watched = handle.clone();
