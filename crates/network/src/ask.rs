@@ -196,7 +196,9 @@ impl Asker {
         let starts = Mutex::new(Budget::new(1, GAP, 1));
         // The batches of a witness that has missed a reopening seem false, and it must hear why.
         let is_refused = |(peer, is_newcomer): (WitnessId, bool), topic| {
-            topic != Topic::Reopening && !is_newcomer && self.table.is_penalized(peer, Offence::FalseBatch, tasks.now())
+            topic != Topic::Reopening
+                && !is_newcomer
+                && self.table.is_penalized(peer, Offence::FalseBatch, tasks.now())
         };
         let in_turn = async |asker, debt, topic, request| {
             tasks.wait(debt).await;

@@ -1,9 +1,10 @@
 //! The operator's port: `/metrics`, `/health`, `/ready`, and `/status` for `hollowmere status`.
-//! This port changes nothing but for a signed [`Vouch`], and is never part of the public port.
+//! This port changes nothing but for a signed [`Vouch`] or [`Reopen`], and is never part of the public port.
 
-mod consent;
 mod metrics;
+mod orders;
 mod report;
+mod reserve;
 
 use hollowmere_protocol::{Tick, keys::PublicKey};
 use parking_lot::Mutex;
@@ -20,14 +21,15 @@ use axum::{
     routing::{get, post},
 };
 use hollowmere_gateway::{Gateway, refuse_query};
-use hollowmere_witness::{Handle, PhaseLabel, Stages, Status};
+use hollowmere_witness::{Handle, PhaseLabel, Stages, Status, reopening::Step};
 use serde_json::{Value, json};
 
 use crate::node::config::Config;
-pub use consent::Vouch;
 use metrics::Timings;
 pub use metrics::stage_durations;
+pub use orders::{Reopen, Vouch};
 pub use report::{PHASES, Report, WitnessRow, explain, stands_still};
+use reserve::Reserve;
 
 /// A minute's worth, for `hollowmere status`.
 const STAGES_KEPT: usize = 100;
@@ -42,6 +44,7 @@ pub struct Admin {
     stages: Mutex<VecDeque<Stages>>,
     /// For how many ticks each witness has not signed.
     silences: Mutex<BTreeMap<PublicKey, u64>>,
+    reserve: Mutex<Reserve>,
 }
 
 impl Admin {
@@ -52,6 +55,7 @@ impl Admin {
         version_built: u32,
     ) -> Arc<Self> {
         Arc::new(Self {
+            reserve: Mutex::new(Reserve::take(&config.log_folder)),
             handle,
             gateway,
             config,
@@ -72,6 +76,7 @@ impl Admin {
             .route("/health", get(async |admin: Shared| verdict(admin.status(), is_healthy)))
             .route("/ready", get(async |admin: Shared| verdict(admin.confirmed().await, is_ready)))
             .route("/vouch", post(async |admin: Shared, Json(vouch)| admin.vouch(vouch)))
+            .route("/reopen", post(async |admin: Shared, Json(order)| admin.reopen(order)))
             .route_layer(middleware::from_fn(refuse_query))
             .with_state(self.clone())
     }
@@ -86,6 +91,7 @@ impl Admin {
             {
                 // Nobody was watched during a catch-up.
                 self.count_silences(newest, (newest - last).min(recent.ticks.len() as u64));
+                self.renew_reserve();
             }
             let mut kept = self.stages.lock();
             // The ticks of a catch-up say nothing about how fast the world is.
@@ -98,6 +104,13 @@ impl Admin {
             let excess = kept.len().saturating_sub(STAGES_KEPT);
             kept.drain(..excess);
             last = recent.newest().map_or(last, |tick| tick.certified.tick());
+        }
+    }
+
+    fn renew_reserve(&self) {
+        let mut reserve = self.reserve.lock();
+        if reserve.is_released && self.handle.reopening().step == Step::Running {
+            *reserve = Reserve::take(&self.config.log_folder);
         }
     }
 

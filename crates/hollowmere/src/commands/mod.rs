@@ -1,6 +1,7 @@
 //! One module for each command, with its `Args` and its `run`.
 
 pub mod act;
+mod advice;
 pub mod amend;
 pub mod dev;
 pub mod doctor;
@@ -11,6 +12,7 @@ pub mod join;
 pub mod look;
 pub mod move_out;
 pub mod nominate;
+pub mod reopen;
 pub mod replay;
 pub mod retire;
 pub mod status;
@@ -78,6 +80,9 @@ pub enum EngineCommand {
     Doctor(crate::node::config::Args),
     /// Tell a witness that waits in a halt that its log is not from a backup.
     Vouch(vouch::Args),
+    /// Resume, together with a quorum of operators, a world that cannot resume by itself.
+    #[command(subcommand)]
+    Reopen(reopen::Step),
     /// Vote for a new version of the rules.
     Amend(amend::Args),
     /// Vote to give a seat to a new operator or a new key.
@@ -107,6 +112,7 @@ impl EngineCommand {
             Self::Holders(args) => block_on(holders::run(args)),
             Self::Doctor(args) => block_on(doctor::run(args)),
             Self::Vouch(args) => block_on(vouch::run(args)),
+            Self::Reopen(step) => block_on(reopen::run(step)),
             Self::Amend(args) => block_on(amend::run(program, args)),
             Self::Nominate(args) => block_on(nominate::run(args)),
             Self::Retire(args) => block_on(retire::run(args)),

@@ -6,6 +6,7 @@ use anyhow::Context;
 use hollowmere_protocol::WitnessId;
 use hollowmere_witness::{Names, Status, Work};
 
+use super::advice;
 use crate::{
     admin::{Report, WitnessRow, explain, stage_durations, stands_still},
     node::config,
@@ -59,22 +60,25 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         writeln!(out, "clock    {error}")?;
     }
 
+    if let Some(standing) = status.standing {
+        let standing = format!("{standing:?}").to_lowercase();
+        writeln!(out, "log      {standing}; standing word: {}", status.standing_word)?;
+    }
+    if let Some(generation) = report.reopening.generation {
+        writeln!(out, "reopened by the statement {generation:.16}")?;
+    }
     let Names { forgetful, unsure } = &status.names;
-    let [forgetful, unsure] = [forgetful, unsure]
-        .map(|names| Vec::from_iter(names.iter().map(|name| name.escape_debug().to_string())));
-    if !forgetful.is_empty() {
-        writeln!(out, "halted   lost logs keep these from voting: {}", forgetful.join(", "))?;
-        writeln!(out, "         bring the others back, or else see `hollowmere consent`")?;
+    for (line, names) in [
+        ("halted   lost logs keep these from voting", forgetful),
+        ("halted   these cannot tell their logs from backups", unsure),
+        ("halted   these have stopped for a reopening", &report.reopening.stopped),
+    ] {
+        if !names.is_empty() {
+            writeln!(out, "{line}: {}", advice::list(names))?;
+        }
     }
-    if !unsure.is_empty() {
-        writeln!(out, "halted   these cannot tell their logs from backups: {}", unsure.join(", "))?;
-        writeln!(
-            out,
-            "         bring every witness back with its log, or else see `hollowmere vouch`"
-        )?;
-    }
-    if let Some(advice) = beyond_vouches(report) {
-        writeln!(out, "         {advice}")?;
+    if let Some(step) = advice::next_step(report) {
+        writeln!(out, "next     {step}")?;
     }
 
     let mut times: Vec<_> = report.stages.iter().filter_map(|stages| stages.saved).collect();
@@ -136,29 +140,6 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         writeln!(out, "{}", line.join(" ").trim_end())?;
     }
     Ok(out)
-}
-
-/// What ends a halt that true vouches do not. They give no lost log a vote, and nobody may vouch for a backup.
-fn beyond_vouches(report: &Report) -> Option<String> {
-    let (status, witnesses, quorum) = (&report.status, &report.witnesses, report.quorum);
-    let mut consent = "hollowmere consent --newest-tick TICK".to_owned();
-    let absent = witnesses.iter().filter(|row| !row.connected);
-    let absent = Vec::from_iter(absent.map(|row| row.name.escape_debug().to_string()));
-    if !absent.is_empty() {
-        consent += &format!(" --without {}", absent.join(","));
-    }
-    let seats = (0..).zip(witnesses);
-    let logs = seats.filter(|(id, row)| row.connected && !status.forgetful.contains(id)).count();
-    if witnesses.len() - absent.len() < quorum {
-        None
-    } else if logs < quorum {
-        Some(format!(
-            "too few logs are here for vouches to be enough: a lost one needs `{consent}`"
-        ))
-    } else {
-        let is_anybody_unsure = !status.unsure.is_empty();
-        is_anybody_unsure.then(|| format!("if too few can vouch, those who wait need `{consent}`"))
-    }
 }
 
 fn render_seats(report: &Report, out: &mut String) -> std::fmt::Result {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use hollowmere_witness::{PhaseLabel, Standing};
+use hollowmere_witness::Standing;
 
 use crate::{
     admin::{Vouch, explain},
@@ -20,10 +20,10 @@ pub struct Args {
     config: config::Args,
 }
 
-const RISK: &str = "This witness cannot tell its log from a backup. Vouch for it only if you know \
-    that its log folder is the one that this key last ran on, or a copy made after that run ended: not \
-    a backup, and not a snapshot of the machine. A false vouch can fork the world, and a fork does not mend. Read \
-    \"A reboot in a halt\" in docs/operating.md. If you do know, add --not-from-a-backup";
+const RISK: &str = "This witness cannot tell its log from a backup. Vouch only if you know that, since \
+    this key was last sure, it has run only on this log, and that this log was never put back from a \
+    backup or a snapshot. A false vouch counts as a cheat and can fork the world, and a fork does not \
+    mend. Read docs/restarts.md. If you do know, add --not-from-a-backup";
 
 pub async fn run(Args { not_from_a_backup, config }: Args) -> anyhow::Result<()> {
     let config = config.load()?;
@@ -33,9 +33,11 @@ pub async fn run(Args { not_from_a_backup, config }: Args) -> anyhow::Result<()>
     let url = config::local_url(config.listen_admin);
     let status = super::status::fetch(&url).await?.status;
     let (phase, meaning) = explain(&status.phase);
-    // One that does not wait itself may be the sure witness that others wait for.
-    let is_halted = matches!(status.phase, PhaseLabel::Unsure | PhaseLabel::NoQuorum);
-    let start = status.start.filter(|_| is_halted && status.standing == Some(Standing::Unsure));
+    ensure!(
+        status.standing != Some(Standing::Lost),
+        "this witness's log is lost or old, so no vouch helps; `hollowmere status` names the next step"
+    );
+    let start = status.start.filter(|_| status.standing == Some(Standing::Unsure));
     let start =
         start.with_context(|| format!("this witness needs no vouch; it is {phase}: {meaning}"))?;
     ensure!(not_from_a_backup, RISK);
@@ -45,10 +47,12 @@ pub async fn run(Args { not_from_a_backup, config }: Args) -> anyhow::Result<()>
     ensure!(answer.status().is_success(), "the witness refused: {}", answer.text().await?);
     for _ in 0..100 {
         if super::status::fetch(&url).await?.status.standing.is_some_and(Standing::is_counted) {
-            println!("This witness is now sure of its log, until its machine next reboots.");
+            println!("This witness is now vouched for, until its machine next reboots.");
             return Ok(());
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
-    bail!("the witness did not take the vouch, as when it has found its log to be lost or old")
+    bail!(
+        "the witness did not take the vouch, as when its log proves old or its state or archive cannot be read"
+    )
 }

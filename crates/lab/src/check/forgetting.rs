@@ -98,11 +98,16 @@ impl Evidence<'_> {
                     let mut own = self.faults_on(signed.witness);
                     own.any(|it| it.harm.loses_a_disk() && span.contains(&it.started_ms))
                 };
-                !span.is_empty() && approval.number < signed.number && (!is_member() || has_lost_it())
+                !span.is_empty()
+                    && approval.number < signed.number
+                    && (!is_member() || has_lost_it())
             };
             let signers = || {
-                let is_alike = |it: &&Signed| (it.number, it.digest) == (signed.number, signed.digest);
-                BTreeSet::from_iter(self.of(Kind::Attestation).filter(is_alike).map(|it| it.witness))
+                let is_alike =
+                    |it: &&Signed| (it.number, it.digest) == (signed.number, signed.digest);
+                BTreeSet::from_iter(
+                    self.of(Kind::Attestation).filter(is_alike).map(|it| it.witness),
+                )
             };
             approvals.iter().any(passes_over) && signers().len() < self.plan.founding.quorum()
         };

@@ -1,6 +1,9 @@
 //! The second step: the verdicts together, with the faults, the signatures and the replay.
 
-use std::{collections::{BTreeMap, BTreeSet}, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use anyhow::{Context, Result, ensure};
 use hollowmere_protocol::Tick;
@@ -247,8 +250,7 @@ impl Evidence<'_> {
     /// No honest key contradicts itself, the history, or another honest key. Returns how many
     /// votes were excused.
     fn judge_signatures(&self, findings: &mut Findings, excuses: &mut Excuses) -> usize {
-        let (void, signed) =
-            self.part_at_reopenings();
+        let (void, signed) = self.part_at_reopenings();
         excuses.add(Excuse::AttestedBeyondAReopening, void.len());
         let contradictions = tap::contradictions(&signed, self.faults);
         let with_lingering = tap::contradictions_beyond(&signed, self.faults, 0).len();
@@ -259,7 +261,9 @@ impl Evidence<'_> {
         others.iter().for_each(|case| findings.add(Promise::OneHash, case.to_string()));
         let mut agreed: BTreeMap<Tick, _> =
             Tick(0).through(Tick::MAX).zip(self.verdict.hashes.iter().copied()).collect();
-        for &Signed { at_ms, witness, number, digest, .. } in signed.iter().filter(|it| it.kind == tap::Kind::Attestation) {
+        for &Signed { at_ms, witness, number, digest, .. } in
+            signed.iter().filter(|it| it.kind == tap::Kind::Attestation)
+        {
             let tick = Tick(number);
             let cheats = |from_ms| {
                 self.cheats(witness, &[Cheat::WrongHash, Cheat::Mutate], from_ms..at_ms + 1)

@@ -104,8 +104,7 @@ impl Health {
             let mut witnesses = stop.witnesses.clone();
             witnesses.retain(|&id| damages.clone().any(|fault| fault.hits(id)));
             if !witnesses.is_empty() {
-                let (index, harm) =
-                    (NOT_INJECTED, Harm::Rollback { age_ms: 0, in_place: false });
+                let (index, harm) = (NOT_INJECTED, Harm::Rollback { age_ms: 0, in_place: false });
                 let start = Injected { index, harm, witnesses, started_ms, ..stop.clone() };
                 starts.push((start, self.allowance_ms(&stop.harm)));
             }
@@ -184,7 +183,8 @@ impl Health {
         let others = self.faults.iter().map(|(fault, _)| fault).filter(|it| it.sides.is_empty());
         let is_hindered = others.chain(splits.iter().copied()).any(|fault| {
             fault.in_force_at(at_ms)
-                && (hinders_a_reopening(&fault.harm) || matches!(fault.harm, Harm::Byzantine { .. }))
+                && (hinders_a_reopening(&fault.harm)
+                    || matches!(fault.harm, Harm::Byzantine { .. }))
         });
         self.is_quorum_up(at_ms, splits) || !is_hindered && self.is_reopening_safe(at_ms)
     }
@@ -192,7 +192,8 @@ impl Health {
     /// Whether more than a third would be counted.
     fn is_reopening_safe(&self, at_ms: u64) -> bool {
         let lost = self.felt(at_ms..at_ms + 1).filter(|it| forgets(it));
-        let uncounted: BTreeSet<_> = lost.flat_map(|it| &it.witnesses).chain(&self.barred).collect();
+        let uncounted: BTreeSet<_> =
+            lost.flat_map(|it| &it.witnesses).chain(&self.barred).collect();
         uncounted.len() < self.quorum
     }
 

@@ -28,7 +28,10 @@ pub(super) fn hinders_a_reopening(harm: &Harm) -> bool {
     harm.kills()
         || matches!(
             harm,
-            Harm::Pause | Harm::Partition { .. } | Harm::DiskFull | Harm::Diverge { bad_build: true }
+            Harm::Pause
+                | Harm::Partition { .. }
+                | Harm::DiskFull
+                | Harm::Diverge { bad_build: true }
         )
 }
 
@@ -51,7 +54,8 @@ impl Schedule {
         knowledge.cheat_count = faulty.len();
         if !faulty.is_empty() {
             let unnoticed = self.log.faults.iter().filter(|it| it.harm.loses_a_disk());
-            faulty.extend(unnoticed.filter(|it| it.harm != Harm::Wipe).flat_map(|it| &it.witnesses));
+            faulty
+                .extend(unnoticed.filter(|it| it.harm != Harm::Wipe).flat_map(|it| &it.witnesses));
             knowledge.faulty_count = faulty.len();
         }
         knowledge

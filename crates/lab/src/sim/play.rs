@@ -30,7 +30,9 @@ use crate::{
     bots::{Distant, Observers, Plan, Players, Share, Troupe, record::Record},
     check::Excuse,
     run::{Inside, Usage},
-    schedule::{Conditions, FaultLog, Injected, Knowledge, Memento, Observed, Schedule, Step, mementos},
+    schedule::{
+        Conditions, FaultLog, Injected, Knowledge, Memento, Observed, Schedule, Step, mementos,
+    },
     tap::Signed,
     trial::world,
     workload::{Cheat, Harm, Setup, Who, Workload},

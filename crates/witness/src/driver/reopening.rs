@@ -19,7 +19,10 @@ use hollowmere_network::{Peers, Topic};
 use hollowmere_ordering::{self as ordering, Mark};
 use hollowmere_protocol::{Certified, Committee, Tick, decode, encode};
 use parking_lot::Mutex;
-use std::{sync::{Arc, OnceLock}, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 /// Longer than a tick.
 const ASK_INTERVAL: Duration = Duration::from_secs(1);
@@ -74,7 +77,10 @@ fn records(context: &impl Runtime) -> impl Folder {
 
 /// Also returns whether a later record was written. Earlier files are removed before a write counts as
 /// done, so a bad file after a good one was torn, and nothing has relied on it.
-async fn read(folder: &impl Folder, mark: &Mark) -> Result<(Record, bool), commonware_runtime::Error> {
+async fn read(
+    folder: &impl Folder,
+    mark: &Mark,
+) -> Result<(Record, bool), commonware_runtime::Error> {
     let marked: u64 = decode(&mark.reopening()).unwrap_or(0);
     let mut is_damaged = false;
     for number in folder.list().await?.into_iter().rev() {
@@ -109,7 +115,11 @@ async fn write(
     Ok(())
 }
 
-async fn sync(context: &impl Runtime, mark: &Mark, ceremony: &Mutex<Ceremony>) -> Result<(), Error> {
+async fn sync(
+    context: &impl Runtime,
+    mark: &Mark,
+    ceremony: &Mutex<Ceremony>,
+) -> Result<(), Error> {
     let Some(record) = ceremony.lock().unsynced() else { return Ok(()) };
     write(&records(context), mark, &record).await.map_err(Error::Record)?;
     ceremony.lock().handle_synced(record);

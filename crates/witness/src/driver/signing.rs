@@ -102,7 +102,10 @@ impl<E: Runtime> Driver<E> {
 
         let outbox: Arc<dyn Outbox> = Arc::new(InEpoch(epoch, outbox.clone()));
         let inbox = inbox.of_epoch(epoch);
-        let attested = log.attestations().map(|it| it.tick).fold(self.history.newest().max(self.reopened.base()), Tick::max);
+        let attested = log
+            .attestations()
+            .map(|it| it.tick)
+            .fold(self.history.newest().max(self.reopened.base()), Tick::max);
         let config = ordering::Config {
             founding,
             committee: committee.clone(),
@@ -115,7 +118,8 @@ impl<E: Runtime> Driver<E> {
             door: self.shared.door.clone(),
             threads: threads.count(),
             lost_attestations: is_first && log.is_known_to_be_lost(),
-            is_disk_old: self.reopened.record.is_old && is_first || lacks_attestation(committee, epochs.is_empty(), &mark, attested),
+            is_disk_old: self.reopened.record.is_old && is_first
+                || lacks_attestation(committee, epochs.is_empty(), &mark, attested),
             mark,
             standing_word,
             word: self.shared.word.subscribe(),

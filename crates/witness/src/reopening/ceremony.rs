@@ -317,8 +317,9 @@ impl Ceremony {
         let headers = self.facts.executed.iter().filter(|header| header.tick <= base);
         // Each hash covers the one before it, so all of these lead to the signed base.
         if headers.clone().any(|header| header.state_hash() == base_hash) {
-            let attest =
-                |it: &Header| Attestation::sign(&self.founding, &self.key, it.tick, it.state_hash());
+            let attest = |it: &Header| {
+                Attestation::sign(&self.founding, &self.key, it.tick, it.state_hash())
+            };
             round.attestations = Some(headers.map(attest).collect());
         }
         if self.newest.as_ref().is_none_or(|it| reopening.statement.rank() > it.statement.rank()) {
@@ -475,6 +476,7 @@ impl Ceremony {
         View {
             challenge: self.draw("command"),
             step: self.round.as_ref().map_or(Step::Running, |it| self.step(it, statement.as_ref())),
+            certified: self.facts.certified,
             stopped: self.names(stops.keys().copied()),
             draft: statement.and_then(|statement| self.describe(statement, &stops)),
             generation,
@@ -500,6 +502,10 @@ impl Ceremony {
         });
         match self.check(round, statement) {
             _ if !spoilers.is_empty() => Step::Spoiled(spoilers),
+            // The state beyond a hole is fetched only once the hole is approved.
+            Err(Veto::LacksBase(_)) if round.approved.is_none() && !statement.holes.is_empty() => {
+                Step::Approve
+            }
             Err(veto) if round.signature.is_none() => Step::Vetoed(veto),
             _ if round.approved.is_none() => Step::Approve,
             _ => Step::AwaitingSignatures(
@@ -513,7 +519,9 @@ impl Ceremony {
         let Statement { base, base_hash, .. } = statement;
         let seats = statement.members.iter().map(|member| member.seat);
         let has_base = |seat: &WitnessId| {
-            stops.get(seat).is_some_and(|it| it.state == base || it.reaches == Some((base, base_hash)))
+            stops
+                .get(seat)
+                .is_some_and(|it| it.state == base || it.reaches == Some((base, base_hash)))
         };
         Some(Draft {
             hash: statement.hash(),

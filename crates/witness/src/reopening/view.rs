@@ -10,13 +10,18 @@ use serde::{Deserialize, Serialize};
 pub enum Command {
     /// Stops the witness, or begins a new round with a new nonce. A witness that waives its
     /// attestations accepts a base without them, and is not counted.
-    Stop { waive: bool },
+    Stop {
+        waive: bool,
+    },
     /// Leaves these seats out of the draft.
     Without(Vec<WitnessId>),
     /// No base may leave out this certificate.
     Show(Box<Certificate>),
     /// Lets the witness sign this draft: its own, or one that a peer's operator has approved.
-    Approve { hash: Hash, accepted: Accepted },
+    Approve {
+        hash: Hash,
+        accepted: Accepted,
+    },
     Cancel,
 }
 
@@ -34,7 +39,9 @@ pub enum Refusal {
     Risks(Accepted),
     #[error("this witness has signed another draft, and must stop again for a new round")]
     SignedAnother,
-    #[error("this witness has signed a draft, or may have before its restart, so its stop is final")]
+    #[error(
+        "this witness has signed a draft, or may have before its restart, so its stop is final"
+    )]
     MayHaveSigned,
     #[error(transparent)]
     Certificate(#[from] CertificateError),
@@ -45,6 +52,8 @@ pub struct View {
     /// Changes with each command, so that a signed command cannot be used twice.
     pub challenge: Hash,
     pub step: Step,
+    /// The newest tick that is known to be certified.
+    pub certified: Tick,
     /// The witnesses that are heard to have stopped, this one included.
     pub stopped: Vec<String>,
     /// The approved one, or else this witness's own.

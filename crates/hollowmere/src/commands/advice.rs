@@ -1,0 +1,131 @@
+//! The one next step for the operator of a witness in a halted world: wait, vouch, or a step of `reopen`.
+
+use hollowmere_witness::{
+    PhaseLabel, Standing,
+    reopening::{Accepted, Step, Veto},
+};
+
+use crate::admin::{Report, WitnessRow};
+
+const AGAIN: &str = "all run `hollowmere reopen stop` again, and then `hollowmere reopen draft";
+/// A witness without a state cannot see a halt, but no world that moves is so far behind the clock.
+const HALT_TICKS: u64 = 8;
+
+/// `None` unless the world is halted, or this witness has stopped.
+pub fn next_step(report: &Report) -> Option<String> {
+    let Report { reopening, quorum, .. } = report;
+    let draft = reopening.draft.as_ref();
+    let without = |names: &[String]| format!("{AGAIN} --without {}`", argument(names));
+    Some(match &reopening.step {
+        Step::Running if !is_halted(report) => return None,
+        Step::Running if !reopening.not_entered.is_empty() => format!(
+            "wait for {} to enter the reopened world; failing that, {}",
+            list(&reopening.not_entered),
+            without(&reopening.not_entered)
+        ),
+        Step::Running => in_a_halt(report),
+        Step::Gathering => format!(
+            "wait until {quorum} witnesses, not counting those left out, have run `hollowmere reopen stop`"
+        ),
+        Step::Approve => format!(
+            "once every member's operator has the same hash, run `hollowmere reopen approve {}{}`",
+            draft?.hash,
+            flags(draft?.needs)
+        ),
+        Step::Vetoed(veto @ Veto::Attested(_)) => format!(
+            "{veto}: bring a witness that has that tick, or else run `hollowmere reopen stop --waive`"
+        ),
+        Step::Vetoed(Veto::LacksBase(base)) if draft?.base_holders.is_empty() => format!(
+            "no member has reached tick {base}, which is certified: bring a witness or a follower's log that has it"
+        ),
+        Step::Vetoed(veto @ Veto::LacksBase(_)) => format!(
+            "wait, since {veto}; if it never comes from {}, {}",
+            list(&draft?.base_holders),
+            without(&draft?.base_holders)
+        ),
+        Step::Vetoed(veto) => format!("{veto}: {AGAIN}`"),
+        Step::AwaitingSignatures(names) | Step::Entering(names) if names.is_empty() => {
+            "wait, while this witness enters the reopened world".into()
+        }
+        Step::AwaitingSignatures(names) => {
+            format!("wait for {} to sign; failing that, {}", list(names), without(names))
+        }
+        Step::Entering(names) => {
+            format!("wait for {} to attest the base; failing that, {}", list(names), without(names))
+        }
+        Step::Spoiled(names) => format!(
+            "{} spoiled this round, by a restart or another draft: {AGAIN}`; if it happens again, add `--without {}`",
+            list(names),
+            argument(names)
+        ),
+    })
+}
+
+fn is_halted(report: &Report) -> bool {
+    match report.status.phase {
+        _ if report.status.witness.is_none() => false,
+        PhaseLabel::NoQuorum | PhaseLabel::Forgot | PhaseLabel::Unsure => true,
+        PhaseLabel::Downloading | PhaseLabel::CatchingUp => {
+            report.due.since(report.reopening.certified) > HALT_TICKS
+        }
+        _ => false,
+    }
+}
+
+fn in_a_halt(Report { status, witnesses, quorum, reopening, .. }: &Report) -> String {
+    let names = |is_named: &dyn Fn(&WitnessRow) -> bool| {
+        Vec::from_iter(witnesses.iter().filter(|row| is_named(row)).map(|row| row.name.clone()))
+    };
+    let may_vote = |row: &WitnessRow| row.connected && !reopening.stopped.contains(&row.name);
+    let at_least = |standing| names(&|row| may_vote(row) && row.standing >= Some(standing)).len();
+    let (absent, faults_max) = (names(&|row| !row.connected), witnesses.len() - quorum);
+    if absent.len() > faults_max {
+        format!(
+            "wait until {quorum} witnesses reach each other; this one does not hear {}",
+            list(&absent)
+        )
+    } else if !names(&|row| row.connected && row.standing.is_none()).is_empty()
+        && at_least(Standing::Lost) + reopening.stopped.len() < *quorum
+    {
+        "wait, while the witnesses read their disks".into()
+    } else if at_least(Standing::Unsure) < *quorum && absent.is_empty() {
+        "too few witnesses can vote on their logs: run `hollowmere reopen stop`".into()
+    } else if at_least(Standing::Unsure) < *quorum {
+        format!(
+            "bring back {}; if that cannot be done, run `hollowmere reopen stop`",
+            list(&absent)
+        )
+    } else if at_least(Standing::Sure) > faults_max || at_least(Standing::Vouched) >= *quorum {
+        "wait, since enough witnesses may vote; if the halt lasts, run `hollowmere reopen stop`"
+            .into()
+    } else if status.is_unread {
+        "make this witness's state folder and archive readable, since no vouch counts until then"
+            .into()
+    } else if status.standing == Some(Standing::Unsure) {
+        "run `hollowmere vouch`; if too few operators can, run `hollowmere reopen stop`".into()
+    } else {
+        let unsure = names(&|row| may_vote(row) && row.standing == Some(Standing::Unsure));
+        format!("wait for {} to vouch; if too few can, run `hollowmere reopen stop`", list(&unsure))
+    }
+}
+
+/// The flags that accept these risks, each after a space.
+pub fn flags(needs: Accepted) -> String {
+    let all = [
+        (needs.fork, " --risk-a-fork"),
+        (needs.fork_without_cheats, " --even-without-cheats"),
+        (needs.holes, " --give-up-ticks"),
+    ];
+    all.into_iter().filter_map(|(is_needed, flag)| is_needed.then_some(flag)).collect()
+}
+
+pub fn list(names: &[String]) -> String {
+    if names.is_empty() { "nobody".into() } else { names.join(", ").escape_debug().to_string() }
+}
+
+/// A stranger has chosen each name, and the operator may paste the command into a shell.
+fn argument(names: &[String]) -> String {
+    let joined = names.join(",");
+    let is_plain = joined.chars().all(|it| it.is_alphanumeric() || "-_.,".contains(it));
+    if is_plain { joined } else { "NAMES".into() }
+}

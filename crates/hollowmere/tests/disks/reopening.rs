@@ -1,0 +1,229 @@
+//! Halts that only a reopening ends. The operators' commands are those of `docs/reopening.md`.
+
+use std::{fs, io::Write, path::Path, process::Command};
+
+use hollowmere_protocol::Tick;
+use hollowmere_witness::{
+    PhaseLabel,
+    reopening::{Draft, Step},
+};
+
+use crate::{
+    CITIZENS,
+    players::Players,
+    room::Mount,
+    stop,
+    world::{FOLLOWER, WITNESSES, World, until},
+};
+
+const GUIDE: &str = include_str!("../../../../docs/reopening.md");
+
+/// Runs a script as this witness's operator. Either side has what it printed.
+fn shell(
+    world: &World,
+    id: usize,
+    script: &str,
+    values: &[(&str, &str)],
+) -> Result<String, String> {
+    let programs = Path::new(env!("CARGO_BIN_EXE_hollowmere")).parent().unwrap();
+    let mut command = Command::new("sh");
+    command.args(["-ec", script]).current_dir(&world.nodes[id].folder).envs(values.to_vec());
+    command.envs(world.command(id).get_envs().filter_map(|(name, value)| Some((name, value?))));
+    command.env("PATH", format!("{}:{}", programs.display(), std::env::var("PATH").unwrap()));
+    command.env("HOLLOWMERE_KEY", "witness.key");
+    command.env("HOLLOWMERE_LISTEN_ADMIN", world.nodes[id].admin.to_string());
+    let output = tokio::task::block_in_place(|| command.output()).unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    if output.status.success() { Ok(said) } else { Err(said) }
+}
+
+fn step(world: &World, id: usize, name: &str, values: &[(&str, &str)]) -> Result<String, String> {
+    let (_, rest) = GUIDE.split_once(&format!("<!-- step: {name} -->\n```sh\n")).unwrap();
+    shell(world, id, rest.split_once("```").unwrap().0, values)
+}
+
+async fn is_advised(world: &World, id: usize, advice: &str) {
+    until(&format!("node {id} to advise {advice:?}"), async || {
+        let status = shell(world, id, "hollowmere status", &[]).ok()?;
+        status.lines().any(|line| line.starts_with("next") && line.contains(advice)).then_some(())
+    })
+    .await;
+}
+
+async fn stop_as_advised(world: &World, ids: impl Iterator<Item = usize>) {
+    for id in ids {
+        is_advised(world, id, "`hollowmere reopen stop`").await;
+        step(world, id, "stop", &[]).unwrap();
+    }
+}
+
+/// The draft that all these are advised to approve, once it `suits`.
+async fn agreed(world: &World, ids: &[usize], suits: impl Fn(&Draft) -> bool) -> Draft {
+    until("one draft", async || {
+        let mut drafts = Vec::new();
+        for &id in ids {
+            let view = world.nodes[id].report().await?.reopening;
+            drafts.push(view.draft.filter(|_| view.step == Step::Approve)?);
+        }
+        drafts.dedup_by_key(|draft| draft.hash);
+        let [draft] = drafts.try_into().ok()?;
+        (draft.seats.len() == ids.len() && suits(&draft)).then_some(draft)
+    })
+    .await
+}
+
+fn approve(world: &World, name: &str, draft: &Draft) {
+    for &seat in &draft.seats {
+        step(world, seat.into(), name, &[("HASH", &draft.hash.to_string())]).unwrap();
+    }
+}
+
+async fn reaches(world: &World, id: usize, tick: Tick) {
+    let node = &world.nodes[id];
+    until("a tick", async || (node.report().await?.status.saved >= tick).then_some(())).await;
+}
+
+fn lose_every_log(world: &mut World) {
+    WITNESSES.for_each(|id| world.kill(id));
+    world.forget_marks();
+    WITNESSES.for_each(|id| fs::remove_dir_all(world.nodes[id].folder.join("data/log")).unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_world_that_lost_every_log_resumes_with_every_tick_that_a_follower_saw() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    world.start_all().await;
+    world.start(FOLLOWER);
+    let players = Players::start(&world.founding, world.urls(WITNESSES), 0..8);
+    let before = players.finish().await;
+    reaches(&world, FOLLOWER, before.last_tick()).await;
+    lose_every_log(&mut world);
+    WITNESSES.for_each(|id| world.start(id));
+    stop_as_advised(&world, WITNESSES).await;
+
+    step(&world, 0, "show", &[("FOLLOWER", &world.nodes[FOLLOWER].url)]).unwrap();
+    let has_heard = async || {
+        let draft = world.nodes[3].report().await?.reopening.draft?;
+        (draft.base >= before.last_tick()).then_some(())
+    };
+    until("the certificate to spread", has_heard).await;
+    world.kill(FOLLOWER);
+    world.kill(1);
+    let log = world.nodes[FOLLOWER].folder.join("data/log");
+    step(&world, 1, "follower", &[("FOLLOWERS_LOG", log.to_str().unwrap())]).unwrap();
+    world.start(1);
+    stop_as_advised(&world, 1..2).await;
+
+    let draft = agreed(&world, &[0, 1, 2, 3], |draft| draft.holes.is_empty()).await;
+    assert_eq!(draft.counted, 0);
+    let refusal = step(&world, 0, "approve", &[("HASH", &draft.hash.to_string())]).unwrap_err();
+    assert!(refusal.contains("--risk-a-fork --even-without-cheats"), "{refusal}");
+    approve(&world, "approve-uncounted", &draft);
+    for id in WITNESSES {
+        world.recovers(id).await;
+    }
+    world.start(FOLLOWER);
+    world.recovers(FOLLOWER).await;
+
+    // The generation outlasts a kill of everybody, and then needs no operator.
+    WITNESSES.for_each(|id| world.kill(id));
+    world.start_all().await;
+    let after = Players::start(&world.founding, world.urls(WITNESSES), 8..16).finish().await;
+    stop(&mut world, after.last_tick(), WITNESSES).await;
+    for id in WITNESSES {
+        before.holds_against_disk_of(&world, id);
+        after.holds_against_disk_of(&world, id);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_world_with_one_state_and_no_record_left_resumes_from_that_state_with_named_holes() {
+    let mut world = World::found(CITIZENS, 600, 60);
+    world.start_all().await;
+    reaches(&world, 0, Tick(70)).await;
+    lose_every_log(&mut world);
+    for id in 1..4 {
+        fs::remove_dir_all(world.nodes[id].folder.join("data")).unwrap();
+    }
+    WITNESSES.for_each(|id| world.start(id));
+    stop_as_advised(&world, WITNESSES).await;
+
+    let draft = agreed(&world, &[0, 1, 2, 3], |draft| draft.base > Tick(0)).await;
+    assert_eq!(draft.holes.last(), Some(&draft.base));
+    let approve =
+        format!("hollowmere reopen approve {} --risk-a-fork --even-without-cheats", draft.hash);
+    assert!(shell(&world, 0, &approve, &[]).unwrap_err().contains("--give-up-ticks"));
+    for id in WITNESSES {
+        shell(&world, id, &format!("{approve} --give-up-ticks"), &[]).unwrap();
+    }
+    for id in WITNESSES {
+        reaches(&world, id, draft.base + 5).await;
+    }
+    let (url, next) = (&world.nodes[3].url, draft.base.next());
+    let saved =
+        format!("hollowmere verify --from {url} --tick {next} --save next.json; cat next.json");
+    assert!(shell(&world, 3, &saved, &[]).unwrap().contains(&draft.base_hash.to_string()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_spoils_a_round_is_named_and_left_out_and_rejoins_by_itself() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    world.start_all().await;
+    let players = Players::start_asking(&world.founding, world.urls(WITNESSES), 0..8, true);
+    reaches(&world, 0, Tick(12)).await;
+    (2..4).for_each(|id| world.kill(id));
+    for id in 0..2 {
+        is_advised(&world, id, "wait until 3 witnesses reach each other").await;
+        step(&world, id, "stop", &[]).unwrap();
+    }
+    assert!(step(&world, 0, "draft", &[]).unwrap_err().contains("wait until 3"));
+    (2..4).for_each(|id| world.start(id));
+    stop_as_advised(&world, 2..4).await;
+
+    let mut first = agreed(&world, &[0, 1, 2, 3], |draft| draft.counted == 4).await;
+    assert!(step(&world, 0, "draft", &[]).unwrap().contains(&first.hash.to_string()));
+    first.seats.pop();
+    approve(&world, "approve", &first);
+    is_advised(&world, 0, "wait for witness-3 to sign").await;
+    assert!(shell(&world, 0, "hollowmere reopen cancel", &[]).unwrap_err().contains("final"));
+    world.kill(3);
+    world.start(3);
+    is_advised(&world, 0, "witness-3 spoiled this round").await;
+
+    for id in 0..3 {
+        step(&world, id, "stop", &[]).unwrap();
+        step(&world, id, "without", &[("NAME", "witness-3")]).unwrap();
+    }
+    approve(&world, "approve", &agreed(&world, &[0, 1, 2], |_| true).await);
+    for id in WITNESSES {
+        world.recovers(id).await;
+    }
+    let diary = players.finish().await;
+    stop(&mut world, diary.last_tick(), WITNESSES).await;
+    WITNESSES.for_each(|id| diary.holds_against_disk_of(&world, id));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_witness_whose_log_disk_is_full_stops_and_reopens() {
+    let disk = tempfile::tempdir().unwrap();
+    let Some(mount) = Mount::of_memory(disk.path(), "64m") else { return };
+    let mut world = World::found(CITIZENS, 600, 0);
+    mount.take_log(&world, 0);
+    world.start_all().await;
+    world.kill(3);
+    let mut filler = fs::File::create(disk.path().join("filler")).unwrap();
+    until("the disk to fail", async || {
+        while filler.write_all(&[1; 4096]).is_ok() {}
+        let has_failed = world.nodes[0].report().await?.status.restarts > 2;
+        let is_halted = world.nodes[1].report().await?.status.phase == PhaseLabel::NoQuorum;
+        (has_failed && is_halted).then_some(())
+    })
+    .await;
+    for id in (0..3).rev() {
+        step(&world, id, "stop", &[]).unwrap();
+    }
+    approve(&world, "approve", &agreed(&world, &[0, 1, 2], |draft| draft.counted == 3).await);
+    for id in 0..3 {
+        world.recovers(id).await;
+    }
+}
