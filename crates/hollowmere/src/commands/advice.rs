@@ -43,7 +43,10 @@ pub fn next_step(report: &Report) -> Option<String> {
             list(&draft?.base_holders),
             without(&draft?.base_holders)
         ),
-        Step::Vetoed(veto) => format!("{veto}: {AGAIN}`"),
+        Step::Vetoed(veto @ Veto::Certified(_)) => format!(
+            "{veto}: wait until a member has reached that tick; if the draft is approved already, {AGAIN}`"
+        ),
+        Step::Vetoed(veto @ Veto::Outdated) => format!("{veto}: {AGAIN}`"),
         Step::AwaitingSignatures(names) | Step::Entering(names) if names.is_empty() => {
             "wait, while this witness enters the reopened world".into()
         }

@@ -1,1 +1,345 @@
+use super::{notice::Notice, *};
+use hollowmere_host::time::Instant;
+use hollowmere_ordering::{Standing, cuts::Cut, lanes::Batch};
+use hollowmere_protocol::{Hash, Header, Tick, decode, encode};
+use hollowmere_testing::TestCommittee;
+use std::ops::Range;
 
+/// Four witnesses that have saved tick 10, and executed tick 11 from final inputs.
+struct Story {
+    committee: TestCommittee,
+    witnesses: Vec<Witness>,
+}
+
+struct Witness {
+    ceremony: Ceremony,
+    facts: Facts,
+    disk: Record,
+    syncs: bool,
+    obeys: bool,
+}
+
+impl Story {
+    fn new() -> Self {
+        let mut story = Self { committee: TestCommittee::of(4), witnesses: Vec::new() };
+        for seat in 0..4 {
+            let facts = Facts {
+                standing: Standing::Sure,
+                due: Tick(500),
+                executed: vec![story.header(11)],
+                ..Facts::default()
+            };
+            let (ceremony, disk) = (story.process(seat, 0, Record::default()), Record::default());
+            story.witnesses.push(Witness { ceremony, facts, disk, syncs: true, obeys: true });
+            story.save(seat, 10);
+        }
+        story
+    }
+
+    fn process(&self, seat: usize, start: u8, disk: Record) -> Ceremony {
+        let TestCommittee { founding, keys } = &self.committee;
+        let secret = Hash([start + seat as u8; 32]);
+        let mut ceremony = Ceremony::new(founding.clone(), keys[seat].clone(), secret);
+        ceremony.handle_read(disk, false);
+        ceremony
+    }
+
+    fn restart(&mut self, seat: usize) {
+        let disk = Record::from_bytes(&self.witnesses[seat].disk.to_bytes()).unwrap();
+        self.witnesses[seat].ceremony = self.process(seat, 100, disk);
+    }
+
+    fn header(&self, tick: u64) -> Header {
+        Header { tick: Tick(tick), ..self.committee.founding.first_header() }
+    }
+
+    fn save(&mut self, seat: usize, tick: u64) {
+        let (header, facts) = (self.header(tick), &mut self.witnesses[seat].facts);
+        (facts.certified, facts.saved) = (header.tick, Some(header));
+        facts.state = Some(self.committee.certify(header));
+        facts.held = facts.recent_ticks().collect();
+        facts.executed.retain(|it| it.tick > header.tick);
+    }
+
+    fn attest(&mut self, seat: usize, tick: u64) {
+        let hash = self.header(tick).state_hash();
+        self.witnesses[seat].facts.attested.push((Tick(tick), hash));
+    }
+
+    fn talk(&mut self, seats: Range<usize>) {
+        for from in seats.clone().cycle().take(6 * seats.len()) {
+            let Witness { ceremony, facts, disk, syncs, obeys } = &mut self.witnesses[from];
+            if *obeys {
+                facts.stopped = ceremony.stop_number();
+            }
+            ceremony.poll(facts.clone(), Instant::default());
+            if let Some(record) = ceremony.unsynced().filter(|_| *syncs) {
+                *disk = record.clone();
+                ceremony.handle_synced(record);
+            }
+            let notice = ceremony.notice();
+            for to in seats.clone().filter(|&to| to != from) {
+                self.witnesses[to].ceremony.handle_notice(from as u16, &notice, Instant::default());
+            }
+        }
+    }
+
+    fn tell(&mut self, seat: usize, command: Command) -> Result<(), Refusal> {
+        self.witnesses[seat].ceremony.handle_command(command)
+    }
+
+    fn all(&mut self, seats: Range<usize>, command: Command) {
+        seats.clone().for_each(|seat| self.tell(seat, command.clone()).unwrap());
+        self.talk(seats);
+    }
+
+    fn stop(&mut self, seats: Range<usize>) {
+        self.all(seats, Command::Stop { waive: false });
+    }
+
+    fn approval(&self, seat: usize) -> Command {
+        Command::Approve { hash: self.draft(seat).hash, accepted: Accepted::ALL }
+    }
+
+    fn view(&self, seat: usize) -> View {
+        self.witnesses[seat].ceremony.view()
+    }
+
+    fn draft(&self, seat: usize) -> Draft {
+        self.view(seat).draft.unwrap()
+    }
+
+    fn notice(&self, seat: usize) -> Notice {
+        decode(&self.witnesses[seat].ceremony.notice()).unwrap()
+    }
+
+    fn has_signed(&self, seat: usize) -> bool {
+        self.notice(seat).stop.is_some_and(|stop| stop.signature.is_some())
+    }
+
+    /// Whether each witness would move to a new generation as a member, if at all.
+    fn moves(&self) -> [Option<bool>; 4] {
+        std::array::from_fn(|seat| self.witnesses[seat].ceremony.change().map(|it| it.is_member))
+    }
+
+    /// Witness 0's operator approves a statement that witness 2 has tampered with.
+    fn step_after_forgery(&mut self, forge: impl FnOnce(&mut statement::Statement)) -> Step {
+        self.tell(2, self.approval(2)).unwrap();
+        let mut notice = self.notice(2);
+        let statement = notice.stop.as_mut().unwrap().approved.as_mut().unwrap();
+        forge(statement);
+        let hash = statement.hash();
+        self.witnesses[0].ceremony.handle_notice(2, &encode(&notice), Instant::default());
+        self.all(0..1, Command::Approve { hash, accepted: Accepted::ALL });
+        assert!(!self.has_signed(0));
+        self.view(0).step
+    }
+}
+
+#[test]
+fn nobody_enters_until_every_member_has_signed() {
+    let mut story = Story::new();
+    story.stop(0..2);
+    assert_eq!(story.view(0).step, Step::Gathering);
+    story.stop(0..4);
+    assert_eq!((story.draft(0).base, story.draft(0)), (Tick(10), story.draft(3)));
+    story.all(0..3, story.approval(0));
+    assert_eq!(story.view(0).step, Step::AwaitingSignatures(vec!["witness-3".into()]));
+    assert_eq!(story.moves(), [None; 4]);
+    story.all(0..4, story.approval(0));
+    assert_eq!(story.moves(), [Some(true); 4]);
+}
+
+#[test]
+fn a_tick_that_one_member_attested_is_certified_before_anybody_enters() {
+    let mut story = Story::new();
+    story.attest(1, 11);
+    story.stop(0..3);
+    story.all(0..2, story.approval(0));
+    assert!(story.notice(0).stop.unwrap().attestations.is_empty());
+    story.all(0..3, story.approval(0));
+    assert_eq!(story.moves(), [None; 4]);
+    let assembly = story.witnesses[0].ceremony.assemblies().pop().unwrap();
+    assert_eq!(assembly.run(&story.committee.founding).certified.unwrap().header, story.header(11));
+    story.save(0, 11);
+    story.talk(0..3);
+    assert_eq!(story.moves(), [Some(true), None, None, None]);
+}
+
+#[test]
+fn an_attested_tick_that_nobody_can_supply_must_be_waived_which_uncounts_the_member() {
+    let mut story = Story::new();
+    story.witnesses[0].facts.marked = Tick(12);
+    story.stop(0..3);
+    story.all(0..3, story.approval(0));
+    assert_eq!(story.view(0).step, Step::Vetoed(Veto::Attested(Tick(12))));
+    assert!(!story.has_signed(0));
+    story.stop(0..3);
+    story.tell(0, Command::Stop { waive: true }).unwrap();
+    story.talk(0..3);
+    assert_eq!(story.draft(1).counted, 2);
+    story.all(0..3, story.approval(0));
+    assert!(story.has_signed(0));
+}
+
+#[test]
+fn no_waiver_gives_up_a_certificate_that_a_client_has_shown_to_one_member() {
+    let mut story = Story::new();
+    story.all(0..3, Command::Stop { waive: true });
+    let (early, header) = (story.approval(0), story.header(12));
+    (0..3).for_each(|seat| story.tell(seat, early.clone()).unwrap());
+    assert!(
+        story.tell(0, Command::Show(story.committee.certificate(header, 0..2).into())).is_err()
+    );
+    story.tell(0, Command::Show(story.committee.certificate(header, 0..3).into())).unwrap();
+    story.talk(0..3);
+    assert_eq!(story.view(2).step, Step::Vetoed(Veto::Certified(Tick(12))));
+    story.stop(0..3);
+    story.all(0..3, story.approval(0));
+    assert_eq!(story.view(2).step, Step::Vetoed(Veto::LacksBase(Tick(12))));
+    assert!((0..3).all(|seat| !story.has_signed(seat)));
+}
+
+#[test]
+fn a_member_signs_no_false_statement_even_if_its_operator_approves() {
+    let mut story = Story::new();
+    story.witnesses[0].facts.standing = Standing::Unsure;
+    story.attest(0, 11);
+    story.stop(0..3);
+    let (outdated, ten) = (Step::Vetoed(Veto::Outdated), story.header(10).state_hash());
+    assert_eq!(story.step_after_forgery(|it| it.members[0].is_counted = true), outdated);
+    assert_eq!(story.step_after_forgery(|it| it.members[0].nonce = Hash::EMPTY), outdated);
+    assert_eq!(story.step_after_forgery(|it| it.round = u64::MAX), outdated);
+    let step = story.step_after_forgery(|it| it.base_hash = Hash::EMPTY);
+    assert_eq!(step, Step::Vetoed(Veto::LacksBase(Tick(11))));
+    let step = story.step_after_forgery(|it| (it.base, it.base_hash) = (Tick(10), ten));
+    assert_eq!(step, Step::Vetoed(Veto::Attested(Tick(11))));
+    story.witnesses[0].facts.attested = vec![(Tick(11), Hash::EMPTY)];
+    assert_eq!(story.step_after_forgery(|_| ()), Step::Vetoed(Veto::Attested(Tick(11))));
+}
+
+#[test]
+fn each_risk_must_be_accepted_by_name() {
+    let needs = |lost_count, has_hole: bool| {
+        let mut story = Story::new();
+        story.witnesses[..lost_count].iter_mut().for_each(|it| it.facts.standing = Standing::Lost);
+        let lacking = &mut story.witnesses[usize::from(!has_hole)..];
+        lacking.iter_mut().for_each(|it| it.facts.held.retain(|&tick| tick != Tick(7)));
+        story.stop(0..4);
+        let Draft { hash, needs, .. } = story.draft(0);
+        let verdict = story.tell(0, Command::Approve { hash, accepted: Accepted::default() });
+        assert_eq!(verdict.is_ok(), needs == Accepted::default());
+        [needs.fork, needs.fork_without_cheats, needs.holes]
+    };
+    assert_eq!([needs(1, false), needs(1, true)], [[false; 3], [false, false, true]]);
+    assert_eq!([needs(2, false), needs(3, false)], [[true, false, false], [true, true, false]]);
+}
+
+#[test]
+fn no_stop_or_signature_leaves_before_the_disk_has_it_and_ordering_obeys() {
+    let brakes: [fn(&mut Witness) -> &mut bool; 2] = [|it| &mut it.syncs, |it| &mut it.obeys];
+    for brake in brakes {
+        let mut story = Story::new();
+        *brake(&mut story.witnesses[0]) = false;
+        story.stop(0..3);
+        assert!(story.notice(0).stop.is_none());
+        *brake(&mut story.witnesses[0]) = true;
+        story.talk(0..3);
+        *brake(&mut story.witnesses[0]) = false;
+        story.all(0..3, story.approval(0));
+        assert_eq!(
+            (story.has_signed(0), story.has_signed(1), story.moves()),
+            (false, true, [None; 4])
+        );
+    }
+}
+
+#[test]
+fn only_the_process_that_stopped_may_cancel_and_only_before_its_first_signature() {
+    let mut story = Story::new();
+    story.stop(0..4);
+    story.all(0..1, story.approval(0));
+    story.restart(1);
+    story.talk(0..4);
+    assert_eq!(story.view(0).step, Step::Spoiled(vec!["witness-1".into()]));
+    assert_eq!(story.tell(0, story.approval(2)), Err(Refusal::SignedAnother));
+    story.stop(0..4);
+    assert_eq!(
+        [0, 1, 2].map(|seat| story.tell(seat, Command::Cancel).is_ok()),
+        [false, false, true]
+    );
+}
+
+#[test]
+fn a_restarted_signer_and_an_absentee_move_as_outsiders_once_the_generation_has_certified_a_tick() {
+    let mut story = Story::new();
+    story.stop(0..3);
+    story.all(0..3, story.approval(0));
+    story.restart(2);
+    story.talk(0..4);
+    assert_eq!(story.moves(), [Some(true), Some(true), None, None]);
+    story.save(0, 11);
+    story.talk(0..4);
+    assert_eq!(story.moves(), [Some(true), Some(true), Some(false), Some(false)]);
+}
+
+#[test]
+fn a_reopening_that_lacks_a_signature_or_a_quorum_moves_nobody() {
+    let mut story = Story::new();
+    story.stop(0..3);
+    story.all(0..3, story.approval(0));
+    story.save(3, 11);
+    story.talk(3..4);
+    let (mut unsigned, mut few) = (story.notice(0), story.notice(0));
+    unsigned.reopening.as_mut().unwrap().signatures.copy_within(0..1, 1);
+    let reopening = few.reopening.as_mut().unwrap();
+    reopening.statement.members.pop();
+    let keys = story.committee.keys[..2].iter();
+    reopening.signatures = keys.map(|key| reopening.statement.sign(key)).collect();
+    for (notice, moves) in [(unsigned, None), (few, None), (story.notice(0), Some(false))] {
+        story.witnesses[3].ceremony.handle_notice(0, &encode(&notice), Instant::default());
+        assert_eq!(story.moves()[3], moves);
+    }
+}
+
+#[test]
+fn whoever_was_uncounted_stays_so_for_128_ticks_although_entering_makes_it_sure() {
+    let mut story = Story::new();
+    story.witnesses[0].facts.standing = Standing::Lost;
+    story.stop(0..3);
+    story.all(0..3, story.approval(0));
+    for Witness { ceremony, facts, .. } in &mut story.witnesses[..3] {
+        ceremony.handle_changed(ceremony.change().unwrap());
+        facts.standing = Standing::Sure;
+    }
+    let counted = [137, 138].map(|tick| {
+        story.save(0, tick);
+        story.stop(0..3);
+        story.draft(0).counted
+    });
+    assert_eq!(counted, [2, 3]);
+}
+
+#[test]
+fn rejoining_ends_a_stop_only_by_a_nonce_that_is_newer_than_the_stop() {
+    let mut story = Story::new();
+    (story.witnesses[0].obeys, story.witnesses[0].facts.has_rejoined) = (false, true);
+    story.stop(0..2);
+    let Witness { obeys, facts, .. } = &mut story.witnesses[1];
+    (*obeys, facts.stopped, facts.has_rejoined) = (false, None, true);
+    story.talk(0..2);
+    assert_eq!([0, 1].map(|seat| story.witnesses[seat].disk.is_stopped), [true, false]);
+}
+
+#[test]
+fn a_generation_has_its_own_cuts_and_batches_and_the_same_id_for_clients() {
+    let mut world = TestCommittee::of(4);
+    let first = world.founding.committees.founders().clone();
+    let second =
+        first.reopened(hollowmere_protocol::Generation { id: Hash([1; 32]), base: Tick(9) });
+    assert_eq!((first.ordering_id(), second.id()), (first.id(), first.id()));
+    assert_eq!((Cut::first(&second).parent, Cut::first(&second).closed), (Hash([1; 32]), Tick(9)));
+    assert_ne!(Batch::namespace(&first).as_bytes(), Batch::namespace(&second).as_bytes());
+    world.hand_over(3, Tick(300));
+    assert_eq!(second.last_tick(), Tick(299));
+}
