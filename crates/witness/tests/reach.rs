@@ -64,7 +64,8 @@ fn conduct_with(claimant_count: WitnessId) -> Conduct {
         let witness = hollowmere_witness::start(context.child("node"), config);
 
         let mut downloads = false;
-        // The claims begin after 1 s. The operator vouches after 5 s, so no vote comes before them.
+        // The claims begin after 1 s. A twin's beacon delays the engine by 5 s, so no vote comes before them.
+        inbox.deliver(0, Channel::Cuts, Bytes::new());
         for round in 1..=60 {
             context.sleep(Duration::from_millis(500)).await;
             let status = witness.status();
