@@ -1,5 +1,7 @@
 # Never voting twice, on a disk that may have forgotten
 
+The nonce stays. The rules for a halt, with the roll call and the consents, were replaced by those of [restarts.md](restarts.md).
+
 **Decision.** After every start a witness votes only beyond a final cut that holds a fresh nonce of its own. In a halted world no such cut comes. Then a log
 that seems whole is trusted, if a quorum's answers show no vote that it lacks, and a log that is known to be lost waits for its operator's consent.
 **Reason.** Two quorums of 43 share 22 witnesses, so beside 21 cheats **one** honest witness that forgets a vote is enough for a fork. The nonce needs no trust in

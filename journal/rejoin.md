@@ -1,5 +1,7 @@
 # One handshake for rejoining
 
+The nonce stays. The rules for a halt, with the roll call and the consents, were replaced by those of [restarts.md](restarts.md).
+
 **Decision.** A witness that starts draws one nonce, and sends one `RollCall`. Each peer's one answer shows the caller's last votes and its attestations.
 The handshake lives in `witness` (`replica/roll_call.rs`). Ordering only supplies and judges the votes, and its rules for admission are unchanged.
 **Reason.** Two handshakes asked the same question, "what did my key sign?", each with its own nonce, timer and way of counting answers. Attestations are unknown to ordering,
