@@ -6,7 +6,7 @@ use commonware_runtime::{
 };
 use futures::FutureExt;
 use hollowmere_history::Archive;
-use hollowmere_protocol::{Header, Inputs, Receipts, encode};
+use hollowmere_protocol::{Header, Inputs, Receipts, WitnessId, encode};
 use hollowmere_state::catch_up::Answer;
 use hollowmere_testing::TestCommittee;
 use std::future::pending;
