@@ -46,7 +46,7 @@ tests:
         eval_time: 7m
         exp_alerts:
           - exp_labels: { instance: a, job: hollowmere, severity: page, witness: bram }
-            exp_annotations: { summary: "The world is halted, and bram waits for an absent witness or for `hollowmere vouch`." }
+            exp_annotations: { summary: "The world is halted, and bram waits for sure witnesses or for `hollowmere vouch`." }
 
   - interval: 1m
     input_series:

@@ -24,7 +24,7 @@ groups:
         expr: hollowmere_witness_needs_vouch == 1
         for: 30s
         labels: { severity: page }
-        annotations: { summary: "The world is halted, and {{ $labels.witness }} waits for an absent witness or for `hollowmere vouch`." }
+        annotations: { summary: "The world is halted, and {{ $labels.witness }} waits for sure witnesses or for `hollowmere vouch`." }
 
       - alert: HollowmereSplitVote
         expr: hollowmere_phase{phase="split_vote"} == 1
