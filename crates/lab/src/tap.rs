@@ -58,6 +58,8 @@ pub struct Signed {
     pub machine: usize,
     /// A vote's epoch, and otherwise 0.
     pub epoch: Epoch,
+    /// The reopening that a vote was cast after, if any.
+    pub generation: Option<Hash>,
     pub kind: Kind,
     /// A vote's view, the tick, or the start that an operator acted on.
     pub number: u64,
@@ -87,7 +89,7 @@ pub struct Tap<C> {
     inner: Arc<dyn Outbox>,
     faults: Faults,
     report: Box<dyn Fn(Signed) + Send + Sync>,
-    recent: Mutex<VecDeque<(Epoch, Statement)>>,
+    recent: Mutex<VecDeque<(Epoch, Option<Hash>, Statement)>>,
 }
 
 type Statement = (Kind, u64, Hash);
@@ -110,14 +112,15 @@ impl<C: WallClock + Send + Sync + 'static> Outbox for Tap<C> {
     fn send(&self, to: To, channel: Channel, message: Bytes) {
         let (epoch, contents) = envelope::open(message.clone());
         let epoch = if channel == Channel::Votes { epoch } else { Epoch(0) };
+        let generation = self.faults.generation().filter(|_| channel == Channel::Votes);
         for statement @ (kind, number, digest) in statements(channel, &contents) {
             let mut recent = self.recent.lock();
-            if !recent.contains(&(epoch, statement)) {
+            if !recent.contains(&(epoch, generation, statement)) {
                 recent.truncate(Self::RECENT_MAX);
-                recent.push_front((epoch, statement));
+                recent.push_front((epoch, generation, statement));
                 let (at_ms, witness) = (self.clock.wall().0, self.faults.witness().into());
                 let machine = self.faults.machine();
-                (self.report)(Signed { at_ms, witness, machine, epoch, kind, number, digest });
+                (self.report)(Signed { at_ms, witness, machine, epoch, generation, kind, number, digest });
             }
         }
         self.inner.send(to, channel, message);
@@ -188,7 +191,7 @@ pub fn contradictions_beyond(
             // To finalize a view and to nullify it exclude each other, so they share a slot.
             let slot = if second.kind == Kind::Nullify { Kind::Finalize } else { second.kind };
             let first = *firsts
-                .entry((second.machine, second.epoch, slot, second.number))
+                .entry((second.machine, second.epoch, second.generation, slot, second.number))
                 .or_insert(second);
             ((first.kind, first.digest) != (second.kind, second.digest))
                 .then_some(Contradiction(first, second))
@@ -220,6 +223,7 @@ mod tests {
             witness: 1,
             machine: 1,
             epoch: Epoch(0),
+            generation: None,
             kind,
             number: 7,
             digest: Hash([byte; 32]),

@@ -89,7 +89,7 @@ fn a_living_seat_changes_hands_on_time_while_a_third_is_down() {
     assert_eq!(attested(&played, 7).min(), Some(first));
     let mut around = report.series.ticks.iter().filter(|it| it.tick + 5 > first);
     assert!(around.all(|it| it.tick_ms.is_some_and(|ms| ms <= 2_000)), "{report}");
-    assert_eq!((report.consents, report.phases[0].never_certified), (0, 0));
+    assert_eq!((report.reopenings, report.phases[0].never_certified), (0, 0));
     let is_at_newcomer =
         |it: &&Record| usize::from(it.witness) == LEAVER && matches!(it.what, What::Held(_));
     let last = played.observers.iter().rfind(is_at_newcomer).unwrap();
@@ -117,7 +117,7 @@ fn a_newcomer_who_never_turns_up_harms_nothing() {
 
 /// Every new journal is empty then, and must not look like a lost one.
 #[test]
-fn a_loss_of_power_everywhere_at_the_switch_needs_no_consent() {
+fn a_loss_of_power_everywhere_at_the_switch_needs_no_reopening() {
     [-0.35, -0.2, 0.15].into_par_iter().for_each(|after_s| {
         let at_s = *FIRST_TICK_S + after_s;
         let faults = format!(
@@ -125,7 +125,7 @@ fn a_loss_of_power_everywhere_at_the_switch_needs_no_consent() {
             succession("hand_over")
         );
         let (_, Judged { failures, report, .. }) = play(&workload(4, 160.0, &faults, ""), None);
-        assert!(failures.is_empty() && report.consents == 0, "{at_s}: {failures:?}\n{report}");
+        assert!(failures.is_empty() && report.reopenings == 0, "{at_s}: {failures:?}\n{report}");
     });
 }
 
@@ -160,7 +160,7 @@ fn a_leaver_that_alone_saw_the_last_certificate_still_hands_it_on() {
         let muted_ms = 4_500 + (last_s * 1000.0).round() as u64 + 290;
         let span_ms = muted_ms..muted_ms + 30_000;
         let script =
-            Script { span_ms, is_up: |from, _, _| from.witness != LEAVER, consents_blindly: false };
+            Script { span_ms, is_up: |from, _, _| from.witness != LEAVER };
         let (played, Judged { report, .. }) = play(&workload(4, 190.0, &faults, ""), Some(script));
         let first = first_tick(&played);
         let holds_last =

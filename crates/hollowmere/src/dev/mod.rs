@@ -66,7 +66,7 @@ pub async fn run(program: Program, folder: &Path, port: u16, new: &NewWorld) -> 
     let listener =
         listener.with_context(|| format!("cannot listen on port {port}; name another --port"))?;
     let record = folder.join("founding.json");
-    if !record.exists() {
+    if !record.try_exists()? {
         files::write_json(&record, &found(program, folder, new)?)?;
     }
     let founding = Arc::new(files::read_founding(&record)?);

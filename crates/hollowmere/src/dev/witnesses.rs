@@ -71,6 +71,8 @@ impl Witnesses {
             let settings = format!(
                 "# Written anew by each `hollowmere dev`.\n\
                  key = 'witness.key'\nfounding = '../founding.json'\nthreads = 2\n\
+                 # The whole world is in one folder, so its witnesses can only be restored together.\n\
+                 standing_word = 'never-restored'\n\
                  # Every bot and browser comes from the same address.\n\
                  connections_per_address = 18000\nmessages_per_address_per_s = 60000\n\
                  player_mb_per_address_per_s = 100\njoins_per_site = 100000\n\

@@ -177,6 +177,8 @@ impl Cheater {
             let report = WitnessMessage::Report(Report {
                 saved,
                 is_reliable: true,
+                standing: hollowmere_witness::Standing::Sure,
+                nonce: round,
                 previews: Vec::new(),
                 attestations: Vec::new(),
             });

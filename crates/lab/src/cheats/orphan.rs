@@ -2,8 +2,8 @@
 //!
 //! While that witness is away, the others need the cheat for a quorum, and it stops voting. They vote
 //! in their view and, ahead of their engines, in the next. In secret it completes both notarizations,
-//! and shows only the second to the absent witness: unasked, and in answer to its roll call.
-//! The roll call of a witness with an even id gets both.
+//! and shows only the second to the absent witness: unasked, and in answer to each of its reports.
+//! A witness with an even id gets both in those answers.
 
 use std::collections::BTreeMap;
 
@@ -17,8 +17,7 @@ use commonware_parallel::Sequential;
 use commonware_utils::iter::NonEmpty;
 use hollowmere_network::{Channel, To};
 use hollowmere_ordering::engine::{self, Digest, Quorum, Scheme, View, Vote};
-use hollowmere_protocol::{WitnessId, decode, encode};
-use hollowmere_witness::message::Message;
+use hollowmere_protocol::WitnessId;
 
 use super::Cheater;
 use crate::workload::Cheat;
@@ -28,6 +27,8 @@ pub struct Orphaning {
     votes: BTreeMap<View, BTreeMap<WitnessId, Notarize<Scheme, Digest>>>,
     /// Those that it has completed.
     notarizations: Vec<Bytes>,
+    /// Who had no vote in the last of them.
+    victims: Vec<WitnessId>,
 }
 
 impl Cheater {
@@ -37,6 +38,9 @@ impl Cheater {
         channel: Channel,
         vote: &Bytes,
     ) -> bool {
+        if self.does(Cheat::Orphan) && channel == Channel::Attestations {
+            self.show_orphans(from);
+        }
         if !self.does(Cheat::Orphan) || channel != Channel::Votes {
             return false;
         }
@@ -56,6 +60,7 @@ impl Cheater {
             );
             let quorum = Quorum::Notarization(quorum).encode();
             orphaning.notarizations.push(quorum.clone());
+            orphaning.victims.clone_from(&absent);
             if orphaning.notarizations.len() > 1 {
                 for victim in absent {
                     self.did("showed a notarization without its parent's");
@@ -66,22 +71,18 @@ impl Cheater {
         true
     }
 
-    pub(super) fn orphan_swallows(&self, to: To, channel: Channel, message: &Bytes) -> bool {
-        if !self.does(Cheat::Orphan) {
-            return false;
+    fn show_orphans(&self, peer: WitnessId) {
+        let orphaning = &self.memory.lock().orphaning;
+        if orphaning.victims.contains(&peer) {
+            let count = if peer.is_multiple_of(2) { 2 } else { 1 };
+            for quorum in orphaning.notarizations.iter().rev().take(count).rev() {
+                self.outbox.send(To::One(peer), Channel::Quorums, quorum.clone());
+            }
         }
-        if channel == Channel::Attestations
-            && let Ok(Message::RollCallAnswer { nonce, mut votes, attestations }) = decode(message)
-        {
-            let memory = self.memory.lock();
-            let mut newest = memory.orphaning.notarizations.iter().rev().cloned();
-            votes.notarization = newest.next();
-            votes.parent_notarization =
-                newest.next().filter(|_| matches!(to, To::One(id) if id % 2 == 0));
-            let answer = Message::RollCallAnswer { nonce, votes, attestations };
-            self.outbox.send(to, channel, encode(&answer).into());
-            return true;
-        }
-        matches!(channel, Channel::Votes | Channel::Quorums | Channel::Repair)
+    }
+
+    pub(super) fn orphan_swallows(&self, channel: Channel) -> bool {
+        self.does(Cheat::Orphan)
+            && matches!(channel, Channel::Votes | Channel::Quorums | Channel::Repair)
     }
 }

@@ -216,115 +216,65 @@ fn one_hash_breaks_on_a_certificate_while_no_quorum_can_meet() {
     breaks(&[OneHash], |story| story.fault(Harm::DiskFull, &[0, 1], 6_000, 9_000));
 }
 
+fn entry(at_ms: u64, witness: usize, kind: tap::Kind, byte: u8) -> Signed {
+    let (machine, epoch, digest) = (witness, Epoch(0), Hash([byte; 32]));
+    Signed { at_ms, witness, machine, epoch, generation: None, kind, number: 99, digest }
+}
+
 #[test]
-fn one_hash_breaks_on_a_forgotten_vote_unless_nobody_could_have_noticed() {
-    // Witness 3 votes, all go down, and it votes again on an old disk before any later tick is certified.
+fn one_hash_breaks_on_a_forgotten_vote_unless_a_restored_witness_seconds() {
+    // Witness 3 votes, comes back rebooted on an old disk, and votes as two others have since.
     let forgets = |promises, change: fn(&mut Story)| {
         breaks(promises, |story| {
-            let (witness, kind) = (3, tap::Kind::Notarize);
-            let vote = |at_ms, byte| Signed {
-                at_ms,
-                witness,
-                machine: witness,
-                epoch: Epoch(0),
-                kind,
-                number: 99,
-                digest: Hash([byte; 32]),
-            };
-            story.signed.splice(..0, [vote(3_000, 1), vote(3_900, 2)]);
-            story.fault(
-                Harm::Rollback { age_ms: 600, in_place: false, copied: false },
-                &[3],
-                3_500,
-                3_600,
-            );
-            story.fault(Harm::Kill, &[0, 1, 2], 3_500, 3_600);
+            let votes = [(3_000, 3, 1), (3_900, 3, 2), (3_700, 0, 2), (3_800, 1, 2)];
+            let vote = |(at_ms, witness, byte)| entry(at_ms, witness, tap::Kind::Notarize, byte);
+            story.signed.splice(..0, votes.map(vote));
+            story.fault(Harm::Rollback { age_ms: 600, in_place: false }, &[3], 3_500, 3_600);
             change(story);
         })
     };
     assert_eq!(forgets(&[], |_| ()).votes_forgotten_unnoticed, 1);
-    let changes: [fn(&mut Story); 9] = [
-        |story| {
-            story.faults.faults.pop();
-            story.fault(Harm::Slow { delay_ms: 20 }, &[3], 2_000, 3_500);
-        },
-        |story| story.signed[..2].iter_mut().for_each(|it| it.kind = tap::Kind::Attestation),
-        |story| story.signed[1].at_ms = 4_100,
-        |story| story.faults.faults[0].started_ms = 2_900,
-        |story| {
-            story.faults.faults[0].harm =
-                Harm::Rollback { age_ms: 400, in_place: false, copied: false }
-        },
-        |story| {
-            story.faults.faults[0].harm =
-                Harm::Rollback { age_ms: 600, in_place: true, copied: false }
-        },
-        |story| story.faults.faults[1].witnesses = vec![0],
+    let changes: [fn(&mut Story); 11] = [
+        |story| story.signed[3].at_ms = 3_901,
+        |story| story.signed[3].digest = Hash([1; 32]),
+        |story| story.signed[..4].iter_mut().for_each(|it| it.kind = tap::Kind::Attestation),
+        |story| story.faults.faults[0].ended_ms = Some(2_900),
+        |story| story.faults.faults[0].harm = Harm::Rollback { age_ms: 400, in_place: false },
+        |story| story.faults.faults[0].harm = Harm::Rollback { age_ms: 600, in_place: true },
         |story| story.faults.faults[0].harm = Harm::Wipe,
+        |story| story.faults.faults[0].harm = Harm::PowerLoss,
+        |story| story.faults.faults[0].harm = Harm::CorruptDisk { bytes: 1 },
+        |story| story.fault(Harm::Wipe, &[3], 3_700, 3_800),
         |story| story.fault(Harm::Byzantine { how: Cheat::Censor }, &[0], 9_000, 9_100),
     ];
     changes.into_iter().for_each(|change| drop(forgets(&[OneHash], change)));
+}
 
-    // A wiped witness knows. It needs its own operator's consent, since the wipe, and everybody's answer.
-    fn consent(story: &mut Story, witness: usize, at_ms: u64) {
-        story.faults.faults[0].harm = Harm::Wipe;
-        let (kind, digest) = (tap::Kind::Consent, Hash::EMPTY);
-        story.signed.push(Signed {
-            at_ms,
-            witness,
-            machine: witness,
-            epoch: Epoch(0),
-            kind,
-            number: 7,
-            digest,
-        });
+#[test]
+fn a_reopening_voids_only_later_attestations_of_those_who_were_absent_or_lost_their_disks() {
+    // Witness 3 attests tick 99. After a reopening without it, witness 0 attests another hash.
+    let reopens = |promises, change: fn(&mut Story)| {
+        breaks(promises, |story| {
+            let attestation = |at_ms, witness, byte| entry(at_ms, witness, tap::Kind::Attestation, byte);
+            let approval = Signed { number: 98, ..entry(3_800, 0, tap::Kind::Approval, 7) };
+            story.signed.splice(..0, [attestation(3_000, 3, 1), approval, attestation(3_900, 0, 2)]);
+            change(story);
+        })
+    };
+    let report = reopens(&[], |_| ());
+    assert_eq!((report.reopenings, report.excuses.count(Excuse::AttestedBeyondAReopening)), (1, 1));
+    fn be_a_member(story: &mut Story) {
+        story.signed.push(Signed { witness: 3, machine: 3, ..story.signed[1] });
     }
-    let report = forgets(&[], |story| consent(story, 3, 3_800));
-    assert_eq!((report.votes_forgotten_unnoticed, report.consents), (1, 1));
-    // These two are also given to a disk that no fault has touched.
-    forgets(&[Saved, OneHash], |story| consent(story, 2, 3_800));
-    forgets(&[Saved, OneHash], |story| consent(story, 3, 3_400));
-    let changes: [fn(&mut Story); 3] = [
-        |story| consent(story, 3, 3_950),
-        |story| {
-            consent(story, 3, 3_800);
-            story.faults.faults[1].witnesses = vec![0, 1];
-        },
-        |story| {
-            consent(story, 3, 3_800);
-            story.signed[..2].iter_mut().for_each(|it| it.kind = tap::Kind::Attestation);
-        },
-    ];
-    for change in changes {
-        forgets(&[OneHash], change);
-    }
-
-    // The vote is held back until 3.3 s, and a new build replaces the process just before or just then.
-    fn replace(story: &mut Story, at_ms: u64) {
-        story.faults.faults.pop();
-        story.fault(Harm::Slow { delay_ms: 300 }, &[3], 2_000, 3_100);
-        story.fault(Harm::Diverge { bad_build: true }, &[3], 2_000, at_ms);
-    }
-    assert_eq!(forgets(&[], |story| replace(story, 3_299)).votes_forgotten_unnoticed, 1);
-    forgets(&[OneHash], |story| replace(story, 3_300));
-    // A second bad build keeps the process, so the vote leaves.
-    forgets(&[OneHash], |story| {
-        replace(story, 3_299);
-        story.fault(Harm::Diverge { bad_build: true }, &[3], 2_000, 9_000);
+    reopens(&[OneHash], be_a_member);
+    reopens(&[], |story| {
+        be_a_member(story);
+        story.fault(Harm::Wipe, &[3], 3_500, 3_600);
     });
-    // The new process repeats a vote to nullify from its journal.
-    forgets(&[OneHash], |story| {
-        replace(story, 3_299);
-        (story.signed[0].kind, story.signed[1].kind) = (tap::Kind::Nullify, tap::Kind::Finalize);
+    reopens(&[OneHash], |story| story.signed[1].number = 99);
+    reopens(&[OneHash], |story| {
+        story.signed.splice(..0, [1, 2].map(|id| entry(3_000, id, tap::Kind::Attestation, 1)));
     });
-
-    // Clocks that ran ahead certify the next tick before the first vote, or else just after it.
-    fn hurry(story: &mut Story, held_ms: u64) {
-        story.fault(Harm::ClockSkew { offset_ms: 1_000 }, &[0, 1, 2], 2_500, 3_100);
-        story.observers[4..6].iter_mut().for_each(|it| it.at_ms = held_ms);
-    }
-    assert_eq!(forgets(&[], |story| hurry(story, 2_999)).votes_forgotten_unnoticed, 1);
-    forgets(&[OneHash], |story| hurry(story, 3_000));
 }
 
 #[test]
@@ -596,39 +546,31 @@ fn a_cheat_is_excused_only_for_its_own_kind_of_lie_and_only_just_after_its_fault
 }
 
 #[test]
-fn a_vouch_is_counted_and_breaks_saved_if_a_fault_has_touched_that_disk() {
-    let vouches = |broken, touched| {
+fn a_vouch_is_counted_and_breaks_saved_if_that_disk_was_restored_since_its_key_was_sure() {
+    let vouches = |broken, restored, sure_at_ms| {
         breaks(broken, |story| {
-            story.fault(Harm::CorruptDisk { bytes: 1 }, &[touched], 3_500, 3_500);
-            let (kind, digest, epoch) = (tap::Kind::Vouch, Hash::EMPTY, Epoch(0));
-            let (at_ms, witness, machine) = (3_800, 3, 3);
-            story.signed.push(Signed { at_ms, witness, machine, epoch, kind, number: 7, digest });
+            story.fault(Harm::Rollback { age_ms: 1, in_place: false }, &[restored], 3_500, 3_600);
+            story.signed.push(entry(sure_at_ms, 3, tap::Kind::Sure, 0));
+            story.signed.push(entry(3_800, 3, tap::Kind::Vouch, 0));
         })
     };
-    assert_eq!(vouches(&[], 2).vouches, 1);
-    vouches(&[Saved], 3);
+    assert_eq!(vouches(&[], 2, 3_000).vouches, 1);
+    vouches(&[], 3, 3_700);
+    vouches(&[Saved], 3, 3_000);
+    vouches(&[Saved], 3, 3_900);
 }
 
 #[test]
-fn a_sound_disk_may_need_a_consent_only_if_its_key_signed_votes_past_its_log() {
-    let needs_consent = |broken, how| {
+fn a_sound_disk_may_count_as_lost_only_if_its_key_signed_votes_past_its_log() {
+    let is_lost = |broken, how| {
         breaks(broken, |story| {
             story.fault(Harm::Byzantine { how }, &[3], 1_000, 2_000);
-            let (kind, digest) = (tap::Kind::Consent, Hash::EMPTY);
-            story.signed.push(Signed {
-                at_ms: 3_000,
-                witness: 3,
-                machine: 3,
-                epoch: Epoch(0),
-                kind,
-                number: 7,
-                digest,
-            });
+            story.signed.push(entry(3_000, 3, tap::Kind::Lost, 0));
         })
     };
-    needs_consent(&[Saved], Cheat::Withhold);
-    let report = needs_consent(&[], Cheat::Equivocate);
-    assert_eq!(report.excuses.count(Excuse::ConsentAfterCheating), 1);
+    is_lost(&[Saved], Cheat::Withhold);
+    let report = is_lost(&[], Cheat::Equivocate);
+    assert_eq!(report.excuses.count(Excuse::LostLogAfterCheating), 1);
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod disk;
 mod executor;
 mod links;
 mod operator;
+mod reopener;
 mod rig;
 mod sockets;
 #[cfg(test)]
@@ -24,7 +25,7 @@ pub use archive::faulty_archive;
 pub use context::FaultyContext;
 pub use disk::{FaultyDisk, Flip, flips};
 pub use executor::FaultyExecutor;
-use hollowmere_protocol::WitnessId;
+use hollowmere_protocol::{Hash, WitnessId};
 pub use links::{Arrivals, FaultyOutbox};
 pub use operator::Operator;
 use parking_lot::{Mutex, MutexGuard, RwLock};
@@ -46,6 +47,7 @@ struct Shared {
     witness_count: usize,
     addresses: Vec<SocketAddr>,
     conditions: RwLock<Arc<Conditions>>,
+    generation: Mutex<Option<Hash>>,
     /// Kept only where power may fail, since it costs a read before each overwrite.
     unsynced: Option<Mutex<Unsynced>>,
 }
@@ -65,6 +67,7 @@ impl Faults {
             witness_count: workload.world.witnesses,
             addresses,
             conditions: RwLock::default(),
+            generation: Mutex::default(),
             unsynced: power_may_fail.then(Mutex::default),
         }))
     }
@@ -87,6 +90,15 @@ impl Faults {
 
     pub fn conditions(&self) -> Arc<Conditions> {
         self.0.conditions.read().clone()
+    }
+
+    /// The reopening that the witness votes in, as its operator last saw it. Votes do not name it.
+    pub fn generation(&self) -> Option<Hash> {
+        *self.0.generation.lock()
+    }
+
+    fn set_generation(&self, generation: Option<Hash>) {
+        *self.0.generation.lock() = generation;
     }
 
     /// While the guard is held no write starts and no sync ends. Take its contents, kill the

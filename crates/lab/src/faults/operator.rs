@@ -1,119 +1,110 @@
-//! The operator of a witness that has lost its log, or cannot tell it from a backup.
+//! The operator of one witness, who ends the halts that reboots and lost disks cause.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
+use commonware_macros::select;
+use commonware_runtime::Clock;
 use hollowmere_host::time::WallClock;
-use hollowmere_protocol::{Epoch, Hash, Tick, WitnessId};
-use hollowmere_witness::{Handle, PhaseLabel};
+use hollowmere_protocol::{Epoch, Hash};
+use hollowmere_witness::{Handle, PhaseLabel, Standing, Status};
 
-use super::Faults;
-use crate::tap::{Kind, Signed};
+use super::{Faults, reopener::Reopener};
+use crate::{
+    tap::{Kind, Signed},
+    workload::Manner,
+};
 
-/// The guide says to let the others end the halt first, and they need about this long for it.
-const PATIENCE_MS: u64 = 3_000;
-/// Long enough for the answers of all who are up to arrive, which may make a vouch needless.
-const VOUCH_PATIENCE_MS: u64 = 1_000;
+const LOOK: Duration = Duration::from_millis(200);
+/// Beside enough sure peers a vouch should be needless, so seconding gets this long to end the halt.
+const SECONDING_MS: u64 = 3_000;
+/// A witness also says that it forgot while its disk fails, but then starts again sooner than this.
+const LOST_MS: u64 = 3_000;
 
-#[derive(Clone, Default)]
-pub struct Manner {
-    /// Consents at each start, and does without the witnesses that never come back.
-    pub consents_blindly: bool,
-    /// One more that those consents do without. An operator who is not blind consents to do without
-    /// it once the witness is `unsure`, and names no tick.
-    pub without: Option<usize>,
-    /// Whether links may be down that the schedule knows nothing of.
-    pub has_unscheduled_cuts: bool,
-    /// The newest tick that a quorum has attested, where the lab can see that.
-    pub newest_tick: Option<Arc<dyn Fn() -> Tick + Send + Sync>>,
+#[derive(Clone, Copy, Default)]
+pub struct Operator {
+    pub manner: Manner,
+    /// When an earlier process of its witness last became sure, or 0.
+    pub last_sure_ms: u64,
 }
 
-/// Consents once the witness has asked for a while and the schedule has allowed it for as long. Unless
-/// it is blind and nobody is gone for good, the consent names the newest tick.
-///
-/// Vouches only for a disk that no fault has touched, and only while a witness says that it waits for
-/// sure peers and somebody is really absent, or has a lost or copied log. So a halt with every log there gets no help.
-pub async fn run(
-    clock: impl WallClock,
-    handle: Handle,
-    faults: Faults,
-    manner: Manner,
-    record: Arc<dyn Fn(Signed) + Send + Sync>,
-) {
-    let (mut status, mut consent, mut vouch) =
-        (handle.watch_status(), Word::default(), Word::default());
-    while status.changed().await.is_ok() {
-        let (start, asks_consent, asks_vouch, is_a_log_lost) = {
-            let status = status.borrow();
-            let is_copied = status.witness.is_some_and(|me| status.copied.contains(&me));
-            let has_forgotten = status.phase == PhaseLabel::Forgot
-                || is_copied
-                || status.phase == PhaseLabel::Unsure && manner.without.is_some();
-            // A consent that does without somebody waits for sure peers too.
-            let is_awaited = !status.unsure.is_empty()
-                || manner.without.is_some() && !status.forgetful.is_empty();
-            (
-                status.start,
-                has_forgotten,
-                !status.is_sure && is_awaited,
-                !status.forgetful.is_empty() || !status.copied.is_empty(),
-            )
-        };
-        let (at_ms, conditions) = (clock.wall().0, faults.conditions());
-        let (witness, machine, epoch) = (faults.witness().into(), faults.machine(), Epoch(0));
-        let note = |kind, number| {
-            record(Signed { at_ms, witness, machine, epoch, kind, number, digest: Hash::EMPTY });
-        };
+impl Operator {
+    /// Vouches only if its disk was not replaced since its witness was last sure.
+    pub async fn run(
+        mut self,
+        clock: impl Clock + WallClock,
+        handle: Handle,
+        faults: Faults,
+        record: Arc<dyn Fn(Signed) + Send + Sync>,
+    ) {
+        let (mut statuses, mut reopener) = (handle.watch_status(), Reopener::new(self.manner));
+        let [mut sure, mut lost, mut vouch] = [OncePerStart::default(); 3];
+        loop {
+            select! {
+                changed = statuses.changed() => if changed.is_err() { return },
+                () = clock.sleep(LOOK) => {},
+            }
+            let (status, view) = (handle.status(), handle.reopening());
+            let (at_ms, conditions) = (clock.wall().0, faults.conditions());
+            faults.set_generation(view.generation);
+            let note = |kind, number, digest| {
+                let (witness, machine) = (faults.witness().into(), faults.machine());
+                let (epoch, generation) = (Epoch(0), None);
+                tracing::info!(number, "the operator notes: {kind:?}");
+                record(Signed { at_ms, witness, machine, epoch, generation, kind, number, digest });
+            };
+            let is_sure = |standing| standing == Some(Standing::Sure);
+            if let Some(start) = sure.poll(&status, is_sure(status.standing), 0, at_ms) {
+                self.last_sure_ms = at_ms;
+                note(Kind::Sure, start, Hash::EMPTY);
+            }
+            let has_forgotten = status.phase == PhaseLabel::Forgot;
+            if let Some(start) = lost.poll(&status, has_forgotten, LOST_MS, at_ms) {
+                note(Kind::Lost, start, Hash::EMPTY);
+            }
 
-        let (is_wanted, patience_ms) = match manner.consents_blindly {
-            true => (true, 0),
-            false => (asks_consent && !conditions.withholds_consent, PATIENCE_MS),
-        };
-        if let Some(start) = consent.poll(start, is_wanted, patience_ms, at_ms) {
-            note(Kind::Consent, start);
-            tracing::info!("the operator consents");
-            let gone =
-                conditions.gone.iter().filter(|_| manner.consents_blindly).chain(&manner.without);
-            let gone = Vec::from_iter(gone.map(|&seat| seat as WitnessId));
-            let names_it =
-                !manner.consents_blindly && manner.without.is_none() || !conditions.gone.is_empty();
-            let newest_tick = manner.newest_tick.as_ref().filter(|_| names_it);
-            handle.consent(start, &gone, newest_tick.map(|look_up| look_up()));
-        }
-
-        let committees = &handle.founding().committees;
-        let is_epoch_ending = committees.at(status.borrow().saved).next().is_some();
-        let is_somebody_absent = conditions.is_somebody_absent
-            || conditions.is_somebody_replaced && is_epoch_ending
-            || conditions.may_a_log_be_lost && is_a_log_lost
-            || manner.has_unscheduled_cuts;
-        let is_wanted = asks_vouch && is_somebody_absent && !conditions.is_disk_touched;
-        if let Some(start) = vouch.poll(start, is_wanted, VOUCH_PATIENCE_MS, at_ms) {
-            note(Kind::Vouch, start);
-            tracing::info!("the operator vouches");
-            handle.vouch(start);
+            let is_true = conditions.knowledge.disk_replaced_ms < Some(self.last_sure_ms);
+            let is_wanted = is_true && self.manner >= Manner::Vouching && awaits_a_vouch(&status);
+            let sure_count = status.peers.iter().filter(|peer| is_sure(peer.standing)).count();
+            let can_second = sure_count > handle.founding().faults_max();
+            let patience_ms = if can_second { SECONDING_MS } else { 0 };
+            if let Some(start) = vouch.poll(&status, is_wanted, patience_ms, at_ms) {
+                note(Kind::Vouch, start, Hash::EMPTY);
+                handle.vouch(start);
+            }
+            if let Some((kind, tick, hash)) = reopener.poll(&handle, &status, &view, &conditions, at_ms) {
+                note(kind, tick.0, hash);
+            }
         }
     }
 }
 
-/// Is given once for each start.
-#[derive(Default)]
-struct Word {
-    given_for: Option<u64>,
-    wanted_since_ms: Option<u64>,
+fn awaits_a_vouch(status: &Status) -> bool {
+    status.standing == Some(Standing::Unsure)
+        && matches!(status.phase, PhaseLabel::Unsure | PhaseLabel::NoQuorum | PhaseLabel::SplitVote)
 }
 
-impl Word {
-    /// The start to give it for now, once it has been wanted for `patience_ms` in one piece.
-    fn poll(
-        &mut self,
-        start: Option<u64>,
-        is_wanted: bool,
-        patience_ms: u64,
-        at_ms: u64,
-    ) -> Option<u64> {
-        self.wanted_since_ms = is_wanted.then(|| self.wanted_since_ms.unwrap_or(at_ms));
-        let is_due = at_ms >= self.wanted_since_ms? + patience_ms && start != self.given_for;
-        self.given_for = Some(start.filter(|_| is_due)?);
-        self.given_for
+/// Measures for how long something has been so, in one piece.
+#[derive(Clone, Copy, Default)]
+pub struct Patience(Option<u64>);
+
+impl Patience {
+    pub fn is_over(&mut self, is_so: bool, patience_ms: u64, at_ms: u64) -> bool {
+        self.0 = is_so.then(|| self.0.unwrap_or(at_ms));
+        self.0.is_some_and(|since_ms| at_ms >= since_ms + patience_ms)
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct OncePerStart {
+    done_for: Option<u64>,
+    patience: Patience,
+}
+
+impl OncePerStart {
+    /// The start to act on now.
+    fn poll(&mut self, status: &Status, is_so: bool, patience_ms: u64, at_ms: u64) -> Option<u64> {
+        let is_due = self.patience.is_over(is_so, patience_ms, at_ms);
+        self.done_for = Some(status.start.filter(|&start| is_due && Some(start) != self.done_for)?);
+        self.done_for
     }
 }
