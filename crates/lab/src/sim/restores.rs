@@ -47,7 +47,7 @@ fn wave(rng: &mut Xoshiro256PlusPlus, witnesses: usize, parting_ms: u64, text: &
     let (stale, signers) = ids.split_at(pick(rng, &[0, 1, third, third, third]));
     let (forgetful, holders) = signers.split_at(rng.random_range(1..=signers.len()));
     let apart_ms = rng.random_range(300..6_000);
-    let (at_ms, mut mended_ms) = (parting_ms + apart_ms, 0);
+    let (at_ms, mut mended_ms) = (parting_ms + apart_ms, 0_u64);
     let mut add = |at_ms: u64, for_ms: u64, harm: &str, ids: &[usize]| {
         let (at_s, for_s) = (seconds(at_ms), seconds(for_ms));
         let who = format!("who = {{ ids = {ids:?} }}");

@@ -1,5 +1,6 @@
 //! A model check of seconding: four keys each sign one of two things that exclude each other, while any
-//! of them are killed, rebooted, restored or wiped. That stands for a view's votes and for a tick's attestations.
+//! of them are killed, rebooted or restored. That stands for a view's votes and for a tick's attestations.
+//! A key that knows its log to be lost signs nothing, which any key may do here.
 //!
 //! The rules are the shipped [`Evidence::standing`] and [`Backers`]. A signature that has left may
 //! become part of a quorum at any later time.
@@ -13,8 +14,8 @@ use std::collections::BTreeSet;
 
 const KEYS: usize = 4;
 const QUORUM: usize = 3;
-/// Enough to restore every key.
-const RESTARTS_MAX: u8 = 4;
+/// Enough to restore a quorum.
+const RESTARTS_MAX: u8 = 3;
 const CHOICES: [usize; 2] = [0, 1];
 
 const NO_FORK: &str = "only one choice gets a quorum";
@@ -63,9 +64,8 @@ enum Action {
     Vouch,
     Kill,
     Reboot,
-    /// With a reboot. Without one the mark shows the log to be old, which is like a wipe.
+    /// With a reboot. Without one the mark shows the log to be old.
     Restore,
-    Wipe,
 }
 
 struct Seconding {
@@ -101,9 +101,8 @@ impl Seconding {
             Standing::Vouched => MarkSays::Vouched,
             _ => MarkSays::Nothing,
         };
-        let log = if how == Action::Wipe { LogIs::Missing } else { LogIs::Whole };
         Key {
-            standing: Evidence { log, mark, ..Evidence::default() }.standing(),
+            standing: Evidence { log: LogIs::Whole, mark, ..Evidence::default() }.standing(),
             logged: key.logged.filter(|_| matches!(how, Action::Kill | Action::Reboot)),
             has_sent: key.has_sent,
             was_restored: key.was_restored || how == Action::Restore,
@@ -115,7 +114,7 @@ impl Seconding {
         let (key, mut actions) = (&state.keys[id], Vec::new());
         if state.restarts < RESTARTS_MAX {
             let restored = state.keys.iter().filter(|it| it.was_restored).count();
-            actions.extend([Action::Kill, Action::Reboot, Action::Wipe]);
+            actions.extend([Action::Kill, Action::Reboot]);
             actions.extend(
                 (key.was_restored || restored < self.restored_max).then_some(Action::Restore),
             );
@@ -160,8 +159,7 @@ impl Model for Seconding {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
-        let acts = |&id: &usize| !self.cheats(id) && state.keys[id].standing != Standing::Lost;
-        for id in (0..KEYS).filter(acts) {
+        for id in (0..KEYS).filter(|&id| !self.cheats(id)) {
             actions.extend(self.choices_of(state, id).into_iter().map(|action| (id, action)));
         }
     }
@@ -177,7 +175,7 @@ impl Model for Seconding {
                 let word = Evidence { log: LogIs::Whole, is_vouched: true, ..Evidence::default() };
                 key.standing = word.standing();
             }
-            Action::Kill | Action::Reboot | Action::Restore | Action::Wipe => {
+            Action::Kill | Action::Reboot | Action::Restore => {
                 *key = self.restart(*key, action);
                 next.restarts += 1;
             }
@@ -187,6 +185,10 @@ impl Model for Seconding {
         if let Some(choice) = self.released(key).or(in_its_own_quorum) {
             key.has_sent[choice] = true;
             key.heard_from = [false; KEYS];
+        }
+        // Who backed it no longer matters, and fewer states are quicker to check.
+        if self.released(key).is_some() {
+            key.backed_by = [true; KEYS];
         }
         (next.keys != state.keys).then_some(next)
     }
@@ -222,7 +224,7 @@ fn any_number_of_restores_make_no_fork_if_nobody_cheats() {
 }
 
 #[test]
-fn beside_a_cheat_reboots_and_wipes_make_no_fork_but_a_restore_is_one_fault_too_many() {
+fn beside_a_cheat_reboots_make_no_fork_but_a_restore_is_one_fault_too_many() {
     assert!(!found_with(Rule::Shipped, true, 0).contains(NO_FORK));
     assert!(found_with(Rule::Shipped, true, 1).contains(NO_FORK));
 }
