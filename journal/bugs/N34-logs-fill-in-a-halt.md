@@ -1,6 +1,6 @@
 # N34: in a halt, cheats could fill every witness's log and memory with batches
 
-**Partly fixed.** Without a final view a witness soon stops fetching, and the batches that it logs in vain have a bound in bytes. The votes of failed terms have none, so a halt of days can still fill the log.
+**Partly fixed.** Without a final view a witness soon stops fetching, and the batches that it logs in vain have a bound in bytes. The votes of failed terms have none, so a halt of days can still fill the log. A [reopening](../reopening.md) then ends the halt and deletes that log: `a_witness_whose_log_disk_is_full_stops_and_reopens`.
 
 **How it showed.** By reading, and then in unit tests. If one honest witness is down, a third that cheats can keep the world halted, and had two ways to load the rest meanwhile.
 *Bids:* it votes only to nullify, and whenever it wins a draw it names 32 new batches in each of its lanes, up to 45 MB. Voters fetched and kept them all, without any bound.

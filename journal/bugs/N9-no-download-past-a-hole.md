@@ -1,6 +1,6 @@
 # N9: in a halt, nobody downloaded past a record whose every copy was destroyed
 
-**Partly fixed.** The halt stays if the tick's batches are gone too, while witnesses run on a state before the hole and no more than a third on one beyond it. Batches are kept for about 16 ticks, so that is likely once a longer run of records is destroyed everywhere. That includes a world whose states are all beyond the hole, but of different ticks, as is usual: all then go on from the oldest, and stand before its next tick. Nothing is lost by that halt, and [operators can end it](../../docs/operating.md#destroyed-ticks-in-a-halt), unless a witness is gone for good with its key.
+**Fixed.** The halt ends by itself while the tick's batches are left, or more than a third have states beyond it. Otherwise operators end it by a [reopening](../reopening.md) that names the holes, for which one state is enough.
 
 **How it showed.** All four witnesses were stopped. One of the last 128 records was damaged in every log, and two state folders were emptied.
 Those two witnesses stayed in their download, and the world stayed halted, although the other two had whole states. So it did if every state was beyond the last sound record.
@@ -14,7 +14,7 @@ Before it passes the tick, it gets the batches from its log or its peers, and wr
 
 **What was tried.** Two ways for witnesses to end the rest by themselves, both only on paper. One that gets no batches could take any later certified state, once all lack the record. But it cannot tell this halt from S1 with lost batches, so a cheat could make it pass a tick that honest disks have.
 Or it could go back only to its own later state. That is safe, but ends at the second newest state, where one witness's word is again all there is. A safe rule needs a new message, by which every witness says that its log lacks the batches. That was not built.
-What works, on real processes, is that operators give every witness a copy of the newest state. The guide now says so, and a witness logs the tick of a state that has outlived its history.
+The first cure was that operators gave every witness a copy of the newest state, which failed if a key was lost. A witness logs the tick of a state that has outlived its history.
 
 **Cost.** A download that is stuck for 4 s asks every peer whether it has one record, and for its states, every 4 s. History keeps the hole, and `history_missing_ticks` shows it. The inputs lie in `inputs/` in the archive, where no command reads them yet.
 The world stays halted while the downloaders' archives fail, and also while nobody present has the batches and a witness is absent, or silent. Without batches each run of 16 ticks takes 8 s.
@@ -27,4 +27,4 @@ On cores so crowded that a start took 4 s, it and the first test ran past their 
 
 **Tests.** On real processes, `a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damaged`, `…_every_state_is_beyond_the_last_sound_record` and `the_inputs_of_a_tick_whose_record_is_given_up_are_kept`. The lab's two `a_halt_ends_in_20_s_…` play the first two in simulated time.
 In `witness`, `a_destroyed_ticks_batches_stay_until_its_inputs_are_archived_or_all_were_asked_in_vain`, `a_round_does_not_wait_for_records_that_no_peer_claims`, and the first five tests of `feeds/tests.rs`.
-`a_halted_world_goes_on_although_one_state_is_left_beyond_a_tick_without_record_or_batches` is expected to fail. `copies_of_the_newest_state_end_a_halt_before_a_tick_without_record_or_batches` and the test after it end that halt by the guide.
+`a_world_with_one_state_and_no_record_left_resumes_from_that_state_with_named_holes` ends such a halt by a reopening.

@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use hollowmere_protocol::{Certificate, Founding, Hash, Tick, keys::WitnessKey};
 use hollowmere_witness::{
     PhaseLabel,
-    reopening::{Accepted, Command, Draft},
+    reopening::{self, Accepted, Command, Draft},
 };
 use serde_json::Value;
 
@@ -128,25 +128,29 @@ impl Witness {
     }
 
     async fn stop(&self, waive: bool) -> anyhow::Result<()> {
-        let report = self.report().await?;
+        let Report { status, due, quorum, .. } = self.report().await?;
         ensure!(
-            report.status.phase != PhaseLabel::Signing,
+            status.phase != PhaseLabel::Signing || due.since(status.saved) > 2,
             "the world is moving, so it needs no reopening"
         );
         self.order(Command::Stop { waive }).await?;
         for _ in 0..300 {
-            let Report { own_name, reopening, quorum, .. } = self.report().await?;
-            if own_name.is_some_and(|name| reopening.stopped.contains(&name)) {
-                println!(
-                    "This witness has stopped. Once {quorum} have, run `hollowmere reopen draft`."
-                );
-                return Ok(());
+            // A witness whose disk was full starts afresh once it has room, and is silent meanwhile.
+            if let Ok(Report { own_name, reopening, .. }) = self.report().await {
+                if own_name.is_some_and(|name| reopening.stopped.contains(&name)) {
+                    println!(
+                        "This witness has stopped. Once {quorum} have, run `hollowmere reopen draft`."
+                    );
+                    return Ok(());
+                }
+                if reopening.step == reopening::Step::Running {
+                    // A refusal ends when the new process has read its log folder.
+                    let _ = self.order(Command::Stop { waive }).await;
+                }
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
-        bail!(
-            "the witness has not confirmed the stop within 30 s; see `hollowmere status` and its log"
-        )
+        bail!("the witness has not confirmed the stop within 30 s; see its log, and try again")
     }
 
     async fn draft(&self, without: &[String], as_json: bool) -> anyhow::Result<()> {

@@ -96,7 +96,7 @@ async fn a_world_that_lost_every_log_resumes_with_every_tick_that_a_follower_saw
     world.start(FOLLOWER);
     let players = Players::start(&world.founding, world.urls(WITNESSES), 0..8);
     let before = players.finish().await;
-    reaches(&world, FOLLOWER, before.last_tick()).await;
+    world.recovers(FOLLOWER).await;
     lose_every_log(&mut world);
     WITNESSES.for_each(|id| world.start(id));
     stop_as_advised(&world, WITNESSES).await;
@@ -192,7 +192,9 @@ async fn a_member_that_spoils_a_round_is_named_and_left_out_and_rejoins_by_itsel
 
     for id in 0..3 {
         step(&world, id, "stop", &[]).unwrap();
-        step(&world, id, "without", &[("NAME", "witness-3")]).unwrap();
+    }
+    for id in 0..3 {
+        until("a draft", async || step(&world, id, "without", &[("NAME", "witness-3")]).ok()).await;
     }
     approve(&world, "approve", &agreed(&world, &[0, 1, 2], |_| true).await);
     for id in WITNESSES {

@@ -239,7 +239,7 @@ impl<E: Runtime> Driver<E> {
             let mut ceremony = ceremony.lock();
             ceremony.poll(facts, now.instant);
             let must_end = ceremony.change().is_some() || ceremony.holes() != self.reopened.holes;
-            (ceremony.stop_number(), ceremony.certified().clone(), ceremony.assemblies(), must_end)
+            (ceremony.stop_number(), ceremony.certified(), ceremony.assemblies(), must_end)
         };
         self.shared.word.send_if_modified(|word| std::mem::replace(&mut word.stop, stop) != stop);
         sync(&self.context, &self.config.mark, &ceremony).await?;
@@ -247,10 +247,13 @@ impl<E: Runtime> Driver<E> {
             return Err(Error::Reopened);
         }
 
-        self.replica.handle_certified(certified);
+        if let Some(certified) = certified {
+            self.replica.handle_certified(certified);
+        }
         for assembly in assemblies {
             let founding = self.config.founding.clone();
             let assembled = blocking(&self.context, move || assembly.run(&founding)).await?;
+            ceremony.lock().handle_assembled(&assembled);
             let Some(certified) = assembled.certified else { break };
             self.replica.handle_certified(certified);
         }

@@ -3,12 +3,14 @@
 //! Disk first: a stop or a signature is shown to peers only once the [`Record`] of it is synced, and
 //! ordering has confirmed the stop.
 
+mod describe;
+
 use super::{
-    Command, Draft, Facts, Record, Refusal, Step, Veto, View,
+    Command, Facts, Record, Refusal, Veto,
     notice::{self, Notice, Stop},
     statement::{Accepted, Member, Reopening, Statement},
 };
-use crate::attester::Assembly;
+use crate::attester::{Assembled, Assembly};
 use hollowmere_host::time::Instant;
 use hollowmere_ordering::Standing;
 use hollowmere_protocol::{
@@ -16,7 +18,11 @@ use hollowmere_protocol::{
     encode,
     keys::{Signature, WitnessKey},
 };
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 /// A peer that has been silent for so long is in no new draft.
 const NOTICE_LIFE: Duration = Duration::from_secs(10);
@@ -60,6 +66,8 @@ struct Round {
     signatures: BTreeMap<WitnessId, Signature>,
     /// Made once every member has signed.
     attestations: Option<Vec<Attestation>>,
+    /// The members that have sent a false attestation.
+    forgers: BTreeSet<WitnessId>,
 }
 
 /// The witness must move to this reopening's generation.
@@ -136,9 +144,9 @@ impl Ceremony {
         approved.or(self.record.running()).map_or(&[], |statement| &statement.holes)
     }
 
-    /// The newest certificate that anybody has shown.
-    pub fn certified(&self) -> &Certified {
-        &self.certified
+    /// While the witness is stopped: the newest certificate that anybody has shown.
+    pub fn certified(&self) -> Option<Certified> {
+        self.round.as_ref().map(|_| self.certified.clone())
     }
 
     /// Whether a reopening is under way, so that every peer's notice is wanted.
@@ -230,7 +238,8 @@ impl Ceremony {
     pub fn handle_notice(&mut self, from: WitnessId, bytes: &[u8], now: Instant) {
         let bytes = Some(bytes).filter(|bytes| bytes.len() <= Notice::BYTES_MAX);
         let Some(Ok(mut notice)) = bytes.map(decode::<Notice>) else { return };
-        if notice.certificate.header.tick > self.certified.tick()
+        if self.round.is_some()
+            && notice.certificate.header.tick > self.certified.tick()
             && let Ok(certified) = notice.certificate.clone().verify(&self.founding)
         {
             self.learn(certified);
@@ -416,17 +425,24 @@ impl Ceremony {
     /// The ticks up to the base that a quorum of members has attested.
     pub fn assemblies(&self) -> Vec<Assembly> {
         let own = self.own_stop().filter(|(_, stop)| !stop.attestations.is_empty());
-        let Some((seat, own)) = &own else { return Vec::new() };
+        let (Some((seat, own)), Some(round)) = (&own, &self.round) else { return Vec::new() };
         let assembly = |header: &Header| {
             let hash = header.state_hash();
             let share = |(seat, stop): (WitnessId, &Stop)| {
                 let is_it = |it: &&Attestation| (it.tick, it.state_hash) == (header.tick, hash);
-                Some((seat, *stop.attestations.iter().find(is_it)?))
+                let share = *stop.attestations.iter().find(is_it)?;
+                (!round.forgers.contains(&seat)).then_some((seat, share))
             };
             let shares = Vec::from_iter(self.peer_stops().chain([(*seat, own)]).filter_map(share));
             (shares.len() >= self.founding.quorum()).then(|| Assembly::of(*header, shares))
         };
         self.facts.executed.iter().filter_map(assembly).collect()
+    }
+
+    pub fn handle_assembled(&mut self, assembled: &Assembled) {
+        if let Some(round) = &mut self.round {
+            round.forgers.extend(assembled.false_signers());
+        }
     }
 
     /// A member moves once it has saved the base. Anybody else waits for a later certificate, since the
@@ -462,92 +478,5 @@ impl Ceremony {
 
     pub fn handle_forgotten(&mut self) {
         self.changed = None;
-    }
-
-    pub fn view(&self) -> View {
-        let own = self.own_stop();
-        let stops = self.stops(&own);
-        let approved = self.round.as_ref().and_then(|round| round.approved.clone());
-        let statement = approved.or_else(|| self.draft());
-        let generation = self.record.running().map(Statement::hash);
-        let has_not_entered = |_: &Member, notice: Option<&Notice>| {
-            notice.is_none_or(|notice| notice.entered != generation)
-        };
-        View {
-            challenge: self.draw("command"),
-            step: self.round.as_ref().map_or(Step::Running, |it| self.step(it, statement.as_ref())),
-            certified: self.facts.certified,
-            stopped: self.names(stops.keys().copied()),
-            draft: statement.and_then(|statement| self.describe(statement, &stops)),
-            generation,
-            not_entered: self.unproven().map_or(Vec::new(), |it| self.others(it, has_not_entered)),
-        }
-    }
-
-    fn step(&self, round: &Round, statement: Option<&Statement>) -> Step {
-        let Some(statement) = statement else { return Step::Gathering };
-        if round.complete().is_some() {
-            return Step::Entering(self.others(statement, |_, notice| {
-                notice.and_then(|it| it.stop.as_ref()).is_none_or(|it| it.attestations.is_empty())
-                    && notice.is_none_or(|it| it.certificate.header.tick < statement.base)
-            }));
-        }
-        let spoilers = self.others(statement, |member, notice| {
-            let may_sign = |stop: &Stop| {
-                stop.nonce == member.nonce
-                    && (stop.signature.is_none() || stop.approved.as_ref() == Some(statement))
-            };
-            !round.signatures.contains_key(&member.seat)
-                && notice.is_some_and(|notice| !notice.stop.as_ref().is_some_and(may_sign))
-        });
-        match self.check(round, statement) {
-            _ if !spoilers.is_empty() => Step::Spoiled(spoilers),
-            // The state beyond a hole is fetched only once the hole is approved.
-            Err(Veto::LacksBase(_)) if round.approved.is_none() && !statement.holes.is_empty() => {
-                Step::Approve
-            }
-            Err(veto) if round.signature.is_none() => Step::Vetoed(veto),
-            _ if round.approved.is_none() => Step::Approve,
-            _ => Step::AwaitingSignatures(
-                self.others(statement, |member, _| !round.signatures.contains_key(&member.seat)),
-            ),
-        }
-    }
-
-    fn describe(&self, statement: Statement, stops: &BTreeMap<WitnessId, &Stop>) -> Option<Draft> {
-        let committee = statement.committee(&self.founding)?;
-        let Statement { base, base_hash, .. } = statement;
-        let seats = statement.members.iter().map(|member| member.seat);
-        let has_base = |seat: &WitnessId| {
-            stops
-                .get(seat)
-                .is_some_and(|it| it.state == base || it.reaches == Some((base, base_hash)))
-        };
-        Some(Draft {
-            hash: statement.hash(),
-            base,
-            base_hash,
-            base_holders: self.names(seats.clone().filter(has_base)),
-            members: self.names(seats.clone()),
-            seats: seats.collect(),
-            counted: statement.counted(committee),
-            needs: statement.risks(committee),
-            holes: statement.holes,
-        })
-    }
-
-    /// The names of the other members that `is_named` picks by their last notices.
-    fn others(
-        &self,
-        statement: &Statement,
-        is_named: impl Fn(&Member, Option<&Notice>) -> bool,
-    ) -> Vec<String> {
-        let notice = |member: &Member| self.notices.get(&member.seat).map(|(_, notice)| notice);
-        let others = statement.members.iter().filter(|member| Some(member.seat) != self.seat());
-        self.names(others.filter(|it| is_named(it, notice(it))).map(|member| member.seat))
-    }
-
-    fn names(&self, seats: impl Iterator<Item = WitnessId>) -> Vec<String> {
-        seats.map(|seat| self.committee().cards()[usize::from(seat)].name.clone()).collect()
     }
 }

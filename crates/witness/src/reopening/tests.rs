@@ -278,7 +278,7 @@ fn a_restarted_signer_and_an_absentee_move_as_outsiders_once_the_generation_has_
     story.restart(2);
     story.talk(0..4);
     assert_eq!(story.moves(), [Some(true), Some(true), None, None]);
-    story.save(0, 11);
+    (2..4).for_each(|seat| story.save(seat, 11));
     story.talk(0..4);
     assert_eq!(story.moves(), [Some(true), Some(true), Some(false), Some(false)]);
 }

@@ -1,0 +1,104 @@
+//! The ceremony as its operator sees it. No rule depends on this.
+
+use super::{Ceremony, Round};
+use crate::reopening::{
+    Draft, Step, Veto, View,
+    notice::{Notice, Stop},
+    statement::{Member, Statement},
+};
+use hollowmere_protocol::WitnessId;
+use std::collections::BTreeMap;
+
+impl Ceremony {
+    pub fn view(&self) -> View {
+        let own = self.own_stop();
+        let stops = self.stops(&own);
+        let approved = self.round.as_ref().and_then(|round| round.approved.clone());
+        let statement = approved.or_else(|| self.draft());
+        let generation = self.record.running().map(Statement::hash);
+        let has_not_entered = |_: &Member, notice: Option<&Notice>| {
+            notice.is_none_or(|notice| notice.entered != generation)
+        };
+        View {
+            challenge: self.draw("command"),
+            step: self.round.as_ref().map_or(Step::Running, |it| self.step(it, statement.as_ref())),
+            certified: self.facts.certified,
+            stopped: self.names(stops.keys().copied()),
+            draft: statement.and_then(|statement| self.describe(statement, &stops)),
+            generation,
+            not_entered: self.unproven().map_or(Vec::new(), |it| self.others(it, has_not_entered)),
+        }
+    }
+
+    fn step(&self, round: &Round, statement: Option<&Statement>) -> Step {
+        let Some(statement) = statement else { return Step::Gathering };
+        if round.complete().is_some() {
+            let open = self.facts.executed.first().filter(|header| header.tick <= statement.base);
+            return Step::Entering(self.others(statement, |member, notice| {
+                let stops = notice.into_iter().flat_map(|notice| &notice.stop);
+                let mut sent = stops.flat_map(|stop| &stop.attestations);
+                round.forgers.contains(&member.seat)
+                    || open.is_some_and(|open| {
+                        !sent.any(|it| (it.tick, it.state_hash) == (open.tick, open.state_hash()))
+                    })
+            }));
+        }
+        let spoilers = self.others(statement, |member, notice| {
+            let may_sign = |stop: &Stop| {
+                stop.nonce == member.nonce
+                    && (stop.signature.is_none() || stop.approved.as_ref() == Some(statement))
+            };
+            !round.signatures.contains_key(&member.seat)
+                && notice.is_some_and(|notice| !notice.stop.as_ref().is_some_and(may_sign))
+        });
+        match self.check(round, statement) {
+            _ if !spoilers.is_empty() => Step::Spoiled(spoilers),
+            // The state beyond a hole is fetched only once the hole is approved.
+            Err(Veto::LacksBase(_)) if round.approved.is_none() && !statement.holes.is_empty() => {
+                Step::Approve
+            }
+            Err(veto) if round.signature.is_none() => Step::Vetoed(veto),
+            _ if round.approved.is_none() => Step::Approve,
+            _ => Step::AwaitingSignatures(
+                self.others(statement, |member, _| !round.signatures.contains_key(&member.seat)),
+            ),
+        }
+    }
+
+    fn describe(&self, statement: Statement, stops: &BTreeMap<WitnessId, &Stop>) -> Option<Draft> {
+        let committee = statement.committee(&self.founding)?;
+        let Statement { base, base_hash, .. } = statement;
+        let seats = statement.members.iter().map(|member| member.seat);
+        let has_base = |seat: &WitnessId| {
+            stops
+                .get(seat)
+                .is_some_and(|it| it.state == base || it.reaches == Some((base, base_hash)))
+        };
+        Some(Draft {
+            hash: statement.hash(),
+            base,
+            base_hash,
+            base_holders: self.names(seats.clone().filter(has_base)),
+            members: self.names(seats.clone()),
+            seats: seats.collect(),
+            counted: statement.counted(committee),
+            needs: statement.risks(committee),
+            holes: statement.holes,
+        })
+    }
+
+    /// The names of the other members that `is_named` picks by their last notices.
+    fn others(
+        &self,
+        statement: &Statement,
+        is_named: impl Fn(&Member, Option<&Notice>) -> bool,
+    ) -> Vec<String> {
+        let notice = |member: &Member| self.notices.get(&member.seat).map(|(_, notice)| notice);
+        let others = statement.members.iter().filter(|member| Some(member.seat) != self.seat());
+        self.names(others.filter(|it| is_named(it, notice(it))).map(|member| member.seat))
+    }
+
+    fn names(&self, seats: impl Iterator<Item = WitnessId>) -> Vec<String> {
+        seats.map(|seat| self.committee().cards()[usize::from(seat)].name.clone()).collect()
+    }
+}
