@@ -1,6 +1,6 @@
 # N28: a vote that was held back left after a restart, against one that its key had forgotten
 
-**Fixed.**
+**Fixed.** Under [the present rules](../restarts.md) an unsure witness holds every vote, also one that it finds in its log, so the fix below is gone.
 
 **How it showed.** By reading, and then in a unit test with the real engine. A restored witness has forgotten a vote to finalize, which only an absent peer has heard. Admitted beside sure peers, it votes to nullify that view, and the vote is logged and held.
 The absent peer returns, and the witness restarts. It is shown its forgotten vote, and sends the other all the same. With 22 such keys two cuts could become final, though nobody cheats. No run went as far as that.

@@ -1,6 +1,6 @@
 # N60: signers forked the world although their own states or archives had the later ticks
 
-**Fixed.**
+**Fixed.** The fix below took a failed read for an absence, so a fault of one second at the start still forked the world. Under [the present rules](../restarts.md) such a log is lost, and no word counts until both have been read.
 
 **How it showed.** In the plot `signers_logs_imaged` of `audit/users`, only the log folders of three signers went back to an image of tick 16, and the machines rebooted. Their states were of tick 81. Each downloaded tick 15 from the fourth witness, and all certified ticks 17 to 81 again.
 In `signers_imaged_but_archives` only the archives kept the later ticks, and nobody even noticed the fork.

@@ -1,12 +1,12 @@
 # S2: witnesses on old disks forked the world
 
-**Partly fixed.** The world still forks if every signer of a tick is restored from a disk image and rebooted, and everybody answers. No reachable disk then has a trace of the tick, and [Old disks](../../docs/witness-protocol.md#old-disks) shows that no rule can tell restored images from a loss of power, after which the world must resume. The same holds for a return to an untouched old folder that holds the key too. That section also lists the false words, cheats and short windows that remain.
+**Fixed,** by [replacing the rules](../restarts.md). The fixes below still forked the world if every signer of a tick was restored from an image and rebooted, since no rule can tell that from a loss of power. Such a world now waits for its operators.
 
 **How it showed.** One witness of four stopped, and the world went on. Then a second stopped, two came back on backups, and the first returned. Those three certified a second history, and actions with receipts vanished. Nobody cheated. It happened with real processes, and with 64 simulated witnesses.
 
 **Cause.** In a halt a witness trusted any log that seemed whole, unless a peer showed a single vote that it lacked. Peers keep votes only in memory, and a backup seems whole.
 
-**Fix.** An answer to a roll call shows the newest notarization, and the engine starts beyond it. A log ends a halt only if it is *sure*, or 22 sure peers have answered, or everybody has with a whole log. Until then it serves no player and answers no probe. It is sure by a mark on a tmpfs that agrees with it, by `hollowmere vouch`, or once the tick of its nonce is certified. A mark that is ahead, or a finalization with a forgotten signature, makes it *old*, and it waits for a consent unless the mark holds all that it lacks.
+**Earlier fixes.** An answer to a roll call shows the newest notarization, and the engine starts beyond it. A log ends a halt only if it is *sure*, or 22 sure peers have answered, or everybody has with a whole log. Until then it serves no player and answers no probe. It is sure by a mark on a tmpfs that agrees with it, by `hollowmere vouch`, or once the tick of its nonce is certified. A mark that is ahead, or a finalization with a forgotten signature, makes it *old*, and it waits for a consent unless the mark holds all that it lacks.
 Attacks on that rule found three more forks. A wiped signer's answer counted towards everybody, and no longer does. Restored logs voted against their forgotten votes in an open view, which an absent witness held: now each of their votes waits until 22 sure peers have cast the same, and an answer also shows the caller's votes in nullifications. And a consent gave up ticks that were known of: now it has no effect while the witness's state, its mark, or the `--newest-tick` that it names is beyond every log. It must name that tick, unless 22 are sure or the key's own mark holds all its later votes.
 Last, a restore from copied files is noticed by their times, and such a log does not count towards everybody. Inode numbers and birth times would miss a copy over the old files, and a file that never changes would be skipped by `rsync`, so neither is used.
 Five more ways back went unnoticed, and with real processes the old logs voted unasked in each: `rsync -r --checksum`, `cp -r` of one or all of the log's subfolders, a folder that is moved back, a link that is pointed back, and an agreeing mark in a second mark folder. Now the log folder holds two dated copies of the mark: restored, they lose their date, and left alone, they are ahead of the log. And before its first signature a start notes beside the key which log and mark it uses. A first version noted that at each start, and would have doubted a true disk after a start without it.
