@@ -120,7 +120,16 @@ impl<C: WallClock + Send + Sync + 'static> Outbox for Tap<C> {
                 recent.push_front((epoch, generation, statement));
                 let (at_ms, witness) = (self.clock.wall().0, self.faults.witness().into());
                 let machine = self.faults.machine();
-                (self.report)(Signed { at_ms, witness, machine, epoch, generation, kind, number, digest });
+                (self.report)(Signed {
+                    at_ms,
+                    witness,
+                    machine,
+                    epoch,
+                    generation,
+                    kind,
+                    number,
+                    digest,
+                });
             }
         }
         self.inner.send(to, channel, message);

@@ -159,8 +159,7 @@ fn a_leaver_that_alone_saw_the_last_certificate_still_hands_it_on() {
         // The first phase begins 4.5 s after the founding. Attestations leave 300 ms after a boundary.
         let muted_ms = 4_500 + (last_s * 1000.0).round() as u64 + 290;
         let span_ms = muted_ms..muted_ms + 30_000;
-        let script =
-            Script { span_ms, is_up: |from, _, _| from.witness != LEAVER };
+        let script = Script { span_ms, is_up: |from, _, _| from.witness != LEAVER };
         let (played, Judged { report, .. }) = play(&workload(4, 190.0, &faults, ""), Some(script));
         let first = first_tick(&played);
         let holds_last =

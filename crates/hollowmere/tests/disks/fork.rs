@@ -11,8 +11,7 @@ use crate::{
     world::{FOLLOWER, World, until},
 };
 
-async fn play(world: &mut World, ids: Range<usize>) {
-    world.start_only(ids.clone()).await;
+async fn play(world: &World, ids: Range<usize>) {
     for id in ids.clone() {
         world.recovers(id).await;
     }
@@ -23,7 +22,8 @@ async fn play(world: &mut World, ids: Range<usize>) {
 async fn nodes_that_meet_a_fork_write_the_evidence_and_keep_the_true_history_readable() {
     let mut world = World::found(100, 600, 0);
     world.start(FOLLOWER);
-    play(&mut world, 0..3).await;
+    (0..3).for_each(|id| world.start(id));
+    play(&world, 0..3).await;
     let shown = until("a tick", async || world.nodes[0].shown().await).await;
     world.recovers(FOLLOWER).await;
     let state_hash = |world: &World, id: usize| {
@@ -48,7 +48,11 @@ async fn nodes_that_meet_a_fork_write_the_evidence_and_keep_the_true_history_rea
     }
     // Or these would show that the logs are old.
     world.forget_marks();
-    play(&mut world, 1..4).await;
+    for id in 1..4 {
+        world.start(id);
+        world.vouch(id).await;
+    }
+    play(&world, 1..4).await;
     assert_ne!(state_hash(&world, 1), true_hash);
 
     for id in [0, FOLLOWER] {

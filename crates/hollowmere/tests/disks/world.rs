@@ -14,7 +14,7 @@ use hollowmere::{
     dev::ReservedPort,
     node::{
         folder::{files_in, files_under},
-        key_file,
+        key_file, mark,
     },
 };
 use hollowmere_client::now_ms;
@@ -84,6 +84,11 @@ impl World {
             fs::write(node.folder.join("addresses.txt"), &addresses).unwrap();
         }
         let marks = tempfile::tempdir_in("/dev/shm").unwrap();
+        for node in &nodes[WITNESSES] {
+            let path = node.folder.join("witness.key");
+            let key = key_file::read(&path).unwrap().ed25519().public();
+            mark::vouch_for_founding(&marks.path().join("marks"), &path, &founding, key).unwrap();
+        }
         Self { founding, nodes, environment: Vec::new(), writes_may_fail: false, home, marks }
     }
 
@@ -184,16 +189,12 @@ impl World {
         .await;
     }
 
-    /// Founds the world without some witnesses. That takes the vouches of those who are there.
-    pub async fn start_only(&mut self, ids: std::ops::Range<usize>) {
-        ids.clone().for_each(|id| self.start(id));
-        // Two sure logs are more than a third, and the rest follow.
-        for id in ids.take(2) {
-            let admin = format!("--listen-admin={}", self.nodes[id].admin);
-            let vouch = ["vouch", "--not-from-a-backup", "--key=witness.key", &admin];
-            let is_taken = || self.command(id).args(vouch).output().unwrap().status.success();
-            until("a vouch", async || is_taken().then_some(())).await;
-        }
+    /// As soon as the witness takes the word.
+    pub async fn vouch(&self, id: usize) {
+        let admin = format!("--listen-admin={}", self.nodes[id].admin);
+        let vouch = ["vouch", "--not-from-a-backup", "--key=witness.key", &admin];
+        let is_taken = || self.command(id).args(vouch).output().unwrap().status.success();
+        until("a vouch", async || is_taken().then_some(())).await;
     }
 
     pub async fn start_all(&mut self) {

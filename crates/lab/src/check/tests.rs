@@ -255,9 +255,12 @@ fn a_reopening_voids_only_later_attestations_of_those_who_were_absent_or_lost_th
     // Witness 3 attests tick 99. After a reopening without it, witness 0 attests another hash.
     let reopens = |promises, change: fn(&mut Story)| {
         breaks(promises, |story| {
-            let attestation = |at_ms, witness, byte| entry(at_ms, witness, tap::Kind::Attestation, byte);
+            let attestation =
+                |at_ms, witness, byte| entry(at_ms, witness, tap::Kind::Attestation, byte);
             let approval = Signed { number: 98, ..entry(3_800, 0, tap::Kind::Approval, 7) };
-            story.signed.splice(..0, [attestation(3_000, 3, 1), approval, attestation(3_900, 0, 2)]);
+            story
+                .signed
+                .splice(..0, [attestation(3_000, 3, 1), approval, attestation(3_900, 0, 2)]);
             change(story);
         })
     };

@@ -71,7 +71,9 @@ impl Operator {
                 note(Kind::Vouch, start, Hash::EMPTY);
                 handle.vouch(start);
             }
-            if let Some((kind, tick, hash)) = reopener.poll(&handle, &status, &view, &conditions, at_ms) {
+            if let Some((kind, tick, hash)) =
+                reopener.poll(&handle, &status, &view, &conditions, at_ms)
+            {
                 note(kind, tick.0, hash);
             }
         }

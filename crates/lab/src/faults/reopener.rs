@@ -70,7 +70,9 @@ impl Reopener {
             Step::Approve if cheats.contains(&Cheat::Withhold) => None,
             Step::Approve => {
                 let draft = view.draft.as_ref()?;
-                handle.reopen(Command::Approve { hash: draft.hash, accepted: Accepted::ALL }).ok()?;
+                handle
+                    .reopen(Command::Approve { hash: draft.hash, accepted: Accepted::ALL })
+                    .ok()?;
                 Some((Kind::Approval, draft.base, draft.hash))
             }
             Step::AwaitingSignatures(names) if names.len() <= knowledge.cheat_count => {
@@ -114,8 +116,11 @@ impl Reopener {
             Step::Approve => {
                 let draft = view.draft.as_ref()?;
                 let is_complete = draft.seats.len() >= living;
-                dares(draft.counted, !draft.holes.is_empty())
-                    .then_some(if is_complete { SETTLED_MS } else { ABSENT_MS })
+                dares(draft.counted, !draft.holes.is_empty()).then_some(if is_complete {
+                    SETTLED_MS
+                } else {
+                    ABSENT_MS
+                })
             }
             Step::Spoiled(_) => Some(0),
             Step::Vetoed(_) | Step::AwaitingSignatures(_) | Step::Entering(_) => Some(ABSENT_MS),

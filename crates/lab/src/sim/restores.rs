@@ -58,7 +58,7 @@ fn wave(rng: &mut Xoshiro256PlusPlus, witnesses: usize, parting_ms: u64, text: &
     for &id in stale {
         add(parting_ms, apart_ms + 1_000, pick(rng, &stops), &[id]);
     }
-    let are_all_images = rng.random();
+    let are_all_images: bool = rng.random();
     for &id in forgetful {
         let any_ms = rng.random_range(1..apart_ms + 3_000);
         let age_s = seconds(pick(rng, &[apart_ms, apart_ms - 100, apart_ms - 250, any_ms]));

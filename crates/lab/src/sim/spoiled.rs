@@ -26,7 +26,9 @@ impl SpoiledTerms {
     pub fn new(signed: &[Signed], log: &FaultLog, quorum: usize) -> Self {
         let epochs: BTreeSet<_> = signed.iter().map(|it| (it.epoch, it.generation)).collect();
         let ends_ms = epochs.into_iter().flat_map(|epoch| {
-            let votes = Vec::from_iter(signed.iter().copied().filter(|it| (it.epoch, it.generation) == epoch));
+            let votes = Vec::from_iter(
+                signed.iter().copied().filter(|it| (it.epoch, it.generation) == epoch),
+            );
             Self::in_one_epoch(&votes, log, quorum)
         });
         Self(ends_ms.collect())

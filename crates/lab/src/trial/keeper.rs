@@ -33,6 +33,7 @@ const RESTART_AFTER_CRASH: Duration = Duration::from_secs(1);
 
 /// What a keeper writes to its own child's standard input, one JSON value a line.
 #[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a trial has few")]
 pub enum Notice {
     Conditions(Conditions),
     PowerLoss,
