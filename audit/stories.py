@@ -84,19 +84,15 @@ class Stage:
         await self.recover()
         self.world.note("story", name=name, began=began, mended=mended, load=os.getloadavg()[0])
 
-    async def consent(self, node):
-        """The guide's command, as soon as the witness asks for it."""
-        async def is_given():
-            code, _ = await self.world.command(node, "consent", "--risk-a-fork", f"--listen-admin={self.world.host(node)}:{ADMIN_PORT}")
-            return code == 0
-        await self.until(f"node {node} took no consent", is_given)
-        self.world.note("fault", fault="consent", node=node)
+    async def reopen(self, nodes, approvers=None):
+        await self.until("the operators saw no draft to approve", lambda: self.world.try_to_reopen(nodes, approvers))
+        self.world.note("fault", fault="reopen", node=nodes[0])
 
-    async def end_by_consent(self, node):
-        """The time until the witness takes it counts against the allowance."""
-        asked = time.time()
-        await self.consent(node)
-        self.mended = asked
+    async def end_by_reopening(self):
+        """The ceremony counts against the allowance."""
+        began = time.time()
+        await self.reopen(self.world.witnesses)
+        self.mended = began
 
     async def shows(self, node, phase):
         async def is_shown():
@@ -574,7 +570,6 @@ async def forgetful_meet_the_stale(stage, world, harms):
             harm(node)
         world.start(*forgetful)
     world.heal()
-    return forgetful
 
 
 async def old_and_wiped_meet_the_stale(stage, world):
@@ -583,8 +578,8 @@ async def old_and_wiped_meet_the_stale(stage, world):
 
 async def a_third_wiped_meet_the_stale(stage, world):
     """Together they are a quorum, in which nobody knows the newest ticks."""
-    wiped = await forgetful_meet_the_stale(stage, world, [world.wipe] * (stage.spare + 1))
-    await stage.end_by_consent(wiped[0])
+    await forgetful_meet_the_stale(stage, world, [world.wipe] * (stage.spare + 1))
+    await stage.end_by_reopening()
 
 
 async def splits_in_quick_succession(stage, world):
@@ -645,33 +640,32 @@ async def all_killed_and_the_first_to_show_a_tick_return_last(stage, world):
 
 
 async def a_third_wiped_at_once(stage, world):
-    """Everybody is connected, and still nothing moves until one operator consents. The others then need no consent."""
+    """Everybody is connected, and still nothing moves until the operators reopen the world."""
     victims = await stage.victims(stage.spare + 1)
     async with stage.halt(seconds=7):  # time enough to fetch a state and vote
         await world.kill(*victims)
         for victim in victims:
             world.wipe(victim)
         world.start(*victims)
-    await stage.end_by_consent(victims[0])
+    await stage.end_by_reopening()
 
 
-async def consent_is_not_enough(stage, world):
-    """Not while a witness is away, not after the consenter's next start, and not with too few logs left and no mark to go by."""
+async def approvals_are_not_enough(stage, world):
+    """Not while one member has not approved, and not after the members' next start. Then a quorum has no log and no mark."""
     assert stage.spare >= 2, "this needs the full run's 7 witnesses"
-    began, (away, *wiped) = time.time(), await stage.victims(stage.spare + 2)
+    began, (reluctant, *wiped) = time.time(), await stage.victims(stage.spare + 2)
     async with stage.halt(seconds=6):
-        await world.kill(away, *wiped)
+        await world.kill(*wiped)
         for node in wiped:
             world.wipe(node)
         world.start(*wiped)
         world.note("expect", state="halted")
-        for node in wiped:
-            await stage.consent(node)
+        await stage.reopen(world.witnesses, [node for node in world.witnesses if node != reluctant])
     async with stage.halt(seconds=7):
         await world.kill(*wiped)
-        world.start(away, *wiped)
-    await stage.end_by_consent(wiped[0])
-    await stage.mend("consent_is_not_enough: one was away", began)
+        world.start(*wiped)
+    await stage.end_by_reopening()
+    await stage.mend("approvals_are_not_enough: one was missing", began)
     await stage.ticks(3)
 
     wiped = await stage.victims(world.founding["quorum"])
@@ -680,9 +674,6 @@ async def consent_is_not_enough(stage, world):
         for node in wiped:
             world.set_disk_aside(node)
         world.start(*wiped, **{"mark-folder": "/proc"})  # no tmpfs, so they have no marks, as after a reboot
-        world.note("expect", state="halted")
-        for node in wiped:
-            await stage.consent(node)
     await world.kill(*wiped)
     for node in wiped:
         world.roll_back(node)  # no vote was cast since, so these logs are whole
@@ -830,7 +821,7 @@ FULL = [
     old_and_wiped_meet_the_stale, splits_in_quick_succession, all_killed_and_an_old_disk_returns_first,
     all_killed_and_a_bare_quorum_returns, all_killed_the_instant_a_tick_is_shown, all_killed_and_the_first_to_show_a_tick_return_last,
     a_third_wiped_at_once, a_third_wiped_meet_the_stale, every_disk_harmed_in_turn, wiped_in_a_halt_and_killed,
-    first_and_last_move_house, writes_fail, leader_dies_with_those_next_in_line, a_key_runs_twice, consent_is_not_enough,
+    first_and_last_move_house, writes_fail, leader_dies_with_those_next_in_line, a_key_runs_twice, approvals_are_not_enough,
     amendments_need_notice, queries_are_asked, clocks_stepped_on_a_minority, all_clocks_stepped,
 ]
 SHORT = [

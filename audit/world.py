@@ -117,6 +117,24 @@ class World:
             if b != a:
                 self.relays.append(await asyncio.start_server(partial(self.relay, a, b), self.host(b), FIRST_RELAY_PORT + a))
 
+    async def try_to_reopen(self, nodes, approvers=None):
+        """The steps of docs/reopening.md, as far as they go now. Returns the draft once all hold its base, and it is approved.
+        No flag gives up a tick. The audit itself would see a fork, so its operators accept that risk."""
+        async def reopen(node, *arguments):
+            code, output = await self.command(node, "reopen", *arguments, f"--listen-admin={self.host(node)}:{ADMIN_PORT}")
+            return None if code else output
+
+        async def draft_of(node):
+            code, status = await self.command(node, "status", "--json", f"--listen-admin={self.host(node)}:{ADMIN_PORT}")
+            if not code and ((step := json.loads(status)["reopening"]["step"]) == "running" or "spoiled" in step or "awaiting_signatures" in step):
+                await reopen(node, "stop")
+            return await reopen(node, "draft", "--json")
+
+        first, *others = await asyncio.gather(*map(draft_of, nodes))
+        if first and all(it == first for it in others) and len((draft := json.loads(first))["base_holders"]) == len(nodes):
+            approvals = await asyncio.gather(*(reopen(node, "approve", draft["hash"], "--risk-a-fork", "--even-without-cheats") for node in approvers or nodes))
+            return None if None in approvals else draft
+
     # Seats
 
     def card(self, node):

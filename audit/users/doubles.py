@@ -27,18 +27,17 @@ async def add_twin(stage, original):
     return twin
 
 
-async def consent_rashly(stage, node, without):
-    """A process that has seen its twin's votes waits as `forgot`. Its operator wants it to vote all the same."""
+async def vouch_rashly(stage, node):
+    """A process that has met its twin waits as `unsure`. Its operator wants it to vote all the same."""
     while True:
         await sleep(0.3)
-        if await stage.phase(node) == "forgot":
-            newest = max([(await stage.get(it, "/ready", ADMIN_PORT)).get("tick") or 0 for it in (1, 2, 3)])
-            await stage.step(node, "without", seconds=2, GONE=f"w{without}", NEWEST=str(newest))
+        if await stage.phase(node) == "unsure":
+            await stage.step(node, "vouch", seconds=2)
 
 
 @plot(witnesses=4, users=2, newcomers=1)
 async def twins(stage, _):
-    """One key of four runs twice, on a copied disk: as a standby, and then on both sides of splits that change, while all are restarted and its operators consent."""
+    """One key of four runs twice, on a copied disk: as a standby, and then on both sides of splits that change, while all are restarted and its operators vouch falsely."""
     stage.start(twin := await add_twin(stage, 0))
     phases, before = set(), (await stage.get(1, "/v1/status"))["newest"]
     await stage.kill(3)
@@ -64,7 +63,7 @@ async def twins(stage, _):
         await stage.kill(*(down := stage.chance.choice([[], [turn], [turn, *others], [0, twin, 1, 2, 3]])))
         stage.start(*down)
         began = (await stage.get(others[0], "/v1/status")).get("newest") or stage.due()
-        stage.tasks.append(operator := asyncio.create_task(consent_rashly(stage, turn, alone)))
+        stage.tasks.append(operator := asyncio.create_task(vouch_rashly(stage, turn)))
         await sleep(stage.chance.uniform(7, 12))
         operator.cancel()
         ticks[turn] += max(0, ((await stage.get(others[0], "/v1/status")).get("newest") or 0) - began)

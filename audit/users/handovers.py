@@ -279,7 +279,7 @@ async def start_copies(stage, copies):
         stage.note("twin", node=copy, of=node)
     await stage.kill(*stage.nodes)
     stage.start(*copies)
-    async with asyncio.timeout(60):  # a witness notices a copied log, so their keepers vouch, falsely
+    async with asyncio.timeout(60):  # a copy has no mark, so their keepers vouch, falsely
         while waiting := [copy for copy in copies if await stage.phase(copy) != "signing"]:
             for copy in waiting:
                 await stage.step(copy, "vouch", seconds=10)

@@ -300,24 +300,24 @@ def no_operator_is_needed(f):
 
 @check("P18 P26 P71 P76")
 def help_is_predicted(f):
-    """A vouch is needed only beside an absent witness or a lost log, while at most a third are sure. A consent only if no quorum has its logs."""
+    """A vouch is needed only while at most a third are sure. A reopening only if no quorum has its logs."""
     for wait in f.of["wait"]:
         for it in wait["helps"]:
             absent, lost, sure = f.standing(it)
             lacks_logs = f.count - len(absent | lost) < f.founding["quorum"]
-            is_predicted = lacks_logs or it["step"] == "vouch" and (absent or lost) and 3 * len(sure) <= f.count
+            is_predicted = lacks_logs or it["step"] == "vouch" and 3 * len(sure) <= f.count
             yield None if is_predicted else f"at {it['looked'] - f.began:.0f} s `{it['step']}` was needed at {it['nodes']}. Of {it['seats']}, {[*absent]} were absent, {[*lost]} had old or lost logs, and {[*sure]} had to be sure"
 
 
 @check("P75")
 def status_names_the_wait(f):
-    """In such a wait, every witness's `status` names those who are `unsure` beside `vouch`, and those who `forgot` beside `consent`, and no others."""
+    """In such a wait, every witness's `status` names those who are `unsure` and those who `forgot`, and no others."""
     for look in (it for wait in f.of["wait"] for it in [wait, *wait["helps"][1:]]):
-        for phase, command in (("unsure", "vouch"), ("forgot", "consent")):
+        for phase in ("unsure", "forgot"):
             waiting = {node for node, it in look["phases"] if it == phase and node in look["seats"]}
             for node, status in (it for it in look["statuses"] if it[0] in look["seats"]):
-                named = named_in(status, command) & {*look["seats"]}
-                yield None if named == waiting else f"at {look['looked'] - f.began:.0f} s {[*waiting]} were `{phase}`, and node {node}'s `status` named {[*named]} for `{command}`"
+                named = named_in(status, phase) & {*look["seats"]}
+                yield None if named == waiting else f"at {look['looked'] - f.began:.0f} s {[*waiting]} were `{phase}`, and node {node}'s `status` named {[*named]}"
 
 
 @check("P26 P75")

@@ -27,7 +27,7 @@ async def expect_no_fork(stage, before, after_what):
 
 
 async def signers_forget(stage, wiped, is_rebooted=True):
-    """The rest are down, and return on their own disks. Nobody consents: after 25 s the signers get their true disks back, and the follower returns."""
+    """The rest are down, and return on their own disks. Nobody reopens: after 25 s the signers get their true disks back, and the follower returns."""
     signers, behind = stage.witnesses[:-stage.spare], stage.witnesses[-stage.spare:]
     await stage.kill(*behind, gently=True)
     await stage.back_up(*signers)

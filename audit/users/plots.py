@@ -324,14 +324,9 @@ async def one_old_disk(stage, _):
         await sleep(5)
 
 
-async def consent(stage, node):
-    code, words = await stage.step(node, "consent")
-    print(f"  consent of {node}: exit {code}, {words.strip()[-200:]}", flush=True)
-
-
 @plot(users=2)
 async def three_wiped(stage, _):
-    """Three of seven lose their disks at once. The world must go on; if it does not, one operator consents."""
+    """Three of seven lose their disks at once. The world must go on; if it does not, the operators reopen it."""
     await stage.kill(0, 1, 2)
     for node in (0, 1, 2):
         stage.wipe(node)
@@ -339,23 +334,22 @@ async def three_wiped(stage, _):
     if not await stage.recover("three of seven were wiped, with all seven running and connected", patience=40):
         phases = [await stage.phase(node) for node in (0, 1, 2)]
         _, words = await stage.command(4, "status")
-        stage.expect("P75", phases == ["forgot"] * 3 and "consent" in words, f"they say {phases}, and another's `status` speaks of consent")
-        await consent(stage, 0)
-        await stage.recover("one consent")
+        stage.expect("P75", phases == ["forgot"] * 3 and "reopen" in words, f"they say {phases}, and another's `status` speaks of reopening")
+        await stage.reopen(stage.witnesses)
+        await stage.recover("a reopening")
     await sleep(15)
 
 
 @plot(witnesses=4, users=1)
 async def all_but_one_wiped(stage, _):
-    """Three of four lose their disks. The fourth and the follower still have all of history. All operators consent."""
+    """Three of four lose their disks. The fourth and the follower still have all of history. The operators reopen."""
     await stage.kill(0, 1, 2)
     for node in (0, 1, 2):
         stage.wipe(node)
     stage.start(0, 1, 2)
     await sleep(15)
-    for node in (0, 1, 2):
-        await consent(stage, node)
-    await stage.recover("three of four were wiped, and all consented", patience=60)
+    await stage.reopen(stage.witnesses)
+    await stage.recover("three of four were wiped, and all reopened", patience=60)
 
 
 @plot(witnesses=4, users=2, own_clocks=True)

@@ -41,9 +41,10 @@ def own_home(folder):
     return {"HOME": str(folder), "XDG_STATE_HOME": str(folder / ".local/state")}
 
 
-def named_in(status, command):
-    """The nodes that `hollowmere status` names just above its advice to see that command."""
-    return {int(node) for names in re.findall(rf"(.*)\n.*see `hollowmere {command}`", status) for node in re.findall(r"\bw(\d+)\b", names)}
+def named_in(status, phase):
+    """The nodes that `hollowmere status` names as waiting in that phase."""
+    reason = {"unsure": "their logs from backups", "forgot": "from voting"}[phase]
+    return {int(node) for names in re.findall(rf"(?m)^halted .*{reason}: (.*)", status) for node in re.findall(r"\bw(\d+)\b", names)}
 
 
 def strace(fault, files=()):
@@ -150,24 +151,32 @@ class Stage(audit.World):
 
     async def recover_with_help(self, after, patience=30):
         """A world that needs its operators has broken P26. They then take the guide's steps, so that the rest can be judged.
-        Each acts where its own `status` names it. Only if that fails do all try every step, which is a breach too."""
+        Each vouches where its own `status` names it, and all reopen if that is not enough. Doing so unadvised is a breach too."""
         if await self.recover(after, patience):
             return True
         wait, helps, is_well = await self.look_at_the_halt(), [], False
-        gone = ",".join(f"w{node}" for node in self.witnesses if node not in self.nodes)
-        steps = ["vouch", "vouch", "consent", "newest", *(["without"] if gone else [])]  # a vouch may let others get as far as `unsure`
-        for is_named, name in itertools.product((True, False), steps):
-            now = await self.look_at_the_halt()
-            commands = {"vouch": ["vouch"], "without": ["consent", "vouch"]}.get(name, ["consent"])
-            nodes = [node for node, status in now["statuses"] if not is_named or any(node in named_in(status, it) or re.search(f"(?m)^here .*`hollowmere {it}`", status) for it in commands)]
-            # Nobody may vouch for a log that was restored, damaged or lost.
-            nodes = [node for node in nodes if (name != "vouch" or node not in self.forgetful) and not any(it["step"] == name and node in it["nodes"] for it in helps)]
-            if taken := [node for node in nodes if (await self.step(node, name, seconds=10, GONE=gone, NEWEST=str(now["newest"])))[0] == 0]:
+        for name in ("vouch", "vouch", "reopen"):  # a vouch may let others get as far as `unsure`
+            now, is_named = await self.look_at_the_halt(), True
+            if name == "vouch":  # nobody may vouch for a log that was restored, damaged or lost
+                nodes = [node for node, status in now["statuses"] if node in named_in(status, "unsure") - self.forgetful]
+                taken = [node for node in nodes if (await self.step(node, name, seconds=10))[0] == 0]
+            else:
+                is_named = any("`hollowmere reopen stop`" in status for _, status in now["statuses"])
+                taken = await self.reopen([node for node in now["seats"] if node in self.processes])
+            if taken:
                 helps.append({"step": name, "nodes": taken, "is_named": is_named, **now})
                 if is_well := await self.recover(f"the guide's `{name}` at the nodes {taken}", 20, is_helped=True):
                     break
         self.note("wait", after=after, helps=helps, is_ended=is_well, **wait)
         return is_well
+
+    async def reopen(self, nodes):
+        """Returns the members, or none if they came to no draft."""
+        for _ in range(40):
+            if await self.try_to_reopen(nodes):
+                return nodes
+            await asyncio.sleep(0.5)
+        return []
 
     async def look_at_the_halt(self):
         """What operators can know: each witness's phase and `status`, the newest tick that anybody has or was shown, and who must sign the next."""

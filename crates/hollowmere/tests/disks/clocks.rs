@@ -1,8 +1,8 @@
 //! The shipped program under libfaketime, which sets the wall clock of a whole process, libraries
 //! included, and leaves its monotonic clock alone.
 
-use hollowmere::node::stamp;
 use hollowmere_protocol::Tick;
+use hollowmere_witness::Standing;
 use std::{fs, path::PathBuf, process::Command};
 
 use crate::world::{World, until};
@@ -116,20 +116,22 @@ async fn a_witness_that_starts_a_year_off_is_linked_says_by_how_much_and_comes_b
     }
 }
 
-/// A machine may boot with such a clock, and before the founding a copy is taken for the witness's own.
+/// A machine may boot with such a clock, and must not take its log for a founder's new one.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_start_with_a_clock_before_the_founding_does_not_wipe_out_the_signs_of_a_restore() {
+async fn a_start_with_a_clock_before_the_founding_does_not_trust_a_restored_log() {
     let Some(library) = libfaketime() else { return };
     let mut world = World::found(100, TICK_MS, 10);
     let log = world.nodes[WRONG].folder.join("data/log");
     let restore = ["-ec", "cp -r files backup; rm -r files; mv backup files"];
     assert!(Command::new("sh").args(restore).current_dir(&log).status().unwrap().success());
+    world.forget_marks();
     let library = library.display().to_string();
     let settings =
         [("LD_PRELOAD", &*library), ("FAKETIME", "-1y"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")];
     world.environment = settings.map(|(name, value)| (name.into(), value.into())).into();
     world.start(WRONG);
-    let report = until("a start", async || world.nodes[WRONG].report().await).await;
-    assert_eq!(report.due, Tick(0));
-    assert!(stamp::is_copied(&log.join("files")).unwrap());
+    let report = async || world.nodes[WRONG].report().await;
+    let report =
+        until("a start", async || report().await.filter(|it| it.status.standing.is_some())).await;
+    assert_eq!((report.due, report.status.standing), (Tick(0), Some(Standing::Unsure)));
 }
