@@ -31,6 +31,11 @@ The rules were model-checked for four and seven seats before they were built ([r
 | A full log can stop because the process holds 2 MiB in a nameless file, which the stop frees. | Keeping the stop in the state folder is unsafe: that folder may be emptied at any time, and a signer could then be vouched back into the old generation. |
 | Holes are named in the statement. The automatic rule for destroyed records stays, as a struct without I/O (`lost_record.rs`). | Deleting that rule would need 43 operators for halts that now end by themselves in 4 to 6 s. |
 
+## Wrong guesses
+
+- A copy of a follower's log folder would give a witness the follower's ticks. The folder names its owner, and a follower that has filled holes keeps those ticks only in its archive. The members rightly signed nothing, and the guide now copies the history from both.
+- A stop on a full disk needed only room. A witness whose disk takes writes again starts its program afresh, which could lose a stop that was not synced. The command now repeats its order.
+
 ## What is left
 
 - A member that restarts between signing and entering is an outsider. Beside a bare quorum that costs a new round.

@@ -27,4 +27,4 @@ On cores so crowded that a start took 4 s, it and the first test ran past their 
 
 **Tests.** On real processes, `a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damaged`, `…_every_state_is_beyond_the_last_sound_record` and `the_inputs_of_a_tick_whose_record_is_given_up_are_kept`. The lab's two `a_halt_ends_in_20_s_…` play the first two in simulated time.
 In `witness`, `a_destroyed_ticks_batches_stay_until_its_inputs_are_archived_or_all_were_asked_in_vain`, `a_round_does_not_wait_for_records_that_no_peer_claims`, and the first five tests of `feeds/tests.rs`.
-`a_world_with_one_state_and_no_record_left_resumes_from_that_state_with_named_holes` ends such a halt by a reopening.
+`a_halted_world_goes_on_although_one_state_is_left_beyond_a_tick_without_record_or_batches` and `a_world_with_one_state_and_no_record_left_resumes_from_that_state_with_named_holes` end such a halt by a reopening.

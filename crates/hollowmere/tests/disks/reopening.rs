@@ -78,6 +78,16 @@ fn approve(world: &World, name: &str, draft: &Draft) {
     }
 }
 
+/// All four reopen the world from this base, and accept whatever that risks.
+pub async fn reopen_from(world: &World, base: Tick) {
+    stop_as_advised(world, WITNESSES).await;
+    let hash = agreed(world, &[0, 1, 2, 3], |draft| draft.base == base).await.hash;
+    let flags = "--risk-a-fork --even-without-cheats --give-up-ticks";
+    for id in WITNESSES {
+        shell(world, id, &format!("hollowmere reopen approve {hash} {flags}"), &[]).unwrap();
+    }
+}
+
 async fn reaches(world: &World, id: usize, tick: Tick) {
     let node = &world.nodes[id];
     until("a tick", async || (node.report().await?.status.saved >= tick).then_some(())).await;
@@ -109,8 +119,8 @@ async fn a_world_that_lost_every_log_resumes_with_every_tick_that_a_follower_saw
     until("the certificate to spread", has_heard).await;
     world.kill(FOLLOWER);
     world.kill(1);
-    let log = world.nodes[FOLLOWER].folder.join("data/log");
-    step(&world, 1, "follower", &[("FOLLOWERS_LOG", log.to_str().unwrap())]).unwrap();
+    let data = world.nodes[FOLLOWER].folder.join("data");
+    step(&world, 1, "follower", &[("FOLLOWERS_DATA", data.to_str().unwrap())]).unwrap();
     world.start(1);
     stop_as_advised(&world, 1..2).await;
 
