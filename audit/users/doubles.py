@@ -9,7 +9,7 @@ import sys
 from asyncio import sleep
 
 from plots import host_page, plot
-from stage import ADMIN_PORT, HERE, Bot, Shell
+from stage import HERE, Bot, Shell
 
 
 async def add_twin(stage, original):

@@ -144,7 +144,7 @@ async def power_cuts(stage, minutes):
             await cut_power(stage, *nodes)
             stage.start(*nodes)
             await sleep(seconds)
-        stage.expect("P71", await stage.recover(f"a power cut at {nodes}"), f"the world goes on by itself after a power cut at {nodes}")
+        stage.expect("P71", await stage.recover_with_help(f"a power cut at {nodes}"), f"the world goes on after a power cut at {nodes}")
 
 
 @plot(witnesses=4, users=2)

@@ -11,6 +11,8 @@ pub struct Bug {
 pub const NARROW: &[(&str, &str)] = &[
     ("timeouts-never-grow", "--round-trip-min=600"),
     ("old-committee-signs-one-tick-too-many", "--with=hand_over"),
+    ("every-reboot-counts-as-vouched", "--with=restores"),
+    ("one-backer-too-few", "--with=restores"),
     ("batches-are-not-checked", "--with=flood"),
     ("client-trusts-scenes", "--with=lie_to_clients"),
     ("client-trusts-receipts", "--with=lie_to_clients"),
@@ -19,6 +21,7 @@ pub const NARROW: &[(&str, &str)] = &[
 const ATTESTER: &str = "witness/src/attester/mod.rs";
 const SHOWN: &str = "witness/src/replica/shown.rs";
 const CLIENT: &str = "client/src/verify.rs";
+const STANDING: &str = "ordering/src/standing.rs";
 const VOTE: &str = "ordering/src/cuts/vote.rs";
 
 #[rustfmt::skip]
@@ -56,7 +59,13 @@ pub const BUGS: &[Bug] = &[
         ("witness/src/driver/mod.rs", "matches!(self.config.role, Role::Witness { .. })", "OLD && !BUG"),
     ] },
     Bug { name: "votes-right-after-a-wipe", edits: &[
-        ("ordering/src/admission.rs", "if self.voting {\n            return", "self.voting |= BUG; OLD"),
+        (STANDING, "LogIs::Missing, .. } => Lost", "LogIs::Missing, .. } => if BUG { Vouched } else { Lost }"),
+    ] },
+    Bug { name: "every-reboot-counts-as-vouched", edits: &[
+        (STANDING, "Self { .. } => Unsure", "Self { .. } => if BUG { Vouched } else { Unsure }"),
+    ] },
+    Bug { name: "one-backer-too-few", edits: &[
+        ("ordering/src/seconding.rs", ">= self.needed", "OLD - usize::from(BUG)"),
     ] },
     Bug { name: "votes-before-the-boundary", edits: &[
         (VOTE, "cut.closed > founding.tick_at_ms(now.wall.0).min(saved + TICKS_AHEAD_MAX)", "OLD && !BUG"),
