@@ -22,7 +22,7 @@ pub const FIRST_WITH_SUCCESSION: u64 = 1_000;
 /// Earlier seeds stay as they were before `bury`, `skip`, `strand` and `orphan` were drawn.
 const FIRST_WITH_BURIAL: u64 = 1_000;
 /// From this seed on, every fifth is [a storm of restores](super::restores) with no cheat.
-pub const FIRST_WITH_RESTORES: u64 = 4_000_000;
+pub const FIRST_WITH_RESTORES: u64 = 5_000;
 const OLD_DISKS: &str = "\n# More than a third come back on old disks.";
 const SMALL_STEP_MS_MAX: f64 = 8_000.0;
 const YEAR_MS: f64 = 365.0 * 86_400_000.0;
@@ -101,6 +101,7 @@ pub fn draw(seed: u64) -> String {
     let mut draw = draw_without_succession(seed);
     draw.pin(seed);
     draw.grind_or_prod(seed);
+    draw.abet(seed);
     let stream = blake3::derive_key("hollowmere/lab/burial", &seed.to_le_bytes());
     let mut draw = Draw { rng: Xoshiro256PlusPlus::from_seed(stream), ..draw };
     if seed >= FIRST_WITH_BURIAL && draw.is_light && draw.recovers_fully && draw.percent(10) {
@@ -410,6 +411,21 @@ impl Draw {
         if seed >= FIRST_WITH_SUCCESSION && self.is_light && for_s >= 5.0 && self.percent(10) {
             let how = self.pick(&["grind", "prod"]);
             self.cheat(how, 0.0, for_s);
+        }
+    }
+
+    /// As [`Self::pin`].
+    fn abet(&mut self, seed: u64) {
+        let stream = blake3::derive_key("hollowmere/lab/abet", &seed.to_le_bytes());
+        self.rng = Xoshiro256PlusPlus::from_seed(stream);
+        let for_s = self.healthy_s.floor() - 13.0;
+        if seed >= FIRST_WITH_RESTORES
+            && self.is_light
+            && for_s >= 5.0
+            && self.wipes_only_suspects()
+            && self.percent(25)
+        {
+            self.cheat("abet", 0.0, for_s);
         }
     }
 
