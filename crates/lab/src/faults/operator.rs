@@ -92,7 +92,7 @@ pub struct Patience(Option<u64>);
 impl Patience {
     pub fn is_over(&mut self, is_so: bool, patience_ms: u64, at_ms: u64) -> bool {
         self.0 = is_so.then(|| self.0.unwrap_or(at_ms));
-        self.0.is_some_and(|since_ms| at_ms >= since_ms + patience_ms)
+        self.0.is_some_and(|since_ms| at_ms >= since_ms.saturating_add(patience_ms))
     }
 }
 

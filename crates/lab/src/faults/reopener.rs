@@ -109,8 +109,12 @@ impl Reopener {
                 let is_needed = lost + unsure > 0 && is_short(lost + unsure);
                 let is_hopeless = lost > 0 && is_short(lost) && view.not_entered.is_empty();
                 let counted = living.saturating_sub(lost + unsure);
-                (is_needed && dares(counted, false) || !view.stopped.is_empty())
-                    .then_some(if is_hopeless { HOPELESS_MS } else { DOUBTFUL_MS })
+                // The halt's time also runs while too few are counted to act on it.
+                (is_needed || !view.stopped.is_empty()).then_some(match dares(counted, false) {
+                    false if view.stopped.is_empty() => u64::MAX,
+                    _ if is_hopeless => HOPELESS_MS,
+                    _ => DOUBTFUL_MS,
+                })
             }
             Step::Gathering => None,
             Step::Approve => {
