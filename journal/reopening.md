@@ -26,7 +26,7 @@ The rules were model-checked for four and seven seats before they were built ([r
 | Members attest the ticks up to the base inside their notices, once all have signed, and enter only when they have saved the base. | If they entered first, the new generation would have to execute ticks from the old one's log. Now that log can simply be deleted, which also ends N34. |
 | An outsider moves to a generation only once a tick beyond its base is certified. | If it moved on seeing the statement, a cheat could complete an abandoned round in secret, show it during the next, and so turn counted members into lost ones. |
 | Each generation has its own log, and generation 0 keeps its name. | Reusing one name needs a two-step change on the disk, and a partial restore would feed the engine another generation's certificates. |
-| Reopenings rank by epoch, base and round. A round starts from the tick that is due. | A counter alone starts again at 1 when every disk is lost, and a straggler's older reopening would then outrank the new one. |
+| Reopenings rank by epoch, round and base. A round starts from the tick that is due. | A counter alone starts again at 1 when every disk is lost, and a straggler's older reopening would then outrank the new one. Ranking by base first, as we did at first, lets an abandoned round outrank a later one with waivers. |
 | Peers ask for notices, three a second while ordering stands still, and all once somebody has stopped. | Broadcasts would cost a healthy world something. The question is exempt from the penalty for false batches, since that is what an outsider's batches look like. |
 | A full log can stop because the process holds 2 MiB in a nameless file, which the stop frees. | Keeping the stop in the state folder is unsafe: that folder may be emptied at any time, and a signer could then be vouched back into the old generation. |
 | Holes are named in the statement. The automatic rule for destroyed records stays, as a struct without I/O (`lost_record.rs`). | Deleting that rule would need 43 operators for halts that now end by themselves in 4 to 6 s. |
@@ -35,11 +35,12 @@ The rules were model-checked for four and seven seats before they were built ([r
 
 - A copy of a follower's log folder would give a witness the follower's ticks. The folder names its owner, and a follower that has filled holes keeps those ticks only in its archive. The members rightly signed nothing, and the guide now copies the history from both.
 - A stop on a full disk needed only room. A witness whose disk takes writes again starts its program afresh, which could lose a stop that was not synced. The command now repeats its order.
+- A ceremony at the very end of an epoch was too rare to matter. But a halt during a notice soon makes the epoch's last tick overdue. The others asked the leaver's seat for notices, so round after round failed in simulation. A stopped witness now asks the newcomer.
 
 ## What is left
 
 - A member that restarts between signing and entering is an outsider. Beside a bare quorum that costs a new round.
 - If a generation attests ticks but certifies none, outsiders cannot fetch those ticks. A next round that needs the outsiders then needs waivers.
-- If the base is the last tick of an epoch and the next epoch's logs are lost too, the next committee needs a ceremony of its own. Until a tick of that epoch is certified, the others ask the leaver's seat and not the newcomer, so it takes a quorum without the newcomer.
+- A reopening during a hand-over's notice leaves the next epoch as it is. If too many of its logs are lost, the next committee needs a ceremony of its own.
 - A certificate that an operator has shown is kept only in memory, by every witness that has heard of it.
 - The ceremony has not been timed with 64 real witnesses.

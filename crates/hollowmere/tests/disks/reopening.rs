@@ -78,9 +78,12 @@ fn approve(world: &World, name: &str, draft: &Draft) {
     }
 }
 
-/// All four reopen the world from this base, and accept whatever that risks.
+/// All four reopen the world from this base. They waive the later ticks, and accept whatever that risks.
 pub async fn reopen_from(world: &World, base: Tick) {
     stop_as_advised(world, WITNESSES).await;
+    for id in WITNESSES {
+        shell(world, id, "hollowmere reopen stop --waive", &[]).unwrap();
+    }
     let hash = agreed(world, &[0, 1, 2, 3], |draft| draft.base == base).await.hash;
     let flags = "--risk-a-fork --even-without-cheats --give-up-ticks";
     for id in WITNESSES {

@@ -189,7 +189,7 @@ async fn listen(
         let ordered = status.borrow().ordered;
         context.sleep(ASK_INTERVAL).await;
         let stands_still = status.borrow().ordered == ordered;
-        let count = match (ceremony.lock().is_under_way(), stands_still) {
+        let count = match (ceremony.lock().is_under_way(stands_still), stands_still) {
             (true, _) => usize::MAX,
             (false, true) => ASKED_AT_ONCE,
             (false, false) => 0,

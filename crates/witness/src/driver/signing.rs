@@ -59,7 +59,10 @@ impl<E: Runtime> Driver<E> {
     /// Starts these epochs if they are new, and ends all others.
     pub(super) fn take_part_in(&mut self, committees: &[Arc<Committee>]) {
         let signing = self.signing.as_mut().expect("it is a witness");
-        let certified = self.config.founding.committees.at(self.replica.certified_tip());
+        // A reopening is for the committee of the first uncertified tick, so its newcomer must be asked.
+        let is_stopped = self.shared.word.borrow().stop.is_some();
+        let asked_tick = self.replica.certified_tip() + u64::from(is_stopped);
+        let certified = self.config.founding.committees.at(asked_tick);
         signing.asker.handle_certified(certified.epoch());
         let wanted = committees.iter().map(|committee| committee.epoch());
         if wanted.clone().eq(signing.epochs.keys().copied()) {

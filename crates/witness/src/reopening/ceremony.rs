@@ -112,9 +112,10 @@ impl Ceremony {
 
     /// `is_old` if a later record than this one was written.
     pub fn handle_read(&mut self, record: Record, is_old: bool) {
-        self.synced = Some(record.clone());
         self.newest = record.reopenings.last().cloned();
         self.record = Record { is_old: record.is_old || is_old, ..record };
+        // That verdict alone is not written, or the mark would tell against the true disk if it returned.
+        self.synced = Some(self.record.clone());
         if self.record.is_stopped {
             self.stop(false);
         }
@@ -150,9 +151,9 @@ impl Ceremony {
     }
 
     /// Whether a reopening is under way, so that every peer's notice is wanted.
-    pub fn is_under_way(&self) -> bool {
+    pub fn is_under_way(&self, stands_still: bool) -> bool {
         self.round.is_some()
-            || self.notices.values().any(|(_, notice)| notice.stop.is_some())
+            || stands_still && self.notices.values().any(|(_, notice)| notice.stop.is_some())
             || self.unproven().is_some()
     }
 
@@ -286,8 +287,15 @@ impl Ceremony {
         self.notices.retain(|_, (heard_at, _)| now - *heard_at < NOTICE_LIFE);
         self.record.is_old &= !self.facts.has_rejoined;
         let number = self.facts.due.0.max(self.last_round() + 1);
+        let is_vetoed = self.round.as_ref().is_some_and(|round| {
+            round.approved.as_ref().is_some_and(|it| self.binding_facts(round).owed() > it.base)
+        });
         let Some(round) = &mut self.round else { return };
         if self.facts.stopped == Some(self.stop_number) {
+            // Ordering may have rejoined between the signature and the stop that follows it.
+            if round.signature.is_some() && round.confirmed != self.facts.stopped && is_vetoed {
+                return self.stop(false);
+            }
             if round.confirmed.replace(self.stop_number).is_none() {
                 round.number = number;
             }

@@ -62,9 +62,9 @@ impl Statement {
         Generation { id: self.hash(), base: self.base }
     }
 
-    /// A later reopening ranks higher.
-    pub fn rank(&self) -> (Epoch, Tick, u64) {
-        (self.epoch, self.base, self.round)
+    /// A later reopening ranks higher, even if waivers have given it an earlier base.
+    pub fn rank(&self) -> (Epoch, u64, Tick) {
+        (self.epoch, self.round, self.base)
     }
 
     pub fn member(&self, seat: WitnessId) -> Option<&Member> {

@@ -343,3 +343,30 @@ fn a_generation_has_its_own_cuts_and_batches_and_the_same_id_for_clients() {
     world.hand_over(3, Tick(300));
     assert_eq!(second.last_tick(), Tick(299));
 }
+
+#[test]
+fn a_signature_never_leaves_if_the_witness_has_attested_a_later_tick_since_it_signed() {
+    let mut story = Story::new();
+    story.stop(0..3);
+    story.witnesses[0].obeys = false;
+    story.all(0..3, story.approval(0));
+    story.attest(0, 11);
+    story.witnesses[0].obeys = true;
+    story.talk(0..3);
+    assert_eq!((story.has_signed(0), story.moves()), (false, [None; 4]));
+}
+
+#[test]
+fn an_abandoned_round_with_a_later_base_does_not_outrank_the_running_one() {
+    let mut story = Story::new();
+    story.attest(0, 11);
+    for waive in [false, true] {
+        story.all(0..3, Command::Stop { waive });
+        story.all(0..3, story.approval(0));
+    }
+    let ceremony = &mut story.witnesses[0].ceremony;
+    ceremony.handle_changed(ceremony.change().unwrap());
+    story.save(0, 12);
+    story.talk(0..3);
+    assert_eq!(story.moves()[0], None);
+}
