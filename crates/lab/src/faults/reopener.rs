@@ -67,7 +67,7 @@ impl Reopener {
         tracing::info!(step = ?view.step, draft = ?view.draft, "the operator acts");
         match &view.step {
             // This cheat stops with the others, and spoils the round by never signing.
-            Step::Approve if cheats.contains(&Cheat::Withhold) => None,
+            Step::Approve if cheats.contains(&Cheat::Abet) => None,
             Step::Approve => {
                 let draft = view.draft.as_ref()?;
                 handle
