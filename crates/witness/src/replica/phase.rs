@@ -89,6 +89,7 @@ impl Phase {
             }
             _ if !is_serving && certified_tip > execution.base_tick() => PhaseLabel::CatchingUp,
             _ if is_halted && execution.is_disputed() => PhaseLabel::SplitVote,
+            Some((Standing::Unsure, _)) if is_halted => PhaseLabel::Unsure,
             _ if is_halted => PhaseLabel::NoQuorum,
             Some((_, true)) => PhaseLabel::Signing,
             Some(_) => PhaseLabel::Joining,
