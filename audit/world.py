@@ -15,14 +15,15 @@ import signal
 import subprocess
 import time
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 
 import protocol
+from relays import Relay
 
 PEER_PORT, PUBLIC_PORT, ADMIN_PORT, UNKNOWN_PEER_PORT, FIRST_RELAY_PORT = 17600, 17601, 17602, 17603, 17700
 NOMINATED_PORT = 17604
 WHOLE_DISK = ("log", "state", "archive")
+HELD_MAX = 5000  # datagrams on a link that is cut
 NOTICE = "30s"
 
 
@@ -54,6 +55,7 @@ class World:
         self.processes = {}
         self.links = {(a, b): asyncio.Event() for a in self.witnesses for b in self.witnesses if a != b}
         self.relays, self.relayed = [], {link: set() for link in self.links}
+        self.held = {}  # by link that is cut: how to let each of its datagrams pass, or None if they are lost
         self.newest = 0  # that any client has seen
         self.tick_seen = asyncio.Event()
         self.shown = {node: 0 for node in self.nodes}  # the newest that each has streamed since it started
@@ -115,7 +117,7 @@ class World:
         (self.home(a) / "addresses.txt").write_text("".join(lines))
         for b in self.founders:
             if b != a:
-                self.relays.append(await asyncio.start_server(partial(self.relay, a, b), self.host(b), FIRST_RELAY_PORT + a))
+                self.add_relay(FIRST_RELAY_PORT + a, b, a)
 
     # Seats
 
@@ -133,7 +135,7 @@ class World:
                 self.links[link], self.relayed[link] = asyncio.Event(), set()
                 self.links[link].set()
         await self.list_founders(node)
-        self.relays.append(await asyncio.start_server(partial(self.relay_any_caller, node), self.host(node), NOMINATED_PORT))
+        self.add_relay(NOMINATED_PORT, node)
         self.newcomers.append(node)
         self.nodes.append(node)
         self.note("newcomer", node=node, card=json.loads(self.card(node).read_text()))
@@ -301,51 +303,34 @@ class World:
     # The network
 
     def cut_off(self, *side, one_way=False, reset=False):
-        """Holds back all bytes between `side` and the rest, or only those that it sends. Replaces the last cut."""
+        """Holds back all datagrams between `side` and the rest, or only those that it sends. With `reset` they are lost. Replaces the last cut."""
         for (a, b), is_open in self.links.items():
             if (a in side) == (b in side) or (one_way and b in side):
-                is_open.set()
-                continue
-            is_open.clear()
-            if reset:
-                for writer in self.relayed[a, b]:
-                    writer.transport.abort()
+                self.open_link((a, b))
+            else:
+                is_open.clear()
+                self.held[a, b] = None if reset else self.held.get((a, b)) or []
         self.note("fault", fault="cut off" if side else "heal", side=side, one_way=one_way, reset=reset)
 
     def heal(self):
         self.cut_off()
 
-    def caller(self, host, port):
-        """The node whose process has the socket with this address."""
-        address = f"{bytes(map(int, host.split('.')))[::-1].hex()}:{port:04x}".upper()
-        rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines() if address in line)
-        sockets = {f"socket:[{row[9]}]" for row in rows if row[1] == address and row[2].endswith(f":{NOMINATED_PORT:04X}")}
-        for node, process in list(self.processes.items()):
-            with suppress(OSError):
-                for descriptor in Path(f"/proc/{process.pid}/fd").iterdir():
-                    with suppress(OSError):
-                        if os.readlink(descriptor) in sockets:
-                            return node
+    def open_link(self, link):
+        self.links[link].set()
+        for let_pass in self.held.pop(link, None) or []:
+            let_pass()
 
-    async def relay_any_caller(self, b, from_a, to_a):
-        with suppress(asyncio.CancelledError):
-            if b in self.processes and (a := await asyncio.to_thread(self.caller, *to_a.get_extra_info("peername")), b) in self.links:
-                await self.relay(a, b, from_a, to_a)
-        to_a.close()
+    def gate(self, a, b, let_pass):
+        if (a, b) not in self.links:
+            return
+        if self.links[a, b].is_set():
+            let_pass()
+        elif (held := self.held.get((a, b))) is not None and len(held) < HELD_MAX:
+            held.append(let_pass)
 
-    async def relay(self, a, b, from_a, to_a):
-        async def carry(reader, writer, link):
-            with suppress(OSError):
-                while data := await reader.read(65536):
-                    await self.links[link].wait()
-                    writer.write(data)
-                    await writer.drain()
-            await self.links[link].wait()
-            writer.close()
+    def add_relay(self, port, b, a=None):
+        """Without `a`, the caller is known by its address."""
+        def caller(source):
+            return int(source[0].rpartition(".")[2]) - 1 if a is None else a
 
-        self.relayed[a, b].add(to_a)
-        with suppress(OSError, asyncio.CancelledError):
-            from_b, to_b = await asyncio.open_connection(self.host(b), PEER_PORT)
-            await asyncio.gather(carry(from_a, to_b, (a, b)), carry(from_b, to_a, (b, a)))
-        self.relayed[a, b].discard(to_a)
-        to_a.close()
+        self.relays.append(Relay((self.host(b), port), b, (self.host(b), PEER_PORT), caller, self.gate))

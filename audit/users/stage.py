@@ -259,6 +259,8 @@ class Stage(audit.World):
         self.cuts[number := next(self.numbers)] = links
         self.note("fault", fault="cut", cut=number, side=list(side), links=links)
         self.set_links()
+        for link in links:
+            self.held[link] = None if reset else self.held.get(link) or []
         for link in links if reset else []:
             for writer in self.relayed[link]:
                 writer.transport.abort()
@@ -277,9 +279,13 @@ class Stage(audit.World):
     def set_links(self):
         shut = {link for links in self.cuts.values() for link in links}
         for link, is_open in self.links.items():
-            is_open.clear() if link in shut else is_open.set()
+            is_open.clear() if link in shut else self.open_link(link)
+
+    def gate(self, a, b, let_pass):
+        super().gate(a, b, partial(asyncio.get_running_loop().call_later, self.delay_s, let_pass) if self.delay_s else let_pass)
 
     async def relay(self, a, b, from_a, to_a):
+        """Between the follower and a witness's public port."""
         async def carry(reader, writer, link):
             with suppress(OSError):
                 while data := await reader.read(65536):
@@ -296,7 +302,7 @@ class Stage(audit.World):
 
         self.relayed[a, b].add(to_a)
         with suppress(OSError, asyncio.CancelledError):
-            from_b, to_b = await asyncio.open_connection(self.host(b), PUBLIC_PORT if a == self.follower else PEER_PORT)
+            from_b, to_b = await asyncio.open_connection(self.host(b), PUBLIC_PORT)
             await asyncio.gather(carry(from_a, to_b, (a, b)), carry(from_b, to_a, (b, a)))
         self.relayed[a, b].discard(to_a)
         to_a.close()

@@ -3,6 +3,7 @@
 //! [`Program`] runs witnesses of any other game. Nothing here injects faults or cheats.
 
 pub mod admin;
+mod build;
 pub mod ceremony;
 pub mod chain;
 pub mod commands;

@@ -38,9 +38,24 @@ pub struct Run {
     #[serde(rename = "where")]
     pub place: String,
     pub machines: String,
+    #[serde(default)]
+    pub network: Imitation,
     pub commit: String,
     /// When the first phase began.
     pub start_ms: u64,
+}
+
+/// Where the workload's distance and loss between witnesses were applied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Imitation {
+    /// To whole messages, by a model of the links.
+    #[default]
+    Modelled,
+    /// To each packet, below the links that ship.
+    RealPackets,
+    /// By the network itself, outside the lab.
+    Outside,
 }
 
 /// What one witness used in the interval that ends at `at_ms`, as the operating system counts it.

@@ -265,3 +265,19 @@ fn operators_hand_a_living_seat_over_while_a_third_is_down() {
     assert_eq!(by_newcomer.map(|it| it.number).min(), Some(first_tick.0));
     assert!(run::witness_folder(&out, 2).join(run::RETIRED).exists());
 }
+
+/// The wiped witness must download the state through the loss, since the quorum then needs it.
+#[test]
+fn a_world_keeps_its_promises_while_real_packets_are_lost() {
+    let home = home_with(&format!(
+        "{}phase = [{{ for_s = 25, {LOAD} }}, {{ for_s = 10 }}]\nfault = [
+        {{ at_s = 2, do = 'wipe', who = {{ ids = [1] }}, for_s = 1 }},
+        {{ at_s = 25, do = 'kill', who = {{ ids = [0] }} }}]",
+        SMALL
+            .replace("round_trip_ms = 40", "round_trip_ms = 100, jitter_ms = 10, loss_percent = 3")
+    ));
+    let trial = "trial workload.toml --real-packets --out out --scratch scratch --threads 1";
+    Lab::start(home.path(), trial).finish();
+    let report = kept_its_promises(&home.path().join("out"));
+    assert_eq!((report.network, report.promises.replay), (run::Imitation::RealPackets, Some(true)));
+}

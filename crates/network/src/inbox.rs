@@ -1,6 +1,6 @@
 //! Messages that have arrived. Peers take turns and each has its own bound, so a flood costs only the flooder.
 
-use crate::{Channel, Deliver, MESSAGE_BYTES_MAX, envelope};
+use crate::{Channel, Deliver, MESSAGE_BYTES_MAX, URGENT_BYTES_MAX, envelope};
 use bytes::Bytes;
 use hollowmere_protocol::{Epoch, WitnessId};
 use parking_lot::Mutex;
@@ -27,7 +27,8 @@ type OpenEpochs = BTreeMap<Epoch, Option<Inbox>>;
 impl Inbox {
     pub fn new(witness_count: usize) -> Self {
         let channels = Channel::ALL.map(|channel| {
-            let bytes_max = if channel.is_urgent() { 256 << 10 } else { 4 * MESSAGE_BYTES_MAX };
+            let bytes_max =
+                if channel.is_urgent() { URGENT_BYTES_MAX } else { 4 * MESSAGE_BYTES_MAX };
             let peers = vec![Waiting::default(); witness_count];
             (Mutex::new(Queue { peers, turns: VecDeque::new(), bytes_max }), Notify::new())
         });

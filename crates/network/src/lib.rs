@@ -3,23 +3,28 @@
 //! Any message may be lost, so whoever needs one sends it again or asks for it. [`Outbox`] and
 //! [`Deliver`] are the whole seam: [`connect`] joins them to real sockets, and the lab to its own.
 
+mod address;
 mod ask;
 pub mod envelope;
 pub mod fetcher;
 mod inbox;
+pub mod links;
 mod peers;
 mod sockets;
 
+pub use address::{Address, AddressError};
 pub use ask::{Asker, Peers, Topic};
 pub use inbox::Inbox;
 pub use peers::{Offence, PeerTable, Pong};
-pub use sockets::{Address, AddressError, SILENCE_MAX, connect};
+pub use sockets::{Network, Sockets, connect, probe};
 
 use bytes::Bytes;
 use hollowmere_protocol::WitnessId;
 
 /// No message is larger.
 pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
+/// No message of an urgent channel is larger.
+const URGENT_BYTES_MAX: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Channel {

@@ -5,6 +5,8 @@ mod committee;
 mod disk;
 mod memory;
 mod mob;
+pub mod net;
+pub mod path;
 mod plain;
 pub mod replica;
 mod town;

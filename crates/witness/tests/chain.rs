@@ -1,19 +1,19 @@
 //! How a witness keeps the chain of hand-overs, and gets it back.
 
 use bytes::Bytes;
-use commonware_runtime::{Clock, Network, Runner, Sink, Spawner, Supervisor, deterministic};
+use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};
 use hollowmere_history::{Archive, History};
 use hollowmere_host::time::WallClock;
-use hollowmere_network::{Channel, Deliver, Inbox, Outbox, Peers, To, connect};
+use hollowmere_network::{Channel, Deliver, Inbox, Outbox, Peers, To};
 use hollowmere_protocol::{Epoch, Founding, Header, Inputs, Receipts, Tick, TickRecord, encode};
 use hollowmere_rules::Hollowmere;
 use hollowmere_state::Threads;
-use hollowmere_testing::{MemoryDisk, TestCommittee, Town};
+use hollowmere_testing::{MemoryDisk, TestCommittee, Town, net::Net, path::Path};
 use hollowmere_witness::{
     Config, Handle, Role,
     message::{Message, Report},
 };
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 /// Witness 0 of 4, or a follower, with a state folder that holds only the first state.
 fn start(context: deterministic::Context, founding: Arc<Founding>, role: Role) -> Handle {
@@ -76,25 +76,21 @@ fn a_caller_cannot_get_ahead_of_the_chain_in_the_log() {
         context.child("before").spawn(save).await.unwrap();
 
         let (founding, inbox) = (Arc::<Founding>::from(world.founding.fresh()), Inbox::new(4));
-        let (key, home) = (world.keys[0].clone(), SocketAddr::from(([127, 0, 1, 0], 1000)));
-        let links = context.child("links");
-        let outbox = connect(links, &founding, &key, home, [].into(), Arc::new(inbox.clone()));
-        let offer = async |chain: &Founding, after| {
-            context.sleep(Duration::from_secs(1)).await;
-            let handover = encode(&chain.committees.handovers_after(after)[0]);
-            let length = (handover.len() as u16).to_le_bytes();
-            let (mut sink, _stream) = context.dial(home).await.unwrap();
-            sink.send([&[1, 9][..], &[0; 97], &length, &handover].concat()).await.unwrap();
-            context.sleep(Duration::from_secs(1)).await;
+        let (key, mut net) = (world.keys[0].clone(), Net::new(Path::default(), 1));
+        net.start_with(0, &founding, &key, |setup| setup.inbox = Arc::new(inbox.clone()));
+        let mut offer = |caller: &TestCommittee| {
+            net.start(9, &caller.founding, &caller.keys[2]);
+            net.run_ms(2_000);
         };
-        offer(&thief.founding, Epoch(0)).await;
+        offer(&thief);
+        let outbox = Arc::new(Informant { inbox: Inbox::new(4), chain: Vec::new() });
         let role = Role::Witness { key, outbox, inbox };
         let _witness = start(context.child("after"), founding.clone(), role);
         context.sleep(Duration::from_secs(1)).await;
         assert_eq!(founding.committees.newest().id(), world.founding.committees.newest().id());
 
         world.hand_over(2, Tick(402));
-        offer(&world.founding, Epoch(1)).await;
+        offer(&world);
         assert_eq!(founding.committees.newest().epoch(), Epoch(2), "now callers are heard");
     });
 }

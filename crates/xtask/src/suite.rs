@@ -47,7 +47,7 @@ const SIMULATED: &[&str] = &[
     "lab/storms",
     "lab/succession",
     "lab/work",
-    "network/successors",
+    "network/links",
     "ordering/lib",
     "protocol/lib",
     "state/determinism",

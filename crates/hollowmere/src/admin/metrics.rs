@@ -128,6 +128,7 @@ impl Admin {
     fn add_world(&self, scrape: &mut Scrape) {
         let report = self.report();
         let (status, rows) = (&report.status, &report.witnesses);
+        super::links::register(&report.links, &mut scrape.0);
         let phases = PHASES.each_ref().map(|phase| explain(phase).0);
         let phases = phases.map(|name| (name, (name == explain(&status.phase).0).into()));
         scrape.gauges("phase", "1 for the phase that it is in", "phase", phases);

@@ -2,6 +2,7 @@
 //! This port changes nothing but for a signed [`Consent`] or [`Vouch`], and is never part of the public port.
 
 mod consent;
+pub mod links;
 mod metrics;
 mod report;
 
@@ -20,6 +21,7 @@ use axum::{
     routing::{get, post},
 };
 use hollowmere_gateway::{Gateway, refuse_query};
+use hollowmere_network::Network;
 use hollowmere_witness::{Handle, PhaseLabel, Stages, Status};
 use serde_json::{Value, json};
 
@@ -35,6 +37,8 @@ const STAGES_KEPT: usize = 100;
 pub struct Admin {
     handle: Handle,
     gateway: Arc<Gateway>,
+    /// `None` for a follower.
+    network: Option<Arc<Network>>,
     config: Config,
     /// The newest version of the rules that this build has.
     version_built: u32,
@@ -48,12 +52,14 @@ impl Admin {
     pub fn new(
         handle: Handle,
         gateway: Arc<Gateway>,
+        network: Option<Arc<Network>>,
         config: Config,
         version_built: u32,
     ) -> Arc<Self> {
         Arc::new(Self {
             handle,
             gateway,
+            network,
             config,
             version_built,
             timings: Timings::new(),

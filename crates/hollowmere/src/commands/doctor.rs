@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use futures::future::join_all;
 use hollowmere_client::now_ms;
 use hollowmere_protocol::{Founding, Tick};
-use tokio::{net::TcpStream, time::timeout};
+use tokio::time::timeout;
 
 use crate::{
     chain, files,
@@ -126,11 +126,9 @@ fn listed_urls(config: &Config, founding: &Founding) -> anyhow::Result<Vec<Strin
 }
 
 async fn round_trip_ms(address: &Address) -> Option<u128> {
-    let hosts =
-        timeout(PATIENCE, tokio::net::lookup_host(&address.host_and_port)).await.ok()?.ok()?;
-    let (hosts, started) = (hosts.collect::<Vec<_>>(), Instant::now());
-    timeout(PATIENCE, TcpStream::connect(&hosts[..])).await.ok()?.ok()?;
-    Some(started.elapsed().as_millis())
+    let address = address.witness.clone();
+    let probe = tokio::task::spawn_blocking(move || hollowmere_network::probe(&address, PATIENCE));
+    Some(probe.await.ok()?.ok()?.as_millis())
 }
 
 /// How far our clock is ahead of this witness's, from the quickest of a few exchanges.
@@ -179,7 +177,10 @@ fn judge_peers(round_trips: &[(&str, Option<u128>)], needed: usize) -> Finding {
     let mut times: Vec<_> = round_trips.iter().filter_map(|peer| peer.1).collect();
     times.sort_unstable();
     let advice = || {
-        format!("no answer from {}; check the address list and both firewalls", silent.join(", "))
+        format!(
+            "no answer from {}; check the address list, and that both firewalls let UDP reach the listed port",
+            silent.join(", ")
+        )
     };
     match times.get(needed - 1) {
         None => Finding::Bad(format!("too few for a quorum: {}", advice())),

@@ -99,6 +99,7 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         writeln!(out, "consent  given; it needs everybody's answer")?;
     }
 
+    crate::admin::links::render(&report.links, &mut out)?;
     let mut times: Vec<_> = report.stages.iter().filter_map(|stages| stages.saved).collect();
     if let (Some(middle), Some(slowest)) = (median(&mut times), times.last()) {
         writeln!(

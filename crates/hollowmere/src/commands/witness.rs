@@ -55,7 +55,7 @@ fn start_witness(
     key: &WitnessKey,
 ) -> anyhow::Result<Handle> {
     let (key, inbox) = (key.clone(), Inbox::new(node.founding.witnesses.len()));
-    let outbox = node.connect(context, &key, Arc::new(inbox.clone()))?;
+    let outbox = node.connect(&key, Arc::new(inbox.clone()))?;
     let config = node.witness_config(Role::Witness { key, outbox, inbox })?;
     Ok(witness::start(context.child("node"), config))
 }

@@ -8,43 +8,37 @@ use std::{
 };
 
 use tokio::{
-    io::copy_bidirectional,
-    net::{TcpListener, TcpSocket, TcpStream},
+    net::{TcpListener, TcpSocket, UdpSocket},
     sync::watch,
 };
 
 /// The side of each witness. All are on side 0 while the network is whole.
 pub type Sides = Vec<usize>;
 
-/// Opens a port that leads to `target` while the two witnesses are on one side.
+/// No witness sends a longer one.
+const DATAGRAM_BYTES_MAX: usize = 1500;
+
+/// Opens a port that leads from the first address to the second, and back, while the two witnesses
+/// are on one side.
 pub async fn relay(
     witnesses: [usize; 2],
-    target: SocketAddr,
+    [caller, callee]: [SocketAddr; 2],
     sides: watch::Receiver<Sides>,
 ) -> std::io::Result<SocketAddr> {
-    let listener = listen_anywhere()?;
-    let address = listener.local_addr()?;
+    let port = ReservedPort::new()?;
+    let (address, socket) = (port.address, UdpSocket::bind(port.address).await?);
     tokio::spawn(async move {
+        let (_reserved, mut datagram) = (port, [0; DATAGRAM_BYTES_MAX]);
         loop {
-            let Ok((caller, _)) = listener.accept().await else { continue };
-            let mut sides = sides.clone();
-            tokio::spawn(async move {
-                tokio::select! {
-                    biased;
-                    _ = sides.wait_for(|sides| sides[witnesses[0]] != sides[witnesses[1]]) => {}
-                    _ = pass_on(caller, target) => {}
-                }
-            });
+            let Ok((length, from)) = socket.recv_from(&mut datagram).await else { continue };
+            let [one, other] = witnesses.map(|witness| sides.borrow()[witness]);
+            if one == other {
+                let to = if from == callee { caller } else { callee };
+                let _ = socket.send_to(&datagram[..length], to).await;
+            }
         }
     });
     Ok(address)
-}
-
-async fn pass_on(mut caller: TcpStream, target: SocketAddr) -> std::io::Result<()> {
-    let mut callee = TcpStream::connect(target).await?;
-    caller.set_nodelay(true)?;
-    callee.set_nodelay(true)?;
-    copy_bidirectional(&mut caller, &mut callee).await.map(drop)
 }
 
 /// A loopback port that stays free for a child process, also while that is stopped.
@@ -89,11 +83,15 @@ pub fn listen_anywhere() -> std::io::Result<TcpListener> {
 }
 
 /// The system picks from the range of outgoing connections, which a trial's bots can use up.
+/// The port's number is free for UDP too.
 fn bind_anywhere() -> std::io::Result<TcpSocket> {
-    let socket = TcpSocket::new_v4()?;
-    let mut ports = (0..1).chain((0..100).map(|_| rand::random_range(10_000..32_768)));
-    match ports.any(|port| socket.bind((Ipv4Addr::LOCALHOST, port).into()).is_ok()) {
-        true => Ok(socket),
-        false => Err(std::io::Error::other("this machine has no free port on 127.0.0.1")),
-    }
+    let bind = |port| {
+        let socket = TcpSocket::new_v4()?;
+        socket.bind((Ipv4Addr::LOCALHOST, port).into())?;
+        std::net::UdpSocket::bind(socket.local_addr()?)?;
+        std::io::Result::Ok(socket)
+    };
+    let mut ports = [0; 3].into_iter().chain((0..100).map(|_| rand::random_range(10_000..32_768)));
+    let socket = ports.find_map(|port| bind(port).ok());
+    socket.ok_or_else(|| std::io::Error::other("this machine has no free port on 127.0.0.1"))
 }

@@ -64,7 +64,8 @@ impl Witnesses {
         for (id, (name, [witnesses, public, admin])) in names.iter().zip(ports).enumerate() {
             let mut list = String::new();
             for (other, (name, [target, public, _])) in names.iter().zip(ports).enumerate() {
-                let relay = links::relay([id, other], *target, sides.subscribe()).await?;
+                let relay =
+                    links::relay([id, other], [*witnesses, *target], sides.subscribe()).await?;
                 list += &format!("{name} {relay} http://{public}\n");
             }
             let index = follower_ports[0].address;

@@ -50,7 +50,7 @@ fn run_buggy_witness(arguments: &str) {
     node.runner().start(|context| async move {
         let context = Monotonic::new(context);
         let (key, inbox) = (node.identity.as_ref().unwrap().key.clone(), Inbox::new(4));
-        let outbox = node.connect(&context, &key, Arc::new(inbox.clone())).unwrap();
+        let outbox = node.connect(&key, Arc::new(inbox.clone())).unwrap();
         let mut config = node.witness_config(Role::Witness { key, outbox, inbox }).unwrap();
         config.executor = Arc::new(LosesChanges(config.executor));
         let _witness = hollowmere_witness::start(context.child("node"), config);

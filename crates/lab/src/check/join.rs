@@ -74,6 +74,7 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
         commit: run.commit.clone(),
         place: run.place.clone(),
         machines: run.machines.clone(),
+        network: run.network,
         promises: Promises {
             saved: findings.kept(Promise::Saved),
             one_hash: findings.kept(Promise::OneHash),

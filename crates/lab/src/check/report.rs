@@ -14,6 +14,8 @@ pub struct Report {
     #[serde(rename = "where")]
     pub place: String,
     pub machines: String,
+    #[serde(default)]
+    pub network: crate::run::Imitation,
     pub promises: Promises,
     pub findings: Findings,
     pub excuses: Excuses,

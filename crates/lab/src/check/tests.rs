@@ -133,7 +133,13 @@ impl Story {
     fn check(&self) -> Result<Report> {
         let dir = tempfile::tempdir()?;
         let dir = dir.path();
-        let run = Run { place: "test".into(), machines: "".into(), commit: "".into(), start_ms: 0 };
+        let run = Run {
+            place: "test".into(),
+            machines: "".into(),
+            network: Default::default(),
+            commit: "".into(),
+            start_ms: 0,
+        };
         fs::write(dir.join(run::WORKLOAD), WORKLOAD)?;
         fs::write(dir.join(run::FOUNDING), self.committee.founding.to_json())?;
         run::write_json(&dir.join(run::RUN), &run)?;

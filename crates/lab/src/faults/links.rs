@@ -2,7 +2,7 @@
 //!
 //! What only the sender knows (a partition, its own slowness, its cap) happens in [`FaultyOutbox`].
 //! The distance is added in [`Arrivals`], on top of whatever the real socket took, so that a message
-//! in flight outlives its sender and a broadcast stays one call. Each link keeps its order.
+//! in flight outlives its sender and a broadcast stays one call. Each stream keeps its order.
 
 use std::{
     collections::BTreeMap,
@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::{Clock, Spawner};
-use hollowmere_network::{Channel, Deliver, Outbox, To};
+use hollowmere_network::{Channel, Deliver, Outbox, To, links::Class};
 use hollowmere_protocol::WitnessId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -33,7 +33,9 @@ const NEGLIGIBLE: Duration = Duration::from_millis(1);
 struct Line {
     waiting: BTreeMap<(SystemTime, u64), (WitnessId, Channel, Bytes)>,
     pushed_count: u64,
+    /// By [`Self::stream`].
     links: Vec<Link>,
+    streams_per_peer: usize,
     /// Told when a message takes the first place, which with a steady delay is rare.
     new_first: Arc<Notify>,
 }
@@ -46,18 +48,31 @@ struct Link {
 }
 
 impl Line {
-    fn new(links: usize) -> Self {
+    fn new(network: &Network, peer_count: usize) -> Self {
+        let streams_per_peer = if network.plain_links { 1 } else { Class::ALL.len() };
         let link = Link { last_due: SystemTime::UNIX_EPOCH, count: 0, bytes: 0 };
-        let links = vec![link; links];
-        Self { waiting: BTreeMap::new(), pushed_count: 0, links, new_first: Arc::default() }
+        let links = vec![link; peer_count * streams_per_peer];
+        Self {
+            waiting: BTreeMap::new(),
+            pushed_count: 0,
+            links,
+            streams_per_peer,
+            new_first: Arc::default(),
+        }
     }
 
-    fn is_full(&self, peer: WitnessId) -> bool {
-        self.links.get(usize::from(peer)).is_none_or(|link| link.bytes > LINK_BYTES_MAX)
+    fn stream(&self, peer: WitnessId, channel: Channel) -> usize {
+        usize::from(peer) * self.streams_per_peer
+            + Class::of(channel) as usize % self.streams_per_peer
+    }
+
+    fn is_full(&self, stream: usize) -> bool {
+        self.links.get(stream).is_none_or(|link| link.bytes > LINK_BYTES_MAX)
     }
 
     fn push(&mut self, due: SystemTime, peer: WitnessId, channel: Channel, message: Bytes) {
-        let link = &mut self.links[usize::from(peer)];
+        let stream = self.stream(peer, channel);
+        let link = &mut self.links[stream];
         link.last_due = link.last_due.max(due);
         link.count += 1;
         link.bytes += message.len();
@@ -75,7 +90,8 @@ impl Line {
 
     fn pop(&mut self, now: SystemTime) -> Option<(WitnessId, Channel, Bytes)> {
         let first = self.waiting.first_entry().filter(|first| first.key().0 <= now)?.remove();
-        let link = &mut self.links[usize::from(first.0)];
+        let stream = self.stream(first.0, first.1);
+        let link = &mut self.links[stream];
         link.count -= 1;
         link.bytes -= first.2.len();
         Some(first)
@@ -121,7 +137,9 @@ impl<C: Clock + Spawner> FaultyOutbox<C> {
     /// `context` must tell the true time.
     pub fn new(context: C, inner: Arc<dyn Outbox>, network: &Network, faults: Faults) -> Self {
         let count = faults.witness_count();
-        let shared = Arc::new(Mutex::new((Line::new(count), Cap::new(network, count))));
+        let line = Line::new(network, count);
+        let cap = Cap::new(network, line.links.len());
+        let shared = Arc::new(Mutex::new((line, cap)));
         let outbox = inner.clone();
         release(&context, shared.clone(), move |peer, channel, message| {
             outbox.send(To::One(peer), channel, message);
@@ -141,12 +159,13 @@ impl<C: Clock> Outbox for FaultyOutbox<C> {
         let (line, cap) = &mut *self.shared.lock();
         let mut at_once = Vec::with_capacity(peers.len());
         for &peer in peers {
-            if conditions.cut_off_from.contains(&peer.into()) || line.is_full(peer) {
+            let stream = line.stream(peer, channel);
+            if conditions.cut_off_from.contains(&peer.into()) || line.is_full(stream) {
                 continue;
             }
-            let due = cap.pass(now, peer.into(), message.len())
+            let due = cap.pass(now, stream, message.len())
                 + Duration::from_millis(conditions.send_delay_ms);
-            if due < now + NEGLIGIBLE && line.links[usize::from(peer)].count == 0 {
+            if due < now + NEGLIGIBLE && line.links[stream].count == 0 {
                 at_once.push(peer);
             } else {
                 line.push(due, peer, channel, message.clone());
@@ -177,11 +196,12 @@ impl<C: Clock + Spawner> Arrivals<C> {
         witness_count: usize,
         seed: u64,
     ) -> Self {
+        let line = Line::new(network, witness_count);
         let wire = (
-            Cap::new(network, witness_count),
+            Cap::new(network, line.links.len()),
             Distance::new(network, witness, witness_count, seed),
         );
-        let shared = Arc::new(Mutex::new((Line::new(witness_count), wire)));
+        let shared = Arc::new(Mutex::new((line, wire)));
         let receiver = inner.clone();
         release(&context, shared.clone(), move |from, channel, message| {
             receiver.deliver(from, channel, message);
@@ -198,9 +218,10 @@ impl<C: Clock> Deliver for Arrivals<C> {
     fn deliver(&self, from: WitnessId, channel: Channel, message: Bytes) {
         let now = self.clock.current();
         let (line, (cap, distance)) = &mut *self.shared.lock();
-        if let Some(hop) = distance.hop(from.into(), message.len()).filter(|_| !line.is_full(from))
-        {
-            line.push(cap.pass(now, from.into(), message.len()) + hop, from, channel, message);
+        let stream = line.stream(from, channel);
+        let hop = distance.hop(from.into(), Class::of(channel), message.len(), now);
+        if let Some(hop) = hop.filter(|_| !line.is_full(stream)) {
+            line.push(cap.pass(now, stream, message.len()) + hop, from, channel, message);
         }
     }
 }

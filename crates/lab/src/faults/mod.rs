@@ -18,7 +18,7 @@ mod tests;
 mod unsynced;
 mod wire;
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 pub use archive::faulty_archive;
 pub use context::FaultyContext;
@@ -29,6 +29,7 @@ pub use links::{Arrivals, FaultyOutbox};
 pub use operator::Manner;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 pub use rig::Rig;
+pub use sockets::FaultyWire;
 pub use unsynced::Unsynced;
 
 use crate::{
@@ -44,26 +45,18 @@ struct Shared {
     witness: WitnessId,
     machine: usize,
     witness_count: usize,
-    addresses: Vec<SocketAddr>,
     conditions: RwLock<Arc<Conditions>>,
     /// Kept only where power may fail, since it costs a read before each overwrite.
     unsynced: Option<Mutex<Unsynced>>,
 }
 
 impl Faults {
-    /// `addresses` says where each witness listens for the others. It is empty without sockets.
-    pub fn new(
-        workload: &Workload,
-        witness: WitnessId,
-        machine: usize,
-        addresses: Vec<SocketAddr>,
-    ) -> Self {
+    pub fn new(workload: &Workload, witness: WitnessId, machine: usize) -> Self {
         let power_may_fail = workload.faults.iter().any(|fault| fault.harm == Harm::PowerLoss);
         Self(Arc::new(Shared {
             witness,
             machine,
             witness_count: workload.world.witnesses,
-            addresses,
             conditions: RwLock::default(),
             unsynced: power_may_fail.then(Mutex::default),
         }))
@@ -109,12 +102,5 @@ impl Faults {
     fn sync_delay(&self) -> Option<Duration> {
         Some(Duration::from_millis(self.conditions().sync_delay_ms))
             .filter(|delay| !delay.is_zero())
-    }
-
-    fn is_severed_from(&self, address: SocketAddr) -> bool {
-        self.conditions()
-            .severed_from
-            .iter()
-            .any(|&peer| self.0.addresses.get(peer) == Some(&address))
     }
 }

@@ -1,76 +1,135 @@
-//! A partition as real sockets feel it.
+//! What happens to a trial's packets, between a witness's links and its sockets.
 //!
-//! Dropping messages alone would leave every connection up, and a heal would never need a
-//! reconnection. So across a two-way partition the side that dialled falls silent, which makes the
-//! other hang up in its own time, and dialling hangs as it does when no SYN is answered.
+//! Dropping messages alone would leave every link up, and a heal would never need a new one. So a
+//! two-way partition drops the packets too. With real packets, the workload's distance, loss and cap
+//! are also applied here, where the links' congestion control and parity feel them.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
-
-use commonware_runtime::{
-    Clock, Error, IoBufs, Listener, Network, Sink, SinkOf, StreamOf, Supervisor,
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, SocketAddr},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    thread,
+    time::{Duration, Instant},
 };
 
-use super::{Faults, FaultyContext};
+use hollowmere_network::links::{Datagrams, Wire};
+use hollowmere_testing::path::{Bottleneck, HEADER_BYTES, Line};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
-/// About how often TCP tries again: a SYN each second, and data after a timeout that has grown.
-const RETRY: Duration = Duration::from_secs(1);
+use super::Faults;
+use crate::workload::Network;
 
-struct Route<C> {
-    clock: Arc<C>,
+/// Of a link that the workload caps.
+const QUEUE: Duration = Duration::from_millis(100);
+
+pub struct FaultyWire {
+    inner: Arc<dyn Wire>,
     faults: Faults,
-    to: SocketAddr,
+    seats: Box<dyn Fn(SocketAddr) -> Option<usize> + Send + Sync>,
+    far: Option<Arc<Far>>,
+    sent_bytes: AtomicU64,
 }
 
-impl<C: Clock> Route<C> {
-    async fn open(&self) {
-        while self.faults.is_severed_from(self.to) {
-            self.clock.sleep(RETRY).await;
+impl FaultyWire {
+    /// `seats` says whose an address is. `packets` is the network and a seed, if it is to be applied here.
+    pub fn new(
+        inner: Arc<dyn Wire>,
+        faults: Faults,
+        seats: impl Fn(SocketAddr) -> Option<usize> + Send + Sync + 'static,
+        packets: Option<(&Network, u64)>,
+    ) -> Self {
+        let far = packets.map(|(network, seed)| {
+            let (far, wire) = (Arc::new(Far::new(network, &faults, seed)), inner.clone());
+            let released = far.clone();
+            thread::spawn(move || released.release(&*wire));
+            far
+        });
+        Self { inner, faults, seats: Box::new(seats), far, sent_bytes: AtomicU64::new(0) }
+    }
+
+    /// With the headers of IP and UDP.
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes.load(Relaxed)
+    }
+}
+
+impl Wire for FaultyWire {
+    fn send(&self, datagrams: Datagrams) {
+        let Datagrams { to, bytes, each_bytes, .. } = datagrams;
+        let header_bytes = bytes.len().div_ceil(each_bytes) * HEADER_BYTES;
+        self.sent_bytes.fetch_add((header_bytes + bytes.len()) as u64, Relaxed);
+        let conditions = self.faults.conditions();
+        match ((self.seats)(to), &self.far) {
+            (Some(seat), _) if conditions.severed_from.contains(&seat) => {}
+            (Some(seat), Some(_)) if conditions.cut_off_from.contains(&seat) => {}
+            (Some(seat), Some(far)) => far.carry(seat, datagrams),
+            _ => self.inner.send(datagrams),
         }
     }
 }
 
-impl<C: Network + Clock + Supervisor> Network for FaultyContext<C> {
-    type Listener = FaultyListener<C>;
-
-    async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
-        self.inner.bind(socket).await.map(FaultyListener)
-    }
-
-    async fn dial(&self, to: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
-        let clock = Arc::new(self.inner.child("route"));
-        let route = Route { clock, faults: self.faults.clone(), to };
-        route.open().await;
-        let (inner, stream) = self.inner.dial(to).await?;
-        Ok((FaultySink { inner, route: Some(route) }, stream))
-    }
+/// Packets on their way from this witness.
+struct Far {
+    began_at: Instant,
+    air: Mutex<Air>,
+    has_new_first: Condvar,
 }
 
-pub struct FaultyListener<C: Network>(C::Listener);
-
-impl<C: Network + Clock> Listener for FaultyListener<C> {
-    type Sink = FaultySink<C>;
-    type Stream = StreamOf<C>;
-
-    async fn accept(&mut self) -> Result<(SocketAddr, Self::Sink, Self::Stream), Error> {
-        let (from, inner, stream) = self.0.accept().await?;
-        Ok((from, FaultySink { inner, route: None }, stream))
-    }
-
-    fn local_addr(&self) -> std::io::Result<SocketAddr> {
-        self.0.local_addr()
-    }
+struct Air {
+    bottleneck: Option<Bottleneck>,
+    /// By seat.
+    lines: Vec<Line>,
+    flying: BTreeMap<(Duration, u64), Packet>,
+    count: u64,
 }
 
-pub struct FaultySink<C: Network> {
-    inner: SinkOf<C>,
-    route: Option<Route<C>>,
-}
+type Packet = (SocketAddr, Option<IpAddr>, Vec<u8>);
 
-impl<C: Network + Clock> Sink for FaultySink<C> {
-    async fn send(&mut self, buffers: impl Into<IoBufs> + Send) -> Result<(), Error> {
-        if let Some(route) = &self.route {
-            route.open().await;
+impl Far {
+    fn new(network: &Network, faults: &Faults, seed: u64) -> Self {
+        let line =
+            |to| Line::new(network.path(faults.witness().into(), to), seed ^ (to as u64) << 48);
+        let air = Air {
+            bottleneck: network.witness_mbit_s.map(|mbit_s| Bottleneck::new(mbit_s, QUEUE)),
+            lines: (0..faults.witness_count()).map(line).collect(),
+            flying: BTreeMap::new(),
+            count: 0,
+        };
+        Self { began_at: Instant::now(), air: Mutex::new(air), has_new_first: Condvar::new() }
+    }
+
+    fn carry(&self, seat: usize, Datagrams { to, from, bytes, each_bytes }: Datagrams) {
+        let (now, air) = (self.began_at.elapsed(), &mut *self.air.lock());
+        for datagram in bytes.chunks(each_bytes) {
+            let left_at =
+                air.bottleneck.as_mut().map_or(Some(now), |it| it.pass(now, datagram.len()));
+            let Some(due) = left_at.and_then(|at| air.lines[seat].carry(at)) else { continue };
+            if air.flying.first_key_value().is_none_or(|((first, _), _)| due < *first) {
+                self.has_new_first.notify_one();
+            }
+            air.count += 1;
+            air.flying.insert((due, air.count), (to, from, datagram.to_vec()));
         }
-        self.inner.send(buffers).await
+    }
+
+    fn release(&self, wire: &dyn Wire) {
+        let mut air = self.air.lock();
+        loop {
+            let Some(first) = air.flying.first_entry() else {
+                self.has_new_first.wait(&mut air);
+                continue;
+            };
+            let due = self.began_at + first.key().0;
+            if due > Instant::now() {
+                self.has_new_first.wait_until(&mut air, due);
+                continue;
+            }
+            let (to, from, bytes) = first.remove();
+            let datagrams = Datagrams { to, from, bytes: &bytes, each_bytes: bytes.len() };
+            MutexGuard::unlocked(&mut air, || wire.send(datagrams));
+        }
     }
 }

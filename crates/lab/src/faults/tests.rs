@@ -15,7 +15,7 @@ fn faults() -> Faults {
     let workload = "name = 'test'\nseed = 1\nphase = [{ for_s = 1 }]\n\
         world = { witnesses = 4, citizens = 10, entities = 50, state_mb = 1 }\n\
         fault = [{ at_s = 0, do = 'power_loss', who = { all = true } }]";
-    Faults::new(&workload.parse().unwrap(), 0, 0, Vec::new())
+    Faults::new(&workload.parse().unwrap(), 0, 0)
 }
 
 fn simulate<F: Future<Output = ()>>(story: impl FnOnce(deterministic::Context) -> F) {
@@ -55,8 +55,10 @@ fn a_hop_is_never_shorter_than_asked_and_loss_delays_a_link_without_reordering_i
     simulate(|context| async move {
         let network = Network { round_trip_ms: 200.0, jitter_ms: 10.0, ..Network::default() };
         for (loss_percent, slowest_ms) in [(0.0, 104..108), (5.0, 350..2_000)] {
-            let (record, network) =
-                (Record::new(&context), Network { loss_percent, ..network.clone() });
+            let (record, network) = (
+                Record::new(&context),
+                Network { loss_percent, plain_links: true, ..network.clone() },
+            );
             let arrivals = Arrivals::new(context.child("in"), record.clone(), &network, 0, 4, 7);
             (0..200).for_each(|number| arrivals.deliver(1, Channel::Votes, vec![number].into()));
             let arrived = record.after_a_minute().await;

@@ -247,6 +247,7 @@ impl Draw {
         self.line(format!("\n[network]\nround_trip_ms = {round_trip_ms}\njitter_ms = {jitter_ms}"));
         if self.percent(10) {
             self.line("loss_percent = 0.1");
+            self.line("plain_links = true");
         }
         if self.percent(10) {
             self.line("witness_mbit_s = 1000");

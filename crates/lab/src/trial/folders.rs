@@ -86,6 +86,11 @@ impl Folders {
         self.state.with_file_name("unsynced")
     }
 
+    /// Where a witness notes the bytes that its links have sent, after its process id.
+    pub fn sent(&self) -> PathBuf {
+        self.state.with_file_name("sent")
+    }
+
     /// A witness that was down already has left nothing: what it wrote counts as written back.
     pub fn lose_unsynced(&self) -> io::Result<usize> {
         let Ok(bytes) = fs::read(self.unsynced()) else { return Ok(0) };

@@ -189,6 +189,7 @@ impl Common {
     fn found(
         &self,
         resumes: bool,
+        network: run::Imitation,
         choose_cap: impl FnOnce(&mut World) -> Result<()>,
     ) -> Result<(Workload, Founding)> {
         let path = if resumes { self.roots_in_use() } else { self.work.join(ROOTS) };
@@ -207,7 +208,7 @@ impl Common {
         fs::rename(path, self.roots_in_use())?;
         fs::write(self.records().join(run::FOUNDING), founding.to_json())?;
         let (place, machines) = ("many-machines".into(), machine::describe());
-        let run = Run { place, machines, commit: String::new(), start_ms: self.start_ms };
+        let run = Run { place, machines, network, commit: String::new(), start_ms: self.start_ms };
         write_json(&self.records().join(run::RUN), &run)?;
         fs::create_dir_all(&self.out)?;
         let _ = fs::remove_file(self.out.join(PARCEL));
@@ -220,11 +221,14 @@ impl Host {
     pub fn run(&self) -> Result<()> {
         let common = &self.common;
         let resumes = self.faults_from_outside && common.roots_in_use().exists();
-        let (workload, founding) = common.found(resumes, |world| {
-            world.machine_cores.get_or_insert(self.threads.unwrap_or_else(machine::cores) as u32);
-            world.tick_work = self.tick_work.or(world.tick_work);
-            Ok(())
-        })?;
+        let (workload, founding) =
+            common.found(resumes, imitation(self.add_distance), |world| {
+                world
+                    .machine_cores
+                    .get_or_insert(self.threads.unwrap_or_else(machine::cores) as u32);
+                world.tick_work = self.tick_work.or(world.tick_work);
+                Ok(())
+            })?;
         ensure!(self.witness < workload.world.witnesses, "there is no such witness");
         let folders = Folders::under(&common.work, self.log_disk.as_ref().unwrap_or(&common.work));
         ensure!(folders.state.exists(), "this machine was prepared for bots");
@@ -246,7 +250,7 @@ impl Host {
             gateways: common.addresses.clone(),
             witnesses: [(self.witness, folders)].into(),
             threads: self.threads.unwrap_or_else(machine::cores),
-            real_network: !self.add_distance,
+            network: imitation(self.add_distance),
             faults_from_outside: self.faults_from_outside,
             log_bytes_max: 500_000,
         };
@@ -290,7 +294,7 @@ impl Play {
     pub fn run(&self) -> Result<()> {
         let Self { common, machine, machines, threads, add_distance } = self;
         ensure!(machine < machines, "machines are numbered from 0 to --machines less one");
-        let (workload, _) = common.found(false, |world| {
+        let (workload, _) = common.found(false, imitation(*add_distance), |world| {
             // The cap may follow from the witnesses' machines, which only they know.
             world.tick_work = Some(Enquirer::new(&common.addresses)?.tick_work(common.start_ms)?);
             Ok(())
@@ -396,4 +400,8 @@ impl Gather {
         write_json(&self.out.join(run::CRASHES), &crashes)?;
         super::conclude(&self.out)
     }
+}
+
+fn imitation(add_distance: bool) -> run::Imitation {
+    if add_distance { run::Imitation::Modelled } else { run::Imitation::Outside }
 }

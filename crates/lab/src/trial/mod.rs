@@ -38,7 +38,7 @@ use site::{Layout, Site};
 
 use crate::{
     check, html,
-    run::{self, Crash, Run, unix_ms},
+    run::{self, Crash, Imitation, Run, unix_ms},
     schedule::mementos,
     workload::Workload,
 };
@@ -64,6 +64,9 @@ pub struct Args {
     /// The cap on a tick's work, whatever the workload says.
     #[arg(long, value_name = "UNITS")]
     pub tick_work: Option<u32>,
+    /// Delay and drop each packet between witnesses, in place of modelling that for whole messages.
+    #[arg(long)]
+    pub real_packets: bool,
 }
 
 /// Returns whether every promise was kept.
@@ -89,7 +92,7 @@ pub fn run(args: &Args) -> Result<bool> {
         newcomers_ports: spare_ports.iter().map(|ports| ports.first).collect(),
         witnesses: (0..count).map(folders).collect(),
         threads: args.threads.unwrap_or((machine::cores() / count).clamp(1, 8)),
-        real_network: false,
+        network: if args.real_packets { Imitation::RealPackets } else { Imitation::Modelled },
         faults_from_outside: false,
         log_bytes_max: 20_000_000,
     };
@@ -114,7 +117,8 @@ pub fn run(args: &Args) -> Result<bool> {
     // Bots log on before the first phase.
     let start_ms = unix_ms() + 3_000 + u64::from(workload.phases[0].online) / 10;
     let machines = format!("1 x {}", machine::describe());
-    let run = Run { place: "one-machine".into(), machines, commit, start_ms };
+    let run =
+        Run { place: "one-machine".into(), machines, network: layout.network, commit, start_ms };
     run::write_json(&args.out.join(run::RUN), &run)?;
     let shards = workload.most_online().div_ceil(BOTS_PER_PROCESS).max(1);
     let bots = |shard| bots(&args.out, shard, shards, start_ms, &gateways).spawn().map(Owned);

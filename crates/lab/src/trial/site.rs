@@ -49,8 +49,7 @@ pub struct Layout {
     /// The witnesses of this machine.
     pub witnesses: BTreeMap<usize, Folders>,
     pub threads: usize,
-    /// The witnesses are far apart already, so no distance is added.
-    pub real_network: bool,
+    pub network: run::Imitation,
     /// Something else does to this machine what the schedule says, which is only recorded here.
     pub faults_from_outside: bool,
     pub log_bytes_max: u64,
@@ -88,8 +87,6 @@ pub struct Site {
 
 impl Site {
     pub fn start(workload: &Workload, founding: &Founding, layout: &Layout) -> Result<Self> {
-        let ports = layout.gateways.iter().map(|address| Ok(witness::split(address)?.1));
-        let ports = ports.collect::<Result<Vec<_>>>()?;
         let (meter, to_watch) = mpsc::channel();
         let mut site = Self {
             layout: layout.clone(),
@@ -110,8 +107,7 @@ impl Site {
         for &seat in layout.witnesses.keys() {
             site.keep(Place { seat, machine: seat }, Conditions::default())?;
         }
-        let all_ports = ports.iter().chain(&layout.newcomers_ports);
-        let mut meter = Meter::new(to_watch, all_ports.map(|port| port + 1).collect());
+        let mut meter = Meter::new(to_watch);
         let samples = Arc::downgrade(&site.usage);
         thread::spawn(move || {
             while let Some(samples) = samples.upgrade() {
@@ -130,12 +126,8 @@ impl Site {
         let log = Log { path: records.join("log"), bytes_max: self.layout.log_bytes_max };
         let (folders, pid) = (self.layout.folders_of(place), Arc::<AtomicU32>::default());
         let port = witness::split(&self.layout.gateway_of(place)?)?.1;
-        let watched = Watched {
-            witness: place.machine,
-            pid: pid.clone(),
-            folders: folders.clone(),
-            ports: [port, port + 1],
-        };
+        let watched =
+            Watched { witness: place.machine, pid: pid.clone(), folders: folders.clone(), port };
         self.meter.send(watched).ok().context("the meter has stopped")?;
         let keeper = Keeper::new(place.machine, command, folders, log, pid, self.crashes.clone());
         let (orders, received) = mpsc::channel();

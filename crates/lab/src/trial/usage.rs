@@ -1,10 +1,11 @@
 //! What each witness uses, as the operating system counts it.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashMap,
     fs,
     io::{self, Write},
-    path::Path,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering},
@@ -25,25 +26,31 @@ pub struct Watched {
     /// 0 while it is down.
     pub pid: Arc<AtomicU32>,
     pub folders: Folders,
-    pub ports: [u16; 2],
+    /// For players.
+    pub port: u16,
 }
 
 pub struct Meter {
     watched: Vec<Watched>,
     /// Each witness comes here as its machine is set up.
     started: mpsc::Receiver<Watched>,
-    /// Where any witness of the world listens for the others.
-    link_ports: HashSet<u16>,
     last_at: Instant,
     cpu_s_by_pid: HashMap<u32, f64>,
-    /// By inode: its owner's place in `watched`, and the bytes it had sent.
-    sockets: HashMap<u32, (Option<usize>, u64)>,
+    link_bytes_by_pid: HashMap<u32, u64>,
+    bytes_by_inode: HashMap<u32, u64>,
 }
 
 impl Meter {
-    pub fn new(started: mpsc::Receiver<Watched>, link_ports: HashSet<u16>) -> Self {
-        let (watched, cpu_s_by_pid, sockets) = Default::default();
-        Self { watched, started, link_ports, last_at: Instant::now(), cpu_s_by_pid, sockets }
+    pub fn new(started: mpsc::Receiver<Watched>) -> Self {
+        let (watched, cpu_s_by_pid, link_bytes_by_pid, bytes_by_inode) = Default::default();
+        Self {
+            watched,
+            started,
+            last_at: Instant::now(),
+            cpu_s_by_pid,
+            link_bytes_by_pid,
+            bytes_by_inode,
+        }
     }
 
     pub fn sample(&mut self) -> Vec<Usage> {
@@ -53,7 +60,7 @@ impl Meter {
         let pids: Vec<_> = self.watched.iter().map(|one| one.pid.load(Ordering::Relaxed)).collect();
         let processes: Vec<_> =
             pids.iter().map(|&pid| cpu_s_and_rss(pid).unwrap_or_default()).collect();
-        let sent = self.bytes_sent(&pids);
+        let sent = self.bytes_sent();
         let round = |value: f64| (value * 1000.0).round() / 1000.0;
         let usage = |(place, one): (usize, &Watched)| {
             let (cpu_s, rss) = processes[place];
@@ -72,41 +79,46 @@ impl Meter {
     }
 
     /// To players and to witnesses, since the last sample. A socket's last moments are missed.
-    fn bytes_sent(&mut self, pids: &[u32]) -> Vec<u64> {
-        let mut sent = vec![0; pids.len()];
-        let (before, mut dialled) = (std::mem::take(&mut self.sockets), None);
+    fn bytes_sent(&mut self) -> Vec<u64> {
+        let mut sent = vec![0; self.watched.len()];
+        let before = std::mem::take(&mut self.bytes_by_inode);
         for socket in traffic::sockets().unwrap_or_default() {
-            let (owner, counted) = before.get(&socket.inode).copied().unwrap_or_else(|| {
-                let mut owner =
-                    self.watched.iter().position(|one| one.ports.contains(&socket.local_port));
-                if owner.is_none() && self.link_ports.contains(&socket.remote_port) {
-                    owner = dialled.get_or_insert_with(|| owners(pids)).get(&socket.inode).copied();
-                }
-                (owner, 0)
-            });
+            let Some(owner) = self.watched.iter().position(|one| one.port == socket.local_port)
+            else {
+                continue;
+            };
             // A connection that nobody has accepted yet has no inode.
             if socket.inode != 0 {
-                self.sockets.insert(socket.inode, (owner, socket.bytes_sent));
+                self.bytes_by_inode.insert(socket.inode, socket.bytes_sent);
             }
-            if let Some(owner) = owner {
-                sent[owner] += socket.bytes_sent.saturating_sub(counted);
+            sent[owner] +=
+                socket.bytes_sent.saturating_sub(*before.get(&socket.inode).unwrap_or(&0));
+        }
+        for (sent, one) in sent.iter_mut().zip(&self.watched) {
+            if let Some((pid, bytes)) = read_sent(&one.folders.sent()) {
+                *sent +=
+                    bytes.saturating_sub(self.link_bytes_by_pid.insert(pid, bytes).unwrap_or(0));
             }
         }
         sent
     }
 }
 
-/// For each open socket's inode, the place of its process among `pids`.
-fn owners(pids: &[u32]) -> HashMap<u32, usize> {
-    let inode = |entry: fs::DirEntry| {
-        let target = fs::read_link(entry.path()).ok()?;
-        target.to_str()?.strip_prefix("socket:[")?.strip_suffix(']')?.parse().ok()
-    };
-    let of_process = |(place, pid)| {
-        let open_files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-        open_files.filter_map(inode).map(move |inode| (inode, place))
-    };
-    pids.iter().enumerate().flat_map(of_process).collect()
+/// The kernel counts no bytes for a UDP socket, so a witness notes its own, for as long as it lives.
+pub fn note_sent(path: PathBuf, bytes: impl Fn() -> u64 + Send + 'static) {
+    thread::spawn(move || -> io::Result<()> {
+        let file = fs::File::create(path)?;
+        loop {
+            file.write_all_at(format!("{} {}", std::process::id(), bytes()).as_bytes(), 0)?;
+            thread::sleep(INTERVAL / 20);
+        }
+    });
+}
+
+fn read_sent(path: &Path) -> Option<(u32, u64)> {
+    let note = fs::read_to_string(path).ok()?;
+    let (pid, bytes) = note.split_once(' ')?;
+    Some((pid.parse().ok()?, bytes.parse().ok()?))
 }
 
 /// Records this machine's load under `name`, for as long as the process lives.

@@ -4,7 +4,7 @@ use hollowmere_protocol::Tick;
 use std::{
     fs::{self, File},
     io::{self, Write},
-    net::ToSocketAddrs,
+    net::{SocketAddr, ToSocketAddrs},
     path::{Path, PathBuf},
     process::Command,
     sync::Arc,
@@ -12,6 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
+use clap::ValueEnum;
 use commonware_runtime::{Runner, Spawner, Supervisor};
 use hollowmere::node::{self, Node, addresses::Address, key_file};
 use hollowmere_gateway::Limits;
@@ -21,13 +22,13 @@ use hollowmere_network::Inbox;
 use hollowmere_witness::{Handle, PhaseLabel, Role, Status};
 use rustix::process::{Signal, getpid, kill_process};
 
-use super::{keeper::Notice, machine, site::Layout, world};
+use super::{keeper::Notice, machine, site::Layout, usage, world};
 use crate::{
     cheats,
-    faults::{Arrivals, Faults, FaultyContext, Manner, Rig},
-    run,
+    faults::{Arrivals, Faults, FaultyWire, Manner, Rig},
+    run::{self, Imitation},
     tap::{self, Signed},
-    workload::Workload,
+    workload::{Network, Workload},
 };
 
 /// Runs one witness that takes its faults from standard input. Trials start it themselves.
@@ -39,9 +40,11 @@ pub struct Args {
     /// Where it leaves what it had not synced when its power is cut.
     #[arg(long, value_name = "FILE")]
     unsynced: PathBuf,
-    /// The links are long and lossy already, so only the workload's cap is added.
+    /// Where it notes the bytes that its links have sent.
+    #[arg(long, value_name = "FILE")]
+    sent: PathBuf,
     #[arg(long)]
-    real_network: bool,
+    network: Imitation,
     #[command(flatten)]
     place: Place,
     #[command(flatten)]
@@ -81,7 +84,8 @@ pub(super) fn command(workload: &Workload, layout: &Layout, place: Place) -> Res
     let mut command = machine::this_program("witness");
     command.arg("--run").arg(&layout.run).arg("--unsynced").arg(folders.unsynced());
     command.args([format!("--seat={seat}"), format!("--machine={machine}")]);
-    command.args(layout.real_network.then_some("--real-network"));
+    let network = layout.network.to_possible_value().expect("none is skipped");
+    command.arg("--sent").arg(folders.sent()).args(["--network", network.get_name()]);
     add_settings(&mut command, layout, place)?;
     Ok(command)
 }
@@ -122,16 +126,7 @@ pub fn run(args: Args) -> Result<()> {
     let node = &Node::open(hollowmere::Program::HOLLOWMERE, config)?;
     let key = node.key.as_ref().context("a trial's witness needs a key")?;
     let Place { seat, machine } = args.place;
-    let resolve = |address: &Address| {
-        let found = address.host_and_port.to_socket_addrs().ok().and_then(|mut all| all.next());
-        found.with_context(|| format!("cannot resolve {}", address.host_and_port))
-    };
-    let faults = Faults::new(
-        &workload,
-        seat.try_into()?,
-        machine,
-        node.addresses.iter().map(resolve).collect::<Result<_>>()?,
-    );
+    let (faults, seats) = (Faults::new(&workload, seat.try_into()?, machine), seats(node)?);
     // What is in force comes first, before anything touches a disk or a link.
     obey(&faults, &args.unsynced)?;
     let obedient = faults.clone();
@@ -148,10 +143,10 @@ pub fn run(args: Args) -> Result<()> {
         let written = borsh::to_vec(&entry).and_then(|bytes| (&signed).write_all(&bytes));
         written.unwrap_or_else(|error| give_up(&error.into()));
     });
-    let network = if args.real_network {
-        workload.network.without_distance()
-    } else {
-        workload.network.clone()
+    let network = match args.network {
+        Imitation::Modelled => workload.network.clone(),
+        Imitation::RealPackets => Network::default(),
+        Imitation::Outside => workload.network.without_distance(),
     };
 
     node.runner().start(|context| async move {
@@ -166,8 +161,14 @@ pub fn run(args: Args) -> Result<()> {
             count,
             seed,
         );
-        let sockets = FaultyContext::new(context.child("sockets"), faults.clone());
-        let outbox = node.connect(&sockets, key, Arc::new(arrivals))?;
+        let outbox = node.connect_through(key, Arc::new(arrivals), |sockets| {
+            let packets =
+                (args.network == Imitation::RealPackets).then_some((&workload.network, seed));
+            let wire = Arc::new(FaultyWire::new(sockets, faults.clone(), seats, packets));
+            let counted = wire.clone();
+            usage::note_sent(args.sent, move || counted.sent_bytes());
+            wire
+        })?;
         let config = node.witness_config(Role::Witness { key: key.clone(), outbox, inbox })?;
         let rig = Rig {
             faults,
@@ -187,6 +188,21 @@ pub fn run(args: Args) -> Result<()> {
             .child("retirement")
             .spawn(move |_| note_retirement(status, records.join(run::RETIRED)));
         node.serve(handle, source).await
+    })
+}
+
+/// Whose seat an address is. A newcomer's address is known only if its host is given by number.
+fn seats(node: &Node) -> Result<impl Fn(SocketAddr) -> Option<usize> + use<>> {
+    let resolve = |address: &Address| {
+        let found = address.host_and_port.to_socket_addrs().ok().and_then(|mut all| all.next());
+        found.with_context(|| format!("cannot resolve {}", address.host_and_port))
+    };
+    let listed: Vec<_> = node.addresses.iter().map(resolve).collect::<Result<_>>()?;
+    let founding = node.founding.clone();
+    Ok(move |address| {
+        let mut changes = founding.committees.changes();
+        let newcomer = || Some(changes.find(|it| it.address.parse() == Ok(address))?.seat.into());
+        listed.iter().position(|&listed| listed == address).or_else(newcomer)
     })
 }
 

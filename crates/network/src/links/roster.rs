@@ -1,28 +1,20 @@
 //! Whom the links lead to: the keys of the two newest committees, and whose seat each has when.
 
-use super::{Address, Choice};
-use commonware_cryptography::ed25519::PublicKey;
-use hollowmere_protocol::{Epoch, Founding, WitnessId};
-use std::{
-    collections::BTreeMap,
-    ops::RangeInclusive,
-    sync::{Arc, atomic::AtomicUsize},
-};
+use super::contact::Contact;
+use crate::Address;
+use hollowmere_protocol::{Epoch, Founding, WitnessId, keys::PublicKey};
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 pub struct Peer {
-    /// Its place among [all cards](hollowmere_protocol::Committees::cards).
-    pub number: WitnessId,
+    pub name: String,
     pub seat: WitnessId,
     /// The known epochs in which it has that seat.
     pub epochs: RangeInclusive<Epoch>,
     /// Without one it is not dialled, but it may still call.
     pub address: Option<Address>,
-    pub choice: Choice,
-    /// The bytes of large messages that wait for this key, so a leaver cannot starve its newcomer.
-    pub queued: Arc<AtomicUsize>,
+    pub contact: Contact,
 }
 
-#[derive(Default)]
 pub struct Roster {
     pub newest: Epoch,
     pub peers: BTreeMap<PublicKey, Peer>,
@@ -37,16 +29,15 @@ impl Roster {
         let founders = founders.map(|(seat, card)| (Epoch(0), seat, card, None));
         let newcomers = changes.iter().map(|it| (it.epoch, it.seat, &it.card, Some(&it.address)));
         let mut peers = BTreeMap::new();
-        for (number, (first, seat, card, voted)) in (0..).zip(founders.chain(newcomers)) {
+        for (first, seat, card, voted) in founders.chain(newcomers) {
             let heir = changes.iter().find(|change| change.seat == seat && change.epoch > first);
             let last = heir.map_or(newest, |change| change.epoch - 1);
             if last.next() < newest {
                 continue;
             }
             let address = listed.get(&card.name).cloned().or_else(|| voted?.parse().ok());
-            let key = card.ed25519.for_commonware().expect("the keys were checked");
-            let (epochs, choice, queued) = (first..=last, Choice::default(), Arc::default());
-            peers.insert(key, Peer { number, seat, epochs, address, choice, queued });
+            let (name, epochs, contact) = (card.name.clone(), first..=last, Contact::default());
+            peers.insert(card.ed25519, Peer { name, seat, epochs, address, contact });
         }
         Self { newest, peers }
     }
@@ -54,16 +45,6 @@ impl Roster {
     /// The sender's seat, if it has one in that epoch.
     pub fn seat_of(&self, key: &PublicKey, epoch: Epoch) -> Option<WitnessId> {
         self.peers.get(key).filter(|peer| peer.epochs.contains(&epoch)).map(|peer| peer.seat)
-    }
-
-    /// [`Peer::queued`] of the key that has this seat in that epoch.
-    pub fn queued(&self, seat: WitnessId, epoch: Epoch) -> Option<Arc<AtomicUsize>> {
-        let peer = self.peers.values().find(|it| it.seat == seat && it.epochs.contains(&epoch))?;
-        Some(peer.queued.clone())
-    }
-
-    pub fn key_of(&self, number: WitnessId) -> Option<PublicKey> {
-        self.peers.iter().find(|(_, peer)| peer.number == number).map(|(key, _)| key.clone())
     }
 }
 
@@ -77,8 +58,7 @@ mod tests {
     fn a_key_speaks_for_its_seat_only_in_its_own_epochs_and_a_retired_one_loses_its_link() {
         let mut world = TestCommittee::of(4);
         let leaver = world.hand_over(3, Tick(300));
-        let [leaver, newcomer] =
-            [&leaver, &world.keys[3]].map(|it| it.ed25519().public().for_commonware().unwrap());
+        let [leaver, newcomer] = [&leaver, &world.keys[3]].map(|it| it.ed25519().public());
         let roster = Roster::new(&world.founding, &BTreeMap::new());
         let seats = |key| [0, 1, 2].map(|epoch| roster.seat_of(key, Epoch(epoch)));
         assert_eq!(seats(&leaver), [Some(3), None, None]);
@@ -88,6 +68,6 @@ mod tests {
         world.hand_over(0, Tick(600));
         let roster = Roster::new(&world.founding, &BTreeMap::new());
         assert!(!roster.peers.contains_key(&leaver));
-        assert_eq!((roster.peers.len(), roster.peers[&newcomer].number), (5, 4));
+        assert_eq!((roster.peers.len(), roster.peers[&newcomer].seat), (5, 3));
     }
 }

@@ -1,0 +1,49 @@
+//! Opens a witness's links to the others.
+
+use std::sync::Arc;
+
+use anyhow::Context as _;
+use hollowmere_network::{
+    Deliver, Outbox, Sockets,
+    links::{Setup, VERSIONS, Wire},
+};
+use hollowmere_protocol::keys::WitnessKey;
+
+use super::{Node, cannot_listen};
+use crate::build;
+
+impl Node {
+    /// What arrives goes to `inbox`.
+    pub fn connect(
+        &self,
+        key: &WitnessKey,
+        inbox: Arc<dyn Deliver>,
+    ) -> anyhow::Result<Arc<dyn Outbox>> {
+        self.connect_through(key, inbox, |sockets| sockets)
+    }
+
+    /// `wrap` puts something between the links and their sockets.
+    pub fn connect_through(
+        &self,
+        key: &WitnessKey,
+        inbox: Arc<dyn Deliver>,
+        wrap: impl FnOnce(Arc<dyn Wire>) -> Arc<dyn Wire>,
+    ) -> anyhow::Result<Arc<dyn Outbox>> {
+        let listen = self.config.listen_witnesses;
+        let sockets = Sockets::bind(listen, self.founding.witnesses.len())
+            .with_context(|| cannot_listen(listen, "listen_witnesses"))?;
+        let addresses = self.listed.iter().map(|(name, at)| (name.clone(), at.witness.clone()));
+        let setup = Setup {
+            founding: self.founding.clone(),
+            key: key.ed25519().clone(),
+            addresses: addresses.collect(),
+            versions: VERSIONS,
+            build: build::name(),
+            inbox,
+        };
+        let network = hollowmere_network::connect(setup, sockets.clone(), wrap(sockets))
+            .context("cannot start the links to the other witnesses")?;
+        let _ = self.network.set(network.clone());
+        Ok(network)
+    }
+}

@@ -1,0 +1,56 @@
+//! Where a witness listens for the others.
+
+use rustls::pki_types::DnsName;
+use std::{
+    net::{SocketAddr, ToSocketAddrs},
+    str::FromStr,
+};
+
+/// `host:port`, by name or number.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Address {
+    Number(SocketAddr),
+    Name(String, u16),
+}
+
+impl Address {
+    /// Blocks while the system looks a name up.
+    pub fn resolve(&self) -> std::io::Result<Vec<SocketAddr>> {
+        match self {
+            Self::Number(socket) => Ok(vec![*socket]),
+            Self::Name(host, port) => {
+                Ok((host.as_str(), *port).to_socket_addrs()?.map(canonical).collect())
+            }
+        }
+    }
+}
+
+/// An IPv4 address in its own form, also where an IPv6 socket has reported it.
+pub(crate) fn canonical(mut address: SocketAddr) -> SocketAddr {
+    address.set_ip(address.ip().to_canonical());
+    address
+}
+
+impl From<SocketAddr> for Address {
+    fn from(socket: SocketAddr) -> Self {
+        Self::Number(canonical(socket))
+    }
+}
+
+impl FromStr for Address {
+    type Err = AddressError;
+
+    fn from_str(text: &str) -> Result<Self, AddressError> {
+        let named = || {
+            let (host, port) = text.rsplit_once(':')?;
+            DnsName::try_from(host).ok()?;
+            Some(Self::Name(host.to_owned(), port.parse().ok()?))
+        };
+        let numbered = text.parse::<SocketAddr>().ok().map(Self::from);
+        numbered.or_else(named).ok_or_else(|| AddressError(text.to_owned()))
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0:?} is not an address: write host:port")]
+pub struct AddressError(String);

@@ -1,0 +1,110 @@
+//! Who may begin a handshake. Every caller has first shown that it receives at its address.
+//!
+//! Each network has a rate of its own, and those at which no witness is known share one more.
+//! When all places are taken, the network that holds the most gives up its oldest.
+
+use super::coarse;
+use hollowmere_host::Budget;
+use quinn_proto::ConnectionHandle;
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, Ipv6Addr},
+    time::Instant,
+};
+
+const PLACES: usize = 512;
+/// A handshake takes about 0.2 ms.
+const STRANGERS_PER_S: u64 = 500;
+
+pub struct Callers {
+    /// All witnesses may share one address, and start together.
+    new_rate: Budget,
+    networks: BTreeMap<IpAddr, Network>,
+    strangers: Budget,
+    place_count: usize,
+}
+
+struct Network {
+    rate: Budget,
+    /// Oldest first.
+    places: Vec<ConnectionHandle>,
+}
+
+/// An IPv4 address, or the /48 that one IPv6 site commonly has.
+fn network_of(address: IpAddr) -> IpAddr {
+    match address {
+        IpAddr::V4(_) => address,
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 80 << 80).into(),
+    }
+}
+
+impl Callers {
+    pub fn new(witness_count: usize) -> Self {
+        Self {
+            new_rate: Budget::per_second(20, 20 + 2 * witness_count as u64),
+            networks: BTreeMap::new(),
+            strangers: Budget::per_second(STRANGERS_PER_S, STRANGERS_PER_S),
+            place_count: 0,
+        }
+    }
+
+    pub fn admits(&mut self, from: IpAddr, is_known: bool, now: Instant) -> bool {
+        let now = coarse(now);
+        if !is_known && self.strangers.left(now) == 0 {
+            return false;
+        }
+        self.network(from).rate.try_spend(1, now) && (is_known || self.strangers.try_spend(1, now))
+    }
+
+    /// Returns the call that must end to make room.
+    pub fn take_place(&mut self, from: IpAddr, call: ConnectionHandle) -> Option<ConnectionHandle> {
+        self.network(from).places.push(call);
+        self.place_count += 1;
+        let greediest = || self.networks.values().max_by_key(|network| network.places.len());
+        (self.place_count > PLACES).then(greediest)??.places.first().copied()
+    }
+
+    /// For a call that has ended, or has shown a seat's key.
+    pub fn leave_place(&mut self, from: IpAddr, call: ConnectionHandle) {
+        if let Some(network) = self.networks.get_mut(&network_of(from)) {
+            self.place_count -= network.places.extract_if(.., |held| *held == call).count();
+        }
+    }
+
+    pub fn forget_idle(&mut self, now: Instant) {
+        self.networks.retain(|_, it| !it.places.is_empty() || !it.rate.is_full(coarse(now)));
+    }
+
+    fn network(&mut self, from: IpAddr) -> &mut Network {
+        let new = Network { rate: self.new_rate, places: Vec::new() };
+        self.networks.entry(network_of(from)).or_insert(new)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn strangers_at_many_addresses_use_up_no_known_addresss_rate() {
+        let (mut callers, now) = (Callers::new(64), Instant::now());
+        let stranger = |number: u32| IpAddr::from(number.to_be_bytes());
+        let admitted = (0..100_000).filter(|&number| callers.admits(stranger(number), false, now));
+        assert_eq!(admitted.count() as u64, STRANGERS_PER_S);
+        assert_eq!(callers.networks.len() as u64, STRANGERS_PER_S);
+        assert!(callers.admits([192, 0, 2, 1].into(), true, now));
+    }
+
+    #[test]
+    fn the_site_that_holds_the_most_places_makes_room() {
+        let mut callers = Callers::new(64);
+        assert_eq!(callers.take_place([192, 0, 2, 1].into(), ConnectionHandle(0)), None);
+        let ended = (1..PLACES + 2).filter_map(|call| {
+            let from = [0x2001, 0xdb8, 0, call as u16, 0, 0, 0, 1].into();
+            callers
+                .take_place(from, ConnectionHandle(call))
+                .inspect(|&it| callers.leave_place(from, it))
+        });
+        assert_eq!(Vec::from_iter(ended), [1, 2].map(ConnectionHandle));
+    }
+}

@@ -1,0 +1,248 @@
+//! One QUIC connection, with its streams and its parity.
+
+use super::{
+    Datagrams, Wire,
+    loss::{Counts, Loss},
+    parity::{ConnectionId, Protector, Restorer},
+    quic::{DATAGRAM_BYTES, KEEP_ALIVE},
+    streams::{self, Breach, Class, Frame, Reader, STRANGER_BYTES_MAX, WINDOW_BYTES, Writer},
+    twins::Beacon,
+};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use bytes::Bytes;
+use hollowmere_protocol::{Epoch, Handover, encode, keys::PublicKey};
+use quinn_proto::Connection;
+use std::time::{Duration, Instant};
+
+/// QUIC would wait ever longer to call again, and so keep a healed network halted.
+const CALL_EVERY: Duration = Duration::from_millis(250);
+/// On a shorter path a resend is as quick as parity.
+pub const PARITY_ROUND_TRIP_MIN: Duration = Duration::from_millis(10);
+/// At least so much of a full datagram is messages.
+pub const PAYLOAD_BYTES_MIN: usize = DATAGRAM_BYTES - 64;
+/// In one call of the kernel, which takes up to 64 kB.
+const DATAGRAMS_AT_ONCE: usize = 48;
+
+/// What links say to each other. One that cannot be decoded is skipped.
+#[derive(BorshSerialize, BorshDeserializeBounded)]
+pub enum Control {
+    /// "Your key has a seat." The link is up once both ends have said so.
+    Hello(Hello),
+    /// "I do not know your key. Which hand-overs follow this epoch?"
+    Unknown(Epoch),
+    Handover(Box<Handover>),
+    /// How many datagrams parity has restored on this link.
+    Restored(u64),
+    /// "Another process shows your key", with the last beacon of that process.
+    Twin(Option<Beacon>),
+    Beacon(Beacon),
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
+pub struct Hello {
+    /// Drawn at each start.
+    pub process: u64,
+    pub build: String,
+}
+
+pub struct Link {
+    pub connection: Connection,
+    pub began_at: Instant,
+    /// The key that was dialled, or that a caller has proved.
+    pub key: Option<PublicKey>,
+    is_welcomed: bool,
+    pub has_taught: bool,
+    pub hello: Option<Hello>,
+    pub beacon: Option<Beacon>,
+    /// In the peer's last datagram, and so in its parity.
+    pub id: Option<ConnectionId>,
+    /// When it next has work. `None` means now.
+    pub wake_at: Option<Instant>,
+    /// The last moment at which it was the peer's chosen link.
+    pub chosen_at: Instant,
+    /// How many acknowledgements have come, and when that number last grew.
+    acknowledged: (u64, Instant),
+    /// The first datagram of a call that has no answer yet, and when to send it again.
+    greeting: Option<(Vec<u8>, Instant)>,
+    /// By class. Empty until the handshake has ended.
+    streams: Vec<(Writer, Reader)>,
+    /// Upper estimates of what QUIC has taken and not yet sent: all of it, and all but the asks.
+    unsent_bytes: usize,
+    unsent_live_bytes: usize,
+    protector: Protector,
+    pub restorer: Restorer,
+    restored_count_told: u64,
+    pub restored_by_peer: u64,
+    pub loss: Loss,
+    pub sent_bytes: u64,
+    pub parity_bytes: u64,
+}
+
+impl Link {
+    pub fn new(connection: Connection, dialled: Option<PublicKey>, now: Instant) -> Self {
+        Self {
+            connection,
+            began_at: now,
+            key: dialled,
+            is_welcomed: false,
+            has_taught: false,
+            hello: None,
+            beacon: None,
+            id: None,
+            wake_at: None,
+            chosen_at: now,
+            acknowledged: (0, now),
+            greeting: None,
+            streams: Vec::new(),
+            unsent_bytes: 0,
+            unsent_live_bytes: 0,
+            protector: Protector::default(),
+            restorer: Restorer::default(),
+            restored_count_told: 0,
+            restored_by_peer: 0,
+            loss: Loss::default(),
+            sent_bytes: 0,
+            parity_bytes: 0,
+        }
+    }
+
+    pub fn open_streams(&mut self) -> Result<(), Breach> {
+        for class in Class::ALL {
+            self.streams.push((Writer::open(class, &mut self.connection)?, Reader::new(class)));
+        }
+        Ok(())
+    }
+
+    /// Whether the other end has proved its key, and has not been told that the key has a seat.
+    pub fn awaits_welcome(&self) -> bool {
+        !self.streams.is_empty() && !self.is_welcomed
+    }
+
+    pub fn welcome(&mut self, own: Hello) {
+        self.is_welcomed = true;
+        self.connection.set_receive_window(WINDOW_BYTES.into());
+        self.tell(&Control::Hello(own));
+    }
+
+    pub fn is_welcomed(&self) -> bool {
+        self.is_welcomed
+    }
+
+    /// The process at the other end, once the link is up.
+    pub fn process(&self) -> Option<u64> {
+        self.hello.as_ref().filter(|_| self.is_welcomed).map(|hello| hello.process)
+    }
+
+    /// When the other end last acknowledged anything, as far as the calls of this have seen.
+    pub fn heard_at(&mut self, now: Instant) -> Instant {
+        let count = self.connection.stats().frame_rx.acks;
+        if count > self.acknowledged.0 {
+            self.acknowledged = (count, now);
+        }
+        self.acknowledged.1
+    }
+
+    pub fn push(&mut self, class: Class, frame: Frame) {
+        self.streams[class as usize].0.push(frame);
+        self.wake_at = None;
+    }
+
+    pub fn tell(&mut self, control: &Control) {
+        self.push(Class::Urgent, streams::frame(streams::CONTROL, encode(control).into()));
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        let queued = self.streams.iter().map(|(writer, _)| writer.queued_bytes());
+        self.unsent_bytes + queued.sum::<usize>()
+    }
+
+    /// Until the link is up, only short frames of the urgent stream are read.
+    pub fn poll_frame(
+        &mut self,
+        class: Class,
+        now: Instant,
+    ) -> Result<Option<(u8, Bytes)>, Breach> {
+        let bytes_max = match (self.process(), class) {
+            (Some(_), _) => class.message_bytes_max(),
+            (None, Class::Urgent) if !self.streams.is_empty() => STRANGER_BYTES_MAX,
+            (None, _) => return Ok(None),
+        };
+        self.streams[class as usize].1.poll(&mut self.connection, bytes_max, now)
+    }
+
+    /// Parity hides losses from QUIC, so each end tells the other how many it has hidden.
+    pub fn sample_loss(&mut self) {
+        let path = self.connection.stats().path;
+        let lost = path.lost_packets.saturating_add(self.restored_by_peer);
+        self.loss.handle_sample(Counts { sent: path.sent_packets, lost });
+        if self.restored_count_told < self.restorer.restored_count {
+            self.restored_count_told = self.restorer.restored_count;
+            self.tell(&Control::Restored(self.restored_count_told));
+        }
+    }
+
+    /// Hands QUIC what the receiver has room for.
+    pub fn flush(&mut self) -> Result<(), Breach> {
+        for (class, (writer, _)) in Class::ALL.into_iter().zip(&mut self.streams) {
+            let bytes = writer.flush(&mut self.connection)?;
+            self.unsent_bytes += bytes;
+            self.unsent_live_bytes += if class == Class::Asks { 0 } else { bytes };
+        }
+        Ok(())
+    }
+
+    /// Sends all that is due, and notes when more will be.
+    pub fn transmit(&mut self, wire: &dyn Wire, buffer: &mut Vec<u8>, now: Instant) {
+        let mut stats = self.connection.stats();
+        buffer.clear();
+        while let Some(transmit) = self.connection.poll_transmit(now, DATAGRAMS_AT_ONCE, buffer) {
+            let each_bytes = transmit.segment_size.unwrap_or(transmit.size);
+            self.send(wire, buffer, each_bytes);
+            let before = std::mem::replace(&mut stats, self.connection.stats());
+            if before.udp_tx.datagrams == 0 && self.connection.side().is_client() {
+                self.greeting = Some((buffer.clone(), now + CALL_EVERY));
+            }
+            if stats.frame_tx.stream > before.frame_tx.stream {
+                buffer.chunks(each_bytes).for_each(|datagram| self.protect(datagram, now));
+            }
+            buffer.clear();
+        }
+        self.greeting.take_if(|_| stats.udp_rx.datagrams > 0);
+        if let Some((greeting, _)) = self.greeting.take_if(|(_, due)| *due <= now) {
+            self.send(wire, &greeting, greeting.len());
+            self.greeting = Some((greeting, now + CALL_EVERY));
+        }
+        while let Some(parity) = self.protector.poll(now) {
+            let bytes = parity.concat();
+            self.parity_bytes += bytes.len() as u64;
+            self.send(wire, &bytes, parity[0].len());
+        }
+        let greeting = self.greeting.as_ref().map(|(_, due)| *due);
+        let timers = [self.connection.poll_timeout(), self.protector.next_due(), greeting];
+        let pauses = self.streams.iter().map(|(_, reader)| reader.paused_until);
+        self.wake_at = Some(pauses.chain(timers).flatten().fold(now + KEEP_ALIVE, Instant::min));
+    }
+
+    /// Downloads get no parity. QUIC does not say what a datagram holds, but it sends asks last, and
+    /// leaves a datagram short only when no stream has more.
+    fn protect(&mut self, datagram: &[u8], now: Instant) {
+        let is_last = datagram.len() < PAYLOAD_BYTES_MIN;
+        let is_live = is_last || self.unsent_live_bytes > 0;
+        for unsent in [&mut self.unsent_bytes, &mut self.unsent_live_bytes] {
+            *unsent = if is_last { 0 } else { unsent.saturating_sub(PAYLOAD_BYTES_MIN) };
+            *unsent = (*unsent).min(WINDOW_BYTES as usize);
+        }
+        if let Some(loss) = self.loss.to_mend()
+            && is_live
+            && self.connection.min_rtt() >= PARITY_ROUND_TRIP_MIN
+        {
+            self.protector.handle_sent(datagram, loss, now);
+        }
+    }
+
+    fn send(&mut self, wire: &dyn Wire, bytes: &[u8], each_bytes: usize) {
+        let (to, from) = (self.connection.remote_address(), self.connection.local_ip());
+        self.sent_bytes += bytes.len() as u64;
+        wire.send(Datagrams { to, from, bytes, each_bytes });
+    }
+}

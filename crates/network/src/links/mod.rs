@@ -1,0 +1,288 @@
+//! A witness's links to all others, without I/O: datagrams, messages and the time go in.
+//!
+//! A link is a QUIC connection between two seats' keys. Three things keep lost packets from costing
+//! time: a congestion window that only congestion shrinks (`window.rs`), a stream of their own for
+//! votes (`streams.rs`), and parity in place of resending (`parity.rs`). See `docs/network.md`.
+
+mod callers;
+mod calls;
+mod contact;
+mod link;
+mod loss;
+mod parity;
+mod quic;
+mod report;
+mod roster;
+mod streams;
+mod talk;
+mod tls;
+mod twins;
+mod window;
+
+pub use quic::SILENCE_MAX;
+pub use report::LinkReport;
+pub use streams::Class;
+
+/// What a model of the links must know of their redundancy.
+pub mod redundancy {
+    pub use super::{
+        link::{PARITY_ROUND_TRIP_MIN, PAYLOAD_BYTES_MIN},
+        loss::{LOSS_OF_A_FULL_PATH, parity_count},
+        parity::{GROUP_MAX, GROUP_TIME, REPEATS},
+    };
+}
+
+use crate::{Address, Channel, Deliver, To, envelope};
+use bytes::{Bytes, BytesMut};
+use callers::Callers;
+use hollowmere_host::{Budget, time};
+use hollowmere_protocol::{
+    Founding,
+    keys::{PublicKey, SecretKey},
+};
+use link::{Hello, Link};
+use parity::ConnectionId;
+use quinn_proto::{ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, Transmit};
+use roster::Roster;
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, SocketAddr},
+    ops::{Index, IndexMut},
+    sync::{Arc, LazyLock},
+    time::{Duration, Instant},
+};
+use twins::Twins;
+
+/// The versions of the protocol between witnesses that this build speaks, newest first.
+pub const VERSIONS: &[&str] = &["hollowmere/1"];
+/// No witness sends a longer datagram.
+const DATAGRAM_BYTES_MAX: usize = 1400;
+const CHORES_EVERY: Duration = Duration::from_millis(50);
+const CHORES_PER_BEACON: u64 = 4;
+const CHORES_PER_SAMPLE: u64 = 20;
+
+pub struct Setup {
+    pub founding: Arc<Founding>,
+    pub key: SecretKey,
+    /// By the names on the cards.
+    pub addresses: BTreeMap<String, Address>,
+    pub versions: &'static [&'static str],
+    /// Shown to the peers' operators.
+    pub build: String,
+    pub inbox: Arc<dyn Deliver>,
+}
+
+/// Datagrams for one address, one after another. Only the last may be shorter than `each_bytes`.
+#[derive(Clone, Copy)]
+pub struct Datagrams<'a> {
+    pub to: SocketAddr,
+    /// The own address that the peer has called.
+    pub from: Option<IpAddr>,
+    pub bytes: &'a [u8],
+    pub each_bytes: usize,
+}
+
+/// Where datagrams go: to sockets, or into a test's network.
+pub trait Wire: Send + Sync + 'static {
+    /// Never waits, and may lose them.
+    fn send(&self, datagrams: Datagrams);
+}
+
+/// A moment as a [`Budget`] counts it.
+fn coarse(now: Instant) -> time::Instant {
+    static FIRST: LazyLock<Instant> = LazyLock::new(Instant::now);
+    time::Instant::from_ms(now.saturating_duration_since(*FIRST).as_millis() as u64)
+}
+
+/// Every connection, in whatever stage.
+#[derive(Default)]
+struct Table(BTreeMap<ConnectionHandle, Box<Link>>);
+
+impl Index<ConnectionHandle> for Table {
+    type Output = Link;
+
+    fn index(&self, handle: ConnectionHandle) -> &Link {
+        &self.0[&handle]
+    }
+}
+
+impl IndexMut<ConnectionHandle> for Table {
+    fn index_mut(&mut self, handle: ConnectionHandle) -> &mut Link {
+        self.0.get_mut(&handle).expect("a handle ends with its link")
+    }
+}
+
+impl Table {
+    fn find(&self, is_meant: impl Fn(&Link) -> bool) -> Vec<ConnectionHandle> {
+        self.0.iter().filter(|(_, link)| is_meant(link)).map(|(&handle, _)| handle).collect()
+    }
+}
+
+pub struct Links {
+    setup: Setup,
+    wire: Arc<dyn Wire>,
+    endpoint: Endpoint,
+    dialling: ClientConfig,
+    hello: Hello,
+    /// Without this witness itself. Empty until its own key is on a card.
+    roster: Roster,
+    table: Table,
+    ids: BTreeMap<ConnectionId, ConnectionHandle>,
+    callers: Callers,
+    twins: Twins,
+    /// Anybody can offer a hand-over, and to check one takes milliseconds.
+    false_handovers: Budget,
+    lookups: Vec<(PublicKey, Address)>,
+    chores_at: Instant,
+    chore_count: u64,
+    buffer: Vec<u8>,
+}
+
+impl Links {
+    pub fn new(setup: Setup, wire: Arc<dyn Wire>, now: Instant) -> Self {
+        let (world, process) = (setup.founding.id(), rand::random());
+        let (endpoint, dialling) = quic::endpoint(&setup.key, &world, setup.versions);
+        Self {
+            wire,
+            endpoint,
+            dialling,
+            hello: Hello { process, build: setup.build.clone() },
+            roster: Self::roster(&setup),
+            table: Table::default(),
+            ids: BTreeMap::new(),
+            callers: Callers::new(setup.founding.witnesses.len()),
+            twins: Twins::new(&world, setup.key.clone(), process),
+            false_handovers: Budget::per_second(10, 1),
+            lookups: Vec::new(),
+            chores_at: now,
+            chore_count: 0,
+            buffer: Vec::new(),
+            setup,
+        }
+    }
+
+    fn roster(Setup { founding, key, addresses, .. }: &Setup) -> Roster {
+        let (mut roster, own) = (Roster::new(founding, addresses), key.public());
+        let has_card = founding.committees.cards().any(|card| card.ed25519 == own);
+        roster.peers.retain(|key, _| has_card && *key != own);
+        roster
+    }
+
+    /// A message for a peer without a link is dropped.
+    pub fn handle_message(&mut self, to: To, channel: Channel, message: Bytes, now: Instant) {
+        let epoch = envelope::epoch_of(&message);
+        if epoch > self.roster.newest {
+            self.follow_committees(now);
+        }
+        let frame = streams::frame(channel as u8, message);
+        for peer in self.roster.peers.values() {
+            if (to == To::All || to == To::One(peer.seat))
+                && peer.epochs.contains(&epoch)
+                && let Some((handle, _)) = peer.contact.chosen
+            {
+                self.table[handle].push(Class::of(channel), frame.clone());
+            }
+        }
+    }
+
+    /// `to` is the own address at which it arrived.
+    pub fn handle_datagram(
+        &mut self,
+        from: SocketAddr,
+        to: Option<IpAddr>,
+        datagram: &[u8],
+        now: Instant,
+    ) {
+        if datagram.len() > DATAGRAM_BYTES_MAX {
+            return;
+        }
+        if !parity::is_parity(datagram) {
+            return self.handle_quic(from, to, datagram, now);
+        }
+        if let Some(&handle) = parity::connection_id(datagram).and_then(|id| self.ids.get(&id)) {
+            let parity = Bytes::copy_from_slice(datagram);
+            for restored in self.table[handle].restorer.handle_parity(parity, now) {
+                self.handle_quic(from, to, &restored, now);
+            }
+        }
+    }
+
+    fn handle_quic(&mut self, from: SocketAddr, to: Option<IpAddr>, datagram: &[u8], now: Instant) {
+        self.buffer.clear();
+        match self.endpoint.handle(now, from, to, None, BytesMut::from(datagram), &mut self.buffer)
+        {
+            Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                let Some(link) = self.table.0.get_mut(&handle) else { return };
+                link.connection.handle_event(event);
+                link.wake_at = None;
+                if let Some(id) = parity::connection_id(datagram).filter(|_| link.is_welcomed()) {
+                    link.restorer.handle_datagram(datagram);
+                    if link.id != Some(id) {
+                        link.id.replace(id).and_then(|old| self.ids.remove(&old));
+                        self.ids.insert(id, handle);
+                    }
+                }
+            }
+            Some(DatagramEvent::NewConnection(call)) => self.answer(call, now),
+            Some(DatagramEvent::Response(response)) => self.respond(&response),
+            None => {}
+        }
+    }
+
+    /// Sends what the endpoint has left in the buffer. That is always shorter than what it answers.
+    fn respond(&self, response: &Transmit) {
+        let (to, from, each_bytes) = (response.destination, response.src_ip, response.size);
+        self.wire.send(Datagrams { to, from, bytes: &self.buffer[..each_bytes], each_bytes });
+    }
+
+    /// Delivers and sends all that is due. Returns when to call it again, if nothing comes first.
+    pub fn poll(&mut self, now: Instant) -> Instant {
+        if now >= self.chores_at {
+            self.do_chores(now);
+        }
+        for handle in self.table.find(|link| link.wake_at.is_none_or(|at| at <= now)) {
+            // Serving one link can end another.
+            if self.table.0.contains_key(&handle)
+                && let Err(why) = self.serve(handle, now)
+            {
+                self.end(handle, &why, now);
+            }
+        }
+        let wakes = self.table.0.values().map(|link| link.wake_at.unwrap_or(now));
+        wakes.fold(self.chores_at, Instant::min)
+    }
+
+    fn do_chores(&mut self, now: Instant) {
+        (self.chores_at, self.chore_count) = (now + CHORES_EVERY, self.chore_count + 1);
+        self.follow_committees(now);
+        self.tend_calls(now);
+        for peer in self.roster.peers.values() {
+            if self.chore_count.is_multiple_of(CHORES_PER_BEACON) {
+                peer.contact.introduce_twins(&mut self.table);
+            }
+            if self.chore_count.is_multiple_of(CHORES_PER_SAMPLE)
+                && let Some((handle, _)) = peer.contact.chosen
+            {
+                self.table[handle].sample_loss();
+            }
+        }
+    }
+
+    fn follow_committees(&mut self, now: Instant) {
+        if self.roster.newest == self.setup.founding.committees.newest().epoch() {
+            return;
+        }
+        for (key, old) in std::mem::replace(&mut self.roster, Self::roster(&self.setup)).peers {
+            if let Some(peer) = self.roster.peers.get_mut(&key) {
+                peer.contact = old.contact;
+                continue;
+            }
+            for handle in self.table.find(|link| link.key == Some(key)) {
+                self.end(handle, &calls::End::NoSeat, now);
+            }
+        }
+        for handle in self.table.find(Link::awaits_welcome) {
+            self.table[handle].wake_at = None;
+        }
+    }
+}

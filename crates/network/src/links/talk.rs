@@ -1,0 +1,167 @@
+//! What arrives on a link: messages for the inbox, and what links say to each other.
+//!
+//! A witness that has forgotten a hand-over does not know the successor's key, and may have nobody
+//! else to learn it from. So it asks a caller with an unknown key for the hand-overs that it lacks.
+
+use super::{
+    Links,
+    calls::End,
+    coarse,
+    link::Control,
+    streams::{CONTROL, Class},
+};
+use crate::{Channel, envelope};
+use bytes::Bytes;
+use hollowmere_protocol::{Epoch, Handover, decode};
+use quinn_proto::{ConnectionHandle, Event};
+use std::time::Instant;
+
+impl Links {
+    pub(super) fn serve(&mut self, handle: ConnectionHandle, now: Instant) -> Result<(), End> {
+        let connection = &mut self.table[handle].connection;
+        connection.handle_timeout(now);
+        while let Some(event) = connection.poll_endpoint_events() {
+            // The endpoint gives a drained link's handle to the next, so only `end` may say that.
+            if !event.is_drained()
+                && let Some(answer) = self.endpoint.handle_event(handle, event)
+            {
+                connection.handle_event(answer);
+            }
+        }
+        while let Some(event) = self.table[handle].connection.poll() {
+            match event {
+                Event::Connected => self.handle_connected(handle)?,
+                Event::ConnectionLost { reason } => return Err(reason.into()),
+                _ => {}
+            }
+        }
+        self.welcome(handle, now)?;
+        for class in Class::ALL {
+            while let Some((kind, message)) = self.table[handle].poll_frame(class, now)? {
+                if let Some(&channel) = Channel::ALL.get(usize::from(kind)) {
+                    self.deliver(handle, channel, message);
+                } else if let (CONTROL, Ok(control)) = (kind, decode(&message)) {
+                    self.handle_control(handle, control, now)?;
+                }
+            }
+        }
+        let link = &mut self.table[handle];
+        link.flush()?;
+        link.transmit(&*self.wire, &mut self.buffer, now);
+        Ok(())
+    }
+
+    /// Only the process that is talked to is heard, and only in the epochs in which it has a seat.
+    fn deliver(&self, handle: ConnectionHandle, channel: Channel, message: Bytes) -> Option<()> {
+        let link = &self.table[handle];
+        let (key, process) = (link.key?, link.process()?);
+        let seat = self.roster.seat_of(&key, envelope::epoch_of(&message))?;
+        let is_heard = self.roster.peers[&key].contact.chosen?.1 == process && !message.is_empty();
+        is_heard.then(|| self.setup.inbox.deliver(seat, channel, message))
+    }
+
+    fn handle_control(
+        &mut self,
+        handle: ConnectionHandle,
+        control: Control,
+        now: Instant,
+    ) -> Result<(), End> {
+        let link = &mut self.table[handle];
+        match control {
+            Control::Hello(_) if link.hello.is_some() => return Err(End::Breach),
+            Control::Hello(hello) => {
+                link.hello = Some(hello);
+                let key = link.key.expect("streams open once the key is proved");
+                self.choose(key, now);
+            }
+            Control::Unknown(epoch) => self.teach(handle, epoch)?,
+            Control::Handover(handover) => self.learn(*handover, now)?,
+            _ if link.process().is_none() => return Err(End::Breach),
+            Control::Restored(count) => link.restored_by_peer = count,
+            Control::Beacon(beacon) => link.beacon = Some(beacon),
+            Control::Twin(handed) => {
+                let (answer, is_proof) = self.twins.handle(handed, coarse(now));
+                link.tell(&Control::Beacon(answer));
+                let seat = self.setup.founding.committees.seat_of(&self.setup.key.public());
+                if let Some(seat) = seat.filter(|_| is_proof) {
+                    self.setup.inbox.deliver(seat, Channel::Cuts, Bytes::new());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Only a peer that we have dialled may ask, once, in place of its hello.
+    fn teach(&mut self, handle: ConnectionHandle, known: Epoch) -> Result<(), End> {
+        let link = &mut self.table[handle];
+        let may_ask = link.connection.side().is_client() && link.hello.is_none();
+        if !may_ask || std::mem::replace(&mut link.has_taught, true) {
+            return Err(End::Breach);
+        }
+        let later = self.setup.founding.committees.iter().filter(|it| it.epoch() > known);
+        for handover in later.filter_map(|committee| committee.handover()) {
+            link.tell(&Control::Handover(Box::new(handover.clone())));
+        }
+        Ok(())
+    }
+
+    /// A hand-over proves itself, so it does not matter who offers it. But a caller gets no say on
+    /// earlier epochs, whose keys may have leaked.
+    fn learn(&mut self, handover: Handover, now: Instant) -> Result<(), End> {
+        let Self { setup, false_handovers, .. } = self;
+        if !setup.inbox.is_chain_loaded() || false_handovers.left(coarse(now)) == 0 {
+            return Err(End::NoSeat);
+        }
+        let is_news =
+            handover.certificate.header.epoch >= setup.founding.committees.newest().epoch();
+        if is_news && !setup.founding.learn(handover).is_ok_and(|is_new| is_new) {
+            false_handovers.spend(1, coarse(now));
+            return Err(End::NoSeat);
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        Inbox,
+        links::{Datagrams, Setup, VERSIONS, Wire},
+    };
+    use hollowmere_protocol::Tick;
+    use hollowmere_testing::TestCommittee;
+    use std::{sync::Arc, time::Duration};
+
+    struct Nowhere;
+
+    impl Wire for Nowhere {
+        fn send(&self, _: Datagrams) {}
+    }
+
+    #[test]
+    fn a_stranger_teaches_only_what_a_quorum_has_signed() {
+        let (mut world, inbox, now) = (TestCommittee::of(4), Inbox::new(4), Instant::now());
+        let wiped = Arc::new(world.founding.fresh());
+        world.hand_over(3, Tick(300));
+        inbox.handle_chain_loaded();
+        let setup = Setup {
+            founding: wiped.clone(),
+            key: world.keys[0].ed25519().clone(),
+            addresses: [].into(),
+            versions: VERSIONS,
+            build: String::new(),
+            inbox: Arc::new(inbox),
+        };
+        let mut links = Links::new(setup, Arc::new(Nowhere), now);
+
+        let honest = world.founding.committees.handovers_after(Epoch(0)).remove(0);
+        let mut forged = honest.clone();
+        forged.certificate.header.tick = forged.certificate.header.tick.next();
+        assert!(links.learn(forged, now).is_err());
+        assert!(links.learn(honest.clone(), now).is_err(), "false offers have a rate");
+        assert_eq!(wiped.committees.newest().epoch(), Epoch(0));
+        links.learn(honest, now + Duration::from_secs(60)).unwrap();
+        assert_eq!(wiped.committees.newest().epoch(), Epoch(1));
+    }
+}

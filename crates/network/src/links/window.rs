@@ -1,0 +1,166 @@
+//! Congestion control that tells a lossy path from a full one.
+//!
+//! A witness sends short bursts that must not wait, on paths that lose packets for no reason of
+//! ours. So the window rests wide open, and each round trip is judged by two signs of congestion:
+//!
+//! - **A standing queue:** even the round's quickest packet took much longer than the path's least.
+//! - **Heavy loss:** more than 3% of the round's packets, beyond chance. A short queue shows only so.
+//!
+//! Either sign shrinks the window to below what the path carried, down to a floor.
+
+use super::quic::DATAGRAM_BYTES;
+use quinn_proto::{
+    RttEstimator,
+    congestion::{Controller, ControllerFactory},
+};
+use std::{
+    any::Any,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+const PACKET: f64 = DATAGRAM_BYTES as f64;
+/// 40 Mbit/s. QUIC paces by the window, so a busy lane's batch then leaves within 10 ms.
+const RESTING_BYTES_PER_S: f64 = 5e6;
+const RESTING_BYTES_MIN: f64 = 128.0 * PACKET;
+/// 2 Mbit/s. All of 63 links at their floors take a quarter of the 500 Mbit/s that a seat needs.
+const FLOOR_BYTES_PER_S: f64 = 250e3;
+/// More than a receiver waits for before it acknowledges.
+const FLOOR_BYTES_MIN: f64 = 16.0 * PACKET;
+const CEILING_BYTES: f64 = 8e6;
+/// Above the 25 ms for which an acknowledgement may be held back.
+const QUEUE_MAX: Duration = Duration::from_millis(40);
+/// A loss beside such a queue is what a TCP flow yields to, so we yield to it too.
+const QUEUE_WITH_LOSS_MAX: Duration = Duration::from_millis(15);
+const LOSS_MAX: f64 = 0.03;
+/// The path's least round trip is that of the last one or two such spans, since routes change.
+const PATH_MEMORY: Duration = Duration::from_secs(10);
+
+pub struct Windows;
+
+impl ControllerFactory for Windows {
+    fn build(self: Arc<Self>, now: Instant, _: u16) -> Box<dyn Controller> {
+        Box::new(Window {
+            bytes: RESTING_BYTES_MIN,
+            round: Round::new(now),
+            least: [Duration::MAX; 2],
+            least_since: now,
+            shrunk_at: None,
+        })
+    }
+}
+
+#[derive(Clone)]
+struct Window {
+    bytes: f64,
+    round: Round,
+    /// The least round trips of this span and the one before.
+    least: [Duration; 2],
+    least_since: Instant,
+    shrunk_at: Option<Instant>,
+}
+
+/// Ends when a packet that was sent in it is acknowledged.
+#[derive(Clone)]
+struct Round {
+    began_at: Instant,
+    quickest: Duration,
+    acked_bytes: f64,
+    lost_bytes: f64,
+    is_over: bool,
+}
+
+impl Round {
+    fn new(began_at: Instant) -> Self {
+        Self {
+            began_at,
+            quickest: Duration::MAX,
+            acked_bytes: 0.0,
+            lost_bytes: 0.0,
+            is_over: false,
+        }
+    }
+
+    /// If the path was congested, the share of the round's pace that it can carry.
+    fn congestion(&self, least: Duration) -> Option<f64> {
+        let sent_bytes = self.acked_bytes + self.lost_bytes;
+        if self.lost_bytes > LOSS_MAX * sent_bytes + 3.0 * PACKET {
+            return Some(self.acked_bytes / sent_bytes);
+        }
+        let queue_max = if self.lost_bytes > 0.0 { QUEUE_WITH_LOSS_MAX } else { QUEUE_MAX };
+        (self.quickest > least + queue_max).then(|| least.div_duration_f64(self.quickest))
+    }
+}
+
+impl Window {
+    /// What was sent before the window last shrank says nothing about its present size.
+    fn is_news(&self, sent: Instant) -> bool {
+        self.shrunk_at.is_none_or(|at| sent >= at)
+    }
+
+    fn end_round(&mut self, now: Instant) {
+        let round = std::mem::replace(&mut self.round, Round::new(now));
+        if now >= self.least_since + PATH_MEMORY {
+            (self.least, self.least_since) = ([Duration::MAX, self.least[0]], now);
+        }
+        self.least[0] = self.least[0].min(round.quickest);
+        let least = self.least[0].min(self.least[1]);
+        let floor = FLOOR_BYTES_MIN.max(FLOOR_BYTES_PER_S * least.as_secs_f64());
+        let resting = RESTING_BYTES_MIN.max(RESTING_BYTES_PER_S * least.as_secs_f64());
+        let was_used = round.acked_bytes >= self.bytes / 2.0;
+        let bytes = match (round.congestion(least), self.shrunk_at, was_used) {
+            (Some(share), ..) => {
+                self.shrunk_at = Some(now);
+                self.bytes * (0.8 * share).max(0.4)
+            }
+            (None, None, true) => resting.max(self.bytes * 1.5),
+            (None, None, false) => resting.max(self.bytes),
+            (None, Some(_), true) => self.bytes * 1.05,
+            (None, Some(_), false) => resting.min(self.bytes * 1.25).max(self.bytes),
+        };
+        self.bytes = bytes.max(floor).min(CEILING_BYTES);
+    }
+}
+
+impl Controller for Window {
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
+        if self.is_news(sent) {
+            if self.round.acked_bytes == 0.0 {
+                self.round.began_at = now;
+            }
+            self.round.quickest = self.round.quickest.min(now - sent);
+            self.round.acked_bytes += bytes as f64;
+            self.round.is_over |= sent >= self.round.began_at;
+        }
+    }
+
+    fn on_end_acks(&mut self, now: Instant, _: u64, _: bool, _: Option<u64>) {
+        if self.round.is_over {
+            self.end_round(now);
+        }
+    }
+
+    fn on_congestion_event(&mut self, _: Instant, sent: Instant, _: bool, lost_bytes: u64) {
+        if self.is_news(sent) {
+            self.round.lost_bytes += lost_bytes as f64;
+        }
+    }
+
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    fn window(&self) -> u64 {
+        self.bytes as u64
+    }
+
+    fn initial_window(&self) -> u64 {
+        RESTING_BYTES_MIN as u64
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}

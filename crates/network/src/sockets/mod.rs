@@ -1,0 +1,128 @@
+//! Runs the [`Links`] on real sockets, in a thread of their own.
+
+mod probe;
+mod udp;
+
+pub use probe::probe;
+pub use udp::Sockets;
+
+use crate::{
+    Channel, Outbox, To,
+    links::{LinkReport, Links, Setup, Wire},
+};
+use bytes::Bytes;
+use hollowmere_protocol::keys::PublicKey;
+use mio::{Events, Poll, Token, Waker};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeSet,
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc, Weak,
+        mpsc::{self, Receiver, SyncSender},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+use udp::Buffers;
+
+const WAKER: Token = Token(usize::MAX);
+/// Messages on their way to the thread, which takes them all at each turn.
+const HANDED_MAX: usize = 16_384;
+const REPORT_EVERY: Duration = Duration::from_millis(500);
+
+type Message = (To, Channel, Bytes);
+type Lookup = (PublicKey, io::Result<Vec<SocketAddr>>);
+
+/// A witness's running links. They end when this is dropped.
+pub struct Network {
+    messages: SyncSender<Message>,
+    waker: Waker,
+    reports: Mutex<Vec<LinkReport>>,
+}
+
+impl Network {
+    pub fn reports(&self) -> Vec<LinkReport> {
+        self.reports.lock().clone()
+    }
+}
+
+impl Outbox for Network {
+    fn send(&self, to: To, channel: Channel, message: Bytes) {
+        let _ = self.messages.try_send((to, channel, message));
+        let _ = self.waker.wake();
+    }
+}
+
+/// Keeps a link to every witness, as the founding record learns of them. A newcomer's links open
+/// once its key is on a card. `wire` is `sockets`, or something that leads to them.
+pub fn connect(
+    setup: Setup,
+    sockets: Arc<Sockets>,
+    wire: Arc<dyn Wire>,
+) -> io::Result<Arc<Network>> {
+    let poll = Poll::new()?;
+    sockets.register(poll.registry())?;
+    let (messages, handed) = mpsc::sync_channel(HANDED_MAX);
+    let waker = Waker::new(poll.registry(), WAKER)?;
+    let network = Arc::new(Network { messages, waker, reports: Mutex::default() });
+    let links = Links::new(setup, wire, Instant::now());
+    let driver = Driver { links, sockets, poll, handed, network: Arc::downgrade(&network) };
+    thread::Builder::new().name("links".into()).spawn(move || driver.run())?;
+    Ok(network)
+}
+
+struct Driver {
+    links: Links,
+    sockets: Arc<Sockets>,
+    poll: Poll,
+    handed: Receiver<Message>,
+    network: Weak<Network>,
+}
+
+impl Driver {
+    fn run(mut self) {
+        let (mut events, mut buffers) = (Events::with_capacity(128), Buffers::default());
+        let (found, lookups) = mpsc::channel();
+        // Sockets take turns, so that a flood on one holds up neither the others nor what we send.
+        let mut readable = BTreeSet::new();
+        let mut report_at = Instant::now();
+        while self.network.strong_count() > 0 {
+            let now = Instant::now();
+            readable.retain(|&socket| {
+                self.sockets.receive(socket, &mut buffers, |from, to, datagram| {
+                    self.links.handle_datagram(from, to, datagram, now);
+                })
+            });
+            for (to, channel, message) in self.handed.try_iter().take(HANDED_MAX) {
+                self.links.handle_message(to, channel, message, now);
+            }
+            lookups.try_iter().for_each(|(key, found)| self.links.handle_lookup(key, found, now));
+            let wake_at = self.links.poll(Instant::now());
+            self.start_lookups(&found);
+            if now >= report_at
+                && let Some(network) = self.network.upgrade()
+            {
+                *network.reports.lock() = self.links.reports();
+                report_at = now + REPORT_EVERY;
+            }
+            let wait = if readable.is_empty() { wake_at - Instant::now() } else { Duration::ZERO };
+            if let Err(error) = self.poll.poll(&mut events, Some(wait)) {
+                assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot poll: {error}");
+            }
+            readable.extend(events.iter().map(|event| event.token()).filter(|it| *it != WAKER));
+        }
+    }
+
+    /// Each in a thread, since one name's dead server must not delay the others.
+    fn start_lookups(&mut self, found: &mpsc::Sender<Lookup>) {
+        while let Some((key, address)) = self.links.poll_lookup() {
+            let answer = found.clone();
+            let look_up = move || drop(answer.send((key, address.resolve())));
+            if let Err(error) = thread::Builder::new().name("lookup".into()).spawn(look_up) {
+                let _ = found.send((key, Err(error)));
+            }
+        }
+    }
+}

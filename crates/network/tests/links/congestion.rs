@@ -1,0 +1,123 @@
+//! Downloads, narrow links, and the bounds on queues.
+
+use crate::*;
+use hollowmere_network::{MESSAGE_BYTES_MAX, envelope};
+use hollowmere_protocol::{Epoch, Tick};
+use hollowmere_testing::path::Bottleneck;
+use std::collections::VecDeque;
+
+const TICKS: u32 = 100;
+const SECONDS: f64 = TICKS as f64 * 0.6;
+
+/// Keeps answers from witness 0 to witness 1 waiting. `counts` are those sent and arrived, in MB.
+fn download(net: &mut Net, counts: &mut (usize, usize)) {
+    counts.1 += net.heard.extract_if(.., |it| it.channel == Channel::Asks).count();
+    if counts.0 < counts.1 + 8 {
+        counts.0 += 1;
+        net.send(0, To::One(1), Channel::Asks, vec![0; 1_000_000]);
+    }
+}
+
+/// Returns the download's Mbit/s and the votes' slowest 1%, after as long to settle.
+fn beside_a_download(net: &mut Net, mut beside: impl FnMut(&mut Net)) -> (f64, Duration) {
+    let mut counts = (0, 0);
+    let [_, settled] = [(); 2].map(|()| {
+        let before = counts.1;
+        let [votes, _] = net.play(TICKS, 1, |net| (download(net, &mut counts), beside(net)).1);
+        ((counts.1 - before) as f64 * 8.0 / (SECONDS + 3.0), p99(&votes))
+    });
+    settled
+}
+
+#[test]
+fn loss_does_not_slow_a_download_and_votes_pass_it() {
+    for loss in [0.0, 0.003, 0.01] {
+        let (mut net, _) = pair(Path { loss, ..hops_of(100) }, 1);
+        let (mbit_s, votes) = beside_a_download(&mut net, |_| {});
+        println!("{loss}: {mbit_s:.0} Mbit/s, votes {votes:?}");
+        assert!(mbit_s >= 40.0 && votes <= ms(130), "{loss}: {mbit_s} Mbit/s, votes {votes:?}");
+    }
+}
+
+#[test]
+fn a_download_fills_a_narrow_link_but_not_its_queue() {
+    for queue_ms in [10, 1_000] {
+        let (mut net, _) = pair(hops_of(100), 1);
+        net.bottlenecks.insert(0, Bottleneck::new(10.0, ms(queue_ms)));
+        let (mbit_s, votes) = beside_a_download(&mut net, |_| {});
+        let offered = net.sent[&(0, 1)].1 as f64 * 8e-6 / (2.0 * SECONDS + 6.0);
+        println!("{queue_ms}: {mbit_s:.1} of {offered:.1} Mbit/s, votes {votes:?}");
+        assert!(mbit_s >= 5.0 && offered <= 11.0 && votes <= ms(200), "{queue_ms}");
+    }
+}
+
+/// A flow that halves its window at a loss, and else adds a packet in each round trip.
+struct Reno {
+    window: f64,
+    /// When each packet's fate is known, and whether it arrived.
+    flying: VecDeque<(Duration, bool)>,
+    halved_at: Duration,
+    arrived_count: u32,
+}
+
+impl Reno {
+    fn step(&mut self, net: &mut Net) {
+        while let Some((_, has_arrived)) = self.flying.pop_front_if(|(at, _)| *at <= net.now) {
+            if has_arrived {
+                self.window += 1.0 / self.window;
+                self.arrived_count += 1;
+            } else if net.now > self.halved_at + ms(200) {
+                (self.window, self.halved_at) = ((self.window / 2.0).max(2.0), net.now);
+            }
+        }
+        for _ in (self.flying.len()..self.window as usize).take(3) {
+            let passed_at = net.bottlenecks.get_mut(&0).unwrap().pass(net.now, 1472);
+            self.flying.push_back((passed_at.unwrap_or(net.now) + ms(40), passed_at.is_some()));
+        }
+    }
+}
+
+#[test]
+fn a_tcp_flow_beside_a_download_keeps_a_share_and_starves_no_vote() {
+    for queue_ms in [10, 40, 150] {
+        let (mut net, _) = pair(hops_of(20), 1);
+        net.bottlenecks.insert(0, Bottleneck::new(20.0, ms(queue_ms)));
+        let mut tcp = Reno { window: 10.0, flying: [].into(), halved_at: ms(0), arrived_count: 0 };
+        let (mbit_s, votes) = beside_a_download(&mut net, |net| tcp.step(net));
+        let tcp_mbit_s = f64::from(tcp.arrived_count) * 1500.0 * 8e-6 / (2.0 * SECONDS);
+        println!("{queue_ms}: {mbit_s:.1} and TCP {tcp_mbit_s:.1} Mbit/s, votes {votes:?}");
+        assert!(tcp_mbit_s >= 3.0 && mbit_s >= 1.0 && votes <= ms(queue_ms + 100), "{queue_ms}");
+    }
+}
+
+#[test]
+fn a_flood_is_read_no_faster_than_its_quota() {
+    let (mut net, _) = pair(hops_of(1), 1);
+    (0..4_000).for_each(|_| net.send(0, To::One(1), Channel::Batches, "junk"));
+    net.send(0, To::One(1), Channel::Votes, "vote");
+    net.run_ms(2_000);
+    assert_eq!(net.heard[0].message, "vote");
+    assert!((1_000..=2 + 256 + 800).contains(&net.heard.len()), "{}", net.heard.len());
+}
+
+/// A leaver is answered in every epoch in which it has had its seat, and chooses in which it asks.
+#[test]
+fn answers_that_wait_for_a_leaver_take_no_room_from_its_newcomer() {
+    let (mut net, mut world) = (Net::new(hops_of(1), 1), TestCommittee::of(4));
+    world.hand_over(2, Tick(300));
+    let leaver = world.hand_over(1, Tick(600));
+    for (machine, key) in [(0, &world.keys[0]), (1, &leaver), (9, &world.keys[1])] {
+        net.start(machine, &world.founding, key);
+    }
+    net.run_ms(3_000);
+    let mut answer = |epoch, byte_count| {
+        let message = envelope::wrap(Epoch(epoch), vec![1; byte_count].into());
+        net.send(0, To::One(1), Channel::Asks, message);
+    };
+    for epoch in [0, 1] {
+        (0..12).for_each(|_| answer(epoch, MESSAGE_BYTES_MAX));
+    }
+    answer(2, 16 << 10);
+    net.run_ms(3_000);
+    assert_eq!([1, 9].map(|by| net.heard.iter().filter(|it| it.by == by).count()), [8, 1]);
+}
