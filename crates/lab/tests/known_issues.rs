@@ -5,6 +5,7 @@ use hollowmere_lab::{
     sim::{self, Judged},
     workload::Workload,
 };
+use rayon::prelude::*;
 
 /// Insists that a workload of `known-issues/` passes as a seed would have to, with no excuse for a
 /// late tick.
@@ -26,28 +27,26 @@ fn judge(workload: &Workload) -> Judged {
     sim::judge(&sim::play(workload, workload.simulator).unwrap()).unwrap()
 }
 
-/// A third of them were, while each lost packet could end a term. One in 400 still is.
+/// Even on links without parity, where each lost packet costs a resend.
 #[test]
 fn lost_packets_make_hardly_a_tick_of_a_bare_quorum_late() {
-    let Judged { report, failures, .. } = judged("lost-packets-beside-a-dead-third");
+    let mut workload = read("lost-packets-beside-a-dead-third");
+    workload.network.plain_links = true;
+    let Judged { report, failures, .. } = judge(&workload);
     let is_delay = |it: &String| it.starts_with("TwoSeconds") || it.starts_with("Players");
     assert!(failures.iter().all(is_delay), "{failures:?}\n{report}");
     assert!(report.ticks > 100 && report.ticks_late <= 3, "{report}");
 }
 
-/// The workload that first showed the bug passes with some seeds now, so the next ones are tried too.
-/// Known issue T5.
 #[test]
-#[should_panic(expected = "lost packets hold a bare quorum up")]
 fn lost_packets_hold_up_neither_a_bare_quorum_nor_its_players() {
-    let mut workload = read("lost-packets-beside-a-dead-third");
-    for _ in 0..30 {
-        let Judged { report, failures, .. } = judge(&workload);
+    let workload = read("lost-packets-beside-a-dead-third");
+    (workload.seed..workload.seed + 30).into_par_iter().for_each(|seed| {
+        let Judged { report, failures, .. } = judge(&Workload { seed, ..workload.clone() });
         let is_held_up =
             report.ticks_late > 0 || failures.iter().any(|it| it.starts_with("Players"));
         assert!(!is_held_up, "lost packets hold a bare quorum up: {failures:?}\n{report}");
-        workload.seed += 1;
-    }
+    });
 }
 
 /// Known issue T5.

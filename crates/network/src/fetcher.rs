@@ -27,7 +27,7 @@ use std::{
 pub const ASK_TIME_MAX: Duration = Duration::from_secs(30);
 const PATIENCE_MIN: Duration = Duration::from_secs(1);
 /// A slower answer stood in a queue, which more requests would only lengthen. Without any queue,
-/// the first large answer on a connection takes up to 2 s while TCP finds its pace.
+/// the first large answer on a connection takes up to 2 s while its window grows.
 const QUEUED: Duration = Duration::from_secs(3);
 /// Whatever slow cheats have taught us, another peer is asked after so long without an answer.
 const SILENCE_MAX: Duration = Duration::from_secs(6);
@@ -289,7 +289,7 @@ impl<W> Fetcher<W> {
             self.window = (self.window - 1).max(2);
         }
         let delay = match verdict {
-            // The connection was new, and TCP will carry the next answer in a fraction of the time.
+            // The connection was new, and will carry the next answer in a fraction of the time.
             Verdict::Useful if score.delay.is_none() && took < QUEUED => took / 4,
             Verdict::Useful => took,
             Verdict::Awaited => Duration::ZERO,

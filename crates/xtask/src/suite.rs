@@ -19,6 +19,7 @@ const LONG: &[&str] = &[
     "two_hundred_seeds_keep_every_promise",
     "a_hundred_storms_end_in_no_halt_and_no_fork",
     "long_workloads_that_found_bugs_pass",
+    "lost_packets_hold_up_neither_a_bare_quorum_nor_its_players",
     "every_fault_at_every_stage_of_a_succession_keeps_every_promise",
     "a_third_cheating_through_every_stage_of_a_succession_breaks_no_promise",
     "a_loss_of_power_at_any_moment_of_the_switch_beside_a_dead_third_keeps_every_promise",

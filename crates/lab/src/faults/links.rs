@@ -49,7 +49,9 @@ struct Link {
 
 impl Line {
     fn new(network: &Network, peer_count: usize) -> Self {
-        let streams_per_peer = if network.plain_links { 1 } else { Class::ALL.len() };
+        // Without loss, one stream differs only under a cap, and there it is the harsher.
+        let has_streams = network.loss_percent > 0.0 && !network.plain_links;
+        let streams_per_peer = if has_streams { Class::ALL.len() } else { 1 };
         let link = Link { last_due: SystemTime::UNIX_EPOCH, count: 0, bytes: 0 };
         let links = vec![link; peer_count * streams_per_peer];
         Self {

@@ -18,7 +18,6 @@ const BYTES_ACKED_AT: usize = 120;
 pub struct Socket {
     pub inode: u32,
     pub local_port: u16,
-    pub remote_port: u16,
     pub bytes_sent: u64,
 }
 
@@ -63,7 +62,6 @@ fn parse(body: &[u8]) -> Option<Socket> {
     Some(Socket {
         inode: u32::from_ne_bytes(at(body, INODE_AT)?),
         local_port: u16::from_be_bytes(at(body, 4)?),
-        remote_port: u16::from_be_bytes(at(body, 6)?),
         bytes_sent: u64::from_ne_bytes(at(attributes, 4 + BYTES_ACKED_AT)?),
     })
 }
@@ -91,9 +89,8 @@ mod tests {
         client.write_all(&[0]).unwrap();
         server.read_exact(&mut [0]).unwrap();
         let sockets = super::sockets().unwrap();
-        // A bot on another loopback address may have the same port.
-        let ports = (port, client.local_addr().unwrap().port());
-        let own = sockets.iter().filter(|socket| (socket.local_port, socket.remote_port) == ports);
+        let ids = (port, rustix::fs::fstat(&server).unwrap().st_ino as u32);
+        let own = sockets.iter().filter(|socket| (socket.local_port, socket.inode) == ids);
         let sent = own.map(|socket| socket.bytes_sent);
         assert_eq!(sent.collect::<Vec<_>>(), [5_000]);
     }
