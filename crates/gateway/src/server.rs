@@ -80,6 +80,8 @@ pub struct Counters {
     pub turned_away: AtomicU64,
     /// Streams that were cut off for not reading.
     pub slow_readers: AtomicU64,
+    /// Requests that counted as the proxy's own, since their `X-Forwarded-For` could not be read.
+    pub bad_forwarded_for: AtomicU64,
 }
 
 /// What is held and what waits, at one moment.

@@ -50,7 +50,7 @@ pub(super) async fn actions(
     responses((status = 200, description = "Its own word", body = json::Indexes), Problems))]
 pub(super) async fn indexes(State(gateway): Shared) -> Json<json::Indexes> {
     let covered = gateway.config.index.as_deref().and_then(covered);
-    Json(json::Indexes { covered, others: gateway.config.indexes.clone() })
+    Json(json::Indexes { covered, others: super::publishable(&gateway.config.indexes) })
 }
 
 /// Where to look for an action

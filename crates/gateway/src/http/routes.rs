@@ -108,7 +108,7 @@ async fn status(State(gateway): Shared) -> Json<json::Status> {
     let status = gateway.source.status();
     let newest = recent.newest().map(|newest| newest.certified.tick());
     let age = |tick| SystemTime::now().duration_since(founding.boundary(tick)).unwrap_or_default();
-    let mut gateways = gateway.config.gateways.clone();
+    let mut gateways = super::publishable(&gateway.config.gateways);
     let first_open = founding.committees.at(newest.unwrap_or_default()).epoch();
     let open = founding.committees.iter().filter(|it| it.epoch() >= first_open);
     let seated: Vec<_> = open.flat_map(|it| it.cards()).map(|card| &card.name).collect();
