@@ -88,6 +88,8 @@ pub enum PhaseLabel {
     /// Another process uses its key.
     Twin,
     Signing,
+    /// It may vote, but the world has moved on for a while without its signature.
+    Stalled,
     Following,
     NoQuorum,
     /// A quorum is there, but no state hash has a quorum of previews.

@@ -19,6 +19,9 @@ use std::{sync::Arc, time::Duration};
 const BEHIND_MAX: Duration = Duration::from_secs(2);
 /// Once the next tick is this late, the status speaks of a halt.
 const HALT: Duration = Duration::from_millis(2_500);
+/// A voter is stalled once it has signed nothing for this long, while so many ticks were certified.
+const STALL: Duration = Duration::from_secs(10);
+const STALL_TICKS: u64 = 8;
 
 pub enum Phase {
     /// The state is being read from the disk.
@@ -95,6 +98,30 @@ impl Phase {
             None => PhaseLabel::CatchingUp,
         }
     }
+
+    /// A witness is `Signing` only while it does sign. `attested` is its newest synced attestation.
+    pub fn unless_stalled(
+        &mut self,
+        label: PhaseLabel,
+        attested: Tick,
+        now: Instant,
+    ) -> PhaseLabel {
+        let Self::Running { execution, check, .. } = self else { return label };
+        let (base, should_sign) = (execution.base_tick(), label == PhaseLabel::Signing);
+        let silence = check.silence.filter(|silence| silence.attested == attested);
+        let silence = silence.unwrap_or(Silence { attested, base, since: now });
+        check.silence = should_sign.then_some(silence);
+        let is_long = now - silence.since >= STALL && base >= silence.base + STALL_TICKS;
+        if should_sign && is_long { PhaseLabel::Stalled } else { label }
+    }
+}
+
+/// When a voter last signed or began to vote, and how far the world was then.
+#[derive(Clone, Copy)]
+struct Silence {
+    attested: Tick,
+    base: Tick,
+    since: Instant,
 }
 
 /// Decides the [`Readiness`].
@@ -102,6 +129,7 @@ impl Phase {
 pub struct ReadinessCheck {
     executing: KeepingUp,
     saving: KeepingUp,
+    silence: Option<Silence>,
 }
 
 impl ReadinessCheck {
