@@ -1,25 +1,38 @@
-//! The JSON files that operators pass around, with errors that name the file.
+//! The files that operators pass around, with errors that name the file.
 
-use std::{fs, io::Write, path::Path};
+use std::{
+    fs,
+    io::{self, Write},
+    path::Path,
+};
 
 use anyhow::{Context, ensure};
 use hollowmere_protocol::Founding;
 use rustix::fs::{Mode, OFlags};
 use serde::{Serialize, de::DeserializeOwned};
 
+/// For every file that a person may have saved: UTF-8, or what its byte order mark names.
+pub fn read_text(path: &Path) -> io::Result<String> {
+    match encoding_rs::UTF_8.decode(&fs::read(path)?) {
+        (text, _, false) => Ok(text.into_owned()),
+        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it is not text in UTF-8")),
+    }
+}
+
 pub fn read_founding(path: &Path) -> anyhow::Result<Founding> {
     let shown = path.display();
-    let json = fs::read(path).with_context(|| {
+    let json = read_text(path).with_context(|| {
         format!(
             "cannot read the founding record {shown}; get it from any witness, and pass --founding"
         )
     })?;
-    Founding::from_json(&json).with_context(|| format!("{shown} is refused; get a sealed record"))
+    Founding::from_json(json.as_bytes())
+        .with_context(|| format!("{shown} is refused; get a sealed record"))
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> anyhow::Result<T> {
-    let json = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    serde_json::from_slice(&json).with_context(|| format!("{} is not {what}", path.display()))
+    let json = read_text(path).with_context(|| format!("cannot read {}", path.display()))?;
+    serde_json::from_str(&json).with_context(|| format!("{} is not {what}", path.display()))
 }
 
 /// For a path that the user names. By a slip that may be a key's, so this replaces only a file that is

@@ -2,6 +2,10 @@
 //!
 //! [`Program`] runs witnesses of any other game. Nothing here injects faults or cheats.
 
+// First, so that its macros reach all the others.
+#[macro_use]
+mod output;
+
 pub mod admin;
 pub mod ceremony;
 pub mod chain;
@@ -15,6 +19,7 @@ pub mod memory;
 pub mod node;
 pub mod page;
 pub mod playing;
+mod process;
 mod program;
 pub mod remote;
 pub mod replay;

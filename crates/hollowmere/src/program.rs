@@ -78,13 +78,14 @@ impl Program {
 pub fn main<C: clap::Subcommand>(run: impl FnOnce(C) -> anyhow::Result<()>) -> ExitCode {
     crate::memory::keep_what_is_freed();
     let cli = Cli::<C>::parse();
-    cli.logging.init();
-    match run(cli.command) {
+    let done = cli.logging.init().and_then(|()| run(cli.command));
+    crate::logging::flush();
+    match done.and_then(|()| crate::output::check()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             // It may quote a file that a witness gave.
             let text = format!("{error:#}").replace(|c: char| c.is_control() && c != '\n', " ");
-            eprintln!("error: {text}");
+            eprintln!("error: {}", crate::remote::without_passwords(&text));
             ExitCode::FAILURE
         }
     }

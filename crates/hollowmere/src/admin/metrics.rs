@@ -106,9 +106,7 @@ impl Scrape {
     ) {
         let family = Family::<Label, Gauge>::default();
         for (of, value) in values {
-            // The library does not escape, and a name comes from a stranger's card.
-            let of = of.replace(|c: char| c == '"' || c == '\\' || c.is_control(), "_");
-            family.get_or_create(&[(label, of)]).set(value as i64);
+            family.get_or_create(&[(label, of.into())]).set(value as i64);
         }
         self.add(name, help, family);
     }
@@ -226,6 +224,11 @@ impl Admin {
             ("player_sent_bytes", "Bytes of streams", &counters.bytes_sent),
             ("turned_away", "Connections and requests beyond the limits", &counters.turned_away),
             ("slow_readers", "Streams cut off for not reading", &counters.slow_readers),
+            (
+                "bad_forwarded_for",
+                "Requests whose trusted X-Forwarded-For ends in no address",
+                &counters.bad_forwarded_for,
+            ),
         ] {
             scrape.counter(name, help, counter.load(Relaxed));
         }
@@ -263,6 +266,8 @@ impl Admin {
             .into_iter()
             .filter_map(|(name, path)| Some((name, crate::node::folder::free_bytes(path).ok()?)));
         scrape.gauges("disk_free_bytes", "Room on a folder's disk", "folder", free);
+        let help = "Lines that the log's reader was too slow for";
+        scrape.counter("log_lines_dropped", help, crate::logging::dropped_lines());
         let Some(history) = self.handle.history_status() else { return };
         scrape.gauge("history_log_bytes", "History in the log folder", history.log_bytes);
         scrape.gauge(
@@ -275,6 +280,8 @@ impl Admin {
             "Whether the archive's last use failed",
             history.archive_error.is_some().into(),
         );
+        let help = "Whether the archive has been listed since the start";
+        scrape.gauge("history_archive_listed", help, history.missing_ticks.is_some().into());
         scrape.gauge(
             "history_damaged_segments",
             "Segments waiting to be fetched again",

@@ -1,6 +1,9 @@
 //! `hollowmere doctor`: is this machine fit to be a witness? It is safe beside a running one.
 
+mod own;
+
 use std::{
+    collections::BTreeSet,
     fs,
     io::Write,
     path::Path,
@@ -10,6 +13,7 @@ use std::{
 use anyhow::{Context, ensure};
 use futures::future::join_all;
 use hollowmere_client::now_ms;
+use hollowmere_gateway::json::Status;
 use hollowmere_protocol::{Founding, Tick};
 use tokio::{net::TcpStream, time::timeout};
 
@@ -21,7 +25,7 @@ use crate::{
         config::{self, Config},
         folder, key_file,
     },
-    remote::{Remotes, is_sound_url},
+    remote::{Remotes, is_sound_url, without_passwords},
 };
 
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -50,10 +54,13 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
     };
     let offsets = join_all(urls.iter().map(|url| clock_offset_ms(url, &founding))).await;
     let findings = [
+        ("node", own::check_node(&config, &founding).await),
         ("peers", peers),
+        ("urls", check_urls(&config, &founding).await),
         ("clock", judge_clock(offsets.into_iter().flatten().collect())),
         ("sync", sync_times_ms(&config.log_folder).map_or_else(unwritable, judge_sync)),
         ("disk", check_room(&config, &founding).unwrap_or_else(unwritable)),
+        ("archive", own::check_archive(&config).await),
         ("open files", judge_open_files(node::raise_open_files_limit(), config.limits.connections)),
     ];
     for (subject, finding) in &findings {
@@ -117,6 +124,35 @@ async fn check_sources(
         _ => Finding::Good(text),
     };
     Ok((finding, urls))
+}
+
+/// Every URL that this node asks or sends players to. Its own shows whether its proxy works.
+async fn check_urls(config: &Config, founding: &Founding) -> Finding {
+    // A list that is needed has been read already.
+    let seats = addresses::read(&config.addresses, founding).unwrap_or_default().0;
+    let listed = seats.into_iter().filter_map(|seat| seat.public_url);
+    let urls =
+        BTreeSet::from_iter(listed.chain(config.follow.clone()).chain(config.indexes.clone()));
+    let faults = join_all(urls.iter().map(async |url| {
+        let error = check_url(url, founding).await.err()?;
+        Some(without_passwords(&format!("{url} ({})", error.root_cause())))
+    }));
+    let faults = Vec::from_iter(faults.await.into_iter().flatten());
+    match faults.is_empty() {
+        true if urls.is_empty() => Finding::Doubt("the address list has none for players".into()),
+        true => Finding::Good(format!("{} serve this world", urls.len())),
+        false => Finding::Doubt(format!("cannot use {}", faults.join(", "))),
+    }
+}
+
+async fn check_url(url: &str, founding: &Founding) -> anyhow::Result<()> {
+    let remote = Remotes::new([url])?;
+    let answer = timeout(PATIENCE, remote.get(0, "/v1/status")).await;
+    let (code, body) = answer.ok().context("no answer")??;
+    ensure!(code.is_success(), "{code}");
+    let status: Status = serde_json::from_slice(&body).ok().context("not a public port")?;
+    ensure!(status.world == founding.id(), "another world");
+    Ok(())
 }
 
 fn listed_urls(config: &Config, founding: &Founding) -> anyhow::Result<Vec<String>> {

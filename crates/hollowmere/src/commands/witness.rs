@@ -29,6 +29,7 @@ pub struct Args {
 }
 
 pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
+    crate::process::prepare()?;
     let node = Node::open(program, args.config.load()?)?;
     // Borrowed, so that the folders stay locked until the runtime's last task has ended.
     let node = &node;

@@ -2,7 +2,7 @@
 //! needs no trust: a link proves the key at its other end. A newcomer needs a line only once it has
 //! moved from where its hand-over says.
 
-use std::{collections::BTreeMap, fs, net::SocketAddr, path::Path};
+use std::{collections::BTreeMap, net::SocketAddr, path::Path};
 
 use anyhow::{Context, bail, ensure};
 use hollowmere_protocol::Founding;
@@ -26,7 +26,7 @@ pub type Listed = BTreeMap<String, Address>;
 
 /// One address for each seat of the newest committee that is known, and all of the lines.
 pub fn read(path: &Path, founding: &Founding) -> anyhow::Result<(Vec<Address>, Listed)> {
-    let text = fs::read_to_string(path).with_context(|| {
+    let text = crate::files::read_text(path).with_context(|| {
         format!(
             "cannot read the address list {}; it has a line of `NAME HOST:PORT [URL]` for each witness",
             path.display()
@@ -65,9 +65,11 @@ fn of_seats(listed: &Listed, founding: &Founding) -> anyhow::Result<Vec<Address>
 fn parse(text: &str) -> anyhow::Result<Listed> {
     super::key_file::refuse_within(text)?;
     let mut addresses = Listed::new();
-    let lines = (1..).zip(text.lines().map(str::trim));
-    for (number, line) in lines.filter(|(_, line)| !line.starts_with('#')) {
-        let (name, witness, url) = match line.split_whitespace().collect::<Vec<_>>()[..] {
+    // The list is many people's files put together, each with its own line ends and byte order mark.
+    let lines = text.lines().flat_map(|line| line.trim_start_matches('\u{feff}').split('\r'));
+    for (number, line) in (1..).zip(lines) {
+        let words = line.split_whitespace().take_while(|word| !word.starts_with('#'));
+        let (name, witness, url) = match words.collect::<Vec<_>>()[..] {
             [] => continue,
             [name, witness] => (name, witness, None),
             [name, witness, url] => (name, witness, Some(url.trim_end_matches('/'))),
@@ -77,7 +79,7 @@ fn parse(text: &str) -> anyhow::Result<Listed> {
         ensure!(url.is_none_or(is_url), "{name}'s URL must start with http:// or https://");
         let address = Address {
             name: name.into(),
-            witness: witness.parse()?,
+            witness: witness.parse().with_context(|| format!("line {number}"))?,
             host_and_port: witness.into(),
             public_url: url.map(Into::into),
         };
@@ -106,7 +108,7 @@ mod tests {
             ("witness-3 d", "is not an address"),
             ("witness-3 d:4 d:5", "must start with http"),
         ] {
-            assert!(with(line).unwrap_err().to_string().contains(refusal), "{line}");
+            assert!(format!("{:#}", with(line).unwrap_err()).contains(refusal), "{line}");
         }
     }
 }

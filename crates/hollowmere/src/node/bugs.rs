@@ -2,6 +2,8 @@
 //!
 //! A witness that halts is better than one that signs with a bug, and a restart would only bring the
 //! same bug back. So the panic is left in the log folder, where every start looks for it.
+//! Libraries also panic when the machine refuses them a thread, memory or a file. That ends the process
+//! too, but leaves no note, since the next start may have what it needs.
 
 use std::{
     fs,
@@ -17,10 +19,13 @@ use std::{
 
 use anyhow::bail;
 use commonware_runtime::Runner;
+use rustix::io::Errno;
 
 /// `EX_SOFTWARE`. `deploy/hollowmere.service` does not restart after it, in case the file could not
 /// be written.
 pub const EXIT_STATUS: i32 = 70;
+/// `EX_TEMPFAIL`.
+const SHORTAGE_EXIT_STATUS: i32 = 75;
 
 /// These threads read what strangers send, and hold no key. A bug there costs players a connection.
 /// If it stopped the process, one player could halt the world by sending the same bytes everywhere.
@@ -48,18 +53,40 @@ pub fn refuse_to_start_after_one(log_folder: &Path) -> anyhow::Result<()> {
 pub fn stop_at_the_first(log_folder: &Path) {
     let (file, print) = (file_in(log_folder), panic::take_hook());
     panic::set_hook(Box::new(move |panic| {
-        print(panic);
+        // Printing would wait for a reader that has stalled.
+        let report = |advice: Option<&str>| {
+            if crate::logging::flush() {
+                print(panic);
+                advice.inspect(|advice| eprintln!("error: {advice}"));
+            }
+        };
         // An index is rebuilt after a panic, which a damaged file can cause.
         let is_spared = |name: &str| {
             PLAYERS_THREADS.contains(&name) || hollowmere_index::THREADS.contains(&name)
         };
-        if !thread::current().name().is_some_and(is_spared) {
-            // The other threads run on while the file is synced, and must not sign meanwhile.
-            hollowmere_host::wal::freeze();
-            let _ = leave_note(&file, &panic.to_string());
-            process::exit(EXIT_STATUS);
+        if thread::current().name().is_some_and(is_spared) {
+            return report(None);
         }
+        // The other threads run on while the file is synced, and must not sign meanwhile.
+        hollowmere_host::wal::freeze();
+        let text = panic.to_string();
+        if is_shortage(&text) {
+            report(Some(
+                "the machine is short of threads, memory or open files; raise TasksMax, LimitNPROC \
+                 or LimitNOFILE, or lower `threads`",
+            ));
+            process::exit(SHORTAGE_EXIT_STATUS);
+        }
+        let _ = leave_note(&file, &text);
+        report(None);
+        process::exit(EXIT_STATUS);
     }));
+}
+
+/// A panic carries only text, in which `expect` and `panic!` each have their form of the system's error.
+fn is_shortage(panic: &str) -> bool {
+    let errors = [Errno::AGAIN, Errno::NOMEM, Errno::MFILE, Errno::NFILE].map(io::Error::from);
+    errors.iter().any(|it| panic.contains(&format!("{it}")) || panic.contains(&format!("{it:?}")))
 }
 
 /// Appends, since another thread may have panicked first.

@@ -1,5 +1,7 @@
 //! Settings come from flags, then the environment, then the file, then the defaults.
 
+mod check;
+
 use std::{
     fs,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
@@ -45,7 +47,13 @@ pub struct Settings {
     #[arg(long, env = "HOLLOWMERE_ADDRESSES", value_name = "FILE")]
     pub addresses: Option<PathBuf>,
     /// A public URL to follow [default: all in the address list, which a node with a key always asks].
-    #[arg(long, env = "HOLLOWMERE_FOLLOW", value_name = "URL", value_delimiter = ',')]
+    #[arg(
+        long,
+        env = "HOLLOWMERE_FOLLOW",
+        hide_env_values = true,
+        value_name = "URL",
+        value_delimiter = ','
+    )]
     pub follow: Option<Vec<String>>,
     /// The folder for what must be synced before a vote: lanes, votes and recent history.
     #[arg(long, env = "HOLLOWMERE_LOG_FOLDER", value_name = "FOLDER")]
@@ -66,7 +74,13 @@ pub struct Settings {
     #[arg(long, env = "HOLLOWMERE_INDEX_FOLDER", value_name = "FOLDER")]
     pub index_folder: Option<PathBuf>,
     /// The public URL of a follower with an index, to which the explorer is sent.
-    #[arg(long, env = "HOLLOWMERE_INDEXES", value_name = "URL", value_delimiter = ',')]
+    #[arg(
+        long,
+        env = "HOLLOWMERE_INDEXES",
+        hide_env_values = true,
+        value_name = "URL",
+        value_delimiter = ','
+    )]
     pub indexes: Option<Vec<String>>,
     /// Where to listen for the other witnesses.
     #[arg(long, env = "HOLLOWMERE_LISTEN_WITNESSES", value_name = "IP:PORT")]
@@ -117,7 +131,7 @@ pub struct Settings {
     #[arg(long, env = "HOLLOWMERE_FOLLOWER_MB_PER_S", value_name = "MB")]
     pub follower_mb_per_s: Option<u32>,
     /// Take a player's address from X-Forwarded-For. Only if nobody but a proxy reaches the port.
-    #[arg(long, env = "HOLLOWMERE_TRUST_FORWARDED_FOR", value_name = "BOOL")]
+    #[arg(long, env = "HOLLOWMERE_TRUST_FORWARDED_FOR", value_name = "BOOL", value_parser = clap::builder::BoolishValueParser::new())]
     pub trust_forwarded_for: Option<bool>,
 }
 
@@ -146,11 +160,12 @@ pub struct Config {
 
 impl Args {
     pub fn load(self) -> anyhow::Result<Config> {
-        let default = || Some(PathBuf::from(FILE_NAME)).filter(|path| path.exists());
+        // A link to a file that is not mounted yet is an error, and no reason to take the defaults.
+        let default = || Some(PathBuf::from(FILE_NAME)).filter(|it| it.exists() || it.is_symlink());
         let Some(path) = self.config.or_else(default) else {
-            return Ok(Config::merge(self.settings, Settings::default(), Path::new("")));
+            return Config::merge(self.settings, Settings::default(), Path::new("")).check();
         };
-        let text = fs::read_to_string(&path)
+        let text = crate::files::read_text(&path)
             .with_context(|| format!("cannot read the configuration {}", path.display()))?;
         // The error's own display quotes the line, and a mistyped path may lead to a secret.
         let file = toml::from_str(&text).map_err(|error| {
@@ -158,7 +173,7 @@ impl Args {
             let line = 1 + before.filter(|&byte| byte == b'\n').count();
             anyhow!("in {}, line {line}: {}", path.display(), error.message())
         })?;
-        Ok(Config::merge(self.settings, file, path.parent().unwrap_or(Path::new(""))))
+        Config::merge(self.settings, file, path.parent().unwrap_or(Path::new(""))).check()
     }
 }
 

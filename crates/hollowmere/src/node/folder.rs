@@ -3,6 +3,8 @@
 //! The label guards against an operator's mistakes, not against damage: all data is checked when it
 //! is read. So a label that is itself damaged is written again, and never keeps a witness down.
 
+pub mod foreign;
+
 use std::{
     fs::{self, File, TryLockError},
     io::{self, Write},
@@ -35,6 +37,40 @@ impl Label {
     /// State is the same for everybody, so it may be copied from another witness.
     pub fn state(world: Hash) -> Self {
         Self { format: FORMAT, holds: "state".into(), world, witness: None }
+    }
+
+    /// Refuses a folder that is labelled otherwise.
+    pub fn check(&self, folder: &Path) -> anyhow::Result<()> {
+        let Some(found) = Self::of(folder) else { return Ok(()) };
+        let shown = folder.display();
+        let Self { holds, world, .. } = self;
+        ensure!(
+            found.format == FORMAT,
+            "the folder {shown} is in format {}, and this build reads format {FORMAT}; \
+             run the build that wrote it, or start on an empty folder and let it catch up",
+            found.format
+        );
+        ensure!(
+            found.holds == *holds,
+            "the folder {shown} holds a {}, not a {holds}; are log_folder and state_folder swapped?",
+            found.holds
+        );
+        ensure!(
+            found.world == *world,
+            "the folder {shown} belongs to the world {:.16}, but the founding record is that of \
+             {world:.16}; use that world's record, or an empty folder",
+            found.world
+        );
+        ensure!(
+            found.witness == self.witness,
+            "the log in {shown} was written {}; use the same `key` as then, or an empty folder",
+            found.witness.map_or("by a follower".into(), |key| format!("with the key {key:.16}"))
+        );
+        Ok(())
+    }
+
+    fn of(folder: &Path) -> Option<Self> {
+        Self::from_text(&fs::read_to_string(folder.join(LABEL_FILE)).ok()?)
     }
 
     fn to_text(&self) -> String {
@@ -70,7 +106,7 @@ impl DataFolder {
     }
 
     pub fn label(&self) -> Option<Label> {
-        Label::from_text(&fs::read_to_string(self.path.join(LABEL_FILE)).ok()?)
+        Label::of(&self.path)
     }
 
     /// Labels the folder, unless it has a label.
@@ -83,34 +119,8 @@ impl DataFolder {
         }
     }
 
-    /// Refuses a folder that is labelled otherwise.
     pub fn check(&self, wanted: &Label) -> anyhow::Result<()> {
-        let Some(found) = self.label() else { return Ok(()) };
-        let shown = self.path.display();
-        let Label { holds, world, .. } = wanted;
-        ensure!(
-            found.format == FORMAT,
-            "the folder {shown} is in format {}, and this build reads format {FORMAT}; \
-             run the build that wrote it, or start on an empty folder and let it catch up",
-            found.format
-        );
-        ensure!(
-            found.holds == *holds,
-            "the folder {shown} holds a {}, not a {holds}; are log_folder and state_folder swapped?",
-            found.holds
-        );
-        ensure!(
-            found.world == *world,
-            "the folder {shown} belongs to the world {:.16}, but the founding record is that of \
-             {world:.16}; use that world's record, or an empty folder",
-            found.world
-        );
-        ensure!(
-            found.witness == wanted.witness,
-            "the log in {shown} was written {}; use the same `key` as then, or an empty folder",
-            found.witness.map_or("by a follower".into(), |key| format!("with the key {key:.16}"))
-        );
-        Ok(())
+        wanted.check(&self.path)
     }
 
     fn write_label(&self, label: &Label) -> io::Result<()> {
@@ -124,7 +134,7 @@ impl DataFolder {
 
 /// The key that a log folder was written with, which may since have been erased.
 pub fn witness_of(log_folder: &Path) -> Option<PublicKey> {
-    Label::from_text(&fs::read_to_string(log_folder.join(LABEL_FILE)).ok()?)?.witness
+    Label::of(log_folder)?.witness
 }
 
 /// Makes the folder if need be.

@@ -1,6 +1,11 @@
 //! A witness's secret on disk: one seed, from which both of its keys follow.
 
-use std::{fs, io::Write, os::unix::fs::PermissionsExt, path::Path};
+use std::{
+    fs,
+    io::Write,
+    os::unix::fs::{MetadataExt, PermissionsExt},
+    path::Path,
+};
 
 use anyhow::{Context, ensure};
 use hollowmere_protocol::keys::WitnessKey;
@@ -17,23 +22,30 @@ pub fn create(path: &Path, seed: &[u8; 32]) -> anyhow::Result<WitnessKey> {
 /// Its errors never quote the file.
 pub fn read(path: &Path) -> anyhow::Result<WitnessKey> {
     let shown = path.display();
-    let bytes = fs::read(path).with_context(|| {
+    let text = crate::files::read_text(path).with_context(|| {
         format!("cannot read the key file {shown}; point `key` at the one `hollowmere init` made")
     })?;
     let mut seed = [0; 32];
-    let digits = bytes.trim_ascii().strip_prefix(PREFIX.as_bytes());
+    let digits = text.trim().strip_prefix(PREFIX);
     ensure!(
         digits.is_some_and(|digits| hex::decode_to_slice(digits, &mut seed).is_ok()),
         "{shown} is not a witness's key file; point `key` at the one `hollowmere init` made"
     );
     ensure!(
-        fs::metadata(path)?.permissions().mode() & 0o077 == 0,
-        "other users can reach the key file {shown}; run `chmod 600 {shown}`"
+        is_private(&fs::metadata(path)?),
+        "other users can reach the key file {shown}; run `chmod 600 {shown}`, or mount it with mode 0440"
     );
     Ok(WitnessKey::from_seed(&seed))
 }
 
-/// Overwrites the file before it removes it.
+/// A secret that is handed to a service is read through its group. Such a file is read-only or another
+/// user's, which tells it from one that a careless copy has opened to the group.
+fn is_private(file: &fs::Metadata) -> bool {
+    let is_handed = file.mode() & 0o200 == 0 || file.uid() != rustix::process::geteuid().as_raw();
+    file.mode() & if is_handed { 0o037 } else { 0o077 } == 0
+}
+
+/// Overwrites the file before it removes it. An SSD or a copy-on-write file system may keep the old bytes.
 pub fn erase(path: &Path) -> anyhow::Result<()> {
     let erase = || {
         fs::set_permissions(path, fs::Permissions::from_mode(0o600))?;

@@ -1,0 +1,87 @@
+//! The doctor's look at this node itself: whether it would start, how it is doing, and its archive.
+
+use std::{fs, path::Path};
+
+use anyhow::Context;
+use hollowmere_protocol::Founding;
+use hollowmere_witness::PhaseLabel;
+
+use super::Finding;
+use crate::{
+    admin::{explain, stands_still},
+    commands::{local_http, status},
+    node::{
+        bugs,
+        config::{Config, local_url},
+        folder::{self, Label, foreign},
+        key_file,
+    },
+};
+
+pub(super) async fn check_node(config: &Config, founding: &Founding) -> Finding {
+    if let Err(error) = check_folders(config, founding) {
+        return Finding::Bad(format!("{error:#}"));
+    }
+    let url = local_url(config.listen_admin);
+    let Ok(report) = status::fetch(&url).await else {
+        return Finding::Doubt(format!("it does not answer at {url}; start it"));
+    };
+    if report.world != founding.id() {
+        return Finding::Bad(format!("another world's node has {url}; change `listen_admin`"));
+    }
+    let (phase, meaning) = explain(&report.status.phase);
+    let text = format!("it is {phase}: {meaning}");
+    match report.status.phase {
+        PhaseLabel::Twin | PhaseLabel::Stalled => Finding::Bad(text),
+        _ if stands_still(&report.status) => Finding::Bad(text),
+        PhaseLabel::Signing | PhaseLabel::Following => Finding::Good(text),
+        _ => Finding::Doubt(text),
+    }
+}
+
+/// What the next start would refuse.
+fn check_folders(config: &Config, founding: &Founding) -> anyhow::Result<()> {
+    bugs::refuse_to_start_after_one(&config.log_folder)?;
+    let key = config.key.as_deref().map(key_file::read).transpose()?;
+    Label::log(founding.id(), key.map(|key| key.ed25519().public())).check(&config.log_folder)?;
+    Label::state(founding.id()).check(&config.state_folder)?;
+    foreign::find(&config.log_folder)?;
+    for folder in [&config.log_folder, &config.state_folder] {
+        let files = folder::files_in(folder);
+        check_writable(if files.exists() { &files } else { folder })?;
+    }
+    Ok(())
+}
+
+/// A bucket is judged by the running node alone, which has the credentials.
+pub(super) async fn check_archive(config: &Config) -> Finding {
+    if !config.archive.contains("://")
+        && let Err(error) = check_writable(config.archive.as_ref())
+    {
+        return Finding::Bad(format!("{error:#}"));
+    }
+    let url = local_url(config.listen_admin) + "/metrics";
+    let metrics = async { local_http()?.get(url).send().await?.text().await };
+    let metrics = metrics.await.unwrap_or_default();
+    let gauge = |name: &str| {
+        let name = format!("hollowmere_history_{name} ");
+        metrics.lines().find_map(|line| line.strip_prefix(&name)?.parse::<f64>().ok())
+    };
+    match (gauge("archive_failing"), gauge("missing_ticks"), gauge("damaged_segments")) {
+        (Some(1.0), ..) => Finding::Bad("its last use failed; the node's log has the error".into()),
+        (_, Some(0.0), Some(0.0)) => Finding::Good("history is whole".into()),
+        (_, Some(missing), Some(damaged)) => Finding::Doubt(format!(
+            "{missing} ticks and {damaged} damaged segments are still to be fetched from peers"
+        )),
+        _ => Finding::Doubt("no running node has listed it yet".into()),
+    }
+}
+
+/// Asks the kernel and writes nothing, since the times of a log's folders are evidence of a restore.
+fn check_writable(folder: &Path) -> anyhow::Result<()> {
+    fs::create_dir_all(folder)
+        .and_then(|()| Ok(rustix::fs::access(folder, rustix::fs::Access::WRITE_OK)?))
+        .with_context(|| {
+            format!("cannot write to {}; mend its disk or its owner", folder.display())
+        })
+}

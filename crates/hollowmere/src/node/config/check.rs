@@ -1,0 +1,57 @@
+//! Settings that parse, but would not do what their author meant.
+
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+
+use super::Config;
+use crate::remote;
+
+impl Config {
+    pub(super) fn check(mut self) -> anyhow::Result<Self> {
+        for (key, folder) in [
+            ("log_folder", &*self.log_folder),
+            ("state_folder", &self.state_folder),
+            ("mark_folder", &self.mark_folder),
+            ("index_folder", &self.index_folder),
+        ] {
+            check_folder(key, folder, &self.home)?;
+        }
+        if !self.archive.contains("://") {
+            check_folder("archive", self.archive.as_ref(), &self.home)?;
+        }
+        for (key, urls) in [("follow", &mut self.follow), ("indexes", &mut self.indexes)] {
+            // A list in a variable may be empty, or have spaces after its commas.
+            let given = urls.iter().map(|url| url.trim()).filter(|url| !url.is_empty());
+            *urls = given.map(Into::into).collect();
+            let checked = urls.iter().try_for_each(|url| remote::check_url(url));
+            checked.with_context(|| format!("in `{key}`"))?;
+        }
+        for (key, limit) in serde_json::json!(self.limits).as_object().into_iter().flatten() {
+            ensure!(
+                *limit != 0 || key == "joins_per_site",
+                "`{key}` is 0, which would allow nothing; for no limit, write a large number"
+            );
+        }
+        Ok(self)
+    }
+}
+
+/// A missing folder is made, so a mistake here would quietly put the data on another disk.
+fn check_folder(key: &str, folder: &Path, home: &Path) -> anyhow::Result<()> {
+    let written = folder.strip_prefix(home).unwrap_or(folder);
+    let text = written.to_string_lossy();
+    ensure!(
+        !text.starts_with('~') && !text.contains('$'),
+        "`{key}` is {text:?}, but ~ and $VARIABLE are not expanded here; write the whole path"
+    );
+    ensure!(
+        !text.starts_with(['"', '\'']) && text.trim() == text,
+        "`{key}` is {text:?}; leave out the quotes or spaces around the path"
+    );
+    ensure!(
+        !text.split('/').next().is_some_and(|first| first.contains(':')),
+        "`{key}` looks like a URL; name a folder, or for `archive` s3://BUCKET/PREFIX"
+    );
+    Ok(())
+}

@@ -1,0 +1,44 @@
+//! A command finishes its work although nobody reads what it prints, as after `| head`.
+//!
+//! The standard macros panic at a failed write, perhaps between a vote and the note of it. These take
+//! their place in every module of this crate.
+
+use std::{
+    fmt,
+    io::{self, ErrorKind, Write},
+    sync::OnceLock,
+};
+
+use anyhow::anyhow;
+
+macro_rules! print {
+    ($($format:tt)+) => { $crate::output::answer(format_args!($($format)+)) };
+}
+
+macro_rules! println {
+    () => { print!("\n") };
+    ($($format:tt)+) => { print!("{}\n", format_args!($($format)+)) };
+}
+
+macro_rules! eprintln {
+    ($($format:tt)+) => { $crate::output::remark(format_args!($($format)+)) };
+}
+
+static FAILURE: OnceLock<io::Error> = OnceLock::new();
+
+pub fn answer(text: fmt::Arguments) {
+    if let Err(error) = io::stdout().write_fmt(text)
+        && error.kind() != ErrorKind::BrokenPipe
+    {
+        let _ = FAILURE.set(error);
+    }
+}
+
+pub fn remark(line: fmt::Arguments) {
+    let _ = writeln!(io::stderr(), "{line}");
+}
+
+/// Fails if an answer that somebody wanted was lost, as on a full disk.
+pub fn check() -> anyhow::Result<()> {
+    FAILURE.get().map_or(Ok(()), |error| Err(anyhow!("cannot write the answer: {error}")))
+}
