@@ -177,7 +177,7 @@ tests:
         eval_time: 18m
         exp_alerts:
           - exp_labels: { instance: a, job: hollowmere, severity: warn }
-            exp_annotations: { summary: "History is not reaching the archive." }
+            exp_annotations: { summary: "The archive cannot be written or listed." }
 
   - interval: 1m
     input_series:
@@ -253,3 +253,47 @@ tests:
       - { series: 'hollowmere_witness_signing{witness="ada",instance="a",job="hollowmere"}', values: 0x320 }
     alert_rule_test:
       - { alertname: HollowmereSeatDead, eval_time: 26h }
+
+  # A target with a label of the operator's own.
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_witness_signing{witness="a",env="live",instance="a",job="hollowmere"}', values: 1x20 }
+      - { series: 'hollowmere_witness_signing{witness="b",env="live",instance="a",job="hollowmere"}', values: 1x20 }
+      - { series: 'hollowmere_witness_signing{witness="c",env="live",instance="a",job="hollowmere"}', values: 1x20 }
+      - { series: 'hollowmere_witness_signing{witness="d",env="live",instance="a",job="hollowmere"}', values: 0x20 }
+      - { series: 'hollowmere_quorum{env="live",instance="a",job="hollowmere"}', values: 3x20 }
+      - { series: 'hollowmere_is_witness{env="live",instance="a",job="hollowmere"}', values: 1x20 }
+    alert_rule_test:
+      - alertname: HollowmereQuorumThin
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { env: live, instance: a, job: hollowmere, severity: warn }
+            exp_annotations: { summary: "Two thirds of the spare witnesses are gone." }
+
+  # One archive works now and then, and the other was never listed.
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_history_archive_failing{instance="a",job="hollowmere"}', values: 1x3 0 1x3 0 1x3 0 1x3 0 }
+      - { series: 'hollowmere_history_archive_failing{instance="b",job="hollowmere"}', values: 0x20 }
+      - { series: 'hollowmere_history_archive_listed{instance="b",job="hollowmere"}', values: 0x20 }
+    alert_rule_test:
+      - { alertname: HollowmereArchiveFailing, eval_time: 4m }
+      - alertname: HollowmereArchiveFailing
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: warn }
+            exp_annotations: { summary: "The archive cannot be written or listed." }
+          - exp_labels: { instance: b, job: hollowmere, severity: warn }
+            exp_annotations: { summary: "The archive cannot be written or listed." }
+
+  # Service discovery drops a target that is down, and a job of another name is never seen.
+  - interval: 1m
+    input_series:
+      - { series: 'up{instance="a",job="hollowmere"}', values: 1x5 stale }
+    alert_rule_test:
+      - { alertname: HollowmereWitnessDown, eval_time: 5m }
+      - alertname: HollowmereWitnessDown
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { job: hollowmere, severity: page }
+            exp_annotations: { summary: "The witness does not answer." }

@@ -3,7 +3,7 @@ groups:
   - name: hollowmere
     rules:
       - alert: HollowmereWitnessDown
-        expr: up{job="hollowmere"} == 0
+        expr: up{job="hollowmere"} == 0 or absent(up{job="hollowmere"})
         for: 1m
         labels: { severity: page }
         annotations: { summary: "The witness does not answer." }
@@ -43,7 +43,7 @@ groups:
         annotations: { summary: "Another process uses this witness's key." }
 
       - alert: HollowmereNotSigning
-        expr: max by (instance, job) (hollowmere_phase{phase=~"signing|following"}) == 0
+        expr: max without (phase) (hollowmere_phase{phase=~"signing|following"}) == 0
         for: 10m
         labels: { severity: page }
         annotations: { summary: "This witness has not done its job for ten minutes." }
@@ -59,8 +59,8 @@ groups:
 
       - alert: HollowmereQuorumThin
         expr: >-
-          sum by (instance, job) (hollowmere_witness_signing) - hollowmere_quorum
-          < (count by (instance, job) (hollowmere_witness_signing) - hollowmere_quorum) / 3
+          sum without (witness) (hollowmere_witness_signing) - hollowmere_quorum
+          < (count without (witness) (hollowmere_witness_signing) - hollowmere_quorum) / 3
           and hollowmere_is_witness == 1
         for: 5m
         labels: { severity: warn }
@@ -105,11 +105,14 @@ groups:
         labels: { severity: warn }
         annotations: { summary: "A disk is nearly full, or will be within a day." }
 
+      # An average, since each use that succeeds clears the flag for a moment.
       - alert: HollowmereArchiveFailing
-        expr: hollowmere_history_archive_failing == 1
-        for: 10m
+        expr: >-
+          avg_over_time(hollowmere_history_archive_failing[10m]) > 0.5
+          or max_over_time(hollowmere_history_archive_listed[10m]) == 0
+        for: 5m
         labels: { severity: warn }
-        annotations: { summary: "History is not reaching the archive." }
+        annotations: { summary: "The archive cannot be written or listed." }
 
       - alert: HollowmereHistoryIncomplete
         expr: >-
