@@ -167,13 +167,16 @@ impl Gateway {
     ) -> io::Result<Serving> {
         let listener = listen(address)?;
         let address = listener.local_addr()?;
-        let runtime = tokio::runtime::Builder::new_multi_thread()
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder
             .worker_threads(threads.max(1))
             .max_blocking_threads(4)
             .thread_name("gateway")
             .on_thread_start(move || hollowmere_host::yield_to_voting(NICENESS))
-            .enable_all()
-            .build()?;
+            .enable_all();
+        // A build that is refused a thread drops what it has made, which panics inside another runtime.
+        let building = thread::Builder::new().spawn(move || builder.build())?;
+        let runtime = building.join().expect("building returns its errors")?;
         let serving = Serving { gateway: self.clone(), address, runtime: Some(runtime) };
         let gateway = self.clone();
         let door = thread::Builder::new().name("door".into()).spawn(move || {
