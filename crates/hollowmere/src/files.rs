@@ -43,7 +43,11 @@ pub fn write_output(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
         let old = read_json::<serde_json::Map<String, serde_json::Value>>(path, "");
         old.is_ok_and(|old| old.keys().all(|field| new.get(field).is_some()))
     };
-    let has_contents = fs::symlink_metadata(path).is_ok_and(|it| it.is_file() && it.len() > 0);
+    let has_contents = match fs::symlink_metadata(path) {
+        Ok(about) => about.is_file() && about.len() > 0,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => false,
+        Err(error) => return Err(error).context(format!("cannot write {}", path.display())),
+    };
     ensure!(
         !has_contents || is_alike(),
         "{} holds something else, and is left as it is; name another file",
@@ -58,7 +62,14 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::NOFOLLOW;
     let write = || {
         let file = rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?;
-        fs::File::from(file).write_all(json.as_bytes())
+        let mut file = fs::File::from(file);
+        file.write_all(json.as_bytes())?;
+        // A pipe or a device cannot be synced, and must not be replaced.
+        if file.metadata()?.is_file() {
+            file.sync_all()?;
+            hollowmere_client::durable::sync_parent(path)?;
+        }
+        io::Result::Ok(())
     };
     write().with_context(|| match path.is_symlink() {
         true => format!("cannot write {}, which is a link; remove it", path.display()),

@@ -4,6 +4,7 @@ mod check;
 
 use std::{
     fs,
+    io::ErrorKind::{NotFound, PermissionDenied},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     num::NonZeroUsize,
     os::unix::fs::MetadataExt,
@@ -160,8 +161,7 @@ pub struct Config {
 
 impl Args {
     pub fn load(self) -> anyhow::Result<Config> {
-        // A link to a file that is not mounted yet is an error, and no reason to take the defaults.
-        let default = || Some(PathBuf::from(FILE_NAME)).filter(|it| it.exists() || it.is_symlink());
+        let default = || Some(PathBuf::from(FILE_NAME)).filter(|path| !is_absent(path));
         let Some(path) = self.config.or_else(default) else {
             return Config::merge(self.settings, Settings::default(), Path::new("")).check();
         };
@@ -182,7 +182,7 @@ impl Config {
     pub fn refuse_a_forgotten_key(&self) -> anyhow::Result<()> {
         let path = self.home.join("witness.key");
         ensure!(
-            self.key.is_some() || !path.exists(),
+            self.key.is_some() || is_absent(&path),
             "{} is here, but no setting names it; write `key = \"witness.key\"` into {FILE_NAME}, \
              or give a follower a folder of its own",
             path.display()
@@ -261,6 +261,12 @@ impl Config {
             threads: flags.threads.or(file.threads).or(cores).map_or(2, NonZeroUsize::get),
         }
     }
+}
+
+/// False for a link to a disk that is not mounted yet, and after a disk's error. A working folder that
+/// this user may not look into, as after `sudo -u`, holds nothing of the user's.
+fn is_absent(path: &Path) -> bool {
+    fs::symlink_metadata(path).is_err_and(|it| matches!(it.kind(), NotFound | PermissionDenied))
 }
 
 /// How this machine reaches one of its own listening addresses.

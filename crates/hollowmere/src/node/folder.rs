@@ -7,12 +7,13 @@ pub mod foreign;
 
 use std::{
     fs::{self, File, TryLockError},
-    io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
+    io,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, bail, ensure};
+pub(crate) use hollowmere_client::durable::sync_parent;
+use hollowmere_client::durable::{self, Readers};
 use hollowmere_protocol::{Domain, Hash, keys::PublicKey};
 use serde::{Deserialize, Serialize};
 
@@ -41,7 +42,7 @@ impl Label {
 
     /// Refuses a folder that is labelled otherwise.
     pub fn check(&self, folder: &Path) -> anyhow::Result<()> {
-        let Some(found) = Self::of(folder) else { return Ok(()) };
+        let Ok(Some(found)) = Self::of(folder) else { return Ok(()) };
         let shown = folder.display();
         let Self { holds, world, .. } = self;
         ensure!(
@@ -69,8 +70,12 @@ impl Label {
         Ok(())
     }
 
-    fn of(folder: &Path) -> Option<Self> {
-        Self::from_text(&fs::read_to_string(folder.join(LABEL_FILE)).ok()?)
+    /// `None` if it is missing or damaged.
+    fn of(folder: &Path) -> io::Result<Option<Self>> {
+        match fs::read(folder.join(LABEL_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            bytes => Ok(Self::from_text(&String::from_utf8_lossy(&bytes?))),
+        }
     }
 
     fn to_text(&self) -> String {
@@ -106,16 +111,16 @@ impl DataFolder {
     }
 
     pub fn label(&self) -> Option<Label> {
-        Label::of(&self.path)
+        Label::of(&self.path).ok()?
     }
 
-    /// Labels the folder, unless it has a label.
+    /// Labels the folder, unless it has a label, or one that cannot be read now.
     pub fn claim(&self, label: &Label) {
         // A full disk must not stop the start: the witness waits for room by itself.
-        if self.label().is_none()
-            && let Err(error) = self.write_label(label)
-        {
-            tracing::warn!(folder = %self.path.display(), %error, "cannot label the folder");
+        let write =
+            |found: Option<Label>| found.map_or_else(|| self.write_label(label), |_| Ok(()));
+        if let Err(error) = Label::of(&self.path).and_then(write) {
+            tracing::warn!(folder = %self.path.display(), %error, "cannot read or write the label");
         }
     }
 
@@ -124,17 +129,13 @@ impl DataFolder {
     }
 
     fn write_label(&self, label: &Label) -> io::Result<()> {
-        let path = self.path.join(LABEL_FILE);
-        let mut file = File::create(&path)?;
-        file.write_all(label.to_text().as_bytes())?;
-        file.sync_all()?;
-        sync_parent(&path)
+        durable::replace(&self.path.join(LABEL_FILE), label.to_text().as_bytes(), Readers::All)
     }
 }
 
 /// The key that a log folder was written with, which may since have been erased.
 pub fn witness_of(log_folder: &Path) -> Option<PublicKey> {
-    Label::of(log_folder)?.witness
+    Label::of(log_folder).ok()??.witness
 }
 
 /// Makes the folder if need be.
@@ -168,6 +169,26 @@ pub fn files_under(path: &Path) -> Vec<PathBuf> {
     }
 }
 
+/// Like [`files_under`], for a caller that must not take a failed listing for an empty folder.
+pub fn try_files_under(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let named =
+        |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", folder.display()));
+    let mut files = Vec::new();
+    for entry in fs::read_dir(folder).map_err(named)? {
+        let path = entry.map_err(named)?.path();
+        match fs::metadata(&path) {
+            // A new disk has this folder, which only root may open.
+            Ok(about) if about.is_dir() && !path.ends_with("lost+found") => {
+                files.extend(try_files_under(&path)?)
+            }
+            Ok(about) if about.is_file() => files.push(path),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(named(error)),
+            _ => {}
+        }
+    }
+    Ok(files)
+}
+
 pub fn free_bytes(folder: &Path) -> io::Result<u64> {
     let disk = rustix::fs::statvfs(folder)?;
     Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
@@ -175,16 +196,7 @@ pub fn free_bytes(folder: &Path) -> io::Result<u64> {
 
 /// Writes a line into a new file that only this user can read, and syncs it. Never overwrites.
 pub(crate) fn create_secret(path: &Path, line: &str) -> io::Result<()> {
-    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-    writeln!(file, "{line}")?;
-    file.sync_all()?;
-    sync_parent(path)
-}
-
-/// A new file survives a power cut only once its folder is synced too.
-pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    File::open(path.parent().unwrap_or(&path))?.sync_all()
+    durable::create(path, format!("{line}\n").as_bytes(), Readers::Owner)
 }
 
 #[cfg(test)]

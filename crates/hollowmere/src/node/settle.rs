@@ -12,7 +12,7 @@ use std::{
 };
 
 use super::{
-    folder::{files_under, free_bytes, sync_parent},
+    folder::{free_bytes, sync_parent, try_files_under},
     padding::HEADER_BYTES,
     stamp,
 };
@@ -26,7 +26,7 @@ const FULL_BYTES: u64 = 16 << 20;
 pub fn after_errors(folder: &Path) -> io::Result<()> {
     rustix::fs::access(folder, rustix::fs::Access::WRITE_OK)?;
     let _ = fs::remove_file(folder.join(COPY));
-    let mut files = files_under(folder);
+    let mut files = try_files_under(folder)?;
     // A write would give them the present time, like a restore.
     files.retain(|file| !stamp::is_stamp(file));
     files.sort();
