@@ -1,0 +1,65 @@
+//! The shipped program on machines as they really are: with other programs' files, proxies, editors,
+//! log readers and limits, and with what an earlier release left there.
+
+mod files;
+#[expect(dead_code, reason = "the operators' tests use the rest")]
+#[path = "../operators/guide.rs"]
+mod guide;
+mod health;
+mod process;
+mod proxies;
+mod stored;
+
+use futures::future::join_all;
+use guide::{Person, step, until};
+use tempfile::TempDir;
+
+/// Four operators with a sealed record. Nothing runs yet.
+async fn founded() -> (TempDir, [Person; 4]) {
+    let home = tempfile::tempdir().unwrap();
+    let mut operators = ["ada", "bram", "cleo", "dag"].map(|name| Person::new(home.path(), name));
+    operators[0].set("STARTS", "1s");
+    operators[0].set("NOTICE", "3s");
+    for (name, count) in [("card", 4), ("assemble", 1), ("endorse", 4), ("seal", 4)] {
+        join_all(operators[..count].iter().map(|operator| operator.run(step(name)))).await;
+    }
+    (home, operators)
+}
+
+/// The first operator starts with `script`, and the others as the guide says.
+async fn start(operators: &mut [Person], script: &str) {
+    operators[0].start(script);
+    operators[1..].iter_mut().for_each(|operator| operator.start(step("run")));
+    join_all(operators.iter().map(signs_on)).await;
+}
+
+/// Until it has signed three more ticks.
+async fn signs_on(operator: &Person) {
+    let attested = async || operator.admin("/status").await?.1["status"]["attested"].as_u64();
+    let first = until("a signature", async || attested().await.filter(|&tick| tick > 0)).await;
+    until("more signatures", async || attested().await.filter(|&tick| tick >= first + 3)).await;
+}
+
+fn http() -> reqwest::Client {
+    reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap()
+}
+
+async fn text_at(url: String) -> String {
+    http().get(url).send().await.unwrap().text().await.unwrap()
+}
+
+async fn metric(operator: &Person, name: &str) -> f64 {
+    let metrics = text_at(format!("http://{}/metrics", operator.admin)).await;
+    let name = format!("hollowmere_{name} ");
+    metrics.lines().find_map(|line| line.strip_prefix(&name)?.parse().ok()).unwrap()
+}
+
+/// A developer may do without. CI may not.
+fn is_root() -> bool {
+    let is_root = rustix::process::geteuid().is_root();
+    assert!(is_root || std::env::var_os("CI").is_none(), "CI runs as root");
+    if !is_root {
+        eprintln!("skipped: this needs root");
+    }
+    is_root
+}

@@ -1,0 +1,120 @@
+//! What users stored under a release opens whole. `vectors/stored/record` made each world.
+
+use std::{fs, os::unix::fs::MetadataExt, path::Path};
+
+use futures::future::join_all;
+use hollowmere_client::now_ms;
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::{
+    guide::{Person, get, step, until},
+    signs_on,
+};
+
+const STORED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/stored");
+/// In the order of their addresses. Eve has taken the seat of Dag, whose folder is gone.
+const PEOPLE: [&str; 7] = ["ada", "bram", "cleo", "dag", "eve", "follower", "player"];
+
+/// Leaves the files as after a reboot, half a minute after the release was stopped.
+async fn unpack(release: &str, home: &Path) -> Option<[Person; 7]> {
+    let mut people = PEOPLE.map(|name| Person::new(home, name));
+    let Ok(library) = people[0].attempt("ls /usr/lib/*/faketime/libfaketimeMT.so.1").await else {
+        assert!(std::env::var_os("CI").is_none(), "CI must install libfaketime");
+        eprintln!("skipped: this needs libfaketime");
+        return None;
+    };
+    // Unpacking leaves the signs of a restore, which an upgrade does not.
+    let unpack = format!(
+        "cd ..; tar --extract --no-same-owner --exclude '.last-run-*' --file '{STORED}/{release}.tar.xz'
+        find */data/log/files ! -name 'stamp*' -exec touch {{}} +"
+    );
+    people[0].run(&unpack).await;
+    for (host, person) in (1..).zip(&people) {
+        let move_ports = format!(
+            r#"sed -i "s/127.77.0.{host}:7600/$HOLLOWMERE_LISTEN_WITNESSES/
+                s/127.77.0.{host}:7601/$HOLLOWMERE_LISTEN_PUBLIC/
+                s/127.77.0.{host}:7602/$HOLLOWMERE_LISTEN_ADMIN/" \
+                ../*/hollowmere.toml ../*/addresses.txt ../player/citizen.json ../player/bot.json"#
+        );
+        person.run(&move_ports).await;
+    }
+    people[4]
+        .run(r#"echo "eve $HOLLOWMERE_LISTEN_WITNESSES $URL" | tee -a ../*/addresses.txt"#)
+        .await;
+    let stopped_s = fs::metadata(home.join("player/me.json")).unwrap().mtime();
+    let offset_s = stopped_s + 30 - (now_ms() / 1000) as i64;
+    for person in &mut people {
+        person.set("LD_PRELOAD", library.lines().next().unwrap());
+        person.set("FAKETIME", format!("{offset_s:+}"));
+        person.set("FAKETIME_DONT_FAKE_MONOTONIC", 1);
+        person.set("NO_FAKE_STAT", 1);
+    }
+    Some(people)
+}
+
+async fn vouches_if_asked(operator: &Person) {
+    until("the witness to sign", async || {
+        let (_, health) = operator.admin("/health").await?;
+        if health["phase"] == "unsure" {
+            // Others' vouches may have ended the need meanwhile.
+            let _ = operator.attempt(step("vouch")).await;
+        }
+        (health["phase"] == "signing").then_some(())
+    })
+    .await;
+}
+
+async fn json(person: &Person, script: &str) -> Value {
+    serde_json::from_str(&person.run(&format!("{script} 2>> log")).await).unwrap()
+}
+
+#[tokio::test]
+async fn the_world_that_93ed34e_left_plays_on_and_replays() {
+    let home = tempfile::tempdir().unwrap();
+    let Some(people) = unpack("93ed34e", home.path()).await else { return };
+    let [ada, bram, cleo, _dag, eve, mut follower, player] = people;
+    let mut operators = [ada, bram, cleo, eve];
+    let (receipt, before) =
+        (json(&player, "cat receipt.json").await, json(&player, "cat me.json").await);
+    let replay =
+        |tick: &Value| format!("hollowmere replay --from data/archive --from data/log --to {tick}");
+
+    // Alone, so that nothing which fails to open can be fetched from a peer.
+    for node in operators.iter_mut().chain([&mut follower]) {
+        node.run(&replay(&before["tick"])).await;
+        node.start(step("run"));
+        let saved = async || node.admin("/health").await?.1["tick"].as_u64();
+        until("the stored ticks", async || {
+            (saved().await >= before["tick"].as_u64()).then_some(())
+        })
+        .await;
+        assert!(node.stop(Signal::TERM).await.success());
+    }
+
+    operators.iter_mut().chain([&mut follower]).for_each(|node| node.start(step("run")));
+    join_all(operators.iter().map(vouches_if_asked)).await;
+    join_all(operators.iter().map(signs_on)).await;
+    follower.reaches_phase("following").await;
+    let url = format!("{}/v1/index/actions/{}", follower.url, receipt["action"].as_str().unwrap());
+    let (_, found) = until("the index", async || get(&url).await.filter(|it| it.0 == 200)).await;
+    assert_eq!(found["places"][0]["tick"], receipt["tick"], "{found}");
+
+    assert_eq!(json(&player, "hollowmere look me --json").await["account"], before["account"]);
+    let mut last = Value::Null;
+    for file in ["citizen.json", "bot.json"] {
+        last = json(&player, &format!("hollowmere act say again --json --as {file}")).await;
+        assert_eq!(last["outcome"], "said");
+    }
+    for node in operators.iter_mut().chain([&mut follower]) {
+        let is_past =
+            async || (Some(node.newest_tick().await) > last["tick"].as_u64()).then_some(());
+        until("the last action", is_past).await;
+        assert!(node.stop(Signal::TERM).await.success());
+        let replayed = node.run(&replay(&last["tick"])).await;
+        assert!(replayed.contains("Every state hash is the certified one"));
+        for complaint in ["ERROR", "is a copy", "Downloading", "rebuil", "no part of the log"] {
+            assert!(!node.log().contains(complaint), "{complaint}");
+        }
+    }
+}
