@@ -59,6 +59,7 @@ Linux ignores `LimitCORE=0` when it pipes a dump to a handler. The witness makes
 
 Commonware's crates accept later versions of each other, and 2026.10.0 does not compile with the macros of 2026.12.0. All 20 are now pinned.
 The indirect ones are named under `cfg(any())`, which Cargo resolves and never builds, so no feature changes. `.ci/outside` fails on a crate that is not pinned, even while it still compiles.
+It builds without the optimiser: 16 minutes of processor time on idle cores, and then 66 s for the two worlds.
 
 ## A stored world
 
