@@ -1,6 +1,6 @@
 //! Whatever a disk does, opening it gives a certified world or says that it cannot.
 
-use hollowmere_protocol::{Certified, Founding, Tick};
+use hollowmere_protocol::{Certified, Epoch, Founding, Header, Tick};
 use hollowmere_state::*;
 use hollowmere_testing::{MemoryDisk, Random, Town, first_world};
 use parking_lot::Mutex;
@@ -224,4 +224,76 @@ fn spilled_pages_leave_memory_and_harm_no_checkpoint() {
             pages.into_iter().all(|(id, number)| !matches!(world.page(id, number), Ok(Some(_))))
         );
     }
+}
+
+/// No checkpoint can be read.
+struct BadSectors<D>(D);
+
+impl<D: Disk> Disk for BadSectors<D> {
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        self.0.list()
+    }
+    fn read(&self, _: &str, _: u64, _: &mut [u8]) -> io::Result<()> {
+        Err(io::Error::other("a bad sector"))
+    }
+    fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write(name, offset, bytes)
+    }
+    fn sync(&self, name: &str) -> io::Result<()> {
+        self.0.sync(name)
+    }
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+}
+
+#[test]
+fn an_unreadable_state_is_an_error_takes_no_write_and_is_set_aside_whole_through_any_crash() {
+    let first = Arc::new(MemoryDisk::default());
+    let mut town = founded(first.clone(), 120, 1);
+    let (founding, store) = (town.committee.founding.clone(), move_in(&mut town, first.clone()));
+    town.tick();
+    store.checkpoint(&town.world, &town.certified()).unwrap();
+    for crash_at in 0_u32.. {
+        let (disk, mut changes) = (Arc::new(first.after_power_loss(|| true)), 0..crash_at);
+        let before = Mutex::new(move |_: &MemoryDisk| {
+            changes.next().map(drop).ok_or(io::Error::other("a crash"))
+        });
+        let failing = Arc::new(BadSectors(Watched { disk: disk.clone(), before }));
+        assert!(Store::header_on(&*failing, &founding).is_err());
+        let (store, _) = Store::open(failing, &founding, &Threads::ONE).unwrap();
+        let refused = store.checkpoint(&town.world, &town.certified()).unwrap_err();
+        assert!(refused.to_string().contains("a bad sector"));
+        let is_done = store.set_aside().is_ok();
+
+        let disk = Arc::new(disk.after_power_loss(|| false));
+        let (_, opened) = Store::open(disk.clone(), &founding, &Threads::ONE).unwrap();
+        if is_done || matches!(opened, Opened::Scrap(_)) {
+            for (name, _) in disk.list().unwrap() {
+                disk.rename(&name, name.strip_prefix("unreadable-1.").expect(&name)).unwrap();
+            }
+        }
+        assert_eq!(checkpoint_on(disk.after_power_loss(|| false), &founding), town.certified());
+        if is_done {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_state_whose_hand_over_is_not_known_is_kept_like_an_unreadable_one() {
+    let disk = Arc::new(MemoryDisk::default());
+    let mut town = founded(disk.clone(), 120, 1);
+    let forgetful = Founding::from_json(town.committee.founding.to_json().as_bytes()).unwrap();
+    let store = move_in(&mut town, disk.clone());
+    town.committee.hand_over(0, Tick(300));
+    let (tick, epoch) = (Tick(300), Epoch(1));
+    let certified = town.committee.certify(Header { tick, epoch, ..town.certified().header });
+    store.checkpoint(&town.world, &certified).unwrap();
+    assert_eq!(Store::header_on(&*disk, &town.committee.founding).unwrap(), Some(certified.header));
+    assert!(Store::header_on(&*disk, &forgetful).is_err());
+    assert!(Store::open(disk, &forgetful, &Threads::ONE).unwrap().0.read_error().is_some());
 }

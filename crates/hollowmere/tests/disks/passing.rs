@@ -27,7 +27,7 @@ use crate::{
 const HEADER_BYTES: usize = 4096;
 
 /// The tick of a stopped node's state, if that is whole.
-fn state_tick(world: &World, id: usize) -> Option<Tick> {
+pub fn state_tick(world: &World, id: usize) -> Option<Tick> {
     let disk = state::Folder::open(files_in(&world.nodes[id].folder.join("data/state"))).unwrap();
     match Store::open(Arc::new(disk), &world.founding, &Threads::ONE).unwrap().1 {
         Opened::Whole(state) => Some(state.tick()),
@@ -36,7 +36,7 @@ fn state_tick(world: &World, id: usize) -> Option<Tick> {
 }
 
 /// Every witness has checkpointed one of the last 100 ticks, and is stopped.
-async fn stopped_world(overdue: u64) -> World {
+pub async fn stopped_world(overdue: u64) -> World {
     let mut world = World::found(100, 600, overdue);
     loop {
         world.start_all().await;
@@ -95,7 +95,7 @@ async fn a_young_state_that_outlived_its_log_is_not_overwritten_by_downloading_t
 
 /// Puts a link that leads nowhere in place of a stopped node's newest checkpoint. Calling what it
 /// returns ends the fault.
-fn hide_checkpoint(world: &World, id: usize) -> impl FnOnce() + use<> {
+pub fn hide_checkpoint(world: &World, id: usize) -> impl FnOnce() + use<> {
     let files = world.nodes[id].files("state").into_iter();
     let is_checkpoint = |it: &PathBuf| it.to_string_lossy().contains("/checkpoint-");
     let (file, aside) =
@@ -200,7 +200,7 @@ async fn an_unreadable_state_beside_a_lost_log_is_replaced_while_the_world_goes_
     world.start_all().await;
 }
 
-fn shell(world: &World, id: usize, script: &str) {
+pub fn shell(world: &World, id: usize, script: &str) {
     let mut shell = Command::new("sh");
     shell.args(["-c", script]).current_dir(&world.nodes[id].folder);
     assert!(shell.status().unwrap().success());

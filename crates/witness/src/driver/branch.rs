@@ -64,3 +64,54 @@ async fn until_a_state_is_offered(clock: &impl Runtime, peers: &Peers) {
         select_all(Vec::from_iter(peers.ids().iter().map(|&peer| Box::pin(ask(peer))))).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
+    use hollowmere_history::{Archive, Config};
+    use hollowmere_network::Topic;
+    use hollowmere_protocol::{Header, Inputs, Receipts, TickRecord, encode};
+    use hollowmere_state::catch_up::Answer;
+    use hollowmere_testing::TestCommittee;
+
+    #[test]
+    fn a_follower_whose_sources_answer_late_still_finds_the_fork() {
+        deterministic::Runner::timed(Duration::from_secs(600)).start(|context| async move {
+            let committee = TestCommittee::of(4);
+            // No two of these ticks follow each other.
+            let history_of = async |name: &str, tick| {
+                let config = Config::new(committee.founding.clone(), Archive::memory());
+                let config = Config { partition: name.into(), ..config };
+                let history = History::open(context.child("history"), config).await.unwrap();
+                let (inputs, receipts) = (Inputs::default(), Receipts::new([]));
+                let header = Header { tick, ..committee.founding.first_header() };
+                let header = Header { inputs: inputs.root(), receipts: receipts.root(), ..header };
+                let record =
+                    TickRecord::new(committee.certificate(header, 0..3), inputs, &receipts);
+                history.append(record.into()).await.unwrap();
+                history
+            };
+            let (own, other) =
+                (history_of("own", Tick(1)).await, history_of("other", Tick(2)).await);
+            let (clock, up_at) = (context.child("clock"), context.current() + 10 * feeds::PATIENCE);
+            let peers = Peers::new(0..2, move |_, topic, request| {
+                let (other, is_up) = (other.clone(), clock.current() >= up_at);
+                async move {
+                    match topic {
+                        _ if !is_up => None,
+                        Topic::Snapshot => Some(encode(&Answer::Ticks(vec![Tick(2)])).into()),
+                        _ => Some(other.answer(request).await),
+                    }
+                }
+            });
+            let (founding, (out, mut events)) = (committee.founding, mpsc::unbounded_channel());
+            select! {
+                () = check(context.child("fork"), founding, (own, peers), None, true, out) => {
+                    panic!("it would download the other branch");
+                },
+                event = events.recv() => assert!(matches!(event, Some(Event::Forked(_)))),
+            }
+        });
+    }
+}
