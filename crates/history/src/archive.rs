@@ -1,27 +1,25 @@
 //! Sealed segments in an object store. Segments may overlap, and any of them may be damaged.
 
+use crate::pool::Pool;
 use crate::segment::{self, CHAPTER_TICKS, Frame, SEGMENT_BYTES_MAX, Span};
+use crate::{bucket, folder};
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, future, stream};
+use futures::TryStreamExt;
 use hollowmere_protocol::{
-    Domain, Epoch, Founding, Handover, HandoverError, Hash, Tick, decode, encode,
+    Domain, Epoch, Founding, Handover, HandoverError, Hash, Inputs, Tick, decode, encode,
 };
 use object_store::{
-    ObjectMeta, ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, local::LocalFileSystem,
-    memory::InMemory, path::Path, prefix::PrefixStore,
+    ObjectMeta, ObjectStore, ObjectStoreExt, local::LocalFileSystem, memory::InMemory, path::Path,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
-use std::pin::pin;
 use std::sync::Arc;
 use std::{fs, io};
-use tokio::{runtime, sync::Mutex};
+use tokio::sync::Mutex;
 
+const HANDOVERS: &str = "handovers";
+const INPUTS: &str = "inputs";
 const CHAPTERS_CACHED: usize = 8;
-/// Those of the reads, and one each for sealing, mending, finding copies, the scrub, surveys, proofs
-/// and making room.
-const THREADS_MAX: usize = crate::ARCHIVE_READS_MAX + 7;
 pub(crate) const STAMP: Domain = Domain::named("hollowmere/stamp");
 
 /// Tells a file from any other that has its name before or after it, and from itself once it is written to.
@@ -29,47 +27,13 @@ pub(crate) type Stamp = Hash;
 
 /// Where sealed history is kept.
 #[derive(Clone, Debug)]
-pub struct Archive(Arc<dyn ObjectStore>, Arc<Pool>, Option<Arc<std::path::Path>>);
-
-/// A folder's own threads. A call that hangs keeps its thread even when its caller is gone, as after
-/// each restart from a disk's error, so it must not take one of those that sync votes.
-#[derive(Debug, Default)]
-struct Pool(Option<runtime::Runtime>);
-
-impl Pool {
-    /// A folder's store blocks on the pool of whichever runtime it is polled in. Outside any, as in
-    /// simulated time, it blocks its caller.
-    fn enter(&self) -> Option<runtime::EnterGuard<'_>> {
-        runtime::Handle::try_current().ok()?;
-        self.0.as_ref().map(runtime::Runtime::enter)
-    }
-
-    async fn run<F: Future>(&self, call: F) -> F::Output {
-        let mut call = pin!(call);
-        future::poll_fn(|waker| {
-            let _entered = self.enter();
-            call.as_mut().poll(waker)
-        })
-        .await
-    }
-
-    async fn blocking<T: Send + 'static>(
-        &self,
-        work: impl FnOnce() -> io::Result<T> + Send + 'static,
-    ) -> io::Result<T> {
-        match self.0.as_ref().filter(|_| runtime::Handle::try_current().is_ok()) {
-            Some(pool) => pool.spawn_blocking(work).await?,
-            None => work(),
-        }
-    }
-}
-
-impl Drop for Pool {
-    fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_background();
-        }
-    }
+pub struct Archive {
+    store: Arc<dyn ObjectStore>,
+    /// The same place, with more patience.
+    uploads: Arc<dyn ObjectStore>,
+    pool: Arc<Pool>,
+    /// `None` unless the archive is a folder.
+    root: Option<Arc<std::path::Path>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -82,6 +46,11 @@ pub enum ArchiveError {
     File(String, std::io::Error),
     #[error("{0} is neither a folder nor an s3://bucket/prefix")]
     Location(String),
+    #[error(
+        "S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment, since no profile is \
+         read; to use this machine's role instead, set AWS_METADATA_ENDPOINT"
+    )]
+    NoCredentials,
     #[error("{0} was not read back as it was written")]
     ReadBack(String),
     #[error(transparent)]
@@ -89,28 +58,29 @@ pub enum ArchiveError {
 }
 
 impl Archive {
-    /// A folder, which is made if need be, or `s3://bucket/prefix` with the usual `AWS_*` variables.
+    /// A folder, which is made if need be, or `s3://bucket/prefix` with the `AWS_*` variables.
     pub fn open(location: &str) -> Result<Self, ArchiveError> {
         match location.split_once("://") {
             None => Self::folder(location.as_ref()),
             Some(("s3", place)) => {
-                let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-                let store = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
-                Ok(Self::new(PrefixStore::new(store, prefix)))
+                let [store, uploads] = bucket::open(place)?;
+                Ok(Self { store, uploads, pool: Arc::default(), root: None })
             }
             Some(_) => Err(ArchiveError::Location(location.to_owned())),
         }
     }
 
+    /// Whether a bucket's settings would do. This makes no folder and sends no request.
+    pub fn check_settings(location: &str) -> Result<(), ArchiveError> {
+        if location.contains("://") { Self::open(location).map(drop) } else { Ok(()) }
+    }
+
     pub fn folder(path: &std::path::Path) -> Result<Self, ArchiveError> {
-        let mut pool = runtime::Builder::new_current_thread();
-        pool.max_blocking_threads(THREADS_MAX).thread_name("archive");
         let (root, pool) = fs::create_dir_all(path)
-            .and_then(|()| Ok((path.canonicalize()?, pool.build()?)))
+            .and_then(|()| Ok((path.canonicalize()?, Pool::with_threads()?)))
             .map_err(|error| ArchiveError::Folder(path.display().to_string(), error))?;
-        let pool = Arc::new(Pool(Some(pool)));
         let store = LocalFileSystem::new_with_prefix(path)?.with_fsync(true);
-        Ok(Self(Arc::new(store), pool, Some(root.into())))
+        Ok(Self { pool: pool.into(), root: Some(root.into()), ..Self::new(store) })
     }
 
     /// For the simulator. Clones share their contents.
@@ -119,7 +89,8 @@ impl Archive {
     }
 
     pub fn new(store: impl ObjectStore) -> Self {
-        Self(Arc::new(store), Arc::default(), None)
+        let store = Arc::new(store);
+        Self { uploads: store.clone(), store, pool: Arc::default(), root: None }
     }
 
     /// The newest tick beyond `after` whose certificate it holds, as far as a few reads tell. A name
@@ -135,7 +106,7 @@ impl Archive {
             if chapter < after.0 / CHAPTER_TICKS {
                 break;
             }
-            let mut spans: Vec<_> = archive.list(Some(chapter)).try_collect().await?;
+            let mut spans = Vec::from_iter(archive.list(chapter).await?);
             spans.sort_by_key(|span| span.last);
             for span in spans.into_iter().rev().take_while(|span| span.last > after) {
                 for tick in [span.last, span.first.max(after.next())] {
@@ -169,74 +140,82 @@ impl Archive {
         Ok(())
     }
 
+    /// What [`History::keep_inputs`](crate::History::keep_inputs) wrote, unless it is absent or
+    /// damaged. Only executing them can show that they are true.
+    pub async fn rescued_inputs(
+        &self,
+        founding: &Founding,
+        tick: Tick,
+    ) -> Result<Option<Inputs>, ArchiveError> {
+        let archive = WorldArchive::new(self, founding.id());
+        Ok(decode(&archive.read_object(&archive.inputs_path(tick)).await?).ok())
+    }
+
     pub fn store(&self) -> &Arc<dyn ObjectStore> {
-        &self.0
+        &self.store
     }
 }
 
 /// One world's part of an archive.
 pub(crate) struct WorldArchive {
     store: Arc<dyn ObjectStore>,
+    uploads: Arc<dyn ObjectStore>,
     pool: Arc<Pool>,
-    /// `None` unless the archive is a folder.
     root: Option<Arc<std::path::Path>>,
     world: Hash,
     /// The listings used last. Locked while listing, so that none misses a segment put meanwhile.
     chapters: Mutex<VecDeque<(u64, BTreeSet<Span>)>>,
+    /// Linux reports a failed sync only once. These files must be written anew before they count.
+    unsynced: parking_lot::Mutex<BTreeSet<Path>>,
 }
 
 impl WorldArchive {
     pub fn new(archive: &Archive, world: Hash) -> Self {
-        Self {
-            store: archive.0.clone(),
-            pool: archive.1.clone(),
-            root: archive.2.clone(),
-            world,
-            chapters: Mutex::default(),
-        }
+        let Archive { store, uploads, pool, root } = archive.clone();
+        let (chapters, unsynced) = Default::default();
+        Self { store, uploads, pool, root, world, chapters, unsynced }
+    }
+
+    pub fn is_folder(&self) -> bool {
+        self.root.is_some()
     }
 
     pub fn path(&self, span: Span) -> Path {
         span.path(&self.world).into()
     }
 
-    /// In no order.
-    pub fn list(&self, chapter: Option<u64>) -> impl Stream<Item = Result<Span, ArchiveError>> {
-        self.list_objects(chapter).map_ok(|(span, _)| span)
-    }
-
-    fn list_objects(
-        &self,
-        chapter: Option<u64>,
-    ) -> impl Stream<Item = Result<(Span, ObjectMeta), ArchiveError>> {
-        let folder = chapter.map(|chapter| Path::from(format!("{chapter:08}")));
-        let mut objects = {
-            let _entered = self.pool.enter();
-            self.store.list(folder.as_ref())
-        };
-        let objects = stream::poll_fn(move |waker| {
-            let _entered = self.pool.enter();
-            objects.poll_next_unpin(waker)
-        });
-        objects.err_into().try_filter_map(|object| {
-            let span = Span::from_path(object.location.as_ref(), &self.world);
-            future::ok(span.map(|span| (span, object)))
-        })
+    pub async fn list(&self, chapter: u64) -> Result<BTreeSet<Span>, ArchiveError> {
+        if !self.is_folder() {
+            return Ok(self.stamps_in_bucket(chapter).await?.into_keys().collect());
+        }
+        let names = self.in_folder(move |root| folder::names(&root.join(chapter_name(chapter))));
+        let span =
+            |name| Span::from_path(&format!("{}/{name}", chapter_name(chapter)), &self.world);
+        Ok(names.await?.into_iter().filter_map(span).collect())
     }
 
     /// A chapter's segments as they are now.
     pub async fn stamps(&self, chapter: u64) -> Result<BTreeMap<Span, Stamp>, ArchiveError> {
-        let objects: Vec<_> = self.list_objects(Some(chapter)).try_collect().await?;
-        if self.root.is_none() {
-            return Ok(objects.iter().map(|(span, it)| (*span, stamp_of_object(it))).collect());
+        if !self.is_folder() {
+            return self.stamps_in_bucket(chapter).await;
         }
-        let stamp_all = |root: &std::path::Path| {
-            let stamp = |(span, object): (Span, ObjectMeta)| {
-                Some(stamp_of_file(root, &object.location).transpose()?.map(|it| (span, it)))
+        let (spans, world) = (self.list(chapter).await?, self.world);
+        let stamp_all = move |root: &std::path::Path| {
+            let stamp = |span: Span| {
+                Some(folder::stamp(root, &span.path(&world)).transpose()?.map(|it| (span, it)))
             };
-            objects.into_iter().filter_map(stamp).collect()
+            spans.into_iter().filter_map(stamp).collect()
         };
         self.in_folder(stamp_all).await
+    }
+
+    async fn stamps_in_bucket(&self, chapter: u64) -> Result<BTreeMap<Span, Stamp>, ArchiveError> {
+        let objects: Vec<_> =
+            self.store.list(Some(&chapter_name(chapter).into())).try_collect().await?;
+        let stamp = |object: &ObjectMeta| {
+            Some((Span::from_path(object.location.as_ref(), &self.world)?, stamp_of_object(object)))
+        };
+        Ok(objects.iter().filter_map(stamp).collect())
     }
 
     /// Does nothing unless the archive is a folder.
@@ -250,28 +229,47 @@ impl WorldArchive {
         done.map_err(|error| ArchiveError::Folder(root.display().to_string(), error))
     }
 
-    /// What somebody else has put into a folder may be in the cache alone, and so may its name.
-    async fn sync(&self, path: &Path) -> Result<(), ArchiveError> {
-        let path = path.clone();
-        self.in_folder(move |root| {
-            let file = root.join(path.as_ref());
-            file.ancestors().take(3).try_for_each(|it| fs::File::open(it)?.sync_all())
-        })
-        .await
+    /// Whether the object is durable. What somebody else has put into a folder may be in the cache
+    /// alone, and so may its name.
+    async fn sync(&self, path: &Path) -> bool {
+        let name = path.clone();
+        if self.in_folder(move |root| folder::sync(&root.join(name.as_ref()))).await.is_err() {
+            self.unsynced.lock().insert(path.clone());
+        }
+        !self.unsynced.lock().contains(path)
     }
 
-    /// For a segment that was read as these bytes. After a failed sync no later one would write them.
-    pub async fn make_durable(&self, span: Span, bytes: Bytes) -> Result<(), ArchiveError> {
-        let path = self.path(span);
-        if self.sync(&path).await.is_err() {
-            self.pool.run(self.store.put(&path, bytes.into())).await?;
-        }
-        Ok(())
+    /// For a segment that was read as these bytes after `stamp`. Returns the stamp under which they are durable.
+    pub async fn make_durable(
+        &self,
+        span: Span,
+        stamp: Stamp,
+        bytes: Bytes,
+    ) -> Result<Stamp, ArchiveError> {
+        if self.is_folder() { self.put(span, bytes).await } else { Ok(stamp) }
     }
 
     pub async fn chapters(&self) -> Result<BTreeSet<u64>, ArchiveError> {
-        let folders = self.pool.run(self.store.list_with_delimiter(None)).await?.common_prefixes;
-        Ok(folders.iter().filter_map(|folder| folder.as_ref().parse().ok()).collect())
+        let names = if self.is_folder() {
+            self.in_folder(folder::names).await?
+        } else {
+            let folders = self.store.list_with_delimiter(None).await?.common_prefixes;
+            folders.into_iter().map(String::from).collect()
+        };
+        let chapter = |name: &String| name.parse().ok().filter(|&it| chapter_name(it) == *name);
+        Ok(names.iter().filter_map(chapter).collect())
+    }
+
+    /// Removes what interrupted writes have left in a folder. Their sources were kept.
+    pub async fn sweep_drafts(&self, chapters: BTreeSet<u64>) -> Result<(), ArchiveError> {
+        let tag = format!(".{:.8}.", self.world);
+        let mut folders =
+            chapters.into_iter().map(chapter_name).chain([HANDOVERS.into(), INPUTS.into()]);
+        self.in_folder(move |root| {
+            folders
+                .try_for_each(|it| folder::sweep_drafts(&root.join(it), |name| name.contains(&tag)))
+        })
+        .await
     }
 
     pub async fn forget_listings(&self) {
@@ -285,7 +283,7 @@ impl WorldArchive {
         let cached = chapters.iter().position(|(other, _)| *other == chapter);
         let spans = match cached.and_then(|at| chapters.remove(at)) {
             Some((_, spans)) => spans,
-            None => self.list(Some(chapter)).try_collect().await?,
+            None => self.list(chapter).await?,
         };
         let found = spans.iter().filter(|span| span.ticks().contains(&tick)).copied().collect();
         chapters.push_front((chapter, spans));
@@ -296,6 +294,17 @@ impl WorldArchive {
     /// Empty if it is gone, or too large to be a segment: both are damage.
     pub async fn read(&self, span: Span) -> Result<Bytes, ArchiveError> {
         self.read_object(&self.path(span)).await
+    }
+
+    /// The same, but past a folder's cache.
+    pub async fn read_from_disk(&self, span: Span) -> Result<Bytes, ArchiveError> {
+        self.forget_cached(&self.path(span)).await?;
+        self.read(span).await
+    }
+
+    async fn forget_cached(&self, path: &Path) -> Result<(), ArchiveError> {
+        let name = path.clone();
+        self.in_folder(move |root| folder::forget_cached(&root.join(name.as_ref()))).await
     }
 
     async fn read_object(&self, path: &Path) -> Result<Bytes, ArchiveError> {
@@ -347,46 +356,78 @@ impl WorldArchive {
         if object.size <= range.start { Ok(Bytes::new()) } else { Err(error.into()) }
     }
 
-    /// Succeeds only once the very same bytes were synced and read back.
-    async fn put_object(&self, path: Path, bytes: Bytes) -> Result<Stamp, ArchiveError> {
-        if let Ok(Some(stamp)) = self.stamp_if_equal(&path, &bytes).await
-            && self.sync(&path).await.is_ok()
-        {
-            return Ok(stamp);
+    /// Succeeds only once the very same bytes were synced, and read back from the disk. A file in
+    /// their place is set aside if it cannot be read, or `is_sound` although it differs.
+    async fn put_object(
+        &self,
+        path: Path,
+        bytes: Bytes,
+        is_sound: impl FnOnce(&Bytes) -> bool,
+    ) -> Result<Stamp, ArchiveError> {
+        let is_synced = self.sync(&path).await;
+        match self.read_back(&path).await {
+            Ok(Some((stamp, old))) if old == bytes && is_synced => return Ok(stamp),
+            Ok(Some((stamp, old))) if old != bytes && is_sound(&old) => {
+                self.set_aside(&path, stamp, "replaced").await?;
+            }
+            Ok(_) => {}
+            // A bucket cannot rename what it cannot read, and must go on taking segments.
+            Err(_) => {
+                if let Some(stamp) = self.stamp_of_file(&path).await? {
+                    self.set_aside(&path, stamp, "unreadable").await?;
+                }
+            }
         }
-        self.pool.run(self.store.put(&path, bytes.clone().into())).await?;
-        self.stamp_if_equal(&path, &bytes).await?.ok_or_else(|| ArchiveError::ReadBack(path.into()))
+        let put = self.pool.run(self.uploads.put(&path, bytes.clone().into())).await;
+        if put.is_ok() {
+            self.unsynced.lock().remove(&path);
+        } else if self.is_folder() {
+            self.unsynced.lock().insert(path.clone());
+        }
+        put?;
+        let equal = self.read_back(&path).await?.filter(|(_, read)| *read == bytes);
+        equal.map(|(stamp, _)| stamp).ok_or_else(|| ArchiveError::ReadBack(path.into()))
     }
 
-    async fn stamp_if_equal(
-        &self,
-        path: &Path,
-        bytes: &Bytes,
-    ) -> Result<Option<Stamp>, ArchiveError> {
+    async fn read_back(&self, path: &Path) -> Result<Option<(Stamp, Bytes)>, ArchiveError> {
         // Before the read, so that the stamp is void if the file changes meanwhile.
+        let of_file = self.stamp_of_file(path).await?;
+        self.forget_cached(path).await?;
+        let read = self.get(path).await?;
+        Ok(read.map(|(it, bytes)| (of_file.unwrap_or_else(|| stamp_of_object(&it)), bytes)))
+    }
+
+    async fn stamp_of_file(&self, path: &Path) -> Result<Option<Stamp>, ArchiveError> {
         let name = path.clone();
-        let of_file = self.in_folder(move |root| stamp_of_file(root, &name)).await?;
-        let equal = self.get(path).await?.filter(|(_, read)| read == bytes);
-        Ok(equal.map(|(object, _)| of_file.unwrap_or_else(|| stamp_of_object(&object))))
+        self.in_folder(move |root| folder::stamp(root, name.as_ref())).await
     }
 
     /// Each has an object of its own, so that a witness that knows few of them destroys none.
     fn handover_path(&self, epoch: Epoch) -> Path {
-        format!("handovers/{:08}.{:.8}.handover", epoch.0, self.world).into()
+        format!("{HANDOVERS}/{:08}.{:.8}.handover", epoch.0, self.world).into()
     }
 
     pub async fn put_handover(&self, handover: &Handover) -> Result<(), ArchiveError> {
         let path = self.handover_path(handover.certificate.header.epoch.next());
-        self.put_object(path, encode(handover).into()).await.map(drop)
+        // Witnesses hold different signatures of one hand-over, but only a fork gives another header.
+        let is_another = |old: &Bytes| {
+            decode::<Handover>(old)
+                .is_ok_and(|it| it.certificate.header != handover.certificate.header)
+        };
+        self.put_object(path, encode(handover).into(), is_another).await.map(drop)
+    }
+
+    fn inputs_path(&self, tick: Tick) -> Path {
+        format!("{INPUTS}/{tick:012}.{:.8}.inputs", self.world).into()
     }
 
     pub async fn put_inputs(&self, tick: Tick, inputs: Bytes) -> Result<(), ArchiveError> {
-        let path = format!("inputs/{tick:012}.{:.8}.inputs", self.world);
-        self.put_object(path.into(), inputs).await.map(drop)
+        self.put_object(self.inputs_path(tick), inputs, |_| true).await.map(drop)
     }
 
     pub async fn put(&self, span: Span, bytes: Bytes) -> Result<Stamp, ArchiveError> {
-        let stamp = self.put_object(self.path(span), bytes).await?;
+        let is_intact = |old: &Bytes| segment::is_intact(span, old, &self.world);
+        let stamp = self.put_object(self.path(span), bytes, is_intact).await?;
         let mut chapters = self.chapters.lock().await;
         if let Some((_, spans)) = chapters.iter_mut().find(|(it, _)| *it == span.chapter()) {
             spans.insert(span);
@@ -394,22 +435,24 @@ impl WorldArchive {
         Ok(stamp)
     }
 
-    /// Gives a damaged segment a name that nobody reads. Its bytes may be all that is left of a tick.
-    pub async fn set_aside(&self, span: Span, stamp: Stamp) -> Result<(), ArchiveError> {
-        let path = self.path(span);
-        let aside = Path::from(format!("{path}.{stamp:.8}.damaged"));
-        self.pool.run(self.store.rename(&path, &aside)).await?;
-        tracing::warn!(file = %aside, "nobody can mend a damaged segment now: it is set aside");
+    /// Gives an object a name that nobody reads. Its bytes may be all that is left of a tick.
+    pub async fn set_aside(
+        &self,
+        path: &Path,
+        stamp: Stamp,
+        why: &str,
+    ) -> Result<(), ArchiveError> {
+        let aside = Path::from(format!("{path}.{stamp:.8}.{why}"));
+        self.pool.run(self.store.rename(path, &aside)).await?;
+        tracing::warn!(file = %aside, "a file of the archive is set aside");
         Ok(())
     }
 
     pub async fn delete(&self, span: Span) -> Result<(), ArchiveError> {
         match self.pool.run(self.store.delete(&self.path(span))).await {
-            Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
-            Err(error) => return Err(error.into()),
+            Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
         }
-        self.forget_listings().await;
-        Ok(())
     }
 }
 
@@ -420,44 +463,6 @@ fn stamp_of_object(object: &ObjectMeta) -> Stamp {
     STAMP.hash(&encode(&(object.location.as_ref(), object.size, tag, time)))
 }
 
-/// A copy can keep a file's inode, size and time of modification, but not its time of change.
-fn stamp_of_file(root: &std::path::Path, path: &Path) -> io::Result<Option<Stamp>> {
-    let file = match fs::metadata(root.join(path.as_ref())) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        file => file?,
-    };
-    let times = [file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec()];
-    Ok(Some(STAMP.hash(&encode(&(path.as_ref(), file.ino(), file.len(), times)))))
-}
-
-/// Cuts frames into segments: at a gap, at a chapter's end, and when one is full.
-pub(crate) struct SegmentBuilder {
-    segment_bytes: usize,
-    frames: Vec<Frame>,
-    bytes: usize,
-}
-
-impl SegmentBuilder {
-    pub fn new(segment_bytes: usize) -> Self {
-        Self { segment_bytes, frames: Vec::new(), bytes: 0 }
-    }
-
-    /// Gives the segment that this frame could not join.
-    pub fn push(&mut self, frame: Frame) -> Option<(Span, Bytes)> {
-        let joins = self.frames.last().is_some_and(|last| last.tick + 1 == frame.tick)
-            && !frame.tick.is_multiple_of(CHAPTER_TICKS)
-            && self.bytes < self.segment_bytes;
-        let sealed = if joins { None } else { self.finish() };
-        self.bytes += frame.bytes.len();
-        self.frames.push(frame);
-        sealed
-    }
-
-    pub fn finish(&mut self) -> Option<(Span, Bytes)> {
-        self.bytes = 0;
-        let frames = std::mem::take(&mut self.frames);
-        let (span, bytes) = (!frames.is_empty()).then(|| segment::seal(&frames))?;
-        assert_eq!(span.last - span.first + 1, frames.len() as u64, "a segment has no gap");
-        Some((span, bytes))
-    }
+fn chapter_name(chapter: u64) -> String {
+    format!("{chapter:08}")
 }

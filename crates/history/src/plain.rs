@@ -2,9 +2,8 @@
 //!
 //! With a folder, any executor will do, `futures::executor::block_on` included.
 
-use crate::archive::{Archive, ArchiveError, SegmentBuilder, WorldArchive};
-use crate::segment::{self, Frame, Span};
-use futures::TryStreamExt;
+use crate::archive::{Archive, ArchiveError, WorldArchive};
+use crate::segment::{self, Frame, SegmentBuilder};
 use hollowmere_protocol::{Epoch, Founding, Handover, RecordError, Tick, TickRecord};
 use rayon::prelude::*;
 use std::collections::VecDeque;
@@ -59,7 +58,7 @@ impl Reader {
     /// The last tick that a segment's name promises, or 0.
     pub async fn newest(&self) -> Result<Tick, ArchiveError> {
         for chapter in self.archive.chapters().await?.into_iter().rev() {
-            let spans: Vec<Span> = self.archive.list(Some(chapter)).try_collect().await?;
+            let spans = self.archive.list(chapter).await?;
             if let Some(newest) = spans.iter().map(|span| span.last).max() {
                 return Ok(newest);
             }
@@ -91,7 +90,14 @@ impl Reader {
         let mut error = ReadError::Missing(tick);
         for span in spans {
             let path = self.archive.path(span).to_string();
-            let bytes = self.archive.read(span).await?;
+            let bytes = match self.archive.read(span).await {
+                Ok(bytes) => bytes,
+                // Another segment may hold the tick too.
+                Err(failure) => {
+                    error = failure.into();
+                    continue;
+                }
+            };
             let frames = segment::scan(&bytes, span.frames_start(), &self.founding).into_iter();
             let frames = frames.map(|(_, frame)| frame).skip_while(|frame| frame.tick != tick);
             let run =

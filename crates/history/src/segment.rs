@@ -4,8 +4,8 @@
 
 use bytes::Bytes;
 use hollowmere_protocol::{
-    Certificate, Domain, Epoch, Founding, FoundingRecord, Hash, Inputs, Tick, TickRecord, decode,
-    decode_first, encode,
+    Certificate, Domain, Epoch, Founding, FoundingRecord, Hash, Header, Inputs, Tick, TickRecord,
+    decode, decode_first, encode,
 };
 use std::ops::Range;
 
@@ -133,6 +133,22 @@ fn find_after_damage(bytes: &Bytes, from: usize, founding: &Founding) -> Option<
     })
 }
 
+/// The newest tick that a record outside the scanned `frames` claims, with a committee that is not
+/// known. [`scan`] cannot tell such a record from a player's imitation yet.
+pub(crate) fn newest_unverifiable(
+    bytes: &[u8],
+    frames: &[(usize, Frame)],
+    (world, known): (Hash, Epoch),
+) -> Option<Tick> {
+    let starts = [0].into_iter().chain(frames.iter().map(|(at, frame)| at + frame.bytes.len()));
+    let ends = frames.iter().map(|(at, _)| *at).chain([bytes.len()]);
+    let rests =
+        starts.zip(ends).flat_map(|(start, end)| (start..end).map(move |at| &bytes[at..end]));
+    let records = rests.filter(|rest| rest.starts_with(&world.0));
+    let headers = records.filter_map(|mut record| decode_first::<Header>(&mut record).ok());
+    headers.filter(|header| header.epoch > known).map(|header| header.tick).max()
+}
+
 /// The frames of `first` and the ticks after it, as far as they are whole and in order.
 pub(crate) fn run(bytes: &Bytes, first: Tick, world: &Hash) -> Vec<Frame> {
     let mut offset = 0;
@@ -202,4 +218,36 @@ pub(crate) fn seal(frames: &[Frame]) -> (Span, Bytes) {
 pub(crate) fn is_intact(span: Span, bytes: &Bytes, world: &Hash) -> bool {
     let frames = run(&bytes.slice(span.frames_start().min(bytes.len())..), span.first, world);
     !frames.is_empty() && seal(&frames) == (span, bytes.clone())
+}
+
+/// Cuts frames into segments: at a gap, at a chapter's end, and when one is full.
+pub(crate) struct SegmentBuilder {
+    segment_bytes: usize,
+    frames: Vec<Frame>,
+    bytes: usize,
+}
+
+impl SegmentBuilder {
+    pub fn new(segment_bytes: usize) -> Self {
+        Self { segment_bytes, frames: Vec::new(), bytes: 0 }
+    }
+
+    /// Gives the segment that this frame could not join.
+    pub fn push(&mut self, frame: Frame) -> Option<(Span, Bytes)> {
+        let joins = self.frames.last().is_some_and(|last| last.tick + 1 == frame.tick)
+            && !frame.tick.is_multiple_of(CHAPTER_TICKS)
+            && self.bytes < self.segment_bytes;
+        let sealed = if joins { None } else { self.finish() };
+        self.bytes += frame.bytes.len();
+        self.frames.push(frame);
+        sealed
+    }
+
+    pub fn finish(&mut self) -> Option<(Span, Bytes)> {
+        self.bytes = 0;
+        let frames = std::mem::take(&mut self.frames);
+        let (span, bytes) = (!frames.is_empty()).then(|| seal(&frames))?;
+        assert_eq!(span.last - span.first + 1, frames.len() as u64, "a segment has no gap");
+        Some((span, bytes))
+    }
 }

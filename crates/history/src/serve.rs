@@ -1,6 +1,6 @@
 //! What peers ask and are told. One answer costs a few MB of reading at most, and no signature check.
 
-use crate::Shared;
+use crate::{NoFrame, Shared};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_network::{Peers, Topic};
@@ -65,18 +65,20 @@ impl Shared {
             }
             if (request.from, request.count) == (Tick(0), 0) {
                 answer.records = vec![encode(&self.whole_through().await).into()];
+            } else if request.count == 0 {
+                if request.from <= *newest.borrow() || !self.log.lock().unreadable.is_empty() {
+                    (answer, read_bytes) = self.first_held(request.from).await;
+                }
             } else if request.from <= *newest.borrow() {
-                (answer, read_bytes) = match request.count {
-                    0 => self.first_held(request.from).await,
-                    _ => self.read_for(request).await,
-                };
+                (answer, read_bytes) = self.read_for(request).await;
             }
         }
         answer.newest = *self.newest.borrow();
         (encode(&answer).into(), read_bytes)
     }
 
-    /// It reads only while the archive is unlisted or damaged, since the listing then says too little.
+    /// Reads only while the listings say too little. Peers give up a record that all say they lack, so
+    /// a tick that cannot be read counts as held.
     async fn first_held(&self, from: Tick) -> (Answer, usize) {
         let listed = |from| {
             let logged = self.log.lock().places.range(from..).next().map(|(tick, _)| *tick);
@@ -84,13 +86,16 @@ impl Shared {
         };
         let is_sure =
             Some(self.inventory.lock()).is_some_and(|it| it.listed && it.damaged.is_empty());
-        let (first, read_bytes) = if is_sure {
+        let is_readable = Some(self.log.lock())
+            .is_some_and(|log| log.unreadable.is_empty() && !log.unread.contains_key(&from));
+        let (first, read_bytes) = if is_sure && is_readable {
             (listed(from), 0)
         } else {
             let _turn = self.serving.acquire().await;
             match self.read(from, 1, 0).await {
-                Some((frames, _)) => (Some(from), frames[0].bytes.len()),
-                None => (listed(from.next()), 0),
+                Ok((frames, _)) => (Some(from), frames[0].bytes.len()),
+                Err(NoFrame::Unreadable) => (Some(from), 0),
+                Err(NoFrame::Absent) => (listed(from.saturating_add(1)), 0),
             }
         };
         let records = Vec::from_iter(first.map(|tick| encode(&tick).into()));
@@ -107,7 +112,7 @@ impl Shared {
                 break;
             }
             let read = self.read(next, end - next, ANSWER_BYTES_MAX - byte_count).await;
-            let Some((frames, _)) = read else { break };
+            let Ok((frames, _)) = read else { break };
             byte_count += frames.iter().map(|frame| frame.bytes.len()).sum::<usize>();
             // A record that is too large must come alone.
             if next > from && byte_count > ANSWER_BYTES_MAX {

@@ -1,7 +1,8 @@
 //! How far this node alone could give all history. A leaver deletes its copy on that word.
 //!
 //! So each answer comes from a *survey*, a new listing. A segment counts only while it is the very
-//! file that was written here, or held against its certificates, and synced.
+//! file that was written here, or held against its certificates, and synced. Rot changes nothing that
+//! a listing shows, so that must also have happened since the newest hand-over.
 
 use crate::Shared;
 use crate::archive::{ArchiveError, STAMP, Stamp};
@@ -20,6 +21,9 @@ use tokio::sync::Notify;
 
 /// Between two surveys, since anybody may ask.
 const PAUSE: Duration = Duration::from_secs(1);
+/// A bucket charges for each page of a listing, so each adds a `PAUSE`, up to this.
+const PAUSE_MAX: Duration = Duration::from_secs(600);
+const SEGMENTS_PER_PAGE: usize = 1_000;
 const WAIT_MAX: Duration = Duration::from_secs(2);
 /// What listing a segment costs, counted as bytes.
 const LISTING_COST_BYTES: usize = 256;
@@ -102,6 +106,20 @@ impl Surveys {
 }
 
 impl Shared {
+    /// What a proof holds, so that the next hand-over voids it.
+    pub(crate) fn dated(&self, stamp: Stamp) -> Stamp {
+        STAMP.hash(&encode(&(stamp, self.config.founding.committees.newest().epoch())))
+    }
+
+    /// A chapter's listing, and the part of it that has no proof.
+    async fn list_for_proofs(&self, chapter: u64) -> Result<(Listing, Listing), ArchiveError> {
+        let listing = self.archive.stamps(chapter).await?;
+        let dated = listing.iter().map(|(&span, &stamp)| (span, self.dated(stamp))).collect();
+        let unproven = self.inventory.lock().proofs.unproven(chapter, &dated);
+        let unproven = unproven.into_keys().map(|span| (span, listing[&span])).collect();
+        Ok((listing, unproven))
+    }
+
     pub(crate) async fn whole_through(&self) -> Tick {
         if !self.inventory.lock().listed {
             return Tick(0);
@@ -133,13 +151,17 @@ async fn survey_when_asked(shared: &Shared) {
         {
             tracing::warn!(%error, "the archive's proofs cannot be read, and will be made again");
         }
+        let mut pause = PAUSE;
         if is_asked {
             let (question_count, began_at) = (surveys.question_count.load(SeqCst), tasks.now());
             let surveyed = survey(shared).await;
             // The mender's listing tells of an archive that fails, and notices when it is back.
             shared.inventory.lock().is_stale |= surveyed.is_err();
-            let (whole_through, now) = (surveyed.unwrap_or_default(), tasks.now());
-            let stands_until = now + 2 * (now - began_at);
+            let ((whole_through, page_count), now) = (surveyed.unwrap_or_default(), tasks.now());
+            if !shared.archive.is_folder() {
+                pause = (PAUSE * page_count).clamp(PAUSE, PAUSE_MAX);
+            }
+            let stands_until = now + (pause - PAUSE) + 2 * (now - began_at);
             surveys.last.send_replace(Survey { question_count, whole_through, stands_until });
         } else {
             let _ = merge_full_chapters(shared).await;
@@ -148,18 +170,20 @@ async fn survey_when_asked(shared: &Shared) {
             tracing::warn!(%error, "the archive's proofs cannot be saved");
             shared.inventory.lock().proofs.is_unsaved = true;
         }
-        tasks.sleep(PAUSE).await;
+        tasks.sleep(pause).await;
     }
 }
 
-async fn survey(shared: &Shared) -> Result<Tick, ArchiveError> {
+/// Also counts the pages that it listed.
+async fn survey(shared: &Shared) -> Result<(Tick, u32), ArchiveError> {
     // The log first: a tick is archived only once its segment has a proof.
     let ticks = Tick(1)..shared.newest.borrow().next();
     let mut proven = shared.log.lock().unarchived();
     let (mut listed, mut budget) = (proven.clone(), shared.mend_budget());
+    let mut page_count = 0;
     for chapter in shared.archive.chapters().await? {
-        let listing = shared.archive.stamps(chapter).await?;
-        let unproven = shared.inventory.lock().proofs.unproven(chapter, &listing);
+        let (listing, unproven) = shared.list_for_proofs(chapter).await?;
+        page_count += listing.len().div_ceil(SEGMENTS_PER_PAGE) as u32;
         for span in listing.keys() {
             listed.insert(span.ticks());
             if !unproven.contains_key(span) {
@@ -176,15 +200,14 @@ async fn survey(shared: &Shared) -> Result<Tick, ArchiveError> {
     let inventory = &mut *shared.inventory.lock();
     let first_archived = |from| inventory.archived.first_from(from).unwrap_or(Tick::MAX);
     inventory.is_stale |= unlisted.iter().any(|hole| first_archived(hole.start) < hole.end);
-    Ok(unproven.first().map_or(ticks.end, |hole| hole.start) - 1)
+    Ok((unproven.first().map_or(ticks.end, |hole| hole.start) - 1, page_count))
 }
 
 async fn merge_full_chapters(shared: &Shared) -> Result<(), ArchiveError> {
     let chapters =
         BTreeSet::from_iter(shared.inventory.lock().proofs.segments.keys().map(Span::chapter));
     for chapter in chapters {
-        let listing = shared.archive.stamps(chapter).await?;
-        shared.inventory.lock().proofs.unproven(chapter, &listing);
+        shared.list_for_proofs(chapter).await?;
     }
     Ok(())
 }
@@ -201,14 +224,19 @@ async fn prove_when_wanted(shared: &Shared) {
 async fn prove_all(shared: &Shared) -> Result<(), ArchiveError> {
     let mut budget = shared.mend_budget();
     for chapter in shared.archive.chapters().await? {
-        let listing = shared.archive.stamps(chapter).await?;
-        let unproven = shared.inventory.lock().proofs.unproven(chapter, &listing);
+        let (listing, unproven) = shared.list_for_proofs(chapter).await?;
         shared.pay(&mut budget, listing.len() * LISTING_COST_BYTES).await;
         for (span, stamp) in unproven {
             if shared.inventory.lock().damaged.contains(&span) {
                 continue;
             }
-            let bytes = shared.archive.read(span).await.unwrap_or_default();
+            let bytes = match shared.archive.read(span).await {
+                Ok(bytes) => bytes,
+                Err(error) => {
+                    shared.note_unreadable(span, error)?;
+                    continue;
+                }
+            };
             let cost = bytes.len() + (span.last - span.first + 1) as usize * TICK_COST_BYTES;
             if !mend::prove(shared, span, stamp, bytes).await? {
                 shared.note_damage(span);

@@ -213,16 +213,38 @@ fn a_false_frame_that_lies_right_behind_the_last_takes_the_place_of_no_tick() {
 }
 
 /// A download leaves a gap in a file. One start has lost both copies of the hand-overs.
-#[test]
-fn sound_ticks_behind_a_gap_are_kept_while_their_hand_over_is_unknown() {
+/// Ticks 300 and 301 are of the next epoch.
+fn chain_with_a_hand_over() -> Arc<Chain> {
     let mut chain = Arc::into_inner(Chain::new(301, |_| 1)).unwrap();
-    let forgetful = Chain::new(0, |_| 0);
     chain.committee.hand_over(0, Tick(300));
     for record in &mut chain.records[299..] {
         let header = Header { epoch: hollowmere_protocol::Epoch(1), ..record.certificate.header };
         Arc::make_mut(record).certificate = chain.committee.certificate(header, 0..3);
     }
-    let chain = Arc::new(chain);
+    Arc::new(chain)
+}
+
+#[test]
+fn sound_ticks_behind_damage_come_back_once_their_hand_over_is_learned() {
+    let (chain, forgetful) = (chain_with_a_hand_over(), Chain::new(0, |_| 0));
+    simulate(|context| async move {
+        life(&context, &chain, async |chain, history| chain.append(&history, 299..=301).await)
+            .await;
+        flip(&context, 100).await;
+        let history = forgetful.open(&context, "history", &Archive::memory()).await;
+        chain.append(&history, 1..=200).await;
+        seconds(&context, 60).await;
+        for handover in chain.committee.founding.committees.handovers_after(Default::default()) {
+            forgetful.committee.founding.learn(handover).unwrap();
+        }
+        seconds(&context, 60).await;
+        assert_eq!(chain.absent(&history, 299..=301).await, [299]);
+    });
+}
+
+#[test]
+fn sound_ticks_behind_a_gap_are_kept_while_their_hand_over_is_unknown() {
+    let (chain, forgetful) = (chain_with_a_hand_over(), Chain::new(0, |_| 0));
     simulate(|context| async move {
         life(&context, &chain, async |chain, history| {
             chain.append(&history, 1..=2).await;
@@ -367,10 +389,10 @@ fn a_file_that_could_not_be_read_for_a_moment_gives_its_ticks_back() {
 }
 
 #[test]
-fn a_file_that_stays_unreadable_goes_only_when_every_tick_that_it_may_hold_is_held() {
+fn a_file_that_stays_unreadable_is_never_removed() {
     let chain = Chain::new(1_500, |_| 0);
     // A clock that is behind says that no tick is due yet.
-    for (due, kept_through) in [(0, 990), (1_200, 1_190)] {
+    for due in [0, 1_200] {
         let chain = chain.clone();
         simulate(|context| async move {
             let boundary_ms = chain.committee.founding.boundary_ms(Tick(due));
@@ -378,16 +400,29 @@ fn a_file_that_stays_unreadable_goes_only_when_every_tick_that_it_may_hold_is_he
             let history = start_with_an_unreadable_file(&context, &chain).await;
             // The runtime opens no file twice.
             let name = 0u64.to_be_bytes().to_vec();
-            let _in_use = context.open("history", &name).await.unwrap();
+            let in_use = context.open("history", &name).await.unwrap();
             history.mend_from(&peers_of(&[]));
             seconds(&context, 1).await;
-            for (ticks, is_kept) in [(1..=kept_through, true), (1..=1_500, false)] {
-                chain.append(&history, ticks).await;
+            for last in [990, 1_190, 1_500] {
+                chain.append(&history, 1..=last).await;
                 seconds(&context, 60).await;
-                assert_eq!(context.scan("history").await.unwrap().contains(&name), is_kept);
+                assert!(context.scan("history").await.unwrap().contains(&name));
             }
+            assert_eq!(history.status().unreadable_files, 1);
+            drop(in_use);
+            seconds(&context, 610).await;
+            assert_eq!(history.status().unreadable_files, 0);
         });
     }
+}
+
+#[test]
+fn no_peer_is_told_that_a_tick_is_lacking_which_an_unreadable_file_may_hold() {
+    let chain = Chain::new(50, |_| 1);
+    simulate(|context| async move {
+        let itself = peers_of(&[start_with_an_unreadable_file(&context, &chain).await]);
+        assert_eq!(hollowmere_history::lacks(&itself, 0, Tick(50)).await, Some(false));
+    });
 }
 
 #[test]

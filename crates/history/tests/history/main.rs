@@ -1,6 +1,7 @@
 //! History's promises, in simulated time.
 
 mod archive;
+mod errors;
 mod fetch;
 mod log;
 

@@ -1,0 +1,77 @@
+//! The settings of an archive on S3.
+
+use crate::archive::ArchiveError;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
+use object_store::{ClientConfigKey, ObjectStore, prefix::PrefixStore};
+use std::sync::Arc;
+
+/// A download goes on where its 30 s ran out, but an upload starts again. This is enough for a
+/// segment of 16 MiB at 0.3 Mbit/s, and for the largest record at 8 Mbit/s.
+const UPLOAD_TIME_MAX: &str = "10m";
+
+/// The store for `BUCKET/PREFIX`, and the same store for uploads. This sends no request.
+pub(crate) fn open(place: &str) -> Result<[Arc<dyn ObjectStore>; 2], ArchiveError> {
+    let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+    let [usual, uploads] = settings(AmazonS3Builder::from_env().with_bucket_name(bucket))?;
+    Ok([usual.build()?, uploads.build()?].map(|it| Arc::new(PrefixStore::new(it, prefix)) as _))
+}
+
+/// Given no credentials, the library would ask the cloud's metadata service for the machine's role.
+fn settings(given: AmazonS3Builder) -> Result<[AmazonS3Builder; 2], ArchiveError> {
+    let has = |key: &Key| given.get_config_value(key).is_some_and(|value| !value.is_empty());
+    let sources: [&[Key]; 5] = [
+        &[Key::AccessKeyId, Key::SecretAccessKey],
+        &[Key::WebIdentityTokenFile, Key::RoleArn],
+        &[Key::ContainerCredentialsRelativeUri],
+        &[Key::ContainerCredentialsFullUri, Key::ContainerAuthorizationTokenFile],
+        &[Key::MetadataEndpoint],
+    ];
+    let is_public = given.get_config_value(&Key::SkipSignature).is_some_and(|it| it == "true");
+    if !is_public && !sources.iter().any(|keys| keys.iter().all(has)) {
+        return Err(ArchiveError::NoCredentials);
+    }
+    // Some providers lack the call that deletes many objects, and only one goes at a time.
+    let usual = given.with_disable_bulk_delete(true);
+    Ok([usual.clone(), usual.with_config(Key::Client(ClientConfigKey::Timeout), UPLOAD_TIME_MAX)])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn given(variables: &[(&str, &str)]) -> Result<[AmazonS3Builder; 2], ArchiveError> {
+        settings(variables.iter().fold(AmazonS3Builder::new(), |given, (name, value)| {
+            given.with_config(name.to_lowercase().parse().unwrap(), *value)
+        }))
+    }
+
+    const KEY: [(&str, &str); 2] = [("AWS_ACCESS_KEY_ID", "a"), ("AWS_SECRET_ACCESS_KEY", "b")];
+
+    #[test]
+    fn a_bucket_needs_a_key_or_a_role_that_was_asked_for() {
+        for refused in [
+            &[][..],
+            &[("AWS_REGION", "eu-west-1"), ("AWS_SKIP_SIGNATURE", "false")],
+            &[("AWS_ROLE_ARN", "role")],
+            &[("AWS_ACCESS_KEY_ID", ""), ("AWS_SECRET_ACCESS_KEY", "")],
+        ] {
+            assert!(matches!(given(refused), Err(ArchiveError::NoCredentials)), "{refused:?}");
+        }
+        for taken in [
+            &KEY[..],
+            &[("AWS_METADATA_ENDPOINT", "http://127.0.0.1:1")],
+            &[("AWS_ROLE_ARN", "role"), ("AWS_WEB_IDENTITY_TOKEN_FILE", "token")],
+            &[("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "/role")],
+            &[("AWS_SKIP_SIGNATURE", "true")],
+        ] {
+            assert!(given(taken).is_ok(), "{taken:?}");
+        }
+    }
+
+    #[test]
+    fn only_uploads_may_take_minutes_and_nothing_is_deleted_in_bulk() {
+        let both = |key| given(&KEY).unwrap().map(|it| it.get_config_value(&key).unwrap());
+        assert_eq!(both(Key::Client(ClientConfigKey::Timeout)), ["30s", UPLOAD_TIME_MAX]);
+        assert_eq!(both(Key::DisableBulkDelete), ["true"; 2]);
+    }
+}
