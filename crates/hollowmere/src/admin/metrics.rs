@@ -276,6 +276,11 @@ impl Admin {
             history.archive_error.is_some().into(),
         );
         scrape.gauge(
+            "history_unreadable_files",
+            "Files of the history log that cannot be read",
+            history.unreadable_files as u64,
+        );
+        scrape.gauge(
             "history_damaged_segments",
             "Segments waiting to be fetched again",
             history.damaged_segments as u64,
