@@ -294,3 +294,34 @@ fn a_second_chain_stops_verify_and_replay() {
         case.expect("replay --from whole", false, two_chains);
     }
 }
+
+#[test]
+fn rescued_inputs_take_a_replay_past_destroyed_records_if_the_next_tick_proves_them() {
+    let case = Case::new(None);
+    let rescue = |archive: &str, tick: usize, inputs: &Inputs| {
+        let folder = case.folder.path().join(archive).join("inputs");
+        let name = format!("{tick:012}.{:.8}.inputs", case.committee.founding.id());
+        fs::create_dir_all(&folder).unwrap();
+        fs::write(folder.join(name), hollowmere_protocol::encode(inputs)).unwrap();
+    };
+    case.archive("holed", (1..=7).chain(10..=20));
+    rescue("holed", 8, &case.records[7].inputs);
+    case.expect("replay --from holed", false, "tick 9 is missing");
+
+    // Every signature is true, but an action is left out.
+    let fewer = Inputs::new(case.records[8].inputs[1..].to_vec());
+    rescue("holed", 9, &fewer.with_seed(Some(case.committee.tick_seed(0, Tick(9)))));
+    case.expect("replay --from holed --work kept", false, "inputs of ticks 8 to 9 are bad");
+    rescue("other", 9, &case.records[8].inputs);
+    case.expect("replay --from holed --from other --work kept", true, &case.hash(20));
+    case.expect("replay --from holed --from other", true, "Ticks 8 to 9 have no record");
+    case.expect("replay --from holed --from other --to 9", false, "replay to tick 10");
+}
+
+#[test]
+fn a_log_that_cannot_be_looked_into_is_not_an_empty_archive() {
+    let case = Case::new(None);
+    fs::create_dir(case.folder.path().join("log")).unwrap();
+    std::os::unix::fs::symlink("files", case.folder.path().join("log/files")).unwrap();
+    case.expect("replay --from whole --from log", false, "cannot read log");
+}

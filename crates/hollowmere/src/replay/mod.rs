@@ -3,6 +3,7 @@
 //! Three threads work side by side: one reads ticks and checks their players' signatures, one
 //! executes, and one writes checkpoints, which keep memory flat and let a replay resume.
 
+mod rescued;
 mod source;
 
 pub use source::Source;
@@ -15,12 +16,13 @@ use std::{
 
 use anyhow::{Context, anyhow, bail, ensure};
 use hollowmere_protocol::{
-    Action, Certificate, Certified, Founding, HANDOVER_ID, HandoverError, Tick, TickRecord,
+    Action, Certificate, Certified, Founding, HANDOVER_ID, Tick, TickRecord,
 };
 use hollowmere_state::{
     self as state, Execute, Executed, Executor, Opened, Store, Threads, World, succession,
 };
 use rayon::prelude::*;
+use rescued::Rescued;
 
 /// About 50 ticks at peak.
 const CHECKPOINT_INPUTS: usize = 1_000_000;
@@ -53,6 +55,9 @@ impl Replay {
     ) -> anyhow::Result<Self> {
         let disk = || state::Folder::open(folder).map(Arc::new);
         let mut opened = Store::open(disk()?, founding, threads)?;
+        if let Some(error) = opened.0.read_error() {
+            bail!("cannot go on from the state in {}: {error}", folder.display());
+        }
         if let Opened::Scrap(_) = opened.1 {
             drop(opened);
             std::fs::remove_dir_all(folder)?;
@@ -88,15 +93,15 @@ impl Replay {
         mut each: impl FnMut(&TickRecord, &Executed),
     ) -> anyhow::Result<()> {
         let Self { founding, executor, store, world, certified } = self;
-        let (founding, store, ticks) = (&**founding, &*store, certified.tick().next().through(to));
+        let (founding, store, mut tick) = (&**founding, &*store, certified.tick().next());
         // The source has checked every certificate. Only those that are kept are checked again.
         let certify = |last: &Certificate| last.clone().verify(founding).expect("it passed before");
         let mut last = certified.certificate().clone();
         let result = thread::scope(|scope| {
             let (read, records) = mpsc::sync_channel(4);
             scope.spawn(move || {
-                for tick in ticks {
-                    let record = read_checked(source, founding, tick);
+                while tick <= to {
+                    let record = read_checked(source, founding, &mut tick, to);
                     let is_last = record.is_err();
                     if read.send(record).is_err() || is_last {
                         break;
@@ -109,21 +114,18 @@ impl Replay {
             });
             let mut unsaved_inputs = 0;
             for read in records {
-                let (record, has_true_seed) = read?;
+                let (rescued, record, has_true_seed) = read?;
                 let tick = record.tick();
-                // The executor asserts this, and only a forged chain can make it false.
-                let change = founding.committees.at(tick).change();
-                if let Some(change) = change.filter(|change| change.first_tick == tick) {
-                    let is_stated = succession::newest_change(world).as_ref() == Some(change);
-                    ensure!(is_stated, HandoverError::TwoChains(change.epoch));
-                }
+                let (base, next) = ((world.clone(), last.header), &record.certificate.header);
+                let (base, parent) = rescued.execute((founding, executor), base, next)?;
+                rescued::check_chain(founding, &base, &parent)?;
                 // Only now, since under a forged chain even a true seed fails.
                 ensure!(
                     has_true_seed,
                     "tick {tick} is bad: a quorum certified a seed that is no witness's signature of it"
                 );
                 let executed = executor
-                    .execute(world, &last.header, &record.inputs)
+                    .execute(&base, &parent, &record.inputs)
                     .with_context(|| format!("cannot execute tick {tick}"))?;
                 if executed.header != record.certificate.header {
                     return Err(anyhow!(Differs { record, executed }));
@@ -160,20 +162,24 @@ impl Replay {
 }
 
 /// A witness takes a quorum's word for the players' signatures and the seed. A replay does not.
-/// Returns the record, and whether its seed is true.
+/// Returns the `next` record after any rescued inputs, and whether its seed is true.
 fn read_checked(
     source: &mut Source,
     founding: &Founding,
-    tick: Tick,
-) -> anyhow::Result<(Arc<TickRecord>, bool)> {
-    let record = source.get(tick)?;
+    next: &mut Tick,
+    to: Tick,
+) -> anyhow::Result<(Rescued, Arc<TickRecord>, bool)> {
+    let (rescued, record) = source.get_past_holes(*next)?;
+    let tick = record.tick();
+    ensure!(tick <= to, "tick {to} has no record; replay to tick {tick}, which proves it");
+    *next = tick.next();
     let signed = |actions: &[Action]| Action::check_all(actions, founding, &mut rand::rng());
     ensure!(
         record.inputs.par_chunks(512).all(signed),
         "tick {tick} is bad: a quorum certified an action that its player did not sign"
     );
     let has_true_seed = record.inputs.has_true_seed(founding, tick);
-    Ok((record, has_true_seed))
+    Ok((rescued, record, has_true_seed))
 }
 
 impl std::fmt::Display for Differs {

@@ -2,6 +2,7 @@
 
 use hollowmere_host::Tasks;
 use std::{
+    io::ErrorKind,
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, SystemTime},
@@ -14,6 +15,7 @@ use hollowmere_network::Peers;
 use hollowmere_protocol::{Founding, Tick, TickRecord};
 use tokio::{runtime::Runtime, time::timeout};
 
+use super::rescued::Rescued;
 use crate::{
     chain,
     node::folder::files_in,
@@ -45,10 +47,12 @@ impl Source {
     /// `founding` learns the hand-overs that any of them holds.
     pub fn open(founding: &Arc<Founding>, locations: &[impl AsRef<str>]) -> anyhow::Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
-        let (urls, mut places): (Vec<_>, Vec<_>) =
+        let (urls, places): (Vec<_>, Vec<_>) =
             locations.iter().map(AsRef::as_ref).partition(|location| is_url(location));
         // Opening a log checks its certificates, so the hand-overs of all other sources come first.
-        places.sort_by_key(|place| log_in(place).is_some());
+        let places = places.into_iter().map(|place| Ok((place, log_in(place)?)));
+        let mut places = places.collect::<anyhow::Result<Vec<_>>>()?;
+        places.sort_by_key(|(_, log)| log.is_some());
         let (mut archives, mut peers, mut newest) = (Vec::new(), None, Tick(0));
         runtime.block_on(async {
             if !urls.is_empty() {
@@ -65,8 +69,8 @@ impl Source {
                 );
                 newest = newest.max(shown.unwrap_or(Tick(0)));
             }
-            for place in places {
-                let archive = open_archive(founding, place).await?;
+            for (place, log) in places {
+                let archive = open_archive(founding, place, log).await?;
                 let chain = archive.read_chain(founding).await;
                 chain.with_context(|| format!("cannot read the hand-overs in {place}"))?;
                 let last = archive.read(founding, Tick(1)).newest().await;
@@ -112,6 +116,35 @@ impl Source {
         Err(error.unwrap_or_else(|| anyhow!("tick {tick} is missing")))
     }
 
+    /// Like [`Self::get`]. If no source has that record but an archive has the tick's rescued inputs,
+    /// this gives the next record that there is, and the inputs that lead up to it.
+    pub fn get_past_holes(&mut self, mut tick: Tick) -> anyhow::Result<(Rescued, Arc<TickRecord>)> {
+        // One version for each archive, whose gaps the others fill.
+        let mut versions = vec![Vec::new(); self.archives.len()];
+        loop {
+            let mut error = match self.get(tick) {
+                Ok(record) => {
+                    versions.dedup();
+                    return Ok((Rescued(versions), record));
+                }
+                Err(error) => error,
+            };
+            let mut found = Vec::new();
+            for archive in &self.archives {
+                let read = self.runtime.block_on(archive.rescued_inputs(&self.founding, tick));
+                if let Err(failure) = &read {
+                    error = error.context(format!("cannot read rescued inputs: {failure}"));
+                }
+                found.push(read.ok().flatten());
+            }
+            let any = found.iter().flatten().next().ok_or(error)?.clone();
+            for (version, own) in versions.iter_mut().zip(found) {
+                version.push(own.unwrap_or_else(|| any.clone()));
+            }
+            tick += 1;
+        }
+    }
+
     /// Copies every tick into one archive, and names the last.
     pub fn copy_to(&mut self, archive: &Archive) -> anyhow::Result<Tick> {
         let mut writer = archive.write(&self.founding);
@@ -139,14 +172,26 @@ impl Cursor {
     }
 }
 
-async fn open_archive(founding: &Founding, place: &str) -> anyhow::Result<Archive> {
+async fn open_archive(
+    founding: &Founding,
+    place: &str,
+    log: Option<PathBuf>,
+) -> anyhow::Result<Archive> {
     ensure!(place.contains("://") || Path::new(place).is_dir(), "there is no folder {place}");
-    Ok(match log_in(place) {
+    Ok(match log {
         Some(log) => read_log(&log, founding).await?,
         None => Archive::open(place)?,
     })
 }
 
-fn log_in(place: &str) -> Option<PathBuf> {
-    Some(files_in(Path::new(place)).join("history")).filter(|log| log.is_dir())
+/// A log folder that cannot be looked into must not pass for an empty archive.
+fn log_in(place: &str) -> anyhow::Result<Option<PathBuf>> {
+    let log = files_in(Path::new(place)).join("history");
+    match log.metadata() {
+        _ if place.contains("://") => Ok(None),
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(None)
+        }
+        about => Ok(about.with_context(|| format!("cannot read {place}"))?.is_dir().then_some(log)),
+    }
 }

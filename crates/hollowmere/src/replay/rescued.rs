@@ -1,0 +1,80 @@
+//! Passing ticks whose records are destroyed, by the inputs that witnesses rescued.
+//!
+//! Such inputs come with no certificate. But the next record's header holds the state hash of the
+//! tick before it, and that covers all earlier inputs. So they count only if they lead to that hash.
+
+use anyhow::{Context, anyhow, ensure};
+use hollowmere_protocol::{Action, Founding, HandoverError, Header, Inputs};
+use hollowmere_state::{Execute, World, succession};
+
+/// The inputs of consecutive ticks, in each version that the sources have. None is trusted.
+#[derive(Default)]
+pub struct Rescued(pub(super) Vec<Vec<Inputs>>);
+
+impl Rescued {
+    /// Executes the ticks between `base` and the certified header `next`, which are usually none.
+    /// Returns the world and the header from which `next` goes on.
+    pub(super) fn execute(
+        &self,
+        (founding, executor): (&Founding, &impl Execute),
+        base: (World, Header),
+        next: &Header,
+    ) -> anyhow::Result<(World, Header)> {
+        let execute = |version: &Vec<Inputs>| {
+            let step = |parent, inputs| execute_one(founding, executor, parent, inputs);
+            let (world, header) = version.iter().try_fold(base.clone(), step)?;
+            ensure!(
+                header.state_hash() == next.previous,
+                "they do not give the hash that tick {} certifies",
+                next.tick
+            );
+            Ok((world, header))
+        };
+        let (first, last) = (base.1.tick.next(), next.tick - 1);
+        if first > last {
+            return Ok(base);
+        }
+        let none = Err(anyhow!("there are none"));
+        let passed = self.0.iter().fold(none, |passed, it| passed.or_else(|_| execute(it)));
+        let passed = passed
+            .with_context(|| format!("the rescued inputs of ticks {first} to {last} are bad"))?;
+        eprintln!(
+            "Ticks {first} to {last} have no record. Tick {} proves their rescued inputs.",
+            next.tick
+        );
+        Ok(passed)
+    }
+}
+
+fn execute_one(
+    founding: &Founding,
+    executor: &impl Execute,
+    (world, parent): (World, Header),
+    inputs: &Inputs,
+) -> anyhow::Result<(World, Header)> {
+    let tick = parent.tick.next();
+    check_chain(founding, &world, &parent)?;
+    ensure!(
+        inputs.chunks(512).all(|actions| Action::check_all(actions, founding, &mut rand::rng()))
+            && inputs.has_true_seed(founding, tick),
+        "tick {tick} has a false signature"
+    );
+    let executed = executor.execute(&world, &parent, inputs)?;
+    Ok((executed.world, executed.header))
+}
+
+/// A seat that changes hands in the tick after `parent` must be the one that the state names. The
+/// executor asserts this, and only a forged chain can make it false.
+pub(super) fn check_chain(
+    founding: &Founding,
+    world: &World,
+    parent: &Header,
+) -> anyhow::Result<()> {
+    let tick = parent.tick.next();
+    let change = founding.committees.at(tick).change();
+    if let Some(change) = change.filter(|change| change.first_tick == tick) {
+        let is_stated = succession::newest_change(world).as_ref() == Some(change);
+        ensure!(is_stated, HandoverError::TwoChains(change.epoch));
+    }
+    Ok(())
+}
