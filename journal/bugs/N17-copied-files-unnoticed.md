@@ -20,6 +20,8 @@ A `chown`, a hard link or a move to another disk changes stamps, so those files 
 **Attack.** The plot `bad_copies_beside_a_leaver` spoils a checked file in five ways, and `holders` waited each time until enough disks had the tick again. It also showed that [a damaged segment was never mended from the leaver](N22-damaged-segment-never-mended.md).
 By reading: a file under `inputs/` is safe from `holders`, since its tick is a hole for every honest witness. Rot that was found is forgotten if the witness is killed before it has mended the file, set it aside or saved its proofs; the next read or scrub finds it again.
 
+**Since then.** Each hand-over voids all proofs, so a holder has read every segment after the leaver's successor was chosen. See [errors are not absence](../errors-and-absence.md).
+
 **Tests.** `a_leaver_is_not_told_of_ticks_whose_proven_segment_was_overwritten_with_half_a_copy`, `a_proven_file_counts_no_more_the_moment_that_it_is_removed_replaced_or_written_to`, `a_copy_is_synced_before_it_counts`,
 `a_proof_outlasts_a_restart_unless_its_file_has_changed`, `a_proof_does_not_wait_for_the_scrub`, `no_leaver_is_told_of_copied_ticks_before_they_were_held_against_their_certificates`,
 `files_that_are_copied_into_a_hole_count_soon_and_only_once_they_are_whole`, `ticks_that_a_peer_has_do_not_wait_for_older_ones_that_nobody_has`, and the plot `leaver_by_the_guide` of `audit/users`.

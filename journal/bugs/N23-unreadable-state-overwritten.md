@@ -19,5 +19,7 @@ A state whose bytes are read and are wrong is replaced at once, as before.
 A third broke both on real processes, with the peers back from older backups. Beside a restored log the state of tick 24 became that of tick 19. Beside a lost log and a clock that was an hour behind, 27 became 20. Both are mended.
 The rules still rest on a restore being [noticed](S2-old-disks-fork.md), and on the witness's clock or most of its peers' not being behind. A fourth only read the mended rules, and found no new wait for a follower, a newcomer or a leaver. After a consent or a vouch a restored log counts as current, so one that is given wrongly can still let a later state go.
 
+**Since then.** The two rules only decide when to stop waiting. The state is then set aside and never overwritten, so a wrong clock, vouch or restore can no longer destroy it. See [errors are not absence](../errors-and-absence.md).
+
 **Tests.** `the_last_state_of_a_world_is_not_overwritten_while_it_cannot_be_read`, `a_state_that_cannot_be_read_is_replaced_while_the_world_goes_on` and `so_is_one_whose_witness_the_quorum_needs`,
 and the three whose names begin with `an_unreadable_state_`, in `crates/hollowmere/tests/disks/passing.rs`.

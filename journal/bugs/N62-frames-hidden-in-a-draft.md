@@ -16,4 +16,6 @@ A copy of a log now steps over the runtime's header by its length, so that a sou
 
 **Attack.** A second reader found that a start which had lost both copies of the hand-overs sealed a file only up to a gap, and then deleted it with the sound ticks behind that. Such a file is now kept for a later start. `sound_ticks_behind_a_gap_are_kept_while_their_hand_over_is_unknown` failed before.
 
+**Since then.** Only the frame right behind the last sound one was looked at for an unknown epoch. Behind *damage* there is no such frame, so that file was deleted after all. Now any header in the unscanned bytes keeps the file, which is scanned again within 30 s of learning a hand-over, without a restart. An imitated header in a draft can keep one file for each kill. The test is `sound_ticks_behind_damage_come_back_once_their_hand_over_is_learned`.
+
 **Tests.** In `crates/history/tests/history/log.rs`: `frames_that_are_hidden_in_a_draft_take_the_place_of_no_tick_in_the_log_or_the_archive`, `after_damage_a_true_certificate_vouches_for_no_false_frame` and `a_false_frame_that_lies_right_behind_the_last_takes_the_place_of_no_tick`. Each failed without the fix. No whole world was run with such a cheat.

@@ -16,4 +16,6 @@ As before, it goes on without the comparison after those 4 s.
 **Attack.** A second reader broke the first fix, which asked only more than a third: one cheat that had signed the other branch could show the follower's own, beside the true witness. A quorum is now asked, and the first test fails without that.
 By reading, a cheat can cost the 4 s and no more, and a false fork needs a quorum's signatures. The comparison still needs an honest signer of the other branch among the follower's sources, which answers within those 4 s.
 
+**Since then.** A follower's 4 s begin only once a source offers a state, and history repeats the comparison whenever it fills a hole. See [errors are not absence](../errors-and-absence.md).
+
 **Tests.** `a_peer_on_a_nodes_own_branch_does_not_hide_a_fork_from_it`, in simulated time. In `nodes_that_meet_a_fork_write_the_evidence_and_keep_the_true_history_readable` the true witness is now always ahead of the follower, which it was only by chance.

@@ -16,7 +16,7 @@ Before it passes the tick, it gets the batches from its log or its peers, and wr
 Or it could go back only to its own later state. That is safe, but ends at the second newest state, where one witness's word is again all there is. A safe rule needs a new message, by which every witness says that its log lacks the batches. That was not built.
 What works, on real processes, is that operators give every witness a copy of the newest state. The guide now says so, and a witness logs the tick of a state that has outlived its history.
 
-**Cost.** A download that is stuck for 4 s asks every peer whether it has one record, and for its states, every 4 s. History keeps the hole, and `history_missing_ticks` shows it. The inputs lie in `inputs/` in the archive, where no command reads them yet.
+**Cost.** A download that is stuck for 4 s asks every peer whether it has one record, and for its states, every 4 s. History keeps the hole, and `history_missing_ticks` shows it. The inputs lie in `inputs/` in the archive, where `replay` finds them.
 The world stays halted while the downloaders' archives fail, and also while nobody present has the batches and a witness is absent, or silent. Without batches each run of 16 ticks takes 8 s.
 
 **Attack.** The 60 s ran on while their conditions did not hold, and a holder that came back at their end got none of them. They now begin anew in both cases, so each cheat can add 60 s once.

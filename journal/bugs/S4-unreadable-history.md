@@ -17,5 +17,7 @@ and archived as soon as it reads. It is deleted only when history has no hole an
 **Attack.** A second reader set both bounds against the copying of records in a download, against replays that append old ticks, and against the race between a new try and a removal, by reading.
 A file goes too early only if the clock is behind and, besides, ticks were not appended in a row from the state. The three tests pass beside the other fixes.
 
+**Since then.** Both bounds are gone: such a file is never deleted. See [errors are not absence](../errors-and-absence.md).
+
 **Tests.** `one_failed_sync_does_not_delete_the_ticks_that_were_synced_before_it` on real processes, and in simulated time `a_file_that_could_not_be_read_for_a_moment_gives_its_ticks_back`
-and `a_file_that_stays_unreadable_goes_only_when_every_tick_that_it_may_hold_is_held`.
+and `a_file_that_stays_unreadable_is_never_removed`.

@@ -16,4 +16,6 @@ After any fork the node ends ordering and takes no more ticks, so nothing is pru
 
 **Attack.** A second reader looked for a way in which cheats could stop a node, by reading. Each stop needs two certificates or finalizations that verify, so a quorum. The changed unit test asserts more than its panic did.
 
+**Since then.** A follower's 4 s begin only once a source offers a state, and history repeats the comparison whenever it fills a hole. See [errors are not absence](../errors-and-absence.md).
+
 **Tests.** `nodes_that_meet_a_fork_write_the_evidence_and_keep_the_true_history_readable`, on real processes, and `a_final_cut_on_another_branch_stops_the_witness`.
