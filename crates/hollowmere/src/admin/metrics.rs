@@ -284,6 +284,11 @@ impl Admin {
         let help = "Whether the archive has been listed since the start";
         scrape.gauge("history_archive_listed", help, history.missing_ticks.is_some().into());
         scrape.gauge(
+            "history_unreadable_files",
+            "Files of the history log that cannot be read",
+            history.unreadable_files as u64,
+        );
+        scrape.gauge(
             "history_damaged_segments",
             "Segments waiting to be fetched again",
             history.damaged_segments as u64,
