@@ -61,6 +61,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'hollowmere_phase{phase="stopped",instance="a",job="hollowmere"}', values: 0x5 1x10 }
+    alert_rule_test:
+      - { alertname: HollowmereStopped, eval_time: 5m }
+      - alertname: HollowmereStopped
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: page, phase: stopped }
+            exp_annotations: { summary: "This witness has stopped signing, and `hollowmere status` says why." }
+
+  - interval: 1m
+    input_series:
       - { series: 'hollowmere_divergences_total{instance="a",job="hollowmere"}', values: 0x5 1x10 }
     alert_rule_test:
       - { alertname: HollowmereDiverged, eval_time: 5m }

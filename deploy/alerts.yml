@@ -32,6 +32,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "No state hash has a quorum." }
 
+      - alert: HollowmereStopped
+        expr: hollowmere_phase{phase="stopped"} == 1
+        labels: { severity: page }
+        annotations: { summary: "This witness has stopped signing, and `hollowmere status` says why." }
+
       - alert: HollowmereDiverged
         expr: increase(hollowmere_divergences_total[15m]) > 0
         labels: { severity: page }
