@@ -1,7 +1,7 @@
 //! Records, outcomes, sights and pages as JSON, for people. Nothing here is evidence.
 
 use crate::{
-    World,
+    Play, World,
     amendment::{SCHEDULE_ID, Schedule},
 };
 use hollowmere_game::{Context, Entity, Game, Json, Subject};
@@ -29,6 +29,11 @@ impl<'a> Describer<'a> {
     /// By the newest rules that this build has, for a client, which holds no state.
     pub fn newest(game: &'a dyn Game, founding: &'a Founding) -> Self {
         Self { game: Some(game), context: founding.context(game.version_newest(), Tick(0)) }
+    }
+
+    /// By the rules that play a tick.
+    pub(crate) fn of(Play { game, context }: Play<'a>) -> Self {
+        Self { game: Some(game), context }
     }
 
     pub fn outcome(&self, outcome: &[u8]) -> Json {

@@ -69,7 +69,7 @@ fn describe(describer: Describer, entity: &Entity) -> Value {
     })
 }
 
-fn differences(ours: &Value, certified: &Value) -> Vec<FieldDifference> {
+pub(crate) fn differences(ours: &Value, certified: &Value) -> Vec<FieldDifference> {
     let mut found = Vec::new();
     compare("", ours, certified, &mut found);
     found

@@ -12,12 +12,12 @@ use crate::{
 use bytes::Bytes;
 use hollowmere_game::Game;
 use hollowmere_protocol::{
-    Action, EntityId, Founding, HANDOVER_ID, Header, Inputs, Receipt, Receipts, Tick,
+    Action, Domain, EntityId, Founding, HANDOVER_ID, Hash, Header, Inputs, Receipt, Receipts, Tick,
 };
 use parking_lot::Mutex;
 use std::{
     collections::VecDeque,
-    sync::{Arc, Weak},
+    sync::{Arc, LazyLock, Weak},
 };
 
 /// Pages that `prefetch` keeps in memory: several ticks' worth at peak, and at most 64 MB.
@@ -52,7 +52,7 @@ pub enum ExecuteError {
     UnknownRules { tick: Tick, version: u32 },
 }
 
-/// Both calls block, on the processor and on the disk.
+/// All calls block, on the processor and on the disk.
 pub trait Execute: Send + Sync + 'static {
     /// `parent` is the world that `parent_header` describes.
     fn execute(
@@ -64,6 +64,18 @@ pub trait Execute: Send + Sync + 'static {
 
     /// Reads the pages that these actions will probably need. It changes no result.
     fn prefetch(&self, world: &World, actions: &[Action]);
+
+    /// Names the build, of which all processes must get the same results. Builds that cannot read
+    /// their own program count as one.
+    fn program(&self) -> Option<Hash> {
+        static PROGRAM: LazyLock<Option<Hash>> = LazyLock::new(|| this_program().ok());
+        *PROGRAM
+    }
+}
+
+/// The hash of the running program, even if its file has been replaced since the start.
+pub fn this_program() -> std::io::Result<Hash> {
+    Ok(Domain::named("hollowmere/program").hash(&std::fs::read("/proc/self/exe")?))
 }
 
 pub struct Executor {
@@ -80,19 +92,10 @@ impl Executor {
         Self { founding, game, threads, warm: Mutex::default() }
     }
 
-    /// The rules of the tick that follows `parent`.
-    fn play_after(&self, parent: &World, tick: Tick) -> Result<Play<'_>, ExecuteError> {
-        let schedule = Schedule::from_record(parent.record(SCHEDULE_ID), &self.founding);
-        let version = schedule.version_at(tick);
-        if !(1..=self.game.version_newest()).contains(&version) {
-            return Err(ExecuteError::UnknownRules { tick, version });
-        }
-        Ok(Play { game: self.game, context: self.founding.context(version, tick) })
-    }
-
     /// Hints that this build cannot give are left out.
     fn pages_wanted(&self, parent: &World, actions: &[Action]) -> Vec<(EntityId, u32)> {
-        let Ok(play) = self.play_after(parent, parent.scenes.tick.next()) else {
+        let Ok(play) = play_after(self.game, &self.founding, parent, parent.scenes.tick.next())
+        else {
             return Vec::new();
         };
         let pages = actions.iter().map(|action| play.game.reads(&play.context, &call(action)).page);
@@ -119,12 +122,11 @@ impl Execute for Executor {
     ) -> Result<Executed, ExecuteError> {
         let tick = parent_header.tick + 1;
         let previous = parent_header.state_hash();
-        let mut play = self.play_after(parent, tick)?;
+        let mut play = play_after(self.game, &self.founding, parent, tick)?;
         play.context.seed = inputs.chance(self.founding.id(), tick).0;
         let threads = self.threads.for_items(inputs.len());
 
-        let (plays, votes) =
-            inputs.split_at(inputs.partition_point(|a| !amendment::is_reserved(a.citizen)));
+        let (plays, votes) = plays_and_votes(inputs);
         let turns = Turns { play, parent, actions: plays };
         let (played, inputs_root) = threads.join(|| turns.run(threads), || inputs.root());
         let (mut draft, applied) =
@@ -183,6 +185,25 @@ impl Execute for Executor {
             }
         }
     }
+}
+
+/// The rules of the tick that follows `parent`, still without its seed.
+pub(crate) fn play_after<'a>(
+    game: &'a dyn Game,
+    founding: &'a Founding,
+    parent: &World,
+    tick: Tick,
+) -> Result<Play<'a>, ExecuteError> {
+    let version = Schedule::from_record(parent.record(SCHEDULE_ID), founding).version_at(tick);
+    if !(1..=game.version_newest()).contains(&version) {
+        return Err(ExecuteError::UnknownRules { tick, version });
+    }
+    Ok(Play { game, context: founding.context(version, tick) })
+}
+
+/// The citizens' actions, which the game plays, and the witnesses', which the engine counts.
+pub(crate) fn plays_and_votes(inputs: &Inputs) -> (&[Action], &[Action]) {
+    inputs.split_at(inputs.partition_point(|a| !amendment::is_reserved(a.citizen)))
 }
 
 fn next_world(

@@ -3,6 +3,7 @@
 
 mod committee;
 mod disk;
+mod fickle;
 mod memory;
 mod mob;
 mod plain;
@@ -11,6 +12,7 @@ mod town;
 
 pub use committee::TestCommittee;
 pub use disk::MemoryDisk;
+pub use fickle::{Draw, Fickle};
 pub use memory::{MemoryStorage, apply_alone};
 pub use mob::{Deed, Mob};
 pub use plain::plain_scene_hash;

@@ -3,7 +3,7 @@
 //! A tick is executed as soon as some inputs for it are known, and undone if others become final.
 //! The tick leaves the pipeline only when a certificate names the very header that it produced.
 
-use crate::Stages;
+use crate::{Stages, replica::Case};
 use hollowmere_host::time::Instant;
 use hollowmere_ordering::{Agenda, ClosedCut, TICKS_AHEAD_MAX};
 use hollowmere_protocol::{Certified, Hash, Header, Inputs, Tick};
@@ -33,12 +33,19 @@ pub struct Run {
     /// The cut that its inputs came from, until they are known to be final.
     pub tentative: Option<Hash>,
     pub from_cut: bool,
+    /// Whether its inputs came from a cut, and the signers have yet to be told of the result.
+    pub awaits_preview: bool,
     pub stages: Stages,
 }
 
 impl Run {
     pub fn header(&self) -> Header {
         self.executed.header
+    }
+
+    fn case(&self, parent: &World, parent_header: Header) -> Case {
+        let (inputs, first) = (self.inputs.clone(), self.executed.clone());
+        Case { parent: parent.clone(), parent_header, inputs, first }
     }
 }
 
@@ -84,7 +91,14 @@ impl Job {
             self.header = executed.header;
             action_count += inputs.len();
             let from_cut = tentative.is_some();
-            runs.push(Run { executed, inputs, tentative, from_cut, stages });
+            runs.push(Run {
+                executed,
+                inputs,
+                tentative,
+                from_cut,
+                awaits_preview: from_cut,
+                stages,
+            });
             if action_count > JOB_ACTIONS_MAX {
                 break;
             }
@@ -95,9 +109,9 @@ impl Job {
 
 #[allow(clippy::large_enum_variant, reason = "it is taken apart at once")]
 pub enum Settled {
-    Certified(Run, Certified),
+    Certified(Run, Certified, Case),
     /// The same inputs on the same state gave the quorum another result.
-    Diverged(Run),
+    Diverged(Case),
     /// The next certificate does not follow the base's. Nothing that a witness does can mend that.
     Forked(Certified),
 }
@@ -136,6 +150,16 @@ impl Pipeline {
     /// The executed ticks beyond the base, oldest first.
     pub fn runs(&self) -> impl Iterator<Item = &Run> {
         self.ahead.iter()
+    }
+
+    /// The result of an executed tick beyond the base, with what it was computed from.
+    pub fn case(&self, tick: Tick) -> Option<Case> {
+        let at = tick.index_from(self.base_tick().next())?;
+        let run = self.ahead.get(at)?;
+        Some(match self.ahead.range(..at).next_back() {
+            Some(parent) => run.case(&parent.executed.world, parent.header()),
+            None => run.case(&self.world, self.certified.header),
+        })
     }
 
     pub fn run_mut(&mut self, tick: Tick) -> Option<&mut Run> {
@@ -190,11 +214,10 @@ impl Pipeline {
         finals
     }
 
-    /// Returns the first tick's run, if it was executed.
-    pub fn undo_from(&mut self, tick: Tick) -> Option<Run> {
+    pub fn undo_from(&mut self, tick: Tick) {
         let kept = (tick - self.base_tick() - 1) as usize;
         self.undone = Some(self.undone.map_or(tick, |undone| undone.min(tick)));
-        self.ahead.drain(kept.min(self.ahead.len())..).next()
+        self.ahead.truncate(kept);
     }
 
     pub fn take_undone(&mut self) -> Option<Tick> {
@@ -235,18 +258,19 @@ impl Pipeline {
         if certified.header.previous != self.certified.header.state_hash() {
             return Some(Settled::Forked(certified));
         }
-        let own = self.ahead.front()?.header();
+        let case = self.case(tick)?;
+        let own = case.result();
         if own != certified.header {
-            let run = self.undo_from(tick).expect("it is the front");
+            self.undo_from(tick);
             // Other inputs are no divergence: it had executed a proposal that lost.
-            return (own.inputs == certified.header.inputs).then_some(Settled::Diverged(run));
+            return (own.inputs == certified.header.inputs).then_some(Settled::Diverged(case));
         }
         let run = self.ahead.pop_front().expect("it is the front");
         self.certificates.remove(&tick);
         self.records.remove(&tick);
         self.world = run.executed.world.clone();
         self.certified = certified.clone();
-        Some(Settled::Certified(run, certified))
+        Some(Settled::Certified(run, certified, case))
     }
 
     /// Whether only history can give the next tick's inputs, since the agenda's are not the certified ones.

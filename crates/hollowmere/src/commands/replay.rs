@@ -7,7 +7,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::{
     Program,
-    replay::{Differs, Replay, Source},
+    replay::{Differs, Replay, Source, UnstableTicks},
 };
 
 #[derive(clap::Args)]
@@ -73,6 +73,7 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
         bar.inc(1);
     });
     bar.finish_and_clear();
+    print_unstable(replay.unstable());
     let differs = result.as_ref().err().and_then(|error| error.downcast_ref::<Differs>());
     let (world, tick) = match differs {
         Some(Differs { executed, .. }) => (&executed.world, executed.header.tick),
@@ -114,6 +115,17 @@ fn progress_bar(doing: &'static str) -> ProgressBar {
     let template = "{msg} {wide_bar} {human_pos}/{human_len}, {eta} left";
     let style = ProgressStyle::with_template(template).expect("the template is sound");
     ProgressBar::no_length().with_style(style).with_message(doing)
+}
+
+fn print_unstable(UnstableTicks { count, explained }: &UnstableTicks) {
+    if *count > 0 {
+        println!(
+            "The rules are not deterministic: {count} of the ticks gave the certified hash only when executed again."
+        );
+    }
+    for instability in explained {
+        println!("  {instability}");
+    }
 }
 
 fn print_entity(describer: Describer, world: &World, id: EntityId, tick: Tick) {

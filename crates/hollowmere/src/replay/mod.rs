@@ -3,6 +3,7 @@
 //! Three threads work side by side: one reads ticks and checks their players' signatures, one
 //! executes, and one writes checkpoints, which keep memory flat and let a replay resume.
 
+mod retry;
 mod source;
 
 pub use source::Source;
@@ -18,20 +19,32 @@ use hollowmere_protocol::{
     Action, Certificate, Certified, Founding, HANDOVER_ID, HandoverError, Tick, TickRecord,
 };
 use hollowmere_state::{
-    self as state, Execute, Executed, Executor, Opened, Store, Threads, World, succession,
+    self as state, Execute, Executed, Executor, Instability, Opened, Store, Threads, World, Writes,
+    succession,
 };
 use rayon::prelude::*;
 
 /// About 50 ticks at peak.
 const CHECKPOINT_INPUTS: usize = 1_000_000;
 const CHECKPOINT_TICKS: u64 = 10_000;
+const EXPLAINED_TICKS_MAX: usize = 10;
 
 pub struct Replay {
     founding: Arc<Founding>,
+    game: &'static dyn hollowmere_game::Game,
     executor: Executor,
     store: Store,
     world: World,
     certified: Certified,
+    unstable: UnstableTicks,
+}
+
+/// The ticks that gave their certified hash only when they were executed again.
+#[derive(Default)]
+pub struct UnstableTicks {
+    pub count: usize,
+    /// The first ten.
+    pub explained: Vec<Instability>,
 }
 
 /// This build does not arrive at what a quorum signed.
@@ -39,6 +52,8 @@ pub struct Replay {
 pub struct Differs {
     pub record: Arc<TickRecord>,
     pub executed: Executed,
+    /// If the tick gave different results, of which none is the certified one.
+    pub instability: Option<Instability>,
 }
 
 impl Replay {
@@ -68,7 +83,12 @@ impl Replay {
             founding.learn(handover)?;
         }
         let executor = Executor::new(founding.clone(), game, threads.clone());
-        Ok(Self { founding: founding.clone(), executor, store, world, certified })
+        let unstable = UnstableTicks::default();
+        Ok(Self { founding: founding.clone(), game, executor, store, world, certified, unstable })
+    }
+
+    pub fn unstable(&self) -> &UnstableTicks {
+        &self.unstable
     }
 
     /// The last tick that was found good.
@@ -87,7 +107,7 @@ impl Replay {
         to: Tick,
         mut each: impl FnMut(&TickRecord, &Executed),
     ) -> anyhow::Result<()> {
-        let Self { founding, executor, store, world, certified } = self;
+        let Self { founding, game, executor, store, world, certified, unstable } = self;
         let (founding, store, ticks) = (&**founding, &*store, certified.tick().next().through(to));
         // The source has checked every certificate. Only those that are kept are checked again.
         let certify = |last: &Certificate| last.clone().verify(founding).expect("it passed before");
@@ -122,11 +142,26 @@ impl Replay {
                     has_true_seed,
                     "tick {tick} is bad: a quorum certified a seed that is no witness's signature of it"
                 );
-                let executed = executor
-                    .execute(world, &last.header, &record.inputs)
-                    .with_context(|| format!("cannot execute tick {tick}"))?;
+                let execute = || executor.execute(world, &last.header, &record.inputs);
+                let retry::Tries { best: executed, other } =
+                    retry::until_certified(&record.certificate.header, execute)
+                        .with_context(|| format!("cannot execute tick {tick}"))?;
+                let explain = |other: Executed| {
+                    let results = [&other, &executed].map(|it| Writes::of(it, &record.inputs));
+                    Instability::between(
+                        (*game, founding),
+                        world,
+                        &record.inputs,
+                        results.each_ref(),
+                    )
+                };
                 if executed.header != record.certificate.header {
-                    return Err(anyhow!(Differs { record, executed }));
+                    let instability = other.map(explain);
+                    return Err(anyhow!(Differs { record, executed, instability }));
+                }
+                unstable.count += usize::from(other.is_some());
+                if unstable.explained.len() < EXPLAINED_TICKS_MAX {
+                    unstable.explained.extend(other.map(explain));
                 }
                 // The source's chain may be short, and it must not be another than the state's.
                 if executed.changed.binary_search(&HANDOVER_ID).is_ok()
@@ -180,6 +215,9 @@ impl std::fmt::Display for Differs {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let (ours, theirs) = (&self.executed.header, &self.record.certificate.header);
         write!(f, "tick {} is bad: executing it does not give the certified hash", theirs.tick)?;
+        if let Some(instability) = &self.instability {
+            write!(f, "\n  the rules are not deterministic: {instability}")?;
+        }
         for (name, ours, theirs) in [
             ("state hash", ours.state_hash(), theirs.state_hash()),
             ("previous", ours.previous, theirs.previous),

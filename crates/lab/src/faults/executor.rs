@@ -5,7 +5,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use hollowmere_protocol::{Action, Founding, Header, Inputs, Tick};
+use hollowmere_protocol::{Action, Domain, Founding, Hash, Header, Inputs, Tick};
 use hollowmere_rules::Record;
 use hollowmere_state::{Execute, ExecuteError, Executed, World};
 use parking_lot::Mutex;
@@ -22,12 +22,14 @@ pub struct FaultyExecutor {
     faults: Faults,
     /// The passing divergence that has happened, or was ordered before this start.
     passed: Mutex<Option<u64>>,
+    /// When the bad build was installed that has gone wrong in this process.
+    bad_build: Mutex<Option<u64>>,
 }
 
 impl FaultyExecutor {
     pub fn new(inner: Arc<dyn Execute>, founding: Arc<Founding>, faults: Faults) -> Self {
         let passed = Mutex::new(faults.conditions().diverge_once_at_ms);
-        Self { inner, founding, faults, passed }
+        Self { inner, founding, faults, passed, bad_build: Mutex::default() }
     }
 
     fn goes_wrong(&self, tick: Tick) -> bool {
@@ -35,8 +37,12 @@ impl FaultyExecutor {
         let tick_after = |at_ms| self.founding.tick_at(time(at_ms)) + 1;
         let conditions = self.faults.conditions();
         let once = conditions.diverge_once_at_ms.filter(|&at_ms| tick >= tick_after(at_ms));
+        let bad_build = conditions.bad_build_since_ms.filter(|&at_ms| tick == tick_after(at_ms));
+        if bad_build.is_some() {
+            *self.bad_build.lock() = bad_build;
+        }
         once.is_some_and(|at_ms| self.passed.lock().replace(at_ms) != Some(at_ms))
-            || conditions.bad_build_since_ms.is_some_and(|at_ms| tick == tick_after(at_ms))
+            || bad_build.is_some()
     }
 }
 
@@ -61,6 +67,10 @@ impl Execute for FaultyExecutor {
 
     fn prefetch(&self, world: &World, actions: &[Action]) {
         self.inner.prefetch(world, actions);
+    }
+
+    fn program(&self) -> Option<Hash> {
+        Some(Domain::named("hollowmere/trial-build").hash_encoded(&*self.bad_build.lock()))
     }
 }
 

@@ -17,6 +17,15 @@ impl Events {
         self.0.push(stream::once(job).boxed());
     }
 
+    /// The event of `second` comes after that of `first`.
+    pub fn add_in_turn(
+        &mut self,
+        first: impl Future<Output = Result<Event, Error>> + Send + 'static,
+        second: impl Future<Output = Result<Event, Error>> + Send + 'static,
+    ) {
+        self.0.push(stream::once(first).chain(stream::once(second)).boxed());
+    }
+
     pub fn add_stream(&mut self, events: impl Stream<Item = Event> + Send + 'static) {
         self.0.push(events.map(Ok).boxed());
     }

@@ -1,5 +1,7 @@
 //! The tasks that do a replica's [`Work`] on one state. A download ends them all.
 
+mod recall;
+
 use super::{
     Driver, Error,
     events::Events,
@@ -8,16 +10,16 @@ use super::{
     housekeeper::{Housekeeper, Replay},
 };
 use crate::{
-    Config, Recent,
+    Config, Recent, SavedTick,
     pipeline::Job,
-    replica::{Download, Event, Housekeeping, Retired, Work, Write, since_boundary},
+    replica::{Check, Download, Event, Housekeeping, Retired, Work, Write, since_boundary},
     snapshot::Snapshots,
 };
 use commonware_macros::select;
 use commonware_runtime::Handle;
 use hollowmere_history::History;
 use hollowmere_host::{
-    Runtime,
+    Runtime, blocking,
     time::{self, Instant},
     watch,
 };
@@ -42,6 +44,10 @@ pub struct Workers<E> {
     events: Events,
     history_writer: (Task, mpsc::UnboundedSender<Write>),
     housekeeper: (Task, mpsc::UnboundedSender<Retired>),
+    store: Arc<Store>,
+    /// The last checkpoint that could not wait for the housekeeper.
+    checkpoint: Option<Task>,
+    has_recalled: bool,
     fetcher: Option<(Handle<()>, mpsc::Receiver<Event>)>,
 }
 
@@ -86,6 +92,9 @@ impl<E: Runtime> Workers<E> {
             events,
             history_writer: (writer, writes),
             housekeeper: (housekeeper, retired),
+            store: store.clone(),
+            checkpoint: None,
+            has_recalled: false,
             fetcher: None,
         }
     }
@@ -96,6 +105,8 @@ impl<E: Runtime> Workers<E> {
         // A queue is closed only if its task has failed, and `next` then returns the error.
         match work {
             Work::Execute(job) => self.execute(job),
+            Work::Check(check) => self.check(check),
+            Work::Checkpoint(saved) => self.checkpoint(saved),
             Work::Mend { world, pages } => {
                 let (snapshots, peers) = (snapshots.clone(), self.peers.clone());
                 let mend = async move { snapshots.mend(&peers, &world, &pages).await };
@@ -146,6 +157,9 @@ impl<E: Runtime> Workers<E> {
         drop(self.events);
         drop((self.history_writer.1, self.housekeeper.1));
         self.history_writer.0.await??;
+        if let Some(checkpoint) = self.checkpoint {
+            checkpoint.await??;
+        }
         self.housekeeper.0.await?
     }
 
@@ -162,7 +176,38 @@ impl<E: Runtime> Workers<E> {
             };
             threads.run(|| job.run(&*executor, since))
         });
-        self.events.add(async { Ok(Event::Executed(done.await?)) });
+        let executed = async { Ok(Event::Executed(done.await?)) };
+        if std::mem::replace(&mut self.has_recalled, true) {
+            return self.events.add(executed);
+        }
+        let config = self.config.clone();
+        let memory = blocking(&self.context, move || recall::recall(&config));
+        let recalled = async { Ok(Event::Recalled(memory.await??)) };
+        self.events.add_in_turn(recalled, executed);
+    }
+
+    fn check(&mut self, check: Check) {
+        let Config { executor, game, founding, threads, leisure, .. } = self.config.clone();
+        let run = move || check.run(&*executor, (game, &founding), (&threads, &leisure));
+        let checked = blocking(&self.context, run);
+        self.events.add(async { Ok(Event::Checked(checked.await?)) });
+    }
+
+    fn checkpoint(&mut self, saved: Arc<SavedTick>) {
+        let (store, last) = (self.store.clone(), self.checkpoint.take());
+        self.checkpoint = Some(self.context.child("checkpoint").spawn(|context| async move {
+            if let Some(last) = last {
+                last.await??;
+            }
+            let tick = saved.certified.tick().0;
+            let write = move || store.checkpoint(&saved.world, &saved.certified);
+            let written = blocking(&context, write).await?;
+            match &written {
+                Ok(()) => tracing::info!(tick, "the state is saved for a fixed build"),
+                Err(error) => tracing::error!(tick, %error, "the state could not be saved"),
+            }
+            Ok(written?)
+        }));
     }
 
     fn fetch(&mut self, from: Tick) {

@@ -1,6 +1,6 @@
 //! What an operator must look into. Each incident is logged, and written to a file beside the state.
 
-use super::{Effect, Effects};
+use super::{Effect, Effects, SplitVote, Unstable};
 use hollowmere_game::Game;
 use hollowmere_ordering::Fork;
 use hollowmere_protocol::{Certified, Conflict, Founding, Header};
@@ -17,6 +17,10 @@ pub enum Incident {
     ForkOfCuts(Box<Fork>),
     /// This node computed `ours`, and is now repaired with a certified `world` and its `header`.
     Divergence { ours: Arc<Executed>, world: World, header: Header },
+    /// One tick gave this node different results, more often than a flipped bit explains.
+    Unstable(Unstable),
+    /// The world has halted on a tick whose previews are split, and this node's result is stable.
+    SplitVote(SplitVote),
 }
 
 impl Incident {
@@ -27,6 +31,8 @@ impl Incident {
                 "the world forked: over a third of the witnesses cheated or forgot"
             }
             Self::Divergence { .. } => "this witness had computed a wrong state, and is repaired",
+            Self::Unstable(ref unstable) => &unstable.reason(),
+            Self::SplitVote(_) => "the vote is split, and this build will sign no other result",
         };
         tracing::error!(file = self.file_name(), "{what}");
         effects.push_back(Effect::Record(self));
@@ -38,6 +44,8 @@ impl Incident {
             Self::Fork { next, .. } => format!("fork-{}.json", next.tick()),
             Self::ForkOfCuts(fork) => format!("fork-of-cuts-{}.json", fork.tick),
             Self::Divergence { ours, .. } => format!("divergence-{}.json", ours.header.tick),
+            Self::Unstable(unstable) => unstable.file_name(),
+            Self::SplitVote(_) => SplitVote::FILE_NAME.into(),
         }
     }
 
@@ -45,6 +53,8 @@ impl Incident {
     pub fn to_json(&self, game: &dyn Game, founding: &Founding) -> Value {
         match self {
             Self::Equivocation(conflict) => json!(conflict),
+            Self::Unstable(unstable) => json!(unstable),
+            Self::SplitVote(split) => json!(split),
             Self::Fork { base, next } => json!([**base, **next]),
             Self::ForkOfCuts(fork) => json!({
                 "cuts": fork.cuts.each_ref().map(|it| format!("{it:x}")),
