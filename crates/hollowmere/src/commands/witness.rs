@@ -26,6 +26,9 @@ pub struct Args {
     /// Stop when standard input closes, so as not to outlive the program that started it.
     #[arg(long, help_heading = "Options")]
     until_stdin_closes: bool,
+    /// Execute each tick twice before signing it, to find nondeterministic rules, as `dev` does.
+    #[arg(long, help_heading = "Options")]
+    execute_twice: bool,
 }
 
 pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
@@ -35,7 +38,9 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     node.runner().start(|context| async move {
         let context = Monotonic::new(context);
         let (handle, forwarding) = match &node.key {
-            Some(key) => (start_witness(&context, node, key)?, pending().boxed_local()),
+            Some(key) => {
+                (start_witness(&context, node, key, args.execute_twice)?, pending().boxed_local())
+            }
             None => start_follower(&context, node)?,
         };
         tokio::select! {
@@ -53,11 +58,12 @@ fn start_witness(
     context: &Monotonic<Context>,
     node: &Node,
     key: &WitnessKey,
+    executes_twice: bool,
 ) -> anyhow::Result<Handle> {
     let (key, inbox) = (key.clone(), Inbox::new(node.founding.witnesses.len()));
     let outbox = node.connect(context, &key, Arc::new(inbox.clone()))?;
     let config = node.witness_config(Role::Witness { key, outbox, inbox })?;
-    Ok(witness::start(context.child("node"), config))
+    Ok(witness::start(context.child("node"), witness::Config { executes_twice, ..config }))
 }
 
 /// Also gives the work of passing its players' actions on, and of replacing its sources.

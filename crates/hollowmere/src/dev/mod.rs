@@ -4,6 +4,7 @@ pub(crate) mod bots;
 pub mod controls;
 mod forward;
 mod links;
+mod stopped;
 mod witnesses;
 
 use std::{
@@ -109,6 +110,7 @@ pub async fn run(program: Program, folder: &Path, port: u16, new: &NewWorld) -> 
         () = stop => {}
         () = live => {}
         () = show_failures(&controls) => {}
+        () = stopped::show(&controls) => {}
     }
     controls.witnesses.lock().await.stop_all_cleanly().await;
     Ok(fs::remove_file(folder.join(ADDRESS_FILE))?)

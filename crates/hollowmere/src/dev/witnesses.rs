@@ -192,7 +192,7 @@ impl Witness {
             }
         }
         let process = command
-            .args(["witness", "--until-stdin-closes"])
+            .args(["witness", "--until-stdin-closes", "--execute-twice"])
             .current_dir(&self.folder)
             .stdin(Stdio::piped())
             .stdout(Stdio::null())

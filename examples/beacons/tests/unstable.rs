@@ -1,0 +1,229 @@
+//! Rules that go by the order of a hash set, on four witness processes.
+
+use std::{fs, path::PathBuf, process::Stdio, sync::Arc, time::Duration};
+
+use beacons::{Verb, encode};
+use hollowmere::dev::controls::View;
+use hollowmere_client::{Fate, Player, join};
+use hollowmere_protocol::{EntityId, Founding, keys::SecretKey};
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::{Child, Command},
+    sync::mpsc,
+};
+
+const UNSTABLE: &str = env!("CARGO_BIN_EXE_beacons-unstable");
+const FIXED: &str = env!("CARGO_BIN_EXE_beacons");
+const ALL: [usize; 4] = [0, 1, 2, 3];
+
+#[tokio::test]
+async fn dev_prints_the_tick_the_action_and_the_field_of_a_coin_toss() {
+    within_time(async {
+        let mut world = World::start(tempfile::tempdir().unwrap(), UNSTABLE).await;
+        let (id, ada) = world.join(1).await;
+        assert_names(&while_tossing(ada, world.next_stop()).await, id, "00ff02");
+    })
+    .await;
+}
+
+/// Three of four witnesses agree on most tosses, so in most runs one is certified before they stop.
+#[tokio::test]
+async fn a_coin_toss_halts_the_world_until_the_build_is_fixed_and_its_history_replays() {
+    within_time(async {
+        let world = World::start(tempfile::tempdir().unwrap(), UNSTABLE).await;
+        world.run("dev stop 0 1 2 3").await;
+        let witnesses = ALL.map(|witness| world.start_as_an_operator(witness));
+        let (id, ada) = world.join(1).await;
+        let has_halted = async || world.logs_with("the state is saved for a fixed build") >= 2;
+        while_tossing(ada, until(has_halted)).await;
+        assert!(world.logs_with(&format!("(verb 00ff02): `record.sparks` of entity {id}")) >= 2);
+
+        for mut witness in witnesses {
+            witness.kill().await.unwrap();
+        }
+        let folders = ALL.map(|witness| format!("dev-world/witness-{witness}/data"));
+        let logs = folders.map(|data| format!(" --from {data}/log --from {data}/archive"));
+        let replay = "replay --founding dev-world/founding.json --work replayed";
+        world.run(&format!("{replay}{}", logs.concat())).await;
+        world.resumes_on_the_fixed_build().await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_restart_is_no_second_try_for_rules_that_differ_from_process_to_process() {
+    within_time(async {
+        let world = World::start(tempfile::tempdir().unwrap(), UNSTABLE).await;
+        let (id, mut ada) = world.join(1).await;
+        let digging = async {
+            loop {
+                let (_, fate) = ada.perform(encode(&Verb::Walk { x: 254, y: 0 })).await.unwrap();
+                assert!(!matches!(fate, Fate::Applied { .. }));
+            }
+        };
+        tokio::select! {
+            () = until(async || world.all_have_written("split-vote")) => {}
+            () = digging => {}
+        }
+        // The first restart finds the proof, and the second recalls it.
+        for _ in 0..2 {
+            world.run("dev stop 0 1 2 3").await;
+            world.run("dev start 0 1 2 3").await;
+            for witness in ALL {
+                until(async || world.health(witness).await["phase"] == "stopped").await;
+                assert_names(
+                    world.health(witness).await["meaning"].as_str().unwrap(),
+                    id,
+                    "00fe00",
+                );
+            }
+            until(async || world.all_have_written("unstable-")).await;
+            for witness in ALL {
+                let _ = fs::remove_file(world.state_files(witness).join("split-vote.json"));
+            }
+        }
+        world.resumes_on_the_fixed_build().await;
+    })
+    .await;
+}
+
+async fn while_tossing<T>(mut player: Player, wait: impl Future<Output = T>) -> T {
+    let tossing = async {
+        loop {
+            player.perform(encode(&Verb::Walk { x: 255, y: 2 })).await.unwrap();
+        }
+    };
+    tokio::select! {
+        result = wait => result,
+        never = tossing => never,
+    }
+}
+
+#[track_caller]
+fn assert_names(reason: &str, citizen: EntityId, verb: &str) {
+    for part in [
+        "the rules are not deterministic: tick ".into(),
+        format!("citizen {citizen}'s action"),
+        format!("(verb {verb})"),
+        format!("`record.sparks` of entity {citizen}"),
+    ] {
+        assert!(reason.contains(&part), "{reason}");
+    }
+}
+
+struct World {
+    dev: Child,
+    lines: mpsc::UnboundedReceiver<String>,
+    view: View,
+    home: TempDir,
+}
+
+impl World {
+    async fn start(home: TempDir, program: &str) -> Self {
+        let mut dev = Command::new(program);
+        dev.args(["dev", "--port", "0"]).current_dir(&home).stdout(Stdio::piped());
+        let mut dev = dev.kill_on_drop(true).spawn().unwrap();
+        let mut output = BufReader::new(dev.stdout.take().unwrap()).lines();
+        let first_line = output.next_line().await.unwrap().unwrap();
+        let address = first_line.rsplit(' ').next().unwrap();
+        while !output.next_line().await.unwrap().unwrap().starts_with("tick") {}
+        let (sender, lines) = mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            while let Ok(Some(line)) = output.next_line().await {
+                println!("{line}");
+                let _ = sender.send(line);
+            }
+        });
+        let view = reqwest::get(format!("{address}dev")).await.unwrap().json().await.unwrap();
+        Self { dev, lines, view, home }
+    }
+
+    /// Such a witness executes each tick only once.
+    fn start_as_an_operator(&self, witness: usize) -> Child {
+        let log = fs::File::create(self.folder(witness).join("witness.log")).unwrap();
+        let mut command = Command::new(UNSTABLE);
+        command.arg("witness").current_dir(self.folder(witness)).stderr(log);
+        command.kill_on_drop(true).spawn().unwrap()
+    }
+
+    async fn join(&self, seed: u8) -> (EntityId, Player) {
+        let urls = self.view.witnesses.iter().map(|witness| witness.url.clone()).collect();
+        let founding = fs::read(self.home.path().join("dev-world/founding.json")).unwrap();
+        let founding = Arc::new(Founding::from_json(&founding).unwrap());
+        let key = SecretKey::from_seed(&[seed; 32]);
+        let joined = join(founding, urls, &key, "Ada", |_| Ok(())).await.unwrap();
+        (joined.join.citizen, joined.player)
+    }
+
+    async fn resumes_on_the_fixed_build(mut self) {
+        self.run("dev stop 0 1 2 3").await;
+        self.dev.kill().await.unwrap();
+        Self::start(self.home, FIXED).await.join(2).await;
+    }
+
+    /// The next line in which `dev` says why a witness has stopped.
+    async fn next_stop(&mut self) -> String {
+        loop {
+            let line = self.lines.recv().await.unwrap();
+            if line.contains("has stopped signing") {
+                return line;
+            }
+        }
+    }
+
+    /// Null while the witness does not answer.
+    async fn health(&self, witness: usize) -> Value {
+        match reqwest::get(format!("{}/health", self.view.witnesses[witness].admin_url)).await {
+            Ok(answer) => answer.json().await.unwrap(),
+            Err(_) => Value::Null,
+        }
+    }
+
+    fn folder(&self, witness: usize) -> PathBuf {
+        self.home.path().join(format!("dev-world/witness-{witness}"))
+    }
+
+    fn state_files(&self, witness: usize) -> PathBuf {
+        hollowmere::node::folder::files_in(&self.folder(witness).join("data/state"))
+    }
+
+    fn all_have_written(&self, prefix: &str) -> bool {
+        let is_whole = |path| serde_json::from_slice::<Value>(&fs::read(path).unwrap()).is_ok();
+        ALL.into_iter().all(|witness| {
+            let mut files = fs::read_dir(self.state_files(witness)).unwrap().map(Result::unwrap);
+            files.any(|it| {
+                it.file_name().to_string_lossy().starts_with(prefix) && is_whole(it.path())
+            })
+        })
+    }
+
+    fn logs_with(&self, words: &str) -> usize {
+        let log = |witness| fs::read_to_string(self.folder(witness).join("witness.log")).unwrap();
+        ALL.into_iter().filter(|&witness| log(witness).contains(words)).count()
+    }
+
+    async fn run(&self, arguments: &str) {
+        let mut command = Command::new(UNSTABLE);
+        command.args(arguments.split(' ')).current_dir(&self.home).kill_on_drop(true);
+        let output = command.output().await.unwrap();
+        println!("{}", String::from_utf8_lossy(&output.stdout));
+        assert!(
+            output.status.success(),
+            "{arguments}: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+    }
+}
+
+async fn until(holds: impl AsyncFn() -> bool) {
+    while !holds().await {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Only so that a broken world ends the test.
+async fn within_time(story: impl Future<Output = ()>) {
+    tokio::time::timeout(Duration::from_mins(10), story).await.unwrap();
+}
