@@ -56,7 +56,7 @@ and a review rests four times as long as it works. So 21 cheats add at most 17% 
 - **Agreement at the first try cannot be prevented** without executing every tick many times. After a dissent on a coin toss, each of the others stops with a chance of 99.6%, and the dissenter with 99.99%. A few more ticks are certified meanwhile.
   `dev` executes twice, which brings the tosses that nobody notices from 12% down to about 1%.
 - Cheats who still have their turn can cut a review short, by dissenting from the next tick. The honest dissenter's own inquiry and alert do not depend on them. A dissent that comes more than two ticks after the certificate causes no review.
-- Rules that differ only between processes get a second try from a restart before the note is written, from a wiped state folder, or from a new build that fixes nothing. If a quorum agrees on them at once, a review finds nothing, and the dissenters report a divergence. The same goes for rules that differ between machines.
+- Rules that differ only between processes get a second try from a restart before the note is written, from a note that is lost or unreadable, or from a new build that fixes nothing. If a quorum agrees on them at once, a review finds nothing, and the dissenters report a divergence. The same goes for rules that differ between machines.
 - Such a tick may never replay. `replay` tries 1,000 times within one process, or 64 if all results are equal.
 
 ## Wrong guesses

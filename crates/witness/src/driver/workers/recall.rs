@@ -8,7 +8,8 @@ use hollowmere_state::Disk;
 use serde::de::DeserializeOwned;
 use std::io;
 
-/// The witness goes on without a file that cannot be read, since an inquiry can find the same again.
+/// A file that cannot be read is logged and left alone. The witness goes on as on an empty disk, where
+/// the inquiry after each start is all that keeps a restart from being a second try.
 pub fn recall(Config { disk, executor, executes_twice, .. }: &Config) -> io::Result<Memory> {
     let mut memory = Memory { executes_twice: *executes_twice, ..Memory::default() };
     for (name, length) in disk.list()? {
