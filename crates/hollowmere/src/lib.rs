@@ -7,7 +7,6 @@
 mod output;
 
 pub mod admin;
-mod build;
 pub mod ceremony;
 pub mod chain;
 pub mod commands;
