@@ -268,6 +268,13 @@ impl Account {
         self.allowance.at <= safe_until || self.keys.iter().any(has_acted)
     }
 
+    /// Whether a stranger may have made this citizen and added `key`, as a witness can with the id and key of a join.
+    /// Passing that join on then uses the key's number 0, so only a higher number shows that its holder plays here.
+    pub fn may_be_squatted(&self, key: &PublicKey) -> bool {
+        self.live_key(key).is_some_and(|own| own.window.highest == 0)
+            && self.keys.iter().any(|other| other.public != *key && other.revoked_at.is_none())
+    }
+
     /// Uses the number of an action that was admitted, and one of the allowance.
     pub fn charge(&mut self, action: &ActionBody, tick: Tick) {
         self.allowance.spend(tick);

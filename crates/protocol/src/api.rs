@@ -69,6 +69,20 @@ pub enum Follow {
 }
 
 impl Follow {
+    /// Whether a stream can follow this: an area on the map, or the id of a citizen or a voter.
+    pub fn is_in(self, world: &crate::WorldParams) -> bool {
+        match self {
+            Self::Ticks => true,
+            Self::Area(area) => u32::from(area.x.max(area.y)) < world.areas_per_side,
+            Self::Citizen(citizen) => {
+                citizen < world.citizen_slots
+                    || (crate::IDS_MAX..1 << (2 * crate::ENTITY_DEPTH)).contains(&citizen)
+            }
+        }
+    }
+}
+
+impl Follow {
     /// The id that decides which part of a large crowd is shown.
     pub fn viewer(self) -> EntityId {
         if let Self::Citizen(citizen) = self { citizen } else { 0 }

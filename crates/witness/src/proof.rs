@@ -8,38 +8,17 @@
 use crate::Lease;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_host::time::Now;
+#[cfg(test)]
+pub use hollowmere_protocol::present::PATH_MAX;
+pub use hollowmere_protocol::present::SignedAnswer;
 use hollowmere_protocol::{
-    Committee, Domain, Epoch, Founding, Hash, Tick, WitnessId, encode,
-    keys::{Signature, WitnessKey},
+    Committee, Epoch, Founding, Hash, WitnessId,
+    present::{pair, verify_answers},
 };
 use std::{sync::Arc, time::Duration};
 
-const PAIR: Domain = Domain::named("hollowmere/probe/pair");
-const PURPOSE: &str = "hollowmere/probe";
-/// Far more than any chain of followers needs.
-pub const PATH_MAX: usize = 256;
 /// Enough for two nodes that are flooded with challenges.
 const PATH_USUAL: usize = 32;
-
-/// "Since this root was made, I have signed nothing beyond this tick."
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserializeBounded)]
-pub struct SignedAnswer {
-    pub signed: Tick,
-    signature: Signature,
-}
-
-impl SignedAnswer {
-    pub fn new(committee: &Committee, key: &WitnessKey, root: Hash, signed: Tick) -> Self {
-        let signature = key.ed25519().sign(&committee.namespace(PURPOSE), &encode(&(root, signed)));
-        Self { signed, signature }
-    }
-
-    pub fn is_from(&self, witness: WitnessId, committee: &Committee, root: Hash) -> bool {
-        let (namespace, message) = (committee.namespace(PURPOSE), encode(&(root, self.signed)));
-        let card = committee.cards().get(usize::from(witness));
-        card.is_some_and(|card| card.ed25519.verify(&namespace, &message, &self.signature))
-    }
-}
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub struct Proof {
@@ -69,18 +48,7 @@ impl Proof {
     /// `asked_at` is from before the challenge left.
     pub fn check(self, founding: &Founding, challenge: Hash, asked_at: Now) -> Option<Proven> {
         let committee = founding.committees.of(self.epoch)?.clone();
-        if self.path.len() > PATH_MAX
-            || self.answers.len() != committee.quorum()
-            || !self.answers.is_sorted_by(|a, b| a.0 < b.0)
-        {
-            return None;
-        }
-        let root = self.path.iter().fold(challenge, |hash, &sibling| pair(hash, sibling));
-        let mut tick = committee.first_tick().saturating_sub(1);
-        for (witness, answer) in &self.answers {
-            answer.is_from(*witness, &committee, root).then_some(())?;
-            tick = tick.max(answer.signed);
-        }
+        let tick = verify_answers(&committee, challenge, &self.path, &self.answers)?;
         Some(Proven { challenge, proof: self, committee, lease: Lease::new(tick, asked_at) })
     }
 }
@@ -98,13 +66,10 @@ pub fn tree(mut level: Vec<Hash>) -> (Hash, Vec<Vec<Hash>>) {
     (level[0], paths)
 }
 
-fn pair(a: Hash, b: Hash) -> Hash {
-    PAIR.hash_encoded(&(a.min(b), a.max(b)))
-}
-
 #[cfg(test)]
 pub(crate) mod tests {
     use super::*;
+    use hollowmere_protocol::Tick;
     use hollowmere_testing::TestCommittee;
 
     /// Each of `signers` is a seat and the key that signs for it.
