@@ -322,7 +322,7 @@ class Stage(audit.World):
 
     async def nominate(self, node, leaver, successor, url=None):
         card = protocol.H("card", protocol.card_bytes(json.loads(self.card(successor).read_text())))
-        return await self.step(node, "nominate", LEAVER=f"w{leaver}", NEWCOMER=f"w{successor}", NEWCOMER_HASH=card.hex()[:16],
+        return await self.step(node, "nominate", LEAVER=f"w{leaver}", NEWCOMER=f"w{successor}", NEWCOMER_HASH=card.hex(),
                                NEWCOMER_ADDRESS=f"{self.host(successor)}:{audit.NOMINATED_PORT}", NEWCOMER_URL=url or self.url(successor))
 
     async def hand_over(self, leaver, follow):

@@ -3,7 +3,7 @@
 use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, ensure};
-use hollowmere_protocol::{Card, Founding, SeatChange, Tick, WitnessId};
+use hollowmere_protocol::{Card, Founding, Hash, SeatChange, Tick, WitnessId};
 use hollowmere_state::{
     Ballot,
     succession::{self, Nomination},
@@ -35,7 +35,7 @@ struct Choice {
     card: PathBuf,
     /// The card's hash, as the newcomer told it to you. Any other card is refused.
     #[arg(long, value_parser = parse_hash, requires = "seat")]
-    hash: Option<String>,
+    hash: Option<Hash>,
     /// Where witnesses reach the newcomer.
     #[arg(long, value_name = "HOST:PORT", required = false, requires = "seat")]
     address: String,
@@ -44,12 +44,17 @@ struct Choice {
     url: Option<String>,
 }
 
-fn parse_hash(text: &str) -> Result<String, &'static str> {
-    let is_sound = text.len() >= 16 && text.bytes().all(|digit| digit.is_ascii_hexdigit());
-    is_sound.then(|| text.to_ascii_lowercase()).ok_or("write the 16 digits that `init` printed")
+/// A part of a hash would not do: a cheat could try cards until one matches it.
+fn parse_hash(text: &str) -> Result<Hash, &'static str> {
+    text.trim().parse().map_err(|_| "write all 64 digits that the newcomer's `init` printed")
 }
 
 pub async fn run(Args { choice, config, .. }: Args) -> anyhow::Result<()> {
+    let url = choice.as_ref().and_then(|it| reqwest::Url::parse(it.url.as_ref()?).ok());
+    ensure!(
+        url.is_none_or(|url| url.username().is_empty() && url.password().is_none()),
+        "--url has a user name or a password, and a nomination is public for ever"
+    );
     let config = config.load()?;
     let founding = Arc::new(files::read_founding(&config.founding)?);
     let voter = Voter::connect(&config, &founding, succession::nominator_id).await?;
@@ -63,13 +68,13 @@ pub async fn run(Args { choice, config, .. }: Args) -> anyhow::Result<()> {
     let nomination = choice.nomination(&card, &founding)?;
     // Before the vote, since a cheat would accept the seat at once.
     ensure!(
-        choice.hash.iter().all(|hash| nomination.card.to_string().starts_with(hash)),
+        choice.hash.is_none_or(|hash| hash == nomination.card),
         "{} is not the card with that hash; somebody may have replaced it",
         choice.card.display()
     );
     let tick = voter.cast(last, nomination.verb()).await?;
     println!(
-        "Counted in tick {tick}: the seat of {} goes to {}, whose card has the hash {:.16}. It takes \
+        "Counted in tick {tick}: the seat of {} goes to {}, whose card has the hash {}. It takes \
          {} such votes, and then the newcomer accepts; `hollowmere status` shows them.",
         choice.seat,
         card.name,

@@ -131,7 +131,7 @@ async fn an_endorser_is_shown_the_hash_of_every_card() {
     for operator in &operators {
         let path = operator.folder.join(format!("{}.card.json", operator.get("NAME")));
         let card: Card = hollowmere::files::read_json(&path, "a card").unwrap();
-        assert!(shown.contains(&format!("{:.16} {}", card.hash(), card.name)), "{shown}");
+        assert!(shown.contains(&format!("{} {}", card.hash(), card.name)), "{shown}");
     }
 }
 
