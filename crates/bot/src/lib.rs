@@ -12,12 +12,13 @@ pub use way::next_leg;
 
 use client::{ActError, Config, DiscoverError, Event, Fate, Follow, Health, JoinError, Player};
 use hollowmere_protocol::{
-    Epoch, HandoverError, Tick,
+    Epoch, Founding, HandoverError, Tick,
     account::{self, Account},
     decode, encode,
     keys::PublicKey,
 };
 use rules::{Citizen, Outcome, Params, Sight, Tile, Verb};
+use std::sync::Arc;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -29,6 +30,8 @@ pub enum Error {
     Act(#[from] ActError),
     #[error(transparent)]
     Chain(#[from] HandoverError),
+    #[error("that world plays the game {0:?}, and this library knows only Hollowmere")]
+    OtherGame(String),
     #[error("that key may not act for that citizen")]
     Stranger,
     /// This is proved and final, so the verb is safe to send again.
@@ -63,15 +66,15 @@ pub struct Bot {
 impl Bot {
     /// Enters as a new citizen, through any one witness. Give the `world`'s id unless you trust `url`.
     pub async fn join(url: &str, world: Option<Hash>, name: &str) -> Result<Self, Error> {
-        let (founding, addresses) = client::discover(url, world).await?;
+        let (founding, addresses) = discover(url, world).await?;
         let secret = rand::random();
         let key = SecretKey::from_seed(&secret);
         let newcomer = client::join(founding, addresses, &key, name, |_| Ok(())).await?;
         Self::arrive(newcomer.player, newcomer.join.citizen, secret, None).await
     }
 
-    /// The next holder of a lapsed id can add any key. So once the world is old enough for a lapse, this refuses a
-    /// key that has never acted: see [`Self::rejoin_with_new_key`].
+    /// Any holder of an id can add any key. So this refuses a key that has never acted, if the citizen has other keys or
+    /// the world is old enough for a lapse: see [`Self::rejoin_with_new_key`].
     pub async fn rejoin(
         url: &str,
         world: Option<Hash>,
@@ -111,7 +114,10 @@ impl Bot {
         safe_until: Option<Tick>,
         chain: &[Vec<u8>],
     ) -> Result<Self, Error> {
-        let (founding, addresses) = client::discover(url, world).await?;
+        let (founding, addresses) = discover(url, world).await?;
+        if citizen >= founding.world.citizen_slots {
+            return Err(Error::Stranger);
+        }
         for handover in chain {
             founding.learn(decode(handover).map_err(|_| HandoverError::Invalid)?)?;
         }
@@ -121,7 +127,7 @@ impl Bot {
         Self::arrive(Player::new(founding, addresses, config), citizen, secret, safe_until).await
     }
 
-    /// Waits for a record with our key. The witness may be behind the one that confirmed that key, but
+    /// Waits for a fresh record with our key. The witness may be behind the one that confirmed that key, but
     /// the tick that is due next must have it.
     async fn arrive(
         mut player: Player,
@@ -131,13 +137,20 @@ impl Bot {
     ) -> Result<Self, Error> {
         let (founding, key) = (player.client().founding().clone(), SecretKey::from_seed(&secret));
         let due = founding.tick_at(std::time::SystemTime::now()).next();
+        let is_granted = safe_until.is_some();
         let safe_until = safe_until.unwrap_or(account::safe_after(&founding.world, Tick(0)));
         loop {
             if let Some(seen) = player.client().seen()
                 && let Some((_, record)) = &seen.record
                 && !seen.is_record_behind
+                && player.client().health() == Health::Live
             {
                 let account = Account::of_record(record);
+                if !is_granted
+                    && account.as_ref().is_some_and(|it| it.may_be_squatted(&key.public()))
+                {
+                    return Err(Error::Stranger);
+                }
                 if let Some(account) = account
                     && account.live_key(&key.public()).is_some()
                     && account.is_still_of(&key.public(), safe_until)
@@ -267,4 +280,12 @@ async fn next_tick(player: &mut Player) -> Result<(), ActError> {
         }
     }
     Err(ActError::TwoChains)
+}
+
+async fn discover(url: &str, world: Option<Hash>) -> Result<(Arc<Founding>, Arc<[String]>), Error> {
+    let (founding, addresses) = client::discover(url, world).await?;
+    if founding.game != "hollowmere" {
+        return Err(Error::OtherGame(founding.game.clone()));
+    }
+    Ok((founding, addresses))
 }

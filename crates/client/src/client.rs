@@ -17,7 +17,12 @@ use hollowmere_protocol::{
     decode, encode,
     keys::SecretKey,
 };
-use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 /// A tick that is not here this long after its boundary is worth asking another witness for.
 const OVERDUE: Duration = Duration::from_millis(1300);
@@ -45,6 +50,8 @@ const RECALL_TIME_MAX: Duration = Duration::from_secs(10);
 const RECALL_STRIDE_TICKS: u64 = 32;
 /// Witnesses count as answering for this long after one said that it is not ready. A client retries every 2 s.
 const TURNED_AWAY: Duration = Duration::from_secs(10);
+/// A proof of the present counts for this long. The world may have gained on the clock since, as it does after a halt.
+const PROOF_LIFE: Duration = Duration::from_secs(12);
 
 #[derive(Clone)]
 pub struct Config {
@@ -65,6 +72,7 @@ pub struct Config {
     /// How many sequence numbers the first action leaves out. A witness may show a new client an old record. Without
     /// a random jump, the client could then sign the very bytes of an earlier run, and take that receipt for its own.
     /// It jumps as far whenever another program has used its key, or both would count on from the same number.
+    /// A jump shrinks with the share of its numbers that the key has left, so that they never run out.
     pub first_jump: u64,
     /// A [`Player`](crate::Player) keeps the chain of hand-overs in `~/.local/state/hollowmere/`, so that no later
     /// run goes back to a past committee. Turn this off only if you keep the chain yourself.
@@ -91,7 +99,7 @@ impl Config {
 
 /// See [`Config::first_jump`].
 pub fn random_jump() -> u64 {
-    rand::random_range(1..1 << 24)
+    rand::random_range(1..1 << 40)
 }
 
 /// An action that has its number, and that no witness has seen yet.
@@ -134,11 +142,11 @@ pub enum Event {
     },
 }
 
-/// Goes by the local clock, which should be right to within a second. Whatever that says, a client is not `Live` for
-/// longer than a tick and 2 s after its last tick.
+/// A tick is fresh if the local clock says so, or else a [proof of the present](Client::handle_present). Either way, a
+/// client is not `Live` for longer than a tick and 2 s after its last tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Health {
-    /// No witness answers, or none has given a tick yet.
+    /// No witness answers, or none has given a tick yet, or the own one has no new tick and others are being asked.
     Connecting,
     /// Ticks are coming, but they are old.
     CatchingUp,
@@ -217,6 +225,10 @@ pub struct Client {
     timekeeper: Option<LinkId>,
     /// That tick's boundary in Unix milliseconds, and when it came. No tick is certified before its boundary.
     told_time: Option<(u64, Instant)>,
+    /// No later tick than this was certified at that instant.
+    present: Option<(Tick, Instant)>,
+    /// The gateways that have said, since the last tick, that they have no newer one.
+    stalled: BTreeSet<Gateway>,
 }
 
 impl Client {
@@ -252,6 +264,8 @@ impl Client {
             withheld: 0,
             timekeeper: None,
             told_time: None,
+            present: None,
+            stalled: BTreeSet::new(),
         };
         client.handle_timeout(now);
         client
@@ -333,7 +347,7 @@ impl Client {
         let is_alone =
             std::mem::replace(&mut self.knows_sequence, true) && free <= self.next_sequence;
         let jump = if has_past && !is_alone { self.config.first_jump } else { 0 };
-        let sequence = self.next_sequence.max(free).saturating_add(jump);
+        let sequence = after_jump(self.next_sequence.max(free), jump);
         self.next_sequence = sequence.saturating_add(1);
         let life_ticks = life_ticks.clamp(1, LIFE_TICKS_MAX);
         // Counting on from the last tick is safe, but too little if that tick was old. The wall clock may add
@@ -393,7 +407,7 @@ impl Client {
 
     pub fn poll_timeout(&self) -> Instant {
         let health_at = match self.health {
-            Health::Live => self.next_boundary() + LATE,
+            Health::Live => self.live_until(),
             Health::CatchingUp => self.seen_at + LATE,
             Health::Connecting | Health::Halted => Instant::MAX,
             Health::TwoChains => return Instant::MAX,
@@ -411,17 +425,34 @@ impl Client {
         self.follow_changes(now);
         self.ask_about_gaps(now);
         let is_answered = !self.links.is_silent(now.instant);
+        // One witness that has no new tick may be cut off.
+        let has_asked_around = self.stalled.len() > 1 || self.links.has_tried_others();
         let is_turned_away = self.turned_away_at.is_some_and(|at| now.instant < at + TURNED_AWAY);
         let health = match self.seen {
-            Some(_) if now.instant < self.next_boundary() + LATE => Health::Live,
+            Some(_) if now.instant < self.live_until() => Health::Live,
             Some(_) if now.instant < self.seen_at + LATE => Health::CatchingUp,
-            Some(_) if is_answered => Health::Halted,
+            Some(_) if is_answered && has_asked_around => Health::Halted,
             None if is_turned_away && now.instant >= self.seen_at + LATE => Health::Halted,
             _ => Health::Connecting,
         };
         if std::mem::replace(&mut self.health, health) != health {
             self.events.push_back(Event::Health(health));
         }
+    }
+
+    /// Whether ticks keep coming at the world's pace and are all old by the wall clock. Either that clock is ahead or
+    /// the witness keeps the client behind, and only a [proof of the present](Self::handle_present) can tell which.
+    pub fn doubts_its_clock(&self) -> bool {
+        let is_ticking = matches!(self.health, Health::Live | Health::CatchingUp);
+        is_ticking
+            && !self.is_gaining
+            && self.next_boundary() + LATE < self.seen_at + self.founding.tick_length()
+    }
+
+    /// Takes what [`prove_present`](crate::prove_present) returned to a call at `asked_at`.
+    pub fn handle_present(&mut self, newest: Tick, asked_at: Instant, now: Now) {
+        self.present = Some((newest, asked_at));
+        self.handle_timeout(now);
     }
 
     pub fn handle_connected(&mut self, link: LinkId, now: Now) {
@@ -488,6 +519,9 @@ impl Client {
             Ok(Reply::Status(status)) => {
                 let is_level =
                     status.newest.saturating_add(1) >= self.last_tick().unwrap_or(Tick(0));
+                if self.last_tick().is_some_and(|last| status.newest <= last) {
+                    self.stalled.extend(self.links.get(link).map(|link| link.gateway));
+                }
                 self.links.handle_status(link, is_level, now.instant);
                 Ok(())
             }
@@ -660,6 +694,7 @@ impl Client {
         if seen.record.as_ref().is_some_and(|(proved_in, _)| *proved_in == tick) {
             self.unrecorded.clear();
         }
+        self.stalled.clear();
         self.events.push_back(Event::Tick(seen.clone()));
         let has_applied = self.settle(tick, &seen.receipts);
 
@@ -788,6 +823,18 @@ impl Client {
         by_wall.min(self.seen_at + self.founding.tick_length())
     }
 
+    fn live_until(&self) -> Instant {
+        let tick_length = self.founding.tick_length();
+        let by_proof = self.present.zip(self.seen.as_ref()).map(|((newest, asked_at), seen)| {
+            let time = |from: Tick, to: Tick| {
+                tick_length * to.0.saturating_sub(from.0).min(1 << 20) as u32
+            };
+            let due_at = asked_at + time(newest, seen.tick()) - time(seen.tick(), newest);
+            (due_at.min(self.seen_at) + tick_length + LATE).min(asked_at + PROOF_LIFE)
+        });
+        by_proof.unwrap_or_default().max(self.next_boundary() + LATE)
+    }
+
     fn overdue_at(&self) -> Instant {
         let overdue_at = match self.seen {
             // Or a witness could keep every tick just short of this client's patience.
@@ -804,6 +851,10 @@ impl Client {
     fn is_timely(&self, now: Now) -> bool {
         self.seen.as_ref().is_some_and(|seen| self.age(seen.tick(), now) < OVERDUE)
     }
+}
+
+fn after_jump(sequence: u64, jump: u64) -> u64 {
+    sequence + (u128::from(jump) * u128::from(u64::MAX - sequence)).div_ceil(1 << 64) as u64
 }
 
 fn submission(action: &Action) -> Bytes {
@@ -827,4 +878,22 @@ pub(crate) fn is_join(verb: &[u8]) -> bool {
 /// A change of keys goes before all else, since a thief may be using the old one.
 fn changes_keys(verb: &[u8]) -> bool {
     AccountVerb::decode(verb).is_some() && !is_join(verb)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_runs_on_one_key_draw_different_numbers() {
+        // Jumps of 24 bits would give about 300 pairs.
+        let numbers = BTreeSet::from_iter((0..100_000).map(|_| after_jump(7, random_jump())));
+        assert!(numbers.len() > 99_995, "{}", numbers.len());
+    }
+
+    #[test]
+    fn a_year_of_the_longest_jump_in_every_tick_leaves_a_key_its_numbers() {
+        let last = (0..144_000 * 365).fold(0, |sequence, _| after_jump(sequence, 1 << 40));
+        assert!(u64::MAX - last > 1 << 59);
+    }
 }

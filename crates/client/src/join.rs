@@ -4,7 +4,7 @@
 //! that slot first. So every second draw is from the slots of one door alone, and each time of the next.
 
 use crate::{
-    ActError, Config, Event, Fate, Follow, Health, Player, Seen, Trouble, player::seat_at,
+    ActError, Config, Event, Fate, Follow, Health, Player, Seen, Trouble, transport::seat_at,
 };
 use hollowmere_protocol::{
     Action, EntityId, Founding,

@@ -19,6 +19,7 @@ mod links;
 mod patience;
 mod pending;
 mod player;
+mod transport;
 mod verify;
 
 pub use choice::Gateway;
@@ -36,5 +37,6 @@ pub use hollowmere_protocol::{
 pub use join::{JoinError, Newcomer, join, made_citizen};
 pub use kept::KeptChainError;
 pub use links::{Command, LinkId, Trouble};
-pub use player::{Player, Socket, connect, now_ms};
+pub use player::{Player, now_ms};
+pub use transport::{Socket, connect, prove_present};
 pub use verify::{CertificateCache, Lie, Seen, Surroundings};

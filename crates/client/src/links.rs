@@ -299,6 +299,12 @@ impl Links {
         self.choice.count()
     }
 
+    /// Whether as many other witnesses as a halt calls for have had their turn since the newest tick.
+    pub fn has_tried_others(&self) -> bool {
+        let wanted = OPINIONS.min((self.gateway_count() as u32).saturating_sub(1));
+        self.tries.saturating_sub(self.rival.is_some().into()) >= wanted
+    }
+
     pub fn add_gateway(&mut self, gateway: Gateway) {
         self.choice.add(gateway);
     }

@@ -725,3 +725,32 @@ fn a_new_client_whom_no_witness_is_ready_for_calls_that_a_halt_and_gets_in_after
     town.run(3000);
     assert_eq!(town.people[0].healths, [Health::Halted, Health::Live]);
 }
+
+#[test]
+fn a_witness_that_is_cut_off_is_not_taken_for_a_halted_world() {
+    let mut town = Town::new(4, 40, 1);
+    town.run(3500);
+    town.moods[0] = Mood::CutOff(town.stage.newest());
+    town.moods[1] = Mood::Paused;
+    town.run(20_000);
+    for person in &town.people {
+        assert!(!person.healths.contains(&Health::Halted), "{:?}", person.healths);
+        assert_eq!(person.client.health(), Health::Live);
+    }
+}
+
+#[test]
+fn a_proof_of_the_present_tells_a_clock_that_is_ahead_from_a_witness_that_is_behind() {
+    let mut town = Town::new(4, 1, 1);
+    town.run(60_500);
+    let ahead = |ms| Now { wall: UnixMs(ms + 30_000), ..Now::on_one_clock(ms) };
+    let (client, now) = (&mut town.people[0].client, ahead(town.now));
+    let tick = client.seen().unwrap().tick();
+    assert!(!client.doubts_its_clock());
+    for (newest, health) in [(tick + 50, Health::CatchingUp), (tick, Health::Live)] {
+        client.handle_present(newest, now.instant, now);
+        assert_eq!((client.health(), client.doubts_its_clock()), (health, true));
+    }
+    client.handle_timeout(ahead(town.now + 2600));
+    assert_ne!(client.health(), Health::Live);
+}

@@ -28,6 +28,13 @@ pub async fn run(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result
         (None, Some(citizen)) => Follow::Citizen(citizen),
         (None, None) => Follow::Ticks,
     };
+    let world = &visit.founding.world;
+    anyhow::ensure!(
+        follow.is_in(world),
+        "this world's citizens have ids below {}, and its areas have x and y below {}",
+        world.citizen_slots,
+        world.areas_per_side
+    );
     let mut player = visit.player(follow, None);
     let mut first = visit.arrive(&mut player).await?;
     if is_own {
@@ -53,7 +60,7 @@ pub async fn run(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result
             Event::Health(health) => eprintln!(
                 "{}",
                 match health {
-                    Health::Connecting => "No witness answers.",
+                    Health::Connecting => "No tick is coming. Trying other witnesses.",
                     Health::CatchingUp => "Catching up.",
                     Health::Live => "Caught up.",
                     Health::Halted => "The world has halted: no witness has a newer tick.",
@@ -66,7 +73,10 @@ pub async fn run(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result
                 eprintln!("Far behind: skipped ticks {} to {}.", ticks.start, ticks.end - 1);
             }
             Event::Left { gateway, trouble } => {
-                eprintln!("Left {}: {trouble}.", player.address(gateway));
+                eprintln!(
+                    "Left {}: {trouble}.",
+                    playing::without_password(player.address(gateway))
+                );
             }
             _ => {}
         }

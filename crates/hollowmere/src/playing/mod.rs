@@ -15,7 +15,7 @@ use crate::{
 };
 use anyhow::{Context, anyhow, bail, ensure};
 use ask::{NotYet, ask};
-use hollowmere_client::{ActError, Config, Event, Follow, Health, Player, Seen, now_ms};
+use hollowmere_client::{ActError, Config, Event, Follow, Health, Player, Seen};
 use hollowmere_gateway::json;
 use hollowmere_protocol::{
     Action, Fate, FateProof, Founding, Hash, Tick,
@@ -61,10 +61,23 @@ pub struct Args {
     founding: Option<PathBuf>,
     /// Refuse any founding record but the one with this world id.
     #[arg(long, global = true, env = "HOLLOWMERE_WORLD", value_name = "ID")]
+    #[arg(value_parser = parse_world)]
     world: Option<Hash>,
     /// Print JSON, one value to a line.
     #[arg(long, global = true)]
     pub json: bool,
+}
+
+fn parse_world(text: &str) -> Result<Hash, &'static str> {
+    let id = text.trim().trim_start_matches("0x").parse();
+    id.map_err(|_| "write all 64 digits of the world id, as `/v1/status` gives them")
+}
+
+/// For printing.
+pub fn without_password(url: &str) -> String {
+    let mut parsed = reqwest::Url::parse(url).ok().filter(|url| url.password().is_some());
+    parsed.iter_mut().for_each(|url| _ = url.set_password(None));
+    parsed.map_or(url.into(), String::from)
 }
 
 /// A founding record that is trusted, and witnesses that are not.
@@ -223,16 +236,6 @@ impl Visit {
         tick + LAG_TICKS_MAX >= self.due()
     }
 
-    /// Says so if an answer about the present is old.
-    pub fn warn_if_old(&self, tick: Tick) {
-        if !self.is_recent(tick) {
-            let age_s = now_ms().saturating_sub(self.founding.boundary_ms(tick)) / 1000;
-            eprintln!(
-                "This is as of tick {tick}, which is {age_s} s old. No witness gave a newer one."
-            );
-        }
-    }
-
     /// Asks one witness after another.
     pub async fn ask<T>(
         &self,
@@ -248,7 +251,7 @@ impl Visit {
         if tick < shown {
             bail!(NotYet(format!("it is of tick {tick}, and tick {shown} was shown before")));
         }
-        Ok(if self.is_recent(tick) { Answer::Good(answer) } else { Answer::Doubtful(tick, answer) })
+        Ok(if self.is_recent(tick) { Answer::Good(answer) } else { Answer::Old(tick, answer) })
     }
 
     /// A proved fate, or `None` if no witness that answered has one. `is_settled` says that there must be one.
@@ -279,19 +282,22 @@ impl Visit {
         Ok(seen)
     }
 
-    /// Fails unless the citizen file has a live key of this account, or the file of an unfinished `replace-key` has.
+    /// Fails unless the citizen file has a live key of this account, which may be that of an unfinished `replace-key`.
     pub fn check_own(&self, account: Option<&Account>) -> anyhow::Result<()> {
         let (own, account) = (self.citizen()?, account.context(NOT_JOINED)?);
-        // Another command may be moving the first file over the second.
-        let paths = [CitizenFile::successor_path(&self.citizen_path), self.citizen_path.clone()];
-        let others = paths.iter().filter_map(|path| Some((path, own.other_key(path)?)));
-        let files = [(&self.citizen_path, own.clone())].into_iter().chain(others);
-        let live = Vec::from_iter(files.filter(|(_, file)| file.may_sign_for(account)));
-        let (path, _) = live.first().context(NOT_A_LIVE_KEY)?;
+        let (path, mut live) = (&self.citizen_path, vec![own.clone()]);
+        live.extend(own.successors(path));
+        // Another command may have replaced the key since the file was read.
+        if let Some(newer) = own.other_key(path) {
+            live.extend(newer.successors(path));
+            live.push(newer);
+        }
+        live.retain(|file| file.may_sign_for(account));
+        ensure!(!live.is_empty(), NOT_A_LIVE_KEY);
         ensure!(
-            own.is_of(account) || live.iter().any(|(_, file)| file.is_of(account)),
+            own.is_of(account) || live.iter().any(|file| file.is_of(account)),
             "this key may not act for the citizen: it has never acted for the id's present holder, \
-             who may be a stranger that came after a lapse. If `look entity {}` shows your own \
+             who may be a stranger. If `look entity {}` shows your own \
              citizen, set \"safe_until\" in {} to {}",
             own.citizen,
             path.display(),
@@ -334,6 +340,15 @@ impl Visit {
         Ok(seen)
     }
 
+    /// Like [`Self::catch_up`], but only a tick that is fresh by the clock or by a proof of the present will do.
+    pub async fn reach_present(&self, player: &mut Player) -> anyhow::Result<Arc<Seen>> {
+        let mut seen = self.catch_up(player).await?;
+        while !self.is_recent(seen.tick()) && player.client().health() != Health::Live {
+            seen = self.arrive(player).await?;
+        }
+        Ok(seen)
+    }
+
     /// Waits for the next tick that is not from history, nor older than one that was shown. Waits out a halt.
     pub async fn arrive(&self, player: &mut Player) -> anyhow::Result<Arc<Seen>> {
         let mut trouble = "none could be reached".to_owned();
@@ -354,9 +369,11 @@ impl Visit {
                     return Ok(seen);
                 }
                 Event::Health(Health::Halted) => eprintln!("The world has halted. Waiting."),
-                Event::Health(Health::Connecting) => eprintln!("No witness answers. Waiting."),
+                Event::Health(Health::Connecting) => {
+                    eprintln!("No tick is coming. Trying other witnesses.")
+                }
                 Event::Left { gateway, trouble: why } => {
-                    trouble = format!("{}: {why}", player.address(gateway));
+                    trouble = format!("{}: {why}", without_password(player.address(gateway)));
                 }
                 _ => {}
             }

@@ -125,13 +125,6 @@ pub fn replace(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     write().with_context(|| format!("cannot write {}", path.display()))
 }
 
-pub fn rename(from: &Path, to: &Path) -> anyhow::Result<()> {
-    let moved = fs::rename(from, to).and_then(|()| sync_parent(to));
-    moved.with_context(|| {
-        format!("cannot move the new key in {} to {}", from.display(), to.display())
-    })
-}
-
 /// Synced, and readable by this user alone.
 fn draft(path: &Path, value: &impl Serialize) -> io::Result<NamedTempFile> {
     let path = std::path::absolute(path)?;

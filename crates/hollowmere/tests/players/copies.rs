@@ -52,7 +52,7 @@ hollowmere join Bram --at $URL --as bram.json";
     let replace = async |file: &str, swap: &str| {
         let script = format!(
             "hollowmere act replace-key --as {file} &
-until [ -e ada.json.next ] || ! kill -0 $!; do sleep 0.01; done
+until grep -q next_keys ada.json || ! kill -0 $!; do sleep 0.01; done
 kill -STOP $! || true; {swap}; kill -CONT $! || true; wait"
         );
         world.run(&script).await.unwrap();

@@ -7,7 +7,7 @@ use crate::{
 use futures::{SinkExt, StreamExt};
 use hollowmere_client::{Config, Fate, Follow, Player, connect};
 use hollowmere_protocol::{
-    Action,
+    Action, Tick,
     account::AccountVerb,
     api::Request,
     decode, encode,
@@ -204,8 +204,46 @@ async fn the_key_of_an_interrupted_replacement_moves_in_however_old_its_file_is(
     let earlier = interrupt(&world, "act replace-key").await;
     pass_on(&world, &earlier).await;
     // As if a lapse could have passed between the making of the key and the citizen's last action.
-    let age = r#"sed -i 's/"safe_until": [0-9]*/"safe_until": 0/' citizen.json.next"#;
+    let age = r#"sed -i 's/"safe_until": [0-9]*/"safe_until": 0/' citizen.json"#;
     world.run(age).await.unwrap();
     world.run("hollowmere act say hi --sign-only --at $URL").await.unwrap();
-    world.run("[ ! -e citizen.json.next ] && hollowmere look me --at $URL").await.unwrap();
+    world.run("! grep -q next_keys citizen.json && hollowmere look me --at $URL").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_backup_of_the_citizen_file_alone_works_after_an_interrupted_replacement() {
+    let world = World::start().await;
+    world.run("hollowmere join Ada --at $URL").await.unwrap();
+    let earlier = interrupt(&world, "act replace-key").await;
+    pass_on(&world, &earlier).await;
+    world.run("cp citizen.json backup.json; rm citizen.json*").await.unwrap();
+    for command in ["look me", "act say hi", "act replace-key"] {
+        world.run(&format!("hollowmere {command} --as backup.json --at $URL")).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn nobody_comes_back_as_a_citizen_that_a_witness_made_with_their_key() {
+    let world = World::start().await;
+    let (secret, id) = ([7; 32], world.founding.common_slots().end - 1);
+    let (key, join) = (SecretKey::from_seed(&secret), AccountVerb::Join { name: "Ada".into() });
+    let mut squatter = player(&world, id, Some(SecretKey::from_seed(&[6; 32])));
+    let mut tick = Tick(0);
+    for verb in [&join, &AccountVerb::AddKey { key: key.public(), owner: true }] {
+        tick = patiently(squatter.perform(verb.encode())).await.unwrap().1.tick();
+    }
+    let late = Action::sign(&world.founding, &key, id, 0, tick + 90, join.encode().into());
+    pass_on(&world, &late).await;
+
+    let file = serde_json::json!({
+        "citizen": id, "secret": hex::encode(secret), "gateways": [],
+        "founding": crate::world::get(&world.urls[0], "/v1/founding").await,
+    });
+    std::fs::write(world.folder.path().join("citizen.json"), file.to_string()).unwrap();
+    let refused = world.run("hollowmere act say mine --at $URL").await.unwrap_err();
+    assert!(refused.contains("may be a stranger"), "{refused}");
+    for id in [id, world.founding.world.citizen_slots] {
+        let bot = patiently(hollowmere_bot::Bot::rejoin(&world.urls[0], None, id, secret)).await;
+        assert!(matches!(bot, Err(hollowmere_bot::Error::Stranger)));
+    }
 }

@@ -180,3 +180,15 @@ async fn nor_can_it_through_a_record_that_was_saved_from_it() {
     let said = world.run("hollowmere verify --founding saved.json --from $URL").await.unwrap_err();
     assert!(said.contains("unknown field") && !said.contains(['\r', '\x1b']), "{said:?}");
 }
+
+#[tokio::test]
+async fn a_first_look_takes_no_old_tick_for_the_present_though_all_whom_it_asks_give_one() {
+    let world = World::start().await;
+    let liar = frozen(&world, &["/v1/ticks/newest"]).await;
+    let present = async || hollowmere_client::prove_present(&world.founding, &world.urls[0]).await;
+    let frozen_in = until(present).await;
+    until(async || present().await.filter(|&tick| tick > frozen_in + 6)).await;
+    let words = format!("tick {liar} --founding dev-world/founding.json");
+    let refused = look(&world, &words).await.unwrap_err();
+    assert!(refused.contains("does not prove"), "{refused}");
+}

@@ -1,0 +1,82 @@
+//! Proxies, web firewalls and redirects, for HTTP and the stream alike.
+
+use crate::world::World;
+use axum::{Router, response::Redirect};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional},
+    net::{TcpListener, TcpStream},
+};
+
+async fn listen() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, address)
+}
+
+async fn head(stream: &mut TcpStream) -> std::io::Result<String> {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        head.push(stream.read_u8().await?.into());
+    }
+    Ok(head)
+}
+
+/// A proxy that takes everything to one witness. Returns its address, and the heads of the requests in lower case.
+async fn proxy(world: &World) -> (String, Arc<Mutex<Vec<String>>>) {
+    let ((listener, address), heads) = (listen().await, Arc::new(Mutex::new(Vec::new())));
+    let (witness, seen) = (world.urls[0].replace("http://", ""), heads.clone());
+    tokio::spawn(async move {
+        while let Ok((mut player, _)) = listener.accept().await {
+            let (witness, seen) = (witness.clone(), seen.clone());
+            tokio::spawn(async move {
+                let mut request = head(&mut player).await?;
+                if request.starts_with("CONNECT") {
+                    seen.lock().push(request.to_lowercase());
+                    player.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
+                    request = head(&mut player).await?;
+                }
+                seen.lock().push(request.to_lowercase());
+                let mut witness = TcpStream::connect(witness).await?;
+                witness.write_all(request.as_bytes()).await?;
+                copy_bidirectional(&mut player, &mut witness).await
+            });
+        }
+    });
+    (address, heads)
+}
+
+#[tokio::test]
+async fn the_stream_takes_the_proxy_that_http_takes_and_says_who_calls() {
+    let world = World::start().await;
+    let (proxy, heads) = proxy(&world).await;
+    let watch = format!("http_proxy=http://ada:pass@{proxy} hollowmere watch --ticks 1 --at $URL");
+    world.run(&format!("no_proxy=127.0.0.1 {watch}")).await.unwrap();
+    assert!(heads.lock().is_empty());
+    world.run(&watch).await.unwrap();
+    let heads = heads.lock();
+    for (request, header) in [
+        ("/v1/founding ", "proxy-authorization: basic"),
+        ("connect 127.0.0.1:", "proxy-authorization: basic"),
+        ("/v1/stream ", "user-agent: hollowmere/"),
+        ("/v1/stream ", "accept: */*"),
+    ] {
+        assert!(heads.iter().any(|it| it.contains(request) && it.contains(header)), "{heads:?}");
+    }
+}
+
+#[tokio::test]
+async fn no_request_follows_a_redirect() {
+    let world = World::start().await;
+    let ((inside, heads), (listener, cheat)) = (proxy(&world).await, listen().await);
+    let target = format!("http://{inside}/v1/founding");
+    let router = Router::new().fallback(async move || Redirect::temporary(&target));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let cheat = format!("http://{cheat}");
+    let refused = hollowmere_client::discover(&cheat, None).await.err().unwrap().to_string();
+    assert!(refused.contains("redirects to") && refused.contains(&inside), "{refused}");
+    assert!(hollowmere_client::connect(&cheat).await.is_err());
+    assert_eq!(hollowmere_client::prove_present(&world.founding, &cheat).await, None);
+    assert!(heads.lock().is_empty());
+}
