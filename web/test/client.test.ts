@@ -1,11 +1,13 @@
 // The client's promises, on a pretend clock.
 
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { Key, type Client, type Fate, type Health } from "../src/client/index.ts";
+import { Founding, Key, World, type Client, type Fate, type Health } from "../src/client/index.ts";
 import { Choice } from "../src/client/choice.ts";
 import { Gateways } from "../src/client/gateways.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
-import { FOUNDING, handover, KEY, ScriptedWorld } from "./scripted.ts";
+import { leapFrom } from "../src/client/leap.ts";
+import { verifyPresent } from "../src/client/protocol/present.ts";
+import { FOUNDING, handover, KEY, presentProof, ScriptedWorld } from "./scripted.ts";
 
 const START = 1_000;
 const HELLO = { type: "say", text: "hello" } as const;
@@ -19,6 +21,7 @@ beforeEach(() => {
   vi.useFakeTimers({ now: FOUNDING.boundaryMs(START) + 100 });
   script = new ScriptedWorld(START - 1);
   script.certify();
+  vi.stubGlobal("fetch", script.fetch);
   [ticks, healths] = [[], []];
 });
 
@@ -467,12 +470,11 @@ test.each(["honest", "hiding"] as const)(
   },
 );
 
-// Known issue N72.
-test.fails("a client whose clock is ahead is live while every tick comes on time", async () => {
+test("a client whose clock is ahead is live while every tick comes on time", async () => {
   vi.setSystemTime(Date.now() + 30_000);
   await play();
   await pass(30);
-  expect(client.health).toBe("live");
+  expect(healths).toEqual(["catching_up", "live"]);
 });
 
 test("a client that every witness keeps 30 s behind is not live", async () => {
@@ -847,4 +849,83 @@ test("no action is signed that a witness could hold back until it has taken the 
   for (const witness of script.witnesses) witness.is = "censoring";
   await pass(10);
   await expect(client.act(HELLO)).rejects.toThrow("lapsed");
+});
+
+test.each(["00", "01"])(
+  "rejoin refuses a citizen that a stranger made with our key, whose numbers are %s",
+  async (used) => {
+    actWithAnotherKey(used.padEnd(128, "0"));
+    script.changes.allowance = { spent: 1, at: 5 };
+    await pass(1);
+    await play();
+    const rejoining = script.world.rejoin(0, KEY, { connect: script.connect }).then((it) => it.close(), String);
+    await pass(2);
+    expect(await rejoining).toContain("may not act");
+  },
+);
+
+test("rejoin does not return at an old tick, though every witness gives one", async () => {
+  for (const witness of script.witnesses) witness.stuckAt = START;
+  await pass(30);
+  const rejoining = script.world.rejoin(0, KEY, { connect: script.connect }).then((it) => (client = it).tick!.tick);
+  await catchUpAfter(12);
+  await pass(4);
+  expect(await rejoining).toBeGreaterThan(START + 30);
+});
+
+test("a proof of the present needs a quorum's word on our own challenge, from a committee in office", async () => {
+  await play();
+  const [ours, other] = ["01".repeat(32), "02".repeat(32)];
+  const [founding, proof] = [script.world.founding, presentProof(ours, START + 9)];
+  expect(verifyPresent(founding, ours, proof)).toBe(START + 9);
+  const lowered = { ...proof, answers: proof.answers.map((answer) => ({ ...answer, signed: 5 })) };
+  for (const lie of [lowered, presentProof(other, 5), presentProof(ours, 5, [0, 1]), presentProof(ours, 5, [0, 1, 1])])
+    expect(() => verifyPresent(founding, ours, lie)).toThrow("the proof");
+  founding.learn(handover(START + 10, ""));
+  expect(() => verifyPresent(founding, ours, proof)).toThrow("handed over");
+});
+
+test("an action is not signed anew behind one that was called later", async () => {
+  await lagFarBehind();
+  const first = act(40);
+  for (let i = 0; i < 12; i++) {
+    for (const witness of script.witnesses) witness.stuckAt++;
+    await pass(1);
+  }
+  client.on("skipped", () => act(30));
+  await catchUpAfter(0);
+  await pass(4);
+  expect([first.fate?.type, script.applied.length]).toEqual(["expired", 1]);
+});
+
+test("a witness that is cut off is not taken for a halted world though our budget is spent", async () => {
+  await play();
+  const own = () => script.witnesses.find(({ url }) => url === client.url)!;
+  for (let i = 0; i < 3; i++) {
+    const dying = own();
+    dying.is = "dead";
+    await pass(2);
+    dying.is = "honest";
+  }
+  own().stuckAt = script.newest;
+  await pass(20);
+  expect([healths.includes("halted"), client.health]).toEqual([false, "live"]);
+});
+
+test("many runs on one key draw different numbers, and a key's numbers do not run out", async () => {
+  await play();
+  // Leaps of 24 bits would give about 75 pairs.
+  expect(new Set(Array.from({ length: 50_000 }, () => leapFrom(7n))).size).toBeGreaterThan(49_995);
+  expect(leapFrom(2n ** 64n - 2n ** 20n)).toBeLessThan(2n ** 64n);
+});
+
+test("what cannot be followed is refused at once, and another game before a citizen is made", async () => {
+  await play();
+  const { connect, connects } = script;
+  expect(() => script.world.play(5, { connect })).toThrow("no citizen's");
+  expect(() => script.world.watch({ x: 1, y: 0 }, { connect })).toThrow("off the map");
+  const world = { ...FOUNDING.record.world, citizen_slots: 9 };
+  const marches = new World(new Founding({ ...FOUNDING.record, world, game: "marches" }), ["http://w0"]);
+  await expect(marches.join("Ada", { connect })).rejects.toThrow('plays the game "marches"');
+  expect(script.connects).toBe(connects);
 });

@@ -113,6 +113,12 @@ test("an index that leaves a tick out is noticed, and one that makes a tick up i
   expect(inventing.lies).toEqual(["the index named a tick in which the citizen did nothing"]);
 });
 
+test("an index hides nothing while another is honest", async () => {
+  const hide = (answer: any) => (answer.ticks &&= answer.ticks.filter((it: number) => it !== ada.fates[5]!.tick));
+  const actions = await wholePast((await deceived(hide, true)).explorer);
+  expect(actions.map(({ id }) => id).slice(0, -1)).toEqual(ada.fates.map(({ id }) => id).toReversed());
+});
+
 test("an index that points at another action gets nothing shown, and the next index is asked", async () => {
   const [wanted, other] = [ada.fates[0]!, ada.fates[1]!];
   const mislead = (answer: any) => (answer.places &&= [{ tick: other.tick, citizen: ada.id }]);

@@ -2,6 +2,7 @@
 // real witnesses cannot be made to produce on cue. It has one citizen, on a map of one area.
 
 import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { concatBytes } from "@noble/hashes/utils.js";
 import { decode, encode, toHex, u32 } from "../src/client/borsh.ts";
 import {
@@ -35,6 +36,7 @@ import {
   type Handover,
   type Update,
 } from "../src/client/protocol/layouts.ts";
+import { PresentProof, probeBytes } from "../src/client/protocol/present.ts";
 import { rootOf } from "../src/client/protocol/proofs.ts";
 import { maySkip } from "../src/client/protocol/verifier.ts";
 import type { Connect, SocketHandlers } from "../src/client/socket.ts";
@@ -47,7 +49,7 @@ const QUORUM = { secret: secretOf(6), signers: "07" };
 const witnesses = [1, 2, 3, 4].map((number) => {
   const key = bls.getPublicKey(secretOf(number)).toBytes();
   const possession = bls.sign(bls.hash(key, POSSESSION_TAG), secretOf(number)).toHex();
-  return { name: `w${number}`, ed25519: toHex(secretOf(number)), bls: toHex(key), possession };
+  return { name: `w${number}`, ed25519: toHex(ed25519.getPublicKey(secretOf(number))), bls: toHex(key), possession };
 });
 
 export const FOUNDING = new Founding({
@@ -119,6 +121,12 @@ export function handover(first_tick: number, url: string, founding = FOUNDING): 
   const header = { ...founding.firstHeader(), tick: 1, entities };
   const signature = bls.sign(bls.hash(attestation(header), SIGNATURE_TAG), QUORUM.secret).toHex();
   return { certificate: { header, signers: QUORUM.signers, signature }, entity: { record, pages: EMPTY, proof } };
+}
+
+/** The word of these seats that they have signed no tick after `signed`. */
+export function presentProof(challenge: string, signed: number, seats = [0, 1, 2]) {
+  const sign = (seat: number) => ed25519.sign(probeBytes(FOUNDING.id, challenge, signed), secretOf(seat + 1));
+  return { path: [], epoch: 0, answers: seats.map((seat) => ({ seat, signed, signature: sign(seat) })) };
 }
 
 export interface Witness {
@@ -219,6 +227,10 @@ export class ScriptedWorld {
   serve(only?: Witness): void {
     for (const link of [...this.links]) if (!only || link.witness === only) this.#serve(link);
   }
+
+  /** Stands in for `fetch`. These witnesses answer only a request for a proof of the present. */
+  fetch = async (_: string, { body }: { body: Uint8Array }) =>
+    new Response(encode(PresentProof, presentProof(toHex(body), this.newest)));
 
   connect: Connect = (url, handlers) => {
     const link: Link = { witness: this.witnesses.find((witness) => witness.url === url)!, handlers };

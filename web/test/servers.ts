@@ -5,6 +5,7 @@ import { readFile } from "node:fs/promises";
 import { createServer, type IncomingMessage, type Server } from "node:http";
 import type { AddressInfo } from "node:net";
 import { extname, join } from "node:path";
+import { arrayBuffer } from "node:stream/consumers";
 import { WebSocket, WebSocketServer } from "ws";
 import { decode, encode } from "../src/client/borsh.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
@@ -64,7 +65,13 @@ export async function startProxy(witness: string, delayMs = 0) {
     refusal: null as Reason | null,
   };
   const late = (send: () => void) => (delayMs ? void setTimeout(send, delayMs) : send());
-  const server = createServer(async ({ url }, response) => {
+  const server = createServer(async (request, response) => {
+    const { url, method } = request;
+    if (method === "POST" && !proxy.isShut) {
+      const proof = fetch(witness + url, { method, body: await arrayBuffer(request) }).then((it) => it.arrayBuffer());
+      const body = new Uint8Array(await proof.catch(() => new ArrayBuffer(0)));
+      return void response.writeHead(200, { "access-control-allow-origin": "*" }).end(body);
+    }
     const answer = proxy.isShut ? null : await fetch(witness + url).catch(() => null);
     const json = await answer?.json().catch(() => ({}));
     if (json?.gateways) json.gateways = [];

@@ -9,6 +9,7 @@ import { Founding, TwoChains } from "../src/client/protocol/founding.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
 import * as layouts from "../src/client/protocol/layouts.ts";
 import { ActionsProof, verifyActions } from "../src/client/protocol/listing.ts";
+import { PresentProof, verifyPresent } from "../src/client/protocol/present.ts";
 import { areaIndex, verifyEntity, verifyPage } from "../src/client/protocol/proofs.ts";
 import { Meter, verifyScene } from "../src/client/protocol/scenes.ts";
 import { Verifier } from "../src/client/protocol/verifier.ts";
@@ -67,6 +68,11 @@ describe("the protocol", () => {
   test.each<any>(vectors.certificates)("certificate: $name", ({ bytes, json, state_hash, valid }) => {
     expect(read(layouts.Certificate, bytes)).toEqual(json);
     expect(passes(() => expect(founding.verify(json).stateHash).toBe(state_hash))).toBe(valid);
+  });
+
+  test.each<any>(vectors.proofs_of_the_present)("proof of the present: $name", ({ challenge, bytes, newest }) => {
+    const verify = () => expect(verifyPresent(founding, challenge, read(PresentProof, bytes))).toBe(newest);
+    expect(passes(verify)).toBe(newest !== null);
   });
 
   test("hand-overs lead to the committees of later ticks, until a second chain is shown", () => {

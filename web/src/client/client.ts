@@ -4,7 +4,9 @@ import { decode, encode, Lie, toHex, type Hex } from "./borsh.ts";
 import { Emitter } from "./emitter.ts";
 import { Gaps, type Numbered, type Ticks } from "./gaps.ts";
 import type { Gateways } from "./gateways.ts";
+import { leapFrom, RESTART_GAP } from "./leap.ts";
 import { Pending, type Entry } from "./pending.ts";
+import { OLD_MS } from "./present.ts";
 import { fateIn, LIFE_TICKS, VERB_BYTES_MAX, type Fate as RawFate, type Key } from "./protocol/actions.ts";
 import { TwoChains, type Certified, type Founding } from "./protocol/founding.ts";
 import { actionId } from "./protocol/hashes.ts";
@@ -14,7 +16,7 @@ import { Land, distance, walkPosition } from "./rules/land.ts";
 import { EntityRecord, Outcome, Verb, type Citizen, type Tile } from "./rules/layouts.ts";
 import { isStillOf, liveKey, safeUntilOf } from "./rules/tables.ts";
 import { thingsIn, type Thing } from "./rules/things.ts";
-import { OLD_MS, Stream, type Health, type StreamEvents, type StreamOptions } from "./stream.ts";
+import { Stream, type Health, type StreamEvents, type StreamOptions } from "./stream.ts";
 
 /** Long enough for a halt of 3 s or a run of bad witnesses. No backlog can last longer than this either. */
 const LIFE_TICKS_DEFAULT = 20;
@@ -34,13 +36,8 @@ const PENDING_MAX = 4_096;
 const RECALL_MS_MAX = 10_000;
 /** A long search gets that time anew for each so many ticks, which is more than the world makes meanwhile. */
 const RECALL_STRIDE_TICKS = 32;
-/** An earlier run with this key may still have actions on their way. */
-const RESTART_GAP = 32n;
-/**
- * An action is nothing but its key, number, expiry and verb. Two runs that are shown the same record could sign the
- * same bytes, and one receipt would then confirm both. So a run leaps to a number of its own.
- */
-const leap = () => RESTART_GAP + BigInt(crypto.getRandomValues(new Uint32Array(1))[0]! >>> 8);
+/** The ids of voters, which can be followed as citizens are. */
+const [VOTERS_FROM, IDS_END] = [2 ** 24 - 1024, 2 ** 24];
 const LAPSED = "This citizen has lapsed: it earned nothing and stayed away, so its id is open to others. Join anew.";
 /** Sent before all else, since a thief may be using the old key. Adding too, or its revocation could overtake it. */
 const KEY_VERBS: Verb["type"][] = ["add_key", "revoke_key", "replace_key"];
@@ -74,6 +71,20 @@ export function readFate(action: Action, tick: number, fate: RawFate): Fate {
   return fate.type === "applied"
     ? { ...common, type: "applied", outcome: decode(Outcome, fate.outcome) }
     : { ...common, type: fate.type };
+}
+
+/** Refuses what no witness would stream, or what we could not read. */
+function checkFollow({ record: { game, world } }: Founding, follow: Follow): void {
+  if (follow.type === "ticks") return;
+  if (game !== "hollowmere")
+    throw new Error(`This world plays the game ${JSON.stringify(game)}, and this client knows only Hollowmere.`);
+  const isIn = (value: number, end: number, from = 0) => Number.isInteger(value) && from <= value && value < end;
+  if (follow.type === "area") {
+    const { x, y } = follow.area;
+    if (!isIn(x, world.areas_per_side) || !isIn(y, world.areas_per_side))
+      throw new RangeError(`The area ${x}, ${y} is off the map, whose x and y are below ${world.areas_per_side}.`);
+  } else if (!isIn(follow.citizen, world.citizen_slots) && !isIn(follow.citizen, IDS_END, VOTERS_FROM))
+    throw new RangeError(`The id ${follow.citizen} is no citizen's: those are below ${world.citizen_slots}.`);
 }
 
 interface Promised extends Entry {
@@ -132,8 +143,8 @@ export class Client extends Emitter<ClientEvents> {
   #ageLeastMs = Infinity;
   /** What actions wait for while we are far behind. They share it, and so keep their order. */
   #catchingUp: Promise<void> | null = null;
-  /** How many changes of keys were called for. */
-  #keyChanges = 0;
+  /** How many actions were called for. */
+  #calls = 0;
   #sequence = 0n;
   readonly #leaps: boolean;
   /** Why the client has ended, if it has. */
@@ -146,6 +157,7 @@ export class Client extends Emitter<ClientEvents> {
     { key, leaps = true, recallsOthers, ...options }: ClientOptions = {},
   ) {
     super();
+    checkFollow(founding, follow);
     this.key = key;
     this.#leaps = leaps;
     this.#gaps = new Gaps(recallsOthers);
@@ -179,6 +191,11 @@ export class Client extends Emitter<ClientEvents> {
 
   get health(): Health {
     return this.#stream.health;
+  }
+
+  /** Whether `tick` is fresh, by our clock or by a proof of the present. */
+  get isCurrent(): boolean {
+    return this.#stream.isCurrent;
   }
 
   /** The witness in use, if one has answered. */
@@ -224,17 +241,18 @@ export class Client extends Emitter<ClientEvents> {
     // cannot make the action too early.
     const { tick_ms } = this.founding.record;
     const [lastTick, giveUpAt] = [this.#present() + life, performance.now() + life * tick_ms];
-    const turn = isUrgent ? ++this.#keyChanges : 0;
+    const turn = ++this.#calls;
     // It may be the world that is behind, and a thief would not wait for that.
     if (!isUrgent && (this.#catchingUp || this.#isFarBehind())) await (this.#catchingUp ??= this.#catchUp());
     const sign = () => this.#signAndSend(key, citizen, verb, bytes, lastTick, giveUpAt, onSigned);
-    // If we were too far behind to give the action its whole life, a new one gets the rest. But no change of keys may
-    // come after a later one, and a join is its caller's to repeat.
+    // If we were too far behind to give the action its whole life, a new one gets the rest. But it must not apply after
+    // one that was called later, and a join is its caller's to repeat.
     const hasLifeLeft = () =>
       this.#present() + LIFE_TICKS_USEFUL <= lastTick &&
       performance.now() + LIFE_TICKS_USEFUL * tick_ms <= giveUpAt &&
       this.tick!.tick < (this.safeUntil ?? Infinity) &&
-      (isUrgent ? turn === this.#keyChanges : verb.type !== "join");
+      turn === this.#calls &&
+      verb.type !== "join";
     let fate = await sign();
     while (fate.type === "expired" && !this.#ending && hasLifeLeft()) fate = await sign();
     return fate;
@@ -260,7 +278,7 @@ export class Client extends Emitter<ClientEvents> {
     }
     const expiry = Math.min(expiryMax, lastTick, this.#counted() + LIFE_TICKS_MAX);
     // No record has shown the key yet, but it may be live by the time that this arrives.
-    if (this.#sequence === 0n && this.#leaps && verb.type !== "join") this.#sequence = leap();
+    if (this.#sequence === 0n && this.#leaps && verb.type !== "join") this.#sequence = leapFrom(0n);
     const action = key.sign(this.founding.id, { citizen, sequence: this.#sequence++, expiry, verb: bytes });
     onSigned?.(toHex(encode(Action, action)));
     const isUrgent = KEY_VERBS.includes(verb.type);
@@ -395,7 +413,7 @@ export class Client extends Emitter<ClientEvents> {
     if (typeof highest === "bigint" && highest >= this.#sequence) {
       // An old first tick may be from before what an earlier run did.
       const isOld = !this.tick && Date.now() - tick.boundaryMs > OLD_MS;
-      this.#sequence = highest + (this.#leaps || isOld ? leap() : this.tick ? 1n : RESTART_GAP);
+      this.#sequence = this.#leaps || isOld ? leapFrom(highest) : highest + (this.tick ? 1n : RESTART_GAP);
     }
     const [before, keysBefore] = [this.tick, this.#me?.keys ?? []];
     this.tick = tick;

@@ -4,10 +4,11 @@
 import { check, Lie, type Hex } from "./borsh.ts";
 import { isUsed, WINDOW_NUMBERS } from "./gaps.ts";
 import { Gateways } from "./gateways.ts";
+import { getJson } from "./http.ts";
 import { TwoChains } from "./protocol/founding.ts";
 import type { Account } from "./protocol/records.ts";
 import { LAST_ID } from "./protocol/listing.ts";
-import { getJson, type Applied, type Proved, type World } from "./world.ts";
+import type { Applied, Proved, World } from "./world.ts";
 
 /** So many gateways are asked which indexes they know, and so many of those that each names are tried. */
 const GATEWAYS_ASKED = 8;
@@ -66,7 +67,6 @@ const isWithin = (value: unknown, most: number) =>
 
 export class Explorer {
   readonly #liars = new Set<string>();
-  #lastUrl: string | undefined;
 
   constructor(readonly world: World) {}
 
@@ -81,7 +81,7 @@ export class Explorer {
       return value ? { ...proved, value } : null;
     };
     if (place) return lookAt(place);
-    const { found, hasIndex } = await this.#askIndexes(`actions/${id}`, async ({ places }) => {
+    const found = await this.#askIndexes(`actions/${id}`, async ({ places }) => {
       check(Array.isArray(places) && places.length <= PLACES_MAX, "the index gave no list of places");
       // An index keeps only the start of an id, so a place without the action convicts nobody.
       for (const place of places) {
@@ -91,61 +91,60 @@ export class Explorer {
       }
       return null;
     });
-    if (!hasIndex) throw new Error("No index gave an answer that could be checked, and an id alone needs one.");
-    return found;
+    if (found.length === 0)
+      throw new Error("No index gave an answer that could be checked, and an id alone needs one.");
+    return found.find(Boolean) ?? null;
   }
 
   /**
    * Some ticks' worth of a citizen's actions, back from the tick `through`. Begin at its account's `allowance.at`.
-   * They end with its join, unless the index hides that.
+   * They end with its join. All indexes are asked, so an action is left out only if none of them names its tick.
    */
   async past(citizen: number, through: number): Promise<Past> {
-    const actionsIn = async (tick: number) =>
+    const fetched = new Map<number, Promise<Applied[]>>();
+    const fetchTick = async (tick: number) =>
       (await this.world.actions(tick, citizen, citizen)).value.actions.toReversed();
+    const actionsIn = (tick: number) => fetched.get(tick) ?? fetched.set(tick, fetchTick(tick)).get(tick)!;
     const newest = await actionsIn(through);
-    const { found, hasIndex } = await this.#askIndexes(`citizens/${citizen}/${through}`, async ({ ticks }) => {
+    const lists = await this.#askIndexes(`citizens/${citizen}/${through}`, async ({ ticks }) => {
       const isFalling = (tick: number, at: number) => isWithin(tick, at === 0 ? through : ticks[at - 1] - 1);
       check(Array.isArray(ticks) && ticks.length <= TICKS_MAX && ticks.every(isFalling), "the index gave no ticks");
       const older = await Promise.all(ticks.filter((tick) => tick < through).map(actionsIn));
       check(!older.some(({ length }) => length === 0), "the index named a tick in which the citizen did nothing");
-      return older.length ? { older: older.flat(), next: ticks.length < TICKS_MAX ? null : ticks.at(-1) - 1 } : null;
+      return ticks as number[];
     });
-    const actions = [...newest, ...(found?.older ?? [])];
+    // A list that passes ticks over reaches further back, to where the others have not vouched for it yet.
+    const named = new Set(lists.flat().filter((tick) => tick < through || newest.length > 0));
+    const ticks = [...named].sort((one, other) => other - one).slice(0, TICKS_MAX);
+    const older = await Promise.all(ticks.filter((tick) => tick < through).map(actionsIn));
+    const [actions, hasIndex] = [[...newest, ...older.flat()], lists.length > 0];
     // Anything before the join was done by a lapsed citizen who had the id.
     const join = actions.find(({ outcome }) => outcome?.type === "joined");
     if (join) return { actions: actions.filter(({ tick }) => tick >= join.tick), next: null, hasIndex };
-    return { actions, next: found?.next ?? null, hasIndex };
+    return { actions, next: ticks.length < TICKS_MAX ? null : ticks.at(-1)! - 1, hasIndex };
   }
 
-  /** Asks one index after another, until `follow` finds something where an answer points. */
-  async #askIndexes<T>(path: string, follow: (answer: any) => Promise<T | null>) {
-    const asked = new Set<string>();
-    let hasIndex = false;
-    for await (const url of this.#indexes()) {
-      if (asked.has(url) || this.#liars.has(url)) continue;
+  /** Asks every index that can be found, all at once. Returns what `follow` made of each answer that it could check. */
+  async #askIndexes<T>(path: string, follow: (answer: any) => Promise<T>): Promise<T[]> {
+    const [asked, found] = [new Set<string>(), [] as T[]];
+    const ask = async (url: string) => {
+      if (asked.has(url) || this.#liars.has(url)) return;
       asked.add(url);
       try {
-        const found = await follow(await getJson(`${url}/v1/index/${path}`));
-        hasIndex = true;
-        if (!found) continue;
-        this.#lastUrl = url;
-        return { found, hasIndex };
+        found.push(await follow(await getJson(`${url}/v1/index/${path}`)));
       } catch (error) {
         if (error instanceof TwoChains) throw error;
-        if (!(error instanceof Lie)) continue;
+        if (!(error instanceof Lie)) return;
         this.#liars.add(url);
         this.world.gateways.drop(url, error.message);
       }
-    }
-    return { found: null, hasIndex };
-  }
-
-  async *#indexes(): AsyncGenerator<string> {
-    if (this.#lastUrl) yield this.#lastUrl;
-    for (const url of this.world.gateways.all().slice(0, GATEWAYS_ASKED)) {
+    };
+    const askThrough = async (url: string) => {
       const known = await getJson(`${url}/v1/index`).catch(() => null);
-      if (known?.covered) yield url;
-      if (Array.isArray(known?.others)) yield* new Gateways(known.others).all().slice(0, NAMED_MAX);
-    }
+      const named = Array.isArray(known?.others) ? new Gateways(known.others).all().slice(0, NAMED_MAX) : [];
+      await Promise.all([...(known?.covered ? [url] : []), ...named].map(ask));
+    };
+    await Promise.all(this.world.gateways.all().slice(0, GATEWAYS_ASKED).map(askThrough));
+    return found;
   }
 }

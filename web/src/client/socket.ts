@@ -1,4 +1,5 @@
 import NodeSocket from "ws";
+import { HEADERS, IS_NODE } from "./http.ts";
 
 const REPLY_BYTES_MAX = 4 << 20;
 
@@ -17,14 +18,18 @@ export interface SocketHandlers {
 /** Opens a gateway's stream. Tests put their own in its place. */
 export type Connect = (url: string, handlers: SocketHandlers) => Socket;
 
+/** Node's own WebSocket cannot bound a frame. Its global agent has the proxy of `fetch`, under `NODE_USE_ENV_PROXY=1`. */
+function openInNode(address: string): WebSocket {
+  const [http, https] = [process.getBuiltinModule("node:http"), process.getBuiltinModule("node:https")];
+  const agent = (address.startsWith("wss") ? https : http).globalAgent;
+  return new NodeSocket(address, { agent, headers: HEADERS, maxPayload: REPLY_BYTES_MAX }) as unknown as WebSocket;
+}
+
 export const connectWebSocket: Connect = (url, handlers) => {
   const address = `${url.replace(/^http/, "ws")}/v1/stream`;
   let socket: WebSocket;
   try {
-    // Node's own cannot bound a frame.
-    socket = globalThis.process?.versions?.node
-      ? (new NodeSocket(address, { maxPayload: REPLY_BYTES_MAX }) as unknown as WebSocket)
-      : new WebSocket(address);
+    socket = IS_NODE ? openInNode(address) : new WebSocket(address);
   } catch {
     // A malformed address, or plain http from a secure page.
     const timer = setTimeout(handlers.closed);

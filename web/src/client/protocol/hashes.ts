@@ -28,6 +28,7 @@ const H = {
   scene: keyed("scene"),
   sights: keyed("sights"),
   split: keyed("split"),
+  pair: keyed("probe/pair"),
 };
 
 export const worldId = (record: FoundingRecord): Hex => toHex(H.world(encode(FoundingRecord, record)));
@@ -69,3 +70,4 @@ export function splitHash(...children: { hash: Uint8Array; count: number; length
   });
   return H.split(bytes);
 }
+export const pairHash = (one: Hex, other: Hex): Hex => toHex(H.pair(fromHex([one, other].sort().join(""))));

@@ -70,3 +70,11 @@ export const isStillOf = (citizen: Citizen, key: string, safeUntil: number) =>
  * a key that is live proves nothing.
  */
 export const isSoleKey = ({ keys }: Citizen, key: string) => keys.length === 1 && keys[0]!.public === key;
+
+/**
+ * Whether a stranger may have made this citizen and added the key, as a witness can with the id and key of a join.
+ * Passing that join on then uses the key's number 0, so only a higher number shows that its holder plays here.
+ */
+export const mayBeSquatted = (citizen: Citizen, key: string) =>
+  liveKey(citizen, key)?.window.highest === 0n &&
+  citizen.keys.some((other) => other.public !== key && other.revoked_at === null);
