@@ -1,7 +1,6 @@
 """The addresses at which a world can be reached. They are only advice: nothing is believed for where it came from."""
 
 import asyncio
-import json
 import random
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -13,16 +12,15 @@ from .actions import Fate, is_valid, verify_fate
 from .borsh import Lie, check, from_json
 from .founding import Founding, UnknownEpoch
 from .layouts import Action, Certificate, FateProof, Handover, Header, Receipt, ReceiptsProof
+from .present import Present
 from .proofs import verify_receipts
+from .transport import get_json
 
 # How many addresses one witness may name for each seat, so that it cannot bury the honest ones under decoys.
 NAMED_PER_SEAT = 2
-REPLY_BYTES_MAX = 4 << 20
 LOOKUP_TRIES = 8
 # Witnesses that were only behind, or not ready, are asked again, so often and after such a pause.
 ROUNDS_MAX, ROUND_PAUSE_S = 4, 0.3
-# Before a tick that is this old passes for the present, so many other witnesses are asked for a newer one.
-OLD_S, OPINIONS = 4.0, 3
 # What a witness can cause by not answering properly, without being caught in a lie.
 FAILURES = (aiohttp.ClientError, OSError, ValueError, LookupError, TypeError, RecursionError)
 
@@ -42,16 +40,6 @@ class Answer(Generic[T]):
     is_denial: bool = False
 
 
-async def get_json(http: aiohttp.ClientSession, url: str) -> Any:
-    async with http.get(url, allow_redirects=False, raise_for_status=True, timeout=aiohttp.ClientTimeout(5)) as answer:
-        body = bytearray()
-        async for chunk in answer.content.iter_any():
-            body += chunk
-            if len(body) > 4 * REPLY_BYTES_MAX:
-                raise ValueError("the answer is too long")
-    return json.loads(body)
-
-
 def proof_in(answer: Any) -> bytes:
     proof: bytes = from_json(bytes, answer["proof"])
     return proof
@@ -59,7 +47,7 @@ def proof_in(answer: Any) -> bytes:
 
 class Gateways:
     def __init__(self, http: aiohttp.ClientSession, founding: Founding, given: list[str], learned: list[Any]) -> None:
-        self.http, self.founding = http, founding
+        self.http, self.founding, self.present = http, founding, Present(http, founding)
         # Shuffled, so that the players of a witness that dies do not all move to the same one.
         others = [url for url in learned if isinstance(url, str)]
         self._urls = given + random.sample(others, min(len(others), NAMED_PER_SEAT * len(founding.record.witnesses)))
@@ -76,7 +64,7 @@ class Gateways:
         """Asks one witness after another until an answer passes. The next lookup begins where this one ended.
 
         An answer about the present is passed over if it is from before `since`, or before a tick that is verified by
-        now. If it is old by our clock, or is the first denial, it is held while others are asked, and the newest wins.
+        now. If it is old by our clock, it needs a proof of the present. The first denial waits for a second answer.
         """
         floor, trouble = max(since, self.founding.newest_tick), "every witness has lied"
         held: list[T] = []
@@ -100,9 +88,11 @@ class Gateways:
                 if answer.present < floor:
                     trouble, is_behind = f"{url}: the answer is from tick {answer.present}", True
                     continue
-                is_doubtful = self.founding.age_s(answer.present) > OLD_S or (answer.is_denial and not held)
+                if not await self.present.confirm(answer.present, url):
+                    trouble, is_behind = f"{url}: tick {answer.present} is old, and not proved the newest", True
+                    continue
                 self._lookup_url, floor = url, answer.present
-                if not is_doubtful or len(held) >= OPINIONS:
+                if held or not answer.is_denial:
                     return answer.value
                 held.append(answer.value)
             if held:

@@ -216,6 +216,14 @@ class Account(Struct):
         """
         return self.acted_at <= safe_until or any(key.public == public and any(key.used) for key in self.keys)
 
+    def may_be_squatted(self, public: bytes) -> bool:
+        """Whether a stranger may have made this citizen and added the key, as a witness can with those of a join.
+
+        Passing that join on then uses the key's number 0, so only a higher number shows that its holder plays here.
+        """
+        own = self.live_key(public)
+        return bool(own and own.highest == 0 and any(key is not own and key.revoked_at is None for key in self.keys))
+
 
 def lapse_ticks(citizen_slots: int) -> int:
     return max(4 * citizen_slots, 100)

@@ -261,3 +261,23 @@ async def test_a_change_of_keys_is_signed_anew_but_never_after_a_later_one(monke
     assert first.result().kind == "expired"
     assert [it.action.body.verb for it in town.client._pending.waiting] == verbs[1:]
     second.cancel()
+
+
+@story
+async def test_no_action_is_signed_anew_behind_one_that_was_called_later(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = far_behind(monkeypatch)
+    first = asyncio.create_task(town.client.act(layouts.AddKey.tag))
+    await spin()
+    second = asyncio.create_task(town.client.act(b"later"))
+    town.stuck_at = dict.fromkeys(town.urls, math.inf)
+    town.run(0.5)
+    await spin()
+    assert [it.action.body.verb for it in town.client._pending.waiting] == [b"later"]
+    assert first.result().kind == "expired"
+    second.cancel()
+
+
+def test_many_runs_on_one_key_draw_different_numbers_and_those_do_not_run_out() -> None:
+    # Leaps of 24 bits would give about 75 pairs.
+    assert len({client.leap_from(7) for _ in range(50_000)}) > 49_995
+    assert client.leap_from(2**64 - 2**20) < 2**64

@@ -13,6 +13,7 @@ from hollowmere.actions import Key, is_valid, verify_fate
 from hollowmere.borsh import Lie, decode, from_json
 from hollowmere.founding import Founding, TwoChains, UnknownEpoch
 from hollowmere.layouts import Action, Area, Certificate, FollowCitizen, Handover, Size, Update
+from hollowmere.present import PresentProof, verify_present
 from hollowmere.proofs import verify_entity, verify_page
 from hollowmere.scenes import Meter, verify_scene
 from hollowmere.verifier import Tick, Verifier
@@ -61,6 +62,12 @@ def test_the_founding_record_has_the_same_bytes_and_is_refused_under_another_id(
 @each([*VECTORS["founding_records_to_refuse"], {"record": None}, {"record": {"name": "nothing else"}}])
 def test_a_founding_record_is_refused(case: Any) -> None:
     assert not passes(lambda: Founding(case["record"]))
+
+
+@each(VECTORS["proofs_of_the_present"])
+def test_proof_of_the_present(founding: Founding, case: Any) -> None:
+    verify = partial(verify_present, founding, raw(case["challenge"]), PresentProof.decode(raw(case["bytes"])))
+    assert (verify() if passes(verify) else None) == case["newest"]
 
 
 @each(VECTORS["actions"])

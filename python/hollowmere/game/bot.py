@@ -35,6 +35,8 @@ class Thing(NamedTuple):
 class Bot:
     def __init__(self, client: Client) -> None:
         """`client` is what `World.join` or `World.rejoin` returned."""
+        if (game := client.founding.record.game) != "hollowmere":
+            raise ValueError(f"that world plays the game {game!r}, and a Bot knows only Hollowmere")
         world = client.founding.record.world
         self.client, self.land = client, Land(world.seed, world.areas_per_side)
 

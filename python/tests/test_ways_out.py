@@ -1,0 +1,57 @@
+"""Proxies, web firewalls and redirects, for HTTP and the stream alike."""
+
+import asyncio
+from pathlib import Path
+
+import pytest
+from aiohttp import web
+from conftest import Dev
+from test_cheats import relay, witness_with
+from test_witnesses import story
+
+from hollowmere import World
+
+
+@story
+async def test_the_stream_follows_no_redirect(dev: Dev) -> None:
+    real, asked = dev.url.rstrip("/"), list[str]()
+
+    async def note(request: web.Request) -> web.Response:
+        asked.append(request.path)
+        return web.Response()
+
+    async def redirect(_: web.Request) -> web.Response:
+        return web.Response(status=307, headers={"Location": f"{inside}/v1/stream"})
+
+    async with witness_with(note, real) as inside, witness_with(redirect, real) as cheat:
+        async with World.open([cheat, real]) as world:
+            await world.watch()
+    assert not asked
+
+
+@story
+async def test_the_stream_takes_the_environment_s_proxy_and_no_password_from_netrc(
+    dev: Dev, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    real, requests = dev.url.rstrip("/"), list[web.Request]()
+
+    async def note(request: web.Request) -> web.StreamResponse:
+        requests.append(request)
+        return await relay(real, lambda _: asyncio.sleep(0, True), lambda _: False)(request)
+
+    (tmp_path / "netrc").write_text("default login ada password secret")
+    monkeypatch.setenv("NETRC", str(tmp_path / "netrc"))
+    # This address hangs up on whoever comes directly.
+    wall = await asyncio.start_server(lambda _, writer: writer.close(), "127.0.0.1", 0)
+    async with wall, witness_with(note, real, False) as proxy:
+        monkeypatch.setenv("http_proxy", proxy.replace("//", "//ada:pass@"))
+        monkeypatch.setenv("no_proxy", "127.0.0.1")
+        async with World.open(real) as world:
+            await world.watch()
+        assert not requests
+        monkeypatch.setenv("no_proxy", "")
+        async with World.open(f"http://127.0.0.1:{wall.sockets[0].getsockname()[1]}") as world:
+            await world.watch()
+    headers = requests[0].headers
+    assert headers["User-Agent"] == "hollowmere-python"
+    assert "Proxy-Authorization" in headers and "Authorization" not in headers
