@@ -13,9 +13,12 @@ The Rust client had a like fault: it went by the wall clock alone, so with one t
 A client that has not yet been able to ask around says `connecting`. The Rust client takes the next boundary to be at most a tick after its last tick came.
 The page already had a limit of its own, and the Python client reports no health.
 
-**Cost.** It may say `halted` while its own witness is merely cut off, until it has found another. After a sleep, or a step of the clock, it says `connecting` for a moment. A program that does not run is told nothing until it does.
+Both clients say `halted` only once a second witness has had no newer tick either, or three others were tried. Until then they say `connecting`.
+
+**Cost.** A halt cannot be proved: a client that reaches only witnesses which are cut off sees exactly what it would see in one. After a sleep, or a step of the clock, it says `connecting` for a moment. A program that does not run is told nothing until it does.
 
 **Attack.** A second reader, by reading alone, found no way to stay `live`. The limit counts from when the last tick came, which may itself have been 4 s late, and the README now says so.
 
 **Tests.** In `web/test/client.test.ts`: "no mix of faults, stalls and sleeps keeps a client live for 8 s without a tick", with 40 random schedules, "a client that wakes with an old tick…" and "a client is not live after 9 s…".
 `a_slow_clock_keeps_no_client_live_in_a_halt` in `crates/gateway/tests/failover.rs`.
+Of `halted`: "a witness that is cut off is not taken for a halted world…", in both.

@@ -10,12 +10,12 @@ From one old tick it cannot tell a backlog from such a clock.
 **Fix.** The least age at which a tick has ever come bounds how far the clock is ahead. A TypeScript or Python client whose newest tick is 76 ticks older than that waits up to 10 ticks to catch up, and only then signs.
 The action's life still counts from the call. A lag that outlasts the wait is taken for the clock's error, and holds up no later action.
 If an action is proved to have expired while both clocks give it three ticks or more, those two clients and Rust's `perform` sign its verb anew for the rest. That covers a longer lag, and a change of keys, which does not wait.
-A join is left to its caller, and a change of keys is not repeated once a later one was called for, which it could undo.
+A join is left to its caller, and no action is repeated once a later one was called for, which it could undo. Rust's `perform` allows no later call.
 
 **What remains.** A client that stays behind, as the starved one above probably did, cannot tell that from a clock that is ahead. If it signed by that clock, a witness could hold the action back and apply it long after the life that its caller chose.
 Rust's `act` returns the one action that it signed. Its callers can wait for `Health::Live`, or act again; `hollowmere act` catches up first.
 
-**Cost.** One wait of up to 6 s when a clock is set ahead by over 46 s, or while the world makes up for a halt as long as that. An action that is signed anew can apply after ones that were called later.
+**Cost.** One wait of up to 6 s when a clock is set ahead by over 46 s, or while the world makes up for a halt as long as that. Of several actions that expire so, only the last is signed anew.
 
 **Attack.** A second reader saw that Python callers who gave up within the 6 s began the wait anew each time, and so never signed after a step of the clock. The wait is now the client's, as `test_callers_that_give_up_sooner_do_not_put_off_the_signing_for_ever` shows.
 A third ran 150 random stories of calls, cancels and steps of the clock, and no call was left unsigned.
@@ -24,3 +24,4 @@ One slip is mended: TypeScript and Python asked three ticks of the wall clock al
 
 **Tests.** In `web/test/client.test.ts`: "an action that is signed while we are over 96 ticks behind…" and the eight after it. "…though we stay over 96 ticks behind for all of its life", is expected to fail.
 The last five of `python/tests/test_links.py`, and `what_is_performed_far_behind_and_expires_is_signed_anew` in `crates/gateway/tests/liars.rs`.
+Of the order: "an action is not signed anew behind one that was called later", in TypeScript and Python.
