@@ -243,6 +243,34 @@ impl Story {
         cases.map(case).into()
     }
 
+    fn proofs_of_the_present(&self) -> Vec<Value> {
+        let (founding, challenge) = (&self.committee.founding, Hash([5; 32]));
+        let path = vec![Hash([1; 32]), Hash([0xff; 32])];
+        let root = path.iter().copied().fold(challenge, present::pair);
+        let answer = |seat: WitnessId, root, signed| {
+            let (founders, key) =
+                (founding.committees.founders(), &self.committee.keys[usize::from(seat)]);
+            (seat, present::SignedAnswer::new(founders, key, root, Tick(signed)))
+        };
+        let [a, b, c] = [answer(0, root, 6), answer(1, root, 7), answer(3, root, 6)];
+        let mut lowered = b;
+        lowered.1.signed = Tick(6);
+        let cases = [
+            ("a quorum", Some(Tick(7)), vec![a, b, c]),
+            ("one short of a quorum", None, vec![a, c]),
+            ("one witness twice", None, vec![a, c, c]),
+            ("a tick that was lowered", None, vec![a, lowered, c]),
+            ("an answer to another challenge", None, vec![a, answer(1, Hash::EMPTY, 6), c]),
+            ("a seat that does not exist", None, vec![a, b, (4, c.1)]),
+        ];
+        let case = |(name, newest, answers): (&str, Option<Tick>, Vec<_>)| {
+            let proof = (&path, Epoch(0), answers);
+            assert_eq!(present::verify(founding, challenge, &encode(&proof)), newest, "{name}");
+            json!({ "name": name, "challenge": challenge, "bytes": hex(&proof), "newest": newest })
+        };
+        cases.map(case).into()
+    }
+
     /// Three ways from the founders: to epoch 2, to a rival epoch 1, and some that lead nowhere.
     fn succession(&self) -> Value {
         let founding = &self.committee.founding;
@@ -660,6 +688,7 @@ fn the_committed_vectors_are_what_this_build_makes() {
         "founding_records_to_refuse": story.unsound_records(),
         "actions": story.actions(),
         "certificates": story.certificates(),
+        "proofs_of_the_present": story.proofs_of_the_present(),
         "succession": story.succession(),
         "fates": story.fates(),
         "pages_of_actions": story.pages_of_actions(),

@@ -106,15 +106,20 @@ fn a_halt_is_called_one_and_brings_no_storm() {
     town.persist();
     town.run(3500);
     town.halted_until = town.now + 30_000;
-    town.run(40_000);
+    town.run(2700);
+    assert!(town.people.iter().all(|person| person.client.health() == Health::Halted));
+    town.run(37_300);
     let waits = town.finish();
     assert!(town.connects <= 40 * 12, "{} connections", town.connects);
     assert!(town.admitted <= waits.len() * 5 / 4, "{} copies of {}", town.admitted, waits.len());
     for person in &town.people {
-        assert_eq!(
-            person.healths,
-            [Health::Live, Health::Halted, Health::CatchingUp, Health::Live]
-        );
+        // A client is connecting until its second opinion has come.
+        let ([Health::Live, Health::Connecting, rest @ ..] | [Health::Live, rest @ ..]) =
+            &person.healths[..]
+        else {
+            panic!("{:?}", person.healths)
+        };
+        assert_eq!(rest, [Health::Halted, Health::CatchingUp, Health::Live]);
         assert!(person.rejections.is_empty());
     }
 }

@@ -37,13 +37,14 @@ pub async fn run(Args { name, playing }: Args) -> anyhow::Result<()> {
     let path = &playing.citizen_file;
     let mut turn = Turn::take(path)?;
     let draft_path = turn::beside(path, "joining");
-    let draft = draft_path.exists().then(|| files::read_json::<Draft>(&draft_path, "a join"));
+    let draft =
+        turn::is_there(&draft_path)?.then(|| files::read_json::<Draft>(&draft_path, "a join"));
     let draft = draft.transpose()?;
     // A run may have been killed between writing the citizen file and removing its draft. Another key of
     // that citizen will not do: it may be a guest's, and the draft the last copy of the owner's.
     let is_written = draft.as_ref().is_some_and(|draft| draft.unconfirmed.is_at(path));
     ensure!(
-        is_written || !(path.exists() || path.is_symlink()),
+        is_written || !(turn::is_there(path)? || path.is_symlink()),
         "{} exists; for another citizen, pass --as FILE",
         path.display()
     );

@@ -2,7 +2,7 @@
 
 use super::{CATCH_UP_MAX, PATIENCE, without_password};
 use crate::{chain, remote::Remotes};
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use hollowmere_client::prove_present;
 use hollowmere_gateway::json;

@@ -3,7 +3,7 @@
 //! Both are kept beside the citizen file, to travel with it, and in the user's folder for state, which all citizens
 //! share. Commands that run side by side write under a lock, and only ever add to what they find.
 
-use super::turn::resolve;
+use super::turn::{is_there, resolve};
 use crate::{chain, files};
 use anyhow::Context;
 use hollowmere_protocol::{Epoch, Founding, Tick};
@@ -40,9 +40,12 @@ impl Memory {
         for place in [named].iter().filter(|named| !stems.contains(named)).chain(&stems) {
             let saved = read_chain(place, founding)?;
             epochs.extend(stems.contains(place).then_some(saved));
-            if let Ok(file) = File::open(tick_path(place)) {
-                file.lock_shared()?;
-                newest = newest.max(read_tick(&file));
+            let path = tick_path(place);
+            if is_there(&path)? {
+                let shown = File::open(&path)
+                    .and_then(|file| file.lock_shared().and_then(|()| read_tick(&file)));
+                newest =
+                    newest.max(shown.with_context(|| format!("cannot read {}", path.display()))?);
             }
         }
         let epoch = epochs.into_iter().min().unwrap_or(Epoch(0));
@@ -58,7 +61,7 @@ impl Memory {
             self.newest.set(tick);
             self.write(|_, file| {
                 // Always of one length, so that one write replaces all of it.
-                let line = format!("{:020}\n", tick.max(read_tick(file)).0);
+                let line = format!("{:020}\n", tick.max(read_tick(file)?).0);
                 Ok(file.write_all_at(line.as_bytes(), 0)?)
             });
         }
@@ -116,15 +119,18 @@ fn lock(stem: &Path) -> io::Result<File> {
     Ok(file)
 }
 
-fn read_tick(file: &File) -> Tick {
-    let text = io::read_to_string(file).unwrap_or_default();
-    Tick(text.trim().parse().unwrap_or(0))
+/// The file is empty until a tick is shown. It is not synced at each write, so a power cut may leave zeros.
+fn read_tick(file: &File) -> io::Result<Tick> {
+    match io::read_to_string(file)?.trim_matches('\0').trim() {
+        "" => Ok(Tick(0)),
+        text => text.parse().map(Tick).map_err(io::Error::other),
+    }
 }
 
 /// Returns the epoch that the file reaches.
 fn read_chain(stem: &Path, founding: &Founding) -> anyhow::Result<Epoch> {
     let path = chain_path(stem);
-    if !path.exists() {
+    if !is_there(&path)? {
         return Ok(Epoch(0));
     }
     let saved: Vec<_> = files::read_json(&path, "a chain of hand-overs")?;

@@ -99,7 +99,7 @@ impl Drop for Visit {
 impl Args {
     pub async fn visit(&self) -> anyhow::Result<Visit> {
         let path = &self.citizen_file;
-        self.visit_as(path.exists().then(|| CitizenFile::read(path)).transpose()?).await
+        self.visit_as(turn::is_there(path)?.then(|| CitizenFile::read(path)).transpose()?).await
     }
 
     pub async fn visit_as(&self, citizen: Option<CitizenFile>) -> anyhow::Result<Visit> {

@@ -4,17 +4,17 @@
 //! could sign the same bytes, and both take the one receipt for their own.
 
 use super::CitizenFile;
-use crate::{files, node::folder::sync_parent};
+use crate::files;
 use anyhow::Context;
+use hollowmere_client::durable::{self, Readers};
 use hollowmere_protocol::{Action, Founding, decode, encode, keys::PublicKey};
 use serde::{Deserialize, Serialize};
 use std::{
     fs::{self, File, TryLockError},
-    io::{self, Write},
+    io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
-use tempfile::NamedTempFile;
 
 pub struct Turn {
     /// Its lock ends with the process, however that ends.
@@ -48,7 +48,7 @@ impl Turn {
         }
         lock.lock().with_context(cannot)?;
         let path = beside(citizen_path, "action");
-        let notes = path.exists().then(|| files::read_json(&path, "a note of the last action"));
+        let notes = is_there(&path)?.then(|| files::read_json(&path, "a note of the last action"));
         let place = place_of(&lock).with_context(cannot)?;
         Ok(Self { _lock: lock, notes: notes.transpose()?.unwrap_or_default(), path, place })
     }
@@ -110,26 +110,25 @@ pub fn beside(citizen_path: &Path, extension: &str) -> PathBuf {
     resolve(citizen_path).with_added_extension(extension)
 }
 
+/// Unlike [`Path::exists`], this takes no error for an absence.
+pub fn is_there(path: &Path) -> anyhow::Result<bool> {
+    match path.try_exists() {
+        Err(error) if error.kind() == io::ErrorKind::NotADirectory => Ok(false),
+        found => found.with_context(|| format!("cannot look for {}", path.display())),
+    }
+}
+
 /// Never overwrites. A kill leaves the whole file or none.
 pub fn create(path: &Path, value: &impl Serialize) -> io::Result<()> {
-    draft(path, value)?.persist_noclobber(path)?;
-    sync_parent(path)
+    durable::create(path, &json(value)?, Readers::Owner)
 }
 
 /// A kill leaves the old file or the new one.
 pub fn replace(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
-    let write = || {
-        draft(path, value)?.persist(path)?;
-        sync_parent(path)
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    durable::replace(path, &json(value)?, Readers::Owner)
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Synced, and readable by this user alone.
-fn draft(path: &Path, value: &impl Serialize) -> io::Result<NamedTempFile> {
-    let path = std::path::absolute(path)?;
-    let mut file = NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
-    file.write_all((serde_json::to_string_pretty(value)? + "\n").as_bytes())?;
-    file.as_file().sync_all()?;
-    Ok(file)
+fn json(value: &impl Serialize) -> io::Result<Vec<u8>> {
+    Ok((serde_json::to_string_pretty(value)? + "\n").into())
 }

@@ -77,3 +77,19 @@ async fn a_key_that_is_not_proved_revoked_is_not_overwritten() {
     world.run("hollowmere act say hi").await.unwrap();
     world.run(&format!("grep -l {} citizen.json*", "07".repeat(32))).await.expect("it is lost");
 }
+
+#[tokio::test]
+async fn a_note_that_cannot_be_read_is_not_taken_for_none() {
+    let world = World::start().await;
+    world.run("hollowmere join Ada --at $URL").await.unwrap();
+    let stem = format!("citizen.{:.8}", world.founding.id());
+    for note in
+        ["citizen.json.action".into(), format!("{stem}.tick"), format!("{stem}.handovers.json")]
+    {
+        // A link to itself gives an error even to root.
+        let refused =
+            world.run(&format!("rm -f {note}; ln -s {note} {note}; hollowmere act say hi")).await;
+        assert!(refused.as_ref().is_err_and(|said| said.contains(&note)), "{refused:?}");
+        world.run(&format!("rm {note}")).await.unwrap();
+    }
+}
