@@ -2,7 +2,7 @@
 
 import { once } from "node:events";
 import { readFile } from "node:fs/promises";
-import { createServer, type IncomingMessage, type Server } from "node:http";
+import { createServer, type IncomingMessage, type Server, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { extname, join } from "node:path";
 import { arrayBuffer } from "node:stream/consumers";
@@ -52,6 +52,13 @@ export function startCookieSetter(path = "/") {
   return listen(server);
 }
 
+/** A request for a proof of the present, whose bytes are no JSON. */
+export async function passPost(witness: string, request: IncomingMessage, response: ServerResponse): Promise<void> {
+  const answer = fetch(witness + request.url, { method: "POST", body: await arrayBuffer(request) });
+  const proof = await answer.then((it) => it.arrayBuffer()).catch(() => new ArrayBuffer(0));
+  response.writeHead(200, { "access-control-allow-origin": "*" }).end(new Uint8Array(proof));
+}
+
 /** Passes everything on faithfully, until it is given a way to doctor updates or answers. It names no other witness. */
 export async function startProxy(witness: string, delayMs = 0) {
   const proxy = {
@@ -67,11 +74,7 @@ export async function startProxy(witness: string, delayMs = 0) {
   const late = (send: () => void) => (delayMs ? void setTimeout(send, delayMs) : send());
   const server = createServer(async (request, response) => {
     const { url, method } = request;
-    if (method === "POST" && !proxy.isShut) {
-      const proof = fetch(witness + url, { method, body: await arrayBuffer(request) }).then((it) => it.arrayBuffer());
-      const body = new Uint8Array(await proof.catch(() => new ArrayBuffer(0)));
-      return void response.writeHead(200, { "access-control-allow-origin": "*" }).end(body);
-    }
+    if (method === "POST" && !proxy.isShut) return passPost(witness, request, response);
     const answer = proxy.isShut ? null : await fetch(witness + url).catch(() => null);
     const json = await answer?.json().catch(() => ({}));
     if (json?.gateways) json.gateways = [];
