@@ -95,6 +95,8 @@ export interface ClientOptions extends StreamOptions {
 export interface ActOptions {
   /** For how many ticks from now it is worth trying, in a halt too: 20 unless it changes keys, and at most 96. */
   lifeTicks?: number;
+  /** Given the action each time that it is signed, before it is sent. With the last, `World.fate` tells a later run its fate. */
+  onSigned?: (signed: Hex) => void;
 }
 
 type ClientEvents = Omit<StreamEvents, "verified" | "recalled" | "carrying"> & {
@@ -209,7 +211,7 @@ export class Client extends Emitter<ClientEvents> {
    * world is halted, it waits. It rejects only for a mistake in the call, a lapsed citizen, or when the client has ended.
    * An action that applied is reported once `me` shows what it did.
    */
-  async act(verb: Verb, { lifeTicks }: ActOptions = {}): Promise<Fate> {
+  async act(verb: Verb, { lifeTicks, onSigned }: ActOptions = {}): Promise<Fate> {
     const { key, citizen } = this;
     if (!key) throw new Error("this client has no key");
     const bytes = encode(Verb, verb);
@@ -225,7 +227,7 @@ export class Client extends Emitter<ClientEvents> {
     const turn = isUrgent ? ++this.#keyChanges : 0;
     // It may be the world that is behind, and a thief would not wait for that.
     if (!isUrgent && (this.#catchingUp || this.#isFarBehind())) await (this.#catchingUp ??= this.#catchUp());
-    const sign = () => this.#signAndSend(key, citizen, verb, bytes, lastTick, giveUpAt);
+    const sign = () => this.#signAndSend(key, citizen, verb, bytes, lastTick, giveUpAt, onSigned);
     // If we were too far behind to give the action its whole life, a new one gets the rest. But no change of keys may
     // come after a later one, and a join is its caller's to repeat.
     const hasLifeLeft = () =>
@@ -238,7 +240,15 @@ export class Client extends Emitter<ClientEvents> {
     return fate;
   }
 
-  #signAndSend(key: Key, citizen: number, verb: Verb, bytes: Uint8Array, lastTick: number, giveUpAt: number) {
+  #signAndSend(
+    key: Key,
+    citizen: number,
+    verb: Verb,
+    bytes: Uint8Array,
+    lastTick: number,
+    giveUpAt: number,
+    onSigned: ActOptions["onSigned"],
+  ) {
     if (this.#ending) throw this.#ending;
     // A witness could hold a later action back, take the lapsed id, add our key and let the action apply. It would then
     // pass for our citizen.
@@ -252,6 +262,7 @@ export class Client extends Emitter<ClientEvents> {
     // No record has shown the key yet, but it may be live by the time that this arrives.
     if (this.#sequence === 0n && this.#leaps && verb.type !== "join") this.#sequence = leap();
     const action = key.sign(this.founding.id, { citizen, sequence: this.#sequence++, expiry, verb: bytes });
+    onSigned?.(toHex(encode(Action, action)));
     const isUrgent = KEY_VERBS.includes(verb.type);
     return new Promise<Fate>((resolve, reject) => {
       const entry = { id: actionId(action.body), action, isUrgent, giveUpAt, resolve, reject };
