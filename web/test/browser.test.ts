@@ -16,7 +16,7 @@ import { isWorkable } from "../src/page/quests.ts";
 import { HOLLOWMERE, startDevWorld, type DevWorld } from "./dev-world.ts";
 import { present } from "./patron.ts";
 import { DESKTOP, launch, PHONE, Player } from "./player.ts";
-import { hostPage, startCookieSetter, startProxy } from "./servers.ts";
+import { ANY_WORLD, hostPage, startCookieSetter, startProxy } from "./servers.ts";
 
 const MIDDLE = { x: DESKTOP.viewport.width / 2, y: DESKTOP.viewport.height / 2 };
 const TILE_PIXELS_ZOOMED_OUT = 26;
@@ -467,7 +467,7 @@ test("a page that is opened before any witness is up waits for them", async () =
 });
 
 test("a link that names one witness is enough to find the others", async () => {
-  const host = await hostPage(null);
+  const host = await hostPage(ANY_WORLD);
   onTestFinished(host.close);
   const ada = await enter("Ada", `${host.url}/game/?world=${dev.id}&witness=${dev.witnesses[2]!.url}`);
   await dev.control("stop", { witnesses: [2] });

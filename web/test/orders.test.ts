@@ -32,3 +32,18 @@ test.each([
   await new Promise((resolve) => setTimeout(resolve));
   expect(game.act).toHaveBeenCalledTimes(cancelCount);
 });
+
+test("an offer that expires is announced once", () => {
+  let tell = (_tick: unknown) => {};
+  const me = { dealings: { orders: [] }, offer: { to: 2, until: 5, terms: { gives: [], wants: [] } } };
+  const game = {
+    saved: { citizen: 1 },
+    me,
+    on: (_: string, listener: typeof tell) => (tell = listener),
+    notify: vi.fn(),
+  };
+  new Orders(game as unknown as Game);
+  const counts = [4, 5, 6, 7].map((tick) => (tell({ tick, outcomes: [], me }), game.notify.mock.calls.length));
+  expect(counts).toEqual([0, 0, 1, 1]);
+  expect(game.notify).toHaveBeenCalledWith(expect.stringContaining("Your offer has expired"));
+});

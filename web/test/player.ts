@@ -7,7 +7,7 @@ export const PHONE = { viewport: { width: 390, height: 780 }, isMobile: true, ha
 
 const executablePath = process.env.CHROMIUM ?? "/usr/bin/chromium";
 
-export const launch = () => chromium.launch({ executablePath });
+export const launch = (...args: string[]) => chromium.launch({ executablePath, args });
 
 /** A browser that keeps its storage in a folder. `kill` leaves it no time to write anything more. */
 export async function launchWithDisk(folder: string) {
@@ -101,6 +101,28 @@ export class Player {
 
   async tick(): Promise<number> {
     return Number(await this.page.locator("[data-tick]").getAttribute("data-tick"));
+  }
+
+  async seesTicks(count: number): Promise<void> {
+    const last = (await this.tick()) + count;
+    await this.page.waitForFunction(
+      (last) => Number(document.querySelector<HTMLElement>("[data-tick]")?.dataset.tick) >= last,
+      last,
+    );
+  }
+
+  /** Leaves no room in local storage. */
+  fillStorage(): Promise<void> {
+    return this.page.evaluate(() => {
+      for (let [filler, step] = ["", 2 ** 23]; step >= 1; step /= 2) {
+        try {
+          localStorage.setItem("filler", filler + "x".repeat(step));
+          filler += "x".repeat(step);
+        } catch {
+          // The next step is half as long.
+        }
+      }
+    });
   }
 
   /** From now on, notes each tick and state hash that the page displays. */

@@ -1,16 +1,24 @@
-import type { Answer, Call, Calls, News } from "./worker.ts";
+import type { Fate, Hex, Verb } from "../client/index.ts";
+import type { Answer, Call, Calls, News, Signed } from "./worker.ts";
+
+/** In place of the library's words, which name the last witness's address and status. */
+export const UNANSWERED = "No witness can answer that just now. The world may be halted, or this device offline.";
 
 /** The page's end of the worker. */
 export class Checker {
   readonly #worker = new Worker(new URL("./worker.ts", import.meta.url), { type: "module" });
   readonly #waiting = new Map<number, (answer: Answer) => void>();
+  /** By the number of each call of `act` that has no answer yet. */
+  readonly #signing = new Map<number, (signed: Hex) => void>();
   #calls = 0;
 
   constructor(handleNews: (news: News) => void) {
-    this.#worker.onmessage = ({ data }: MessageEvent<News | Answer>) => {
+    this.#worker.onmessage = ({ data }: MessageEvent<News | Answer | Signed>) => {
+      if (data.type === "signed") return this.#signing.get(data.number)?.(data.signed);
       if (data.type !== "answer") return handleNews(data);
       this.#waiting.get(data.number)?.(data);
       this.#waiting.delete(data.number);
+      this.#signing.delete(data.number);
     };
   }
 
@@ -19,8 +27,15 @@ export class Checker {
     this.#worker.postMessage(call);
     return new Promise<unknown>((resolve, reject) => {
       this.#waiting.set(call.number, ({ value, error }) =>
-        error === undefined ? resolve(value) : reject(new Error(error)),
+        error === undefined
+          ? resolve(value)
+          : reject(new Error(error.startsWith("No witness could prove it") ? UNANSWERED : error)),
       );
     }) as ReturnType<Calls[Name]>;
+  }
+
+  act(verb: Verb, onSigned: (signed: Hex) => void): Promise<Fate> {
+    this.#signing.set(this.#calls, onSigned);
+    return this.call("act", verb, this.#calls);
   }
 }

@@ -2,9 +2,11 @@
 // no write of another key, by this tab or another, can touch.
 //
 // Every entry is kept twice. IndexedDB says when a write is on the disk, while local storage loses its last seconds if
-// the browser is killed. Local storage, in turn, is not evicted when the disk runs short.
+// the browser is killed. Local storage, in turn, is not evicted when the disk runs short. Both copies change inside one
+// transaction of IndexedDB, in which tabs take turns, so no tab writes back a key that another has forgotten.
 
 import type { Hex } from "../client/index.ts";
+import { namesUnder, read, write } from "./storage.ts";
 
 const STORE = "keys";
 
@@ -16,6 +18,10 @@ export interface Kept {
   isDrawn?: boolean;
   /** Through this tick, no newcomer can have replaced the citizen. It is 0 for the key that made the join. */
   safeUntil?: number;
+  /** Made for another device, and kept only so that its link can be shown again. This page does not play with it. */
+  isLent?: boolean;
+  /** Made to replace another key, by an action that may apply up to this tick. */
+  awaitedUntil?: number;
 }
 
 const resultOf = <T>(request: IDBRequest<T>) =>
@@ -32,8 +38,7 @@ export class Keyring {
   }
 
   all(): Kept[] {
-    const names = Object.keys(localStorage).filter((name) => name.startsWith(this.#prefix));
-    return names.sort().flatMap((name) => JSON.parse(localStorage.getItem(name) ?? "[]"));
+    return namesUnder(this.#prefix).flatMap((name) => read<Kept>(name) ?? []);
   }
 
   find(citizen: number | undefined, secret: Hex | undefined): Kept | undefined {
@@ -41,64 +46,75 @@ export class Keyring {
   }
 
   /** Puts back what local storage has lost. */
-  async restore(): Promise<void> {
-    const durable: Kept[] = await this.#commit((store) => store.getAll());
-    for (const kept of durable) this.#store(kept);
+  restore(): Promise<void> {
+    return this.#change((_, durable) => durable.forEach((kept) => this.#store(kept)));
   }
 
-  /** Once this has returned, the key is on the disk and may be announced. */
-  async keep(kept: Kept): Promise<void> {
+  /** Once this has returned, the key is on the disk and may be announced. `isDue` is asked when this tab has its turn. */
+  keep(kept: Kept, isDue = () => true): Promise<void> {
+    return this.#put(kept, isDue);
+  }
+
+  /** Does nothing if the key has been forgotten meanwhile. */
+  amend(kept: Kept): Promise<void> {
+    return this.#put(kept, (durable) =>
+      [...durable, ...this.all()].some((it) => this.#nameOf(it) === this.#nameOf(kept)),
+    );
+  }
+
+  forget({ citizen, secret }: Kept): Promise<void> {
+    return this.#remove((kept) => kept.citizen === citizen && kept.secret === secret);
+  }
+
+  forgetCitizen(citizen: number): Promise<void> {
+    return this.#remove((kept) => kept.citizen === citizen);
+  }
+
+  async #put(kept: Kept, isDue: (durable: Kept[]) => boolean): Promise<void> {
     try {
-      await this.#commit((store) => store.put(kept, this.#nameOf(kept)));
-      this.#store(kept);
+      await this.#change((store, durable) => {
+        if (!isDue(durable)) return;
+        this.#store(kept);
+        store.put(kept, this.#nameOf(kept));
+      });
     } catch (error) {
       throw new Error(`This browser cannot store a key (${(error as Error | null)?.name}). Its storage may be full.`);
     }
   }
 
-  /** With the ids that its join drew in vain. */
-  async forget({ citizen, secret }: Kept): Promise<void> {
-    for (const kept of this.all().filter((it) => it.secret === secret && (it.citizen === citizen || it.isDrawn))) {
-      await this.#commit((store) => store.delete(this.#nameOf(kept)));
-      localStorage.removeItem(this.#nameOf(kept));
-    }
+  /** With the ids that those keys' joins drew in vain. */
+  #remove(isChosen: (kept: Kept) => boolean): Promise<void> {
+    return this.#change((store, durable) => {
+      const all = [...durable, ...this.all()];
+      const secrets = all.filter(isChosen).map(({ secret }) => secret);
+      for (const kept of all.filter((it) => isChosen(it) || (it.isDrawn && secrets.includes(it.secret)))) {
+        store.delete(this.#nameOf(kept));
+        localStorage.removeItem(this.#nameOf(kept));
+      }
+    });
   }
 
   #store(kept: Kept): void {
-    for (;;) {
-      try {
-        return localStorage.setItem(this.#nameOf(kept), JSON.stringify(kept));
-      } catch (error) {
-        if (!this.#dropLongestChain()) throw error;
-      }
-    }
-  }
-
-  /** A link can lead to a forged world, with hand-overs of any length. Returns whether another world had any. */
-  #dropLongestChain(): boolean {
-    const [longest] = Object.entries<string>(localStorage)
-      .filter(([name]) => /^hollowmere:[0-9a-f]{64}$/.test(name) && name !== `hollowmere:${this.world}`)
-      .sort(([, one], [, other]) => other.length - one.length)
-      .map(([name, value]) => ({ name, saved: JSON.parse(value) }))
-      .filter(({ saved }) => saved.handovers?.length);
-    if (longest) localStorage.setItem(longest.name, JSON.stringify({ ...longest.saved, handovers: [] }));
-    return Boolean(longest);
+    write(this.world, this.#nameOf(kept), kept);
   }
 
   #nameOf({ citizen, public: key }: Kept): string {
     return `${this.#prefix}${citizen}:${key}`;
   }
 
-  async #commit<T>(ask: (store: IDBObjectStore) => IDBRequest<T>): Promise<T> {
+  /** `apply` is given all that IndexedDB holds, and no other tab's change comes between that and its own. */
+  async #change(apply: (store: IDBObjectStore, durable: Kept[]) => void): Promise<void> {
     const opening = indexedDB.open(`hollowmere:${this.world}`);
     opening.onupgradeneeded = () => opening.result.createObjectStore(STORE);
     const database = await resultOf(opening);
     const transaction = database.transaction(STORE, "readwrite", { durability: "strict" });
-    const request = ask(transaction.objectStore(STORE));
+    const store = transaction.objectStore(STORE);
+    const applied = resultOf<Kept[]>(store.getAll()).then((durable) => apply(store, durable));
     database.close();
-    return new Promise((resolve, reject) => {
-      transaction.oncomplete = () => resolve(request.result);
+    const committed = new Promise((resolve, reject) => {
+      transaction.oncomplete = resolve;
       transaction.onabort = () => reject(transaction.error);
     });
+    await Promise.all([applied, committed]);
   }
 }

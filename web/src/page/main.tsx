@@ -20,7 +20,7 @@ async function start(): Promise<void> {
   const game = await Game.open(await findSource(), (trouble) => render(<Notice text={trouble} isFailure />, root));
   render(<App game={game} />, root);
   new MapView(game, document.getElementById("map")!);
-  rememberSource(game.id, game.gateways);
+  rememberSource({ pinned: game.id, addresses: game.gateways, dev: game.source.dev });
   // Browsers allow a service worker only over https and on localhost.
   if (import.meta.env.PROD) navigator.serviceWorker?.register("offline.js").catch(() => {});
 }

@@ -4,7 +4,10 @@ import { areaOf, creatureHealth, CREATURES, currentQuest, ITEMS, level, namesOf 
 import { QUESTS, RECIPES, REGIONS, RESOURCES, SKILLS, SLOTS, stock } from "../client/index.ts";
 import type { Citizen, CreatureKind, Good, Goods, Recipe, ResourceKind, Skill, Thing } from "../client/index.ts";
 import type { Game, Panel } from "./game.ts";
+import { read } from "./storage.ts";
 import { capital, goodsInWords, nameOf, pluralOf } from "./words.ts";
+
+export const CLAIM = { type: "claim" } as const;
 
 export interface Step {
   text: string;
@@ -112,12 +115,27 @@ export function followCareer(game: Game): void {
     const [old, me] = [before, (before = game.me)];
     if (me && old?.keys[0]?.public === me.keys[0]?.public) announce(game, old!, me);
   });
+  game.deeds.on("fate", ({ verb, fate, citizen }) => {
+    if (verb.type === "claim" && fate!.outcome) game.store(claimedName(game, citizen), fate!.tick);
+  });
   claimQuests(game);
 }
 
+const claimedName = (game: Game, citizen = game.saved.citizen): string => `hollowmere:${game.id}:claimed:${citizen}`;
+
 /**
- * Claims each quest that this page's own actions have finished, unless it takes goods from the bag. A claim names no
- * quest, so one from a second page would finish the next quest, and could hand goods over unasked.
+ * A claim names no quest, so a second one would finish the next quest, and could hand goods over unasked. None is sent
+ * while any tab has one on its way, or has had one applied that this tab's record does not show yet.
+ */
+export async function claim(game: Game): Promise<boolean> {
+  game.deeds.resume();
+  const isBehind = (read<number>(claimedName(game)) ?? 0) > game.tick!.recordTick;
+  return !isBehind && !game.deeds.isPending(CLAIM) && Boolean(await game.act(CLAIM));
+}
+
+/**
+ * Claims each quest that this page's own actions have finished, unless it takes goods from the bag.
+ * No other device then claims it by itself.
  */
 function claimQuests(game: Game): void {
   /** The last record's tick, the quest that was done in it, and how many actions have applied since. */
@@ -138,12 +156,12 @@ function claimQuests(game: Game): void {
   game.on("settled", async () => {
     const [quest, due] = [questOf(game), finish];
     if (!due || quest?.name !== due.quest || quest.since > game.rulesVersion || isClaiming || !game.hasLiveKey) return;
-    const own = game.deeds.filter(({ fate }) => fate?.outcome && due.after < fate.tick && fate.tick <= due.through);
+    const own = game.deeds.own.filter(({ fate }) => fate?.outcome && due.after < fate.tick && fate.tick <= due.through);
     if (own.length === 0 || own.length < due.actions) return;
     isClaiming = true;
     // The next quest wants something else, so the work for this one ends.
     if (quest.goal.type === "gather" || quest.goal.type === "wound") game.errands.stop();
-    if ((await game.act({ type: "claim" })) && finish === due) finish = undefined;
+    if ((await claim(game)) && finish === due) finish = undefined;
     isClaiming = false;
   });
 }

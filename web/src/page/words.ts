@@ -4,6 +4,7 @@ import type { Citizen, CreatureKind, Failure, Fate, Good, Goods, Harm, Lot } fro
 import type { Outcome, Thing, Verb } from "../client/index.ts";
 import { creatureHealth, CREATURES, isFree, ITEMS, level, QUESTS, RECIPES, RESOURCES, stock } from "../client/index.ts";
 import { HOUSE_STAGES, houseStage } from "./art/scenery.ts";
+import type { Deed } from "./deeds.ts";
 
 export const figure = (value: number) => value.toLocaleString("en");
 export const short = (hex: string) => `${hex.slice(0, 8)}…`;
@@ -145,11 +146,19 @@ export function outcomeInWords(outcome: Outcome): string {
   }
 }
 
-export function fateInWords(fate: Fate): string {
+export function rejectionInWords({ type }: Fate, isKeyRevoked = false): string {
+  if (type === "displaced") return "another tab was quicker";
+  return isKeyRevoked ? "its key was revoked" : "it did not reach the witnesses in time";
+}
+
+export const fateInWords = (fate: Fate): string =>
+  fate.type === "applied" ? outcomeInWords(fate.outcome) : `Not done: ${rejectionInWords(fate)}`;
+
+/** An outcome says what was asked for, and a rejection does not. */
+export function deedInWords({ verb, fate, isKeyRevoked }: Deed): string {
+  if (!fate) return verbInWords(verb);
   if (fate.type === "applied") return outcomeInWords(fate.outcome);
-  return fate.type === "expired"
-    ? "Not done: it did not reach the witnesses in time"
-    : "Not done: another tab was quicker";
+  return `“${verbInWords(verb)}” was not done: ${rejectionInWords(fate, isKeyRevoked)}`;
 }
 
 export function thingInWords(thing: Thing, now: number, me?: Citizen | null): string {

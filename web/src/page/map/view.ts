@@ -10,6 +10,7 @@ import { isDangerous, outcomeInWords, thingInWords } from "../words.ts";
 import { isMishap } from "../errands.ts";
 import { Camera } from "./camera.ts";
 import { Chunks, isWaystone } from "./chunks.ts";
+import { findCovers, firstClear } from "./clearing.ts";
 import { Clock } from "./clock.ts";
 import { Figure } from "./figure.ts";
 import { Frames } from "./frames.ts";
@@ -41,6 +42,7 @@ export class MapView {
   #inView: Figure[] = [];
   #pointer: Tile | null = null;
   #pointedOut: Figure | undefined;
+  #covers: DOMRect[] = [];
   /** When the player last touched anything, or the own citizen last moved. */
   #activeAt = performance.now();
 
@@ -90,6 +92,7 @@ export class MapView {
       else this.#figures.set(id, new Figure(thing, this.game.land));
     }
     const wanted = nextStep(this.game)?.thing;
+    this.#covers = wanted ? findCovers() : [];
     [this.#pointedOut] = this.#nearestFirst(
       wanted ? [...this.#figures.values()].filter(({ thing }) => wanted(thing, now)) : [],
     );
@@ -216,12 +219,14 @@ export class MapView {
       );
     }
     if (this.#pointedOut && own && errand?.target === undefined) {
-      // One that is out of view is pointed at from the edge.
+      // One that is out of view, or under a card, is pointed at from the edge.
       const { left, top, right, bottom } = this.#camera.bounds(-0.5);
       const { at, height } = this.#pointedOut;
       const up = height + 0.25 + (nowMs - this.#activeAt < ACTIVE_MS ? 0.1 * Math.sin(nowMs / 160) : 0);
       const tip = { x: Math.min(right, Math.max(left, at.x)), y: Math.min(bottom - 1, Math.max(top + 3, at.y)) - up };
-      mark("arrow", tip, 1e9);
+      const camera = this.#camera;
+      const clear = firstClear(camera.toScreen(tip), camera.toScreen(own.at), camera.tilePixels, this.#covers);
+      mark("arrow", camera.toTile(clear), 1e9);
     }
     return stamps;
   }

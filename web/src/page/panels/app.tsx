@@ -40,17 +40,24 @@ export function App({ game }: Props) {
   useEffect(() => {
     redraw(undefined);
     addEventListener("keydown", (event) => event.key === "Escape" && game.show(null));
+    // A button that kept the focus after a click would take the Enter that is meant for the chat.
+    addEventListener("click", ({ detail }) => {
+      const focused = document.activeElement as HTMLElement | null;
+      if (detail > 0 && focused?.matches("button, a, summary")) focused.blur();
+    });
     return game.on("change", redraw);
   }, []);
   useLinks(game);
 
-  const panel = game.panel && (game.me || PANELS[game.panel].isPublic) ? PANELS[game.panel] : null;
+  const isAllowed = game.me || (game.panel === "keys" && game.isSignedIn);
+  const panel = game.panel && (isAllowed || PANELS[game.panel].isPublic) ? PANELS[game.panel] : null;
   return (
     <div class={`app ${game.health} ${panel ? "has-panel" : ""}`}>
       <TickBar game={game} />
       <div class="stage">
         <div class="corner">
           <Alerts game={game} />
+          {game.isSignedIn && !game.me && <Absent game={game} />}
           {game.me && <Purse game={game} />}
           {game.me && <Offers game={game} />}
           {game.me && <Sight game={game} />}
@@ -60,13 +67,17 @@ export function App({ game }: Props) {
         {game.me && <Minimap game={game} />}
         {game.me && <Notices game={game} />}
         {game.me && <Chat game={game} />}
-        {game.me && <Deeds game={game} />}
+        {game.isSignedIn && !game.hasEnded && <Deeds game={game} />}
         {game.me && <Dock game={game} />}
         {(game.phase === "welcome" || game.phase === "joining") && !game.hasEnded && game.panel !== "proofs" && (
           <Welcome game={game} />
         )}
         {panel && (
-          <section class="card panel" aria-label={panel.label} key={`${game.panel} ${game.person?.id}`}>
+          <section
+            class="card panel"
+            aria-label={panel.label}
+            key={`${game.panel} ${game.person?.id} ${game.saved.citizen}`}
+          >
             <header>
               <h2>{panel.label}</h2>
               <button class="close" aria-label="Close" onClick={() => game.show(null)}>
@@ -80,6 +91,20 @@ export function App({ game }: Props) {
         )}
       </div>
     </div>
+  );
+}
+
+/** In place of the citizen while no tick shows it, so that its keys stay within reach. */
+function Absent({ game }: Props) {
+  return (
+    <aside class="card absent">
+      <span>
+        Citizen {game.saved.citizen} {game.hasEnded ? "is signed in." : "is waiting for the next tick."}
+      </span>
+      <button class="button" onClick={() => game.show("keys")}>
+        Keys and log out
+      </button>
+    </aside>
   );
 }
 
@@ -103,7 +128,8 @@ function Dock({ game }: Props) {
 
 function Welcome({ game }: Props) {
   const [name, setName] = useState("");
-  const [isBack, setBack] = useState(Boolean(game.offeredCode) || game.formerCitizens.length > 0);
+  const [hasAsked, setBack] = useState(game.formerCitizens.length > 0);
+  const isBack = hasAsked || Boolean(game.offeredCode);
   const { witnesses, quorum } = game.record;
   const isValid = isValidText(name.trim(), NAME_BYTES_MAX);
   const isJoining = game.phase === "joining";
@@ -141,7 +167,7 @@ function Welcome({ game }: Props) {
           </button>
         )}
       </p>
-      {isBack && <SignIn game={game} />}
+      {isBack && <SignIn game={game} key={game.offeredCode} />}
       <button class="link" onClick={() => game.show("proofs")}>
         Or look back at what has happened
       </button>

@@ -4,7 +4,7 @@ import { useEffect, useState } from "preact/hooks";
 import { distance, GOODS, ITEMS, OFFER_LOTS_MAX, REACH, spare, walkPosition } from "../../client/index.ts";
 import type { Good, Lot, Offer, Terms } from "../../client/index.ts";
 import "../style/barter.css";
-import { count, figure, nameOf } from "../words.ts";
+import { count, duration, figure, lotsInWords, nameOf } from "../words.ts";
 
 import { ActButton, Amount, Bound, Icon, isCount, type Props } from "./parts.tsx";
 
@@ -47,6 +47,7 @@ export function Barter({ game, id }: Props & { id: number }) {
   const isNear = other && distance(walkPosition(other.walk, game.now), walkPosition(me.walk, game.now)) <= REACH;
   const canPay = (lots: Lot[]) => lots.every(({ good, amount }) => spare(me, good) >= amount);
   const isSound = gives.length + wants.length > 0 && [...gives, ...wants].every(({ amount }) => isCount(amount));
+  const standing = me.offer && game.now <= me.offer.until ? me.offer : null;
   const theirs = isOpenTo(other?.offer, game.saved.citizen!, game.now) ? other!.offer!.terms : null;
   return (
     <>
@@ -66,6 +67,7 @@ export function Barter({ game, id }: Props & { id: number }) {
           <ActButton game={game} verb={{ type: "retract" }}>
             Take it back
           </ActButton>
+          <small>It expires in {duration((me.offer!.until - game.now) * game.record.tick_ms)}.</small>
         </section>
       ) : (
         <section class="terms" aria-label="Make an offer">
@@ -87,8 +89,15 @@ export function Barter({ game, id }: Props & { id: number }) {
             verb={{ type: "offer", to: id, terms: { gives, wants } }}
             disabled={!isNear || !isSound || !canPay(gives)}
           >
-            {gives.length > 0 && wants.length === 0 ? "Give" : "Offer"}
+            {standing ? "Replace my offer" : gives.length > 0 && wants.length === 0 ? "Give" : "Offer"}
           </ActButton>
+          <Shortfall game={game} lots={gives} />
+          {standing && (
+            <small>
+              You can have one offer at a time. This one takes back your offer to citizen {standing.to}:{" "}
+              {lotsInWords(standing.terms.gives)} for {lotsInWords(standing.terms.wants)}.
+            </small>
+          )}
         </section>
       )}
       {!isNear && <p class="quiet">Come within {REACH} tiles to give or trade.</p>}
@@ -111,8 +120,20 @@ function TheirOffer({ game, id, terms, isPossible }: Props & { id: number; terms
       <ActButton game={game} verb={{ type: "accept", from: id, terms }} disabled={!isRead || !isPossible}>
         Accept
       </ActButton>
+      <Shortfall game={game} lots={terms.wants} />
       <small>Exactly this happens, or nothing does.</small>
     </section>
+  );
+}
+
+function Shortfall({ game, lots }: Props & { lots: Lot[] }) {
+  const short = lots.filter(({ good, amount }) => spare(game.me!, good) < amount);
+  if (short.length === 0) return null;
+  const held = short.map(({ good }) => ({ good, amount: spare(game.me!, good) }));
+  return (
+    <p class="error">
+      This takes {lotsInWords(short)}, and your bag has only {lotsInWords(held)} that you earned.
+    </p>
   );
 }
 

@@ -7,6 +7,7 @@ export function Chat({ game }: Props) {
   const [text, setText] = useState("");
   const input = useRef<HTMLInputElement>(null);
   const isValid = isValidText(text.trim(), SPEECH_BYTES_MAX);
+  const bytes = new TextEncoder().encode(text.trim()).length;
   const say = (event: Event) => {
     event.preventDefault();
     if (text.trim() && !isValid) return;
@@ -28,6 +29,11 @@ export function Chat({ game }: Props) {
   return (
     <form class="chat" onSubmit={say}>
       <Log game={game} />
+      {bytes > SPEECH_BYTES_MAX && (
+        <p class="alert" role="alert">
+          Too long: {bytes} bytes, and a line holds {SPEECH_BYTES_MAX}. Many letters take two or more.
+        </p>
+      )}
       <input
         ref={input}
         aria-label="Say something"
@@ -35,9 +41,8 @@ export function Chat({ game }: Props) {
         class={nextStep(game)?.panel === "chat" ? "lit" : ""}
         placeholder="Say something…"
         enterkeyhint="send"
-        maxLength={SPEECH_BYTES_MAX}
         value={text}
-        onInput={(event) => setText(event.currentTarget.value)}
+        onInput={(event) => setText(event.currentTarget.value.replace(/\p{Cc}/gu, " "))}
         onKeyDown={(event) => event.key === "Escape" && event.currentTarget.blur()}
       />
     </form>

@@ -6,7 +6,7 @@ import { accountFor, GOODS, lapseTicks, LAST_ID } from "../../client/index.ts";
 import type { Applied, Certified, Citizen, EntityRecord, Past, Proved } from "../../client/index.ts";
 import type { Game } from "../game.ts";
 import { currentLink, linkTo, permanent, type Link } from "../links.ts";
-import { fateInWords, figure, outcomeInWords, short, thingInWords, verbInWords } from "../words.ts";
+import { deedInWords, fateInWords, figure, outcomeInWords, short, thingInWords, verbInWords } from "../words.ts";
 import { Amount, download, ProvedAt, toJson, useLookup, Waiting, type Props } from "./parts.tsx";
 import { Seals } from "./witnesses.tsx";
 import "../style/explorer.css";
@@ -110,7 +110,7 @@ function View({ game, link }: ViewProps) {
 }
 
 function Newest({ game }: Props) {
-  const settled = game.deeds.flatMap(({ fate }) => fate ?? []).slice(-4);
+  const settled = game.deeds.own.flatMap((deed) => (deed.fate ? { deed, fate: deed.fate } : [])).slice(-4);
   const citizen = game.saved.citizen!;
   return (
     <>
@@ -125,12 +125,12 @@ function Newest({ game }: Props) {
             <button onClick={() => go(`citizen/${citizen}`)}>
               <span>Your citizen</span> <code>{citizen}</code>
             </button>
-            {settled.toReversed().map((fate) => (
+            {settled.toReversed().map(({ deed, fate }) => (
               <button
                 key={fate.id}
                 onClick={() => go(fate.type === "applied" ? linkTo({ ...fate, citizen }) : `action/${fate.signed}`)}
               >
-                <span>{fateInWords(fate)}</span> <code>{short(fate.id)}</code>
+                <span>{deedInWords(deed)}</span> <code>{short(fate.id)}</code>
               </button>
             ))}
           </div>
@@ -152,6 +152,12 @@ function Newest({ game }: Props) {
 function TickView({ game, link: { subject, more } }: ViewProps) {
   const [tick, from] = [Number(subject), Math.min(more[0] ?? 0, LAST_ID)];
   const { found, trouble } = useLookup(subject, null, () => game.checker.call("actions", tick, from));
+  if (!found && game.tick && tick > game.now)
+    return (
+      <p class="quiet">
+        Tick {figure(tick)} has not come yet. The newest here is {figure(game.now)}.
+      </p>
+    );
   if (!found) return <Waiting trouble={trouble} />;
   const { actions, through } = found.value;
   const { previous, inputs, receipts, entities, scenes } = found.certified.certificate.header;

@@ -40,8 +40,8 @@ function useOf(good: Good): string {
 
 const entriesOf = <K extends string, V>(table: Partial<Record<K, V>>) => Object.entries(table) as [K, V][];
 
-/** The tick of the player's last receipt. A lookup from before it would seem to undo what was just done. */
-export const lastDeedTick = (game: Game) => Math.max(0, ...game.deeds.map(({ fate }) => fate?.tick ?? 0));
+/** The tick of the citizen's last action, by any key. A lookup from before it would seem to undo what was just done. */
+export const lastDeedTick = (game: Game) => game.me!.allowance.at;
 
 /** Putting a piece on throws away what was in its slot, so the button says so. */
 function PutOn({ game, good }: Props & { good: Good }) {
@@ -165,6 +165,7 @@ export function Bank({ game }: Props) {
   );
   const holds = found?.value.type === "vault" ? found.value.holds : undefined;
   const verb = { vault, good, amount };
+  const gift = game.me!.dealings.bound[good];
   return (
     <>
       <p class="quiet">What is in your vault is safe when you faint.</p>
@@ -201,6 +202,12 @@ export function Bank({ game }: Props) {
           Withdraw
         </ActButton>
       </div>
+      {gift > 0 && (
+        <p class="quiet">
+          A deposit takes what you earned first. You can trade only what your bag holds beyond your welcome gift of{" "}
+          {count(gift, good)}.
+        </p>
+      )}
     </>
   );
 }

@@ -2,18 +2,17 @@
 
 import { useMemo, useRef, useState } from "preact/hooks";
 import { citizenHealth, GOODS, healthMax, ITEMS, lookOf, QUESTS, SLOTS } from "../../client/index.ts";
-import type { Good, Goods, Look, Verb } from "../../client/index.ts";
+import type { Good, Goods, Look } from "../../client/index.ts";
 import { paint } from "../art/pen.ts";
 import { citizen } from "../art/people.ts";
+import { isStep, type Deed } from "../deeds.ts";
 import { faceOf } from "../map/figure.ts";
-import { nextStep, questOf } from "../quests.ts";
-import { fateInWords, figure, goodsInWords, verbInWords } from "../words.ts";
+import { claim, CLAIM, nextStep, questOf } from "../quests.ts";
+import { deedInWords, figure, goodsInWords } from "../words.ts";
 import { backUp } from "./keys.tsx";
-import { ActButton, Icon, Meter, type Props } from "./parts.tsx";
+import { Icon, Meter, OnceButton, type Props } from "./parts.tsx";
 
 const GOODS_SHOWN = 6;
-/** What these do shows on the map, or as a notice. */
-const UNLISTED: Verb["type"][] = ["move", "gather", "attack", "claim"];
 const DEEDS_SHOWN = 3;
 const SHOWN_MS = 6_000;
 
@@ -96,7 +95,7 @@ export function Guide({ game }: Props) {
   const quest = questOf(game);
   if (!quest || quest.since > game.rulesVersion) return null;
   const { name, title, text, goal, done, count } = quest;
-  const isClaiming = game.deeds.some(({ verb, fate }) => verb.type === "claim" && !fate);
+  const isClaiming = game.deeds.isPending(CLAIM);
   const [step, reward] = [nextStep(game), goodsInWords(quest.reward)];
   return (
     <aside class="card guide quest" aria-label="Your quest" key={name}>
@@ -123,9 +122,9 @@ export function Guide({ game }: Props) {
       )}
       {isOpen && reward && <p class="quiet">Reward: {reward}</p>}
       {done >= count && (goal.type === "bring" || !isClaiming) && (
-        <ActButton game={game} verb={{ type: "claim" }} disabled={isClaiming}>
+        <OnceButton isPending={() => game.deeds.isPending(CLAIM)} act={() => claim(game)}>
           {goal.type === "bring" ? `Hand over ${goodsInWords({ [goal.of]: count })}` : "Finish the quest"}
-        </ActButton>
+        </OnceButton>
       )}
     </aside>
   );
@@ -138,7 +137,7 @@ export function Tip({ game }: Props) {
   const isNew = (lesson: string) => !game.saved.lessons.includes(lesson);
   const tip = [
     {
-      isDue: quest >= 3 && !game.isBackedUp && !isKeyPutOff,
+      isDue: quest >= 3 && !game.isBackedUp && !isKeyPutOff && game.keyToSave,
       text: "Only this browser has your key. Save a copy, or you could lose your citizen.",
       label: "Save my key",
       follow: () => backUp(game),
@@ -183,20 +182,27 @@ export function Notices({ game }: Props) {
   );
 }
 
+/** What a step does shows on the map, and a claim as a notice. Any rejection but a step's is an alert, which stays. */
+function isListed({ verb, fate }: Deed): boolean {
+  return fate && fate.type !== "applied" ? isStep(verb) : !isStep(verb) && verb.type !== "claim";
+}
+
 export function Deeds({ game }: Props) {
-  const shown = game.deeds
-    .filter(({ verb, fate }) => !UNLISTED.includes(verb.type) || (fate && fate.type !== "applied"))
+  const shown = game.deeds.own
+    .filter(isListed)
     .filter(({ settledAt }) => !settledAt || isRecent(settledAt))
     .slice(-DEEDS_SHOWN);
   return (
     <ol class="deeds" aria-label="Your actions">
-      {shown.map(({ number, verb, fate }) => (
+      {shown.map((deed) => (
         <li
-          key={number}
-          class={!fate ? "pending" : fate.outcome && fate.outcome.type !== "failed" ? "certified" : "failed"}
+          key={deed.name}
+          class={
+            !deed.fate ? "pending" : deed.fate.outcome && deed.fate.outcome.type !== "failed" ? "certified" : "failed"
+          }
         >
-          <span>{fate ? fateInWords(fate) : verbInWords(verb)}</span>
-          <small>{fate ? `✓ tick ${figure(fate.tick)}` : "pending"}</small>
+          <span>{deedInWords(deed)}</span>
+          <small>{deed.fate ? `✓ tick ${figure(deed.fate.tick)}` : "pending"}</small>
         </li>
       ))}
     </ol>

@@ -7,16 +7,15 @@ import { useRef, useState } from "preact/hooks";
 import type { Hex } from "../../client/index.ts";
 import type { Game } from "../game.ts";
 import { short } from "../words.ts";
-import { ActButton, download, type Props } from "./parts.tsx";
+import { ActButton, download, OnceButton, type Props } from "./parts.tsx";
 
+const SECRET = /^[0-9a-f]{64}$/;
 const CODE = /^(\d{1,8})-([0-9a-f]{64})(?:-(\d{1,16}))?$/;
 
 interface Pair {
   secret: Hex;
   public: Hex;
 }
-
-const ownKey = (game: Game): Pair => ({ secret: game.saved.secret!, public: game.publicKey! });
 
 const codeOf = (game: Game, key: Pair) =>
   [game.saved.citizen, key.secret, game.safeUntilFor(key.public)].filter((part) => part !== undefined).join("-");
@@ -34,7 +33,9 @@ function saveKeyFile(game: Game, { secret, public: key }: Pair, suffix = ""): vo
 }
 
 export function backUp(game: Game): void {
-  saveKeyFile(game, ownKey(game));
+  const key = game.keyToSave;
+  if (!key) return game.changed();
+  saveKeyFile(game, key);
   game.noteBackup();
 }
 
@@ -42,7 +43,9 @@ export function SignIn({ game }: Props) {
   const [code, setCode] = useState(game.offeredCode ?? "");
   const [, citizen, secret, safeUntil] = CODE.exec(code.trim().replace(/.*#key\//, "")) ?? [];
   const adopt = (citizen: number, secret: Hex) =>
-    game.adopt(citizen, secret, safeUntil ? Number(safeUntil) : undefined).catch((error) => game.complain(error));
+    game
+      .adopt(citizen, [{ secret, safeUntil: safeUntil ? Number(safeUntil) : undefined }])
+      .catch((error) => game.complain(error));
   return (
     <div class="sign-in">
       {game.offeredCode && secret && <p>This link signs you in as citizen {citizen}. Go on only if you made it.</p>}
@@ -58,6 +61,9 @@ export function SignIn({ game }: Props) {
           Sign in
         </button>
       </form>
+      {code.trim() && !secret && (
+        <p class="error">That is not a whole code. A code is a citizen's number, a dash, and 64 letters and digits.</p>
+      )}
       <ImportKey game={game} label="Open a key file" />
       {game.formerCitizens.map((citizen) => (
         <button class="link" onClick={() => game.returnTo(citizen).catch((error) => game.complain(error))}>
@@ -99,26 +105,17 @@ function Copy({ text, label, copied }: { text: string; label: string; copied?: (
 }
 
 /** The other page gets a key of its own, which cannot change keys and can be revoked here. */
-function SecondKey({ game, isOwner }: Props & { isOwner: boolean }) {
-  const here = new URL(".", location.href).href;
-  const [lent, setLent] = useState<Pair>();
+function SecondKey({ game, lent }: Props & { lent: Pair }) {
+  // With the query, which may be what names the world.
+  const here = new URL(`.${location.search}`, location.href).href;
   const [page, setPage] = useState(here);
-  const lend = async () => {
-    const key = await game.checker.call("newKey");
-    const outcome = await game.act({ type: "add_key", key: key.public, owner: false });
-    if (outcome?.type === "keys_changed") setLent(key);
-  };
-  if (!lent) {
-    return (
-      <button class="button" disabled={!isOwner} onClick={lend}>
-        Add a second key
-      </button>
-    );
-  }
   const link = `${page}#key/${codeOf(game, lent)}`;
   const pages = new Set([here, ...game.gateways.map((url) => `${url}/`)]);
   return (
     <div class="trial sign-in">
+      <p>
+        Second key <code>{short(lent.public)}</code>
+      </p>
       <label class="field">
         Play at (choose a host that you trust)
         <select onChange={(event) => setPage(event.currentTarget.value)}>
@@ -143,12 +140,23 @@ function SecondKey({ game, isOwner }: Props & { isOwner: boolean }) {
 function ImportKey({ game, label }: Props & { label: string }) {
   const input = useRef<HTMLInputElement>(null);
   const load = async (file: File) => {
-    const { citizen, secret, safe_until, has_joined } = await file
+    const parsed = await file
       .text()
       .then(JSON.parse)
-      .catch(() => ({}));
-    if (!Number.isInteger(citizen) || !/^[0-9a-f]{64}$/.test(secret)) throw new Error("That is not a key file.");
-    await game.adopt(citizen, secret, Number.isSafeInteger(safe_until) ? safe_until : has_joined ? 0 : undefined);
+      .catch(() => null);
+    const { citizen, secret, safe_until, has_joined, next_keys } = parsed ?? {};
+    if (!Number.isInteger(citizen) || !SECRET.test(secret)) throw new Error("That is not a key file.");
+    // The command line keeps the keys of an unfinished replacement beside the old one.
+    const keys = [{ secret, safe_until: safe_until ?? (has_joined ? 0 : undefined) }, next_keys]
+      .flat()
+      .filter((it) => SECRET.test(it?.secret));
+    await game.adopt(
+      citizen,
+      keys.map((it) => ({
+        secret: it.secret,
+        safeUntil: Number.isSafeInteger(it.safe_until) ? it.safe_until : undefined,
+      })),
+    );
   };
   const choose = () => {
     const file = input.current!.files?.[0];
@@ -166,12 +174,13 @@ function ImportKey({ game, label }: Props & { label: string }) {
 }
 
 export function Keys({ game }: Props) {
-  const live = game.me!.keys.filter((key) => key.revoked_at === null);
+  const live = game.me?.keys.filter((key) => key.revoked_at === null) ?? [];
+  const { keyToSave, isReplacingKey, mayForget } = game;
   const isOwner = live.some((key) => key.public === game.publicKey && key.owner);
   if (game.offeredCode) {
     return (
       <>
-        <SignIn game={game} />
+        <SignIn game={game} key={game.offeredCode} />
         <button class="link" onClick={() => ((game.offeredCode = undefined), game.show(null))}>
           Stay as I am
         </button>
@@ -185,17 +194,31 @@ export function Keys({ game }: Props) {
         page. Nobody can give it back if it is lost, and whoever has a copy can act as you.
       </p>
       <div class="row">
-        <button class="button" onClick={() => backUp(game)}>
+        <button class="button" disabled={!keyToSave} onClick={() => backUp(game)}>
           Save key file
         </button>
-        <Copy label="Copy code" text={codeOf(game, ownKey(game))} copied={() => game.noteBackup()} />
+        {keyToSave && (
+          <Copy
+            label="Copy code"
+            text={codeOf(game, keyToSave)}
+            copied={() => game.noteBackup()}
+            key={keyToSave.public}
+          />
+        )}
       </div>
+      {isReplacingKey && <p class="quiet">Your key is being replaced. You can save it once a tick has settled that.</p>}
       <h3>Play somewhere else</h3>
       <p class="quiet">
         A second key, for another witness's page, your phone or a bot, can play and spend but cannot change keys.
       </p>
-      <SecondKey game={game} isOwner={isOwner} />
+      {game.lentKeys.map((lent) => (
+        <SecondKey game={game} lent={lent} key={lent.public} />
+      ))}
+      <OnceButton disabled={!isOwner} isPending={() => game.isLendingKey} act={() => game.lendKey()}>
+        Add a second key
+      </OnceButton>
       <h3>Keys that may act for you</h3>
+      {!game.me && <p class="quiet">They can be listed and changed once a tick has shown your citizen.</p>}
       <ul class="rows">
         {live.map((key) => (
           <li key={key.public}>
@@ -215,9 +238,9 @@ export function Keys({ game }: Props) {
       </ul>
       <p class="quiet">If your key file has got out, replace the key. Copies of the old one stop working.</p>
       <button
-        class={game.isReplacingKey ? "button pending" : "button"}
+        class={isReplacingKey ? "button pending" : "button"}
         disabled={!isOwner}
-        onClick={() => game.replaceKey()}
+        onClick={({ detail }) => detail !== 2 && game.replaceKey()}
       >
         Replace this key
       </button>
@@ -225,13 +248,13 @@ export function Keys({ game }: Props) {
       <SignIn game={game} />
       <h3>Log out</h3>
       <p class="quiet">
-        On a shared computer, make the browser forget your key. {!game.isBackedUp && "Save the key first."}
+        On a shared computer, make the browser forget every key of this citizen. {!mayForget && "Save the key first."}
       </p>
       <div class="row">
         <button class="button" onClick={() => game.logOut({ forgets: false })}>
           Log out
         </button>
-        <button class="button plain" disabled={!game.isBackedUp} onClick={() => game.logOut({ forgets: true })}>
+        <button class="button plain" disabled={!mayForget} onClick={() => game.logOut({ forgets: true })}>
           Log out and forget key
         </button>
       </div>

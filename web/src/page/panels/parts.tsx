@@ -27,28 +27,38 @@ export const Meter = (props: { kind: string; share: number; title?: string; chil
   </span>
 );
 
-/** Sends a verb, or several copies, and looks pending until each has a fate. */
+interface OnceProps {
+  /** Asked at the click as well, since two clicks can come before the button is drawn again. */
+  isPending(): boolean;
+  act(): unknown;
+  disabled?: boolean;
+  isPlain?: boolean;
+  children: ComponentChildren;
+}
+
+/** Takes no click while its last is pending, nor the second of a double click, which a quick fate can come before. */
+export function OnceButton({ isPending, act, isPlain, ...props }: OnceProps) {
+  const isWaiting = isPending();
+  return (
+    <button
+      type="button"
+      class={isWaiting ? "button pending" : isPlain ? "button plain" : "button"}
+      aria-disabled={isWaiting}
+      onClick={({ detail }) => detail !== 2 && !isPending() && act()}
+      {...props}
+    />
+  );
+}
+
+/** Sends a verb, or several copies, and is pending until each has a fate. */
 export function ActButton({
   game,
   verb,
   times = 1,
-  isPlain,
   ...props
-}: Props & { verb: Verb; disabled?: boolean; times?: number; isPlain?: boolean; children: ComponentChildren }) {
-  const [waiting, setWaiting] = useState(0);
-  const act = async () => {
-    setWaiting((count) => count + 1);
-    await Promise.all(Array.from({ length: times }, () => game.act(verb)));
-    setWaiting((count) => count - 1);
-  };
-  return (
-    <button
-      type="button"
-      class={waiting ? "button pending" : isPlain ? "button plain" : "button"}
-      onClick={act}
-      {...props}
-    />
-  );
+}: Props & Omit<OnceProps, "isPending" | "act"> & { verb: Verb; times?: number }) {
+  const act = () => Array.from({ length: times }, () => game.act(verb));
+  return <OnceButton isPending={() => game.deeds.isPending(verb)} act={act} {...props} />;
 }
 
 export function GoodPicker(props: {

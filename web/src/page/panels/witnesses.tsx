@@ -3,7 +3,7 @@
 import { useEffect, useState } from "preact/hooks";
 import type { Certified, Health } from "../../client/index.ts";
 import { controlDev } from "../source.ts";
-import { duration, figure } from "../words.ts";
+import { deedInWords, duration, figure } from "../words.ts";
 import type { Props } from "./parts.tsx";
 
 const HEALTH: Record<Health, string> = {
@@ -119,10 +119,23 @@ export function Alerts({ game }: Props) {
           {dismiss(() => game.lies.forEach((each) => (each.isRead = true)))}
         </p>
       )}
-      {game.me && !game.hasLiveKey && (
+      {game.isKeyRevoked && !game.isReplacingKey && (
         <p class="alert">
           <b>This key was revoked.</b> You can watch, but not act. Import another under Keys.
         </p>
+      )}
+      {game.deeds.rejected.length > 0 && (
+        <div class="alert mild">
+          <ul aria-label="Rejected actions">
+            {game.deeds.rejected.map((deed) => (
+              <li key={deed.name}>
+                {deed.citizen !== game.saved.citizen && `Citizen ${deed.citizen}: `}
+                {deedInWords(deed)}.
+              </li>
+            ))}
+          </ul>
+          {dismiss(() => (game.deeds.rejected = []))}
+        </div>
       )}
       {game.trouble && !game.hasEnded && (
         <p class="alert mild">

@@ -1,0 +1,148 @@
+// What the player has asked for, from the click to the fate.
+//
+// An action is in local storage from its signing until its fate is known, so a page that is opened later looks the fate
+// up and reports it. Whichever tab learns of a rejection first removes the entry, and only that tab may send the verb again.
+
+import { randomBytes } from "@noble/hashes/utils.js";
+import { decode, fromHex, toHex } from "../client/borsh.ts";
+import { Emitter } from "../client/emitter.ts";
+import { isUsed } from "../client/gaps.ts";
+import { liveKey, Verb, type Fate, type Hex } from "../client/index.ts";
+import { Action, type ActionBody } from "../client/protocol/layouts.ts";
+import type { Game } from "./game.ts";
+import { namesUnder, read } from "./storage.ts";
+import { verbInWords } from "./words.ts";
+
+const DEEDS_KEPT = 30;
+const LOOK_TICKS = 3;
+/** Once an action's life is over, so many lookups may fail before the player is told that nobody has its ticks. */
+const FAILURES_MAX = 10;
+
+/** Something that the player asked for. It is pending until it has a fate. */
+export interface Deed {
+  /** Of its entry in local storage. */
+  name: string;
+  citizen: number;
+  verb: Verb;
+  fate?: Fate;
+  /** Whether its key could no longer act when the fate came. */
+  isKeyRevoked?: boolean;
+  /** By `performance.now`. Ticks would not do for how long a result is shown, since they come in a rush after a halt. */
+  settledAt?: number;
+}
+
+/** Errands send several of these in a tick, and the map shows what they did. They are not stored. */
+export const isStep = ({ type }: Verb): boolean => type === "move" || type === "gather" || type === "attack";
+
+const bodyOf = (signed: Hex): ActionBody => decode(Action, fromHex(signed)).body;
+
+export class Deeds extends Emitter<{ fate: Deed }> {
+  /** Those that the player has yet to dismiss. */
+  rejected: Deed[] = [];
+  #all: Deed[] = [];
+
+  constructor(readonly game: Game) {
+    super();
+  }
+
+  /** Those of the citizen who is being played, oldest first. */
+  get own(): Deed[] {
+    return this.#all.filter(({ citizen }) => citizen === this.game.saved.citizen);
+  }
+
+  /** A button's verb may not be valid yet, so it is compared field by field and not by its bytes. */
+  isPending(verb: Verb): boolean {
+    const isSame = (other: Record<string, unknown>) =>
+      Object.entries(verb).every(([field, value]) => JSON.stringify(value) === JSON.stringify(other[field]));
+    return this.own.some((deed) => !deed.fate && isSame(deed.verb));
+  }
+
+  /** Takes up the actions that were stored by an earlier page, or by another tab. */
+  resume(): void {
+    for (const name of namesUnder(this.#prefix)) {
+      const signed = read<Hex>(name);
+      if (!signed || this.#all.some((deed) => deed.name === name)) continue;
+      const { citizen, verb } = bodyOf(signed);
+      void this.#lookUp(this.#add({ name, citizen, verb: decode(Verb, verb) }), signed);
+    }
+  }
+
+  /** Undefined if the action was not sent, or this tab's client ended first. */
+  async act(verb: Verb): Promise<Fate | undefined> {
+    const { game } = this;
+    const name = `${this.#prefix}${Date.now()}-${toHex(randomBytes(8))}`;
+    const deed = this.#add({ name, citizen: game.saved.citizen!, verb });
+    let [signed, isStored] = [undefined as Hex | undefined, false];
+    const store = (action: Hex) => {
+      signed = action;
+      isStored = !isStep(verb) && game.store(name, action);
+    };
+    // Another tab with this key may take our sequence number, or leap past it. The action is then proved never to
+    // apply, so the verb can safely be sent again. But not a claim, which would be for the next quest.
+    const maySendAgain = () =>
+      verb.type !== "claim" && game.saved.citizen === deed.citizen && (!isStored || read(name) !== null);
+    try {
+      let fate: Fate;
+      do fate = await game.checker.act(verb, store);
+      while (this.#wasShutOut(fate) && maySendAgain());
+      this.#settle(deed, fate);
+    } catch (error) {
+      // A change of citizen or key closes the client, but what it has sent may still apply.
+      if (signed && !isStep(verb)) void this.#lookUp(deed, signed);
+      else this.#drop(deed);
+      if (!signed) game.complain(error);
+    }
+    return deed.fate;
+  }
+
+  get #prefix(): string {
+    return `hollowmere:${this.game.id}:action:`;
+  }
+
+  #add(deed: Deed): Deed {
+    this.#all = [...this.#all.filter((old, i) => !old.fate || i >= this.#all.length - DEEDS_KEPT), deed];
+    this.game.changed();
+    return deed;
+  }
+
+  #drop(deed: Deed): void {
+    localStorage.removeItem(deed.name);
+    this.#all = this.#all.filter((other) => other !== deed);
+    this.game.changed();
+  }
+
+  async #lookUp(deed: Deed, signed: Hex): Promise<void> {
+    const { game } = this;
+    for (let [due, failures] = [0, 0]; failures < FAILURES_MAX; due = game.now + LOOK_TICKS) {
+      await new Promise<void>((resolve) => {
+        const stop = game.on("tick", ({ tick }) => tick >= due && (stop(), resolve()));
+      });
+      const proved = await game.checker.call("fate", signed).catch(() => undefined);
+      // The tab that sent it may be open still, and have signed it anew.
+      const latest: Hex = read<Hex>(deed.name) ?? signed;
+      if (latest !== signed) signed = latest;
+      else if (proved && proved.value.tick <= game.tick!.recordTick) return this.#settle(deed, proved.value);
+      else if (proved === undefined && game.now > bodyOf(signed).expiry) failures++;
+    }
+    this.#drop(deed);
+    game.complain(`No witness can prove what became of “${verbInWords(deed.verb)}”. It may have been done.`);
+  }
+
+  #settle(deed: Deed, fate: Fate): void {
+    const { me } = this.game;
+    const isOwn = deed.citizen === this.game.saved.citizen;
+    const isKeyRevoked = Boolean(me && isOwn && !liveKey(me, bodyOf(fate.signed).key));
+    Object.assign(deed, { fate, isKeyRevoked, settledAt: performance.now() });
+    if (fate.type !== "applied" && !isStep(deed.verb)) this.rejected.push(deed);
+    this.emit("fate", deed);
+    localStorage.removeItem(deed.name);
+    this.game.changed();
+  }
+
+  #wasShutOut({ type, signed }: Fate): boolean {
+    if (type !== "expired") return type === "displaced";
+    const { key, sequence } = bodyOf(signed);
+    const live = this.game.me && liveKey(this.game.me, key);
+    return Boolean(live && isUsed(live.window, sequence));
+  }
+}

@@ -1,0 +1,18 @@
+import type { Tile } from "../../client/index.ts";
+
+const STEPS = 24;
+
+/** What lies over the map, in the page's pixels. Reading it may cost a layout, so it is not for every frame. */
+export const findCovers = (): DOMRect[] =>
+  [...document.querySelectorAll(".bar, .card, .alert, .dock, .chat")].map((it) => it.getBoundingClientRect());
+
+/** The first point on the way from `tip` to `middle` at which a mark of this size, standing on that point, is not covered. */
+export function firstClear(tip: Tile, middle: Tile, size: number, covers: DOMRect[]): Tile {
+  for (let step = 0; step < STEPS; step++) {
+    const [x, y] = [tip.x + ((middle.x - tip.x) * step) / STEPS, tip.y + ((middle.y - tip.y) * step) / STEPS];
+    const hides = ({ left, right, top, bottom }: DOMRect) =>
+      x + size / 2 > left && x - size / 2 < right && y > top && y - size < bottom;
+    if (!covers.some(hides)) return { x, y };
+  }
+  return tip;
+}

@@ -1,0 +1,134 @@
+// Every panel on a small phone and a small laptop, for a newcomer and for a citizen who has all that one can.
+
+import type { Locator } from "playwright-core";
+import { describe, expect, test } from "vitest";
+import { GOODS, ITEMS, ORDERS_MAX, SLOTS } from "../src/client/index.ts";
+import type { Player } from "./player.ts";
+import { Stage } from "./stage.ts";
+
+const SCREENS = {
+  phone: { viewport: { width: 375, height: 553 }, isMobile: true, hasTouch: true, reducedMotion: "reduce" },
+  laptop: { viewport: { width: 1366, height: 657 }, reducedMotion: "reduce" },
+} as const;
+const PANELS = ["Bag", "Craft", "Skills", "Market", "Bank", "Build", "Travel", "Proofs", "Keys", "Witnesses"];
+
+const stage = new Stage();
+
+/** Earning this much would take days, so the record is edited on its way from the worker to the page. */
+async function reloadWith({ page }: Player, edit: string): Promise<void> {
+  await page.addInitScript(`{
+    const { set } = Object.getOwnPropertyDescriptor(Worker.prototype, "onmessage");
+    Object.defineProperty(Worker.prototype, "onmessage", { set(handle) {
+      set.call(this, (event) => {
+        const { tick } = event.data, me = tick?.me;
+        if (me) { ${edit} }
+        handle(event);
+      });
+    } });
+  }`);
+  await page.reload();
+  await page.getByLabel("Your citizen").waitFor();
+}
+
+const gear = SLOTS.map((slot) => [slot, { good: GOODS.findLast((it) => ITEMS[it].gear?.slot === slot), uses: 1 }]);
+const orders = GOODS.slice(-ORDERS_MAX).map((good, number) => ({
+  number,
+  good,
+  side: "sell",
+  price: 20_000,
+  amount: 1_234_567,
+  pool: 0,
+}));
+const FULL = `
+  for (const good in me.bag) me.bag[good] = 1234567;
+  for (const skill in me.career.xp) me.career.xp[skill] = 700000;
+  Object.assign(me.career, { quest: 30, gear: ${JSON.stringify(Object.fromEntries(gear))} });
+  me.dealings.orders = ${JSON.stringify(orders)};
+  for (const digit of "1234567") me.keys.push({ ...me.keys[0], owner: false, public: digit.repeat(64) });`;
+
+/** Each control that a finger cannot reach by scrolling up and down, and all that spills sideways. */
+const faultsIn = (part: Locator): Promise<string[]> =>
+  part.evaluate((root) => {
+    const faults: string[] = [];
+    for (const it of [root, ...root.querySelectorAll<HTMLElement>(".body, button, li")])
+      if (it.scrollWidth > it.clientWidth + 1) faults.push(`too wide: ${it.className} ${it.textContent!.slice(0, 30)}`);
+    for (const control of root.querySelectorAll<HTMLElement>("button, input, select, a, summary")) {
+      if (!control.checkVisibility()) continue;
+      control.scrollIntoView({ block: "center" });
+      const { left, right, top, bottom } = control.getClientRects()[0]!;
+      const isHit = (y: number) => control.contains(document.elementFromPoint((left + right) / 2, y));
+      if (!isHit(top + 3) || !isHit(bottom - 3))
+        faults.push(`out of reach: ${control.ariaLabel ?? control.textContent}`);
+    }
+    return faults;
+  });
+
+describe.each(Object.entries(SCREENS))("on a %s", (screen, device) => {
+  test.each(["empty", "full"])("every control of every panel can be reached when it is %s", async (filling) => {
+    const ada = await stage.open(stage.url, device);
+    await ada.press("I have played before");
+    await ada.shoot(`${screen}-welcome`);
+    expect.soft(await faultsIn(ada.page.locator(".welcome"))).toEqual([]);
+    await ada.join(filling === "full" ? "W".repeat(24) : "Ada");
+    if (filling === "full") {
+      await ada.press("Bank");
+      await ada.press("Deposit");
+      await ada.press("Keys");
+      await ada.press("Add a second key");
+      await ada.sees("Play at");
+      await reloadWith(ada, FULL);
+    }
+    async function check(name: string): Promise<void> {
+      const panel = ada.page.getByRole("region", { name, exact: true });
+      await panel.waitFor();
+      await panel.getByText("Fetching the proof").waitFor({ state: "detached" });
+      await ada.shoot(`${screen}-${filling}-${name}`);
+      expect.soft(await faultsIn(panel), name).toEqual([]);
+      await ada.press("Close");
+    }
+    for (const name of PANELS) {
+      await ada.press(name);
+      await check(name);
+    }
+    const other = await stage.world.join("W".repeat(24));
+    const twin = await stage.twinOf(ada);
+    await other.walkTo(twin.position, 2);
+    const wants = GOODS.slice(0, filling === "full" ? 4 : 1).map((good) => ({ good, amount: 4_000_000_000 }));
+    await other.act({ type: "offer", to: twin.citizen, terms: { gives: [], wants } }).finally(() => other.close());
+    await ada.press("See offer");
+    await check("Citizen");
+  });
+
+  test("nothing covers the citizen, the arrow or the purse at the fourth quest", async () => {
+    const ada = await stage.enter("Ada", stage.url, device);
+    await reloadWith(ada, `me.career.quest = 3; tick.outcomes.push({ type: "rewarded", quest: "sawdust" });`);
+    await ada.sees("Save my key");
+    await ada.seesTicks(3);
+    await ada.shoot(`${screen}-fourth-quest`);
+    const covered = await ada.page.evaluate(() => {
+      const canvas = document.querySelector<HTMLCanvasElement>("#map canvas")!;
+      const { data, width } = canvas.getContext("2d")!.getImageData(0, 0, canvas.width, canvas.height);
+      // The arrow is the only thing of its colour that is 12 pixels wide.
+      const pixels = new Uint32Array(data.buffer);
+      const at = pixels.findIndex(
+        (_, i) => pixels[i] === 0xff5ed7ff && pixels.subarray(i, i + 12).every((it) => it === 0xff5ed7ff),
+      );
+      if (at < 0) return ["there is no arrow"];
+      const purse = document.querySelector(".purse")!;
+      const parts = {
+        arrow: new DOMRect(at % width, Math.floor(at / width), 12, 8),
+        citizen: new DOMRect(innerWidth / 2 - 15, innerHeight / 2 - 45, 30, 55),
+        purse: purse.getBoundingClientRect(),
+      };
+      return [...document.querySelectorAll(".bar, .card, .dock, .chat, .notices li")].flatMap((cover) => {
+        const { left, right, top, bottom } = cover.getBoundingClientRect();
+        return Object.entries(parts)
+          .filter(([name]) => cover !== purse || name !== "purse")
+          .filter(([, it]) => it.left < right && left < it.right && it.top < bottom && top < it.bottom)
+          .map(([name]) => `${cover.className || "a notice"} covers the ${name}`);
+      });
+    });
+    expect(covered).toEqual([]);
+    expect(await faultsIn(ada.page.locator(".tip"))).toEqual([]);
+  });
+});
