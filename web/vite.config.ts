@@ -1,3 +1,4 @@
+import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { gzipSync } from "node:zlib";
 import { defineConfig, type Plugin } from "vitest/config";
@@ -21,11 +22,20 @@ const finish: Plugin = {
   },
 };
 
+/** Lets the page's content security policy admit its one inline script. */
+const admitRelay: Plugin = {
+  name: "admit-relay",
+  transformIndexHtml(html) {
+    const script = readFileSync(new URL("src/page/relay-frame.js", import.meta.url), "utf8").replaceAll("\r\n", "\n");
+    return html.replace("RELAY_HASH", createHash("sha256").update(script).digest("base64"));
+  },
+};
+
 export default defineConfig({
   // Relative paths, so that the files work from any folder of any host.
   base: "./",
   build: { target: "es2022" },
-  plugins: [finish],
+  plugins: [admitRelay, finish],
   server: { proxy: { "/dev": { target: devWorld, changeOrigin: true } } },
   // The limits only end a test that hangs. Worlds and browsers take turns, to fit on two cores.
   test: { fileParallelism: false, testTimeout: 240_000, hookTimeout: 240_000, expect: { poll: { timeout: 90_000 } } },

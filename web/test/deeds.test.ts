@@ -191,13 +191,14 @@ test("a short code, a file that holds null, a future tick and a sign-in without 
   await ada.page.locator("[type=file]").setInputFiles(file);
   await ada.sees("That is not a key file");
 
-  proxy.isShut = proxy.isMute = true;
-  await ada.page.locator(".health.live").waitFor({ state: "detached" });
+  await stage.halt(ada);
+  proxy.isShut = true;
   await ada.page.getByLabel("Your code").fill(`7-${"a".repeat(64)}`);
   await ada.press("Sign in");
   const trouble = ada.page.getByText("No witness can answer that just now");
   await trouble.waitFor();
-  proxy.isShut = proxy.isMute = false;
+  proxy.isShut = false;
+  await stage.dev.control("heal");
   await trouble.waitFor({ state: "detached" });
 });
 

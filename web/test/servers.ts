@@ -59,13 +59,13 @@ export async function behindTls(url: string) {
 }
 
 /** Sets 20 KB of cookies as a stream is opened. Cookies ignore ports, so all local witnesses share its domain. */
-export function startCookieSetter(path = "/") {
+export function startCookieSetter(path = "/", attributes = "HttpOnly", onStream = () => {}) {
   const server = createServer((_, response) => response.writeHead(200, { "content-type": "text/html" }).end());
   new WebSocketServer({ server })
     .on("headers", (headers) =>
-      headers.push(...[..."abcde"].map((it) => `Set-Cookie: ${it}=${"x".repeat(4000)}; Path=${path}; HttpOnly`)),
+      headers.push(...[..."abcde"].map((it) => `Set-Cookie: ${it}=${"x".repeat(4000)}; Path=${path}; ${attributes}`)),
     )
-    .on("connection", (player) => player.on("error", () => {}));
+    .on("connection", (player) => player.on("error", () => {}).on("message", onStream));
   return listen(server);
 }
 
@@ -89,7 +89,7 @@ export async function startProxy(witness: string, delayMs = 0) {
     if (answer?.ok) proxy.doctorAnswer(json);
     response.writeHead(answer?.status ?? 502, { "access-control-allow-origin": "*" }).end(JSON.stringify(json));
   });
-  new WebSocketServer({ server }).on("connection", (player) => {
+  const streams = new WebSocketServer({ server }).on("connection", (player) => {
     if (proxy.isShut) return player.terminate();
     const upstream = new WebSocket(`${witness.replace("http", "ws")}/v1/stream`);
     const opened = new Promise((resolve) => upstream.on("open", resolve));
@@ -111,5 +111,6 @@ export async function startProxy(witness: string, delayMs = 0) {
     player.on("close", () => upstream.terminate()).on("error", () => {});
     upstream.on("close", () => player.terminate()).on("error", () => {});
   });
-  return Object.assign(proxy, await listen(server));
+  const dropStreams = () => streams.clients.forEach((player) => player.terminate());
+  return Object.assign(proxy, { dropStreams }, await listen(server));
 }

@@ -1,11 +1,14 @@
 import type { Fate, Hex, Verb } from "../client/index.ts";
-import type { Answer, Call, Calls, News, Signed } from "./worker.ts";
+import { startRelay } from "./relay.ts";
+import type { Answer, Call, Calls, Hello, News, Signed } from "./worker.ts";
 
 /** In place of the library's words, which name the last witness's address and status. */
 export const UNANSWERED = "No witness can answer that just now. The world may be halted, or this device offline.";
 
 /** The page's end of the worker. */
 export class Checker {
+  /** Until then a stream would wait, and its witness would be taken for silent. */
+  readonly relayed: Promise<void>;
   readonly #worker = new Worker(new URL("./worker.ts", import.meta.url), { type: "module" });
   readonly #waiting = new Map<number, (answer: Answer) => void>();
   /** By the number of each call of `act` that has no answer yet. */
@@ -13,7 +16,10 @@ export class Checker {
   #calls = 0;
 
   constructor(handleNews: (news: News) => void) {
-    this.#worker.onmessage = ({ data }: MessageEvent<News | Answer | Signed>) => {
+    let handleRelay: (started: Promise<void>) => void;
+    this.relayed = new Promise((resolve) => (handleRelay = resolve));
+    this.#worker.onmessage = ({ data }: MessageEvent<News | Answer | Signed | Hello>) => {
+      if (data.type === "hello") return handleRelay(startRelay(data.streams));
       if (data.type === "signed") return this.#signing.get(data.number)?.(data.signed);
       if (data.type !== "answer") return handleNews(data);
       this.#waiting.get(data.number)?.(data);

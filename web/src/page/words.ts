@@ -7,6 +7,9 @@ import { HOUSE_STAGES, houseStage } from "./art/scenery.ts";
 import type { Deed } from "./deeds.ts";
 
 export const figure = (value: number) => value.toLocaleString("en");
+/** At most five characters, and never more than the value. */
+export const compact = (value: number): string =>
+  value < 10_000 ? figure(value) : value.toLocaleString("en", { notation: "compact", roundingMode: "floor" });
 export const short = (hex: string) => `${hex.slice(0, 8)}…`;
 
 export const capital = (text: string) => text[0]!.toUpperCase() + text.slice(1);

@@ -4,7 +4,9 @@ const STEPS = 24;
 
 /** What lies over the map, in the page's pixels. Reading it may cost a layout, so it is not for every frame. */
 export const findCovers = (): DOMRect[] =>
-  [...document.querySelectorAll(".bar, .card, .alert, .dock, .chat")].map((it) => it.getBoundingClientRect());
+  [...document.querySelectorAll(".bar, .card, .alert, .dock, .chat, .notices li")].map((it) =>
+    it.getBoundingClientRect(),
+  );
 
 /** The first point on the way from `tip` to `middle` at which a mark of this size, standing on that point, is not covered. */
 export function firstClear(tip: Tile, middle: Tile, size: number, covers: DOMRect[]): Tile {

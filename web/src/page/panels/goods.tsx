@@ -73,7 +73,7 @@ export function Bag({ game }: Props) {
               <div>
                 <b>{title}</b> <small>{useOf(piece.good)}</small>
                 <Meter kind="progress" share={piece.uses / gear!.uses}>
-                  {piece.uses ? `${figure(piece.uses)} uses left` : "Broken"}
+                  {piece.uses ? `${figure(piece.uses)} ${piece.uses === 1 ? "use" : "uses"} left` : "Broken"}
                 </Meter>
               </div>
               {coins > 0 && (
@@ -187,7 +187,7 @@ export function Bank({ game }: Props) {
         goods={GOODS.filter((kind) => kind === good || bag[kind] || holds?.[kind])}
         chosen={good}
         choose={setGood}
-        held={(kind) => figure(bag[kind])}
+        held={(kind) => bag[kind]}
       />
       <div class="row">
         <NumberField label={`Amount of ${nameOf(good)}`} value={amount} set={setAmount} />

@@ -37,7 +37,7 @@ export function Market({ game }: Props) {
         goods={GOODS.slice(1).filter((kind) => ITEMS[kind].since <= game.rulesVersion)}
         chosen={good}
         choose={setGood}
-        held={(kind) => figure(spare(me, kind))}
+        held={(kind) => spare(me, kind)}
       />
       <div class="book">
         <Side title={`Buyers of ${nameOf(good)}`} levels={book?.bids ?? []} choose={setPrice} />

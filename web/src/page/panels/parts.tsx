@@ -2,11 +2,10 @@
 
 import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
-import { ITEMS, type Certified, type Good, type Verb } from "../../client/index.ts";
-import { spare } from "../../client/index.ts";
+import { spare, type Certified, type Good, type Verb } from "../../client/index.ts";
 import { iconUrl, type IconName } from "../art/icons.ts";
 import type { Game } from "../game.ts";
-import { count, figure } from "../words.ts";
+import { compact, count, figure } from "../words.ts";
 
 const LOOK_AGAIN_MS = 2_000;
 
@@ -65,19 +64,19 @@ export function GoodPicker(props: {
   goods: readonly Good[];
   chosen: Good;
   choose(good: Good): void;
-  held(good: Good): string;
+  held(good: Good): number;
 }) {
   return (
     <div class="picker">
       {props.goods.map((good) => (
         <button
           aria-label={good}
-          title={ITEMS[good].title}
+          title={count(props.held(good), good)}
           aria-pressed={good === props.chosen}
           onClick={() => props.choose(good)}
         >
           <Icon name={good} />
-          <small>{props.held(good)}</small>
+          <small>{compact(props.held(good))}</small>
         </button>
       ))}
     </div>
