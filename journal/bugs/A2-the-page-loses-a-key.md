@@ -18,6 +18,6 @@ While the page's host is down, only the last link that was opened still works.
 
 **Attack.** A second reader went through two tabs, a full or blocked store, a kill at each write and the old format, by reading, and found no way to lose a key. A link could still keep one from being replaced:
 on a host without `world.json` it can lead to a forged world, and three such links filled local storage with hand-overs. A key that does not fit now takes the room of other worlds' chains, longest first.
-A true world's chain can be lost that way, and the page then starts there from the founders. The test is "nor can links to forged worlds…".
+Such a chain leaves a digest, and its world [opens only once the same chain is back](../what-the-page-stores.md). The test is "nor can links to forged worlds…".
 
 **Tests.** All of `web/test/keys.test.ts` but its last two, in Chromium. Both clicks of a double click come in one task of the page, so they do not depend on timing. One test kills the browser with `SIGKILL`.

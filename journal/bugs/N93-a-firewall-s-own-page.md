@@ -8,7 +8,7 @@ With a cookie for the path of `world.json` alone, the page offered the world tha
 **Cause.** Those answers meant that there is no such file, and only a 403 made the page ask again without cookies.
 
 **Fix.** It asks again without cookies whenever a file seems to be missing, and takes the file if it then comes.
-Except after a 403, a second request that fails leaves the first answer standing, so that the page still loads at a host that wants a login. A cheat would have to set the cookie and also make that request fail.
+Except after a 403, a second request that fails leaves the first answer standing, so that the page still loads at a host that wants a login. A cheat that set the cookie and also made that request fail still unpinned the page, so the rule was replaced: [a missing file lets no link choose a world](../what-the-page-stores.md).
 
 **Cost.** One more request for each missing file: at most three as the page loads, and none where there is a `world.json`.
 

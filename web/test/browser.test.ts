@@ -537,20 +537,17 @@ test("a reload works though cookies make the page's host refuse every request", 
   await ada.page.getByLabel("Your citizen").waitFor();
 });
 
-test.each(["HttpOnly", "SameSite=None; Secure; Partitioned"])(
-  "one witness's cookies (%s) do not lock the page out of others under the same domain",
-  async (attributes) => {
-    // The honest witness takes no stream until the cheat has had one.
-    const honest = await startProxy(dev.witnesses[0]!.url);
-    honest.isMute = true;
-    let hasCheated = false;
-    const cheat = await startCookieSetter("/v1/stream", attributes, () => (hasCheated = true));
-    const host = await hostPage({ world: dev.id, witnesses: [honest.url, cheat.url] });
-    onTestFinished(() => [honest, cheat, host].forEach(({ close }) => close()));
-    const ada = await open(`${host.url}/game/`);
-    await expect.poll(() => hasCheated).toBe(true);
-    honest.dropStreams();
-    honest.isMute = false;
-    await ada.join("Ada");
-  },
-);
+test("one witness's cookies do not lock the page out of others under the same domain", async () => {
+  // The honest witness is silent until the cheat has had a stream.
+  const honest = await startProxy(dev.witnesses[0]!.url);
+  honest.isMute = true;
+  let hasCheated = false;
+  const cheat = await startCookieSetter("/v1/stream", () => (hasCheated = true));
+  const host = await hostPage({ world: dev.id, witnesses: [honest.url, cheat.url] });
+  onTestFinished(() => [honest, cheat, host].forEach(({ close }) => close()));
+  const ada = await open(`${host.url}/game/`);
+  await expect.poll(() => hasCheated).toBe(true);
+  honest.dropStreams();
+  honest.isMute = false;
+  await ada.join("Ada");
+});

@@ -18,7 +18,6 @@ async function deposit(player: Player, amount: number): Promise<void> {
 test("what was pending at a reload is reported, as applied or by name as rejected", async () => {
   const { url, proxy } = await stage.behindProxy();
   const ada = await stage.enter("Ada", url);
-  const keyCount = () => ada.page.evaluate(() => Object.keys(localStorage).filter((it) => it.includes(":key:")).length);
   const sent = new Set<bigint>();
   // The first action is passed on, and the others are lost.
   proxy.passesAction = ({ body }) => [...sent.add(body.sequence)][0] === body.sequence;
@@ -36,7 +35,6 @@ test("what was pending at a reload is reported, as applied or by name as rejecte
   await ada.sees("Deposited 1 coin");
   await ada.sees("“Deposit 2 coins” was not done: it did not reach the witnesses in time");
   await ada.sees("“Replace key” was not done");
-  await expect.poll(keyCount).toBe(1);
   await ada.page.reload();
   await ada.page.getByLabel("Your citizen").waitFor();
   expect([await ada.page.locator(".deeds li").count(), await rejections(ada)]).toEqual([0, []]);

@@ -59,11 +59,11 @@ export async function behindTls(url: string) {
 }
 
 /** Sets 20 KB of cookies as a stream is opened. Cookies ignore ports, so all local witnesses share its domain. */
-export function startCookieSetter(path = "/", attributes = "HttpOnly", onStream = () => {}) {
+export function startCookieSetter(path = "/", onStream = () => {}) {
   const server = createServer((_, response) => response.writeHead(200, { "content-type": "text/html" }).end());
   new WebSocketServer({ server })
     .on("headers", (headers) =>
-      headers.push(...[..."abcde"].map((it) => `Set-Cookie: ${it}=${"x".repeat(4000)}; Path=${path}; ${attributes}`)),
+      headers.push(...[..."abcde"].map((it) => `Set-Cookie: ${it}=${"x".repeat(4000)}; Path=${path}; HttpOnly`)),
     )
     .on("connection", (player) => player.on("error", () => {}).on("message", onStream));
   return listen(server);

@@ -9,7 +9,7 @@ import { expect, onTestFinished, test } from "vitest";
 import { encode, toHex } from "../src/client/borsh.ts";
 import { Key, liveKey } from "../src/client/index.ts";
 import { Handover } from "../src/client/protocol/layouts.ts";
-import { DESKTOP, Player } from "./player.ts";
+import { DESKTOP, launch, Player } from "./player.ts";
 import { FOUNDING, handover } from "./scripted.ts";
 import { ANY_WORLD, behindTls, hostPage } from "./servers.ts";
 import { Stage } from "./stage.ts";

@@ -25,6 +25,8 @@ export interface Deed {
   citizen: number;
   verb: Verb;
   fate?: Fate;
+  /** Its fate comes from a lookup, and not from the client that sent it. */
+  isLookedUp?: boolean;
   /** Whether its key could no longer act when the fate came. */
   isKeyRevoked?: boolean;
   /** By `performance.now`. Ticks would not do for how long a result is shown, since they come in a rush after a halt. */
@@ -113,6 +115,7 @@ export class Deeds extends Emitter<{ fate: Deed }> {
 
   async #lookUp(deed: Deed, signed: Hex): Promise<void> {
     const { game } = this;
+    deed.isLookedUp = true;
     for (let [due, failures] = [0, 0]; failures < FAILURES_MAX; due = game.now + LOOK_TICKS) {
       await new Promise<void>((resolve) => {
         const stop = game.on("tick", ({ tick }) => tick >= due && (stop(), resolve()));

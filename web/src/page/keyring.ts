@@ -5,7 +5,7 @@
 // the browser is killed. Local storage, in turn, is not evicted when the disk runs short. Both copies change inside one
 // transaction of IndexedDB, in which tabs take turns, so no tab writes back a key that another has forgotten.
 
-import type { Hex } from "../client/index.ts";
+import { isSoleKey, liveKey, type Citizen, type Hex } from "../client/index.ts";
 import { namesUnder, read, write } from "./storage.ts";
 
 const STORE = "keys";
@@ -24,6 +24,12 @@ export interface Kept {
   awaitedUntil?: number;
 }
 
+/** An owner's key if there is one. A drawn id counts only if the citizen is that key's alone. */
+export function bestKey(me: Citizen, keys: Kept[]): Kept | undefined {
+  const usable = keys.filter((key) => !key.isLent && (key.isDrawn ? isSoleKey : liveKey)(me, key.public));
+  return usable.find((key) => liveKey(me, key.public)!.owner) ?? usable[0];
+}
+
 const resultOf = <T>(request: IDBRequest<T>) =>
   new Promise<T>((resolve, reject) => {
     request.onsuccess = () => resolve(request.result);
@@ -39,6 +45,10 @@ export class Keyring {
 
   all(): Kept[] {
     return namesUnder(this.#prefix).flatMap((name) => read<Kept>(name) ?? []);
+  }
+
+  of(citizen: number): Kept[] {
+    return this.all().filter((kept) => kept.citizen === citizen);
   }
 
   find(citizen: number | undefined, secret: Hex | undefined): Kept | undefined {

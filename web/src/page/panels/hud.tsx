@@ -137,7 +137,7 @@ export function Tip({ game }: Props) {
   const isNew = (lesson: string) => !game.saved.lessons.includes(lesson);
   const tip = [
     {
-      isDue: quest >= 3 && !game.isBackedUp && !isKeyPutOff && game.keyToSave,
+      isDue: quest >= 3 && !game.isBackedUp && !isKeyPutOff && game.keys.keyToSave,
       text: "Only this browser has your key. Save a copy, or you could lose your citizen.",
       label: "Save my key",
       follow: () => backUp(game),

@@ -33,7 +33,7 @@ function saveKeyFile(game: Game, { secret, public: key }: Pair, suffix = ""): vo
 }
 
 export function backUp(game: Game): void {
-  const key = game.keyToSave;
+  const key = game.keys.keyToSave;
   if (!key) return game.changed();
   saveKeyFile(game, key);
   game.noteBackup();
@@ -175,7 +175,7 @@ function ImportKey({ game, label }: Props & { label: string }) {
 
 export function Keys({ game }: Props) {
   const live = game.me?.keys.filter((key) => key.revoked_at === null) ?? [];
-  const { keyToSave, isReplacingKey, mayForget } = game;
+  const { keyToSave, isReplacingKey, mayForget } = game.keys;
   const isOwner = live.some((key) => key.public === game.publicKey && key.owner);
   if (game.offeredCode) {
     return (
@@ -211,10 +211,10 @@ export function Keys({ game }: Props) {
       <p class="quiet">
         A second key, for another witness's page, your phone or a bot, can play and spend but cannot change keys.
       </p>
-      {game.lentKeys.map((lent) => (
+      {game.keys.lentKeys.map((lent) => (
         <SecondKey game={game} lent={lent} key={lent.public} />
       ))}
-      <OnceButton disabled={!isOwner} isPending={() => game.isLendingKey} act={() => game.lendKey()}>
+      <OnceButton disabled={!isOwner} isPending={() => game.keys.isLendingKey} act={() => game.keys.lendKey()}>
         Add a second key
       </OnceButton>
       <h3>Keys that may act for you</h3>
@@ -240,7 +240,7 @@ export function Keys({ game }: Props) {
       <button
         class={isReplacingKey ? "button pending" : "button"}
         disabled={!isOwner}
-        onClick={({ detail }) => detail !== 2 && game.replaceKey()}
+        onClick={({ detail }) => detail !== 2 && game.keys.replaceKey()}
       >
         Replace this key
       </button>

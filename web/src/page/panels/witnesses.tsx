@@ -119,7 +119,7 @@ export function Alerts({ game }: Props) {
           {dismiss(() => game.lies.forEach((each) => (each.isRead = true)))}
         </p>
       )}
-      {game.isKeyRevoked && !game.isReplacingKey && (
+      {game.isKeyRevoked && !game.keys.isReplacingKey && (
         <p class="alert">
           <b>This key was revoked.</b> You can watch, but not act. Import another under Keys.
         </p>

@@ -1,0 +1,21 @@
+# The page left keys behind, saved dying ones, hid fates, and acted twice on a double click
+
+**Fixed.** The decisions are in [what the page stores](../what-the-page-stores.md).
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| After a second key's link, "forget key" left the owner's | A sign-in used the key that was brought, and only the key in use was forgotten | The best key is used, and all keys of the citizen are forgotten |
+| A backup held the key that was being replaced | Only one tab knew of the replacement, and the button did not ask | The new key's entry says until which tick it is awaited |
+| A sign-in in one tab stored a key that another had just forgotten | Every change of an entry could also create it | A change needs the entry to exist, within one transaction |
+| An id that a page without a keyring had saved was played though a witness owned it too | It had no mark of being only drawn | The player is asked once, if the citizen has a live key that the browser does not hold |
+| A second key was lost with its panel | It lived in the panel's state | It is stored before it is announced |
+| A reload hid an action's fate, and a rejection named no action | Actions lived in memory | They are stored once signed |
+| A double click bought twice, or destroyed gear | A pending button took clicks | It takes none, nor the second of a double click |
+| Enter bought again | The button kept the focus | A pointer's click gives it up |
+| The vault was stale, and Proofs listed another citizen's actions | Both went by this tab's actions | The first goes by the record, and the second by citizen |
+| On a small screen only wood could be traded | A grid row that scrolls shrinks to nothing | Rows keep their height |
+| Cards covered the arrow and the citizen | The arrow knew only the screen's edges | It avoids cards, and the tip lies at the bottom |
+
+The test of every panel found two more: a long name pushed "See offer" under the minimap, and amounts of seven digits ran into each other in the list of goods.
+
+**Tests.** `storage.test.ts`, `deeds.test.ts` and `screens.test.ts` in `web/test/`. `fixtures/storage-93ed34e.json` was recorded from the page of 93ed34e.

@@ -1,0 +1,105 @@
+// Replacing and lending keys, and when a key may therefore be saved or forgotten.
+
+import { liveKey } from "../client/index.ts";
+import { LIFE_TICKS } from "../client/protocol/actions.ts";
+import type { Deed } from "./deeds.ts";
+import type { Game } from "./game.ts";
+import { bestKey, type Kept, type Keyring } from "./keyring.ts";
+
+export class KeyChanges {
+  /** The keys that this tab is making or announcing. */
+  readonly #announcing = new Set<"add_key" | "replace_key">();
+
+  constructor(
+    readonly game: Game,
+    readonly keyring: Keyring,
+  ) {
+    game.deeds.on("fate", (deed) => this.#forgetUnused(deed).catch((error) => game.complain(error)));
+  }
+
+  get #held(): Kept[] {
+    return this.keyring.of(this.game.key!.citizen);
+  }
+
+  /** Whether a replacement of the key in use, by any tab or an earlier page, may still apply. */
+  get isReplacingKey(): boolean {
+    if (this.#announcing.has("replace_key")) return true;
+    const { me } = this.game;
+    return this.#held.some(({ public: key, awaitedUntil }) => {
+      if (awaitedUntil === undefined || key === this.game.publicKey) return false;
+      if (!me) return true;
+      const isListed = me.keys.some((it) => it.public === key);
+      return isListed ? this.game.isKeyRevoked && Boolean(liveKey(me, key)) : this.game.tick!.recordTick < awaitedUntil;
+    });
+  }
+
+  get isLendingKey(): boolean {
+    return (
+      this.#announcing.has("add_key") || this.game.deeds.own.some(({ verb, fate }) => verb.type === "add_key" && !fate)
+    );
+  }
+
+  /** The key in use, unless a copy of it would be dead or about to die. */
+  get keyToSave(): Kept | undefined {
+    return this.game.isKeyRevoked || this.isReplacingKey ? undefined : this.game.key;
+  }
+
+  /** The live second keys that were made in this browser, oldest first. */
+  get lentKeys(): Kept[] {
+    const held = this.#held.filter((kept) => kept.public !== this.game.publicKey);
+    const live = this.game.me?.keys.filter((key) => key.revoked_at === null && !key.owner) ?? [];
+    return live.flatMap((key) => held.filter((kept) => kept.public === key.public));
+  }
+
+  /** Whether the player would still have the citizen if this browser forgot all its keys of it. */
+  get mayForget(): boolean {
+    if (this.isReplacingKey) return false;
+    const [{ me }, keys] = [this.game, this.#held];
+    // Without a record, any of them may be the owner's.
+    const needed = me ? [bestKey(me, [this.game.key!, ...keys]) ?? []].flat() : keys.filter(({ isLent }) => !isLent);
+    return needed.every((key) => key.public === this.game.saved.backedUp);
+  }
+
+  /** The game goes over to the new key, also after a reload. */
+  replaceKey(): Promise<void> {
+    const { founded_at_ms, tick_ms } = this.game.record;
+    const byWall = (Date.now() - founded_at_ms) / tick_ms;
+    const present = Math.ceil(Math.max(byWall, this.game.now + (performance.now() - this.game.tickAt) / tick_ms));
+    // One life for the action, and one for the time until it is signed.
+    return this.#announceKey("replace_key", { awaitedUntil: present + 2 * LIFE_TICKS });
+  }
+
+  lendKey(): Promise<void> {
+    return this.#announceKey("add_key", { isLent: true });
+  }
+
+  /** A new key is saved before it is announced. */
+  async #announceKey(type: "add_key" | "replace_key", purpose: Partial<Kept>): Promise<void> {
+    if (this.#announcing.has(type)) return;
+    const [{ citizen }, me] = [this.game.key!, this.game.me!];
+    this.#announcing.add(type);
+    this.game.changed();
+    try {
+      const made = await this.game.checker.call("newKey");
+      const key = made.public;
+      await this.keyring.keep({ ...made, ...purpose, citizen, safeUntil: this.game.safeUntilFor(key, me) });
+      if (this.game.isSignedIn && this.game.key!.citizen === citizen)
+        await this.game.act(type === "add_key" ? { type, key, owner: false } : { type, key });
+      else await this.keyring.forget({ ...made, citizen });
+    } catch (error) {
+      this.game.complain(error);
+    }
+    this.#announcing.delete(type);
+    this.game.changed();
+  }
+
+  /** A new key whose announcement is proved to have come to nothing, or a lent one that was revoked. */
+  async #forgetUnused({ citizen, verb, fate, isLookedUp }: Deed): Promise<void> {
+    const kept = "key" in verb && this.keyring.of(citizen).find((it) => it.public === verb.key);
+    // After a fate that was only looked up, the tab that sent the action may yet sign it anew.
+    if (!kept || isLookedUp || kept.public === this.game.publicKey) return;
+    const isDone = fate!.outcome?.type === "keys_changed";
+    if (verb.type === "revoke_key" ? isDone && kept.isLent : !isDone) await this.keyring.forget(kept);
+    this.game.changed();
+  }
+}
