@@ -26,7 +26,10 @@ test("what was pending at a reload is reported, as applied or by name as rejecte
   for (const amount of [1, 2]) await deposit(ada, amount);
   await ada.press("Keys");
   await ada.press("Replace this key");
-  await expect.poll(() => sent.size).toBe(3);
+  // The replacement is signed, but no witness would take it this far into a halt.
+  const signedCount = () =>
+    ada.page.evaluate(() => Object.keys(localStorage).filter((it) => it.includes(":action:")).length);
+  await expect.poll(async () => [sent.size >= 2, await signedCount()]).toEqual([true, 3]);
   await ada.page.reload();
   await expect.poll(() => ada.page.locator(".deeds .pending").count()).toBe(3);
 
