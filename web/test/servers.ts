@@ -1,14 +1,10 @@
 // Servers for the tests: a plain host of static files, a cheat that sets cookies, and a proxy in front of a real witness.
 
-import { execFile } from "node:child_process";
 import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { createServer, type IncomingMessage, type Server } from "node:http";
-import { connect, type AddressInfo } from "node:net";
+import type { AddressInfo } from "node:net";
 import { extname, join } from "node:path";
-import { pipeline } from "node:stream";
-import { createServer as createTlsServer } from "node:tls";
-import { promisify } from "node:util";
 import { WebSocket, WebSocketServer } from "ws";
 import { decode, encode } from "../src/client/borsh.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
@@ -45,17 +41,6 @@ export function hostPage(
     response.writeHead(body ? 200 : 404, { "content-type": TYPES[extname(path)] ?? "application/json" }).end(body);
   });
   return listen(server);
-}
-
-/** TLS in front of another server, with a certificate that signs itself. */
-export async function behindTls(url: string) {
-  const request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout - -out -";
-  const { stdout: pem } = await promisify(execFile)("openssl", request.split(" "));
-  const server = createTlsServer({ key: pem, cert: pem }, (outer) =>
-    pipeline(outer, connect(Number(new URL(url).port), "127.0.0.1"), outer, () => {}),
-  );
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  return { url: `https://127.0.0.1:${(server.address() as AddressInfo).port}`, close: () => void server.close() };
 }
 
 /** Sets 20 KB of cookies as a stream is opened. Cookies ignore ports, so all local witnesses share its domain. */

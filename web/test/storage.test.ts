@@ -11,8 +11,9 @@ import { Key, liveKey } from "../src/client/index.ts";
 import { Handover } from "../src/client/protocol/layouts.ts";
 import { DESKTOP, launch, Player } from "./player.ts";
 import { FOUNDING, handover } from "./scripted.ts";
-import { ANY_WORLD, behindTls, hostPage } from "./servers.ts";
+import { ANY_WORLD, hostPage } from "./servers.ts";
 import { Stage } from "./stage.ts";
+import { behindTls } from "./tls.ts";
 
 const stage = new Stage();
 
