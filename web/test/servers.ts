@@ -33,7 +33,7 @@ export function hostPage(
 ) {
   const server = createServer(async (request, response) => {
     if (!admits(request)) return void response.writeHead(refusal, { "content-type": "text/html" }).end();
-    const path = new URL(request.url!, "http://host").pathname.replace(/^\/game\//, "") || "index.html";
+    const path = new URL(request.url!, "http://host").pathname.replace(/^\/game\/+/, "") || "index.html";
     const body =
       path === "world.json"
         ? world && JSON.stringify(world)
