@@ -16,7 +16,7 @@ import { isWorkable } from "../src/page/quests.ts";
 import { HOLLOWMERE, startDevWorld, type DevWorld } from "./dev-world.ts";
 import { present } from "./patron.ts";
 import { DESKTOP, launch, PHONE, Player } from "./player.ts";
-import { hostPage, startCookieSetter, startProxy } from "./servers.ts";
+import { ANY_WORLD, hostPage, startCookieSetter, startProxy } from "./servers.ts";
 
 const MIDDLE = { x: DESKTOP.viewport.width / 2, y: DESKTOP.viewport.height / 2 };
 const TILE_PIXELS_ZOOMED_OUT = 26;
@@ -467,7 +467,7 @@ test("a page that is opened before any witness is up waits for them", async () =
 });
 
 test("a link that names one witness is enough to find the others", async () => {
-  const host = await hostPage(null);
+  const host = await hostPage(ANY_WORLD);
   onTestFinished(host.close);
   const ada = await enter("Ada", `${host.url}/game/?world=${dev.id}&witness=${dev.witnesses[2]!.url}`);
   await dev.control("stop", { witnesses: [2] });
@@ -537,20 +537,17 @@ test("a reload works though cookies make the page's host refuse every request", 
   await ada.page.getByLabel("Your citizen").waitFor();
 });
 
-// Known issue N71.
-test.fails("one witness's cookies do not lock the browser out of others under the same domain", async () => {
-  const cheat = await startCookieSetter();
-  onTestFinished(cheat.close);
-  const { page } = await open(cheat.url);
-  const opens = (url: string) =>
-    page.evaluate(
-      (url) =>
-        new Promise((resolve) => {
-          const socket = new WebSocket(`${url.replace(/^http(.*?)\/?$/, "ws$1")}/v1/stream`);
-          socket.onopen = socket.onerror = ({ type }) => resolve(type === "open");
-        }),
-      url,
-    );
-  await opens(cheat.url);
-  expect(await opens(dev.witnesses[0]!.url)).toBe(true);
+test("one witness's cookies do not lock the page out of others under the same domain", async () => {
+  // The honest witness is silent until the cheat has had a stream.
+  const honest = await startProxy(dev.witnesses[0]!.url);
+  honest.isMute = true;
+  let hasCheated = false;
+  const cheat = await startCookieSetter("/v1/stream", () => (hasCheated = true));
+  const host = await hostPage({ world: dev.id, witnesses: [honest.url, cheat.url] });
+  onTestFinished(() => [honest, cheat, host].forEach(({ close }) => close()));
+  const ada = await open(`${host.url}/game/`);
+  await expect.poll(() => hasCheated).toBe(true);
+  honest.dropStreams();
+  honest.isMute = false;
+  await ada.join("Ada");
 });

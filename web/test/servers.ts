@@ -22,6 +22,9 @@ async function listen(server: Server) {
   };
 }
 
+/** A `world.json` that lets a link choose the world. */
+export const ANY_WORLD = { world: "any", witnesses: [] };
+
 /** Serves the built page under /game/, with this `world.json` beside it. `edit` may change its files. */
 export function hostPage(
   world: { world: string; witnesses: string[] } | null,
@@ -31,7 +34,7 @@ export function hostPage(
 ) {
   const server = createServer(async (request, response) => {
     if (!admits(request)) return void response.writeHead(refusal, { "content-type": "text/html" }).end();
-    const path = new URL(request.url!, "http://host").pathname.replace(/^\/game\//, "") || "index.html";
+    const path = new URL(request.url!, "http://host").pathname.replace(/^\/game\/+/, "") || "index.html";
     const body =
       path === "world.json"
         ? world && JSON.stringify(world)
@@ -42,13 +45,13 @@ export function hostPage(
 }
 
 /** Sets 20 KB of cookies as a stream is opened. Cookies ignore ports, so all local witnesses share its domain. */
-export function startCookieSetter(path = "/") {
+export function startCookieSetter(path = "/", onStream = () => {}) {
   const server = createServer((_, response) => response.writeHead(200, { "content-type": "text/html" }).end());
   new WebSocketServer({ server })
     .on("headers", (headers) =>
       headers.push(...[..."abcde"].map((it) => `Set-Cookie: ${it}=${"x".repeat(4000)}; Path=${path}; HttpOnly`)),
     )
-    .on("connection", (player) => player.on("error", () => {}));
+    .on("connection", (player) => player.on("error", () => {}).on("message", onStream));
   return listen(server);
 }
 
@@ -81,7 +84,7 @@ export async function startProxy(witness: string, delayMs = 0) {
     if (answer?.ok) proxy.doctorAnswer(json);
     response.writeHead(answer?.status ?? 502, { "access-control-allow-origin": "*" }).end(JSON.stringify(json));
   });
-  new WebSocketServer({ server }).on("connection", (player) => {
+  const streams = new WebSocketServer({ server }).on("connection", (player) => {
     if (proxy.isShut) return player.terminate();
     const upstream = new WebSocket(`${witness.replace("http", "ws")}/v1/stream`);
     const opened = new Promise((resolve) => upstream.on("open", resolve));
@@ -103,5 +106,6 @@ export async function startProxy(witness: string, delayMs = 0) {
     player.on("close", () => upstream.terminate()).on("error", () => {});
     upstream.on("close", () => player.terminate()).on("error", () => {});
   });
-  return Object.assign(proxy, await listen(server));
+  const dropStreams = () => streams.clients.forEach((player) => player.terminate());
+  return Object.assign(proxy, { dropStreams }, await listen(server));
 }
