@@ -3,14 +3,18 @@
 
 mod committee;
 mod disk;
+mod fickle;
 mod memory;
 mod mob;
+pub mod net;
+pub mod path;
 mod plain;
 pub mod replica;
 mod town;
 
 pub use committee::TestCommittee;
 pub use disk::MemoryDisk;
+pub use fickle::{Draw, Fickle};
 pub use memory::{MemoryStorage, apply_alone};
 pub use mob::{Deed, Mob};
 pub use plain::plain_scene_hash;

@@ -64,7 +64,8 @@ impl Witnesses {
         for (id, (name, [witnesses, public, admin])) in names.iter().zip(ports).enumerate() {
             let mut list = String::new();
             for (other, (name, [target, public, _])) in names.iter().zip(ports).enumerate() {
-                let relay = links::relay([id, other], *target, sides.subscribe()).await?;
+                let relay =
+                    links::relay([id, other], [*witnesses, *target], sides.subscribe()).await?;
                 list += &format!("{name} {relay} http://{public}\n");
             }
             let index = follower_ports[0].address;
@@ -194,7 +195,7 @@ impl Witness {
             }
         }
         let process = command
-            .args(["witness", "--until-stdin-closes"])
+            .args(["witness", "--until-stdin-closes", "--execute-twice"])
             .current_dir(&self.folder)
             .stdin(Stdio::piped())
             .stdout(Stdio::null())

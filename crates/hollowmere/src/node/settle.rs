@@ -12,7 +12,7 @@ use std::{
 };
 
 use super::{
-    folder::{files_under, free_bytes, sync_parent},
+    folder::{free_bytes, sync_parent, try_files_under},
     padding::HEADER_BYTES,
 };
 
@@ -25,7 +25,7 @@ const FULL_BYTES: u64 = 16 << 20;
 pub fn after_errors(folder: &Path) -> io::Result<()> {
     rustix::fs::access(folder, rustix::fs::Access::WRITE_OK)?;
     let _ = fs::remove_file(folder.join(COPY));
-    let mut files = files_under(folder);
+    let mut files = try_files_under(folder)?;
     files.sort();
     for log in files.chunk_by(|a, b| a.parent() == b.parent()) {
         // A log ends at its first error, and may have made its next file by then.

@@ -3,6 +3,8 @@
 //! Three threads work side by side: one reads ticks and checks their players' signatures, one
 //! executes, and one writes checkpoints, which keep memory flat and let a replay resume.
 
+mod rescued;
+mod retry;
 mod source;
 
 pub use source::Source;
@@ -15,23 +17,36 @@ use std::{
 
 use anyhow::{Context, anyhow, bail, ensure};
 use hollowmere_protocol::{
-    Action, Certificate, Certified, Founding, HANDOVER_ID, HandoverError, Tick, TickRecord,
+    Action, Certificate, Certified, Founding, HANDOVER_ID, Tick, TickRecord,
 };
 use hollowmere_state::{
-    self as state, Execute, Executed, Executor, Opened, Store, Threads, World, succession,
+    self as state, Execute, Executed, Executor, Instability, Opened, Store, Threads, World, Writes,
+    succession,
 };
 use rayon::prelude::*;
+use rescued::Rescued;
 
 /// About 50 ticks at peak.
 const CHECKPOINT_INPUTS: usize = 1_000_000;
 const CHECKPOINT_TICKS: u64 = 10_000;
+const EXPLAINED_TICKS_MAX: usize = 10;
 
 pub struct Replay {
     founding: Arc<Founding>,
+    game: &'static dyn hollowmere_game::Game,
     executor: Executor,
     store: Store,
     world: World,
     certified: Certified,
+    unstable: UnstableTicks,
+}
+
+/// The ticks that gave their certified hash only when they were executed again.
+#[derive(Default)]
+pub struct UnstableTicks {
+    pub count: usize,
+    /// The first ten.
+    pub explained: Vec<Instability>,
 }
 
 /// This build does not arrive at what a quorum signed.
@@ -39,6 +54,8 @@ pub struct Replay {
 pub struct Differs {
     pub record: Arc<TickRecord>,
     pub executed: Executed,
+    /// If the tick gave different results, of which none is the certified one.
+    pub instability: Option<Instability>,
 }
 
 impl Replay {
@@ -53,6 +70,9 @@ impl Replay {
     ) -> anyhow::Result<Self> {
         let disk = || state::Folder::open(folder).map(Arc::new);
         let mut opened = Store::open(disk()?, founding, threads)?;
+        if let Some(error) = opened.0.read_error() {
+            bail!("cannot go on from the state in {}: {error}", folder.display());
+        }
         if let Opened::Scrap(_) = opened.1 {
             drop(opened);
             std::fs::remove_dir_all(folder)?;
@@ -68,7 +88,12 @@ impl Replay {
             founding.learn(handover)?;
         }
         let executor = Executor::new(founding.clone(), game, threads.clone());
-        Ok(Self { founding: founding.clone(), executor, store, world, certified })
+        let unstable = UnstableTicks::default();
+        Ok(Self { founding: founding.clone(), game, executor, store, world, certified, unstable })
+    }
+
+    pub fn unstable(&self) -> &UnstableTicks {
+        &self.unstable
     }
 
     /// The last tick that was found good.
@@ -87,16 +112,16 @@ impl Replay {
         to: Tick,
         mut each: impl FnMut(&TickRecord, &Executed),
     ) -> anyhow::Result<()> {
-        let Self { founding, executor, store, world, certified } = self;
-        let (founding, store, ticks) = (&**founding, &*store, certified.tick().next().through(to));
+        let Self { founding, game, executor, store, world, certified, unstable } = self;
+        let (founding, store, mut tick) = (&**founding, &*store, certified.tick().next());
         // The source has checked every certificate. Only those that are kept are checked again.
         let certify = |last: &Certificate| last.clone().verify(founding).expect("it passed before");
         let mut last = certified.certificate().clone();
         let result = thread::scope(|scope| {
             let (read, records) = mpsc::sync_channel(4);
             scope.spawn(move || {
-                for tick in ticks {
-                    let record = read_checked(source, founding, tick);
+                while tick <= to {
+                    let record = read_checked(source, founding, &mut tick, to);
                     let is_last = record.is_err();
                     if read.send(record).is_err() || is_last {
                         break;
@@ -109,24 +134,36 @@ impl Replay {
             });
             let mut unsaved_inputs = 0;
             for read in records {
-                let (record, has_true_seed) = read?;
+                let (rescued, record, has_true_seed) = read?;
                 let tick = record.tick();
-                // The executor asserts this, and only a forged chain can make it false.
-                let change = founding.committees.at(tick).change();
-                if let Some(change) = change.filter(|change| change.first_tick == tick) {
-                    let is_stated = succession::newest_change(world).as_ref() == Some(change);
-                    ensure!(is_stated, HandoverError::TwoChains(change.epoch));
-                }
+                let (base, next) = ((world.clone(), last.header), &record.certificate.header);
+                let (base, parent) = rescued.execute((founding, executor), base, next)?;
+                rescued::check_chain(founding, &base, &parent)?;
                 // Only now, since under a forged chain even a true seed fails.
                 ensure!(
                     has_true_seed,
                     "tick {tick} is bad: a quorum certified a seed that is no witness's signature of it"
                 );
-                let executed = executor
-                    .execute(world, &last.header, &record.inputs)
-                    .with_context(|| format!("cannot execute tick {tick}"))?;
+                let execute = || executor.execute(&base, &parent, &record.inputs);
+                let retry::Tries { best: executed, other } =
+                    retry::until_certified(&record.certificate.header, execute)
+                        .with_context(|| format!("cannot execute tick {tick}"))?;
+                let explain = |other: Executed| {
+                    let results = [&other, &executed].map(|it| Writes::of(it, &record.inputs));
+                    Instability::between(
+                        (*game, founding),
+                        &base,
+                        &record.inputs,
+                        results.each_ref(),
+                    )
+                };
                 if executed.header != record.certificate.header {
-                    return Err(anyhow!(Differs { record, executed }));
+                    let instability = other.map(explain);
+                    return Err(anyhow!(Differs { record, executed, instability }));
+                }
+                unstable.count += usize::from(other.is_some());
+                if unstable.explained.len() < EXPLAINED_TICKS_MAX {
+                    unstable.explained.extend(other.map(explain));
                 }
                 // The source's chain may be short, and it must not be another than the state's.
                 if executed.changed.binary_search(&HANDOVER_ID).is_ok()
@@ -160,26 +197,33 @@ impl Replay {
 }
 
 /// A witness takes a quorum's word for the players' signatures and the seed. A replay does not.
-/// Returns the record, and whether its seed is true.
+/// Returns the `next` record after any rescued inputs, and whether its seed is true.
 fn read_checked(
     source: &mut Source,
     founding: &Founding,
-    tick: Tick,
-) -> anyhow::Result<(Arc<TickRecord>, bool)> {
-    let record = source.get(tick)?;
+    next: &mut Tick,
+    to: Tick,
+) -> anyhow::Result<(Rescued, Arc<TickRecord>, bool)> {
+    let (rescued, record) = source.get_past_holes(*next)?;
+    let tick = record.tick();
+    ensure!(tick <= to, "tick {to} has no record; replay to tick {tick}, which proves it");
+    *next = tick.next();
     let signed = |actions: &[Action]| Action::check_all(actions, founding, &mut rand::rng());
     ensure!(
         record.inputs.par_chunks(512).all(signed),
         "tick {tick} is bad: a quorum certified an action that its player did not sign"
     );
     let has_true_seed = record.inputs.has_true_seed(founding, tick);
-    Ok((record, has_true_seed))
+    Ok((rescued, record, has_true_seed))
 }
 
 impl std::fmt::Display for Differs {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let (ours, theirs) = (&self.executed.header, &self.record.certificate.header);
         write!(f, "tick {} is bad: executing it does not give the certified hash", theirs.tick)?;
+        if let Some(instability) = &self.instability {
+            write!(f, "\n  the rules are not deterministic: {instability}")?;
+        }
         for (name, ours, theirs) in [
             ("state hash", ours.state_hash(), theirs.state_hash()),
             ("previous", ours.previous, theirs.previous),
