@@ -32,7 +32,7 @@ Four real processes still forked, with no cheat, and mostly with no witness noti
 - **A sure witness still waits for its nonce while the world moves.** Voting at once would save about 2 s, but a twin would sign before it was noticed.
   It also means that a restored key seconds only in a halt, so most restores never count towards the bound.
 - **A lost witness does not write its mark.** The first plan recorded "lost" there. One passing read error would then have lasted until a reopening, although the log was whole again a second later.
-- **An unread state or archive holds back words, but not a sure mark or seconding.** A sure mark proves more than either could, and an outage of a bucket must not turn a kill into a halt. Unsure already means "may be old".
+- **An unread state or archive holds back new words, but not a fresh mark or seconding.** A mark proves more than either could, and an outage of a bucket must not turn a kill into a halt. Unsure already means "may be old".
 - **Endorsing is the founding's vouch.** "Before the first tick no copy can lack a vote" goes by the wall clock, which a restored machine may have wrong. So `found endorse` leaves a vouched mark,
   whose age counts in the machine's uptime from the moment at which the first tick is due.
 - **The two standing words are one setting.** "Never restored" is of no use if the key may have run elsewhere, so it includes "never moves".

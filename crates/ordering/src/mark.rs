@@ -146,6 +146,7 @@ impl Mark {
     }
 
     pub fn set_reopening(&self, bytes: Vec<u8>) {
+        self.handle_use();
         let mut contents = self.contents.lock();
         contents.reopening = bytes;
         self.write(&contents);

@@ -121,10 +121,10 @@ impl Evidence {
             Self { log: LogIs::Old | LogIs::Missing, .. } => Lost,
             Self { mark: MarkSays::Sure, has_met_twin: false, .. } => Sure,
             Self { is_previous_old: true, .. } => Lost,
+            Self { mark: MarkSays::Vouched, has_met_twin: false, .. } => Vouched,
             Self { is_unread: true, .. } => Unsure,
             Self { is_vouched: true, .. } => Vouched,
             Self { has_met_twin: true, .. } => Unsure,
-            Self { mark: MarkSays::Vouched, .. } => Vouched,
             Self { mark: MarkSays::Stale, standing_word: KeyNeverMoves, .. } => Vouched,
             Self { standing_word: NeverRestored, .. } => Vouched,
             Self { .. } => Unsure,
@@ -170,10 +170,10 @@ mod tests {
     }
 
     #[test]
-    fn no_word_helps_a_lost_log_or_counts_while_evidence_is_unread() {
+    fn no_word_helps_a_lost_log_and_no_new_one_counts_while_evidence_is_unread() {
         for it in all() {
             assert!(it.log == LogIs::Whole || it.standing() == Standing::Lost, "{it:?}");
-            let is_in_doubt = it.is_unread || it.is_previous_old;
+            let is_in_doubt = it.is_unread && it.mark != MarkSays::Vouched || it.is_previous_old;
             assert!(!is_in_doubt || it.standing() != Standing::Vouched, "{it:?}");
         }
     }

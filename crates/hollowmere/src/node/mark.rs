@@ -39,9 +39,11 @@ pub fn vouch_for_founding(
     key: PublicKey,
 ) -> anyhow::Result<()> {
     let mut store = SealedMark::open(folder, key_file, founding.id(), key)?;
-    let begins = UNIX_EPOCH + Duration::from_millis(founding.boundary_ms(Tick(1)));
-    store.file.as_mut().context("there is no `mark_folder`")?.postdated =
-        begins.duration_since(SystemTime::now()).unwrap_or_default();
+    let now_s = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs();
+    let ahead_s = (founding.boundary_ms(Tick(1)) / 1000) as i64 - now_s as i64;
+    // These folders may be a backup from before a founding that has long been made.
+    ensure!(ahead_s > -600, "the first tick was due over ten minutes ago");
+    store.file.as_mut().context("there is no `mark_folder`")?.postdated_s = ahead_s;
     Mark::open(Arc::new(store)).vouch_for_founding();
     Ok(())
 }
@@ -154,7 +156,7 @@ struct MarkFile {
     /// Written after the boot's id.
     seal: Mutex<String>,
     /// The age of what is written counts from so much later.
-    postdated: Duration,
+    postdated_s: i64,
 }
 
 impl MarkFile {
@@ -163,7 +165,7 @@ impl MarkFile {
         let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")
             .context("the boot's id cannot be read")?;
         let (name, seal) = (file_name(world, key), Mutex::new(UNSEALED.into()));
-        Ok(Self { path: path.into(), folder, name, boot, seal, postdated: Duration::ZERO })
+        Ok(Self { path: path.into(), folder, name, boot, seal, postdated_s: 0 })
     }
 
     fn open_file(&self, name: &str, flags: OFlags) -> io::Result<File> {
@@ -186,7 +188,7 @@ impl MarkFile {
     /// By way of a second file, so that a kill leaves one mark or the other.
     fn replace(&self, bytes: &[u8]) -> io::Result<()> {
         let boot = self.boot.clone() + &self.seal.lock();
-        let contents = encode(&(&boot, uptime_s()? + self.postdated.as_secs(), bytes));
+        let contents = encode(&(&boot, uptime_s()?.saturating_add_signed(self.postdated_s), bytes));
         let new = format!("{}.new", self.name);
         self.open_file(&new, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?
             .write_all(&contents)?;
@@ -337,6 +339,13 @@ mod tests {
             machine.with(named, move_out).unwrap();
             assert!(!machine.is_sealed("first"));
         }
+    }
+
+    #[test]
+    fn an_endorsement_long_after_the_first_tick_vouches_for_nothing() {
+        let machine = Machine::new();
+        assert!(machine.with("first", vouch_for_founding).is_err());
+        assert_eq!(machine.start("first").unwrap().read(), None);
     }
 
     #[test]

@@ -83,6 +83,7 @@ impl Story {
             story.observers.push(record(at_ms, What::Held(Box::new(certificate.clone()))));
             let kind = tap::Kind::Attestation;
             let attest = |witness| Signed {
+                generation: None,
                 at_ms: at_ms - 100,
                 witness,
                 machine: witness,

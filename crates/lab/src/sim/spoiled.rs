@@ -160,6 +160,7 @@ mod tests {
             let digest = Hash(motion.in_view(Epoch(0), View(number)).payload.0);
             let at_ms = 1_000 * u64::from(leader);
             let vote = |witness, kind, ms| Signed {
+                generation: None,
                 at_ms: at_ms + ms,
                 witness,
                 machine: witness,

@@ -351,12 +351,14 @@ fn rejoining_makes_any_witness_sure_and_no_vote_at_or_below_its_floor_leaves() {
 
 /// The next epoch's log may have rotted alone, and no cut can carry a nonce there until it is needed.
 #[test]
-fn a_nonce_of_the_epoch_before_mends_this_ones_log_and_a_sure_mark_there_does_not() {
+fn a_nonce_of_the_epoch_before_mends_this_ones_log_but_no_sure_mark_or_reopening_there() {
     let first = async |story: Story| {
         story.rejoin.engine.journal.set_whole(false);
         story.context.sleep(Duration::from_secs(1)).await;
     };
     two_starts([Mark::default(), mark_of(Sure)], first, async |mut story| {
+        let reopened = Status { has_rejoined: true, is_reopened: true, ..<_>::default() };
+        story.rejoin.handle_previous(&reopened);
         for (has_rejoined, standing) in [(false, Lost), (true, Sure)] {
             story.rejoin.handle_previous(&Status {
                 standing: Sure,

@@ -4,6 +4,7 @@
 
 use super::blocking;
 use crate::Config;
+use hollowmere_history::History;
 use hollowmere_host::{Runtime, watch};
 use hollowmere_ordering::Elsewhere;
 use hollowmere_protocol::Tick;
@@ -19,11 +20,15 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 pub async fn watch(
     context: &impl Runtime,
     config: Config,
-    logged: Tick,
+    (history, logged): (History, Tick),
     mut state: Option<Tick>,
 ) -> watch::Receiver<Elsewhere> {
+    // A late read also sees what this start has written, but history has those ticks too.
     let judge = move |state: Option<Tick>, archive: Option<Tick>| Elsewhere {
-        beyond_history: state.max(archive).filter(|&tick| tick > logged).unwrap_or_default(),
+        beyond_history: state
+            .max(archive)
+            .filter(|&tick| tick > logged.max(history.newest()))
+            .unwrap_or_default(),
         is_unread: state.is_none() || archive.is_none(),
     };
     let mut archive = archive_tick(context, &config, logged, FIRST_PATIENCE).await;

@@ -168,7 +168,7 @@ impl<E: Runtime> Driver<E> {
                     // If the log has failed, its writer reports why.
                     let Ok(()) = synced.await else { return pending().await };
                     if let Some(newest) = attestations.iter().map(|it| it.tick).max() {
-                        mark.handle_attested(newest);
+                        mark.handle_attested(newest.max(mark.attested()));
                     }
                     Ok(Event::Signer(epoch, SignerEvent::Synced(attestations)))
                 });

@@ -1,8 +1,8 @@
 //! What becomes of the state that a start finds on the disk. That state may be the world's last.
 
-use super::{Replica, Signer};
+use super::Replica;
 use hollowmere_host::time::{Instant, Now};
-use hollowmere_ordering::{Standing, TICKS_AHEAD_MAX};
+use hollowmere_ordering::TICKS_AHEAD_MAX;
 use hollowmere_protocol::Tick;
 
 /// What a witness does with its certified state.
@@ -28,10 +28,8 @@ impl Replica {
     /// Whether a state that has been unreadable `since` then may be set aside: the world has certified a
     /// tick too new to be in it, or this log's records lead on from the state that an honest peer has `saved`.
     pub fn may_set_state_aside(&self, since: Instant, saved: Tick, now: Now) -> bool {
-        // A log that was put back may end long before the state.
-        let log = self.signer().map(Signer::ordering);
-        let is_replaceable = log
-            .is_some_and(|log| log.has_read_log && log.standing > Standing::Lost)
+        // Logs that were put back may all end long before the state.
+        let is_replaceable = self.signer().is_some_and(|it| it.is_informed(now.instant))
             && saved.min(self.history_tip) > Tick(0)
             && self.certified_tip.since(saved) < TICKS_AHEAD_MAX;
         is_replaceable || self.due_at(since, now).is_some_and(|due| self.certified_tip > due)
