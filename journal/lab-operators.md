@@ -1,7 +1,7 @@
 # The lab's operators
 
 **Decision.** Each simulated operator knows only its own disk's past. It vouches when that is true, and reopens only with more than a third counted, plus one
-for each faulty key if anybody cheats. A world in which a quorum lost their disks together may halt for good, and is then judged only for forks.
+for each faulty key if anybody cheats. A world in which a quorum lost their disks together may halt for good, and is then excused only its missing ticks and fates.
 **Reason.** The earlier operator was an oracle: it named the newest tick that any quorum had attested, which no real operator knows. Seeds passed with its help,
 and none drew the restores that fork a world.
 

@@ -441,7 +441,11 @@ impl<'a> Audit<'a> {
             if let Some(case) = self.wrong_fate(&action) {
                 let Tracked { id, citizen, .. } = action;
                 let case = format!("action {id:?} of citizen {citizen} {case}");
-                self.verdict.findings.add(Promise::ExactlyOnce, case);
+                let end = Tick(self.verdict.hashes.len() as u64);
+                let is_cut_short = action
+                    .told
+                    .is_none_or(|(fate, _)| matches!(fate, Fate::Rejected(tick) if tick >= end));
+                self.verdict.findings.add_case(Promise::ExactlyOnce, case, is_cut_short);
             } else if action.told.is_none() {
                 self.verdict.excuses.grant(Excuse::HostileActionWithoutFate);
             }
@@ -478,7 +482,11 @@ impl<'a> Audit<'a> {
             match kept(tick) {
                 Some(hash) if Tag::of(hash) == state => {}
                 Some(hash) => findings.add(Promise::CertifiedOnly, format!("{case}, not {hash:?}")),
-                None => findings.add(Promise::Saved, format!("{case}, and the history lacks it")),
+                None => findings.add_case(
+                    Promise::Saved,
+                    format!("{case}, and the history lacks it"),
+                    true,
+                ),
             }
         }
         let mut before = None;
@@ -494,7 +502,11 @@ impl<'a> Audit<'a> {
                     findings.add(Promise::OneHash, case.clone());
                     findings.add(Promise::Saved, case);
                 }
-                None => findings.add(Promise::Saved, format!("{case}, and the history lacks it")),
+                None => findings.add_case(
+                    Promise::Saved,
+                    format!("{case}, and the history lacks it"),
+                    true,
+                ),
             }
         }
     }

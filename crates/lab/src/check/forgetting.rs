@@ -1,6 +1,6 @@
 //! What lost and restored disks excuse, and what the lab's operators may do about them.
 //!
-//! An honest key may contradict a vote only if a fault took that vote from its disk, and a reboot took
+//! An honest key may contradict a vote only in a halt, if a fault took that vote from its disk, and a reboot took
 //! the mark that would have told. A restored key must then be seconding: more than a third of its peers
 //! have cast the new vote before it. A key whose log was silently damaged counts among the cheats.
 
@@ -12,6 +12,9 @@ use crate::{
     tap::{self, Contradiction, Kind, Signed},
     workload::Harm,
 };
+
+/// How long a vote that was cast in a halt may lag behind the first new certificate.
+const LAG_MS: u64 = 2_000;
 
 impl Evidence<'_> {
     /// Those that are excused, and the others. Beside a cheat or a damaged log, none is excused if
@@ -63,7 +66,20 @@ impl Evidence<'_> {
             matches!(it.harm, Harm::PowerLoss | Harm::Wipe | Harm::Rollback { in_place: false, .. })
         };
         first.kind != Kind::Attestation
+            && self.was_halted(contradiction)
             && (is_after_the_run || self.between(contradiction).any(reboots))
+    }
+
+    /// No tick that came due after the first vote was certified between the two. One that clocks which
+    /// ran ahead had certified before the first says nothing of the time after it.
+    fn was_halted(&self, contradiction @ Contradiction(first, second): &Contradiction) -> bool {
+        let stalls = self.between(contradiction).filter(|it| {
+            matches!(it.harm, Harm::Pause | Harm::SlowDisk { .. } | Harm::Slow { .. })
+        });
+        let length_ms = |it: &Injected| it.ended_ms.unwrap_or(second.at_ms) - it.started_ms;
+        let until_ms = second.at_ms.saturating_sub(LAG_MS + stalls.map(length_ms).sum::<u64>());
+        let mut later = self.verdict.held_ms.range(self.plan.tick_at(first.at_ms) + 1..);
+        later.all(|(_, held_ms)| !(first.at_ms..until_ms).contains(held_ms))
     }
 
     fn between(

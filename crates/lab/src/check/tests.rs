@@ -234,7 +234,8 @@ fn one_hash_breaks_on_a_forgotten_vote_unless_a_restored_witness_seconds() {
         })
     };
     assert_eq!(forgets(&[], |_| ()).votes_forgotten_unnoticed, 1);
-    let changes: [fn(&mut Story); 11] = [
+    let changes: [fn(&mut Story); 12] = [
+        |story| story.signed[1].at_ms = 7_000,
         |story| story.signed[3].at_ms = 3_901,
         |story| story.signed[3].digest = Hash([1; 32]),
         |story| story.signed[..4].iter_mut().for_each(|it| it.kind = tap::Kind::Attestation),

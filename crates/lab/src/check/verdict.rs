@@ -48,6 +48,9 @@ pub struct Findings(pub BTreeMap<Promise, Breaches>);
 )]
 pub struct Breaches {
     pub count: u64,
+    /// Of those, the ticks beyond the history's end, and the actions that such an end leaves without a true fate.
+    #[serde(default)]
+    pub cut_short: u64,
     pub first: Vec<String>,
 }
 
@@ -55,12 +58,20 @@ const CASES_KEPT: usize = 10;
 
 impl Findings {
     pub fn add(&mut self, promise: Promise, case: String) {
-        self.add_all(promise, Breaches { count: 1, first: vec![case] });
+        self.add_case(promise, case, false);
+    }
+
+    pub fn add_case(&mut self, promise: Promise, case: String, is_cut_short: bool) {
+        self.add_all(
+            promise,
+            Breaches { count: 1, cut_short: is_cut_short.into(), first: vec![case] },
+        );
     }
 
     fn add_all(&mut self, promise: Promise, more: Breaches) {
         let breaches = self.0.entry(promise).or_default();
         breaches.count += more.count;
+        breaches.cut_short += more.cut_short;
         breaches.first.extend(more.first);
         breaches.first.truncate(CASES_KEPT);
     }

@@ -15,8 +15,10 @@ use crate::{
 };
 
 const LOOK: Duration = Duration::from_millis(200);
-/// Beside enough sure peers a vouch should be needless, so seconding gets this long to end the halt.
-const SECONDING_MS: u64 = 3_000;
+/// Beside enough sure peers a vouch should be needless. One that is this late cannot hide a failure of seconding.
+const SECONDING_MS: u64 = 9_000;
+/// A fault in force may keep a sure peer from backing anybody.
+const SECONDING_BESIDE_FAULTS_MS: u64 = 3_000;
 /// A witness also says that it forgot while its disk fails, but then starts again sooner than this.
 const LOST_MS: u64 = 3_000;
 
@@ -66,7 +68,11 @@ impl Operator {
             let is_wanted = is_true && self.manner >= Manner::Vouching && awaits_a_vouch(&status);
             let sure_count = status.peers.iter().filter(|peer| is_sure(peer.standing)).count();
             let can_second = sure_count > handle.founding().faults_max();
-            let patience_ms = if can_second { SECONDING_MS } else { 0 };
+            let patience_ms = match (can_second, conditions.knowledge.is_any_fault_in_force) {
+                (false, _) => 0,
+                (true, false) => SECONDING_MS,
+                (true, true) => SECONDING_BESIDE_FAULTS_MS,
+            };
             if let Some(start) = vouch.poll(&status, is_wanted, patience_ms, at_ms) {
                 note(Kind::Vouch, start, Hash::EMPTY);
                 handle.vouch(start);
@@ -82,7 +88,7 @@ impl Operator {
 
 fn awaits_a_vouch(status: &Status) -> bool {
     status.standing == Some(Standing::Unsure)
-        && matches!(status.phase, PhaseLabel::Unsure | PhaseLabel::NoQuorum | PhaseLabel::SplitVote)
+        && matches!(status.phase, PhaseLabel::Unsure | PhaseLabel::SplitVote)
 }
 
 /// Measures for how long something has been so, in one piece.

@@ -5,12 +5,17 @@
 //! its own allowance is over. So a side that holds a quorum, with the bridge if there is one, stays
 //! healthy throughout.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use super::{FaultLog, Injected, NOT_INJECTED, Succession, operators::hinders_a_reopening};
 use crate::workload::{Cheat, Harm, Workload};
 
 const BASE_ALLOWANCE_MS: u64 = 10_000;
+/// The 128 ticks for which a reopening's uncounted members stay so.
+const BARRED_MS: u64 = 76_800;
 const NEVER: u64 = u64::MAX;
 /// From a `replace` or a `hand_over` until the newcomer's first tick.
 pub const SEAT_BEGINS_MS_MAX: u64 = 150_000;
@@ -37,8 +42,8 @@ pub struct Health {
     faults: Vec<(Injected, u64)>,
     /// Whether a lost log's allowance also stands still in the two cases that the terms do not name.
     waits_for_lost_logs: bool,
-    /// Those who may have entered a reopening uncounted, and so may not count in the next.
-    barred: BTreeSet<usize>,
+    /// Those who may have entered a reopening uncounted, and until when they may stay so.
+    barred: BTreeMap<usize, u64>,
 }
 
 impl Health {
@@ -59,7 +64,7 @@ impl Health {
             state_mb: world.state_mb,
             faults: Vec::new(),
             waits_for_lost_logs,
-            barred: BTreeSet::new(),
+            barred: BTreeMap::new(),
         };
         let over = |fault: &Injected| match fault.ended_ms {
             Some(ended_ms) if !forgets(fault) => ended_ms + health.allowance_ms(&fault.harm),
@@ -163,7 +168,8 @@ impl Health {
                 .unwrap_or(NEVER);
             let is_reopening = !self.is_quorum_up(now, &[]);
             for at in running {
-                self.barred.extend(self.faults[at].0.witnesses.iter().filter(|_| is_reopening));
+                let uncounted = self.faults[at].0.witnesses.iter().filter(|_| is_reopening);
+                self.barred.extend(uncounted.map(|&id| (id, next + BARRED_MS)));
                 left_ms[at] -= next - now;
                 if left_ms[at] == 0 {
                     self.faults[at].1 = next;
@@ -191,9 +197,11 @@ impl Health {
 
     /// Whether more than a third would be counted.
     fn is_reopening_safe(&self, at_ms: u64) -> bool {
-        let lost = self.felt(at_ms..at_ms + 1).filter(|it| forgets(it));
+        let lost = Vec::from_iter(self.felt(at_ms..at_ms + 1).filter(|it| forgets(it)));
+        let halted_ms = lost.iter().map(|it| it.started_ms).min().unwrap_or(at_ms);
+        let barred = self.barred.iter().filter(|(_, until_ms)| halted_ms < **until_ms);
         let uncounted: BTreeSet<_> =
-            lost.flat_map(|it| &it.witnesses).chain(&self.barred).collect();
+            lost.iter().flat_map(|it| &it.witnesses).chain(barred.map(|(id, _)| id)).collect();
         uncounted.len() < self.quorum
     }
 

@@ -14,6 +14,7 @@ pub struct Knowledge {
     pub disk_replaced_ms: Option<u64>,
     /// Whether some fault is in force whose end the operators await before they reopen.
     pub awaits_a_repair: bool,
+    pub is_any_fault_in_force: bool,
     /// The seats that are down and never come back, unless a newcomer takes them.
     pub gone: BTreeSet<usize>,
     /// How many cheat now. The operators do not know who.
@@ -42,6 +43,7 @@ impl Schedule {
         let mut knowledge = Knowledge { disk_replaced_ms, ..Knowledge::default() };
         let mut faulty = BTreeSet::<usize>::new();
         for Injected { index, harm, witnesses, .. } in self.log.of_seats().in_force() {
+            knowledge.is_any_fault_in_force = true;
             match harm {
                 Harm::Byzantine { .. } => faulty.extend(witnesses),
                 Harm::Replace { .. } => knowledge.gone.extend(witnesses),

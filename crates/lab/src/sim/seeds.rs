@@ -51,7 +51,8 @@ pub fn judge(played: &Played) -> Result<Judged> {
         replayed: true,
     })?;
 
-    if Health::new(&plan.workload, faults).may_halt_for_good() && has_halted(played) {
+    let may_halt = Health::new(&plan.workload, faults).may_halt_for_good();
+    if may_halt && (history.len() as u64) < plan.tick_at(plan.end_ms()).0 {
         report.excuses.grant(Excuse::HaltedWithoutASafeReopening);
         let failures = breaches_in_a_halt(played, &report);
         return Ok(Judged { report, failures, close_calls: Vec::new() });
@@ -99,14 +100,10 @@ pub fn judge(played: &Played) -> Result<Judged> {
     Ok(Judged { report, failures, close_calls })
 }
 
-fn has_halted(Played { plan, history, inside, .. }: &Played) -> bool {
-    inside.stalled_after_blackout || (history.len() as u64) < plan.tick_at(plan.end_ms()).0
-}
-
-/// A world that has lost a quorum's disks may lack its newest ticks, and gives no more fates. It may not fork.
+/// A world that has lost a quorum's disks may lack its newest ticks, and gives no more fates. All else must hold.
 fn breaches_in_a_halt(played: &Played, report: &Report) -> Vec<String> {
     let broken = report.findings.0.iter();
-    let broken = broken.filter(|(it, _)| matches!(it, Promise::OneHash | Promise::Replay));
+    let broken = broken.filter(|(_, breaches)| breaches.count > breaches.cut_short);
     let broken = broken.map(|(promise, breaches)| format!("{promise:?}: {}", breaches.first[0]));
     broken.chain(played.inside.panics.first().map(|panic| format!("Panic: {panic}"))).collect()
 }
