@@ -2,9 +2,10 @@
 
 import { once } from "node:events";
 import { readFile } from "node:fs/promises";
-import { createServer, type IncomingMessage, type Server } from "node:http";
+import { createServer, type IncomingMessage, type Server, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { extname, join } from "node:path";
+import { arrayBuffer } from "node:stream/consumers";
 import { WebSocket, WebSocketServer } from "ws";
 import { decode, encode } from "../src/client/borsh.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
@@ -21,6 +22,9 @@ async function listen(server: Server) {
   };
 }
 
+/** A `world.json` that lets a link choose the world. */
+export const ANY_WORLD = { world: "any", witnesses: [] };
+
 /** Serves the built page under /game/, with this `world.json` beside it. `edit` may change its files. */
 export function hostPage(
   world: { world: string; witnesses: string[] } | null,
@@ -30,7 +34,7 @@ export function hostPage(
 ) {
   const server = createServer(async (request, response) => {
     if (!admits(request)) return void response.writeHead(refusal, { "content-type": "text/html" }).end();
-    const path = new URL(request.url!, "http://host").pathname.replace(/^\/game\//, "") || "index.html";
+    const path = new URL(request.url!, "http://host").pathname.replace(/^\/game\/+/, "") || "index.html";
     const body =
       path === "world.json"
         ? world && JSON.stringify(world)
@@ -41,14 +45,21 @@ export function hostPage(
 }
 
 /** Sets 20 KB of cookies as a stream is opened. Cookies ignore ports, so all local witnesses share its domain. */
-export function startCookieSetter(path = "/") {
+export function startCookieSetter(path = "/", onStream = () => {}) {
   const server = createServer((_, response) => response.writeHead(200, { "content-type": "text/html" }).end());
   new WebSocketServer({ server })
     .on("headers", (headers) =>
       headers.push(...[..."abcde"].map((it) => `Set-Cookie: ${it}=${"x".repeat(4000)}; Path=${path}; HttpOnly`)),
     )
-    .on("connection", (player) => player.on("error", () => {}));
+    .on("connection", (player) => player.on("error", () => {}).on("message", onStream));
   return listen(server);
+}
+
+/** A request for a proof of the present, whose bytes are no JSON. */
+export async function passPost(witness: string, request: IncomingMessage, response: ServerResponse): Promise<void> {
+  const answer = fetch(witness + request.url, { method: "POST", body: await arrayBuffer(request) });
+  const proof = await answer.then((it) => it.arrayBuffer()).catch(() => new ArrayBuffer(0));
+  response.writeHead(200, { "access-control-allow-origin": "*" }).end(new Uint8Array(proof));
 }
 
 /** Passes everything on faithfully, until it is given a way to doctor updates or answers. It names no other witness. */
@@ -64,14 +75,16 @@ export async function startProxy(witness: string, delayMs = 0) {
     refusal: null as Reason | null,
   };
   const late = (send: () => void) => (delayMs ? void setTimeout(send, delayMs) : send());
-  const server = createServer(async ({ url }, response) => {
+  const server = createServer(async (request, response) => {
+    const { url, method } = request;
+    if (method === "POST" && !proxy.isShut) return passPost(witness, request, response);
     const answer = proxy.isShut ? null : await fetch(witness + url).catch(() => null);
     const json = await answer?.json().catch(() => ({}));
     if (json?.gateways) json.gateways = [];
     if (answer?.ok) proxy.doctorAnswer(json);
     response.writeHead(answer?.status ?? 502, { "access-control-allow-origin": "*" }).end(JSON.stringify(json));
   });
-  new WebSocketServer({ server }).on("connection", (player) => {
+  const streams = new WebSocketServer({ server }).on("connection", (player) => {
     if (proxy.isShut) return player.terminate();
     const upstream = new WebSocket(`${witness.replace("http", "ws")}/v1/stream`);
     const opened = new Promise((resolve) => upstream.on("open", resolve));
@@ -93,5 +106,6 @@ export async function startProxy(witness: string, delayMs = 0) {
     player.on("close", () => upstream.terminate()).on("error", () => {});
     upstream.on("close", () => player.terminate()).on("error", () => {});
   });
-  return Object.assign(proxy, await listen(server));
+  const dropStreams = () => streams.clients.forEach((player) => player.terminate());
+  return Object.assign(proxy, { dropStreams }, await listen(server));
 }

@@ -1,6 +1,7 @@
 //! The operator's port: `/metrics`, `/health`, `/ready`, and `/status` for `hollowmere status`.
 //! This port changes nothing but for a signed [`Vouch`] or [`Reopen`], and is never part of the public port.
 
+pub mod links;
 mod metrics;
 mod orders;
 mod report;
@@ -21,6 +22,7 @@ use axum::{
     routing::{get, post},
 };
 use hollowmere_gateway::{Gateway, refuse_query};
+use hollowmere_network::Network;
 use hollowmere_witness::{Handle, PhaseLabel, Stages, Status, reopening::Step};
 use serde_json::{Value, json};
 
@@ -37,6 +39,8 @@ const STAGES_KEPT: usize = 100;
 pub struct Admin {
     handle: Handle,
     gateway: Arc<Gateway>,
+    /// `None` for a follower.
+    network: Option<Arc<Network>>,
     config: Config,
     /// The newest version of the rules that this build has.
     version_built: u32,
@@ -51,6 +55,7 @@ impl Admin {
     pub fn new(
         handle: Handle,
         gateway: Arc<Gateway>,
+        network: Option<Arc<Network>>,
         config: Config,
         version_built: u32,
     ) -> Arc<Self> {
@@ -58,6 +63,7 @@ impl Admin {
             reserve: Mutex::new(Reserve::take(&config.log_folder)),
             handle,
             gateway,
+            network,
             config,
             version_built,
             timings: Timings::new(),

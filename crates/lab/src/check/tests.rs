@@ -83,6 +83,7 @@ impl Story {
             story.observers.push(record(at_ms, What::Held(Box::new(certificate.clone()))));
             let kind = tap::Kind::Attestation;
             let attest = |witness| Signed {
+                generation: None,
                 at_ms: at_ms - 100,
                 witness,
                 machine: witness,
@@ -133,7 +134,13 @@ impl Story {
     fn check(&self) -> Result<Report> {
         let dir = tempfile::tempdir()?;
         let dir = dir.path();
-        let run = Run { place: "test".into(), machines: "".into(), commit: "".into(), start_ms: 0 };
+        let run = Run {
+            place: "test".into(),
+            machines: "".into(),
+            network: Default::default(),
+            commit: "".into(),
+            start_ms: 0,
+        };
         fs::write(dir.join(run::WORKLOAD), WORKLOAD)?;
         fs::write(dir.join(run::FOUNDING), self.committee.founding.to_json())?;
         run::write_json(&dir.join(run::RUN), &run)?;
@@ -234,7 +241,8 @@ fn one_hash_breaks_on_a_forgotten_vote_unless_a_restored_witness_seconds() {
         })
     };
     assert_eq!(forgets(&[], |_| ()).votes_forgotten_unnoticed, 1);
-    let changes: [fn(&mut Story); 11] = [
+    let changes: [fn(&mut Story); 12] = [
+        |story| story.signed[1].at_ms = 7_000,
         |story| story.signed[3].at_ms = 3_901,
         |story| story.signed[3].digest = Hash([1; 32]),
         |story| story.signed[..4].iter_mut().for_each(|it| it.kind = tap::Kind::Attestation),
