@@ -61,10 +61,6 @@ const CHORES_EVERY: Duration = Duration::from_millis(50);
 const CHORES_PER_BEACON: u64 = 4;
 const CHORES_PER_SAMPLE: u64 = 20;
 
-/// The design under comparison: `cubic`, `window`, `repeats`, or else parity.
-static DESIGN: LazyLock<String> =
-    LazyLock::new(|| std::env::var("LINK_DESIGN").unwrap_or_default());
-
 pub struct Setup {
     pub founding: Arc<Founding>,
     pub key: SecretKey,

@@ -72,14 +72,10 @@ struct Group {
 impl Protector {
     pub fn handle_sent(&mut self, datagram: &[u8], loss: f64, now: Instant) {
         let Some(id) = connection_id(datagram) else { return };
-        if ["cubic", "window"].contains(&super::DESIGN.as_str()) {
-            return;
-        }
-        let group_max = if *super::DESIGN == "repeats" { 1 } else { GROUP_MAX };
         let new = Group { began_at: now, id, loss, datagrams: Vec::new() };
         let group = self.open.get_or_insert(new);
         group.datagrams.push(datagram.to_vec());
-        if let Some(full) = self.open.take_if(|group| group.datagrams.len() == group_max) {
+        if let Some(full) = self.open.take_if(|group| group.datagrams.len() == GROUP_MAX) {
             self.close(full, now);
         }
     }

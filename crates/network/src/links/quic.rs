@@ -68,11 +68,6 @@ fn transport() -> TransportConfig {
         // A datagram that parity restores comes late, so only time may declare one lost.
         .packet_threshold(u32::MAX)
         .congestion_controller_factory(Arc::new(Windows));
-    if *super::DESIGN == "cubic" {
-        config.congestion_controller_factory(Arc::new(
-            quinn_proto::congestion::CubicConfig::default(),
-        ));
-    }
     config
 }
 
