@@ -24,7 +24,7 @@ The figures are calculated, for a tick with two results, of which one has the ch
 | Sync every first result before its preview | halts, until a disk is wiped | halts | one more sync in every tick |
 | **One odd result, and 16 equal ones in a row** | a witness changes sides in 1 of 65,536 splits, and otherwise stops | heals | built |
 
-Sixteen executions take 1.6 s where one takes 100 ms, as at the peak. Each further one would halve a coin's chance, and delay the end of every halt by 100 ms.
+Sixteen executions take 1.6 s where one takes 100 ms, as at the peak. Each further one would halve a coin's chance, and delay the end of a long halt by 100 ms.
 
 ## The rule
 
@@ -32,7 +32,7 @@ Sixteen executions take 1.6 s where one takes 100 ms, as at the peak. Each furth
 
 **Restarts.** A restart forgets the first result, so it is a second try. Two defences are needed.
 
-- Only the tick after the newest certified one can be stuck. So after each start or download, that one tick is previewed only after a whole inquiry, unless it has no actions. This needs nothing from the disk, and so holds after a wipe, a restore or the deletion of a report.
+- Only the tick after the newest certified one can be stuck. So after a start or download, that one tick is previewed only after a whole inquiry, if it has actions and is a minute late. This needs nothing from the disk, and so holds after a wipe, a restore or the deletion of a report.
 - Some rules are steady within a process and differ in the next, such as those that walk a `static` hash map. No inquiry sees that. So once a split has lasted 3 s, the witness writes its result and the hash of its program to `split-vote.json`. If the same program later gets another result, it stops. A fixed build has another hash, and is free.
   A bit that stays flipped in memory looks just the same, and a restart must go on curing it. So the witness first hashes its state anew, and writes no note if that is damaged.
 
@@ -51,7 +51,7 @@ and a review rests four times as long as it works. So 21 cheats add at most 17% 
 | 0.9 | 95% | 100% | 66% | 0.1% | 19% |
 | 0.99 | 99.9% | 100% | 96% | 53% | 85% |
 
-- The last column is p^16, once for each tick. After a restart without its files it is at most twice that, and with them it is 0. A unit test sums all sequences of results to check these bounds.
+- The last column is p^16, once for each tick. After a restart with its files it is 0. Without them it is at most twice that once the halt is a minute old, and before then such a restart is a second try. A unit test sums all sequences of results to check these bounds.
 - So **rules that rarely differ are taken for flipped bits**, and no rule that heals a flipped bit can avoid it. What gets certified that way is the usual result, which a replay reproduces at once. The witness still logs an error, and counts a divergence if its first result was the odd one.
 - **Agreement at the first try cannot be prevented** without executing every tick many times. After a dissent on a coin toss, each of the others stops with a chance of 99.6%, and the dissenter with 99.99%. A few more ticks are certified meanwhile.
   `dev` executes twice, which brings the tosses that nobody notices from 12% down to about 1%.
@@ -65,6 +65,7 @@ and a review rests four times as long as it works. So 21 cheats add at most 17% 
   Now doubt holds back the preview, and a stopped witness still signs the ticks that it had previewed, except for an uncertified one that it found unstable. This was caught by reading, before any run.
   It can still happen if that tick's quorum is completed at that very moment, or by cheats. The fixed build must then give the signed result for that tick.
 - **The inquiry after a start seemed to be enough**, and needed no file and no name for a build. It misses the `static` hash map.
+- **The inquiry after a start seemed cheap enough for every halt.** Two of the simulator's regressions failed: in `two-gateways-replay-a-halt`, ticks were on time again after 10 s in place of 4.1 s. Now the files alone guard a halt's first minute.
 - **The entity that differs seemed to name the action.** It need not be the actor's. The report now plays the tick action by action, applies each 24 times, and names the first whose writes vary.
   For rules that differ only between processes, it names the first action whose outcome differs, or else the first that wrote a differing entity, which may be innocent.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Another result replaces the first only if it comes 16 times in a row, and two odd results stop the witness. [luck.md](../luck.md) has the rule and its limits.
 
-**Cost.** A flipped bit heals after 17 more executions of its tick, where it took one. After a restart in a halt, the first tick with actions is executed 16 times.
+**Cost.** A flipped bit heals after 17 more executions of its tick, where it took one. After a restart in a halt of over a minute, the first tick with actions is executed 16 times.
 
 **Tests.** `witness/src/replica/tests/luck.rs`, `hollowmere/tests/unstable_replay.rs` and `examples/beacons/tests/unstable.rs`.

@@ -9,7 +9,7 @@
 //! | --- | --- | --- |
 //! | its previews are split, and it is late | 16 | the first result may still be signed |
 //! | a quorum has certified another result | 16 | the repair waits |
-//! | an earlier result may be forgotten, as for the first open tick after a start | 16 | it is not previewed |
+//! | an earlier result may be forgotten, as after a start in a long halt | 16 | it is not previewed |
 //! | it contradicts the note that this build left of a split vote | until a verdict | it is not previewed |
 //! | the world is a dev world | 2 | it is not previewed |
 //! | it is certified, and a peer got another result: a *review* | 9 | all goes on |
@@ -35,6 +35,9 @@ use std::{
 };
 use tally::Verdict;
 
+/// In a halt this long, operators may have wiped or deleted what the last process wrote down.
+/// A shorter one would be lengthened too much by an inquiry.
+const LONG_HALT_MS: i64 = 60_000;
 /// With the first.
 const REVIEW_EXECUTIONS: usize = 9;
 /// Ten minutes of 600 ms ticks.
@@ -124,10 +127,11 @@ impl Stability {
     }
 
     /// How often a result must have come before it is previewed. A tick without actions runs no rules.
-    pub fn executions_needed(&self, result: &Header, has_actions: bool) -> usize {
+    /// `late_ms` is how long after its boundary the tick was executed.
+    pub fn executions_needed(&self, result: &Header, has_actions: bool, late_ms: i64) -> usize {
         let is_second_try = self.retracted.contains(&result.tick)
             || self.contradicts_note(result)
-            || has_actions && self.stuck_tick.may_be(result.tick);
+            || has_actions && late_ms >= LONG_HALT_MS && self.stuck_tick.may_be(result.tick);
         if is_second_try { STREAK } else { 1 + usize::from(has_actions && self.executes_twice) }
     }
 

@@ -89,13 +89,15 @@ impl Story {
         }
     }
 
-    /// Executes and checks all that is asked for, while so many seconds pass.
+    /// Executes and checks all that is asked for, while so many seconds pass. Each tick counts
+    /// as a minute late.
     fn work_on(&mut self, machine: &Machine, seconds: u64) {
         for second in 0..=seconds {
             self.wait(second.min(1) * 1_000);
             self.check_on(machine);
             while let Some(job) = self.jobs().pop() {
-                self.replica.handle_event(Event::Executed(job.run(machine, |_, _| 0)), self.now);
+                self.replica
+                    .handle_event(Event::Executed(job.run(machine, |_, _| 60_000)), self.now);
                 self.poll();
                 self.check_on(machine);
             }
