@@ -1,25 +1,38 @@
-//! The JSON files that operators pass around, with errors that name the file.
+//! The files that operators pass around, with errors that name the file.
 
-use std::{fs, io::Write, path::Path};
+use std::{
+    fs,
+    io::{self, Write},
+    path::Path,
+};
 
 use anyhow::{Context, ensure};
 use hollowmere_protocol::Founding;
 use rustix::fs::{Mode, OFlags};
 use serde::{Serialize, de::DeserializeOwned};
 
+/// For every file that a person may have saved: UTF-8, or what its byte order mark names.
+pub fn read_text(path: &Path) -> io::Result<String> {
+    match encoding_rs::UTF_8.decode(&fs::read(path)?) {
+        (text, _, false) => Ok(text.into_owned()),
+        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it is not text in UTF-8")),
+    }
+}
+
 pub fn read_founding(path: &Path) -> anyhow::Result<Founding> {
     let shown = path.display();
-    let json = fs::read(path).with_context(|| {
+    let json = read_text(path).with_context(|| {
         format!(
             "cannot read the founding record {shown}; get it from any witness, and pass --founding"
         )
     })?;
-    Founding::from_json(&json).with_context(|| format!("{shown} is refused; get a sealed record"))
+    Founding::from_json(json.as_bytes())
+        .with_context(|| format!("{shown} is refused; get a sealed record"))
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> anyhow::Result<T> {
-    let json = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    serde_json::from_slice(&json).with_context(|| format!("{} is not {what}", path.display()))
+    let json = read_text(path).with_context(|| format!("cannot read {}", path.display()))?;
+    serde_json::from_str(&json).with_context(|| format!("{} is not {what}", path.display()))
 }
 
 /// For a path that the user names. By a slip that may be a key's, so this replaces only a file that is
@@ -30,7 +43,11 @@ pub fn write_output(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
         let old = read_json::<serde_json::Map<String, serde_json::Value>>(path, "");
         old.is_ok_and(|old| old.keys().all(|field| new.get(field).is_some()))
     };
-    let has_contents = fs::symlink_metadata(path).is_ok_and(|it| it.is_file() && it.len() > 0);
+    let has_contents = match fs::symlink_metadata(path) {
+        Ok(about) => about.is_file() && about.len() > 0,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => false,
+        Err(error) => return Err(error).context(format!("cannot write {}", path.display())),
+    };
     ensure!(
         !has_contents || is_alike(),
         "{} holds something else, and is left as it is; name another file",
@@ -45,7 +62,14 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::NOFOLLOW;
     let write = || {
         let file = rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?;
-        fs::File::from(file).write_all(json.as_bytes())
+        let mut file = fs::File::from(file);
+        file.write_all(json.as_bytes())?;
+        // A pipe or a device cannot be synced, and must not be replaced.
+        if file.metadata()?.is_file() {
+            file.sync_all()?;
+            hollowmere_client::durable::sync_parent(path)?;
+        }
+        io::Result::Ok(())
     };
     write().with_context(|| match path.is_symlink() {
         true => format!("cannot write {}, which is a link; remove it", path.display()),

@@ -6,6 +6,8 @@ mod disk;
 mod fickle;
 mod memory;
 mod mob;
+pub mod net;
+pub mod path;
 mod plain;
 pub mod replica;
 mod town;

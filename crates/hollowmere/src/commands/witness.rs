@@ -32,6 +32,7 @@ pub struct Args {
 }
 
 pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
+    crate::process::prepare()?;
     let node = Node::open(program, args.config.load()?)?;
     // Borrowed, so that the folders stay locked until the runtime's last task has ended.
     let node = &node;
@@ -61,7 +62,7 @@ fn start_witness(
     executes_twice: bool,
 ) -> anyhow::Result<Handle> {
     let (key, inbox) = (key.clone(), Inbox::new(node.founding.witnesses.len()));
-    let outbox = node.connect(context, &key, Arc::new(inbox.clone()))?;
+    let outbox = node.connect(&key, Arc::new(inbox.clone()))?;
     let config = node.witness_config(Role::Witness { key, outbox, inbox })?;
     Ok(witness::start(context.child("node"), witness::Config { executes_twice, ..config }))
 }

@@ -1,7 +1,10 @@
 //! Settings come from flags, then the environment, then the file, then the defaults.
 
+mod check;
+
 use std::{
     fs,
+    io::ErrorKind::{NotFound, PermissionDenied},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     num::NonZeroUsize,
     os::unix::fs::MetadataExt,
@@ -45,7 +48,13 @@ pub struct Settings {
     #[arg(long, env = "HOLLOWMERE_ADDRESSES", value_name = "FILE")]
     pub addresses: Option<PathBuf>,
     /// A public URL to follow [default: all in the address list, which a node with a key always asks].
-    #[arg(long, env = "HOLLOWMERE_FOLLOW", value_name = "URL", value_delimiter = ',')]
+    #[arg(
+        long,
+        env = "HOLLOWMERE_FOLLOW",
+        hide_env_values = true,
+        value_name = "URL",
+        value_delimiter = ','
+    )]
     pub follow: Option<Vec<String>>,
     /// The folder for what must be synced before a vote: lanes, votes and recent history.
     #[arg(long, env = "HOLLOWMERE_LOG_FOLDER", value_name = "FOLDER")]
@@ -66,7 +75,13 @@ pub struct Settings {
     #[arg(long, env = "HOLLOWMERE_INDEX_FOLDER", value_name = "FOLDER")]
     pub index_folder: Option<PathBuf>,
     /// The public URL of a follower with an index, to which the explorer is sent.
-    #[arg(long, env = "HOLLOWMERE_INDEXES", value_name = "URL", value_delimiter = ',')]
+    #[arg(
+        long,
+        env = "HOLLOWMERE_INDEXES",
+        hide_env_values = true,
+        value_name = "URL",
+        value_delimiter = ','
+    )]
     pub indexes: Option<Vec<String>>,
     /// Where to listen for the other witnesses.
     #[arg(long, env = "HOLLOWMERE_LISTEN_WITNESSES", value_name = "IP:PORT")]
@@ -117,7 +132,7 @@ pub struct Settings {
     #[arg(long, env = "HOLLOWMERE_FOLLOWER_MB_PER_S", value_name = "MB")]
     pub follower_mb_per_s: Option<u32>,
     /// Take a player's address from X-Forwarded-For. Only if nobody but a proxy reaches the port.
-    #[arg(long, env = "HOLLOWMERE_TRUST_FORWARDED_FOR", value_name = "BOOL")]
+    #[arg(long, env = "HOLLOWMERE_TRUST_FORWARDED_FOR", value_name = "BOOL", value_parser = clap::builder::BoolishValueParser::new())]
     pub trust_forwarded_for: Option<bool>,
 }
 
@@ -146,11 +161,11 @@ pub struct Config {
 
 impl Args {
     pub fn load(self) -> anyhow::Result<Config> {
-        let default = || Some(PathBuf::from(FILE_NAME)).filter(|path| path.exists());
+        let default = || Some(PathBuf::from(FILE_NAME)).filter(|path| !is_absent(path));
         let Some(path) = self.config.or_else(default) else {
-            return Ok(Config::merge(self.settings, Settings::default(), Path::new("")));
+            return Config::merge(self.settings, Settings::default(), Path::new("")).check();
         };
-        let text = fs::read_to_string(&path)
+        let text = crate::files::read_text(&path)
             .with_context(|| format!("cannot read the configuration {}", path.display()))?;
         // The error's own display quotes the line, and a mistyped path may lead to a secret.
         let file = toml::from_str(&text).map_err(|error| {
@@ -158,7 +173,7 @@ impl Args {
             let line = 1 + before.filter(|&byte| byte == b'\n').count();
             anyhow!("in {}, line {line}: {}", path.display(), error.message())
         })?;
-        Ok(Config::merge(self.settings, file, path.parent().unwrap_or(Path::new(""))))
+        Config::merge(self.settings, file, path.parent().unwrap_or(Path::new(""))).check()
     }
 }
 
@@ -167,7 +182,7 @@ impl Config {
     pub fn refuse_a_forgotten_key(&self) -> anyhow::Result<()> {
         let path = self.home.join("witness.key");
         ensure!(
-            self.key.is_some() || !path.exists(),
+            self.key.is_some() || is_absent(&path),
             "{} is here, but no setting names it; write `key = \"witness.key\"` into {FILE_NAME}, \
              or give a follower a folder of its own",
             path.display()
@@ -246,6 +261,12 @@ impl Config {
             threads: flags.threads.or(file.threads).or(cores).map_or(2, NonZeroUsize::get),
         }
     }
+}
+
+/// False for a link to a disk that is not mounted yet, and after a disk's error. A working folder that
+/// this user may not look into, as after `sudo -u`, holds nothing of the user's.
+fn is_absent(path: &Path) -> bool {
+    fs::symlink_metadata(path).is_err_and(|it| matches!(it.kind(), NotFound | PermissionDenied))
 }
 
 /// How this machine reaches one of its own listening addresses.
