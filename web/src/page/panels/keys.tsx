@@ -238,7 +238,7 @@ export function Keys({ game }: Props) {
       </ul>
       <p class="quiet">If your key file has got out, replace the key. Copies of the old one stop working.</p>
       <button
-        class={isReplacingKey ? "button pending" : "button"}
+        class={isReplacingKey && !game.hasEnded ? "button pending" : "button"}
         disabled={!isOwner}
         onClick={({ detail }) => detail !== 2 && game.keys.replaceKey()}
       >
