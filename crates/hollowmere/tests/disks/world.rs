@@ -87,7 +87,10 @@ impl World {
         for node in &nodes[WITNESSES] {
             let path = node.folder.join("witness.key");
             let key = key_file::read(&path).unwrap().ed25519().public();
-            mark::vouch_for_founding(&marks.path().join("marks"), &path, &founding, key).unwrap();
+            // As by `found endorse`, however long the first tick is overdue.
+            let store =
+                mark::SealedMark::open(&marks.path().join("marks"), &path, founding.id(), key);
+            hollowmere_witness::Mark::open(Arc::new(store.unwrap())).vouch_for_founding();
         }
         Self { founding, nodes, environment: Vec::new(), writes_may_fail: false, home, marks }
     }

@@ -187,10 +187,14 @@ impl Health {
     /// would reopen the world.
     fn can_move_on(&self, at_ms: u64, splits: &[&Injected]) -> bool {
         let others = self.faults.iter().map(|(fault, _)| fault).filter(|it| it.sides.is_empty());
+        // A newcomer has its log, so cheats that sign do not hold it up.
+        let is_a_log_lost = self
+            .felt(at_ms..at_ms + 1)
+            .any(|it| forgets(it) && !matches!(it.harm, Harm::Replace { .. }));
         let is_hindered = others.chain(splits.iter().copied()).any(|fault| {
             fault.in_force_at(at_ms)
                 && (hinders_a_reopening(&fault.harm)
-                    || matches!(fault.harm, Harm::Byzantine { .. }))
+                    || is_a_log_lost && matches!(fault.harm, Harm::Byzantine { .. }))
         });
         self.is_quorum_up(at_ms, splits) || !is_hindered && self.is_reopening_safe(at_ms)
     }
