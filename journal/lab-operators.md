@@ -23,6 +23,9 @@ whenever vouches or seconding might end the halt, and 3 s only when too many log
 A wrong guess: those 9 s at first began only once enough witnesses were counted. One of the first seeds with restores then missed an allowance by 0.2 s, after the operators had idled for 12 s.
 The ceremony itself took 5.1 s on links of 200 ms, of which 1.5 s is the operators' wait for a steady draft, and the first new tick 3 s more.
 
+Another: operators at first followed any stopped peer after 3 s. A cheat that had been left out was still stopped, and a new generation needs 3 s for its first tick, so it made them stop for ever.
+They now hurry only after more than a third.
+
 ## The model of seconding
 
 It calls the shipped `Evidence::standing` and `Backers`. With four restarts and wipes it found no fork, but took minutes. A wiped key signs nothing, which any key in the model may do,

@@ -100,7 +100,10 @@ impl Reopener {
             is_safe || self.manner == Manner::Reckless
         };
         match view.step {
-            Step::Running if !view.stopped.is_empty() && view.not_entered.is_empty() => {
+            // A few may be cheats that were left out, and must not stop the new generation at once.
+            Step::Running
+                if view.stopped.len() > founding.faults_max() && view.not_entered.is_empty() =>
+            {
                 Some(HOPELESS_MS)
             }
             Step::Running => {
