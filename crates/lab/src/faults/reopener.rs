@@ -110,7 +110,9 @@ impl Reopener {
                 let [lost, unsure] = [Standing::Lost, Standing::Unsure].map(|it| count(status, it));
                 let is_short = |out| living < founding.quorum() + knowledge.cheat_count + out;
                 let is_needed = lost + unsure > 0 && is_short(lost + unsure);
-                let is_hopeless = lost > 0 && is_short(lost) && view.not_entered.is_empty();
+                // A cheat may well vote, and the world resume by itself.
+                let is_hopeless =
+                    lost > 0 && living < founding.quorum() + lost && view.not_entered.is_empty();
                 let counted = living.saturating_sub(lost + unsure);
                 // The halt's time also runs while too few are counted to act on it.
                 (is_needed || !view.stopped.is_empty()).then_some(match dares(counted, false) {

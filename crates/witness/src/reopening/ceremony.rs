@@ -386,6 +386,11 @@ impl Ceremony {
         let seat = self.committee().witness_with(&self.key.ed25519().public())?;
         let facts = self.binding_facts(round);
         let reached = facts.executed.iter().rfind(|header| header.tick <= facts.owed());
+        // Ticks that lead from this state to the base are certified again, so they are no holes.
+        let mut held = facts.held.clone();
+        if reached.is_some_and(|header| header.tick >= self.certified.tick()) {
+            held.extend(facts.executed.iter().map(|header| header.tick));
+        }
         let stop = Stop {
             epoch: self.committee().epoch(),
             nonce: round.nonce,
@@ -395,7 +400,7 @@ impl Ceremony {
             round: round.number,
             reaches: reached.map(|header| (header.tick, header.state_hash())),
             state: facts.state.as_ref().map_or(Tick(0), Certified::tick),
-            held: facts.held,
+            held,
             approved: round.approved.clone(),
             signature: self.signature(),
             attestations: round.attestations.clone().unwrap_or_default(),

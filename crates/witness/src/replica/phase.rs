@@ -81,13 +81,14 @@ impl Phase {
         };
         let is_halted = execution.is_overdue(HALT, now);
         let is_waiting = is_halted || execution.base_tick() == Tick(0);
+        let stands_still = ordering.is_some_and(|it| it.is_halted);
         match ordering.map(|it| (it.standing, it.is_voting)) {
             _ if execution.has_diverged() => PhaseLabel::Diverged,
             // An epoch that has not begun looks halted to its ordering, while the world moves on.
-            Some((Standing::Lost, _)) if is_waiting && ordering.is_some_and(|it| it.is_halted) => {
-                PhaseLabel::Forgot
-            }
-            Some((Standing::Unsure, true)) if is_waiting && !execution.is_disputed() => {
+            Some((Standing::Lost, _)) if is_waiting && stands_still => PhaseLabel::Forgot,
+            Some((Standing::Unsure, true))
+                if (is_waiting || stands_still) && !execution.is_disputed() =>
+            {
                 PhaseLabel::Unsure
             }
             _ if !is_serving && certified_tip > execution.base_tick() => PhaseLabel::CatchingUp,
