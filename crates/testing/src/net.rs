@@ -79,6 +79,8 @@ pub struct Net {
     pub bottlenecks: BTreeMap<usize, Bottleneck>,
     /// Packets and bytes, headers included, by sender and receiver.
     pub sent: BTreeMap<(usize, usize), (usize, usize)>,
+    /// What every name stands for.
+    pub named: Vec<SocketAddr>,
     path: Path,
     seed: u64,
     began_at: Instant,
@@ -99,6 +101,7 @@ impl Net {
             meddle,
             bottlenecks,
             sent,
+            named: Vec::new(),
             path,
             seed,
             began_at,
@@ -204,6 +207,9 @@ impl Net {
     fn poll(&mut self) {
         let (at, mut packets) = (self.now, Vec::new());
         for (&by, machine) in self.machines.iter_mut().filter(|(_, it)| it.wake_at <= at) {
+            while let Some((key, _)) = machine.links.poll_lookup() {
+                machine.links.handle_lookup(key, Ok(self.named.clone()), self.began_at + at);
+            }
             let wait = machine.links.poll(self.began_at + at) - (self.began_at + at);
             // As a real timer does.
             machine.wake_at =

@@ -1,6 +1,7 @@
 //! Who may begin a handshake. Every caller has first shown that it receives at its address.
 //!
 //! Each network has a rate of its own, and those at which no witness is known share one more.
+//! Half of that is kept for networks that have not called for a second.
 //! When all places are taken, the network that holds the most gives up its oldest.
 
 use super::coarse;
@@ -9,7 +10,7 @@ use quinn_proto::ConnectionHandle;
 use std::{
     collections::BTreeMap,
     net::{IpAddr, Ipv6Addr},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 const PLACES: usize = 512;
@@ -26,8 +27,15 @@ pub struct Callers {
 
 struct Network {
     rate: Budget,
+    admitted_at: Option<Instant>,
     /// Oldest first.
     places: Vec<ConnectionHandle>,
+}
+
+impl Network {
+    fn is_quiet(&self, now: Instant) -> bool {
+        self.admitted_at.is_none_or(|at| now >= at + Duration::from_secs(1))
+    }
 }
 
 /// An IPv4 address, or the /48 that one IPv6 site commonly has.
@@ -49,11 +57,15 @@ impl Callers {
     }
 
     pub fn admits(&mut self, from: IpAddr, is_known: bool, now: Instant) -> bool {
-        let now = coarse(now);
-        if !is_known && self.strangers.left(now) == 0 {
-            return false;
+        let is_quiet = self.networks.get(&network_of(from)).is_none_or(|it| it.is_quiet(now));
+        let kept = if is_quiet { 0 } else { STRANGERS_PER_S / 2 };
+        let is_admitted = (is_known || self.strangers.left(coarse(now)) > kept)
+            && self.network(from).rate.try_spend(1, coarse(now));
+        if is_admitted {
+            self.network(from).admitted_at = Some(now);
+            self.strangers.spend((!is_known).into(), coarse(now));
         }
-        self.network(from).rate.try_spend(1, now) && (is_known || self.strangers.try_spend(1, now))
+        is_admitted
     }
 
     /// Returns the call that must end to make room.
@@ -72,11 +84,13 @@ impl Callers {
     }
 
     pub fn forget_idle(&mut self, now: Instant) {
-        self.networks.retain(|_, it| !it.places.is_empty() || !it.rate.is_full(coarse(now)));
+        self.networks.retain(|_, it| {
+            !it.places.is_empty() || !it.is_quiet(now) || !it.rate.is_full(coarse(now))
+        });
     }
 
     fn network(&mut self, from: IpAddr) -> &mut Network {
-        let new = Network { rate: self.new_rate, places: Vec::new() };
+        let new = Network { rate: self.new_rate, admitted_at: None, places: Vec::new() };
         self.networks.entry(network_of(from)).or_insert(new)
     }
 }

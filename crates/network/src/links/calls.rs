@@ -81,11 +81,11 @@ impl Links {
         let Some(peer) = self.roster.peers.get_mut(&key) else { return };
         let contact = &mut peer.contact;
         match found {
-            Ok(found) => contact.resolved = found,
+            Ok(found) => contact.resolved = found.into_iter().take(ADDRESSES_MAX).collect(),
             Err(error) => contact.failure = Some(error.to_string()),
         }
         (contact.is_resolving, contact.dial_at) = (false, Some(now + 5 * REDIAL_AFTER));
-        for &to in contact.resolved.iter().take(ADDRESSES_MAX) {
+        for &to in &contact.resolved {
             if let Ok((handle, call)) =
                 self.endpoint.connect(now, self.dialling.clone(), to, "witness")
             {
@@ -164,6 +164,7 @@ impl Links {
         if *link.key.get_or_insert(key) != key {
             return Err(End::WrongKey);
         }
+        link.lot = tls::lot_of(&link.connection).ok_or(Breach)?;
         link.open_streams()?;
         if !self.roster.peers.contains_key(&key) {
             link.tell(&Control::Unknown(self.roster.newest));

@@ -2,7 +2,8 @@
 //!
 //! Both ends dial, so a pair can get two links, and a restart or a twin brings more. The process
 //! that is talked to stays so while it answers. Of its links both ends choose the one that the
-//! lower key dialled, so that acknowledgements ride along with messages.
+//! lower key dialled, or draw the same lot among several. So acknowledgements ride along with
+//! messages, and neither end gives up the link that the other uses.
 
 use super::{
     Table,
@@ -57,7 +58,7 @@ impl Contact {
             let (process, is_favoured) = (link.process()?, link.connection.side() == favoured);
             let is_alive =
                 Some(link.heard_at(now) + 3 * KEEP_ALIVE + link.connection.min_rtt()) > newest;
-            Some(((is_alive, Some(process) == in_use, is_favoured), (handle, process)))
+            Some(((is_alive, Some(process) == in_use, is_favoured, link.lot), (handle, process)))
         });
         self.chosen = ranked.max_by_key(|(rank, _)| *rank).map(|(_, chosen)| chosen);
         if let Some((handle, _)) = self.chosen {

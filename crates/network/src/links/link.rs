@@ -7,14 +7,16 @@ use super::{
     quic::{DATAGRAM_BYTES, KEEP_ALIVE},
     streams::{self, Breach, Class, Frame, Reader, STRANGER_BYTES_MAX, WINDOW_BYTES, Writer},
     twins::Beacon,
+    window,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_protocol::{Epoch, Handover, encode, keys::PublicKey};
-use quinn_proto::Connection;
+use quinn_proto::{Connection, Transmit};
 use std::time::{Duration, Instant};
 
-/// QUIC would wait ever longer to call again, and so keep a healed network halted.
+/// QUIC would wait ever longer to call again, or to send beyond a window that is full of lost
+/// packets, and so keep a healed network halted.
 const CALL_EVERY: Duration = Duration::from_millis(250);
 /// On a shorter path a resend is as quick as parity.
 pub const PARITY_ROUND_TRIP_MIN: Duration = Duration::from_millis(10);
@@ -50,6 +52,8 @@ pub struct Link {
     pub began_at: Instant,
     /// The key that was dialled, or that a caller has proved.
     pub key: Option<PublicKey>,
+    /// Decides between links that are equally good, alike at both ends.
+    pub lot: u64,
     is_welcomed: bool,
     pub has_taught: bool,
     pub hello: Option<Hello>,
@@ -64,6 +68,8 @@ pub struct Link {
     acknowledged: (u64, Instant),
     /// The first datagram of a call that has no answer yet, and when to send it again.
     greeting: Option<(Vec<u8>, Instant)>,
+    /// When QUIC last gave a datagram.
+    sent_at: Instant,
     /// By class. Empty until the handshake has ended.
     streams: Vec<(Writer, Reader)>,
     /// Upper estimates of what QUIC has taken and not yet sent: all of it, and all but the asks.
@@ -84,6 +90,7 @@ impl Link {
             connection,
             began_at: now,
             key: dialled,
+            lot: 0,
             is_welcomed: false,
             has_taught: false,
             hello: None,
@@ -93,6 +100,7 @@ impl Link {
             chosen_at: now,
             acknowledged: (0, now),
             greeting: None,
+            sent_at: now,
             streams: Vec::new(),
             unsent_bytes: 0,
             unsent_live_bytes: 0,
@@ -195,7 +203,7 @@ impl Link {
     pub fn transmit(&mut self, wire: &dyn Wire, buffer: &mut Vec<u8>, now: Instant) {
         let mut stats = self.connection.stats();
         buffer.clear();
-        while let Some(transmit) = self.connection.poll_transmit(now, DATAGRAMS_AT_ONCE, buffer) {
+        while let Some(transmit) = self.poll_transmit(buffer, now) {
             let each_bytes = transmit.segment_size.unwrap_or(transmit.size);
             self.send(wire, buffer, each_bytes);
             let before = std::mem::replace(&mut stats, self.connection.stats());
@@ -218,9 +226,18 @@ impl Link {
             self.send(wire, &bytes, parity[0].len());
         }
         let greeting = self.greeting.as_ref().map(|(_, due)| *due);
-        let timers = [self.connection.poll_timeout(), self.protector.next_due(), greeting];
+        let overdue = Some(self.sent_at + CALL_EVERY).filter(|&at| at > now);
+        let timers = [self.connection.poll_timeout(), self.protector.next_due(), greeting, overdue];
         let pauses = self.streams.iter().map(|(_, reader)| reader.paused_until);
         self.wake_at = Some(pauses.chain(timers).flatten().fold(now + KEEP_ALIVE, Instant::min));
+    }
+
+    fn poll_transmit(&mut self, buffer: &mut Vec<u8>, now: Instant) -> Option<Transmit> {
+        let mut transmit = self.connection.poll_transmit(now, DATAGRAMS_AT_ONCE, buffer);
+        if transmit.is_none() && now >= self.sent_at + CALL_EVERY {
+            transmit = window::poll_beyond(&mut self.connection, buffer, now);
+        }
+        transmit.inspect(|_| self.sent_at = now)
     }
 
     /// Downloads get no parity. QUIC does not say what a datagram holds, but it sends asks last, and

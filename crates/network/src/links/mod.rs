@@ -6,6 +6,8 @@
 
 mod callers;
 mod calls;
+#[cfg(test)]
+mod cheats;
 mod contact;
 mod link;
 mod loss;
@@ -228,15 +230,18 @@ impl Links {
                 }
             }
             Some(DatagramEvent::NewConnection(call)) => self.answer(call, now),
-            Some(DatagramEvent::Response(response)) => self.respond(&response),
+            Some(DatagramEvent::Response(response)) => {
+                quic::shorten_reset(&mut self.buffer);
+                self.respond(&response);
+            }
             None => {}
         }
     }
 
     /// Sends what the endpoint has left in the buffer. That is always shorter than what it answers.
     fn respond(&self, response: &Transmit) {
-        let (to, from, each_bytes) = (response.destination, response.src_ip, response.size);
-        self.wire.send(Datagrams { to, from, bytes: &self.buffer[..each_bytes], each_bytes });
+        let (to, from, bytes) = (response.destination, response.src_ip, &self.buffer);
+        self.wire.send(Datagrams { to, from, bytes, each_bytes: bytes.len() });
     }
 
     /// Delivers and sends all that is due. Returns when to call it again, if nothing comes first.

@@ -49,6 +49,17 @@ pub fn endpoint(key: &SecretKey, world: &Hash, versions: &[&str]) -> (Endpoint, 
     (Endpoint::new(Arc::new(config), Some(Arc::new(server)), false, None), client)
 }
 
+/// Cuts a stateless reset to its least length, which nobody answers. A longer one looks like any
+/// packet, so one forged address would have two witnesses reset each other 20 times.
+pub fn shorten_reset(response: &mut Vec<u8>) {
+    const HEAD_BYTES: usize = 5;
+    const TOKEN_BYTES: usize = 16;
+    let is_reset = response[0] & 0x80 == 0;
+    if is_reset {
+        response.drain(HEAD_BYTES..response.len() - TOKEN_BYTES);
+    }
+}
+
 fn transport() -> TransportConfig {
     let mut acks = AckFrequencyConfig::default();
     acks.ack_eliciting_threshold(10u32.into()).reordering_threshold(0u32.into());

@@ -12,8 +12,8 @@ pub const CONTROL: u8 = u8::MAX;
 const HEAD_BYTES: usize = 5;
 /// 20 MB a second from each peer, at a round trip of 200 ms.
 pub const STREAM_WINDOW_BYTES: u32 = 4 << 20;
-/// Two full streams leave room for votes.
-pub const WINDOW_BYTES: u32 = 2 * STREAM_WINDOW_BYTES + (1 << 20);
+/// Two full streams leave room for votes, though QUIC frees room only an eighth at a time.
+pub const WINDOW_BYTES: u32 = 2 * STREAM_WINDOW_BYTES + (2 << 20);
 /// The longest frame from a key that has no seat. A hand-over has about 2 kB.
 pub const STRANGER_BYTES_MAX: usize = 16 << 10;
 const QUEUED_FRAMES_MAX: usize = 4096;

@@ -38,9 +38,14 @@ impl Links {
         self.welcome(handle, now)?;
         for class in Class::ALL {
             while let Some((kind, message)) = self.table[handle].poll_frame(class, now)? {
-                if let Some(&channel) = Channel::ALL.get(usize::from(kind)) {
+                // Quotas and sizes are a stream's, so a kind counts only on its own.
+                if let Some(&channel) = Channel::ALL.get(usize::from(kind))
+                    && class == Class::of(channel)
+                {
                     self.deliver(handle, channel, message);
-                } else if let (CONTROL, Ok(control)) = (kind, decode(&message)) {
+                } else if (kind, class) == (CONTROL, Class::Urgent)
+                    && let Ok(control) = decode(&message)
+                {
                     self.handle_control(handle, control, now)?;
                 }
             }
@@ -107,7 +112,7 @@ impl Links {
 
     /// A hand-over proves itself, so it does not matter who offers it. But a caller gets no say on
     /// earlier epochs, whose keys may have leaked.
-    fn learn(&mut self, handover: Handover, now: Instant) -> Result<(), End> {
+    pub(super) fn learn(&mut self, handover: Handover, now: Instant) -> Result<(), End> {
         let Self { setup, false_handovers, .. } = self;
         if !setup.inbox.is_chain_loaded() || false_handovers.left(coarse(now)) == 0 {
             return Err(End::NoSeat);
@@ -119,49 +124,5 @@ impl Links {
             return Err(End::NoSeat);
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{
-        Inbox,
-        links::{Datagrams, Setup, VERSIONS, Wire},
-    };
-    use hollowmere_protocol::Tick;
-    use hollowmere_testing::TestCommittee;
-    use std::{sync::Arc, time::Duration};
-
-    struct Nowhere;
-
-    impl Wire for Nowhere {
-        fn send(&self, _: Datagrams) {}
-    }
-
-    #[test]
-    fn a_stranger_teaches_only_what_a_quorum_has_signed() {
-        let (mut world, inbox, now) = (TestCommittee::of(4), Inbox::new(4), Instant::now());
-        let wiped = Arc::new(world.founding.fresh());
-        world.hand_over(3, Tick(300));
-        inbox.handle_chain_loaded();
-        let setup = Setup {
-            founding: wiped.clone(),
-            key: world.keys[0].ed25519().clone(),
-            addresses: [].into(),
-            versions: VERSIONS,
-            build: String::new(),
-            inbox: Arc::new(inbox),
-        };
-        let mut links = Links::new(setup, Arc::new(Nowhere), now);
-
-        let honest = world.founding.committees.handovers_after(Epoch(0)).remove(0);
-        let mut forged = honest.clone();
-        forged.certificate.header.tick = forged.certificate.header.tick.next();
-        assert!(links.learn(forged, now).is_err());
-        assert!(links.learn(honest.clone(), now).is_err(), "false offers have a rate");
-        assert_eq!(wiped.committees.newest().epoch(), Epoch(0));
-        links.learn(honest, now + Duration::from_secs(60)).unwrap();
-        assert_eq!(wiped.committees.newest().epoch(), Epoch(1));
     }
 }

@@ -69,6 +69,13 @@ pub fn key_of(connection: &Connection) -> Option<PublicKey> {
     parse(shown.downcast_ref::<Vec<CertificateDer>>()?.first()?)
 }
 
+/// A number on which both ends agree, once the handshake has finished.
+pub fn lot_of(connection: &Connection) -> Option<u64> {
+    let mut lot = [0; 8];
+    connection.crypto_session().export_keying_material(&mut lot, b"hollowmere/lot", &[]).ok()?;
+    Some(u64::from_le_bytes(lot))
+}
+
 fn parse(shown: &CertificateDer) -> Option<PublicKey> {
     decode(shown.strip_prefix(&KEY_PREFIX)?).ok()
 }

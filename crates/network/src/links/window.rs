@@ -10,12 +10,15 @@
 
 use super::quic::DATAGRAM_BYTES;
 use quinn_proto::{
-    RttEstimator,
+    Connection, RttEstimator, Transmit,
     congestion::{Controller, ControllerFactory},
 };
 use std::{
     any::Any,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -46,8 +49,23 @@ impl ControllerFactory for Windows {
             least: [Duration::MAX; 2],
             least_since: now,
             shrunk_at: None,
+            is_lifted: Arc::default(),
         })
     }
+}
+
+/// One datagram, even if the window is full.
+pub fn poll_beyond(
+    connection: &mut Connection,
+    buffer: &mut Vec<u8>,
+    now: Instant,
+) -> Option<Transmit> {
+    let window = connection.congestion_state().clone_box().into_any();
+    let window = window.downcast::<Window>().expect("every connection has one");
+    window.is_lifted.store(true, Relaxed);
+    let transmit = connection.poll_transmit(now, 1, buffer);
+    window.is_lifted.store(false, Relaxed);
+    transmit
 }
 
 #[derive(Clone)]
@@ -58,6 +76,8 @@ struct Window {
     least: [Duration; 2],
     least_since: Instant,
     shrunk_at: Option<Instant>,
+    /// Shared, since QUIC hands out only copies of its controller.
+    is_lifted: Arc<AtomicBool>,
 }
 
 /// Ends when a packet that was sent in it is acknowledged.
@@ -149,7 +169,7 @@ impl Controller for Window {
     fn on_mtu_update(&mut self, _: u16) {}
 
     fn window(&self) -> u64 {
-        self.bytes as u64
+        if self.is_lifted.load(Relaxed) { u32::MAX.into() } else { self.bytes as u64 }
     }
 
     fn initial_window(&self) -> u64 {

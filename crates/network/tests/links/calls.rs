@@ -2,7 +2,8 @@
 
 use crate::*;
 use hollowmere_network::links::SILENCE_MAX;
-use hollowmere_testing::net::Fate;
+use hollowmere_testing::net::{Fate, home};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 /// A machine that no list names.
 const ELSEWHERE: usize = 99;
@@ -170,4 +171,73 @@ fn builds_agree_on_a_version_and_an_operator_is_told_if_they_cannot() {
     assert_eq!(newest.down.as_deref(), Some("the builds share no version of the protocol"));
     assert_eq!(absent.down.as_deref(), Some("no answer over UDP"));
     assert_eq!(wait_ms(&mut net, (1, 1), &[0, 2]), 50);
+}
+
+#[test]
+fn both_ends_keep_the_same_link_of_a_name_with_several_addresses() {
+    for seed in 0..60 {
+        let (mut net, world) = (Net::new(hops_of(20), 1), TestCommittee::of(4));
+        let (caller, callee) = (seed % 2, 1 - seed % 2);
+        net.named = vec![home(callee); 2 + seed % 3];
+        net.start_with(callee, &world.founding, &world.keys[callee], |it| it.addresses.clear());
+        net.start_with(caller, &world.founding, &world.keys[caller], |setup| {
+            let name = "witness.example:7600".parse().unwrap();
+            setup.addresses = [(format!("witness-{callee}"), name)].into();
+        });
+        // So that the two ends see the handshakes finish in different orders.
+        let mut rng = StdRng::seed_from_u64(seed as u64);
+        net.meddle =
+            Box::new(move |_| if rng.random_bool(0.15) { Fate::Lost } else { Fate::Arrives });
+        net.run_ms(300);
+        net.meddle = Box::new(|_| Fate::Arrives);
+        net.run_ms(2_700);
+        for _ in 0..200 {
+            (0..2).for_each(|machine| net.send(machine, To::All, Channel::Votes, "vote"));
+            net.run_ms(50);
+        }
+        assert_eq!(net.heard.len(), 400, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_one_way_split_heals_whichever_end_has_the_others_address() {
+    for (machine, deaf) in [(1, 0), (1, 1), (ELSEWHERE, 0), (ELSEWHERE, ELSEWHERE)] {
+        for split_ms in (500..20_000).step_by(650) {
+            let (mut net, world) = (Net::new(hops_of(100), 1), TestCommittee::of(4));
+            net.start(0, &world.founding, &world.keys[0]);
+            net.start(machine, &world.founding, &world.keys[1]);
+            net.run_ms(8_000);
+            net.meddle = Box::new(move |it| if it.to == deaf { Fate::Lost } else { Fate::Arrives });
+            for _ in 0..split_ms / 50 {
+                for from in [0, machine] {
+                    net.send(from, To::All, Channel::Batches, vec![0; 3_000]);
+                }
+                net.run_ms(50);
+            }
+            net.meddle = Box::new(|_| Fate::Arrives);
+            let waited_ms = wait_ms(&mut net, (machine, 1), &[0]);
+            assert!(waited_ms <= 1_500, "{machine}, {deaf}, {split_ms}: {waited_ms}");
+        }
+    }
+}
+
+/// QUIC sends no keep-alive through a full window, and waits ever longer between its probes.
+#[test]
+fn a_split_that_fills_the_window_heals_within_a_second() {
+    let mut waits = Vec::new();
+    for (hop_ms, bytes) in [(2, 12_000), (15, 12_000), (100, 100_000)] {
+        for split_ms in (500..7_000).step_by(250) {
+            let (mut net, _) = pair(hops_of(hop_ms), 1);
+            net.run_ms(5_000);
+            net.meddle = Box::new(|_| Fate::Lost);
+            for _ in 0..split_ms / 50 {
+                (0..2).for_each(|from| net.send(from, To::All, Channel::Batches, vec![0; bytes]));
+                net.run_ms(50);
+            }
+            net.meddle = Box::new(|_| Fate::Arrives);
+            waits.push((hop_ms, split_ms, wait_ms(&mut net, (1, 1), &[0])));
+        }
+    }
+    waits.retain(|&(.., waited_ms)| waited_ms > 1_000);
+    assert_eq!(waits, []);
 }

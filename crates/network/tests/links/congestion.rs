@@ -121,3 +121,20 @@ fn answers_that_wait_for_a_leaver_take_no_room_from_its_newcomer() {
     net.run_ms(3_000);
     assert_eq!([1, 9].map(|by| net.heard.iter().filter(|it| it.by == by).count()), [8, 1]);
 }
+
+#[test]
+fn votes_pass_two_streams_that_are_both_full() {
+    let (mut net, _) = pair(hops_of(20), 1);
+    net.bottlenecks.insert(0, Bottleneck::new(4.0, ms(20)));
+    for step in 0..600 {
+        for channel in [Channel::Batches, Channel::Asks] {
+            net.send(0, To::One(1), channel, vec![0; 200_000]);
+        }
+        net.heard.clear();
+        net.send(0, To::One(1), Channel::Votes, "vote");
+        net.run_ms(150);
+        let has_come = net.heard.iter().any(|it| it.channel == Channel::Votes);
+        // The window takes a few round trips to shrink to the link.
+        assert!(has_come || step < 20, "step {step}");
+    }
+}

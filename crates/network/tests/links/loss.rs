@@ -10,8 +10,14 @@ fn lost_packets_delay_neither_votes_nor_the_busiest_lanes_batches() {
         net.play(10, 4, |_| {});
         let [votes, batches] = net.play(200, 4, |_| {}).map(|delays| p99(&delays));
         assert!(votes.max(batches) <= ms(delay_ms_max), "{loss}: {votes:?}, {batches:?}");
-        let reported = net.links(0).reports()[0].loss;
-        assert!((0.5..1.5).contains(&(reported / loss)), "{loss} is reported as {reported}");
+        // One report of 0.3% rests on about nine lost packets, so chance moves it by a half.
+        let reports = (0..20).map(|_| {
+            net.play(20, 4, |_| {});
+            net.links(0).reports()[0].loss
+        });
+        let reported = reports.sum::<f64>() / 20.0;
+        println!("{loss} is reported as {reported:.4}");
+        assert!((0.7..1.3).contains(&(reported / loss)), "{loss} is reported as {reported}");
     }
 }
 

@@ -60,7 +60,8 @@ fn packets_in_a_victims_name_bring_it_fewer_bytes_and_break_no_link() {
     for round in 0..60 {
         for mut bytes in recorded.iter().cloned() {
             if round % 2 == 1 {
-                bytes[rng.random_range(0..25)] = rng.random();
+                let head_bytes = bytes.len().min(25);
+                bytes[rng.random_range(0..head_bytes)] = rng.random();
             }
             if round % 3 == 1 {
                 bytes.truncate(rng.random_range(0..bytes.len()));
@@ -77,12 +78,36 @@ fn packets_in_a_victims_name_bring_it_fewer_bytes_and_break_no_link() {
 }
 
 #[test]
+fn a_packet_in_another_witnesss_name_starts_no_exchange_between_the_two() {
+    let (mut net, world) = (Net::new(hops_of(1), 1), TestCommittee::of(4));
+    for seat in 0..2 {
+        net.start_with(seat, &world.founding, &world.keys[seat], |it| it.addresses.clear());
+    }
+    for length in [22, 41, 100, 1_200] {
+        net.launch(Packet { from: 1, to: 0, bytes: vec![0x40; length] });
+        net.sent.clear();
+        net.run_ms(1_000);
+        assert_eq!(net.sent.values().map(|sent| sent.0).sum::<usize>(), 1, "{length} bytes");
+    }
+}
+
+#[test]
 fn strangers_who_never_finish_their_calls_keep_nobody_out() {
+    call_beside_strangers(20);
+}
+
+/// Together they may begin more handshakes than all strangers are allowed.
+#[test]
+fn nor_do_strangers_at_a_hundred_addresses() {
+    call_beside_strangers(100);
+}
+
+fn call_beside_strangers(address_count: usize) {
     let (mut net, world, stranger) = (Net::new(hops_of(5), 1), TestCommittee::of(4), stranger());
     net.start(0, &world.founding, &world.keys[0]);
-    // 1,300 calls a second from 20 addresses. Each proves its address, and then falls silent.
+    // 67 calls a second from each address. Each proves its address, and then falls silent.
     let call = |net: &mut Net| {
-        for machine in 100..120 {
+        for machine in 100..100 + address_count {
             net.start_with(machine, &stranger.founding, &stranger.keys[3], |setup| {
                 setup.addresses = [("witness-0".into(), home(0).into())].into();
             });
@@ -90,12 +115,13 @@ fn strangers_who_never_finish_their_calls_keep_nobody_out() {
         net.run_ms(15);
     };
     // A caller's next process must not end the last one's call.
-    net.meddle = Box::new(|it| match it.to >= 100 && it.bytes.len() > 200 {
+    net.meddle = Box::new(|it| match (100..999).contains(&it.to) && it.bytes.len() > 200 {
         true => Fate::Lost,
         false => Fate::Arrives,
     });
     (0..200).for_each(|_| call(&mut net));
-    net.start(99, &world.founding, &world.keys[1]);
+    // Its packets arrive just after the strangers'.
+    net.start(999, &world.founding, &world.keys[1]);
     (0..10).for_each(|_| call(&mut net));
     assert_eq!(net.links(0).reports()[0].down, None);
 }

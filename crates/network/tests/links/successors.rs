@@ -35,3 +35,21 @@ fn a_successor_teaches_the_hand_overs_after_its_own_too() {
     world.hand_over(1, Tick(900));
     assert_eq!(taught(&mut Net::new(hops_of(1), 1), &world), Epoch(3));
 }
+
+#[test]
+fn a_newcomer_that_started_before_its_hand_over_is_linked_once_it_learns_of_it() {
+    let (mut net, mut world) = (Net::new(hops_of(1), 1), TestCommittee::of(4));
+    let early = Arc::new(world.founding.fresh());
+    world.hand_over(3, Tick(300));
+    net.start(0, &world.founding, &world.keys[0]);
+    net.start(3, &early, &world.keys[3]);
+    net.run_ms(10_000);
+    early.learn(world.founding.committees.handovers_after(Epoch(0)).remove(0)).unwrap();
+    net.run_ms(200);
+    for (machine, epoch) in [(0, 0), (0, 1), (3, 0), (3, 1)] {
+        net.send(machine, To::All, Channel::Votes, envelope::wrap(Epoch(epoch), "vote".into()));
+    }
+    net.run_ms(100);
+    let heard = net.heard.iter().map(|it| (it.by, it.from, envelope::epoch_of(&it.message)));
+    assert_eq!(BTreeSet::from_iter(heard), [(0, 3, Epoch(1)), (3, 0, Epoch(1))].into());
+}
