@@ -2,6 +2,7 @@
 
 use crate::{
     Lease, ahead,
+    reopening::{Ceremony, Command, Refusal, View},
     rounds::Rounds,
     snapshot::Snapshots,
     status::{Stages, Status},
@@ -13,10 +14,10 @@ use hollowmere_host::{time::Now, watch};
 use hollowmere_network::Topic;
 use hollowmere_ordering::{Busy, Door, Word};
 use hollowmere_protocol::{
-    Certified, CheckedAction, Founding, Inputs, Receipts, Tick, WitnessId, decode, encode,
-    keys::PublicKey,
+    Certified, CheckedAction, Founding, Inputs, Receipts, Tick, decode, encode, keys::PublicKey,
 };
 use hollowmere_state::{Executed, World};
+use parking_lot::Mutex;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// A tick that is certified, and whose record is on this witness's disk.
@@ -131,6 +132,7 @@ pub struct Handle {
     pub(crate) stores: watch::Receiver<Option<Stores>>,
     pub(crate) door: Door,
     pub(crate) word: watch::Sender<Word>,
+    pub(crate) ceremony: Option<Arc<Mutex<Ceremony>>>,
 }
 
 impl Handle {
@@ -193,26 +195,19 @@ impl Handle {
         self.status.clone()
     }
 
-    /// The operator's word that this witness may help to end a halt although its log is lost. That
-    /// can fork the world. The consent holds only for the [`Status::start`] that it names, and
-    /// waits for an answer from every witness but those that it does `without`.
-    ///
-    /// If it names the `newest_tick` that was ever certified, it has effect only once a log reaches
-    /// that tick, and then one log is enough. Otherwise it needs more than a third who are sure, or the mark.
-    pub fn consent(&self, start: u64, without: &[WitnessId], newest_tick: Option<Tick>) {
-        // Its own seat never answers, and must not stand in for one that is awaited.
-        let own = self.status.borrow().witness;
-        let others = self.founding.witness_ids().filter(|&seat| Some(seat) != own);
-        let without = others.filter(|seat| without.contains(seat)).collect();
-        self.word.send_modify(|word| {
-            *word = Word { consent: Some(start), without, newest_tick, ..*word }
-        });
-    }
-
     /// The operator's word that the log of this [`Status::start`] was not put back from a backup. If
     /// it was, that can fork the world.
     pub fn vouch(&self, start: u64) {
         self.word.send_modify(|word| word.vouch = Some(start));
+    }
+
+    /// One step of a [reopening](crate::reopening), on the operator's word.
+    pub fn reopen(&self, command: Command) -> Result<(), Refusal> {
+        self.ceremony.as_ref().ok_or(Refusal::NoSeat)?.lock().handle_command(command)
+    }
+
+    pub fn reopening(&self) -> View {
+        self.ceremony.as_ref().map(|ceremony| ceremony.lock().view()).unwrap_or_default()
     }
 
     /// Puts an action into this witness's lane. That is no promise: only a receipt is.
@@ -253,6 +248,9 @@ impl Handle {
         if topic == Topic::Handovers {
             return crate::chain::answer(&self.founding, &request);
         }
+        if let (Topic::Reopening, Some(ceremony)) = (topic, &self.ceremony) {
+            return ceremony.lock().notice().into();
+        }
         if topic == Topic::Lease {
             let Ok(challenge) = decode(&request) else { return Bytes::new() };
             return commonware_macros::select! {
@@ -265,7 +263,7 @@ impl Handle {
                 Topic::History => Some(stores.history.answer(request).await),
                 _ if stores.snapshots.is_none() => None,
                 Topic::Snapshot => Some(stores.snapshots?.answer(request).await),
-                Topic::Handovers | Topic::Lease => None,
+                Topic::Handovers | Topic::Lease | Topic::Reopening => None,
                 Topic::Inputs => ahead::serve_inputs(self.watch_upcoming(), &request).await,
                 Topic::Certificate => ahead::serve_certificate(self.watch(), &request).await,
             }

@@ -4,9 +4,9 @@ use std::fmt::Write;
 
 use anyhow::Context;
 use hollowmere_protocol::WitnessId;
-use hollowmere_witness::PhaseLabel;
 use hollowmere_witness::{Names, Status, Work};
 
+use super::advice;
 use crate::{
     admin::{Report, WitnessRow, explain, stage_durations, stands_still},
     node::config,
@@ -60,43 +60,25 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         writeln!(out, "clock    {error}")?;
     }
 
-    let Names { forgetful, unsure, copied } = &status.names;
-    let [forgetful, unsure, copied] = [forgetful, unsure, copied]
-        .map(|names| Vec::from_iter(names.iter().map(|name| name.escape_debug().to_string())));
-    if !forgetful.is_empty() {
-        writeln!(out, "halted   lost logs keep these from voting: {}", forgetful.join(", "))?;
-        writeln!(out, "         bring the others back, or else see `hollowmere consent`")?;
+    if let Some(standing) = status.standing {
+        let standing = format!("{standing:?}").to_lowercase();
+        writeln!(out, "log      {standing}; standing word: {}", status.standing_word)?;
     }
-    if !unsure.is_empty() {
-        writeln!(out, "halted   these cannot tell their logs from backups: {}", unsure.join(", "))?;
-        writeln!(
-            out,
-            "         bring every witness back with its log, or else see `hollowmere vouch`"
-        )?;
+    if let Some(generation) = report.reopening.generation {
+        writeln!(out, "reopened by the statement {generation:.16}")?;
     }
-    if let Some(advice) = beyond_vouches(report) {
-        writeln!(out, "         {advice}")?;
+    let Names { forgetful, unsure } = &status.names;
+    for (line, names) in [
+        ("halted   lost logs keep these from voting", forgetful),
+        ("halted   these cannot tell their logs from backups", unsure),
+        ("halted   these have stopped for a reopening", &report.reopening.stopped),
+    ] {
+        if !names.is_empty() {
+            writeln!(out, "{line}: {}", advice::list(names))?;
+        }
     }
-    if !copied.is_empty() {
-        writeln!(
-            out,
-            "copied   the log folders of these end too early, or were copied or changed by hand: {}",
-            copied.join(", ")
-        )?;
-        writeln!(
-            out,
-            "         each needs `hollowmere vouch` if it lacks nothing, and else its newer disk,"
-        )?;
-        writeln!(out, "         or `hollowmere consent --newest-tick TICK`")?;
-    }
-    let is_waiting = matches!(status.phase, PhaseLabel::Forgot | PhaseLabel::Unsure);
-    if status.lacks_newest_tick && is_waiting {
-        writeln!(
-            out,
-            "consent  given, to no effect: it needs --newest-tick, and a log that reaches the newest tick"
-        )?;
-    } else if status.has_consent && status.phase == PhaseLabel::Forgot {
-        writeln!(out, "consent  given; it needs everybody's answer")?;
+    if let Some(step) = advice::next_step(report) {
+        writeln!(out, "next     {step}")?;
     }
 
     crate::admin::links::render(&report.links, &mut out)?;
@@ -159,29 +141,6 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         writeln!(out, "{}", line.join(" ").trim_end())?;
     }
     Ok(out)
-}
-
-/// What ends a halt that true vouches do not. They give no lost log a vote, and nobody may vouch for a backup.
-fn beyond_vouches(report: &Report) -> Option<String> {
-    let (status, witnesses, quorum) = (&report.status, &report.witnesses, report.quorum);
-    let mut consent = "hollowmere consent --newest-tick TICK".to_owned();
-    let absent = witnesses.iter().filter(|row| !row.connected);
-    let absent = Vec::from_iter(absent.map(|row| row.name.escape_debug().to_string()));
-    if !absent.is_empty() {
-        consent += &format!(" --without {}", absent.join(","));
-    }
-    let seats = (0..).zip(witnesses);
-    let logs = seats.filter(|(id, row)| row.connected && !status.forgetful.contains(id)).count();
-    if witnesses.len() - absent.len() < quorum {
-        None
-    } else if logs < quorum {
-        Some(format!(
-            "too few logs are here for vouches to be enough: a lost one needs `{consent}`"
-        ))
-    } else {
-        let is_anybody_unsure = !status.unsure.is_empty();
-        is_anybody_unsure.then(|| format!("if too few can vouch, those who wait need `{consent}`"))
-    }
 }
 
 fn render_seats(report: &Report, out: &mut String) -> std::fmt::Result {

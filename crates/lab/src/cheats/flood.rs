@@ -177,6 +177,8 @@ impl Cheater {
             let report = WitnessMessage::Report(Report {
                 saved,
                 is_reliable: true,
+                standing: hollowmere_witness::Standing::Sure,
+                nonce: round,
                 previews: Vec::new(),
                 attestations: Vec::new(),
             });
@@ -188,14 +190,7 @@ impl Cheater {
         }
         let wanted = (0..).zip(heads).map(|(lane, head)| Wanted::Batches { lane, head, above: 0 });
         add(Channel::Cuts, encode(&Message::Want(wanted.collect())));
-        add(
-            Channel::Attestations,
-            encode(&WitnessMessage::RollCall {
-                nonce: round,
-                needs_consent: true,
-                needs_vouch: true,
-            }),
-        );
+        add(Channel::Cuts, encode(&Message::Unsure { nonce: round }));
         let blocks = (0..8).map(|block| catch_up::BlockRequest { block, fingerprints: Vec::new() });
         let blocks =
             catch_up::Request::Blocks { tick: status.saved, salt: 0, blocks: blocks.collect() };

@@ -24,9 +24,11 @@ pub struct SpoiledTerms(Vec<u64>);
 
 impl SpoiledTerms {
     pub fn new(signed: &[Signed], log: &FaultLog, quorum: usize) -> Self {
-        let epochs: BTreeSet<_> = signed.iter().map(|it| it.epoch).collect();
+        let epochs: BTreeSet<_> = signed.iter().map(|it| (it.epoch, it.generation)).collect();
         let ends_ms = epochs.into_iter().flat_map(|epoch| {
-            let votes = Vec::from_iter(signed.iter().copied().filter(|it| it.epoch == epoch));
+            let votes = Vec::from_iter(
+                signed.iter().copied().filter(|it| (it.epoch, it.generation) == epoch),
+            );
             Self::in_one_epoch(&votes, log, quorum)
         });
         Self(ends_ms.collect())
@@ -158,6 +160,7 @@ mod tests {
             let digest = Hash(motion.in_view(Epoch(0), View(number)).payload.0);
             let at_ms = 1_000 * u64::from(leader);
             let vote = |witness, kind, ms| Signed {
+                generation: None,
                 at_ms: at_ms + ms,
                 witness,
                 machine: witness,

@@ -25,7 +25,7 @@ use rustix::process::{Signal, getpid, kill_process};
 use super::{keeper::Notice, machine, site::Layout, usage, world};
 use crate::{
     cheats,
-    faults::{Arrivals, Faults, FaultyWire, Manner, Rig},
+    faults::{Arrivals, Faults, FaultyWire, Operator, Rig},
     run::{self, Imitation},
     tap::{self, Signed},
     workload::{Network, Workload},
@@ -139,6 +139,7 @@ pub fn run(args: Args) -> Result<()> {
     let records = run::witness_folder(&args.run, machine);
     let append = |name| File::options().create(true).append(true).open(records.join(name));
     let (signed, stages) = (append(tap::FILE)?, append(run::STAGES)?);
+    let last_sure_ms = tap::last_sure_ms(&tap::read_file(&records.join(tap::FILE))?, machine);
     let tap = Box::new(move |entry: Signed| {
         let written = borsh::to_vec(&entry).and_then(|bytes| (&signed).write_all(&bytes));
         written.unwrap_or_else(|error| give_up(&error.into()));
@@ -178,7 +179,7 @@ pub fn run(args: Args) -> Result<()> {
             may_cheat: cheats::are_in(&workload),
             has_successions: workload.has_successions(),
             stuffers_citizens: workload.stuffers_citizens(),
-            operator: Manner::default(),
+            operator: Operator { last_sure_ms, ..Operator::default() },
         };
         let (handle, source) = rig.start(context.child("node"), config)?;
         let watched = handle.clone();

@@ -49,8 +49,16 @@ impl Bench {
         .await;
         let (sent, inbox) = (Arc::new(Sent::default()), Inbox::new(witness_count));
         let tasks = hollowmere_host::Tasks::new(context.child("links"));
-        let (links, reports) =
-            Links::new(&engine, 0, sent.clone(), inbox.clone(), <_>::default(), tasks);
+        let (links, reports) = Links::new(
+            &engine,
+            0,
+            <_>::default(),
+            sent.clone(),
+            inbox.clone(),
+            <_>::default(),
+            tasks,
+        );
+        links.gate().poll(crate::Standing::Sure, <_>::default());
         let signers = committee.keys.iter().take(committee.founding.quorum());
         let schemes =
             signers.map(|key| scheme(committee.founding.committees.newest(), key)).collect();
@@ -189,71 +197,5 @@ fn we_can_read_the_votes_that_the_engine_journals() {
     deterministic::Runner::from(disk).start(|context| async move {
         let engine = Bench::open(context, 4).await.engine;
         assert_eq!(engine.remembered, [(View(1), false), (View(1), true)].into());
-        assert_eq!(engine.accepted, [View(1)].into());
-    });
-}
-
-#[test]
-fn the_engine_contradicts_no_vote_that_we_wrote_into_its_journal() {
-    deterministic::Runner::default().start(|context| async move {
-        let mut bench = Bench::open(context, 4).await;
-        let own = &bench.schemes[0];
-        let forgotten = Vote::Notarize(Notarize::sign(own, first_proposal()).unwrap()).encode();
-        let shown = bench.engine.check_forgotten(&forgotten, View(0), &mut bench.context);
-        assert!(matches!(shown, Ok(Some(View(1)))));
-        bench.engine.adopt_recalled(&bench.context, None).await.unwrap();
-        bench.start().await;
-        bench.links.propose(View(1), bench.motion());
-        bench.settle().await;
-        assert!(bench.sent.0.lock().unwrap().iter().all(|vote| vote.encode() == forgotten));
-    });
-}
-
-/// A twin, or a cheat that was mended, has signed both. The engine would panic on such a journal.
-#[test]
-fn a_shown_vote_that_contradicts_an_earlier_one_is_ignored() {
-    deterministic::Runner::default().start(|context| async move {
-        let mut bench = Bench::open(context, 4).await;
-        let (own, first) = (&bench.schemes[0], first_proposal());
-        let second = bench.motion().in_view(Epoch(0), View(1));
-        let votes = [
-            Vote::Finalize(Finalize::sign(own, first.clone()).unwrap()),
-            Vote::Nullify(Nullify::sign::<Digest>(own, first.round).unwrap()),
-            Vote::Notarize(Notarize::sign(own, first).unwrap()),
-            Vote::Notarize(Notarize::sign(own, second).unwrap()),
-        ];
-        let is_kept = votes.map(|vote| {
-            let shown = bench.engine.check_forgotten(&vote.encode(), View(0), &mut bench.context);
-            shown.is_ok_and(|view| view.is_some())
-        });
-        assert_eq!(is_kept, [true, false, true, false]);
-    });
-}
-
-#[test]
-fn a_peer_can_still_be_shown_its_votes_after_fifteen_terms_have_failed() {
-    deterministic::Runner::default().start(|context| async move {
-        let mut bench = Bench::open(context, 4).await;
-        bench.start().await;
-        let (peer, motion) = (&bench.schemes[1], bench.motion());
-        let notarize =
-            |view| Vote::Notarize(Notarize::sign(peer, motion.in_view(Epoch(0), view)).unwrap());
-        let finalize =
-            Vote::Finalize(Finalize::sign(peer, motion.in_view(Epoch(0), View(1))).unwrap());
-        let (mut votes, mut view) = (vec![notarize(View(1)), finalize], 2);
-        for _ in 0..15 {
-            let nullify =
-                Vote::Nullify(Nullify::sign::<Digest>(peer, round(Epoch(0), View(view))).unwrap());
-            // The engine repeats a vote to nullify until the view ends.
-            votes.extend([notarize(View(view)), nullify.clone(), nullify]);
-            view = next_term(View(view)).0;
-        }
-        for vote in &votes {
-            bench.inbox.deliver(1, Channel::Votes, vote.encode());
-            bench.settle().await;
-        }
-        let shown = bench.links.votes_of(1);
-        let lost = votes.iter().filter(|vote| !shown.contains(&vote.encode()));
-        assert_eq!(Vec::from_iter(lost.map(slot)), []);
     });
 }
