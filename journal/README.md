@@ -8,6 +8,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | **An action's way** | |
 | [signatures](signatures.md) | Which signatures, certificates and hashes? |
 | [lanes](lanes.md) | How do 2 MB a tick reach 64 witnesses in one hop? |
+| [transport](transport.md) | How do witnesses talk, so that lost packets cost no time? |
 | [ordering-engine](ordering-engine.md) | Whose consensus, and what had to be built around it? |
 | [leaders](leaders.md) | Who leads, so that failed leaders do not add up? |
 | [censorship](censorship.md) | When may a voter blame a leader for what its cut leaves out? |
@@ -17,10 +18,12 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [cometbft](cometbft.md) | Would an engine off the shelf have done? |
 | [execution](execution.md) | How do 18,000 actions run in 100 ms? |
 | [compare-before-signing](compare-before-signing.md) | How does the world survive a split vote? |
+| [luck](luck.md) | What keeps nondeterministic rules from being certified by trying again? |
 | [witness-core](witness-core.md) | How is the running witness built, so that it can be tested directly, and what does a failed assertion do? |
 | [delivery](delivery.md) | What is left to do for a player when the certificate comes? |
 | [showing](showing.md) | What must be on the disk before a player sees a tick? |
 | [receipts](receipts.md) | How is it proved that an action never applied? |
+| [the-present](the-present.md) | How does a client know that a tick is current? |
 | [crowds](crowds.md) | How does a tick reach 15,000 players, or 7,000 in one place? |
 | [scenes](scenes.md) | How does a scene cost only what changed in it, and what is shown of 215,000 in one place? |
 | [failover](failover.md) | When should a client leave its witness? |
@@ -33,6 +36,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [drawing-the-map](drawing-the-map.md) | How does the page draw 2,000 citizens without a GPU, and rest when little moves? |
 | [one-click](one-click.md) | Does a click get as much from a tick as a script? |
 | [keys-in-a-browser](keys-in-a-browser.md) | How does a citizen outlive the witness that served its page? |
+| [what-the-page-stores](what-the-page-stores.md) | Which world may a link choose, and what outlives a reload or a full storage? |
 | [python-client](python-client.md) | How small can a client be that still verifies everything? |
 | [packages](packages.md) | How does a stranger install it, and get a bot running in a minute? |
 | **The world** | |
@@ -56,6 +60,10 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | **Under strain** | |
 | [forgetting](forgetting.md) | When may a witness vote whose log may be old or lost, and how are two processes on one key noticed? |
 | [rejoin](rejoin.md) | Why does one handshake cover both votes and attestations, and where does it live? |
+| [restarts](restarts.md) | When may a witness vote, if a restored disk looks like a power cut? |
+| [reopening](reopening.md) | How do operators resume a world that has too few logs left? |
+| [errors-and-absence](errors-and-absence.md) | What does a node do with a file that it cannot read? |
+| [deployments](deployments.md) | What may log readers, editors, proxies and stray files do to a witness? |
 | [links](links.md) | How does a witness that starts, or has moved, get all its links at once? |
 | [clocks](clocks.md) | What may a wrong clock cost, and who tells the operator? |
 | [catch-up](catch-up.md) | How does it get 20 GB from peers who may lie? |
@@ -80,6 +88,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [excuses](excuses.md) | What does the checker let pass, and how often? |
 | [fault-injection](fault-injection.md) | How are real processes broken, with no switch in what ships? |
 | [cheats](cheats.md) | How is a witness made to cheat plausibly? |
+| [lab-operators](lab-operators.md) | When do the lab's simulated operators vouch and reopen? |
 | [hostile-players](hostile-players.md) | What can one laptop with free keys do, and how do attacks keep up with the defences? |
 | [simulator](simulator.md), [simulator-bugs](simulator-bugs.md) | What do thousands of seeds show, what does work cost in them, and what did they find? |
 | [planted-bugs](planted-bugs.md) | Can those checks fail at all? |
@@ -90,12 +99,12 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 
 ## Bugs
 
-One file for each bug that a review of 58e2bd5 found, or that was found while those were mended. S is for forks and lost data, A for lost keys and wrong answers, H for halts and holes, T for the 2 s and the tests, and N for the later ones.
+One file for each bug that a review of 58e2bd5 found, or that was found while those were mended. S is for forks and lost data, A for lost keys and wrong answers, H for halts and holes, T for the 2 s and the tests, and N for the later ones. Those without a number were found in 93ed34e. [The known issues](../docs/known-issues.md) list what is open.
 
 | | What broke | |
 | --- | --- | --- |
 | [S1](bugs/S1-skipped-ticks.md) | one cheat made honest witnesses skip saved ticks | fixed |
-| [S2](bugs/S2-old-disks-fork.md) | witnesses on old disks forked the world | partly fixed |
+| [S2](bugs/S2-old-disks-fork.md) | witnesses on old disks forked the world | fixed |
 | [S3](bugs/S3-founding-repeated.md) | repeating the founding after a lost disk forked the world | fixed |
 | [S4](bugs/S4-unreadable-history.md) | a witness deleted a history file that it could not read, with saved ticks in it | fixed |
 | [S5](bugs/S5-leavers-took-history.md) | leavers who followed the guide took history with them | fixed |
@@ -161,7 +170,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [N6](bugs/N6-stalled-copy.md) | after a heal, a finished download waited 5 to 15 s for its records | fixed |
 | [N7](bugs/N7-last-state-overwritten.md) | the last state of a world was overwritten with an older one | fixed |
 | [N8](bugs/N8-lost-asks-fill-the-window.md) | a fetch asked nobody for 12 s after its link was back | fixed |
-| [N9](bugs/N9-no-download-past-a-hole.md) | in a halt, nobody downloaded past a record whose every copy was destroyed | partly fixed |
+| [N9](bugs/N9-no-download-past-a-hole.md) | in a halt, nobody downloaded past a record whose every copy was destroyed | fixed |
 | [N10](bugs/N10-swapped-card.md) | one cheat could have a quorum nominate its own card | fixed |
 | [N11](bugs/N11-not-ready-taken-for-absent.md) | clients took witnesses that were not ready for absent ones | fixed |
 | [N12](bugs/N12-no-vouch-beside-an-empty-seat.md) | the lab's operator does not vouch beside a seat that was never filled | fixed |
@@ -217,14 +226,14 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [N62](bugs/N62-frames-hidden-in-a-draft.md) | one cheat and a kill could overwrite archived history with junk | fixed |
 | [N63](bugs/N63-a-batch-like-an-envelope.md) | a batch that looked like an envelope could not be passed on | fixed |
 | [N64](bugs/N64-a-forgotten-successor.md) | witnesses that had forgotten a hand-over never heard of it from the successor | fixed |
-| [N65](bugs/N65-every-log-lost.md) | a world in which every witness has lost its log never resumes | open |
+| [N65](bugs/N65-every-log-lost.md) | a world in which every witness has lost its log never resumes | fixed |
 | [N66](bugs/N66-rejected-in-another-world.md) | `look fate` called an action rejected that had applied in its own world | fixed |
 | [N67](bugs/N67-a-waiting-tab-stayed-logged-in.md) | a tab that was waiting for its first tick kept a key that was to be forgotten | fixed |
 | [N68](bugs/N68-an-honest-witness-framed.md) | one cheat could make the page say that an honest witness had lied | fixed |
 | [N69](bugs/N69-a-witness-wrote-to-the-terminal.md) | a witness could write what it liked to a player's terminal | fixed |
 | [N70](bugs/N70-cookies-unpinned-the-page.md) | cookies could unpin the page, so that a link chose its world | fixed |
-| [N71](bugs/N71-cookies-under-one-domain.md) | a witness's cookies can lock a browser out of others under its domain | partly fixed |
-| [N72](bugs/N72-a-clock-that-is-ahead.md) | a client whose clock is ahead never says that it is live | open |
+| [N71](bugs/N71-cookies-under-one-domain.md) | a witness's cookies can lock a browser out of others under its domain | fixed in Chromium |
+| [N72](bugs/N72-a-clock-that-is-ahead.md) | a client whose clock is ahead never says that it is live | fixed |
 | [N73](bugs/N73-late-after-a-long-halt.md) | after a long halt, new ticks are late until the overdue ones are certified | open |
 | [N74](bugs/N74-short-split-on-far-links.md) | on far links, a bare quorum can miss its allowance after a short split | open |
 | [N75](bugs/N75-sent-away-with-a-spent-budget.md) | soon after a halt, players whom a leaver sends away can wait for seconds | open |
@@ -247,3 +256,12 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [N92](bugs/N92-a-scroll-after-the-chat.md) | a chat that scrolled just as it was removed threw an error | fixed |
 | [N93](bugs/N93-a-firewall-s-own-page.md) | cookies could still unpin the page, at a host that answers them with 404 or a page of its own | fixed |
 | [N94](bugs/N94-a-refusal-at-the-wrong-door.md) | the command line took one door's refusal for another's, and blamed the newcomer's network | fixed |
+| [split vote](bugs/luck-certified-a-split-vote.md) | a split vote was executed again until a quorum happened to agree | fixed |
+| [failed reads](bugs/keeping-errors-as-absence.md) | failed reads were taken for absence, and sound files were overwritten | fixed |
+| [follower ring](bugs/keeping-follower-ring.md) | followers that followed each other dropped actions | fixed |
+| [password](bugs/operators-password-in-status.md) | a password in the address list was shown to anybody | fixed |
+| [hung disk](bugs/operators-hung-state-disk.md) | a hung state disk is not reported while the witness still signs | open |
+| [page's keys](bugs/page-keys-and-fates.md) | the page left keys behind, saved dying ones, hid fates, and acted twice on a double click | fixed |
+| [two ways out](bugs/clients-two-ways-out.md) | a client's lookups and its stream used different proxies | fixed |
+| [one index](bugs/clients-one-index-hid-an-action.md) | one index could hide an action from a citizen's past | fixed |
+| [following](bugs/clients-following-what-is-not-there.md) | clients waited for what no witness would stream, and joined games that they could not read | fixed |
