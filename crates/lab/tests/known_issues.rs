@@ -1,4 +1,4 @@
-//! Workloads that still fail, each for the reason that the README's known issues give.
+//! Workloads that still fail, each for the reason that docs/known-issues.md gives.
 //! One that is mended moves to `regressions/`.
 
 use hollowmere_lab::{

@@ -4,7 +4,7 @@
 //! The history has every verb, outcome, failure and refusal, ticks that are empty and ticks that are
 //! large enough for threads, and an amendment to version 2. A change to the rules that moves a hash
 //! needs a new rules version. `UPDATE_VECTORS=1` writes the history only if someone has deleted it,
-//! and CONTRIBUTING.md says when that is allowed.
+//! which CONTRIBUTING.md forbids.
 
 use hollowmere_protocol::{
     Action, Area, Domain, Founding, Inputs, Receipts, Tick, WorldParams,
