@@ -4,6 +4,7 @@
 //! ours. So the window rests wide open, and each round trip is judged by two signs of congestion:
 //!
 //! - **A standing queue:** even the round's quickest packet took much longer than the path's least.
+//!   If the link used little of its window, the queue is another's burst unless it outlasts a tick.
 //! - **Heavy loss:** more than 3% of the round's packets, beyond chance. A short queue shows only so.
 //!
 //! Either sign shrinks the window to below what the path carried, down to a floor.
@@ -35,6 +36,8 @@ const CEILING_BYTES: f64 = 8e6;
 const QUEUE_MAX: Duration = Duration::from_millis(40);
 /// A loss beside such a queue is what a TCP flow yields to, so we yield to it too.
 const QUEUE_WITH_LOSS_MAX: Duration = Duration::from_millis(15);
+/// Longer than a tick, in each of which the players' updates fill the uplink for a while.
+const BURST_TIME_MAX: Duration = Duration::from_millis(700);
 const LOSS_MAX: f64 = 0.03;
 /// The path's least round trip is that of the last one or two such spans, since routes change.
 const PATH_MEMORY: Duration = Duration::from_secs(10);
@@ -48,6 +51,7 @@ impl ControllerFactory for Windows {
             round: Round::new(now),
             least: [Duration::MAX; 2],
             least_since: now,
+            drained_at: now,
             shrunk_at: None,
             is_lifted: Arc::default(),
         })
@@ -75,6 +79,8 @@ struct Window {
     /// The least round trips of this span and the one before.
     least: [Duration; 2],
     least_since: Instant,
+    /// The end of the last round that met no queue.
+    drained_at: Instant,
     shrunk_at: Option<Instant>,
     /// Shared, since QUIC hands out only copies of its controller.
     is_lifted: Arc<AtomicBool>,
@@ -102,13 +108,14 @@ impl Round {
     }
 
     /// If the path was congested, the share of the round's pace that it can carry.
-    fn congestion(&self, least: Duration) -> Option<f64> {
+    fn congestion(&self, least: Duration, may_be_a_burst: bool) -> Option<f64> {
         let sent_bytes = self.acked_bytes + self.lost_bytes;
         if self.lost_bytes > LOSS_MAX * sent_bytes + 3.0 * PACKET {
             return Some(self.acked_bytes / sent_bytes);
         }
         let queue_max = if self.lost_bytes > 0.0 { QUEUE_WITH_LOSS_MAX } else { QUEUE_MAX };
-        (self.quickest > least + queue_max).then(|| least.div_duration_f64(self.quickest))
+        (!may_be_a_burst && self.quickest > least + queue_max)
+            .then(|| least.div_duration_f64(self.quickest))
     }
 }
 
@@ -128,7 +135,11 @@ impl Window {
         let floor = FLOOR_BYTES_MIN.max(FLOOR_BYTES_PER_S * least.as_secs_f64());
         let resting = RESTING_BYTES_MIN.max(RESTING_BYTES_PER_S * least.as_secs_f64());
         let was_used = round.acked_bytes >= self.bytes / 2.0;
-        let bytes = match (round.congestion(least), self.shrunk_at, was_used) {
+        if round.quickest <= least + QUEUE_MAX {
+            self.drained_at = now;
+        }
+        let may_be_a_burst = !was_used && now < self.drained_at + BURST_TIME_MAX;
+        let bytes = match (round.congestion(least, may_be_a_burst), self.shrunk_at, was_used) {
             (Some(share), ..) => {
                 self.shrunk_at = Some(now);
                 self.bytes * (0.8 * share).max(0.4)

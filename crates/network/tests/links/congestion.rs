@@ -138,3 +138,21 @@ fn votes_pass_two_streams_that_are_both_full() {
         assert!(has_come || step < 20, "step {step}");
     }
 }
+
+/// The players' updates fill the uplink for 40% of each tick, and the lane for 30%.
+#[test]
+fn a_queue_that_drains_in_every_tick_does_not_slow_the_lane() {
+    let windows = [0, 100, 200, 300, 400, 500].map(|updates_at_ms| {
+        let (mut net, _) = pair(Path { loss: 0.003, ..hops_of(100) }, 1);
+        net.bottlenecks.insert(0, Bottleneck::new(6.5, ms(1_000)));
+        let mut window_bytes = 0;
+        net.play(TICKS, 4, |net| {
+            if net.now.as_millis() % 600 == updates_at_ms {
+                net.bottlenecks.get_mut(&0).unwrap().pass(net.now, 195_000);
+                window_bytes = net.links(0).reports()[0].window_bytes;
+            }
+        });
+        window_bytes
+    });
+    assert!(windows.iter().all(|&bytes| bytes >= 500_000), "{windows:?}");
+}
