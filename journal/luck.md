@@ -56,7 +56,7 @@ and a review rests four times as long as it works. So 21 cheats add at most 17% 
 - **Agreement at the first try cannot be prevented** without executing every tick many times. After a dissent on a coin toss, each of the others stops with a chance of 99.6%, and the dissenter with 99.99%. A few more ticks are certified meanwhile.
   `dev` executes twice, which brings the tosses that nobody notices from 12% down to about 1%.
 - Cheats who still have their turn can cut a review short, by dissenting from the next tick. The honest dissenter's own inquiry and alert do not depend on them. A dissent that comes more than two ticks after the certificate causes no review.
-- Rules that differ only between processes get a second try from a restart before the note is written, from a note that is lost or unreadable, or from a new build that fixes nothing. If a quorum agrees on them at once, a review finds nothing, and the dissenters report a divergence. The same goes for rules that differ between machines.
+- Rules that differ only between processes get a second try from a restart before the note is written, from a note that is lost or torn, or from a new build that fixes nothing. If a quorum agrees on them at once, a review finds nothing, and the dissenters report a divergence. The same goes for rules that differ between machines.
 - Such a tick may never replay. `replay` tries 1,000 times within one process, or 64 if all results are equal.
 
 ## Wrong guesses
@@ -66,6 +66,7 @@ and a review rests four times as long as it works. So 21 cheats add at most 17% 
   It can still happen if that tick's quorum is completed at that very moment, or by cheats. The fixed build must then give the signed result for that tick.
 - **The inquiry after a start seemed to be enough**, and needed no file and no name for a build. It misses the `static` hash map.
 - **The inquiry after a start seemed cheap enough for every halt.** Two of the simulator's regressions failed: in `two-gateways-replay-a-halt`, ticks were on time again after 10 s in place of 4.1 s. Now the files alone guard a halt's first minute.
+- **A report that could not be read was passed over.** One failed read then [freed the build that it had stopped](bugs/faultcheck-unreadable-report.md).
 - **The entity that differs seemed to name the action.** It need not be the actor's. The report now plays the tick action by action, applies each 24 times, and names the first whose writes vary.
   For rules that differ only between processes, it names the first action whose outcome differs, or else the first that wrote a differing entity, which may be innocent.
 
