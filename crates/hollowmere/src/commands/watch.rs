@@ -1,4 +1,7 @@
-use crate::playing::{self, words};
+use crate::{
+    playing::{self, words},
+    remote::without_passwords,
+};
 use hollowmere_client::{Event, Follow, Health, Seen, now_ms};
 use hollowmere_gateway::json::Receipt;
 use hollowmere_protocol::{Area, EntityId, Tick, account};
@@ -73,10 +76,7 @@ pub async fn run(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result
                 eprintln!("Far behind: skipped ticks {} to {}.", ticks.start, ticks.end - 1);
             }
             Event::Left { gateway, trouble } => {
-                eprintln!(
-                    "Left {}: {trouble}.",
-                    playing::without_password(player.address(gateway))
-                );
+                eprintln!("Left {}: {trouble}.", without_passwords(player.address(gateway)));
             }
             _ => {}
         }

@@ -1,7 +1,10 @@
 //! Asks one witness after another, until one gives an answer that is good enough.
 
-use super::{CATCH_UP_MAX, PATIENCE, without_password};
-use crate::{chain, remote::Remotes};
+use super::{CATCH_UP_MAX, PATIENCE};
+use crate::{
+    chain,
+    remote::{Remotes, without_passwords},
+};
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use hollowmere_client::prove_present;
@@ -76,7 +79,7 @@ pub async fn ask<T>(
                     asks.push(ask_at(remote, Instant::now() + RETRY));
                 }
                 // An error may quote the witness's answer.
-                let failure = format!("{}: {error:#}", without_password(&remotes.urls()[remote]));
+                let failure = format!("{}: {error:#}", without_passwords(&remotes.urls()[remote]));
                 failures.insert(remote, failure.replace(char::is_control, " "));
             }
         }

@@ -11,7 +11,7 @@ pub use citizen_file::CitizenFile;
 
 use crate::{
     files,
-    remote::{Remotes, is_sound_url},
+    remote::{Remotes, is_sound_url, without_passwords},
 };
 use anyhow::{Context, anyhow, bail, ensure};
 use ask::{NotYet, ask};
@@ -71,13 +71,6 @@ pub struct Args {
 fn parse_world(text: &str) -> Result<Hash, &'static str> {
     let id = text.trim().trim_start_matches("0x").parse();
     id.map_err(|_| "write all 64 digits of the world id, as `/v1/status` gives them")
-}
-
-/// For printing.
-pub fn without_password(url: &str) -> String {
-    let mut parsed = reqwest::Url::parse(url).ok().filter(|url| url.password().is_some());
-    parsed.iter_mut().for_each(|url| _ = url.set_password(None));
-    parsed.map_or(url.into(), String::from)
 }
 
 /// A founding record that is trusted, and witnesses that are not.
@@ -373,7 +366,7 @@ impl Visit {
                     eprintln!("No tick is coming. Trying other witnesses.")
                 }
                 Event::Left { gateway, trouble: why } => {
-                    trouble = format!("{}: {why}", without_password(player.address(gateway)));
+                    trouble = format!("{}: {why}", without_passwords(player.address(gateway)));
                 }
                 _ => {}
             }
