@@ -70,11 +70,6 @@ impl Archive {
         }
     }
 
-    /// Whether a bucket's settings would do. This makes no folder and sends no request.
-    pub fn check_settings(location: &str) -> Result<(), ArchiveError> {
-        if location.contains("://") { Self::open(location).map(drop) } else { Ok(()) }
-    }
-
     pub fn folder(path: &std::path::Path) -> Result<Self, ArchiveError> {
         let (root, pool) = fs::create_dir_all(path)
             .and_then(|()| Ok((path.canonicalize()?, Pool::with_threads()?)))

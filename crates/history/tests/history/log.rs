@@ -212,7 +212,6 @@ fn a_false_frame_that_lies_right_behind_the_last_takes_the_place_of_no_tick() {
     });
 }
 
-/// A download leaves a gap in a file. One start has lost both copies of the hand-overs.
 /// Ticks 300 and 301 are of the next epoch.
 fn chain_with_a_hand_over() -> Arc<Chain> {
     let mut chain = Arc::into_inner(Chain::new(301, |_| 1)).unwrap();
@@ -242,6 +241,7 @@ fn sound_ticks_behind_damage_come_back_once_their_hand_over_is_learned() {
     });
 }
 
+/// A download leaves a gap in a file. One start has lost both copies of the hand-overs.
 #[test]
 fn sound_ticks_behind_a_gap_are_kept_while_their_hand_over_is_unknown() {
     let (chain, forgetful) = (chain_with_a_hand_over(), Chain::new(0, |_| 0));
