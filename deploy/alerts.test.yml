@@ -297,6 +297,19 @@ tests:
           - exp_labels: { instance: b, job: hollowmere, severity: warn }
             exp_annotations: { summary: "The archive cannot be written or listed." }
 
+  # One file stays unreadable, and the other's error passes.
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_history_unreadable_files{instance="a",job="hollowmere"}', values: 0 1x10 }
+      - { series: 'hollowmere_history_unreadable_files{instance="b",job="hollowmere"}', values: 0 1x2 0x7 }
+    alert_rule_test:
+      - { alertname: HollowmereHistoryUnreadable, eval_time: 3m }
+      - alertname: HollowmereHistoryUnreadable
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: warn }
+            exp_annotations: { summary: "A file of the history log cannot be read." }
+
   # Service discovery drops a target that is down, and a job of another name is never seen.
   - interval: 1m
     input_series:

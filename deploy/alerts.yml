@@ -127,6 +127,12 @@ groups:
         labels: { severity: warn }
         annotations: { summary: "History has holes that are not being filled." }
 
+      - alert: HollowmereHistoryUnreadable
+        expr: hollowmere_history_unreadable_files > 0
+        for: 5m
+        labels: { severity: warn }
+        annotations: { summary: "A file of the history log cannot be read." }
+
       - alert: HollowmerePlayersRefused
         expr: rate(hollowmere_actions_refused_total{reason="busy"}[5m]) > 1
         for: 5m
