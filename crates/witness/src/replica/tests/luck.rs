@@ -141,10 +141,14 @@ impl Story {
         self.order_draw(tick, draw);
         self.work_on(machine, 0);
         let result = self.result();
+        self.settle(result);
+        result
+    }
+
+    fn settle(&mut self, result: Header) {
         self.show_certificate(result);
         let written = self.written();
         self.save(written);
-        result
     }
 
     fn recall(&mut self, memory: Memory) {
@@ -309,7 +313,14 @@ fn a_cheat_who_dissents_from_every_tick_causes_one_review_and_hides_no_other_dis
     let mut story = Story::seasoned();
     let machine = Machine::sound(&story);
     for tick in Tick(2).through(Tick(41)) {
-        let result = story.certify(&machine, tick, Draw::CERTAIN);
+        story.order_draw(tick, Draw::CERTAIN);
+        story.work_on(&machine, 0);
+        let result = story.result();
+        story.preview(1..3, result);
+        let signed = story.signed();
+        assert_eq!(signed, [story.attestation(0, result)]);
+        story.tell(SignerEvent::Synced(signed));
+        story.settle(result);
         story.preview(3..4, other_than(result));
         story.wait(600);
     }
