@@ -1,5 +1,7 @@
 # Getting every link at once
 
+[QUIC links](transport.md) have replaced this design. Both ends still dial, and the limits of these tests still hold.
+
 ## The problem
 
 [Audit finding 22](audit.md): a witness had moved house, two others were killed, and ticks came 5.9 s late. That run's logs were not kept, so we
