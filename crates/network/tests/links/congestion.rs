@@ -121,3 +121,38 @@ fn answers_that_wait_for_a_leaver_take_no_room_from_its_newcomer() {
     net.run_ms(3_000);
     assert_eq!([1, 9].map(|by| net.heard.iter().filter(|it| it.by == by).count()), [8, 1]);
 }
+
+#[test]
+fn votes_pass_two_streams_that_are_both_full() {
+    let (mut net, _) = pair(hops_of(20), 1);
+    net.bottlenecks.insert(0, Bottleneck::new(4.0, ms(20)));
+    for step in 0..600 {
+        for channel in [Channel::Batches, Channel::Asks] {
+            net.send(0, To::One(1), channel, vec![0; 200_000]);
+        }
+        net.heard.clear();
+        net.send(0, To::One(1), Channel::Votes, "vote");
+        net.run_ms(150);
+        let has_come = net.heard.iter().any(|it| it.channel == Channel::Votes);
+        // The window takes a few round trips to shrink to the link.
+        assert!(has_come || step < 20, "step {step}");
+    }
+}
+
+/// The players' updates fill the uplink for 40% of each tick, and the lane for 30%.
+#[test]
+fn a_queue_that_drains_in_every_tick_does_not_slow_the_lane() {
+    let windows = [0, 100, 200, 300, 400, 500].map(|updates_at_ms| {
+        let (mut net, _) = pair(Path { loss: 0.003, ..hops_of(100) }, 1);
+        net.bottlenecks.insert(0, Bottleneck::new(6.5, ms(1_000)));
+        let mut window_bytes = 0;
+        net.play(TICKS, 4, |net| {
+            if net.now.as_millis() % 600 == updates_at_ms {
+                net.bottlenecks.get_mut(&0).unwrap().pass(net.now, 195_000);
+                window_bytes = net.links(0).reports()[0].window_bytes;
+            }
+        });
+        window_bytes
+    });
+    assert!(windows.iter().all(|&bytes| bytes >= 500_000), "{windows:?}");
+}
