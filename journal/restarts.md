@@ -40,6 +40,13 @@ Four real processes still forked, with no cheat, and mostly with no witness noti
 - **Backers show only the votes of their present start.** The engine repeats the one vote without which a view cannot end, so the log's older votes are not needed.
 - **Peers no longer show a witness its forgotten votes.** That needed writing votes into the engine's journal, and protected nothing against a cheat. Only a finalization is still written there.
 
+## Wrong guesses
+
+- **"A nonce in one epoch shows that the next has not begun."** Not after a reopening, whose base may lie before a last tick that was already final.
+- **"Endorsing is always a true word."** Repeated long after the founding, on a restored folder, it made a fresh mark. It now vouches for nothing ten minutes after the first tick was due.
+- **The watch for twins began once a witness had caught up.** With that, and a late `unsure` in the status, slow machines signed 10.9 s after a power cut, where 10 s are allowed. It now begins when a quorum is heard.
+- **Batches were fetched for only 32 ticks beyond the last certificate.** No certificate comes while witnesses are stopped, so members never reached a base 73 ticks ahead, and the draft offered to give those ticks up.
+
 ## What is left
 
 A move back within ten minutes without `move-out`, and a snapshot that includes memory, look to the witness and to its stale peers exactly like a pause. Each such key counts as a cheat.
