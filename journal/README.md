@@ -99,7 +99,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 
 ## Bugs
 
-One file for each bug that a review of 58e2bd5 found, or that was found while those were mended. S is for forks and lost data, A for lost keys and wrong answers, H for halts and holes, T for the 2 s and the tests, and N for the later ones. Those without a number were found in 93ed34e. [The known issues](../docs/known-issues.md) list what is open.
+One file for each bug that a review of 58e2bd5 found, or that was found while those were mended. S is for forks and lost data, A for lost keys and wrong answers, H for halts and holes, T for the 2 s and the tests, and N for the later ones. Those without a number were found after the release at 93ed34e. [The known issues](../docs/known-issues.md) list what is open.
 
 | | What broke | |
 | --- | --- | --- |
@@ -265,3 +265,10 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [two ways out](bugs/clients-two-ways-out.md) | a client's lookups and its stream used different proxies | fixed |
 | [one index](bugs/clients-one-index-hid-an-action.md) | one index could hide an action from a citizen's past | fixed |
 | [following](bugs/clients-following-what-is-not-there.md) | clients waited for what no witness would stream, and joined games that they could not read | fixed |
+| [links](bugs/links-six-flaws.md) | six flaws of the first QUIC links | fixed |
+| [unreadable report](bugs/faultcheck-unreadable-report.md) | an unreadable report let unstable rules sign again | fixed |
+| [lost report](bugs/faultcheck-report-not-written.md) | a finding of unstable rules is lost if its report cannot be created | open |
+| [skipped seam](bugs/faultcheck-seam-skipped.md) | a failed read skips the comparison of branches beside a hole | open |
+| [unreadable label](bugs/faultcheck-unreadable-label.md) | a folder whose label cannot be read is not checked | open |
+| [false claims](bugs/faultcheck-unreadable-file-claims-all.md) | one unreadable history file makes a node claim every tick | open |
+| [older checkpoint](bugs/faultcheck-older-checkpoint-wins.md) | the state for a fixed build can be replaced by an older one | open |
