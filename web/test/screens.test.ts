@@ -105,7 +105,10 @@ describe.each(Object.entries(SCREENS))("on a %s", (screen, device) => {
     await ada.sees("Save my key");
     await ada.seesTicks(3);
     await ada.shoot(`${screen}-fourth-quest`);
-    const covered = await ada.page.evaluate(() => {
+    const covered = await ada.page.evaluate(async () => {
+      // A notice may have come since the map was last drawn.
+      const request = window.requestAnimationFrame.bind(window);
+      await new Promise((resolve) => (window.requestAnimationFrame = (draw) => request((now) => resolve(draw(now)))));
       const canvas = document.querySelector<HTMLCanvasElement>("#map canvas")!;
       const { data, width } = canvas.getContext("2d")!.getImageData(0, 0, canvas.width, canvas.height);
       // The arrow is the only thing of its colour that is 12 pixels wide.

@@ -10,7 +10,7 @@ export const findCovers = (): DOMRect[] =>
 
 /** The first point on the way from `tip` to `middle` at which a mark of this size, standing on that point, is not covered. */
 export function firstClear(tip: Tile, middle: Tile, size: number, covers: DOMRect[]): Tile {
-  for (let step = 0; step < STEPS; step++) {
+  for (let step = 0; step <= STEPS; step++) {
     const [x, y] = [tip.x + ((middle.x - tip.x) * step) / STEPS, tip.y + ((middle.y - tip.y) * step) / STEPS];
     const hides = ({ left, right, top, bottom }: DOMRect) =>
       x + size / 2 > left && x - size / 2 < right && y > top && y - size < bottom;

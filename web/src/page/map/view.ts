@@ -42,7 +42,8 @@ export class MapView {
   #inView: Figure[] = [];
   #pointer: Tile | null = null;
   #pointedOut: Figure | undefined;
-  #covers: DOMRect[] = [];
+  /** Read at the first frame after each change, since cards are drawn only after its listeners have run. */
+  #covers: DOMRect[] | null = null;
   /** When the player last touched anything, or the own citizen last moved. */
   #activeAt = performance.now();
 
@@ -71,6 +72,7 @@ export class MapView {
       zoom: (factor) => this.#camera.zoomBy(factor),
     });
     listenToKeys((way) => game.errands.steer(way));
+    game.on("change", () => (this.#covers = null));
     game.on("tick", () => this.#handleTick());
     game.on("outcome", (outcome) => this.#handleOutcome(outcome));
     this.#handleTick();
@@ -92,7 +94,6 @@ export class MapView {
       else this.#figures.set(id, new Figure(thing, this.game.land));
     }
     const wanted = nextStep(this.game)?.thing;
-    this.#covers = wanted ? findCovers() : [];
     [this.#pointedOut] = this.#nearestFirst(
       wanted ? [...this.#figures.values()].filter(({ thing }) => wanted(thing, now)) : [],
     );
@@ -225,6 +226,7 @@ export class MapView {
       const up = height + 0.25 + (nowMs - this.#activeAt < ACTIVE_MS ? 0.1 * Math.sin(nowMs / 160) : 0);
       const tip = { x: Math.min(right, Math.max(left, at.x)), y: Math.min(bottom - 1, Math.max(top + 3, at.y)) - up };
       const camera = this.#camera;
+      this.#covers ??= findCovers();
       const clear = firstClear(camera.toScreen(tip), camera.toScreen(own.at), camera.tilePixels, this.#covers);
       mark("arrow", camera.toTile(clear), 1e9);
     }
