@@ -31,6 +31,7 @@ Now only that tab deletes the key. Otherwise the key stays until the citizen is 
 
 `claim` names no quest. Tabs of one browser now see each other's claims in storage. Two devices share nothing but the world, which shows a claim only once it has applied, and no action can be made conditional on another key's.
 So only a new version of the rules, in which the claim names its quest, can close that case. The second claim finishes the next quest only if that is complete, and pays its reward.
+"the next quest is left unclaimed" in `web/test/devices.test.ts` is the expected failure.
 
 ## Clearing the site's data
 

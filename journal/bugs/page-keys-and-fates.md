@@ -10,6 +10,8 @@
 | An id that a page without a keyring had saved was played though a witness owned it too | It had no mark of being only drawn | The player is asked once, if the citizen has a live key that the browser does not hold |
 | A second key was lost with its panel | It lived in the panel's state | It is stored before it is announced |
 | A reload hid an action's fate, and a rejection named no action | Actions lived in memory | They are stored once signed |
+| A second tab said that a deposit was not done, though it was | The first tab signed it anew and removed the entry, all between two of the second's lookups | A tab follows each write of an entry, and takes back a rejection that it has shown |
+| After a log-out, a pending action was looked up for ever and never reported | A fate waited for a record, and an onlooker gets none | Only a page that follows a record waits for it |
 | A double click bought twice, or destroyed gear | A pending button took clicks | It takes none, nor the second of a double click |
 | Enter bought again | The button kept the focus | A pointer's click gives it up |
 | The vault was stale, and Proofs listed another citizen's actions | Both went by this tab's actions | The first goes by the record, and the second by citizen |
@@ -18,4 +20,4 @@
 
 The test of every panel found two more: a long name pushed "See offer" under the minimap, and amounts of seven digits ran into each other in the list of goods.
 
-**Tests.** `storage.test.ts`, `deeds.test.ts` and `screens.test.ts` in `web/test/`. `fixtures/storage-93ed34e.json` was recorded from the page of 93ed34e.
+**Tests.** `storage.test.ts`, `deeds.test.ts`, `devices.test.ts` and `screens.test.ts` in `web/test/`. `fixtures/storage-93ed34e.json` was recorded from the page of 93ed34e.

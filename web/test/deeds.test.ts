@@ -27,9 +27,7 @@ test("what was pending at a reload is reported, as applied or by name as rejecte
   await ada.press("Keys");
   await ada.press("Replace this key");
   // The replacement is signed, but no witness would take it this far into a halt.
-  const signedCount = () =>
-    ada.page.evaluate(() => Object.keys(localStorage).filter((it) => it.includes(":action:")).length);
-  await expect.poll(async () => [sent.size >= 2, await signedCount()]).toEqual([true, 3]);
+  await expect.poll(async () => [sent.size >= 2, await ada.storedActions()]).toEqual([true, 3]);
   await ada.page.reload();
   await expect.poll(() => ada.page.locator(".deeds .pending").count()).toBe(3);
 

@@ -13,7 +13,7 @@ import {
 import { isWorkable } from "../src/page/quests.ts";
 import type { Player } from "./player.ts";
 
-const SOURCES = { wood: "tree", coin: "hare" };
+const SOURCES = { wood: "tree", stone: "quarry", coin: "hare" };
 
 export async function earn(bot: Client, lot: Lot & { good: keyof typeof SOURCES }): Promise<void> {
   while (spare(bot.me, lot.good) < lot.amount) {

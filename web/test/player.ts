@@ -94,6 +94,13 @@ export class Player {
     return this.page.getByText(text).first().waitFor();
   }
 
+  async citizen(): Promise<number> {
+    await this.press("Keys");
+    const id = Number(await this.page.locator("[data-citizen]").textContent());
+    await this.press("Close");
+    return id;
+  }
+
   async carries(good: string): Promise<number> {
     const [amount = "0"] = await this.page.locator(`[data-good=${good}]`).allTextContents();
     return Number(amount.replaceAll(",", ""));
@@ -109,6 +116,11 @@ export class Player {
       (last) => Number(document.querySelector<HTMLElement>("[data-tick]")?.dataset.tick) >= last,
       last,
     );
+  }
+
+  /** How many signed actions the browser keeps for want of their fates. */
+  storedActions(): Promise<number> {
+    return this.page.evaluate(() => Object.keys(localStorage).filter((name) => name.includes(":action:")).length);
   }
 
   /** Leaves no room in local storage. */

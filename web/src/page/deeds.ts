@@ -45,6 +45,11 @@ export class Deeds extends Emitter<{ fate: Deed }> {
 
   constructor(readonly game: Game) {
     super();
+    // An entry may be written anew and removed again between two lookups, so reading it then is not enough.
+    addEventListener("storage", ({ key, newValue }) => {
+      const deed = this.#all.find(({ name }) => name === key);
+      if (deed && newValue) this.#handleSignedAnew(deed, JSON.parse(newValue));
+    });
   }
 
   /** Those of the citizen who is being played, oldest first. */
@@ -113,6 +118,14 @@ export class Deeds extends Emitter<{ fate: Deed }> {
     this.game.changed();
   }
 
+  /** By the tab that sent it. Whatever this tab has learnt of the earlier action says nothing about the verb. */
+  #handleSignedAnew(deed: Deed, signed: Hex): void {
+    const { name, citizen, verb } = deed;
+    this.#all = this.#all.filter((other) => other !== deed);
+    this.rejected = this.rejected.filter((other) => other !== deed);
+    void this.#lookUp(this.#add({ name, citizen, verb }), signed);
+  }
+
   async #lookUp(deed: Deed, signed: Hex): Promise<void> {
     const { game } = this;
     deed.isLookedUp = true;
@@ -121,10 +134,13 @@ export class Deeds extends Emitter<{ fate: Deed }> {
         const stop = game.on("tick", ({ tick }) => tick >= due && (stop(), resolve()));
       });
       const proved = await game.checker.call("fate", signed).catch(() => undefined);
+      if (!this.#all.includes(deed)) return;
+      // A fate waits for the record that shows it, if the page follows one.
+      const shownTick = game.isSignedIn ? game.tick!.recordTick : Infinity;
       // The tab that sent it may be open still, and have signed it anew.
       const latest: Hex = read<Hex>(deed.name) ?? signed;
       if (latest !== signed) signed = latest;
-      else if (proved && proved.value.tick <= game.tick!.recordTick) return this.#settle(deed, proved.value);
+      else if (proved && proved.value.tick <= shownTick) return this.#settle(deed, proved.value);
       else if (proved === undefined && game.now > bodyOf(signed).expiry) failures++;
     }
     this.#drop(deed);
