@@ -20,4 +20,4 @@ While the page's host is down, only the last link that was opened still works.
 on a host without `world.json` it can lead to a forged world, and three such links filled local storage with hand-overs. A key that does not fit now takes the room of other worlds' chains, longest first.
 Such a chain leaves a digest, and its world [opens only once the same chain is back](../what-the-page-stores.md). The test is "nor can links to forged worlds…".
 
-**Tests.** All of `web/test/keys.test.ts` but its last two, in Chromium. Both clicks of a double click come in one task of the page, so they do not depend on timing. One test kills the browser with `SIGKILL`.
+**Tests.** All of `web/test/keys.test.ts`, in Chromium. Both clicks of a double click come in one task of the page, so they do not depend on timing. One test kills the browser with `SIGKILL`.

@@ -18,7 +18,7 @@ A command with `--at` makes one more request.
 
 **Attack.** A second reader read the telling of time, which takes only a verified certificate, and found no break.
 
-**Tests.** `web/test/sleep.test.ts`, "with slow clocks, ticks from history are taken…" in `client.test.ts`, and "a reload works while…" in `keys.test.ts`.
+**Tests.** `web/test/sleep.test.ts`, "with slow clocks, ticks from history are taken…" in `client.test.ts`, and "a reload works while…" in `returning.test.ts`.
 In `python/tests/test_cheats.py`: `test_with_a_slow_clock_…`, `test_a_connection_that_died_unseen_…` and `test_a_citizen_that_has_no_area_can_be_followed`.
 In Rust: `commands_go_on_from_a_witness_that_is_cut_off_though_no_other_was_named`, `a_look_asks_the_next_witness_while_a_silent_one_still_has_its_question`,
 `a_slow_clock_does_not_keep_a_client_in_history` and `a_slow_clock_does_not_keep_a_client_in_history_that_wants_every_tick`.

@@ -13,4 +13,4 @@ The page loaded, the host refused that one file with status 431, and the page of
 
 **Attack.** A second reader found that a host which answers cookies with 403 [still unpinned the page](N84-a-firewall-unpinned-the-page.md). By reading, other spellings of the path, a password in the link and the world that was last played do not.
 
-**Tests.** "cookies that make its host refuse world.json do not let a link choose the page's world" in `web/test/browser.test.ts`.
+**Tests.** "cookies that make its host refuse world.json do not let a link choose the page's world" in `web/test/hosts.test.ts`.

@@ -23,5 +23,5 @@ A later trial over https, in Chromium 156 with third parties' cookies allowed, s
 
 **Attack.** A second reader found that such cookies could also [unpin the page](N70-cookies-unpinned-the-page.md).
 
-**Tests.** In `web/test/browser.test.ts`: "a reload works though cookies make the page's host refuse every request" and "one witness's cookies do not lock the page out of others under the same domain".
+**Tests.** In `web/test/hosts.test.ts`: "a reload works though cookies make the page's host refuse every request" and "one witness's cookies do not lock the page out of others under the same domain".
 The second replaces an expected failure that opened bare WebSockets, which no page could have made pass.

@@ -13,4 +13,4 @@ With a cookie for the path of `world.json` alone, which any host under the domai
 
 **Attack.** A second reader found that a firewall which answers with 404, or with a page of its own, [still unpinned the page](N93-a-firewall-s-own-page.md). The page still loads at hosts that say 403, 404 or 200 for a missing file.
 
-**Tests.** "nor do cookies that its host's firewall refuses as it would a missing file" in `web/test/browser.test.ts`.
+**Tests.** "nor do cookies that its host's firewall refuses as it would a missing file" in `web/test/hosts.test.ts`.

@@ -14,4 +14,4 @@ Except after a 403, a second request that fails leaves the first answer standing
 
 **Attack.** Only its author tried it. The page still loaded at hosts that say 403, 404 or 200 for a missing file, and at hosts that refuse or hang up on every request without a cookie.
 
-**Tests.** "nor does a firewall that answers them with a page of its own and status 404" and "… 200" in `web/test/browser.test.ts`.
+**Tests.** "nor does a firewall that answers them with a page of its own and status 404" and "… 200" in `web/test/hosts.test.ts`.

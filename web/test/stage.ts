@@ -14,13 +14,14 @@ export class Stage {
   url!: string;
   readonly #players: Player[] = [];
 
-  constructor() {
+  /** Which host serves the page to a player who is given no address. */
+  constructor(server: "static" | "dev" = "static") {
     let host: Awaited<ReturnType<typeof hostPage>>;
     beforeAll(async () => {
       const dev = (this.dev = await startDevWorld("--bots", "0"));
       [this.world, this.browser] = await Promise.all([World.open(dev.url, dev.id), launch()]);
       host = await hostPage({ world: dev.id, witnesses: dev.witnesses.map(({ url }) => url) });
-      this.url = `${host.url}/game/`;
+      this.url = server === "dev" ? dev.url : `${host.url}/game/`;
     });
     afterAll(async () => {
       host?.close();
@@ -31,6 +32,8 @@ export class Stage {
       const errors = this.#players.flatMap((player) => player.errors);
       await Promise.all(this.#players.splice(0).map(({ page }) => page.context().close()));
       await this.dev.control("heal");
+      await this.dev.control("start", { witnesses: this.dev.witnesses.map(({ id }) => id) });
+      await this.dev.allListen();
       expect(errors).toEqual([]);
     });
   }
