@@ -7,7 +7,7 @@ import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
 import { encode, toHex } from "../src/client/borsh.ts";
-import { Key, liveKey } from "../src/client/index.ts";
+import { Founding, Key, liveKey } from "../src/client/index.ts";
 import { Handover } from "../src/client/protocol/layouts.ts";
 import { DESKTOP, launch, Player } from "./player.ts";
 import { FOUNDING, handover } from "./scripted.ts";
@@ -64,11 +64,14 @@ test("all that the page of 93ed34e left in a browser opens", async () => {
   await ada.hears("Still me");
   expect((await secretsIn(ada)).sort()).toEqual(Object.values(secrets).sort());
 
-  archive.chain = [handover(10, "forged")];
-  const kept = () => ada.page.evaluate((name) => JSON.parse(localStorage[name]).handovers, `hollowmere:${FOUNDING.id}`);
+  // The scripted world of 93ed34e had other Ed25519 keys, and so another id.
+  const witnesses = FOUNDING.record.witnesses.map((card, at) => ({ ...card, ed25519: `${at + 1}`.padStart(64, "0") }));
+  const founding = (archive.founding = new Founding({ ...FOUNDING.record, witnesses }));
+  archive.chain = [handover(10, "forged", founding)];
+  const kept = () => ada.page.evaluate((name) => JSON.parse(localStorage[name]).handovers, `hollowmere:${founding.id}`);
   await ada.page.goto(`${host.url}/game/?witness=${archive.url}/a&witness=${archive.url}/b`);
   await ada.page.locator(".bar").waitFor();
-  expect(await kept()).toEqual([toHex(encode(Handover, handover(10, "newcomer")))]);
+  expect(await kept()).toEqual([toHex(encode(Handover, handover(10, "newcomer", founding)))]);
 });
 
 test("a second key's link does not demote its owner's browser, and forgetting leaves neither key", async () => {
