@@ -10,7 +10,7 @@ From one old tick it cannot tell a backlog from such a clock.
 **Fix.** The least age at which a tick has ever come bounds how far the clock is ahead. A TypeScript or Python client whose newest tick is 76 ticks older than that waits up to 10 ticks to catch up, and only then signs.
 The action's life still counts from the call. A lag that outlasts the wait is taken for the clock's error, and holds up no later action.
 If an action is proved to have expired while both clocks give it three ticks or more, those two clients and Rust's `perform` sign its verb anew for the rest. That covers a longer lag, and a change of keys, which does not wait.
-A join is left to its caller, and no action is repeated once a later one was called for, which it could undo. Rust's `perform` allows no later call.
+A join is left to its caller, and no action is repeated once a later one was called for, which it could undo. A revocation (`revoke_key`, `replace_key`) can undo only the adding of a key, so only such a call stops it: at first a mere move did, and the leaked key stayed live. Rust's `perform` allows no later call.
 
 **What remains.** A client that stays behind, as the starved one above probably did, cannot tell that from a clock that is ahead. If it signed by that clock, a witness could hold the action back and apply it long after the life that its caller chose.
 Rust's `act` returns the one action that it signed. Its callers can wait for `Health::Live`, or act again; `hollowmere act` catches up first.
@@ -24,4 +24,4 @@ One slip is mended: TypeScript and Python asked three ticks of the wall clock al
 
 **Tests.** In `web/test/client.test.ts`: "an action that is signed while we are over 96 ticks behind…" and the eight after it. "…though we stay over 96 ticks behind for all of its life", is expected to fail.
 The last five of `python/tests/test_links.py`, and `what_is_performed_far_behind_and_expires_is_signed_anew` in `crates/gateway/tests/liars.rs`.
-Of the order: "an action is not signed anew behind one that was called later", in TypeScript and Python.
+Of the order: "an action is not signed anew behind one that was called later" and "…is signed anew though other actions followed", in TypeScript and Python.

@@ -263,6 +263,23 @@ async def test_a_change_of_keys_is_signed_anew_but_never_after_a_later_one(monke
     second.cancel()
 
 
+@pytest.mark.parametrize("verb", [layouts.RevokeKey.tag, layouts.ReplaceKey.tag])
+@story
+async def test_a_revocation_is_signed_anew_though_other_actions_followed(
+    monkeypatch: pytest.MonkeyPatch, verb: bytes
+) -> None:
+    town = far_behind(monkeypatch)
+    verbs = [verb, b"later", layouts.RevokeKey.tag + b"other"]
+    calls = [asyncio.create_task(town.client.act(it)) for it in verbs]
+    await spin()
+    town.stuck_at = dict.fromkeys(town.urls, math.inf)
+    town.run(0.5)
+    await spin()
+    assert sorted(it.action.body.verb for it in town.client._pending.waiting) == sorted(verbs)
+    for call in calls:
+        call.cancel()
+
+
 @story
 async def test_no_action_is_signed_anew_behind_one_that_was_called_later(monkeypatch: pytest.MonkeyPatch) -> None:
     town = far_behind(monkeypatch)

@@ -430,6 +430,15 @@ test("a change of keys that expires since we were far behind is signed anew, but
   expect(script.applied.map(({ expiry }) => expiry - START)).toEqual([196]);
 });
 
+test.each(["revoke_key", "replace_key"] as const)("%s is signed anew though other actions followed", async (type) => {
+  await lagFarBehind();
+  const fate = client.act({ type, key: new Key().public });
+  const later = Promise.all([client.act(HELLO), client.act({ type: "revoke_key", key: new Key().public })]);
+  await catchUpAfter(0);
+  await later;
+  expect((await fate).type).toBe("applied");
+});
+
 test("an action is not signed anew once its life is over by either clock", async () => {
   for (const witness of script.witnesses) witness.is = "censoring";
   await play();
@@ -802,8 +811,9 @@ test("rejoin does not take a lapsed id's new holder for the old, though it added
   client.close();
   await pass(101);
   const unused = { highest: 0n, used: "00".repeat(64) };
-  // prettier-ignore
-  script.changes = { keys: [{ ...own, public: new Key().public }, { ...own, window: unused }] };
+  // With a second live key, the citizen would be refused as a squatter's, lapse or not.
+  const revoked = { ...own, public: new Key().public, revoked_at: script.newest };
+  script.changes = { keys: [revoked, { ...own, window: unused }] };
   script.changes.allowance = { spent: 2, at: script.newest };
   await pass(2);
   const rejoining = script.world.rejoin(0, KEY, { connect: script.connect }).catch(() => null);

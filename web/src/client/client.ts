@@ -145,6 +145,8 @@ export class Client extends Emitter<ClientEvents> {
   #catchingUp: Promise<void> | null = null;
   /** How many actions were called for. */
   #calls = 0;
+  /** Which of those calls was the last to add a key. */
+  #lastAddition = 0;
   #sequence = 0n;
   readonly #leaps: boolean;
   /** Why the client has ended, if it has. */
@@ -242,16 +244,18 @@ export class Client extends Emitter<ClientEvents> {
     const { tick_ms } = this.founding.record;
     const [lastTick, giveUpAt] = [this.#present() + life, performance.now() + life * tick_ms];
     const turn = ++this.#calls;
+    if (verb.type === "add_key" || verb.type === "replace_key") this.#lastAddition = turn;
+    const revokes = verb.type === "revoke_key" || verb.type === "replace_key";
     // It may be the world that is behind, and a thief would not wait for that.
     if (!isUrgent && (this.#catchingUp || this.#isFarBehind())) await (this.#catchingUp ??= this.#catchUp());
     const sign = () => this.#signAndSend(key, citizen, verb, bytes, lastTick, giveUpAt, onSigned);
     // If we were too far behind to give the action its whole life, a new one gets the rest. But it must not apply after
-    // one that was called later, and a join is its caller's to repeat.
+    // a later call that it could undo, and a revocation undoes only an added key. A join is its caller's to repeat.
     const hasLifeLeft = () =>
       this.#present() + LIFE_TICKS_USEFUL <= lastTick &&
       performance.now() + LIFE_TICKS_USEFUL * tick_ms <= giveUpAt &&
       this.tick!.tick < (this.safeUntil ?? Infinity) &&
-      turn === this.#calls &&
+      turn >= (revokes ? this.#lastAddition : this.#calls) &&
       verb.type !== "join";
     let fate = await sign();
     while (fate.type === "expired" && !this.#ending && hasLifeLeft()) fate = await sign();
