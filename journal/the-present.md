@@ -1,9 +1,9 @@
 # How a client knows that a tick is current
 
-**Decision.** A tick that is over 4 s old by the client's clock (2.4 s on the command line) passes for the present only with a quorum's signatures on a challenge that the client drew.
+**Decision.** A tick that is over 4 s old by the client's clock passes for the present only with a quorum's signatures on a challenge that the client drew.
 **Reason.** A certificate proves that a tick was the newest once. Second opinions prove nothing, since one cheat can name all the addresses that a new client knows.
 Followers already had such a proof, so no witness and no byte had to change.
-**Cost.** Nothing with a right clock in a healthy world. Otherwise one request and 43 Ed25519 checks every 5 s, and a lookup fails where it gave an old answer.
+**Cost.** Nothing with a right clock in a healthy world. Otherwise one request and 43 Ed25519 checks every 5 s, and a library's lookup fails where it gave an old answer.
 
 ## The problem
 
@@ -24,6 +24,7 @@ N72's entry had said that no fix could rest on what is proved. That was wrong: i
 
 ## Details that matter
 
+- `hollowmere look` asks for no proof. It labels an answer that is over 2.4 s old with its tick and age, so that answer does not pass for the present. Demanding the proof was tried, and made `look` fail in a halt.
 - A cheat among the 43 can sign a tick far in the future. So a proof only ever admits a tick, and never sets a floor, which one cheat could use to refuse every answer.
 - A proof counts for 12 s. After a halt the world gains on the clock, and a proof that was kept would let a witness hold a client that far behind for good.
 - A stream asks only while it does not gain on its clock, so the end of a halt does not bring every player's request at once.

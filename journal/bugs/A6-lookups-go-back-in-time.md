@@ -8,7 +8,7 @@ and showed a citizen's id as vacant. In TypeScript, a witness that said `pending
 **Cause.** A lookup took the first answer whose proof held, and then stayed with that witness. A proof says that an answer was true once, and `pending` has no proof at all.
 
 **Fix.** In TypeScript and Python, the founding record notes the newest tick that any stream or lookup has verified. An older answer about the present is passed over, and so is an older first tick of a new stream.
-Witnesses that were only behind are asked up to four times, 300 ms apart. An answer that is over 4 s old by the clock needs a quorum's [proof of the present](../the-present.md), on the command line too.
+Witnesses that were only behind are asked up to four times, 300 ms apart. An answer that is over 4 s old by the clock needs a quorum's [proof of the present](../the-present.md). `look` instead prints the newest answer that it can get, and says on stderr what its tick and age are.
 A vacancy, and a record that lacks the key that `rejoin` was given, need a second witness's answer if there is one. `pending` is believed only when eight witnesses, or all, have no proof.
 The command line saves the newest tick that it has shown, beside the citizen file and in `~/.local/state/hollowmere/`, and refuses an older present. For `pending`,
 or a record without its key, it asks all other witnesses, waits up to 2 s, and prints the newest. `pending` is also checked against the citizen's proved record.

@@ -73,10 +73,11 @@ pub async fn run(Args { what, playing }: Args) -> anyhow::Result<()> {
         }
         What::Around => {
             let mut player = visit.player(Follow::Citizen(visit.citizen()?.citizen), None);
-            let seen = timeout(AROUND_PATIENCE, visit.reach_present(&mut player)).await;
+            let seen = timeout(AROUND_PATIENCE, visit.catch_up(&mut player)).await;
             let seen = seen.context("no witness gave a tick that is new enough")??;
             let seen = visit.find_own(&mut player, seen).await?;
             visit.remember(seen.tick());
+            visit.warn_if_old(seen.tick());
             let around = seen.surroundings.as_ref().context("this citizen has not joined")?;
             let sights: Vec<json::Sight> =
                 around.sights().map(|it| json::Sight::new(describer, it)).collect();
@@ -174,6 +175,7 @@ async fn present<P: BorshDeserializeBounded>(
     };
     let (tick, proof) = visit.ask(path, check).await?;
     visit.remember(tick);
+    visit.warn_if_old(tick);
     Ok((tick, proof))
 }
 
@@ -226,6 +228,9 @@ async fn tick(visit: &Visit, wanted: Option<Tick>) -> anyhow::Result<Value> {
     };
     let certified = visit.ask(&path, check).await?;
     visit.remember(certified.tick());
+    if wanted.is_none() {
+        visit.warn_if_old(certified.tick());
+    }
     Ok(json!(json::Tick::new(&certified, &visit.founding)))
 }
 

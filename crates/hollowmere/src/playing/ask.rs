@@ -2,9 +2,8 @@
 
 use super::{CATCH_UP_MAX, PATIENCE, without_password};
 use crate::{chain, remote::Remotes};
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use futures::{StreamExt, stream::FuturesUnordered};
-use hollowmere_client::prove_present;
 use hollowmere_gateway::json;
 use hollowmere_protocol::{Founding, HandoverError, Tick};
 use std::{collections::BTreeMap, fmt, time::Duration};
@@ -22,8 +21,6 @@ pub enum Answer<T> {
     Good(T),
     /// True as of this tick, but another witness may know more. If none has a good answer, the newest counts.
     Doubtful(Tick, T),
-    /// As of a tick that is old by the clock. It is as good as a doubtful one if its witness proves that tick current.
-    Old(Tick, T),
 }
 
 /// A failure that may pass in a moment, because the witness is behind.
@@ -43,10 +40,9 @@ pub async fn ask<T>(
     path: &str,
     check: impl Fn(&[u8]) -> anyhow::Result<Answer<T>>,
 ) -> anyhow::Result<T> {
-    let check = &check;
     let ask_at = |remote, at| async move {
         sleep_until(at).await;
-        (remote, answer(remotes, remote, founding, path, check).await)
+        (remote, get(remotes, remote, founding, path).await)
     };
     let started_at = Instant::now();
     let mut unasked = (0..remotes.urls().len()).map(|remote| ask_at(remote, started_at));
@@ -55,14 +51,14 @@ pub async fn ask<T>(
     loop {
         asks.extend(unasked.by_ref().take(if best.is_some() { usize::MAX } else { 1 }));
         let wait_until = deadline.unwrap_or_else(|| Instant::now() + SILENCE);
-        let (remote, answer) = match timeout_at(wait_until, asks.next()).await {
+        let (remote, body) = match timeout_at(wait_until, asks.next()).await {
             Ok(Some(answered)) => answered,
             Err(_) if deadline.is_none() => continue,
             _ => break,
         };
-        match answer {
+        match body.and_then(|body| check(&body).context("its answer is refused")) {
             Ok(Answer::Good(answer)) => return Ok(answer),
-            Ok(Answer::Doubtful(tick, answer) | Answer::Old(tick, answer)) => {
+            Ok(Answer::Doubtful(tick, answer)) => {
                 deadline.get_or_insert_with(|| Instant::now() + SECOND_OPINION);
                 if best.as_ref().is_none_or(|(newest, _)| tick > *newest) {
                     best = Some((tick, answer));
@@ -83,27 +79,6 @@ pub async fn ask<T>(
     }
     let failures = Vec::from_iter(failures.into_values().take(FAILURES_SHOWN_MAX));
     best.map(|(_, answer)| answer).with_context(|| failures.join("\n       "))
-}
-
-async fn answer<T>(
-    remotes: &Remotes,
-    remote: usize,
-    founding: Option<&Founding>,
-    path: &str,
-    check: &impl Fn(&[u8]) -> anyhow::Result<Answer<T>>,
-) -> anyhow::Result<Answer<T>> {
-    let fetch = || async {
-        check(&get(remotes, remote, founding, path).await?).context("its answer is refused")
-    };
-    let first = fetch().await?;
-    let (&Answer::Old(tick, _), Some(founding)) = (&first, founding) else { return Ok(first) };
-    let unproved =
-        || NotYet(format!("its tick {tick} is old, and it does not prove that to be the newest"));
-    let newest = prove_present(founding, &remotes.urls()[remote]).await.with_context(unproved)?;
-    // The world has gone on meanwhile, so the answer that counts is one from after the proof.
-    let answer = fetch().await?;
-    ensure!(!matches!(answer, Answer::Old(tick, _) if tick < newest), unproved());
-    Ok(answer)
 }
 
 async fn get(

@@ -15,7 +15,7 @@ use crate::{
 };
 use anyhow::{Context, anyhow, bail, ensure};
 use ask::{NotYet, ask};
-use hollowmere_client::{ActError, Config, Event, Follow, Health, Player, Seen};
+use hollowmere_client::{ActError, Config, Event, Follow, Health, Player, Seen, now_ms};
 use hollowmere_gateway::json;
 use hollowmere_protocol::{
     Action, Fate, FateProof, Founding, Hash, Tick,
@@ -236,6 +236,16 @@ impl Visit {
         tick + LAG_TICKS_MAX >= self.due()
     }
 
+    /// Says so if an answer about the present is old.
+    pub fn warn_if_old(&self, tick: Tick) {
+        if !self.is_recent(tick) {
+            let age_s = now_ms().saturating_sub(self.founding.boundary_ms(tick)) / 1000;
+            eprintln!(
+                "This is as of tick {tick}, which is {age_s} s old. No witness gave a newer one."
+            );
+        }
+    }
+
     /// Asks one witness after another.
     pub async fn ask<T>(
         &self,
@@ -251,7 +261,7 @@ impl Visit {
         if tick < shown {
             bail!(NotYet(format!("it is of tick {tick}, and tick {shown} was shown before")));
         }
-        Ok(if self.is_recent(tick) { Answer::Good(answer) } else { Answer::Old(tick, answer) })
+        Ok(if self.is_recent(tick) { Answer::Good(answer) } else { Answer::Doubtful(tick, answer) })
     }
 
     /// A proved fate, or `None` if no witness that answered has one. `is_settled` says that there must be one.
@@ -336,15 +346,6 @@ impl Visit {
             && let Ok(newer) = timeout_at(deadline, self.arrive(player)).await
         {
             seen = newer?;
-        }
-        Ok(seen)
-    }
-
-    /// Like [`Self::catch_up`], but only a tick that is fresh by the clock or by a proof of the present will do.
-    pub async fn reach_present(&self, player: &mut Player) -> anyhow::Result<Arc<Seen>> {
-        let mut seen = self.catch_up(player).await?;
-        while !self.is_recent(seen.tick()) && player.client().health() != Health::Live {
-            seen = self.arrive(player).await?;
         }
         Ok(seen)
     }

@@ -189,6 +189,7 @@ async fn a_first_look_takes_no_old_tick_for_the_present_though_all_whom_it_asks_
     let frozen_in = until(present).await;
     until(async || present().await.filter(|&tick| tick > frozen_in + 6)).await;
     let words = format!("tick {liar} --founding dev-world/founding.json");
-    let refused = look(&world, &words).await.unwrap_err();
-    assert!(refused.contains("does not prove"), "{refused}");
+    let tick = &look(&world, &format!("{words} 2>said")).await.unwrap()["header"]["tick"];
+    let said = world.run("cat said").await.unwrap();
+    assert!(said.contains(&format!("as of tick {tick},")) && said.contains(" s old"), "{said}");
 }
