@@ -13,13 +13,16 @@ use super::voter::Voter;
 use crate::{ceremony, files, node::config, remote::Remotes};
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("what").required(true).args(["seat", "withdraw"]))]
+#[command(group = clap::ArgGroup::new("what").required(true).args(["seat", "withdraw", "hash_of"]))]
 pub struct Args {
     #[command(flatten)]
     choice: Option<Choice>,
     /// Take your nomination back. That calls a hand-over off until the newcomer has accepted.
     #[arg(long)]
     withdraw: bool,
+    /// Only print this card's hash. A newcomer runs this on its own card, and tells the others.
+    #[arg(long, value_name = "FILE")]
+    hash_of: Option<PathBuf>,
     #[command(flatten)]
     config: config::Args,
 }
@@ -46,10 +49,16 @@ struct Choice {
 
 /// A part of a hash would not do: a cheat could try cards until one matches it.
 fn parse_hash(text: &str) -> Result<Hash, &'static str> {
-    text.trim().parse().map_err(|_| "write all 64 digits that the newcomer's `init` printed")
+    let advice = "write all 64 digits. The newcomer gets them from `init`, or from `hollowmere \
+                  nominate --hash-of` with its own card";
+    text.trim().parse().map_err(|_| advice)
 }
 
-pub async fn run(Args { choice, config, .. }: Args) -> anyhow::Result<()> {
+pub async fn run(Args { choice, config, hash_of, .. }: Args) -> anyhow::Result<()> {
+    if let Some(card) = hash_of {
+        println!("{}", files::read_json::<Card>(&card, "a card")?.hash());
+        return Ok(());
+    }
     let url = choice.as_ref().and_then(|it| reqwest::Url::parse(it.url.as_ref()?).ok());
     ensure!(
         url.is_none_or(|url| url.username().is_empty() && url.password().is_none()),

@@ -93,3 +93,11 @@ async fn a_note_that_cannot_be_read_is_not_taken_for_none() {
         world.run(&format!("rm {note}")).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_newcomer_can_print_the_whole_hash_of_its_card_again() {
+    let world = World::start().await;
+    let first = world.run("hollowmere init ada --dir ada").await.unwrap();
+    let hash = world.run("hollowmere nominate --hash-of ada/ada.card.json").await.unwrap();
+    assert!(hash.trim().len() == 64 && first.contains(hash.trim()), "{first}{hash}");
+}
