@@ -15,6 +15,7 @@ which no other command can use, and writes `citizen.json` only after that receip
 
 A citizen may have several keys by the time of a `rejoin`, so that and the command line make another check. They refuse a key that has used no number above 0 beside another live key, unless it comes with a `safe_until`.
 A key that has only joined cannot have added the other. Asking whether the key has acted would not do: the squatter passes the join on, and its `already_joined` uses the number 0.
+So `act replace-key` numbers its new key from 1. From 0, a key whose one action was a `grant` was refused.
 
 **Cost.** The page opens one more connection after a join. A granted key needs its `safe_until` until it has acted, in a young world too.
 A `join` after an interrupted one can take 24 s longer.

@@ -1,8 +1,8 @@
 //! All that it takes to play as a citizen: its secret, its world and some witnesses.
 
-use super::turn::{beside, create, replace};
+use super::turn::{beside, create, is_there, replace};
 use crate::files;
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use hollowmere_protocol::{
     EntityId, FoundingRecord, Tick,
     account::{self, Account},
@@ -86,46 +86,85 @@ impl CitizenFile {
         self.other_key(path).is_some_and(|file| file.secret == self.secret)
     }
 
-    /// Adds the key of a `replace-key` to this file at `path`, before the world hears of that key.
+    /// Saves the key of a `replace-key` before the world hears of it: in this file at `path`, of which a backup may
+    /// be all that is left, and in the spare file, which survives a restore of an older backup.
     pub fn announce(&mut self, path: &Path, successor: &Self) -> anyhow::Result<()> {
         if !self.is_at(path) {
             bail!("{} was moved or changed meanwhile; try again", path.display());
         }
-        self.next_keys.push(NextKey { secret: successor.secret, safe_until: successor.safe_until });
+        successor.add_to_spares(path)?;
+        self.next_keys.push(successor.as_next_key());
         replace(path, self)
     }
 
     /// The keys that may have replaced that of this file at `path`, each as a file of its own.
     pub fn successors(&self, path: &Path) -> Vec<Self> {
-        let announced = self.next_keys.iter().map(|key| self.with_key(key));
-        announced.chain(self.other_key(&Self::spare_path(path))).collect()
+        self.announced().chain(self.spares(path)).collect()
     }
 
     /// Writes `successor` over this file, unless `path` has been given another meanwhile.
     pub fn give_way(&self, path: &Path, successor: &Self) -> anyhow::Result<()> {
-        let spare = Self::spare_path(path);
         if !self.is_at(path) {
-            if !successor.is_at(&spare) {
-                successor.create(&spare)?;
-            }
+            successor.add_to_spares(path)?;
             bail!(
                 "{} was moved or changed meanwhile. Keep {}: it is now the citizen's file",
                 path.display(),
-                spare.display()
+                Self::spare_path(path).display()
             );
         }
         replace(path, successor)?;
-        if successor.is_at(&spare) {
-            std::fs::remove_file(spare)?;
+        // This key's other tries can no longer apply. Any other spare may be live.
+        self.drop_spares(path, &Vec::from_iter(self.announced().chain([successor.clone()])))
+    }
+
+    /// Takes keys out of the spare file that have moved in, or can never be live.
+    pub fn drop_spares(&self, path: &Path, done: &[Self]) -> anyhow::Result<()> {
+        let mut spares = self.spares(path);
+        if spares.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        spares.retain(|spare| done.iter().all(|it| it.secret != spare.secret));
+        Self::write_spares(path, &spares)
+    }
+
+    fn as_next_key(&self) -> NextKey {
+        NextKey { secret: self.secret, safe_until: self.safe_until }
+    }
+
+    fn announced(&self) -> impl Iterator<Item = Self> {
+        self.next_keys.iter().map(|key| self.with_key(key))
+    }
+
+    /// This citizen's keys in the spare file beside `path`.
+    fn spares(&self, path: &Path) -> Vec<Self> {
+        let spare = self.other_key(&Self::spare_path(path));
+        spare.iter().cloned().chain(spare.iter().flat_map(Self::announced)).collect()
+    }
+
+    fn add_to_spares(&self, path: &Path) -> anyhow::Result<()> {
+        let (mut spares, spare_path) = (self.spares(path), Self::spare_path(path));
+        ensure!(
+            !spares.is_empty() || !is_there(&spare_path)?,
+            "{} may hold another citizen's only key: move it away, and keep it",
+            spare_path.display()
+        );
+        spares.retain(|spare| spare.secret != self.secret);
+        spares.insert(0, self.clone());
+        Self::write_spares(path, &spares)
+    }
+
+    fn write_spares(path: &Path, spares: &[Self]) -> anyhow::Result<()> {
+        let path = Self::spare_path(path);
+        let [first, rest @ ..] = spares else { return Ok(std::fs::remove_file(path)?) };
+        let next_keys = rest.iter().map(Self::as_next_key).collect();
+        replace(&path, &Self { next_keys, ..first.clone() })
     }
 
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         files::read_json(path, "a citizen file")
     }
 
-    /// Where a new key waits that could not be written into the citizen file.
+    /// A citizen file with a second copy of each new key, until its `replace-key` is finished.
     pub fn spare_path(path: &Path) -> PathBuf {
         beside(path, "next")
     }

@@ -69,9 +69,10 @@ impl Turn {
         self.notes.place != self.place
     }
 
-    /// For a key that was just made. The next write saves that.
-    pub fn count_from_zero(&mut self, citizen: &CitizenFile) {
-        self.notes.next = Some((citizen.key().public(), 0));
+    /// For a key that was just made. The next write saves that. Using the number 0 would not show that the key's
+    /// holder has acted, since a stranger can pass a join on.
+    pub fn count_from_one(&mut self, citizen: &CitizenFile) {
+        self.notes.next = Some((citizen.key().public(), 1));
     }
 
     /// No later command takes this action's number.

@@ -223,6 +223,31 @@ async fn a_backup_of_the_citizen_file_alone_works_after_an_interrupted_replaceme
 }
 
 #[tokio::test]
+async fn the_key_of_an_interrupted_replacement_outlives_a_restore_of_the_citizen_file() {
+    let world = World::start().await;
+    world.run("hollowmere join Ada --at $URL; cp citizen.json backup").await.unwrap();
+    let earlier = interrupt(&world, "act replace-key").await;
+    // A second try must not push the first one's key out.
+    let restore = "cp backup citizen.json; hollowmere act replace-key --sign-only
+cp backup citizen.json";
+    world.run(restore).await.unwrap();
+    pass_on(&world, &earlier).await;
+    world.run("hollowmere act say hi").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_replacement_key_that_has_only_granted_another_rejoins() {
+    let world = World::start().await;
+    let play = "hollowmere join Ada --at $URL; hollowmere act replace-key
+test ! -e citizen.json.next && hollowmere act grant guest.json";
+    world.run(play).await.unwrap();
+    let file: Value = world.run("cat citizen.json").await.unwrap().parse().unwrap();
+    let secret = hex::decode(file["secret"].as_str().unwrap()).unwrap().try_into().unwrap();
+    let id = file["citizen"].as_u64().unwrap() as u32;
+    patiently(hollowmere_bot::Bot::rejoin(&world.urls[0], None, id, secret)).await.unwrap();
+}
+
+#[tokio::test]
 async fn nobody_comes_back_as_a_citizen_that_a_witness_made_with_their_key() {
     let world = World::start().await;
     let (secret, id) = ([7; 32], world.founding.common_slots().end - 1);
