@@ -9,4 +9,5 @@ One prompt answer later, the next three requests went to the dead peer: it is tr
 
 **What was tried.** Nothing was built. To let every request prefer a peer that is heard now may mend it. But a follower hears its peers seldom, and a download can fill the link on which heartbeats come, so that would change whom every download asks.
 
-**Tests.** `so_does_one_whose_next_requests_go_to_a_peer_that_has_died` in `crates/lab/tests/storms.rs` plays that storm, and is expected to fail.
+**Tests.** `so_does_one_whose_next_requests_go_to_a_peer_that_has_died` in `crates/lab/tests/storms.rs` plays that storm. It passes since the rules for restarts changed the storm's course, although nothing was mended.
+`no_other_request_goes_to_a_peer_that_has_just_died` in `crates/network/src/fetcher.rs` shows the cause, and is expected to fail.

@@ -19,7 +19,7 @@ At 15% loss nearly every tick is late. With 64 witnesses the rate was not measur
 A live cheat that leads is one more than the honest quorum, so that nobody's quorum is bare. No simulated cheat aims at these rules. The first workload had been given up as the expected failure although its players still wait too long with two seeds in three, and is one again.
 
 **Tests.** `lost_packets_make_hardly_a_tick_of_a_bare_quorum_late` in `crates/lab/tests/known_issues.rs`, `a_bare_quorum_waits_for_a_leader_that_it_needs_but_not_once_a_member_has_given_up` and `attestations_from_22_stand_in_for_previews_that_are_late_and_those_from_21_do_not`.
-`lost_packets_hold_up_neither_a_bare_quorum_nor_its_players`, and `lost_packets_make_no_tick_of_a_bare_quorum_late` at 15% loss, are expected to fail. The pacemaker's model checks neither of the longer waits.
+`lost_packets_make_no_tick_of_a_bare_quorum_late`, at 15% loss, is expected to fail. The pacemaker's model checks neither of the longer waits.
 
 **With [parity on the links](../transport.md),** the workload at 5% loss has no late tick and no player over 2.6 s in 30 seeds, so `lost_packets_hold_up_neither_a_bare_quorum_nor_its_players` is a plain test. The figures above are of TCP, which `plain_links` still models.
 At 15% loss the links take the path for congested and send no parity, so that expected failure stays.

@@ -326,6 +326,20 @@ mod tests {
         }
     }
 
+    /// Known issue N76.
+    #[test]
+    #[should_panic(expected = "a dead peer is asked")]
+    fn no_other_request_goes_to_a_peer_that_has_just_died() {
+        let (peers, at) = (Peers::new(1..=2, |_, _, _| async { None }), Instant::from_ms);
+        let mut fetcher = Fetcher::new(&peers, 4, at(0));
+        for (peer, sent_ms, answered_ms) in [(1, 0, 100), (2, 5_000, 5_300)] {
+            let ask = fetcher.handle_sent(peer, (), at(sent_ms));
+            let flight = fetcher.take(ask).unwrap();
+            fetcher.judge(&flight, Verdict::Useful, at(answered_ms));
+        }
+        assert_eq!(fetcher.choose(|_| Holds::Claims, at(5_300)), Some(2), "a dead peer is asked");
+    }
+
     #[test]
     fn an_answer_that_was_held_up_does_not_put_off_the_next_request() {
         let (peers, at) = (Peers::new(1..=2, |_, _, _| async { None }), Instant::from_ms);
