@@ -69,11 +69,16 @@ fn leaders_in_a_row_that_spoil_their_terms_make_no_tick_late() {
     play("leaders-in-a-row-spoil-their-terms");
 }
 
-/// Known issue T7.
+/// Few seeds let the cheat lead and spoil its view, so the next ones are tried too. Known issue T7.
 #[test]
 #[should_panic(expected = "BROKEN: TwoSeconds")]
 fn nor_does_one_such_leader_on_long_round_trips() {
-    play("one-leader-spoils-its-term");
+    let mut workload = read("one-leader-spoils-its-term");
+    for _ in 0..300 {
+        let Judged { report, .. } = judge(&workload);
+        assert!(report.ticks_late == 0, "{report}");
+        workload.seed += 1;
+    }
 }
 
 /// The witness downloads, which costs a simulated one only round trips.
@@ -251,12 +256,16 @@ fn players_whom_a_leaver_sends_away_soon_after_a_halt_do_not_wait_long() {
     }
 }
 
-/// Known issue N77.
+/// Not every seed misses, so the next ones are tried too. Known issue N77.
 #[test]
 #[should_panic(expected = "the newcomer does not take its seat")]
 fn a_newcomer_on_far_links_takes_its_seat() {
-    let Judged { report, .. } = judged("a-newcomer-on-far-links");
-    assert!(!report.successions[0].overdue, "the newcomer does not take its seat\n{report}");
+    let mut workload = read("a-newcomer-on-far-links");
+    for _ in 0..30 {
+        let Judged { report, .. } = judge(&workload);
+        assert!(!report.successions[0].overdue, "the newcomer does not take its seat\n{report}");
+        workload.seed += 1;
+    }
 }
 
 /// Not every seed misses, so the next ones are tried too. Known issue N79.
