@@ -218,7 +218,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [N54](bugs/N54-spent-allowance-slows-a-client.md) | a spent allowance slowed a client for seconds after a halt | fixed |
 | [N55](bugs/N55-slow-download-after-a-storm.md) | after lost messages, a download took up to 22 s to go on | fixed |
 | [N56](bugs/N56-history-counted-as-log.md) | a trial took history that was filling its bound for a log without one | fixed |
-| [N57](bugs/N57-late-readmission-on-far-links.md) | on far links, lost logs beside a wait for vouches are readmitted late | open |
+| [N57](bugs/N57-late-readmission-on-far-links.md) | on far links, lost logs beside a wait for vouches are readmitted late | gone with the roll call |
 | [N58](bugs/N58-a-restart-forgot-its-dissent.md) | a restarted witness waited out a view that its own earlier vote had doomed | fixed |
 | [N59](bugs/N59-sixty-four-on-one-machine.md) | 64 witnesses on one machine miss their limits in a flood and after a blackout | open |
 | [N60](bugs/N60-a-state-beyond-the-log-went-unheeded.md) | signers forked the world although their own states or archives had the later ticks | fixed |
@@ -268,6 +268,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [links](bugs/links-six-flaws.md) | six flaws of the first QUIC links | fixed |
 | [unreadable report](bugs/faultcheck-unreadable-report.md) | an unreadable report let unstable rules sign again | fixed |
 | [lost report](bugs/faultcheck-report-not-written.md) | a finding of unstable rules is lost if its report cannot be created | open |
+| [true log](bugs/restarts-true-log-taken-for-old.md) | a true log was taken for an old one after a kill | fixed |
 | [skipped seam](bugs/faultcheck-seam-skipped.md) | a failed read skips the comparison of branches beside a hole | open |
 | [unreadable label](bugs/faultcheck-unreadable-label.md) | a folder whose label cannot be read is not checked | open |
 | [false claims](bugs/faultcheck-unreadable-file-claims-all.md) | one unreadable history file makes a node claim every tick | open |

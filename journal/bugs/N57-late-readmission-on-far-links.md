@@ -1,6 +1,6 @@
 # N57: on far links, lost logs beside a wait for vouches are readmitted late
 
-**Open.** No answer is wrong.
+**Gone** with [the new rules for restarts](../restarts.md), under which its ten seeds keep their allowances. Nothing was aimed at it.
 
 **How it showed.** In the seed 7300876 three witnesses of ten lose their logs, and all lose power, on round trips of 815 ms. Two of the three signed again after 11.95 s, where 11.45 are allowed. ae39f13 does the same.
 
@@ -8,4 +8,4 @@
 
 **What was tried.** Nothing. Each of those steps keeps a forgotten vote from making a fork.
 
-**Tests.** `lost_logs_beside_a_wait_for_vouches_are_readmitted_in_time_on_far_links` in `crates/lab/tests/known_issues.rs` is expected to fail.
+**Tests.** `lost_logs_beside_a_wait_for_vouches_are_readmitted_in_time_on_far_links` in `crates/lab/tests/known_issues.rs` was an expected failure, and is a plain test.

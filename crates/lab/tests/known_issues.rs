@@ -213,9 +213,7 @@ fn seeds_draw_the_cheats_that_grind_and_prod() {
     }
 }
 
-/// The miss is half a second, so the next seeds are tried too. Known issue N57.
 #[test]
-#[should_panic(expected = "a lost log is readmitted too late")]
 fn lost_logs_beside_a_wait_for_vouches_are_readmitted_in_time_on_far_links() {
     let mut workload = read("lost-logs-wait-for-vouches-on-far-links");
     for _ in 0..10 {
