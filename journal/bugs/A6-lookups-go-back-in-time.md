@@ -22,4 +22,4 @@ On the command line a look fails after 3 s if nobody in reach is far enough, and
 **Tests.** In `web/test/liars.test.ts`: "no lookup is older than what the client has shown", "a new client asks another witness…" and "a witness that says pending…". In `client.test.ts`: "a second client does not start before…".
 In `python/tests/test_cheats.py`: `test_no_lookup_is_older_than_what_the_client_has_shown` and `test_another_witness_is_asked_before_an_old_tick_or_a_vacancy_is_given`.
 On the command line: `a_look_does_not_go_back_behind_a_confirmed_action`, `no_look_goes_back_behind_an_earlier_run` and `no_look_goes_back_under_another_name`.
-Of the proof: "an old tick passes for the present only with a quorum's proof…" in `liars.test.ts` and `test_cheats.py`, and `a_first_look_takes_no_old_tick_for_the_present_…`.
+Of the proof: "an old tick passes for the present only with a quorum's proof…" in `liars.test.ts` and `test_cheats.py`, and `a_first_look_calls_an_old_tick_old_…`.

@@ -21,3 +21,5 @@
 The test of every panel found two more: a long name pushed "See offer" under the minimap, and amounts of seven digits ran into each other in the list of goods.
 
 **Tests.** `storage.test.ts`, `deeds.test.ts`, `devices.test.ts` and `screens.test.ts` in `web/test/`. `fixtures/storage-93ed34e.json` was recorded from the page of 93ed34e.
+
+**Open, found by reading.** A replacement of a key that the page of 0.1.0 left pending has no `awaitedUntil`. If the new page shows a record from before it applies, "forget key" deletes the new key too. And a replacement whose rejection was only looked up keeps "Save key file" shut while the page has no record.

@@ -75,8 +75,8 @@ fn leaders_in_a_row_that_spoil_their_terms_make_no_tick_late() {
 fn nor_does_one_such_leader_on_long_round_trips() {
     let mut workload = read("one-leader-spoils-its-term");
     for _ in 0..300 {
-        let Judged { report, .. } = judge(&workload);
-        assert!(report.ticks_late == 0, "{report}");
+        let Judged { report, failures, .. } = judge(&workload);
+        assert!(failures.is_empty() && report.ticks_late == 0, "{failures:?}\n{report}");
         workload.seed += 1;
     }
 }

@@ -182,7 +182,7 @@ async fn nor_can_it_through_a_record_that_was_saved_from_it() {
 }
 
 #[tokio::test]
-async fn a_first_look_takes_no_old_tick_for_the_present_though_all_whom_it_asks_give_one() {
+async fn a_first_look_calls_an_old_tick_old_though_all_whom_it_asks_give_one() {
     let world = World::start().await;
     let liar = frozen(&world, &["/v1/ticks/newest"]).await;
     let present = async || hollowmere_client::prove_present(&world.founding, &world.urls[0]).await;
