@@ -324,8 +324,7 @@ fn a_cheat_who_dissents_from_every_tick_causes_one_review_and_hides_no_other_dis
         story.preview(3..4, other_than(result));
         story.wait(600);
     }
-    // It has not stopped. The story syncs none of its attestations.
-    assert_eq!((story.label(), machine.count()), (PhaseLabel::Stalled, 40 + 8));
+    assert_eq!((story.label(), machine.count()), (PhaseLabel::Signing, 40 + 8));
     let lucky = story.certify(&machine, Tick(42), Draw::of(200));
     story.preview(2..3, other_than(lucky));
     story.work_on(&machine, 0);
