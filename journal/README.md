@@ -270,6 +270,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [lost report](bugs/faultcheck-report-not-written.md) | a finding of unstable rules is lost if its report cannot be created | open |
 | [true log](bugs/restarts-true-log-taken-for-old.md) | a true log was taken for an old one after a kill | fixed |
 | [second reopening](bugs/reopening-beside-a-hand-over.md) | a reopening beside a hand-over is slow, and can need a second one | open |
+| [seed 6610218](bugs/seed-6610218.md) | a killed witness signs again after 11.3 s | open |
 | [skipped seam](bugs/faultcheck-seam-skipped.md) | a failed read skips the comparison of branches beside a hole | open |
 | [unreadable label](bugs/faultcheck-unreadable-label.md) | a folder whose label cannot be read is not checked | open |
 | [false claims](bugs/faultcheck-unreadable-file-claims-all.md) | one unreadable history file makes a node claim every tick | open |

@@ -63,6 +63,16 @@ Real packets of 1,500 bytes through a TUN device, CUBIC, 16 cores without IFMA, 
 | `wire-harsh` | 1,350; 2,600; 1,450 | 1,282; 1,211; 1,192 | 1,229; 1,822; 1,190 | 1,267; 1,229; 1,202 |
 | its download of 600 MB, in s | 28.4 | 18.8 | 11.8 | 12.3 |
 
+Later, `273f7551` in turn with `93ed34e`, in the same way and with the same new seed for both. "Never" means that over 1% of the actions were not certified, in every phase.
+
+| | Run 1 | Run 2 | Run 3 | `93ed34e` |
+| --- | --- | --- | --- | --- |
+| `wire-peak` | 1,231; 1,234 | 1,217; 1,194 | 1,232; 1,197 | never, with 149, 158 and 156 late ticks |
+| `wire-harsh` | 1,237; 1,217; 1,206 | 1,238; 1,222; 1,211 | 1,268; 1,235; 1,199 | never, with 301, 236 and 228 |
+| its download, in s | 12.5 | 12.1 | 12.4 | never, 121 and 115 |
+
+Simulated, with the lab's model of these links, 64 nearly idle witnesses had no late tick in 202 with 21 dead, and none with 21 `usurp`, at 1% loss and at 5%: `hollowmere-lab leaders dead --at-random --loss-percent 5 --for-s 60 --seeds 911..913`.
+
 ## The question for many machines
 
 Sixteen witnesses on one machine meet their limits. One machine cannot show whether 64 do: there all 63 peers' batches reach one thread and its sockets within a few milliseconds, through a real network card and with

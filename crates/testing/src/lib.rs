@@ -6,6 +6,7 @@ mod disk;
 mod fickle;
 mod memory;
 mod mob;
+#[cfg(feature = "net")]
 pub mod net;
 pub mod path;
 mod plain;
