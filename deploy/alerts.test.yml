@@ -5,6 +5,17 @@ evaluation_interval: 30s
 tests:
   - interval: 1m
     input_series:
+      - { series: 'hollowmere_checkpoint_running_seconds{instance="a",job="hollowmere"}', values: 0 12 0 12 0 30+60x10 }
+    alert_rule_test:
+      - { alertname: HollowmereDiskHung, eval_time: 5m }
+      - alertname: HollowmereDiskHung
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: page }
+            exp_annotations: { summary: "A checkpoint has not ended in a minute." }
+
+  - interval: 1m
+    input_series:
       - { series: 'up{instance="a",job="hollowmere"}', values: 1x5 0x10 }
     alert_rule_test:
       - { alertname: HollowmereWitnessDown, eval_time: 6m }

@@ -104,6 +104,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The witness started again after a disk error." }
 
+      - alert: HollowmereDiskHung
+        expr: hollowmere_checkpoint_running_seconds > 60
+        labels: { severity: page }
+        annotations: { summary: "A checkpoint has not ended in a minute." }
+
       - alert: HollowmereDiskFilling
         expr: predict_linear(hollowmere_disk_free_bytes[1h], 86400) < 0 or hollowmere_disk_free_bytes < 2e9
         for: 30m

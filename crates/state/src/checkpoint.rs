@@ -5,13 +5,13 @@
 //! its newest whole frame plus the later ones, and damage to a frame costs one block.
 
 use crate::{
-    Disk, Pace,
+    Disk, Pace, Snapshot, World,
     entity::{BLOCK_IDS, BLOCK_LEVEL, BLOCKS_MAX, Entities, Entity},
     page::{Location, PageFile},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_game::PAGES_MAX;
-use hollowmere_protocol::{Certificate, Domain, Hash, decode, encode};
+use hollowmere_protocol::{Certificate, Certified, Domain, Hash, Tick, decode, encode};
 use std::{
     io,
     sync::{Arc, OnceLock},
@@ -40,6 +40,22 @@ pub(crate) enum Claim {
     /// Written before the founding record existed.
     FirstState,
     Certified(Box<Certificate>),
+}
+
+impl Claim {
+    pub fn of(world: &World, certified: &Certified) -> Self {
+        let snapshot = Snapshot::new(world.clone(), certified.clone());
+        assert!(snapshot.is_ok(), "it is the certified world");
+        Self::Certified(Box::new(certified.certificate().clone()))
+    }
+
+    pub fn tick(&self) -> Option<Tick> {
+        match self {
+            Self::Unfinished => None,
+            Self::FirstState => Some(Tick(0)),
+            Self::Certified(certificate) => Some(certificate.header.tick),
+        }
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserializeBounded)]

@@ -89,7 +89,7 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
 
     let saved = Saved {
         entities: Entities::empty(ENTITY_DEPTH).with(leaves, threads),
-        is_certified: false,
+        tick: None,
         kept: None,
         files: files.into_keys().collect(),
         whole_in: frames.iter().map(|(&block, frames)| (block, frames[0].0)).collect(),

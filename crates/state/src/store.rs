@@ -47,7 +47,8 @@ pub struct Store {
 pub(crate) struct Saved {
     /// Holding them keeps their slots from being used again.
     pub entities: Entities,
-    pub is_certified: bool,
+    /// `None` unless the checkpoint is a whole, certified state.
+    pub tick: Option<Tick>,
     /// Its header, if [`Store::keep`] was called for it.
     pub kept: Option<Header>,
     pub files: BTreeSet<u64>,
@@ -118,7 +119,7 @@ impl Store {
             }
             None => Opened::Scrap(world),
         };
-        store.saved.lock().is_certified = matches!(opened, Opened::Whole(_));
+        store.saved.lock().tick = matches!(opened, Opened::Whole(_)).then_some(tick);
         store.read_error.take_if(|_| matches!(opened, Opened::Whole(_)));
         Ok((store, opened))
     }
@@ -176,24 +177,22 @@ impl Store {
     /// Makes `world` what the next `open` gives, unless a [kept](Self::keep) state is newer.
     /// It costs as much as changed since the last one.
     pub fn checkpoint(&self, world: &World, certified: &Certified) -> io::Result<()> {
-        self.checkpoint_at(Pace::Fast, world, certified)
+        self.save(Pace::Fast, &world.entities, Claim::of(world, certified))
     }
 
+    /// A checkpoint in the background, which may have been overtaken. It does nothing if the disk
+    /// holds a later state by now.
     pub fn checkpoint_at(
         &self,
         pace: Pace,
         world: &World,
         certified: &Certified,
     ) -> io::Result<()> {
-        assert!(
-            Snapshot::new(world.clone(), certified.clone()).is_ok(),
-            "it is the certified world"
-        );
-        self.save(
-            pace,
-            &world.entities,
-            Claim::Certified(Box::new(certified.certificate().clone())),
-        )
+        let mut saved = self.saved.lock();
+        if saved.tick > Some(certified.tick()) {
+            return Ok(());
+        }
+        self.replace(&mut saved, pace, &world.entities, Claim::of(world, certified))
     }
 
     /// Moves to disk those of the pages that some world still names. Their slots count as free after
@@ -220,7 +219,7 @@ impl Store {
     }
 
     pub(crate) fn holds_certified(&self) -> bool {
-        self.saved.lock().is_certified
+        self.saved.lock().tick.is_some()
     }
 
     /// Writes those of the copies that are pages of `world`, and returns their names.
@@ -263,7 +262,16 @@ impl Store {
     }
 
     pub(crate) fn save(&self, pace: Pace, entities: &Entities, claim: Claim) -> io::Result<()> {
-        let mut saved = self.saved.lock();
+        self.replace(&mut self.saved.lock(), pace, entities, claim)
+    }
+
+    fn replace(
+        &self,
+        saved: &mut Saved,
+        pace: Pace,
+        entities: &Entities,
+        claim: Claim,
+    ) -> io::Result<()> {
         let is_later = |kept: Header| match &claim {
             Claim::Certified(it) => it.header.tick > kept.tick || it.header == kept,
             Claim::Unfinished | Claim::FirstState => false,
@@ -276,13 +284,13 @@ impl Store {
             let rewrite = std::mem::take(&mut *self.rewrite.lock());
             self.place_new_pages(pace, &saved.entities, entities)?;
             let mut writer = Writer::new(&*self.pages.disk, pace);
-            let whole = self.write_frames(&mut writer, &saved, entities, rewrite)?;
+            let whole = self.write_frames(&mut writer, saved, entities, rewrite)?;
             // Only now, since a page may have been filled while the frames were written.
             self.in_turn(|| self.pages.disk.sync(PAGE_FILE))?;
             writer.commit(number, claim.clone())?;
 
             saved.entities = entities.clone();
-            saved.is_certified = !matches!(claim, Claim::Unfinished);
+            saved.tick = claim.tick();
             saved.kept = None;
             saved.files.insert(number);
             saved.whole_in.extend(whole.into_iter().map(|block| (block, number)));

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// Timely ticks need clocks that agree about this well. `deploy/alerts.yml` has the same figure.
 const CLOCK_ERROR_MS_MAX: u64 = 250;
+/// A checkpoint takes a few seconds on a disk that works. `deploy/alerts.yml` has the same figure.
+const CHECKPOINT_S_MAX: u64 = 60;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -39,6 +41,9 @@ pub struct Status {
     pub is_unread: bool,
     /// How often it started again from its disk, after the disk failed.
     pub restarts: u32,
+    /// For how long the checkpoint in progress had been running when the newest tick was saved.
+    #[serde(default)]
+    pub checkpoint_s: u64,
     pub divergences: u32,
     /// Witnesses that it caught signing two hashes for one tick.
     pub conflicts: u32,
@@ -56,6 +61,25 @@ pub struct Names {
 }
 
 impl Status {
+    /// A sentence for the operator, if the state's disk hangs. Signing does not wait for that disk.
+    pub fn disk_error(&self) -> Option<String> {
+        let seconds = self.checkpoint_s;
+        (seconds > CHECKPOINT_S_MAX).then(|| {
+            format!(
+                "a checkpoint has not ended in {seconds} s: the state's disk hangs or is too slow"
+            )
+        })
+    }
+
+    pub(crate) fn set_checkpoint_s(&mut self, seconds: u64) {
+        let was_hung = std::mem::replace(&mut self.checkpoint_s, seconds) > CHECKPOINT_S_MAX;
+        match self.disk_error() {
+            Some(error) if !was_hung => tracing::error!("{error}"),
+            None if was_hung => tracing::info!("the slow checkpoint has ended"),
+            _ => {}
+        }
+    }
+
     /// A sentence for the operator, if the clock is too far off for this witness to lead and vote on time.
     pub fn clock_error(&self) -> Option<String> {
         let ahead_ms = self.clock_ahead_ms.filter(|ms| ms.unsigned_abs() > CLOCK_ERROR_MS_MAX)?;

@@ -159,6 +159,8 @@ impl Admin {
             self.timings.stages.clone(),
         );
         scrape.counter("restarts", "Starts from disk after a disk error", status.restarts.into());
+        let help = "For how long the checkpoint in progress has been running";
+        scrape.gauge("checkpoint_running_seconds", help, status.checkpoint_s);
         scrape.counter(
             "divergences",
             "Results that were not the quorum's",

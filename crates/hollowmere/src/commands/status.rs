@@ -59,6 +59,9 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
     if let Some(error) = status.clock_error() {
         writeln!(out, "clock    {error}")?;
     }
+    if let Some(error) = status.disk_error() {
+        writeln!(out, "disk     {error}")?;
+    }
 
     if let Some(standing) = status.standing {
         let standing = format!("{standing:?}").to_lowercase();

@@ -103,6 +103,7 @@ impl Housekeeper {
         let mut checkpoint: Option<Handle<std::io::Result<()>>> = None;
         let mut freeing: Option<Handle<()>> = None;
         let mut checkpoint_after = time::instant(&context);
+        let mut checkpoint_began = checkpoint_after;
         let mut work = Vec::new();
         let mut spilling: Option<Handle<std::io::Result<()>>> = None;
         let (mut held, mut spilling_bytes) = (Held::default(), 0);
@@ -142,13 +143,19 @@ impl Housekeeper {
                 let spill = move || excess.iter().try_for_each(|(pages, _)| store.spill(pages));
                 spilling = Some(blocking(&context, spill));
             }
-            self.done.send_replace(Housekeeping { tick, page_bytes: held.bytes + spilling_bytes });
+            let now = time::instant(&context);
+            let running_ms = checkpoint.as_ref().map(|_| now.as_ms() - checkpoint_began.as_ms());
+            self.done.send_replace(Housekeeping {
+                tick,
+                page_bytes: held.bytes + spilling_bytes,
+                checkpoint_s: running_ms.unwrap_or(0) / 1_000,
+            });
 
             if checkpoint.is_none()
-                && time::instant(&context) >= checkpoint_after
+                && now >= checkpoint_after
                 && self.replay.poll_checkpoint(self.recent.borrow().current)
             {
-                checkpoint_after = time::instant(&context) + CHECKPOINT_PAUSE;
+                (checkpoint_began, checkpoint_after) = (now, now + CHECKPOINT_PAUSE);
                 let store = self.store.clone();
                 checkpoint = Some(blocking(&context, move || {
                     store.checkpoint_at(Pace::Gentle, &newest.world, &newest.certified)
@@ -163,21 +170,4 @@ impl Housekeeper {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn slow_ticks_bring_checkpoints_forward_but_not_while_catching_up() {
-        let checkpoints = |execute_ms, is_current, random| {
-            let mut replay = Replay::new(50, 4_000, random);
-            Vec::from_iter((1..=60).filter(|_| {
-                replay.handle_tick(execute_ms);
-                replay.poll_checkpoint(is_current)
-            }))
-        };
-        assert_eq!(checkpoints(65, true, 9), [10, 60]);
-        assert_eq!(checkpoints(280, true, 9), [3, 18, 33, 48]);
-        assert_eq!(checkpoints(280, true, 49), [15, 30, 45, 60]);
-        assert_eq!(checkpoints(280, false, 9), [10, 60]);
-    }
-}
+mod tests;

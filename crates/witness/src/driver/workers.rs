@@ -70,7 +70,7 @@ impl<E: Runtime> Workers<E> {
         let writer = context.child("history_writer").spawn(|context| writer.run(context, then));
 
         let (retired, work) = mpsc::unbounded_channel();
-        let done = watch::Sender::new(Housekeeping { tick: header.tick, page_bytes: 0 });
+        let done = watch::Sender::new(Housekeeping { tick: header.tick, ..<_>::default() });
         events.add_watch(done.subscribe(), Event::Housekeeping);
         let housekeeper = Housekeeper {
             store: store.clone(),
