@@ -3,7 +3,7 @@
 //! The files become `unreadable-N.NAME`. A marker exists while they are being renamed, and the next
 //! start finishes what a crash interrupted. So a state is never left half in place.
 
-use crate::{Disk, checkpoint, page::PAGE_FILE};
+use crate::{Disk, checkpoint, pages::PAGE_FILE};
 use std::io;
 
 const PREFIX: &str = "unreadable-";

@@ -1,21 +1,18 @@
 //! The files that hold records and say where pages lie.
 //!
-//! A checkpoint file is frames, then an index, then the index's length. A frame is about one block
+//! A checkpoint file is frames, then an index, then the index's length. A [frame] is about one block
 //! of ids: either the whole block, or what changed in it since the checkpoint before. So a block is
 //! its newest whole frame plus the later ones, and damage to a frame costs one block.
 
 use crate::{
-    Disk, Pace, Snapshot, World,
-    entity::{BLOCK_IDS, BLOCK_LEVEL, BLOCKS_MAX, Entities, Entity},
-    page::{Location, PageFile},
+    Disk, Snapshot, World,
+    entity::BLOCKS_MAX,
+    frame::{self, StoredEntity},
+    pace::{Pacer, SYNC_BYTES},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use hollowmere_game::PAGES_MAX;
-use hollowmere_protocol::{Certificate, Certified, Domain, Hash, Tick, decode, encode};
-use std::{
-    io,
-    sync::{Arc, OnceLock},
-};
+use hollowmere_protocol::{Certificate, Certified, Domain, Tick, decode, encode};
+use std::{io, sync::OnceLock};
 
 const CHECKSUM: Domain = Domain::named("hollowmere/checkpoint-1");
 const CHECKSUM_BYTES: usize = 32;
@@ -67,67 +64,53 @@ pub(crate) struct Index {
 #[derive(Clone, Copy, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Frame {
     pub block: u32,
-    pub whole: bool,
+    kind: Kind,
     offset: u64,
     length: u32,
 }
 
-/// One entity. Pages that are not listed are as they were.
-#[derive(BorshSerialize, BorshDeserializeBounded)]
-pub(crate) struct Entry {
-    pub id_in_block: u16,
-    pub record: Box<[u8]>,
-    pub page_count: u32,
-    pub pages: Vec<(u32, Hash, Option<Location>)>,
+/// Only 93ed34e wrote plain frames.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserializeBounded)]
+enum Kind {
+    PlainChanges,
+    PlainWhole,
+    Changes,
+    Whole,
 }
 
-/// How one block of `new` differs from `old`. Every page that is listed must be placed by now.
-pub(crate) fn entries(
-    old: &Entities,
-    new: &Entities,
-    block: u32,
-    file: &Arc<PageFile>,
-) -> Vec<Entry> {
-    let mut entries = Vec::new();
-    new.changes_since(old, (BLOCK_LEVEL, block), |id, old, new| {
-        let new = Entity::or_vacant(new);
-        let pages = new.pages_since(Entity::or_vacant(old));
-        entries.push(Entry {
-            id_in_block: (id % BLOCK_IDS) as u16,
-            record: new.record.clone(),
-            page_count: new.pages.len() as u32,
-            pages: pages
-                .map(|(number, page)| (number, page.hash, page.location_in(file)))
-                .collect(),
-        });
-    });
-    entries
+impl Frame {
+    pub fn is_whole(&self) -> bool {
+        matches!(self.kind, Kind::PlainWhole | Kind::Whole)
+    }
 }
 
 pub(crate) struct Writer<'a> {
-    disk: &'a dyn Disk,
-    pace: Pace,
+    pacer: Pacer<'a>,
     frames: Vec<Frame>,
     written: u64,
     buffer: Vec<u8>,
 }
 
 impl<'a> Writer<'a> {
-    pub fn new(disk: &'a dyn Disk, pace: Pace) -> Self {
-        Self { disk, pace, frames: Vec::new(), written: 0, buffer: Vec::new() }
+    /// `pacer` is that of [`UNFINISHED`].
+    pub fn new(pacer: Pacer<'a>) -> Self {
+        Self { pacer, frames: Vec::new(), written: 0, buffer: Vec::new() }
     }
 
     pub fn length(&self) -> u64 {
         self.written + self.buffer.len() as u64
     }
 
-    pub fn add(&mut self, block: u32, whole: bool, entries: &[Entry]) -> io::Result<()> {
+    pub fn add(&mut self, block: u32, whole: bool, frame: &[u8]) -> io::Result<()> {
         let offset = self.length();
-        let length = self.append(entries);
-        self.frames.push(Frame { block, whole, offset, length });
-        if self.buffer.len() >= 2 << 20 {
+        let length = self.append(frame);
+        let kind = if whole { Kind::Whole } else { Kind::Changes };
+        self.frames.push(Frame { block, kind, offset, length });
+        if self.buffer.len() >= SYNC_BYTES {
+            let length = self.buffer.len();
             self.flush()?;
-            self.pace.after_write(self.disk, UNFINISHED)?;
+            self.pacer.sync_if_due(length)?;
+            self.pacer.rest_if_due();
         }
         Ok(())
     }
@@ -135,22 +118,21 @@ impl<'a> Writer<'a> {
     /// Once this returns, the file is there after any loss of power; before, it may not be.
     pub fn commit(mut self, number: u64, claim: Claim) -> io::Result<()> {
         let index = Index { claim, frames: std::mem::take(&mut self.frames) };
-        let length = self.append(&index);
+        let length = self.append(&encode(&index));
         self.buffer.extend_from_slice(&length.to_le_bytes());
         self.flush()?;
-        self.disk.sync(UNFINISHED)?;
-        self.disk.rename(UNFINISHED, &file_name(number))
+        self.pacer.disk.sync(UNFINISHED)?;
+        self.pacer.disk.rename(UNFINISHED, &file_name(number))
     }
 
-    fn append(&mut self, value: &(impl BorshSerialize + ?Sized)) -> u32 {
-        let bytes = encode(value);
-        self.buffer.extend_from_slice(&bytes);
-        self.buffer.extend_from_slice(&CHECKSUM.hash(&bytes).0);
+    fn append(&mut self, bytes: &[u8]) -> u32 {
+        self.buffer.extend_from_slice(bytes);
+        self.buffer.extend_from_slice(&CHECKSUM.hash(bytes).0);
         (bytes.len() + CHECKSUM_BYTES) as u32
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.disk.write(UNFINISHED, self.written, &self.buffer)?;
+        self.pacer.disk.write(UNFINISHED, self.written, &self.buffer)?;
         self.written = self.length();
         self.buffer.clear();
         Ok(())
@@ -176,24 +158,27 @@ pub(crate) fn read_index(disk: &Reader, number: u64, file_length: u64) -> Option
     let (end, mut length) = (file_length.checked_sub(4)?, [0; 4]);
     disk.read(number, end, &mut length)?;
     let length = Some(u32::from_le_bytes(length)).filter(|&length| length <= INDEX_BYTES_MAX)?;
-    let index: Index = read_checked(disk, number, end.checked_sub(length.into())?, length)?;
+    let index = read_checked(disk, number, end.checked_sub(length.into())?, length)?;
+    let index: Index = decode(&index).ok()?;
     let is_inside = |frame: &Frame| frame.offset.saturating_add(frame.length.into()) <= end;
     index.frames.iter().all(|frame| frame.block < BLOCKS_MAX && is_inside(frame)).then_some(index)
 }
 
-pub(crate) fn read_frame(disk: &Reader, number: u64, frame: &Frame) -> Option<Vec<Entry>> {
-    let entries: Vec<Entry> = read_checked(disk, number, frame.offset, frame.length)?;
-    entries.iter().all(|entry| entry.page_count <= PAGES_MAX).then_some(entries)
+pub(crate) fn apply_frame(
+    disk: &Reader,
+    (number, frame): &(u64, Frame),
+    block: &mut [StoredEntity],
+) -> Option<()> {
+    let bytes = read_checked(disk, *number, frame.offset, frame.length)?;
+    match frame.kind {
+        Kind::PlainChanges | Kind::PlainWhole => frame::apply_plain(block, &bytes),
+        Kind::Changes | Kind::Whole => frame::apply(block, &bytes),
+    }
 }
 
-fn read_checked<T: BorshDeserializeBounded>(
-    disk: &Reader,
-    number: u64,
-    offset: u64,
-    length: u32,
-) -> Option<T> {
+fn read_checked(disk: &Reader, number: u64, offset: u64, length: u32) -> Option<Vec<u8>> {
     let mut bytes = vec![0; length as usize];
     disk.read(number, offset, &mut bytes)?;
-    let (bytes, checksum) = bytes.split_last_chunk()?;
-    (CHECKSUM.hash(bytes).0 == *checksum).then(|| decode(bytes).ok())?
+    let checksum = bytes.split_off(bytes.len().checked_sub(CHECKSUM_BYTES)?);
+    (CHECKSUM.hash(&bytes).0[..] == checksum).then_some(bytes)
 }

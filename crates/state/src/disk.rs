@@ -1,5 +1,8 @@
 //! The few blocking file operations that state needs, so that tests and trials can fail each one.
 
+#[cfg(target_os = "linux")]
+mod scattered;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
@@ -15,8 +18,17 @@ pub trait Disk: Send + Sync + 'static {
     fn list(&self) -> io::Result<Vec<(String, u64)>>;
     /// Fills all of `buffer`, or fails.
     fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
-    /// A hint that these bytes will be read soon. It does not wait for them.
-    fn expect(&self, _name: &str, _offset: u64, _length: u64) {}
+    /// Reads parts of a file, each given by its offset and length, side by side if the disk can.
+    /// `take` gets each part's place in the list and its bytes, unless it could not be read.
+    fn read_each(&self, name: &str, parts: &[(u64, usize)], take: &mut dyn FnMut(usize, &[u8])) {
+        let mut buffer = Vec::new();
+        for (place, &(offset, length)) in parts.iter().enumerate() {
+            buffer.resize(length, 0);
+            if self.read(name, offset, &mut buffer).is_ok() {
+                take(place, &buffer);
+            }
+        }
+    }
     /// Creates and extends the file as needed. Until `sync`, any part of a write may be lost.
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self, name: &str) -> io::Result<()>;
@@ -82,10 +94,9 @@ impl Disk for Folder {
     }
 
     #[cfg(target_os = "linux")]
-    fn expect(&self, name: &str, offset: u64, length: u64) {
-        use rustix::fs::{Advice, fadvise};
-        if let (Ok(file), Some(length)) = (self.file(name, false), std::num::NonZero::new(length)) {
-            let _ = fadvise(&*file, offset, Some(length), Advice::WillNeed);
+    fn read_each(&self, name: &str, parts: &[(u64, usize)], take: &mut dyn FnMut(usize, &[u8])) {
+        if let Ok(file) = self.file(name, false) {
+            scattered::read_each(&file, parts, take);
         }
     }
 

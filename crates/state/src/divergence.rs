@@ -65,7 +65,7 @@ fn describe(describer: Describer, entity: &Entity) -> Value {
     json!({
         "record": describer.entity(&entity.record),
         "account": describer.account(&entity.record),
-        "pages": entity.pages.iter().map(|page| page.hash).collect::<Vec<_>>(),
+        "pages": entity.pages.hashes(),
     })
 }
 

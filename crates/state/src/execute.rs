@@ -5,7 +5,7 @@ use crate::{
     amendment::{self, SCHEDULE_ID, Schedule},
     call,
     draft::Draft,
-    page::{PAGES_AT_ONCE, Page},
+    pages::Warm,
     scenes, succession,
     turns::Turns,
 };
@@ -14,14 +14,8 @@ use hollowmere_game::Game;
 use hollowmere_protocol::{
     Action, Domain, EntityId, Founding, HANDOVER_ID, Hash, Header, Inputs, Receipt, Receipts, Tick,
 };
-use parking_lot::Mutex;
-use std::{
-    collections::VecDeque,
-    sync::{Arc, LazyLock, Weak},
-};
+use std::sync::{Arc, LazyLock};
 
-/// Pages that `prefetch` keeps in memory: several ticks' worth at peak, and at most 64 MB.
-const WARM_PAGES_MAX: usize = 16_384;
 const RECEIPTS_AT_ONCE: usize = 256;
 
 /// All that a tick gave. To undo the tick, drop it.
@@ -82,14 +76,14 @@ pub struct Executor {
     founding: Arc<Founding>,
     game: &'static dyn Game,
     threads: Threads,
-    warm: Mutex<VecDeque<Weak<Page>>>,
+    warm: Warm,
 }
 
 impl Executor {
     /// Panics unless `game` is the one that the founding record names.
     pub fn new(founding: Arc<Founding>, game: &'static dyn Game, threads: Threads) -> Self {
         assert_eq!(founding.game, game.name(), "this world is of another game");
-        Self { founding, game, threads, warm: Mutex::default() }
+        Self { warm: Warm::new(&founding), founding, game, threads }
     }
 
     /// Hints that this build cannot give are left out.
@@ -127,11 +121,12 @@ impl Execute for Executor {
         let threads = self.threads.for_items(inputs.len());
 
         let (plays, votes) = plays_and_votes(inputs);
+        threads.map(plays.chunks(1024).collect(), |actions| self.prefetch(parent, actions));
         let turns = Turns { play, parent, actions: plays };
         let (played, inputs_root) = threads.join(|| turns.run(threads), || inputs.root());
         let (mut draft, applied) =
             played.map_err(|first| self.all_damage(first, parent, inputs))?;
-        let (page_bytes, record_bytes) = (draft.page_bytes(), draft.record_bytes());
+        let record_bytes = draft.record_bytes();
         let epoch = succession::begin_tick(&mut draft, parent_header);
         assert_eq!(
             self.founding.committees.at(tick).epoch(),
@@ -146,7 +141,7 @@ impl Execute for Executor {
 
         let (receipts, (world, deltas, changed, new_pages)) = threads.join(
             || receipts(inputs, outcomes, threads),
-            || next_world(parent, draft, tick, threads),
+            || next_world(parent, draft, tick, &self.warm, threads),
         );
         let roots = world.roots();
         let header = Header {
@@ -167,23 +162,18 @@ impl Execute for Executor {
             deltas,
             changed,
             work,
+            page_bytes: new_pages.bytes(),
             new_pages,
-            page_bytes,
             record_bytes,
         })
     }
 
     fn prefetch(&self, world: &World, actions: &[Action]) {
-        let cold = world.expect_pages(&self.pages_wanted(world, actions));
-        for page in cold.chunks(PAGES_AT_ONCE).flat_map(Page::warm_each) {
-            let mut warm = self.warm.lock();
-            warm.push_back(Arc::downgrade(page));
-            if warm.len() > WARM_PAGES_MAX
-                && let Some(oldest) = warm.pop_front().and_then(|page| page.upgrade())
-            {
-                oldest.cool();
-            }
-        }
+        let wanted = self.pages_wanted(world, actions);
+        let entities = world.entities.get_many(&Vec::from_iter(wanted.iter().map(|it| it.0)));
+        let pages =
+            entities.into_iter().zip(wanted).filter_map(|(it, page)| Some((&it?.pages, page.1)));
+        self.warm.prefetch(&Vec::from_iter(pages));
     }
 }
 
@@ -210,9 +200,10 @@ fn next_world(
     parent: &World,
     draft: Draft,
     tick: Tick,
+    warm: &Warm,
     threads: &Threads,
 ) -> (World, SceneDeltas, Vec<EntityId>, NewPages) {
-    let (leaves, sights, new_pages) = draft.finish(tick, threads);
+    let (leaves, sights, new_pages) = draft.finish(tick, warm, threads);
     let changed: Vec<_> = leaves.iter().map(|leaf| leaf.index).collect();
     let (entities, (scenes, deltas)) = threads.join(
         || parent.entities.with(leaves, threads),

@@ -4,8 +4,8 @@ use crate::{
     Disk, Play, Store, Threads, World,
     checkpoint::Claim,
     draft::Edit,
-    entity::{BLOCK_IDS, Entities, Entity, Pages},
-    page::Page,
+    entity::{BLOCK_IDS, Entities, Entity},
+    pages::Pages,
     tree::Leaf,
     turns::Alone,
 };
@@ -110,23 +110,16 @@ fn generate_block(
         play.first(&mut alone, id);
         if let [Some(edit), _] = alone.edits {
             let (record, pages) = edit.into_written();
-            let pages = pages.map(|bytes| {
-                if let Keep::InMemory = keep {
-                    return Page::new(bytes);
-                }
-                let page = Page::missing(page_hash(&bytes));
-                unwritten_bytes += bytes.len();
-                unwritten.push((page.clone(), bytes));
-                page
-            });
-            let pages = Pages::new(pages.collect());
+            let pages = match keep {
+                Keep::Hashes => Pages::missing(pages.map(|bytes| page_hash(&bytes)).collect()),
+                _ => Pages::in_memory(pages.inspect(|it| unwritten_bytes += it.len()).collect()),
+            };
+            unwritten.push(pages.clone());
             leaves.push(Entity { record: record.into(), pages }.into_leaf(id));
         }
         if unwritten_bytes >= BYTES_AT_ONCE || id + 1 == ids.end {
             if let Keep::On(store) = keep {
-                let pages: Vec<_> =
-                    unwritten.iter().map(|(page, bytes)| (&**page, &bytes[..])).collect();
-                store.pages.place(&pages)?;
+                store.pages.settle(&unwritten)?;
             }
             unwritten.clear();
             unwritten_bytes = 0;

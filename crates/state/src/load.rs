@@ -3,13 +3,14 @@
 
 use crate::{
     Disk, Threads, aside,
-    checkpoint::{self, Claim, Entry, Frame, UNFINISHED},
-    entity::{BLOCK_IDS, Entities, Entity, Pages},
-    page::{Location, PAGE_FILE, Page, PageFile},
+    checkpoint::{self, Claim, Frame, Reader, UNFINISHED},
+    entity::{BLOCK_IDS, Entities, Entity},
+    frame::StoredEntity,
+    pages::{Location, PAGE_FILE, PageFile, Pages, StoredPage},
     store::Saved,
     tree::Leaf,
 };
-use hollowmere_protocol::{ENTITY_DEPTH, Hash};
+use hollowmere_protocol::ENTITY_DEPTH;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
@@ -26,7 +27,7 @@ pub(crate) struct Loaded {
 #[derive(Default)]
 struct Block {
     leaves: Vec<Leaf<Entity>>,
-    slots: Vec<(Location, u32, Arc<Page>)>,
+    slots: Vec<Location>,
     is_damaged: bool,
     lacks_pages: bool,
 }
@@ -59,7 +60,7 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
         claim = index.claim;
         for frame in index.frames {
             let own = frames.entry(frame.block).or_default();
-            if frame.whole {
+            if frame.is_whole() {
                 own.clear();
             }
             own.push((number, frame));
@@ -67,11 +68,10 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
     }
 
     let blocks = threads.map(frames.iter().collect(), |(&block, frames)| {
-        let read =
-            frames.iter().map(|(number, frame)| checkpoint::read_frame(&reader, *number, frame));
-        load_block(block, read, file, page_file_length)
+        load_block(block, (&reader, frames), file, page_file_length)
     });
-    let (mut leaves, mut slots, mut damaged_blocks) = (Vec::new(), Vec::new(), BTreeSet::new());
+    let (mut leaves, mut damaged_blocks) = (Vec::new(), BTreeSet::new());
+    let mut slots = Vec::with_capacity(blocks.iter().map(|block| block.slots.len()).sum());
     for (&index, block) in frames.keys().zip(blocks) {
         leaves.extend(block.leaves);
         slots.extend(block.slots);
@@ -82,13 +82,15 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
             damaged_blocks.insert(index);
         }
     }
-    for block in restore_space(file, slots, threads) {
+    let entities = Entities::empty(ENTITY_DEPTH).with(leaves, threads);
+    for block in restore_space(file, &entities, slots, threads) {
         claim = Claim::Unfinished;
         damaged_blocks.insert(block);
     }
 
     let saved = Saved {
-        entities: Entities::empty(ENTITY_DEPTH).with(leaves, threads),
+        entities,
+        vacated: Vec::new(),
         tick: None,
         kept: None,
         files: files.into_keys().collect(),
@@ -115,44 +117,32 @@ pub(crate) fn claims(disk: &dyn Disk) -> io::Result<impl Iterator<Item = io::Res
 
 fn load_block(
     index: u32,
-    frames: impl Iterator<Item = Option<Vec<Entry>>>,
+    (reader, frames): (&Reader, &[(u64, Frame)]),
     file: &Arc<PageFile>,
     file_length: u64,
 ) -> Block {
     let mut block = Block::default();
-    let mut entities = vec![(Box::default(), Vec::new()); BLOCK_IDS as usize];
+    let mut entities = vec![StoredEntity::default(); BLOCK_IDS as usize];
     for frame in frames {
-        block.is_damaged |= frame.is_none();
-        for entry in frame.into_iter().flatten() {
-            let Some((record, pages)) = entities.get_mut(usize::from(entry.id_in_block)) else {
-                continue;
-            };
-            *record = entry.record;
-            pages.resize(entry.page_count as usize, (Hash::EMPTY, None));
-            for (number, hash, location) in entry.pages {
-                if let Some(page) = pages.get_mut(number as usize) {
-                    *page = (hash, location);
-                }
-            }
-        }
+        block.is_damaged |= checkpoint::apply_frame(reader, frame, &mut entities).is_none();
     }
-    for (id, (record, pages)) in (index * BLOCK_IDS..).zip(entities) {
-        let pages = pages.into_iter().map(|(hash, location)| {
-            let page = Page::missing(hash);
-            if let Some(location) = location.filter(|at| at.slot().end <= file_length) {
-                page.settle(file, location);
-                block.slots.push((location, index, page.clone()));
+    for (id, StoredEntity { record, mut pages }) in (index * BLOCK_IDS..).zip(entities) {
+        for page in &mut pages {
+            if let Some(location) = page.location.filter(|at| at.slot().end <= file_length) {
+                block.slots.push(location);
             } else {
                 block.lacks_pages = true;
-                block.is_damaged |= location.is_some();
+                block.is_damaged |= page.location.is_some();
+                *page = StoredPage::missing(page.hash);
             }
-            page
-        });
-        let leaf = Entity { record, pages: Pages::new(pages.collect()) }.into_leaf(id);
+        }
+        let leaf =
+            Entity { record: record.into(), pages: Pages::stored(file, pages) }.into_leaf(id);
         if leaf.value.is_some() {
             block.leaves.push(leaf);
         }
     }
+    block.slots.shrink_to_fit();
     block
 }
 
@@ -160,24 +150,48 @@ fn load_block(
 /// slot may belong to another page by now. Of two pages that overlap, one that no longer matches
 /// its hash, or else the later one, becomes missing. Returns the blocks of such pages.
 fn restore_space(
-    file: &PageFile,
-    mut slots: Vec<(Location, u32, Arc<Page>)>,
+    file: &Arc<PageFile>,
+    entities: &Entities,
+    mut slots: Vec<Location>,
     threads: &Threads,
 ) -> Vec<u32> {
-    threads.sort(&mut slots, |slot| (slot.0.offset, slot.1));
-    let mut space = file.space.lock();
-    let mut blocks = Vec::new();
-    for (at, (location, block, page)) in slots.iter().enumerate() {
-        let overlaps_next =
-            slots.get(at + 1).is_some_and(|next| next.0.offset < location.slot().end);
-        if location.offset < space.end() || (overlaps_next && page.read().is_none()) {
-            page.disown();
-            blocks.push(*block);
-        } else {
-            space.restore(location.slot());
+    threads.sort(&mut slots, |&slot| slot);
+    let (disputed, mut blocks) = (overlapping(&slots), Vec::new());
+    if !disputed.is_empty() {
+        let mut claims = Vec::new();
+        entities.each(ENTITY_DEPTH, 0, |id, _, entity| {
+            entity.pages.stored_since(&Pages::NONE, file, |number, page| {
+                let location = page.location.filter(|location| disputed.contains(location));
+                claims.extend(location.map(|at| (at, id, number, entity.pages.clone())));
+            });
+        });
+        claims.sort_by_key(|claim| claim.0);
+        slots.retain(|slot| !disputed.contains(slot));
+        let mut end = 0;
+        for (location, id, number, pages) in claims {
+            if location.offset() >= end && pages.read(id, number).is_ok() {
+                end = location.slot().end;
+                slots.push(location);
+            } else {
+                pages.disown(number);
+                blocks.push(id / BLOCK_IDS);
+            }
         }
+        slots.sort();
     }
-    drop(space);
-    threads.map(slots, drop);
+    let mut space = file.space.lock();
+    slots.into_iter().for_each(|location| space.restore(location.slot()));
     blocks
+}
+
+/// Those of the sorted slots that overlap another.
+fn overlapping(slots: &[Location]) -> BTreeSet<Location> {
+    let mut overlapping = BTreeSet::new();
+    slots.iter().copied().reduce(|furthest, next| {
+        if next.offset() < furthest.slot().end {
+            overlapping.extend([furthest, next]);
+        }
+        std::cmp::max_by_key(furthest, next, |location| location.slot().end)
+    });
+    overlapping
 }

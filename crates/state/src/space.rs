@@ -48,9 +48,7 @@ impl Space {
         let next = self.gaps_by_offset.get(&self.next).map(|&gap_length| (gap_length, self.next));
         let longest = || self.gaps_by_length.last().copied().filter(|gap| gap.0 >= RUN_MIN);
         let best = || self.gaps_by_length.range((length, 0)..).next().copied();
-        // A thirty-second of a large file, but up to half of a small one.
-        let used = self.end - self.free;
-        let spare = (used / 32).max((used / 2).min(128 << 20));
+        let spare = (self.end - self.free) / 32;
         next.filter(|gap| gap.0 >= length)
             .or_else(longest)
             .or_else(|| best().filter(|_| self.free > spare))

@@ -6,11 +6,13 @@
 //! behind is unknown, and opening it again is the one way back.
 
 use crate::{
-    Disk, NewPages, PageName, Snapshot, Threads, World, aside,
-    checkpoint::{self, Claim, Writer},
+    Budget, Disk, NewPages, Pace, PageName, Snapshot, Threads, World, aside,
+    checkpoint::{self, Claim, UNFINISHED, Writer},
     entity::{BLOCK_IDS, BLOCK_LEVEL, Entities, Entity},
+    frame,
     load::{claims, load},
-    page::{PAGE_FILE, Page, PageFile},
+    pace::Pacer,
+    pages::{PAGE_FILE, PageFile, Pages},
 };
 use hollowmere_protocol::{
     Certificate, Certified, ENTITY_DEPTH, Founding, Header, Tick, page_hash,
@@ -20,7 +22,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     sync::{
-        Arc, Weak,
+        Arc,
         atomic::{AtomicBool, Ordering},
     },
 };
@@ -28,13 +30,15 @@ use std::{
 /// Each checkpoint rewrites at least this share of the blocks, which bounds the number of files.
 const FILES_MAX: usize = 64;
 /// Pages moved to disk at a time, so that a download or a repair waits for no more than these.
-const PAGES_AT_ONCE: usize = 512;
+const PAGES_AT_ONCE: usize = 128;
+/// What the pace counts for a page, since a disk writes whole blocks.
+const PAGE_COST_BYTES: usize = 4 << 10;
 
 pub struct Store {
     pub(crate) pages: Arc<PageFile>,
     saved: Mutex<Saved>,
-    /// Blocks that the next checkpoint must write whole, since no comparison of trees shows why.
-    rewrite: Mutex<BTreeSet<u32>>,
+    budget: Budget,
+    rewrite: Mutex<Rewrite>,
     /// Held by every writer, so that `close` can wait for them.
     writing: RwLock<()>,
     closed: AtomicBool,
@@ -43,10 +47,21 @@ pub struct Store {
     read_error: Option<String>,
 }
 
+/// What the next checkpoint must do although no comparison of worlds shows why.
+#[derive(Default)]
+struct Rewrite {
+    /// It writes these whole.
+    blocks: BTreeSet<u32>,
+    /// It frees these slots, which mended pages of those blocks have left.
+    vacated: Vec<Pages>,
+}
+
 /// The last checkpoint.
 pub(crate) struct Saved {
     /// Holding them keeps their slots from being used again.
     pub entities: Entities,
+    /// Likewise for the slots that it names and that their pages have left since.
+    pub vacated: Vec<Pages>,
     /// `None` unless the checkpoint is a whole, certified state.
     pub tick: Option<Tick>,
     /// Its header, if [`Store::keep`] was called for it.
@@ -54,24 +69,6 @@ pub(crate) struct Saved {
     pub files: BTreeSet<u64>,
     /// For each block, the file with its newest whole frame.
     pub whole_in: BTreeMap<u32, u64>,
-}
-
-/// How hard a checkpoint may press on the disk.
-#[derive(Clone, Copy)]
-pub enum Pace {
-    Fast,
-    /// A little at a time, each bit synced. One large sync holds up every vote's sync for seconds.
-    Gentle,
-}
-
-impl Pace {
-    pub(crate) fn after_write(self, disk: &dyn Disk, name: &str) -> io::Result<()> {
-        if let Self::Gentle = self {
-            disk.sync(name)?;
-            disk.rest();
-        }
-        Ok(())
-    }
 }
 
 /// What a disk held.
@@ -99,7 +96,17 @@ impl Store {
         founding: &Founding,
         threads: &Threads,
     ) -> io::Result<(Self, Opened)> {
-        let (mut store, claim) = Self::load(disk, threads)?;
+        Self::open_within(Budget::of(founding), disk, founding, threads)
+    }
+
+    /// The same with another budget than the world's.
+    pub fn open_within(
+        budget: Budget,
+        disk: Arc<dyn Disk>,
+        founding: &Founding,
+        threads: &Threads,
+    ) -> io::Result<(Self, Opened)> {
+        let (mut store, claim) = Self::load_within(budget, disk, threads)?;
         let entities = store.saved.lock().entities.clone();
         let certified = match claim {
             Claim::Unfinished => None,
@@ -137,14 +144,23 @@ impl Store {
         Ok(None)
     }
 
+    /// For a store in which no tick is played.
     pub(crate) fn load(disk: Arc<dyn Disk>, threads: &Threads) -> io::Result<(Self, Claim)> {
-        let pages = PageFile::new(disk);
+        Self::load_within(Budget::for_work(0), disk, threads)
+    }
+
+    fn load_within(
+        budget: Budget,
+        disk: Arc<dyn Disk>,
+        threads: &Threads,
+    ) -> io::Result<(Self, Claim)> {
+        let pages = PageFile::new(disk, budget.patch_bytes);
         let loaded = load(&pages, threads)?;
-        let (saved, rewrite) = (Mutex::new(loaded.saved), Mutex::new(loaded.damaged_blocks));
         let store = Self {
             pages,
-            saved,
-            rewrite,
+            saved: Mutex::new(loaded.saved),
+            budget,
+            rewrite: Mutex::new(Rewrite { blocks: loaded.damaged_blocks, vacated: Vec::new() }),
             writing: RwLock::default(),
             closed: false.into(),
             placing: false.into(),
@@ -199,11 +215,9 @@ impl Store {
     /// a restart, unless a checkpoint has named them.
     pub fn spill(&self, pages: &NewPages) -> io::Result<()> {
         self.write(|| {
-            for pages in pages.0.chunks(PAGES_AT_ONCE) {
-                let alive: Vec<_> = pages.iter().filter_map(Weak::upgrade).collect();
-                self.place(Pace::Gentle, alive.iter().map(|page| &**page))?;
-            }
-            Ok(())
+            let mut pacer = self.pacer(PAGE_FILE, Pace::Gentle);
+            self.in_batches(pages.homeless(), |batch| self.settle(&mut pacer, batch))?;
+            self.in_turn(|| pacer.sync())
         })
     }
 
@@ -211,6 +225,10 @@ impl Store {
     pub fn close(&self) {
         self.closed.store(true, Ordering::Relaxed);
         drop(self.writing.write());
+    }
+
+    pub fn budget(&self) -> Budget {
+        self.budget
     }
 
     /// The bytes of the page file up to its last page in use.
@@ -225,29 +243,31 @@ impl Store {
     /// Writes those of the copies that are pages of `world`, and returns their names.
     pub fn mend(&self, world: &World, copies: &[(PageName, &[u8])]) -> io::Result<Vec<PageName>> {
         let true_copies = copies.iter().filter(|(name, bytes)| page_hash(bytes) == name.hash);
-        let pages = true_copies
-            .filter_map(|&(name, bytes)| Some((name, &**world.named_page(&name)?, bytes)));
+        let pages =
+            true_copies.filter_map(|&(name, bytes)| Some((name, world.pages_with(&name)?, bytes)));
         let pages: Vec<_> = pages.collect();
         let names = pages.iter().map(|page| page.0).collect();
-        self.fill(pages).map(|()| names)
+        self.write(|| self.in_turn(|| self.fill(pages))).map(|()| names)
     }
 
-    /// Writes pages that were missing or damaged. The bytes must match the hashes.
-    pub(crate) fn fill(&self, mut pages: Vec<(PageName, &Page, &[u8])>) -> io::Result<()> {
+    /// Writes pages that were missing or damaged, within a [`Self::write`]. The bytes must match the hashes.
+    pub(crate) fn fill(&self, mut pages: Vec<(PageName, Pages, &[u8])>) -> io::Result<()> {
         pages.sort_by_key(|(name, ..)| (name.entity, name.number));
         pages.dedup_by_key(|(name, ..)| *name);
-        self.write(|| {
-            let mut homeless = Vec::new();
-            for &(_, page, bytes) in &pages {
-                match page.location_in(&self.pages) {
-                    Some(at) => self.pages.disk.write(PAGE_FILE, at.offset, bytes)?,
-                    None => homeless.push((page, bytes)),
+        let (mut homeless, mut vacated) = (Vec::new(), Vec::new());
+        for (name, pages, bytes) in &pages {
+            match pages.whole_in(&self.pages, name.number) {
+                Some(at) if at.length() == bytes.len() => {
+                    self.pages.disk.write(PAGE_FILE, at.offset(), bytes)?;
                 }
+                _ => homeless.push(((pages, name.number), *bytes)),
             }
-            self.pages.place(&homeless)?;
-            self.rewrite.lock().extend(pages.iter().map(|(name, ..)| name.entity / BLOCK_IDS));
-            Ok(())
-        })
+        }
+        let placed = self.pages.place(&homeless, &mut vacated);
+        let mut rewrite = self.rewrite.lock();
+        rewrite.blocks.extend(pages.iter().map(|(name, ..)| name.entity / BLOCK_IDS));
+        rewrite.vacated.extend(vacated);
+        placed
     }
 
     pub(crate) fn write<T>(&self, write: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
@@ -282,14 +302,18 @@ impl Store {
         self.write(|| {
             let number = saved.files.last().map_or(0, |last| last + 1);
             let rewrite = std::mem::take(&mut *self.rewrite.lock());
-            self.place_new_pages(pace, &saved.entities, entities)?;
-            let mut writer = Writer::new(&*self.pages.disk, pace);
-            let whole = self.write_frames(&mut writer, saved, entities, rewrite)?;
+            saved.vacated.extend(rewrite.vacated);
+            let mut pacer = self.pacer(PAGE_FILE, pace);
+            self.place_new_pages(&mut pacer, &saved.entities, entities)?;
+            let mut writer = Writer::new(self.pacer(UNFINISHED, pace));
+            let whole =
+                self.write_frames((&mut writer, &mut pacer), saved, entities, rewrite.blocks)?;
             // Only now, since a page may have been filled while the frames were written.
             self.in_turn(|| self.pages.disk.sync(PAGE_FILE))?;
             writer.commit(number, claim.clone())?;
 
             saved.entities = entities.clone();
+            saved.vacated.clear();
             saved.tick = claim.tick();
             saved.kept = None;
             saved.files.insert(number);
@@ -303,36 +327,68 @@ impl Store {
         })
     }
 
-    fn place_new_pages(&self, pace: Pace, old: &Entities, new: &Entities) -> io::Result<()> {
-        let mut pages = Vec::new();
-        new.changes_since(old, (ENTITY_DEPTH, 0), |_, old, new| {
-            let changed = Entity::or_vacant(new).pages_since(Entity::or_vacant(old));
-            let changed = changed.map(|(_, page)| &**page);
-            pages.extend(changed.filter(|page| page.location_in(&self.pages).is_none()));
-        });
-        for pages in pages.chunks(PAGES_AT_ONCE) {
-            if self.place(pace, pages.iter().copied())? && matches!(pace, Pace::Gentle) {
-                self.pages.disk.rest();
-            }
-        }
-        Ok(())
+    fn pacer(&self, name: &'static str, pace: Pace) -> Pacer<'_> {
+        Pacer::new(&*self.pages.disk, name, pace, self.budget)
     }
 
-    /// Says whether any of them was not on the disk yet.
-    fn place<'a>(&self, pace: Pace, pages: impl Iterator<Item = &'a Page>) -> io::Result<bool> {
-        self.in_turn(|| {
-            let homeless = pages.filter(|page| page.location_in(&self.pages).is_none());
-            let read: Vec<_> = homeless.filter_map(|page| Some((page, page.read()?))).collect();
-            if read.is_empty() {
-                return Ok(false);
-            }
-            let read: Vec<_> = read.iter().map(|(page, bytes)| (*page, &bytes[..])).collect();
-            self.pages.place(&read)?;
-            if let Pace::Gentle = pace {
-                self.pages.disk.sync(PAGE_FILE)?;
-            }
-            Ok(true)
+    fn place_new_pages(&self, pacer: &mut Pacer, old: &Entities, new: &Entities) -> io::Result<()> {
+        let mut changed = Vec::new();
+        new.changes_since(old, (ENTITY_DEPTH, 0), |_, old, new| {
+            let (old, new) = (Entity::or_vacant(old), Entity::or_vacant(new));
+            changed.extend((!new.pages.is_shared_with(&old.pages)).then(|| new.pages.clone()));
+        });
+        self.in_batches(changed.into_iter(), |batch| {
+            self.settle(pacer, batch).map(|()| pacer.rest_if_due())
         })
+    }
+
+    /// Gives `write` those of the lists that have pages which are not on the disk yet.
+    fn in_batches(
+        &self,
+        lists: impl Iterator<Item = Pages>,
+        mut write: impl FnMut(&[Pages]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (mut batch, mut page_count) = (Vec::new(), 0);
+        for pages in lists {
+            let count = self.pages.homeless(&pages).len();
+            batch.extend((count > 0).then_some(pages));
+            page_count += count;
+            if page_count >= PAGES_AT_ONCE {
+                write(&std::mem::take(&mut batch))?;
+                page_count = 0;
+            }
+        }
+        write(&batch)
+    }
+
+    fn settle(&self, pacer: &mut Pacer, lists: &[Pages]) -> io::Result<()> {
+        self.in_turn(|| pacer.sync_if_due(self.pages.settle(lists)? * PAGE_COST_BYTES))
+    }
+
+    /// Writes a block's idle patched pages whole, if patches take much memory. The checkpoint must
+    /// then write the block whole.
+    fn retire_patches(
+        &self,
+        pacer: &mut Pacer,
+        (entities, block): (&Entities, u32),
+        vacated: &mut Vec<Pages>,
+    ) -> io::Result<()> {
+        if !self.pages.has_many_patches() {
+            return Ok(());
+        }
+        let (mut lists, mut idle) = (Vec::new(), Vec::new());
+        entities.each(BLOCK_LEVEL, block, |_, _, entity| lists.push(entity.pages.clone()));
+        for pages in &lists {
+            idle.extend(pages.idle_patches().into_iter().map(|number| (pages, number)));
+        }
+        for batch in idle.chunks(PAGES_AT_ONCE) {
+            self.in_turn(|| {
+                self.pages.rewrite(batch, vacated)?;
+                pacer.sync_if_due(batch.len() * PAGE_COST_BYTES)
+            })?;
+            pacer.rest_if_due();
+        }
+        Ok(())
     }
 
     /// A failed sync is reported only once, so a running checkpoint must learn of a spill's here.
@@ -351,20 +407,24 @@ impl Store {
     /// near twice the records' size. Returns the blocks that it wrote whole.
     fn write_frames(
         &self,
-        writer: &mut Writer,
-        saved: &Saved,
+        (writer, pacer): (&mut Writer, &mut Pacer),
+        saved: &mut Saved,
         entities: &Entities,
         mut whole: BTreeSet<u32>,
     ) -> io::Result<BTreeSet<u32>> {
         let nothing = Entities::empty(ENTITY_DEPTH);
-        let entries = |old, block| checkpoint::entries(old, entities, block, &self.pages);
+        let frame = |old, block| frame::encode(old, entities, block, &self.pages);
+        let mut add_whole = |writer: &mut Writer, block| {
+            self.retire_patches(pacer, (entities, block), &mut saved.vacated)?;
+            writer.add(block, true, &frame(&nothing, block))
+        };
         let blocks = entities.occupied(BLOCK_LEVEL).into_iter();
         whole.extend(blocks.filter(|block| !saved.whole_in.contains_key(block)));
 
         let mut others: Vec<_> = saved.whole_in.keys().copied().collect();
         others.retain(|block| !whole.contains(block));
         for &block in &others {
-            let changes = entries(&saved.entities, block);
+            let changes = frame(&saved.entities, block);
             if !changes.is_empty() {
                 writer.add(block, false, &changes)?;
             }
@@ -373,13 +433,13 @@ impl Store {
         others.sort_by_key(|block| saved.whole_in[block]);
         let count_min = others.len().div_ceil(FILES_MAX);
         for &block in &whole {
-            writer.add(block, true, &entries(&nothing, block))?;
+            add_whole(writer, block)?;
         }
         for (count, block) in others.into_iter().enumerate() {
             if count >= count_min && writer.length() >= budget {
                 break;
             }
-            writer.add(block, true, &entries(&nothing, block))?;
+            add_whole(writer, block)?;
             whole.insert(block);
         }
         Ok(whole)

@@ -3,17 +3,16 @@
 use crate::{
     Damaged, PageName, Threads,
     cache::{touch, touch_bytes},
-    entity::{BLOCK_IDS, BLOCK_LEVEL, Entities, Entity, Pages},
-    page::Page,
+    entity::{BLOCK_IDS, BLOCK_LEVEL, Entities, Entity},
+    pages::Pages,
     scenes::{self, SceneDeltas, Scenes, Sights},
     tree::Tree,
 };
 use bytes::Bytes;
 use hollowmere_protocol::{
     Area, Certified, ENTITY_DEPTH, EntityId, EntityProof, Hash, Roots, Tick, entity_leaf,
-    merkle::Proof, pages_hash,
+    merkle::Proof,
 };
-use std::sync::Arc;
 
 /// Cloning costs four counts. Dropping the last clone frees what no other world shares, which after
 /// a busy tick takes milliseconds: do that away from the tick's path.
@@ -80,18 +79,16 @@ impl World {
 
     /// With these, [`EntityProof::pages`] proves any one page.
     pub fn page_hashes(&self, id: EntityId) -> Vec<Hash> {
-        Entity::or_vacant(self.entities.get(id)).pages.iter().map(|page| page.hash).collect()
+        Entity::or_vacant(self.entities.get(id)).pages.hashes()
     }
 
     /// May block on the disk.
     pub fn page(&self, id: EntityId, number: u32) -> Result<Option<Vec<u8>>, Damaged> {
-        let Some(page) = self.find_page(id, number) else { return Ok(None) };
-        let bytes = page.read().ok_or(Damaged(PageName { entity: id, number, hash: page.hash }))?;
-        Ok(Some(Arc::unwrap_or_clone(bytes)))
+        self.pages(id).read(id, number)
     }
 
-    pub(crate) fn find_page(&self, id: EntityId, number: u32) -> Option<&Arc<Page>> {
-        self.entities.get(id)?.pages.get(number as usize)
+    pub(crate) fn pages(&self, id: EntityId) -> &Pages {
+        &Entity::or_vacant(self.entities.get(id)).pages
     }
 
     /// These entities, with their records brought into the processor's cache.
@@ -103,45 +100,27 @@ impl World {
         entities
     }
 
-    /// Tells the disk of all these pages before any is read, so that it works on them side by side.
-    /// Returns those that are not in memory.
-    pub(crate) fn expect_pages(&self, wanted: &[(EntityId, u32)]) -> Vec<&Arc<Page>> {
-        let entities =
-            self.entities.get_many(&wanted.iter().map(|page| page.0).collect::<Vec<_>>());
-        touch(entities.iter().flatten().map(|entity| entity.pages.len()));
-        let pages = entities
-            .iter()
-            .zip(wanted)
-            .filter_map(|(entity, page)| (*entity)?.pages.get(page.1 as usize));
-        let mut pages: Vec<_> = pages.collect();
-        touch(pages.iter().map(|page| page.hash.0[0].into()));
-        pages.retain(|page| page.expect());
-        pages
-    }
-
-    pub(crate) fn named_page(&self, name: &PageName) -> Option<&Arc<Page>> {
-        self.find_page(name.entity, name.number).filter(|page| page.hash == name.hash)
+    /// The entity's pages, if the named one is among them.
+    pub(crate) fn pages_with(&self, name: &PageName) -> Option<Pages> {
+        let pages = self.pages(name.entity);
+        (pages.hash_of(name.number) == Some(name.hash)).then(|| pages.clone())
     }
 
     /// Reads the pages of whole entities from `from` on, until it has read about `page_count`.
     /// Returns those that are damaged, and where to go on: at 0 after the last entity.
     pub fn scrub(&self, from: EntityId, page_count: usize) -> (Vec<PageName>, EntityId) {
-        let (mut damaged, mut read_count) = (Vec::new(), 0);
+        let (mut read, mut read_count) = (Vec::new(), 0);
         let blocks = self.entities.occupied(BLOCK_LEVEL).into_iter();
         let ids = blocks.flat_map(|block| from.max(block * BLOCK_IDS)..(block + 1) * BLOCK_IDS);
         // Looking at an entity costs about a sixteenth of reading a page.
         for (looked_count, entity) in ids.enumerate() {
             if read_count + looked_count / 16 >= page_count {
-                return (damaged, entity);
+                return (Pages::damaged(&read), entity);
             }
-            for (number, page) in (0..).zip(&*Entity::or_vacant(self.entities.get(entity)).pages) {
-                read_count += 1;
-                if page.read().is_none() {
-                    damaged.push(PageName { entity, number, hash: page.hash });
-                }
-            }
+            read_count += self.pages(entity).len();
+            read.push((entity, self.pages(entity)));
         }
-        (damaged, 0)
+        (Pages::damaged(&read), 0)
     }
 
     pub fn scene_hash(&self, area: Area) -> Hash {
@@ -184,12 +163,11 @@ impl World {
         let blocks = threads.map(self.entities.occupied(BLOCK_LEVEL), |block| {
             let mut leaves = Vec::new();
             self.entities.each(BLOCK_LEVEL, block, |id, hash, Entity { record, pages }| {
-                let fits = pages_hash(pages.iter().map(|page| page.hash)) == pages.hash()
-                    && entity_leaf(record, &pages.hash()) == *hash;
+                let (old, pages) = (pages, pages.rehashed());
+                let fits = pages.is_shared_with(old) && entity_leaf(record, &pages.hash()) == *hash;
                 leaves.push(if fits {
                     self.entities.leaf(id)
                 } else {
-                    let pages = Pages::new(pages.to_vec());
                     Entity { record: record.clone(), pages }.into_leaf(id)
                 });
             });

@@ -55,6 +55,21 @@ fn move_in(town: &mut Town, disk: Arc<dyn Disk>) -> Store {
     store
 }
 
+/// So little that, within a few ticks, pages are patched, written whole, and retired as idle.
+fn move_in_tightly(town: &mut Town, disk: Arc<dyn Disk>) -> Store {
+    let founding = &town.committee.founding;
+    let budget = Budget { patch_bytes: 4_000, ..Budget::of(founding) };
+    let (store, opened) = Store::open_within(budget, disk, founding, &Threads::ONE).unwrap();
+    town.world = opened.world().clone();
+    store
+}
+
+fn page_file(disk: &MemoryDisk) -> Vec<u8> {
+    let length = disk.list().unwrap().iter().find(|file| file.0 == "pages").unwrap().1;
+    let mut bytes = vec![0; length as usize];
+    disk.read("pages", 0, &mut bytes).map(|()| bytes).unwrap()
+}
+
 fn is_sound(world: &World) -> bool {
     world.scrub(0, usize::MAX).0.is_empty()
 }
@@ -109,6 +124,55 @@ fn power_may_fail_between_any_two_writes() {
         let left = disk.after_power_loss(|| false);
         assert_eq!(checkpoint_on(left, &town.committee.founding).tick(), Tick(last + 4));
     }
+}
+
+#[test]
+fn power_may_fail_while_patches_are_retired_and_pages_spill_into_freed_slots() {
+    let disk = Arc::new(MemoryDisk::default());
+    let mut town = founded(disk.clone(), 120, 1);
+    let (founding, mut random) = (town.committee.founding.clone(), Random(1));
+    let before = Mutex::new(move |disk: &MemoryDisk| {
+        for percent in [50, 100] {
+            checkpoint_on(disk.after_power_loss(|| random.below(100) < percent), &founding);
+        }
+        Ok(())
+    });
+    let store = move_in_tightly(&mut town, Arc::new(Watched { disk: disk.clone(), before }));
+    let first = page_file(&disk);
+    for tick in 1..=90 {
+        store.spill(&town.tick().1.new_pages).unwrap();
+        // Often, so that patches become idle, and then rarely, so that they reach their budget.
+        if tick % if tick < 45 { 2 } else { 15 } == 0 {
+            store.checkpoint(&town.world, &town.certified()).unwrap();
+        }
+    }
+    assert!(!page_file(&disk).starts_with(&first), "slots were used again");
+    let left = disk.after_power_loss(|| false);
+    assert_eq!(checkpoint_on(left, &town.committee.founding), town.certified());
+}
+
+#[test]
+fn small_changes_write_no_page_and_patched_pages_are_mended_for_good() {
+    let disk = Arc::new(MemoryDisk::default());
+    let mut town = founded(disk.clone(), 120, 2);
+    let mut peer = founded(Arc::new(MemoryDisk::default()), 120, 2);
+    let (store, first) = (move_in(&mut town, disk.clone()), page_file(&disk));
+    let first_world = town.world.clone();
+    (0..8).for_each(|_| drop((town.tick(), peer.tick())));
+    store.checkpoint(&town.world, &town.certified()).unwrap();
+    let changed = (0..120).filter(|&id| town.world.page_hashes(id) != first_world.page_hashes(id));
+    assert!(changed.count() > 10 && page_file(&disk).len() < first.len() + 8_192);
+    drop((first_world, town.executor));
+
+    disk.write("pages", 0, &vec![0; first.len()]).unwrap();
+    let damaged = town.world.scrub(0, usize::MAX).0;
+    let copy = |name: &PageName| peer.world.page(name.entity, name.number).unwrap().unwrap();
+    let copies = Vec::from_iter(damaged.iter().map(copy));
+    let copies = Vec::from_iter(damaged.iter().copied().zip(copies.iter().map(Vec::as_slice)));
+    assert_eq!(store.mend(&town.world, &copies).unwrap(), damaged);
+    store.checkpoint(&town.world, &peer.certified()).unwrap();
+    let left = disk.after_power_loss(|| false);
+    assert_eq!(checkpoint_on(left, &town.committee.founding), peer.certified());
 }
 
 #[test]
@@ -216,6 +280,8 @@ fn spilled_pages_leave_memory_and_harm_no_checkpoint() {
         old_worlds.push(executed.world);
     }
     assert!(old_worlds.iter().all(is_sound));
+    // An executor keeps a bounded number of the pages that it read or wrote.
+    drop(town.executor);
     disk.write("pages", 0, &vec![0; store.page_file_bytes() as usize]).unwrap();
     for world in old_worlds {
         let pages =

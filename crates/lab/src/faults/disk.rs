@@ -32,8 +32,8 @@ impl Disk for FaultyDisk {
         self.inner.read(name, offset, buffer)
     }
 
-    fn expect(&self, name: &str, offset: u64, length: u64) {
-        self.inner.expect(name, offset, length);
+    fn read_each(&self, name: &str, parts: &[(u64, usize)], take: &mut dyn FnMut(usize, &[u8])) {
+        self.inner.read_each(name, parts, take);
     }
 
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {

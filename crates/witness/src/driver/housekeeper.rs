@@ -19,10 +19,6 @@ const PAUSE: Duration = Duration::from_millis(60);
 /// Empty ticks can come by the hundred a second, and are cheap to replay.
 const CHECKPOINT_PAUSE: Duration = Duration::from_secs(2);
 
-/// A full tick of the usual mix writes fewer pages. One that writes more needs the memory for its
-/// records and scenes, so no page is held.
-const TICK_PAGES_MAX: usize = 8_192;
-
 pub struct Housekeeper {
     pub store: Arc<Store>,
     pub leisure: Threads,
@@ -71,6 +67,8 @@ impl Replay {
 struct Held {
     ticks: VecDeque<(NewPages, usize)>,
     bytes: usize,
+    /// No page is held after a tick that wrote more.
+    tick_pages_max: usize,
 }
 
 impl Held {
@@ -82,7 +80,8 @@ impl Held {
     }
 
     fn has_excess(&self) -> bool {
-        self.bytes > PAGE_BYTES_HELD || self.ticks.iter().any(|it| it.0.count() > TICK_PAGES_MAX)
+        self.bytes > PAGE_BYTES_HELD
+            || self.ticks.iter().any(|it| it.0.count() > self.tick_pages_max)
     }
 
     fn take_excess(&mut self) -> Vec<(NewPages, usize)> {
@@ -106,7 +105,8 @@ impl Housekeeper {
         let mut checkpoint_began = checkpoint_after;
         let mut work = Vec::new();
         let mut spilling: Option<Handle<std::io::Result<()>>> = None;
-        let (mut held, mut spilling_bytes) = (Held::default(), 0);
+        let tick_pages_max = self.store.budget().tick_pages;
+        let (mut held, mut spilling_bytes) = (Held { tick_pages_max, ..Held::default() }, 0);
         while self.work.recv_many(&mut work, 64).await > 0 {
             if work.len() == 1 {
                 context.sleep(PAUSE).await;

@@ -1,0 +1,257 @@
+//! Every version of one entity's pages that some world still names, in one array under one lock.
+//!
+//! An edition picks one version for each page number. Nearly all books have a single edition. Then
+//! a page's index is its number, nothing is counted, and a page takes 40 bytes.
+
+use super::{Location, PageFile, StoredPage};
+use hollowmere_protocol::Hash;
+use std::sync::Arc;
+
+#[derive(Clone, Copy)]
+pub(super) struct Page {
+    pub hash: Hash,
+    /// Versions of one page share a slot if they differ only in their patches.
+    pub location: Option<Location>,
+}
+
+pub(super) struct Book {
+    /// That of every location.
+    pub file: Option<Arc<PageFile>>,
+    pages: Box<[Page]>,
+    /// By rising index.
+    held: Vec<Held>,
+    /// `None` while there is one edition.
+    editions: Option<Box<Editions>>,
+    /// The id of that one.
+    only_edition: u32,
+}
+
+/// What is in memory of one page.
+#[derive(Default)]
+struct Held {
+    index: u32,
+    is_idle: bool,
+    patch: Option<Box<[u8]>>,
+    /// They match the page's hash.
+    bytes: Option<Box<[u8]>>,
+}
+
+struct Editions {
+    /// For each page, how many editions pick it.
+    uses: Vec<u32>,
+    /// The indexes that hold no page.
+    free: Vec<u32>,
+    /// Each edition's id and its pages' indexes, oldest first.
+    picks: Vec<(u32, Box<[u32]>)>,
+}
+
+impl Editions {
+    fn position(&self, id: u32) -> usize {
+        self.picks.iter().rposition(|picks| picks.0 == id).expect("the edition is alive")
+    }
+}
+
+impl Book {
+    pub fn of_missing(hashes: Vec<Hash>) -> Self {
+        let pages = hashes.iter().map(|&hash| Page { hash, location: None }).collect();
+        Self { file: None, pages, held: Vec::new(), editions: None, only_edition: 0 }
+    }
+
+    pub fn of_stored(file: &Arc<PageFile>, stored: Vec<StoredPage>) -> Self {
+        let pages = stored.iter().map(|it| Page { hash: it.hash, location: it.location }).collect();
+        let mut book = Self {
+            file: Some(file.clone()),
+            pages,
+            held: Vec::new(),
+            editions: None,
+            only_edition: 0,
+        };
+        for (index, page) in (0..).zip(stored).filter(|(_, page)| !page.patch.is_empty()) {
+            book.hold_patch(index, page.patch);
+        }
+        book
+    }
+
+    pub fn is_in(&self, file: &Arc<PageFile>) -> bool {
+        self.file.as_ref().is_some_and(|own| Arc::ptr_eq(own, file))
+    }
+
+    pub fn pages(&self) -> &[Page] {
+        &self.pages
+    }
+
+    pub fn page(&self, index: u32) -> &Page {
+        &self.pages[index as usize]
+    }
+
+    pub fn index(&self, edition: u32, number: u32) -> u32 {
+        self.editions
+            .as_ref()
+            .map_or(number, |it| it.picks[it.position(edition)].1[number as usize])
+    }
+
+    pub fn indexes(&self, edition: u32) -> Vec<u32> {
+        match &self.editions {
+            Some(editions) => editions.picks[editions.position(edition)].1.to_vec(),
+            None => (0..self.pages.len() as u32).collect(),
+        }
+    }
+
+    pub fn bytes(&self, index: u32) -> Option<&[u8]> {
+        self.held[self.find(index).ok()?].bytes.as_deref()
+    }
+
+    pub fn patch(&self, index: u32) -> Option<&[u8]> {
+        self.held[self.find(index).ok()?].patch.as_deref()
+    }
+
+    pub fn is_missing(&self, index: u32) -> bool {
+        self.page(index).location.is_none() && self.bytes(index).is_none()
+    }
+
+    /// The indexes of the pages that are only in memory.
+    pub fn homeless(&self) -> impl Iterator<Item = u32> {
+        let whole = self.held.iter().filter(|held| held.patch.is_none()).map(|held| held.index);
+        whole.filter(|&index| self.page(index).location.is_none())
+    }
+
+    pub fn hold_bytes(&mut self, index: u32, bytes: Box<[u8]>) {
+        self.hold(index).bytes = Some(bytes);
+    }
+
+    /// The page must have a slot, and no patch yet.
+    pub fn hold_patch(&mut self, index: u32, patch: Box<[u8]>) {
+        self.file.as_ref().expect("the page has a slot").count_patch(&patch);
+        self.hold(index).patch = Some(patch);
+    }
+
+    /// Whether the page has a patch that was here at the last call too.
+    pub fn age_patch(&mut self, index: u32) -> bool {
+        let Ok(at) = self.find(index) else { return false };
+        self.held[at].patch.is_some() && std::mem::replace(&mut self.held[at].is_idle, true)
+    }
+
+    /// Lets go of the page's bytes, if the disk can give them back.
+    pub fn cool(&mut self, index: u32) {
+        let (Some(_), Ok(at)) = (self.page(index).location, self.find(index)) else { return };
+        self.held[at].bytes = None;
+        if self.held[at].patch.is_none() {
+            self.let_go(index);
+        }
+    }
+
+    pub fn cool_all_with(&mut self, hash: &Hash) {
+        for at in (0..self.held.len()).rev() {
+            let Held { index, bytes, .. } = &self.held[at];
+            if bytes.is_some() && self.page(*index).hash == *hash {
+                self.cool(*index);
+            }
+        }
+    }
+
+    /// From now on the page is whole in that slot, and nowhere else. Its old slot is not freed.
+    pub fn relocate(&mut self, index: u32, location: Option<Location>) -> Option<Location> {
+        self.let_go(index);
+        std::mem::replace(&mut self.pages[index as usize].location, location)
+    }
+
+    /// Returns its index, which an edition must pick before the lock is released.
+    pub fn add_page(&mut self, page: Page) -> u32 {
+        let count = self.pages.len();
+        let editions = self.editions();
+        if editions.free.is_empty() {
+            let longer = count + (count / 4).max(2);
+            editions.uses.resize(longer, 0);
+            editions.free.extend((count as u32..longer as u32).rev());
+            let vacant = std::iter::repeat_n(Page { location: None, ..page }, longer - count);
+            self.pages = self.pages.iter().copied().chain(vacant).collect();
+        }
+        let index = self.editions().free.pop().expect("room was made");
+        self.pages[index as usize] = page;
+        index
+    }
+
+    /// Returns its id. Some edition must be alive.
+    pub fn add_edition(&mut self, indexes: Vec<u32>) -> u32 {
+        let Editions { uses, picks, .. } = self.editions();
+        indexes.iter().for_each(|&index| uses[index as usize] += 1);
+        let mut id = picks[picks.len() - 1].0;
+        while picks.iter().any(|picks| picks.0 == id) {
+            id = id.wrapping_add(1);
+        }
+        picks.push((id, indexes.into()));
+        id
+    }
+
+    /// Frees what only this edition needed.
+    pub fn remove_edition(&mut self, id: u32) {
+        let Some(mut editions) = self.editions.take() else {
+            while let Some(last) = self.held.last() {
+                self.let_go(last.index);
+            }
+            let pages = std::mem::take(&mut self.pages);
+            self.file.iter().for_each(|file| file.release(pages.iter().flat_map(|it| it.location)));
+            return;
+        };
+        for index in editions.picks.remove(editions.position(id)).1 {
+            editions.uses[index as usize] -= 1;
+            if editions.uses[index as usize] == 0 {
+                editions.free.push(index);
+                let slot = self.relocate(index, None);
+                if slot.is_some() && self.pages.iter().all(|page| page.location != slot) {
+                    self.file.iter().for_each(|file| file.release(slot));
+                }
+            }
+        }
+        match &editions.picks[..] {
+            [(id, indexes)] => self.renumber(*id, indexes),
+            _ => self.editions = Some(editions),
+        }
+    }
+
+    /// Puts the pages of the one edition that is left in the order of their numbers.
+    fn renumber(&mut self, id: u32, indexes: &[u32]) {
+        let mut held = Vec::with_capacity(self.held.len());
+        for (number, &index) in (0..).zip(indexes) {
+            if let Ok(at) = self.find(index) {
+                let old = std::mem::replace(&mut self.held[at], Held { index, ..Held::default() });
+                held.push(Held { index: number, ..old });
+            }
+        }
+        self.pages = indexes.iter().map(|&index| *self.page(index)).collect();
+        (self.held, self.only_edition) = (held, id);
+    }
+
+    fn editions(&mut self) -> &mut Editions {
+        let (count, id) = (self.pages.len(), self.only_edition);
+        self.editions.get_or_insert_with(|| {
+            let picks = vec![(id, (0..count as u32).collect())];
+            Box::new(Editions { uses: vec![1; count], free: Vec::new(), picks })
+        })
+    }
+
+    fn find(&self, index: u32) -> Result<usize, usize> {
+        self.held.binary_search_by_key(&index, |held| held.index)
+    }
+
+    fn hold(&mut self, index: u32) -> &mut Held {
+        let at = self.find(index).unwrap_or_else(|at| {
+            if self.held.len() == self.held.capacity() {
+                self.held.reserve_exact(2 + self.held.len() / 4);
+            }
+            self.held.insert(at, Held { index, ..Held::default() });
+            at
+        });
+        &mut self.held[at]
+    }
+
+    fn let_go(&mut self, index: u32) {
+        let Ok(at) = self.find(index) else { return };
+        if let (Some(patch), Some(file)) = (self.held.remove(at).patch, &self.file) {
+            file.discount_patch(&patch);
+        }
+        if self.held.is_empty() {
+            self.held = Vec::new();
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! How execution meets pages: it reads them ahead into memory, and writes new versions of them.
+
+use super::{
+    Edition, Pages,
+    book::{Book, Page},
+    read::{Cold, PAGES_AT_ONCE, hash_each},
+};
+use crate::{budget::Budget, patch::Differ};
+use hollowmere_protocol::{Domain, Founding, Hash};
+use parking_lot::Mutex;
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Weak},
+};
+
+type WeakBook = Weak<Mutex<Book>>;
+/// An entity's pages, and what is written to them, by rising number and without a gap.
+pub(crate) type Writes<'a> = (&'a Pages, Vec<(u32, Vec<u8>)>);
+
+/// The pages that one tick wrote and that no patch describes, for [`crate::Store::spill`]. They are
+/// only in memory so far. This keeps none of them alive.
+#[derive(Clone, Debug, Default)]
+pub struct NewPages {
+    books: Arc<[WeakBook]>,
+    count: usize,
+    bytes: usize,
+}
+
+impl NewPages {
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// For each of their entities, the versions of its pages that are only in memory.
+    pub(crate) fn homeless(&self) -> impl Iterator<Item = Pages> {
+        self.books.iter().filter_map(Weak::upgrade).map(|shared| {
+            let mut book = shared.lock();
+            let indexes = book.homeless().collect();
+            Pages::edition(&shared, &mut book, indexes, Hash::EMPTY)
+        })
+    }
+}
+
+impl FromIterator<Self> for NewPages {
+    fn from_iter<I: IntoIterator<Item = Self>>(parts: I) -> Self {
+        let (mut books, mut count, mut bytes) = (Vec::new(), 0, 0);
+        for part in parts {
+            books.extend_from_slice(&part.books);
+            (count, bytes) = (count + part.count, bytes + part.bytes);
+        }
+        Self { books: books.into(), count, bytes }
+    }
+}
+
+/// The pages that are in memory although the disk could give them, oldest first.
+pub(crate) struct Warm {
+    queue: Mutex<VecDeque<(WeakBook, Hash)>>,
+    count_max: usize,
+}
+
+impl Warm {
+    pub fn new(founding: &Founding) -> Self {
+        Self { queue: Mutex::default(), count_max: Budget::of(founding).warm_pages }
+    }
+
+    /// Reads those of the pages that are not in memory. Damage is left for whoever needs the page.
+    pub fn prefetch(&self, wanted: &[(&Pages, u32)]) {
+        let cold = wanted.iter().filter_map(|&(pages, number)| {
+            let (book, index) = pages.open(number).filter(|it| it.0.bytes(it.1).is_none())?;
+            Some(((pages.0.as_deref()?, number), Cold::of(&book, index)?))
+        });
+        let (pages, cold): (Vec<_>, Vec<_>) = cold.unzip();
+        for (pages, cold) in pages.chunks(PAGES_AT_ONCE).zip(cold.chunks(PAGES_AT_ONCE)) {
+            let mut warmed = Vec::with_capacity(pages.len());
+            for ((page, cold), bytes) in pages.iter().zip(cold).zip(Cold::read_each(cold)) {
+                let (&(edition, number), Some(bytes)) = (page, bytes) else { continue };
+                let mut book = edition.book.lock();
+                let index = book.index(edition.id, number);
+                book.hold_bytes(index, bytes.into());
+                warmed.push((Arc::downgrade(&edition.book), cold.hash));
+            }
+            self.enqueue(warmed);
+        }
+    }
+
+    /// The pages that these writes make, in the same order.
+    pub fn write_each(&self, writes: Vec<Writes>) -> (Vec<Pages>, NewPages) {
+        let written = || writes.iter().flat_map(|(old, new)| new.iter().map(move |it| (*old, it)));
+        // A patch is found by comparing with the old bytes.
+        self.prefetch(&Vec::from_iter(written().map(|(old, page)| (old, page.0))));
+        let mut hashes = hash_each(written().map(|(_, page)| &page.1)).into_iter();
+
+        let mut writer = Writer::default();
+        let lists = writes.into_iter().map(|(old, pages)| {
+            let hashed = pages.into_iter().zip(hashes.by_ref());
+            writer.write(old, hashed.map(|((number, bytes), hash)| (number, hash, bytes)))
+        });
+        let mut lists: Vec<_> = lists.collect();
+
+        let mut joined = &writer.joined_hashes[..];
+        let unhashed = Vec::from_iter(lists.iter_mut().filter_map(Pages::unhashed));
+        let inputs = unhashed.iter().filter_map(|it| joined.split_off(..32 * it.count as usize));
+        let hashes = Domain::PAGES.hash_each(&Vec::from_iter(inputs));
+        unhashed.into_iter().zip(hashes).for_each(|(edition, hash)| edition.hash = hash);
+
+        let Writer { patched, homeless, count, bytes, .. } = writer;
+        self.enqueue(patched);
+        (lists, NewPages { books: homeless.into(), count, bytes })
+    }
+
+    fn enqueue(&self, pages: Vec<(WeakBook, Hash)>) {
+        let mut queue = self.queue.lock();
+        queue.extend(pages);
+        let excess = queue.len().saturating_sub(self.count_max);
+        let oldest = Vec::from_iter(queue.drain(..excess));
+        drop(queue);
+        for (book, hash) in oldest {
+            book.upgrade().inspect(|book| book.lock().cool_all_with(&hash));
+        }
+    }
+}
+
+impl Drop for Warm {
+    fn drop(&mut self) {
+        self.count_max = 0;
+        self.enqueue(Vec::new());
+    }
+}
+
+impl Pages {
+    fn unhashed(&mut self) -> Option<&mut Edition> {
+        Arc::get_mut(self.0.as_mut().filter(|edition| edition.hash == Hash::EMPTY)?)
+    }
+}
+
+#[derive(Default)]
+struct Writer {
+    differ: Differ,
+    /// The pages' hashes of each list that has none of its own yet, end to end.
+    joined_hashes: Vec<u8>,
+    patched: Vec<(WeakBook, Hash)>,
+    /// The books with pages that got no patch, and those pages' number and size.
+    homeless: Vec<WeakBook>,
+    count: usize,
+    bytes: usize,
+}
+
+impl Writer {
+    fn write(
+        &mut self,
+        old: &Pages,
+        pages: impl ExactSizeIterator<Item = (u32, Hash, Vec<u8>)>,
+    ) -> Pages {
+        if pages.len() == 0 {
+            return old.clone();
+        }
+        let count_before = self.count;
+        let new = match &old.0 {
+            Some(old) => self.rewrite(old, pages),
+            None => self.begin(pages),
+        };
+        if self.count > count_before {
+            self.homeless.extend(new.0.iter().map(|edition| Arc::downgrade(&edition.book)));
+        }
+        new
+    }
+
+    fn begin(&mut self, pages: impl Iterator<Item = (u32, Hash, Vec<u8>)>) -> Pages {
+        let pages = Vec::from_iter(pages);
+        let mut book = Book::of_missing(pages.iter().map(|page| page.1).collect());
+        for (index, (number, _, bytes)) in (0..).zip(pages) {
+            assert_eq!(number, index, "the ledger leaves no gap between pages");
+            (self.count, self.bytes) = (self.count + 1, self.bytes + bytes.len());
+            book.hold_bytes(index, bytes.into());
+        }
+        Pages::of_book(book)
+    }
+
+    fn rewrite(
+        &mut self,
+        old: &Edition,
+        pages: impl Iterator<Item = (u32, Hash, Vec<u8>)>,
+    ) -> Pages {
+        let mut book = old.book.lock();
+        let mut indexes = book.indexes(old.id);
+        for (number, hash, bytes) in pages {
+            assert!(number as usize <= indexes.len(), "the ledger leaves no gap between pages");
+            let before = indexes.get(number as usize).copied();
+            let patch = before.and_then(|before| {
+                let location = book.page(before).location?;
+                let length_max = book.file.as_ref()?.patch_length_max().min(bytes.len() / 2);
+                let old = (book.patch(before), book.bytes(before)?);
+                Some((location, Box::from(self.differ.patch(old, &bytes, length_max)?)))
+            });
+            let index = book.add_page(Page { hash, location: patch.as_ref().map(|it| it.0) });
+            if let Some((_, patch)) = patch {
+                book.hold_patch(index, patch);
+                self.patched.push((Arc::downgrade(&old.book), hash));
+            } else {
+                (self.count, self.bytes) = (self.count + 1, self.bytes + bytes.len());
+            }
+            book.hold_bytes(index, bytes.into());
+            match before {
+                Some(before) => {
+                    book.cool(before);
+                    indexes[number as usize] = index;
+                }
+                None => indexes.push(index),
+            }
+        }
+        for &index in &indexes {
+            self.joined_hashes.extend_from_slice(&book.page(index).hash.0);
+        }
+        Pages::edition(&old.book, &mut book, indexes, Hash::EMPTY)
+    }
+}
