@@ -69,6 +69,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         for tick in half_hour * HALF_HOUR_TICKS..(half_hour + 1) * HALF_HOUR_TICKS {
             if tick % session_ticks == 0 {
                 let load = Load::uneven(40_000 / SCALE, ACTIONS as usize);
+                let load = Load { churn_per_tick: 0, ..load };
                 town.traffic = Traffic::new(&town.world, &params, load, tick.into());
             }
             if tick % 600 == 0 {

@@ -179,8 +179,7 @@ fn restore_space(
         }
         slots.sort();
     }
-    let mut space = file.space.lock();
-    slots.into_iter().for_each(|location| space.restore(location.slot()));
+    file.restore(slots);
     blocks
 }
 

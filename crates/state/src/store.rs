@@ -233,7 +233,7 @@ impl Store {
 
     /// The bytes of the page file up to its last page in use.
     pub fn page_file_bytes(&self) -> u64 {
-        self.pages.space.lock().end()
+        self.pages.end()
     }
 
     pub(crate) fn holds_certified(&self) -> bool {

@@ -17,7 +17,7 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -61,30 +61,49 @@ impl Location {
 
 pub(crate) struct PageFile {
     pub disk: Arc<dyn Disk>,
-    pub space: Mutex<Space>,
+    space: Mutex<Space>,
     /// Kept apart from `space`, so that dropping a world never waits for a checkpoint.
     released: Mutex<Vec<Location>>,
     /// The memory that all patches take, and may take.
     patch_bytes: AtomicUsize,
     patch_budget: usize,
+    /// The end of `space`, for those who must not wait for its lock.
+    end: AtomicU64,
 }
 
 impl PageFile {
     pub fn new(disk: Arc<dyn Disk>, patch_budget: usize) -> Arc<Self> {
-        let (space, released, patch_bytes) = Default::default();
-        Arc::new(Self { disk, space, released, patch_bytes, patch_budget })
+        let (space, released, patch_bytes, end) = Default::default();
+        Arc::new(Self { disk, space, released, patch_bytes, patch_budget, end })
+    }
+
+    /// Marks slots that were found on disk as taken. They must come in order and not overlap.
+    pub fn restore(&self, slots: Vec<Location>) {
+        let mut space = self.space.lock();
+        slots.into_iter().for_each(|location| space.restore(location.slot()));
+        self.end.store(space.end(), Relaxed);
+    }
+
+    /// The bytes up to the last slot in use.
+    pub fn end(&self) -> u64 {
+        self.end.load(Relaxed)
+    }
+
+    /// Checkpoints hold each patch about twice, so a small file's patches are bounded by its size too.
+    fn patch_budget(&self) -> usize {
+        (self.end() / 16).min(self.patch_budget as u64) as usize
     }
 
     /// The longest patch that a page may get now. It falls to nothing over the budget's last quarter,
     /// so the pages with the longest patches are the first to be written whole.
     pub(super) fn patch_length_max(&self) -> usize {
-        let room = self.patch_budget.saturating_sub(self.patch_bytes.load(Relaxed));
-        PATCH_BYTES_MAX.min(room / (self.patch_budget / 4 / PATCH_BYTES_MAX).max(1))
+        let room = self.patch_budget().saturating_sub(self.patch_bytes.load(Relaxed));
+        PATCH_BYTES_MAX.min(room / (self.patch_budget() / 4 / PATCH_BYTES_MAX).max(1))
     }
 
     /// Whether idle pages should be written whole, to make room for the patches of busy ones.
     pub fn has_many_patches(&self) -> bool {
-        self.patch_bytes.load(Relaxed) > self.patch_budget / 2
+        self.patch_bytes.load(Relaxed) > self.patch_budget() / 2
     }
 
     pub(super) fn count_patch(&self, patch: &[u8]) {
