@@ -1,7 +1,7 @@
-//! Ticks of one kind of action, from which the verbs' prices are taken.
+//! Ticks of one kind of action, for the verbs' prices and for the worst inputs.
 
 use hollowmere_protocol::{Action, Inputs, WorldParams, account::AccountVerb, keys::SecretKey};
-use hollowmere_rules::{Params, SPEECH_BYTES_MAX, Verb, play::Kind};
+use hollowmere_rules::{Good, Params, SPEECH_BYTES_MAX, Side, Verb, play::Kind};
 use hollowmere_testing::Random;
 
 #[derive(Clone, Copy, clap::ValueEnum, serde::Serialize)]
@@ -22,6 +22,10 @@ pub enum Only {
     Keys,
     /// The longest verb that is none.
     Junk,
+    /// Attacks on the next citizen who acts, so that all turns hang together.
+    Chain,
+    /// Trades of one good, so that one settlement has them all.
+    Book,
 }
 
 impl Only {
@@ -35,7 +39,7 @@ impl Only {
             Self::Trade => Some(Kind::Trade),
             Self::Stash => Some(Kind::Stash),
             Self::Build => Some(Kind::Build),
-            Self::Say | Self::Travel | Self::Keys | Self::Junk => None,
+            Self::Say | Self::Travel | Self::Keys | Self::Junk | Self::Chain | Self::Book => None,
         }
     }
 
@@ -43,7 +47,7 @@ impl Only {
     pub fn rewrite(self, inputs: &Inputs, world: &WorldParams) -> Inputs {
         let params = Params(*world);
         let mut actions = inputs.to_vec();
-        for Action { body, .. } in &mut actions {
+        for (at, Action { body, .. }) in actions.iter_mut().enumerate() {
             let mut random = Random(body.sequence << 32 | u64::from(body.citizen));
             let verb = match self {
                 Self::Say => {
@@ -58,6 +62,13 @@ impl Only {
                     AccountVerb::AddKey { key, owner: false }.encode()
                 }
                 Self::Junk => vec![0x1f; Action::VERB_BYTES_MAX],
+                Self::Chain => {
+                    Verb::Attack { creature: inputs[(at + 1) % inputs.len()].citizen }.encode()
+                }
+                Self::Book => {
+                    let side = if random.below(2) == 0 { Side::Buy } else { Side::Sell };
+                    Verb::Trade { side, good: Good::Wood, price: 2, amount: 1 }.encode()
+                }
                 _ => continue,
             };
             body.verb = verb.into();

@@ -6,7 +6,10 @@ use anyhow::{Result, bail};
 use hollowmere_protocol::{Certified, Inputs, Roots, WorldParams};
 use hollowmere_state::{Disk, Executed, Folder, Opened, Store, Threads, World};
 use hollowmere_testing::{Load, TestCommittee, Traffic};
-use rustix::fs::{Advice, fadvise};
+use rustix::{
+    fs::{Advice, fadvise},
+    time::{ClockId, clock_gettime},
+};
 use std::{
     collections::VecDeque,
     fs,
@@ -171,6 +174,14 @@ pub fn load_average() -> Option<f64> {
 
 /// Of all threads.
 pub fn processor_time() -> Duration {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    read_clock(ClockId::ProcessCPUTime)
+}
+
+pub fn this_threads_time() -> Duration {
+    read_clock(ClockId::ThreadCPUTime)
+}
+
+fn read_clock(clock: ClockId) -> Duration {
+    let time = clock_gettime(clock);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

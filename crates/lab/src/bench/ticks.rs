@@ -62,6 +62,7 @@ fn ms(duration: Duration) -> f64 {
 
 pub fn run(args: &Args, dir: &Path, threads: &Threads) -> Result<Value> {
     let mut stage = Stage::open(dir, 64, threads)?;
+    let opened_memory_mb = stage::peak_memory_mb();
     let executor = Executor::new(stage.committee.founding.clone(), &Hollowmere, threads.clone());
     let mut traffic = args.load.traffic(&stage);
     let mut chores = Chores::start(&stage, !args.warm);
@@ -70,13 +71,23 @@ pub fn run(args: &Args, dir: &Path, threads: &Threads) -> Result<Value> {
 
     let processor_at_start = stage::processor_time();
     let (mut samples, mut records) = (Vec::new(), Vec::new());
-    for _ in 0..WARM_UP_TICKS + args.ticks {
+    // What this thread does between ticks is the bots' work and the benchmark's own.
+    let (mut in_ticks, mut in_warm_up) = (Duration::ZERO, Duration::ZERO);
+    let other_threads = || {
+        let own = stage::this_threads_time();
+        stage::processor_time().saturating_sub(own)
+    };
+    for count in 0..WARM_UP_TICKS + args.ticks {
+        if count == WARM_UP_TICKS {
+            in_warm_up = other_threads() + in_ticks;
+        }
         let next_at = Instant::now() + Duration::from_millis(args.pace_ms);
         let mut inputs = traffic.inputs(&stage.world, stage.certified.tick() + 1);
         if let Some(only) = args.load.only {
             inputs = only.rewrite(&inputs, &stage.committee.founding.world);
         }
         let (started, processor_before) = (Instant::now(), stage::processor_time());
+        let own_before = stage::this_threads_time();
         if !args.no_prefetch {
             // As batches come: about a lane's share at a time.
             inputs.chunks(256).for_each(|batch| executor.prefetch(&stage.world, batch));
@@ -84,6 +95,7 @@ pub fn run(args: &Args, dir: &Path, threads: &Threads) -> Result<Value> {
         let prefetched = Instant::now();
         let executed = executor.execute(&stage.world, &stage.certified.header, &inputs)?;
         let (execute_ms, processor) = (ms(prefetched.elapsed()), stage::processor_time());
+        in_ticks += stage::this_threads_time() - own_before;
         samples.push(Sample {
             prefetch_ms: ms(prefetched - started),
             execute_ms,
@@ -104,6 +116,7 @@ pub fn run(args: &Args, dir: &Path, threads: &Threads) -> Result<Value> {
     }
     let checkpoints = chores.finish()?;
     stage.store.checkpoint(&stage.world, &stage.certified)?;
+    let with_chores = other_threads() + in_ticks - in_warm_up;
     let disk_mb =
         checkpoints.iter().map(|it| it.disk_mb).fold(stage::disk_mb(&*stage.disk)?, u64::max);
 
@@ -130,6 +143,7 @@ pub fn run(args: &Args, dir: &Path, threads: &Threads) -> Result<Value> {
             "pages": spread(|it| it.pages as f64).mean,
             "bytes": spread(|it| it.bytes as f64).mean,
             "scenes": spread(|it| it.scenes as f64).mean,
+            "processor_ms_with_chores": tenths(ms(with_chores) / args.ticks as f64),
             "processor_ms_with_chores_and_bots": tenths(ms(stage::processor_time() - processor_at_start) / (WARM_UP_TICKS + args.ticks) as f64),
             "written_mb": tenths((stage::written_mb() - written_before) / (WARM_UP_TICKS + args.ticks) as f64),
         },
@@ -137,6 +151,7 @@ pub fn run(args: &Args, dir: &Path, threads: &Threads) -> Result<Value> {
         "checkpoint_ms": checkpoints.iter().map(|it| ms(it.took)).collect::<Spread>(),
         "disk_mb": { "before": disk_mb_before, "peak_with_pin": disk_mb },
         "disk_to_state": (disk_mb as f64 / f64::from(params.state_mb) * 1e3).round() / 1e3,
+        "opened_memory_mb": opened_memory_mb,
         "peak_memory_mb": stage::peak_memory_mb().map(|mb| mb - records_mb),
     });
     if args.repair {
