@@ -83,6 +83,12 @@ pub trait Game: core::fmt::Debug + Sync {
         Reads::default()
     }
 
+    /// Whether [`Self::apply`] may ask for a settlement. Actions for which this says no run while
+    /// the tick's settlements do. Like [`Self::reads`], this is only a hint.
+    fn may_settle(&self, _context: &Context, _call: &Call) -> bool {
+        true
+    }
+
     /// The game's bytes as people should see them, in the HTTP API and in reports. They may have been
     /// written by any version up to the context's. For `None`, the engine shows them in hex.
     fn describe(&self, _context: &Context, _subject: Subject) -> Option<Json> {
@@ -102,7 +108,7 @@ pub struct Context<'a> {
     pub tick: u64,
     /// For dice: new in each tick, and the same on every witness. It comes from a signature of the
     /// leader's, so nobody else can know it before the tick's actions are fixed. It is all zeros in the
-    /// calls that are no part of a tick: `check`, `first`, `reads` and `describe`.
+    /// calls that are no part of a tick: `check`, `first`, `reads`, `may_settle` and `describe`.
     pub seed: [u8; 32],
 }
 
@@ -151,7 +157,7 @@ pub struct Reads {
     pub entity: Option<EntityId>,
     /// An entity's id, and the number of one of its pages.
     pub page: Option<(EntityId, u32)>,
-    /// So many actions write `entity` in a tick that running this one ahead would be wasted.
+    /// Has no effect: the engine sees for itself which actions name the same entity.
     pub is_contended: bool,
 }
 

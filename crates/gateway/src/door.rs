@@ -129,6 +129,7 @@ impl Door {
         action.check_form(&self.founding).map_err(flaw)?;
         let newest = recent.newest_if_current().ok_or(Reason::NotReady)?;
         let record = newest.world.record(action.citizen);
+        let record = record.as_deref();
         let tick = newest.certified.tick() + 1;
         if amendment::is_reserved(action.citizen) {
             let is_vote =

@@ -214,6 +214,6 @@ fn founding_citizens_are_in_no_scene_and_arrivals_are_spread() {
     assert_eq!(counts.iter().filter(|count| (60..140).contains(*count)).count(), 16);
 
     story.act(1_000..2_600, Verb::Travel { area: rules::Area { x: 0, y: 0 } });
-    let tile = |id| rules::Citizen::decode(story.world.record(id).unwrap()).unwrap().walk.to;
+    let tile = |id| rules::Citizen::decode(&story.world.record(id).unwrap()).unwrap().walk.to;
     assert!(BTreeSet::from_iter((1_000..2_600).map(tile).map(|it| (it.x, it.y))).len() > 600);
 }

@@ -285,7 +285,7 @@ fn a_number_that_the_record_has_forgotten_is_not_taken_for_unused() {
     let third = town.stage.key(2).public();
     by_other(&mut town, 0, AccountVerb::AddKey { key: third, owner: false });
     by_other(&mut town, 1, AccountVerb::AddKey { key: own.public(), owner: true });
-    let record = town.stage.ticks.last().unwrap().world.record(0).unwrap();
+    let record = &town.stage.ticks.last().unwrap().world.record(0).unwrap();
     let account = Account::of_record(record).unwrap();
     assert_eq!(account.live_key(&own.public()).unwrap().window.next(), 0);
     wake(&mut town, Mood::Hiding);

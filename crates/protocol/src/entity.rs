@@ -23,7 +23,7 @@ pub fn area_of(record: &[u8]) -> Option<Area> {
 
 /// Lends `see` each part of a record that is visible at the tick `now`, with its area and number.
 /// As time passes without a change of the record, parts only disappear.
-pub fn for_each_sight(record: &[u8], now: Tick, mut see: impl FnMut(Area, u8, &[u8])) {
+pub fn for_each_sight<'a>(record: &'a [u8], now: Tick, mut see: impl FnMut(Area, u8, &'a [u8])) {
     let Some((Entity { area: Some(area), sights, .. }, account)) = Entity::split_record(record)
     else {
         return;

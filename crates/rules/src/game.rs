@@ -93,6 +93,10 @@ impl Game for Hollowmere {
         }
     }
 
+    fn may_settle(&self, _: &Context, call: &Call) -> bool {
+        matches!(Verb::decode(call.verb), Some(Verb::Trade { .. } | Verb::Cancel { .. }))
+    }
+
     fn describe(&self, _: &Context, subject: Subject) -> Option<Json> {
         match subject {
             Subject::Outcome(bytes) => to_value(Outcome::decode(bytes)?).ok(),

@@ -239,8 +239,11 @@ mod tests {
         }
 
         fn version_at(&self, tick: Tick) -> u32 {
-            Schedule::from_record(self.world.record(SCHEDULE_ID), &self.committee.founding)
-                .version_at(tick)
+            Schedule::from_record(
+                self.world.record(SCHEDULE_ID).as_deref(),
+                &self.committee.founding,
+            )
+            .version_at(tick)
         }
 
         /// Runs a tick in which a citizen tries the recipe that version 2 adds.
@@ -359,7 +362,8 @@ mod tests {
             story
                 .tick((0..count).map(|id| story.vote_for(id, sequence.0, choice)).collect())
                 .unwrap();
-            let schedule = Schedule::from_record(story.world.record(SCHEDULE_ID), &founding);
+            let schedule =
+                Schedule::from_record(story.world.record(SCHEDULE_ID).as_deref(), &founding);
             [first_tick - 1, first_tick].map(|tick| schedule.tick_work_at(tick))
         };
         let (least, most) = (*range.start(), *range.end());

@@ -1,20 +1,45 @@
 //! Asking for memory before it is needed.
 //!
-//! The state is far larger than any processor's cache, so a tick's cost is mostly waiting for
-//! memory. One pointer after another, each wait is paid in full. A short loop that only reads from
-//! many places waits for a dozen at once, and the work that follows finds them in the cache.
+//! The state is far larger than any processor's cache. One pointer after another, each wait for memory
+//! is paid in full. A short loop that asks for many places waits for dozens at once, and the work that
+//! follows finds them in the cache.
 
 /// Items to work on at a time: enough to overlap the waits, few enough to stay in the cache.
-pub(crate) const BATCH: usize = 64;
+pub(crate) const BATCH: usize = 32;
 
-const LINE_BYTES: usize = 64;
-
-/// Reads one word from each of many places.
-pub(crate) fn touch(words: impl IntoIterator<Item = usize>) {
-    std::hint::black_box(words.into_iter().fold(0, |sum, word| sum ^ word));
+/// Starts to bring all of `value` into the cache, and does not wait for it.
+#[inline]
+pub(crate) fn prefetch<T: ?Sized>(value: &T) {
+    const LINE_BYTES: usize = 64;
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    let mut line = start.wrapping_sub(start.addr() % LINE_BYTES);
+    while line < start.wrapping_add(size_of_val(value)) {
+        prefetch_line(line);
+        line = line.wrapping_add(LINE_BYTES);
+    }
 }
 
-pub(crate) fn touch_bytes<'a>(slices: impl IntoIterator<Item = &'a [u8]>) {
-    let lines = |bytes: &'a [u8]| bytes.iter().step_by(LINE_BYTES).chain(bytes.last());
-    touch(slices.into_iter().flat_map(lines).map(|&byte| byte.into()));
+/// Of the counts that a clone or a drop will change, which lie just before the value.
+#[inline]
+pub(crate) fn prefetch_counts<T>(shared: &std::sync::Arc<T>) {
+    prefetch_line(
+        std::sync::Arc::as_ptr(shared).cast::<u8>().wrapping_sub(size_of::<[usize; 2]>()),
+    );
+}
+
+/// Does nothing on other processors than x86-64 and 64-bit ARM.
+#[inline]
+#[allow(unsafe_code, unused_variables, reason = "stable Rust has no safe prefetch")]
+fn prefetch_line(address: *const u8) {
+    // SAFETY: every x86-64 has this instruction. It is a hint, and faults on no address.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(address.cast());
+    }
+    // SAFETY: likewise.
+    #[cfg(target_arch = "aarch64")]
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
 }

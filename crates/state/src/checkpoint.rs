@@ -6,7 +6,8 @@
 
 use crate::{
     Disk, Pace,
-    entity::{BLOCK_IDS, BLOCK_LEVEL, BLOCKS_MAX, Entities, Entity},
+    entities::Entities,
+    entity::{BLOCK_IDS, BLOCK_LEVEL, BLOCKS_MAX},
     page::{Location, PageFile},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -74,11 +75,10 @@ pub(crate) fn entries(
 ) -> Vec<Entry> {
     let mut entries = Vec::new();
     new.changes_since(old, (BLOCK_LEVEL, block), |id, old, new| {
-        let new = Entity::or_vacant(new);
-        let pages = new.pages_since(Entity::or_vacant(old));
+        let pages = new.pages.since(old.pages);
         entries.push(Entry {
             id_in_block: (id % BLOCK_IDS) as u16,
-            record: new.record.clone(),
+            record: new.record.into(),
             page_count: new.pages.len() as u32,
             pages: pages
                 .map(|(number, page)| (number, page.hash, page.location_in(file)))

@@ -22,7 +22,8 @@ impl<'a> Describer<'a> {
     /// By the rules that are in force in `world`.
     pub fn new(game: Option<&'a dyn Game>, founding: &'a Founding, world: &World) -> Self {
         let tick = world.scenes.tick;
-        let version = Schedule::from_record(world.record(SCHEDULE_ID), founding).version_at(tick);
+        let version =
+            Schedule::from_record(world.record(SCHEDULE_ID).as_deref(), founding).version_at(tick);
         Self { game, context: founding.context(version, tick) }
     }
 

@@ -39,25 +39,19 @@ impl Divergence {
         certified: (&World, &Header),
     ) -> Self {
         let header = differences(&json!(ours.1), &json!(certified.1));
-        let mut found =
-            Self { tick: certified.1.tick, header, entity_count: 0, entities: Vec::new() };
-        ours.0.entities.changes_since(
-            &certified.0.entities,
-            (ENTITY_DEPTH, 0),
-            |id, theirs, ours| {
-                let [ours, theirs] = [ours, theirs].map(Entity::or_vacant);
-                if ours.record == theirs.record && ours.pages.hash() == theirs.pages.hash() {
-                    return;
-                }
-                found.entity_count += 1;
-                if found.entities.len() < ENTITIES_LISTED_MAX {
-                    let fields =
-                        differences(&describe(describer, ours), &describe(describer, theirs));
-                    found.entities.push(EntityDifference { id, fields });
-                }
-            },
-        );
-        found
+        let (mut entity_count, mut listed) = (0, Vec::new());
+        let (tick, ours, theirs) = (certified.1.tick, &ours.0.entities, &certified.0.entities);
+        ours.changes_since(theirs, (ENTITY_DEPTH, 0), |id, theirs, ours| {
+            if ours.record != theirs.record || ours.pages.hash() != theirs.pages.hash() {
+                entity_count += 1;
+                listed.extend((listed.len() < ENTITIES_LISTED_MAX).then_some(id));
+            }
+        });
+        let entities = listed.into_iter().map(|id| {
+            let [ours, theirs] = [ours, theirs].map(|it| describe(describer, &it.get(id)));
+            EntityDifference { id, fields: differences(&ours, &theirs) }
+        });
+        Self { tick, header, entity_count, entities: entities.collect() }
     }
 }
 

@@ -4,9 +4,13 @@ use crate::{
     Damaged, NewPages, PageName, Play, SceneDeltas, Threads, World,
     amendment::{self, SCHEDULE_ID, Schedule},
     call,
-    draft::Draft,
-    page::{PAGES_AT_ONCE, Page},
-    scenes, succession,
+    draft::{Draft, Written},
+    entities::Change,
+    entity::EntityRef,
+    pages::Warm,
+    scenes,
+    sights::Sights,
+    succession,
     turns::Turns,
 };
 use bytes::Bytes;
@@ -14,14 +18,8 @@ use hollowmere_game::Game;
 use hollowmere_protocol::{
     Action, Domain, EntityId, Founding, HANDOVER_ID, Hash, Header, Inputs, Receipt, Receipts, Tick,
 };
-use parking_lot::Mutex;
-use std::{
-    collections::VecDeque,
-    sync::{Arc, LazyLock, Weak},
-};
+use std::sync::{Arc, LazyLock};
 
-/// Pages that `prefetch` keeps in memory: several ticks' worth at peak, and at most 64 MB.
-const WARM_PAGES_MAX: usize = 16_384;
 const RECEIPTS_AT_ONCE: usize = 256;
 
 /// All that a tick gave. To undo the tick, drop it.
@@ -82,14 +80,14 @@ pub struct Executor {
     founding: Arc<Founding>,
     game: &'static dyn Game,
     threads: Threads,
-    warm: Mutex<VecDeque<Weak<Page>>>,
+    warm: Warm,
 }
 
 impl Executor {
     /// Panics unless `game` is the one that the founding record names.
     pub fn new(founding: Arc<Founding>, game: &'static dyn Game, threads: Threads) -> Self {
         assert_eq!(founding.game, game.name(), "this world is of another game");
-        Self { founding, game, threads, warm: Mutex::default() }
+        Self { warm: Warm::new(&founding), founding, game, threads }
     }
 
     /// Hints that this build cannot give are left out.
@@ -120,18 +118,35 @@ impl Execute for Executor {
         parent_header: &Header,
         inputs: &Inputs,
     ) -> Result<Executed, ExecuteError> {
+        let threads = self.threads.for_items(inputs.len());
+        threads.run(|| self.execute_on(threads, parent, parent_header, inputs))
+    }
+
+    fn prefetch(&self, world: &World, actions: &[Action]) {
+        world.read_ahead(&self.warm, &self.pages_wanted(world, actions));
+    }
+}
+
+impl Executor {
+    fn execute_on(
+        &self,
+        threads: &Threads,
+        parent: &World,
+        parent_header: &Header,
+        inputs: &Inputs,
+    ) -> Result<Executed, ExecuteError> {
         let tick = parent_header.tick + 1;
         let previous = parent_header.state_hash();
         let mut play = play_after(self.game, &self.founding, parent, tick)?;
         play.context.seed = inputs.chance(self.founding.id(), tick).0;
-        let threads = self.threads.for_items(inputs.len());
 
         let (plays, votes) = plays_and_votes(inputs);
-        let turns = Turns { play, parent, actions: plays };
+        let turns = Turns { play, parent, actions: plays, warm: &self.warm };
         let (played, inputs_root) = threads.join(|| turns.run(threads), || inputs.root());
-        let (mut draft, applied) =
-            played.map_err(|first| self.all_damage(first, parent, inputs))?;
-        let (page_bytes, record_bytes) = (draft.page_bytes(), draft.record_bytes());
+        let played = played.map_err(|first| self.all_damage(first, parent, inputs))?;
+
+        // Votes touch only the reserved ids, and the game none of those.
+        let (mut draft, mut counted) = (Draft::new(&parent.entities), Written::default());
         let epoch = succession::begin_tick(&mut draft, parent_header);
         assert_eq!(
             self.founding.committees.at(tick).epoch(),
@@ -141,13 +156,24 @@ impl Execute for Executor {
         let (seats, votes) = votes.split_at(votes.partition_point(|a| a.citizen <= HANDOVER_ID));
         let seats = succession::count(&mut draft, seats, tick, &self.founding);
         let votes = amendment::count_votes(&mut draft, votes, tick, &self.founding);
-        let played = applied.into_iter().map(|applied| Some(applied?.outcome));
-        let outcomes = played.chain(seats).chain(votes).collect();
+        draft.move_to(&mut counted, 0);
 
-        let (receipts, (world, deltas, changed, new_pages)) = threads.join(
-            || receipts(inputs, outcomes, threads),
-            || next_world(parent, draft, tick, threads),
+        let ((world, deltas, changed, record_bytes), receipts) = threads.join(
+            || {
+                let mut changes = played.changes(threads);
+                let first_reserved = changes.len();
+                changes.extend(counted.changes().map(|(_, change)| change));
+                changes[first_reserved..].sort_unstable_by_key(|change| change.id);
+                next_world(parent, &changes, tick, threads)
+            },
+            || {
+                let mut outcomes = played.outcomes(plays.len());
+                outcomes.extend(seats.iter().chain(&votes).map(Option::as_deref));
+                receipts(inputs, &outcomes, threads)
+            },
         );
+        let new_pages = played.into_new_pages();
+        let page_bytes = new_pages.bytes();
         let roots = world.roots();
         let header = Header {
             world: self.founding.id(),
@@ -172,19 +198,6 @@ impl Execute for Executor {
             record_bytes,
         })
     }
-
-    fn prefetch(&self, world: &World, actions: &[Action]) {
-        let cold = world.expect_pages(&self.pages_wanted(world, actions));
-        for page in cold.chunks(PAGES_AT_ONCE).flat_map(Page::warm_each) {
-            let mut warm = self.warm.lock();
-            warm.push_back(Arc::downgrade(page));
-            if warm.len() > WARM_PAGES_MAX
-                && let Some(oldest) = warm.pop_front().and_then(|page| page.upgrade())
-            {
-                oldest.cool();
-            }
-        }
-    }
 }
 
 /// The rules of the tick that follows `parent`, still without its seed.
@@ -194,7 +207,8 @@ pub(crate) fn play_after<'a>(
     parent: &World,
     tick: Tick,
 ) -> Result<Play<'a>, ExecuteError> {
-    let version = Schedule::from_record(parent.record(SCHEDULE_ID), founding).version_at(tick);
+    let version =
+        Schedule::from_record(parent.record(SCHEDULE_ID).as_deref(), founding).version_at(tick);
     if !(1..=game.version_newest()).contains(&version) {
         return Err(ExecuteError::UnknownRules { tick, version });
     }
@@ -206,26 +220,35 @@ pub(crate) fn plays_and_votes(inputs: &Inputs) -> (&[Action], &[Action]) {
     inputs.split_at(inputs.partition_point(|a| !amendment::is_reserved(a.citizen)))
 }
 
+/// Also returns the entities that were not just written back as they were, and their records' bytes.
 fn next_world(
     parent: &World,
-    draft: Draft,
+    changes: &[Change],
     tick: Tick,
     threads: &Threads,
-) -> (World, SceneDeltas, Vec<EntityId>, NewPages) {
-    let (leaves, sights, new_pages) = draft.finish(tick, threads);
-    let changed: Vec<_> = leaves.iter().map(|leaf| leaf.index).collect();
-    let (entities, (scenes, deltas)) = threads.join(
-        || parent.entities.with(leaves, threads),
-        || scenes::follow(parent, tick, (&changed, sights), threads),
-    );
-    (World { entities, scenes }, deltas, changed, new_pages)
+) -> (World, SceneDeltas, Vec<EntityId>, usize) {
+    let begin = |count| (Sights::between((parent.scenes.tick, tick), count), 0);
+    let admit = |(sights, bytes): &mut (Sights, usize), id, old: EntityRef, new: EntityRef| {
+        let differs = old.record != new.record || old.pages.hash() != new.pages.hash();
+        if differs {
+            sights.compare(id, old.record, new.record);
+            *bytes += new.record.len();
+        }
+        differs
+    };
+    let (entities, notes) = parent.entities.with_changes(changes, threads, begin, admit);
+    let (sights, bytes): (Vec<_>, Vec<_>) = notes.into_iter().unzip();
+    let changed = Vec::from_iter(sights.iter().map(|sights| &sights.ids[..])).concat();
+    let (scenes, deltas) =
+        scenes::follow(&parent.scenes, (&entities, tick), (&changed, sights), threads);
+    (World { entities, scenes }, deltas, changed, bytes.into_iter().sum())
 }
 
-fn receipts(inputs: &Inputs, outcomes: Vec<Option<Vec<u8>>>, threads: &Threads) -> Receipts {
+fn receipts(inputs: &Inputs, outcomes: &[Option<&[u8]>], threads: &Threads) -> Receipts {
     let batches = inputs.chunks(RECEIPTS_AT_ONCE).zip(outcomes.chunks(RECEIPTS_AT_ONCE));
     let receipts = threads.map(batches.collect(), |(actions, outcomes)| {
         // One buffer for all, since each allocation waits for memory, and so does freeing it.
-        let mut joined = Bytes::from(Vec::from_iter(outcomes.iter().flatten().flatten().copied()));
+        let mut joined = Bytes::from(Vec::from_iter(outcomes.iter().flatten().copied()).concat());
         let applied = actions.iter().zip(outcomes).filter_map(|(action, outcome)| {
             Some((action, joined.split_to(outcome.as_ref()?.len())))
         });

@@ -1,16 +1,15 @@
 //! The first state. It is made at the founding, and again only if no peer has any state to download.
 
 use crate::{
-    Disk, Play, Store, Threads, World,
+    Damaged, Disk, Play, Storage, Store, Threads, World,
     checkpoint::Claim,
-    draft::Edit,
-    entity::{BLOCK_IDS, Entities, Entity, Pages},
+    entities::Entities,
+    entity::{BLOCK_IDS, Entity},
     page::Page,
-    tree::Leaf,
-    turns::Alone,
+    pages::Pages,
 };
 use hollowmere_game::{Context, Game};
-use hollowmere_protocol::{ENTITY_DEPTH, EntityId, Roots, Tick, page_hash};
+use hollowmere_protocol::{EntityId, Roots, Tick, page_hash};
 use std::{
     io,
     sync::{
@@ -81,48 +80,43 @@ fn generate(
     progress: impl Fn(u64, u64) + Sync,
 ) -> io::Result<World> {
     let (world, done) = (play.context.world, AtomicU64::new(0));
-    let mut stretches = Vec::new();
-    for ids in world.first_ids() {
-        let firsts = ids.clone().step_by(BLOCK_IDS as usize);
-        stretches.extend(firsts.map(|first| first..ids.end.min(first + BLOCK_IDS)));
-    }
-    let blocks = threads.map(stretches, |ids| {
-        let count = ids.len() as u64;
-        let leaves = generate_block(play, ids, keep);
+    let ranges = world.first_ids();
+    let blocks = ranges.iter().flat_map(|ids| ids.start / BLOCK_IDS..ids.end.div_ceil(BLOCK_IDS));
+    let mut blocks = Vec::from_iter(blocks);
+    blocks.dedup();
+    let (entities, results) = Entities::from_blocks(&blocks, threads, |block| {
+        let ids = block * BLOCK_IDS..(block + 1) * BLOCK_IDS;
+        let ids = Vec::from_iter(ids.filter(|id| ranges.iter().any(|ids| ids.contains(id))));
+        let (count, made) = (ids.len() as u64, generate_block(play, &ids, keep));
         progress(done.fetch_add(count, Ordering::Relaxed) + count, world.entities.into());
-        leaves
+        made.map_or_else(|error| (Vec::new(), Err(error)), |entities| (entities, Ok(())))
     });
-    let blocks = blocks.into_iter().collect::<io::Result<Vec<_>>>()?;
-    let entities =
-        Entities::empty(ENTITY_DEPTH).with(blocks.into_iter().flatten().collect(), threads);
+    results.into_iter().collect::<io::Result<()>>()?;
     Ok(World::default().with_entities(entities, Tick(0), threads).0)
 }
 
 fn generate_block(
     play: &Play,
-    ids: std::ops::Range<EntityId>,
+    ids: &[EntityId],
     keep: &Keep,
-) -> io::Result<Vec<Leaf<Entity>>> {
-    let mut leaves = Vec::new();
+) -> io::Result<Vec<(EntityId, Entity)>> {
+    let mut entities = Vec::new();
     let (mut unwritten, mut unwritten_bytes) = (Vec::new(), 0);
-    for id in ids.clone() {
-        let mut alone = Alone::new([Some(Edit::new(id, Entity::or_vacant(None))), None]);
-        play.first(&mut alone, id);
-        if let [Some(edit), _] = alone.edits {
-            let (record, pages) = edit.into_written();
-            let pages = pages.map(|bytes| {
-                if let Keep::InMemory = keep {
-                    return Page::new(bytes);
-                }
-                let page = Page::missing(page_hash(&bytes));
-                unwritten_bytes += bytes.len();
-                unwritten.push((page.clone(), bytes));
-                page
-            });
-            let pages = Pages::new(pages.collect());
-            leaves.push(Entity { record: record.into(), pages }.into_leaf(id));
-        }
-        if unwritten_bytes >= BYTES_AT_ONCE || id + 1 == ids.end {
+    for &id in ids {
+        let mut lone = Lone { id, record: Vec::new(), pages: Vec::new() };
+        play.first(&mut lone, id);
+        let name = |bytes: Vec<u8>| {
+            let page = Page::missing(page_hash(&bytes));
+            unwritten_bytes += bytes.len();
+            unwritten.push((page.clone(), bytes));
+            page
+        };
+        let pages = match keep {
+            Keep::InMemory => Pages::in_memory(lone.pages),
+            _ => Pages::new(lone.pages.into_iter().map(name).collect()),
+        };
+        entities.push((id, Entity { record: lone.record.into(), pages }));
+        if unwritten_bytes >= BYTES_AT_ONCE || ids.last() == Some(&id) {
             if let Keep::On(store) = keep {
                 let pages: Vec<_> =
                     unwritten.iter().map(|(page, bytes)| (&**page, &bytes[..])).collect();
@@ -132,5 +126,40 @@ fn generate_block(
             unwritten_bytes = 0;
         }
     }
-    Ok(leaves)
+    Ok(entities)
+}
+
+/// A state of one entity. Writes to any other are dropped.
+struct Lone {
+    id: EntityId,
+    record: Vec<u8>,
+    pages: Vec<Vec<u8>>,
+}
+
+impl Storage for Lone {
+    fn record(&self, id: EntityId) -> Option<&[u8]> {
+        (id == self.id && !self.record.is_empty()).then_some(&self.record)
+    }
+
+    fn set_record(&mut self, id: EntityId, record: Vec<u8>) {
+        if id == self.id {
+            self.record = record;
+        }
+    }
+
+    fn page_count(&mut self, id: EntityId) -> u32 {
+        if id == self.id { self.pages.len() as u32 } else { 0 }
+    }
+
+    fn page(&mut self, id: EntityId, number: u32) -> Result<Option<Vec<u8>>, Damaged> {
+        Ok(self.pages.get(number as usize).filter(|_| id == self.id).cloned())
+    }
+
+    fn set_page(&mut self, id: EntityId, number: u32, page: Vec<u8>) {
+        match self.pages.get_mut(number as usize) {
+            _ if id != self.id => {}
+            Some(old) => *old = page,
+            None => self.pages.push(page),
+        }
+    }
 }

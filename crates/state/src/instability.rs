@@ -2,7 +2,7 @@
 
 use crate::{
     Damaged, Describer, Executed, Play, Storage, World, divergence::differences, draft::Draft,
-    entity::Entity, execute::play_after, turns::Turns,
+    execute::play_after, turns::by_lot,
 };
 use hollowmere_game::Game;
 use hollowmere_protocol::{EntityId, Founding, Hash, Header, Inputs, Tick};
@@ -62,8 +62,7 @@ impl Writes {
 }
 
 fn stored(world: &World, id: EntityId) -> (Hex, Hash) {
-    let entity = Entity::or_vacant(world.entities.get(id));
-    (Hex(entity.record.to_vec()), entity.pages.hash())
+    world.entities.read(id, |entity| (Hex(entity.record.to_vec()), entity.pages.hash()))
 }
 
 /// Displays as one sentence, which names the tick, the action and the first field.
@@ -189,11 +188,10 @@ fn trace(
         written.is_none()
     };
     let (actions, _votes) = crate::execute::plays_and_votes(inputs);
-    let turns = Turns { play, parent, actions }.order(&crate::Threads::ONE);
-    let order = Vec::from_iter(turns.into_iter().flat_map(|(_, places)| places));
-    let (mut draft, mut applied) = (Draft::new(parent, actions.len()), vec![None; actions.len()]);
+    let order = by_lot(&play, (0..actions.len()).collect(), |&place| actions[place].citizen);
+    let (mut draft, mut applied) = (Draft::new(&parent.entities), vec![None; actions.len()]);
     let mut settlements = BTreeMap::<EntityId, Vec<usize>>::new();
-    for place in order {
+    for (_, place) in order {
         if is_found(place, repeat(&mut draft, |scratch| play.apply(scratch, &actions[place]))?) {
             return Ok(traced);
         }

@@ -1,8 +1,8 @@
 //! The world's state: an immutable value, how a tick makes the next one, and how it gets to a disk
 //! and to a peer. This crate knows no network and no clock. `docs/state.md` is the longer story.
 //!
-//! A [`World`] is two persistent trees, so undo is a drop, a pin is a clone, and a checkpoint or a
-//! repair is a comparison of two trees. Records are in memory. Pages are on disk and are checked
+//! A [`World`] never changes for its holder, so undo is a drop, a pin is a clone, and a checkpoint or a
+//! repair is a comparison of two worlds. Records are in memory. Pages are on disk and are checked
 //! against their hash on every read, so a bad disk can stop a tick but never change one.
 
 pub mod amendment;
@@ -15,14 +15,17 @@ mod describe;
 mod disk;
 mod divergence;
 mod draft;
+mod entities;
 mod entity;
 mod execute;
 mod first;
 mod instability;
 mod load;
 mod page;
+mod pages;
 mod play;
 mod scenes;
+mod sights;
 mod space;
 mod store;
 pub mod succession;

@@ -4,12 +4,13 @@
 use crate::{
     Disk, Threads, aside,
     checkpoint::{self, Claim, Entry, Frame, UNFINISHED},
-    entity::{BLOCK_IDS, Entities, Entity, Pages},
+    entities::Entities,
+    entity::{BLOCK_IDS, Entity},
     page::{Location, PAGE_FILE, Page, PageFile},
+    pages::Pages,
     store::Saved,
-    tree::Leaf,
 };
-use hollowmere_protocol::{ENTITY_DEPTH, Hash};
+use hollowmere_protocol::{EntityId, Hash};
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
@@ -25,7 +26,6 @@ pub(crate) struct Loaded {
 
 #[derive(Default)]
 struct Block {
-    leaves: Vec<Leaf<Entity>>,
     slots: Vec<(Location, u32, Arc<Page>)>,
     is_damaged: bool,
     lacks_pages: bool,
@@ -66,14 +66,15 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
         }
     }
 
-    let blocks = threads.map(frames.iter().collect(), |(&block, frames)| {
+    let numbers = Vec::from_iter(frames.keys().copied());
+    let (entities, blocks) = Entities::from_blocks(&numbers, threads, |block| {
+        let frames = &frames[&block];
         let read =
             frames.iter().map(|(number, frame)| checkpoint::read_frame(&reader, *number, frame));
         load_block(block, read, file, page_file_length)
     });
-    let (mut leaves, mut slots, mut damaged_blocks) = (Vec::new(), Vec::new(), BTreeSet::new());
+    let (mut slots, mut damaged_blocks) = (Vec::new(), BTreeSet::new());
     for (&index, block) in frames.keys().zip(blocks) {
-        leaves.extend(block.leaves);
         slots.extend(block.slots);
         if block.lacks_pages {
             claim = Claim::Unfinished;
@@ -88,7 +89,7 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
     }
 
     let saved = Saved {
-        entities: Entities::empty(ENTITY_DEPTH).with(leaves, threads),
+        entities,
         is_certified: false,
         kept: None,
         files: files.into_keys().collect(),
@@ -118,8 +119,8 @@ fn load_block(
     frames: impl Iterator<Item = Option<Vec<Entry>>>,
     file: &Arc<PageFile>,
     file_length: u64,
-) -> Block {
-    let mut block = Block::default();
+) -> (Vec<(EntityId, Entity)>, Block) {
+    let (mut loaded, mut block) = (Vec::new(), Block::default());
     let mut entities = vec![(Box::default(), Vec::new()); BLOCK_IDS as usize];
     for frame in frames {
         block.is_damaged |= frame.is_none();
@@ -148,12 +149,9 @@ fn load_block(
             }
             page
         });
-        let leaf = Entity { record, pages: Pages::new(pages.collect()) }.into_leaf(id);
-        if leaf.value.is_some() {
-            block.leaves.push(leaf);
-        }
+        loaded.push((id, Entity { record, pages: Pages::new(pages.collect()) }));
     }
-    block
+    (loaded, block)
 }
 
 /// Works out which slots are free. Where a lost frame left an old version of a page in force, its

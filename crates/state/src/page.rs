@@ -49,9 +49,21 @@ impl Location {
 
 /// The pages that one tick wrote, for [`crate::Store::spill`]. This keeps none of them alive.
 #[derive(Clone, Debug)]
-pub struct NewPages(pub(crate) Arc<[Weak<Page>]>);
+pub struct NewPages(pub(crate) Arc<[Weak<Page>]>, pub(crate) usize);
+
+impl FromIterator<Self> for NewPages {
+    fn from_iter<I: IntoIterator<Item = Self>>(parts: I) -> Self {
+        let parts = Vec::from_iter(parts);
+        let pages = parts.iter().flat_map(|part| part.0.iter().cloned());
+        Self(pages.collect(), parts.iter().map(Self::bytes).sum())
+    }
+}
 
 impl NewPages {
+    pub fn bytes(&self) -> usize {
+        self.1
+    }
+
     pub fn count(&self) -> usize {
         self.0.len()
     }
@@ -69,11 +81,6 @@ struct Copies {
 }
 
 impl Page {
-    pub fn new(bytes: Vec<u8>) -> Arc<Self> {
-        Self::hashed(page_hash(&bytes), bytes)
-    }
-
-    /// As [`Self::new`] for each, but quicker.
     pub fn new_each(pages: Vec<Vec<u8>>) -> Vec<Arc<Self>> {
         let hashes = Domain::PAGE.hash_each(&Vec::from_iter(pages.iter().map(Vec::as_slice)));
         hashes.into_iter().zip(pages).map(|(hash, bytes)| Self::hashed(hash, bytes)).collect()

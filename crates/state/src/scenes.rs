@@ -5,7 +5,9 @@
 
 use crate::{
     Threads, World,
-    cache::{BATCH, touch, touch_bytes},
+    cache::{BATCH, prefetch},
+    entities::Entities,
+    sights::{SightChange, Sights},
     tree::{Leaf, Tree},
 };
 use bytes::Bytes;
@@ -13,7 +15,6 @@ use foldhash::HashMap;
 use hollowmere_protocol::{
     Area, CrowdFilter, CrowdMeter, EntityId, Hash, SCENE_DEPTH, Scene, SceneDelta, SightKey, Tick,
     api::{SceneUpdate, SurroundingsUpdate},
-    for_each_sight,
 };
 use parking_lot::Mutex;
 use std::sync::{Arc, LazyLock, OnceLock, Weak};
@@ -22,7 +23,7 @@ const LOOK_BITS: u8 = 5;
 const LOOK_TICKS: u64 = 1 << LOOK_BITS;
 
 /// Enough for their new leaves to be hashed side by side.
-const SCENES_AT_ONCE: usize = 128;
+const SCENES_AT_ONCE: usize = 64;
 
 /// Less is quicker to copy than to look up.
 const SHARED_BYTES_MIN: usize = 16 << 10;
@@ -135,129 +136,76 @@ impl SceneDeltas {
     }
 }
 
-/// How some entities' sights changed from one tick to another.
-#[derive(Default)]
-pub(crate) struct Sights {
-    ticks: (Tick, Tick),
-    changes: Vec<Seen>,
-    /// The citizens who appeared (true) or disappeared.
-    visible: Vec<(EntityId, bool)>,
-    /// All that was seen, end to end, so that looking allocates nothing.
-    bytes: Vec<u8>,
-    old: Vec<Seen>,
-}
-
-/// A length of 0 removes the key.
-#[derive(Clone, Copy)]
-struct Seen {
-    leaf: u32,
-    key: SightKey,
-    start: u32,
-    length: u8,
-}
-
-impl Seen {
-    fn of(self, bytes: &[u8]) -> &[u8] {
-        &bytes[self.start as usize..][..self.length.into()]
-    }
-}
-
-impl Sights {
-    pub fn between(old_tick: Tick, new_tick: Tick) -> Self {
-        Self { ticks: (old_tick, new_tick), ..Self::default() }
-    }
-
-    /// A vacant id has an empty record.
-    pub fn compare(&mut self, id: EntityId, old_record: &[u8], new_record: &[u8]) {
-        let Self { ticks, changes, visible, bytes, old } = self;
-        let keep = |bytes: &mut Vec<u8>, area: Area, part, sight: &[u8]| {
-            let (start, length) = (bytes.len() as u32, sight.len() as u8);
-            bytes.extend_from_slice(sight);
-            Seen { leaf: area.leaf(), key: SightKey::new(id, part), start, length }
-        };
-        for_each_sight(old_record, last_look(id, ticks.0), |area, part, sight| {
-            old.push(keep(bytes, area, part, sight))
-        });
-        let (was_visible, mut is_visible) = (old.iter().any(|old| old.key.is_citizen()), false);
-        for_each_sight(new_record, last_look(id, ticks.1), |area, part, sight| {
-            let new = keep(bytes, area, part, sight);
-            is_visible |= new.key.is_citizen();
-            let before = old.iter().position(|old| (old.leaf, old.key) == (new.leaf, new.key));
-            if before.is_none_or(|at| old.swap_remove(at).of(bytes) != sight) {
-                changes.push(new);
-            }
-        });
-        changes.extend(old.drain(..).map(|gone| Seen { length: 0, ..gone }));
-        if is_visible != was_visible {
-            visible.push((id, is_visible));
-        }
-    }
-}
-
-/// The scenes of `tick`, which is not before the parent's. `sights` has each entity of `changed`
-/// once, and those rise by id.
+/// The scenes of `tick`, which is not before that of `scenes`. `sights` has each entity of `changed`
+/// once, and those rise by id. All other entities are as they were, and are read from `entities`.
 pub(crate) fn follow(
-    parent: &World,
-    tick: Tick,
+    scenes: &Scenes,
+    (entities, tick): (&Entities, Tick),
     (changed, mut sights): (&[EntityId], Vec<Sights>),
     threads: &Threads,
 ) -> (Scenes, SceneDeltas) {
-    sights.extend(fade(parent, tick, changed, threads));
-    let scenes = &parent.scenes;
-    let changes = sights.iter().flat_map(|sights| {
-        sights.changes.iter().map(|seen| {
-            let place = u64::from(seen.leaf) << 32 | u64::from(seen.key.0);
-            (place, seen.key, seen.of(&sights.bytes))
-        })
-    });
-    let mut changes: Vec<_> = changes.collect();
-    threads.sort(&mut changes, |change| change.0);
-    let areas: Vec<_> = changes.chunk_by(|a, b| a.0 >> 32 == b.0 >> 32).collect();
+    sights.extend(fade(scenes, (entities, tick), changed, threads));
+    let change_areas = || {
+        let mut changes = Vec::with_capacity(sights.iter().map(|it| it.changes().len()).sum());
+        sights.iter().for_each(|sights| changes.extend(sights.changes()));
+        threads.sort(&mut changes, |it| u64::from(it.leaf) << 32 | u64::from(it.key.0));
+        let areas = Vec::from_iter(changes.chunk_by(|a, b| a.leaf == b.leaf));
+        let batches = areas.chunks(SCENES_AT_ONCE).collect();
+        let batches = threads.map(batches, |areas| next_scenes(scenes, areas));
+        let (changed, deltas): (Vec<_>, _) = batches.into_iter().flatten().unzip();
+        let leaves = Vec::from_iter(changed.iter().map(|leaf| leaf.index));
+        let starts = vec![OnceLock::new(); leaves.len()];
+        (scenes.tree.with(changed, threads), SceneDeltas { leaves, deltas, starts })
+    };
+    let ((tree, deltas), visible) = threads.join(change_areas, || visible_after(scenes, &sights));
+    (Scenes { tree, tick, visible, copies: Arc::default() }, deltas)
+}
 
-    let batches = threads.map(areas.chunks(SCENES_AT_ONCE).collect(), |areas| {
-        let leaves: Vec<_> = areas.iter().map(|changes| (changes[0].0 >> 32) as u32).collect();
-        let olds = scenes.tree.get_many(&leaves).into_iter().map(|old| old.unwrap_or(&NO_SCENE));
-        let olds: Vec<_> = olds.collect();
-        touch(olds.iter().map(|old| old.length()));
+/// Takes the sorted changes of each of some areas.
+fn next_scenes(scenes: &Scenes, areas: &[&[SightChange]]) -> Vec<(Leaf<Scene>, SceneDelta)> {
+    let leaves = Vec::from_iter(areas.iter().map(|changes| changes[0].leaf));
+    let olds = scenes.tree.get_many(&leaves).into_iter().map(|old| old.unwrap_or(&NO_SCENE));
+    let olds = Vec::from_iter(olds.inspect(|&old| prefetch(old)));
+    areas.iter().copied().flatten().for_each(|change| prefetch(change.sight));
+    let deltas = olds.iter().zip(areas).map(|(old, changes)| {
         // Most scenes have one leaf of citizens, which sort first, and one of fixtures.
-        touch_bytes(olds.iter().zip(areas).flat_map(|(old, changes)| {
-            [changes[0].1, changes[changes.len() - 1].1].map(|key| old.leaf_for(key))
-        }));
-        touch_bytes(areas.iter().copied().flatten().map(|change| change.2));
-        let deltas =
-            areas.iter().map(|changes| SceneDelta::new(changes.iter().map(|it| (it.1, it.2))));
-        let deltas: Vec<_> = deltas.collect();
-        let news = Scene::apply_each(olds.into_iter().zip(&deltas))
-            .expect("the keys are distinct and sorted");
-        let changed = leaves.into_iter().zip(news).zip(deltas).map(|((index, scene), delta)| {
-            let hash = scene.hash();
-            let value = (hash != Hash::EMPTY).then(|| Arc::new(scene));
-            (Leaf { index, hash, value }, (index, delta))
-        });
-        changed.collect::<Vec<_>>()
+        for own in changes.chunk_by(|a, b| a.key.is_fixture() == b.key.is_fixture()) {
+            prefetch(old.leaf_for(own[0].key));
+        }
+        SceneDelta::new(changes.iter().map(|change| (change.key, change.sight)))
     });
-    let (changed, (leaves, deltas)): (_, (Vec<_>, _)) = batches.into_iter().flatten().unzip();
-    let starts = vec![OnceLock::new(); leaves.len()];
-    let (tree, visible) = (scenes.tree.with(changed, threads), visible_after(scenes, &sights));
-    (Scenes { tree, tick, visible, copies: Arc::default() }, SceneDeltas { leaves, deltas, starts })
+    let deltas = Vec::from_iter(deltas);
+    let news = Scene::apply_each(olds.into_iter().zip(&deltas));
+    let news = news.expect("the keys are distinct and sorted");
+    let hashed = leaves.into_iter().zip(Scene::hash_each(&news));
+    let changed = hashed.zip(news).map(|((index, hash), scene)| Leaf {
+        index,
+        hash,
+        value: (hash != Hash::EMPTY).then(|| Arc::new(scene)),
+    });
+    changed.zip(deltas).collect()
 }
 
 /// What time alone does to the visible citizens whose records did not change.
-fn fade(parent: &World, tick: Tick, changed: &[EntityId], threads: &Threads) -> Vec<Sights> {
-    let old_tick = parent.scenes.tick;
-    let step = match tick.0.checked_sub(old_tick.0).expect("scenes are never derived backwards") {
+fn fade(
+    scenes: &Scenes,
+    (entities, tick): (&Entities, Tick),
+    changed: &[EntityId],
+    threads: &Threads,
+) -> Vec<Sights> {
+    let step = match tick.0.checked_sub(scenes.tick.0).expect("scenes are never derived backwards")
+    {
         0 => return Vec::new(),
         1 => CrowdFilter::new(tick.0 as EntityId, LOOK_BITS),
         _ => Some(CrowdFilter::default()),
     };
-    let due = step.and_then(|step| parent.scenes.visible.thinned(step)).expect("the list is whole");
-    let ids = due.sights().map(|(key, _)| key.entity());
-    let ids: Vec<_> = ids.filter(|id| changed.binary_search(id).is_err()).collect();
-    threads.map(ids.chunks(BATCH).collect(), |ids| {
-        let mut sights = Sights::between(old_tick, tick);
-        for (&id, entity) in ids.iter().zip(parent.look_up(ids)) {
-            sights.compare(id, &entity.record, &entity.record);
-        }
+    let due = step.and_then(|step| scenes.visible.thinned(step)).expect("the list is whole");
+    let ids = Vec::from_iter(due.sights().map(|(key, _)| key.entity()));
+    threads.map(ids.chunks(4 * BATCH).collect(), |ids| {
+        let ids =
+            Vec::from_iter(ids.iter().copied().filter(|id| changed.binary_search(id).is_err()));
+        let mut sights = Sights::between((scenes.tick, tick), ids.len());
+        entities.records_of(&ids, |id, record| sights.compare(id, record, record));
         sights
     })
 }

@@ -8,7 +8,8 @@
 use crate::{
     Disk, NewPages, PageName, Snapshot, Threads, World, aside,
     checkpoint::{self, Claim, Writer},
-    entity::{BLOCK_IDS, BLOCK_LEVEL, Entities, Entity},
+    entities::Entities,
+    entity::{BLOCK_IDS, BLOCK_LEVEL},
     load::{claims, load},
     page::{PAGE_FILE, Page, PageFile},
 };
@@ -226,23 +227,23 @@ impl Store {
     /// Writes those of the copies that are pages of `world`, and returns their names.
     pub fn mend(&self, world: &World, copies: &[(PageName, &[u8])]) -> io::Result<Vec<PageName>> {
         let true_copies = copies.iter().filter(|(name, bytes)| page_hash(bytes) == name.hash);
-        let pages = true_copies
-            .filter_map(|&(name, bytes)| Some((name, &**world.named_page(&name)?, bytes)));
+        let pages =
+            true_copies.filter_map(|&(name, bytes)| Some((name, world.named_page(&name)?, bytes)));
         let pages: Vec<_> = pages.collect();
         let names = pages.iter().map(|page| page.0).collect();
         self.fill(pages).map(|()| names)
     }
 
     /// Writes pages that were missing or damaged. The bytes must match the hashes.
-    pub(crate) fn fill(&self, mut pages: Vec<(PageName, &Page, &[u8])>) -> io::Result<()> {
+    pub(crate) fn fill(&self, mut pages: Vec<(PageName, Arc<Page>, &[u8])>) -> io::Result<()> {
         pages.sort_by_key(|(name, ..)| (name.entity, name.number));
         pages.dedup_by_key(|(name, ..)| *name);
         self.write(|| {
             let mut homeless = Vec::new();
-            for &(_, page, bytes) in &pages {
+            for (_, page, bytes) in &pages {
                 match page.location_in(&self.pages) {
                     Some(at) => self.pages.disk.write(PAGE_FILE, at.offset, bytes)?,
-                    None => homeless.push((page, bytes)),
+                    None => homeless.push((&**page, *bytes)),
                 }
             }
             self.pages.place(&homeless)?;
@@ -298,12 +299,12 @@ impl Store {
     fn place_new_pages(&self, pace: Pace, old: &Entities, new: &Entities) -> io::Result<()> {
         let mut pages = Vec::new();
         new.changes_since(old, (ENTITY_DEPTH, 0), |_, old, new| {
-            let changed = Entity::or_vacant(new).pages_since(Entity::or_vacant(old));
-            let changed = changed.map(|(_, page)| &**page);
-            pages.extend(changed.filter(|page| page.location_in(&self.pages).is_none()));
+            let changed = new.pages.since(old.pages);
+            let changed = changed.map(|(_, page)| page);
+            pages.extend(changed.filter(|page| page.location_in(&self.pages).is_none()).cloned());
         });
         for pages in pages.chunks(PAGES_AT_ONCE) {
-            if self.place(pace, pages.iter().copied())? && matches!(pace, Pace::Gentle) {
+            if self.place(pace, pages.iter().map(|page| &**page))? && matches!(pace, Pace::Gentle) {
                 self.pages.disk.rest();
             }
         }
@@ -348,7 +349,7 @@ impl Store {
         entities: &Entities,
         mut whole: BTreeSet<u32>,
     ) -> io::Result<BTreeSet<u32>> {
-        let nothing = Entities::empty(ENTITY_DEPTH);
+        let nothing = Entities::default();
         let entries = |old, block| checkpoint::entries(old, entities, block, &self.pages);
         let blocks = entities.occupied(BLOCK_LEVEL).into_iter();
         whole.extend(blocks.filter(|block| !saved.whole_in.contains_key(block)));

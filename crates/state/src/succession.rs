@@ -92,7 +92,7 @@ impl Acceptance {
 
 /// The newest change of a seat, whether or not it is in force yet.
 pub fn newest_change(world: &World) -> Option<SeatChange> {
-    SeatChange::of_record(world.record(HANDOVER_ID)?)
+    SeatChange::of_record(&world.record(HANDOVER_ID)?)
 }
 
 /// The nomination that a quorum has made for the next epoch, and that nobody has accepted yet.
@@ -100,17 +100,18 @@ pub fn elected(world: &World, founding: &Founding) -> Option<Nomination> {
     elected_in(|id| world.record(id), founding)
 }
 
-fn elected_in<'a>(
-    record: impl Fn(EntityId) -> Option<&'a [u8]>,
+fn elected_in<R: std::ops::Deref<Target = [u8]>>(
+    record: impl Fn(EntityId) -> Option<R>,
     founding: &Founding,
 ) -> Option<Nomination> {
     // A stranger can make the door do this, so the nominations are compared as bytes.
-    let undecoded = |id| record(nominator_id(id))?.get(size_of::<u8>() + size_of::<u64>()..);
-    let mut choices: Vec<_> = founding.witness_ids().filter_map(undecoded).collect();
+    let ballots = Vec::from_iter(founding.witness_ids().filter_map(|id| record(nominator_id(id))));
+    let undecoded = ballots.iter().filter_map(|it| it.get(size_of::<u8>() + size_of::<u64>()..));
+    let mut choices = Vec::from_iter(undecoded);
     choices.sort_unstable();
     let choice = choices.chunk_by(|a, b| a == b).find(|equal| equal.len() >= founding.quorum())?[0];
     let nomination: Nomination = hollowmere_protocol::decode(choice).ok()?;
-    let newest = record(HANDOVER_ID).and_then(SeatChange::of_record);
+    let newest = record(HANDOVER_ID).as_deref().and_then(SeatChange::of_record);
     let epoch = newest.map_or(Epoch(0), |change| change.epoch);
     (nomination.epoch == epoch.next()).then_some(nomination)
 }
@@ -128,7 +129,7 @@ pub fn handover(world: &World, certified: &Certified) -> Option<Handover> {
 pub fn admits(action: &Action, world: &World, tick: Tick, founding: &Founding) -> bool {
     if action.citizen != HANDOVER_ID {
         let record = world.record(action.citizen);
-        return Ballot::<Nomination>::cast_by(action, record, tick, founding).is_some();
+        return Ballot::<Nomination>::cast_by(action, record.as_deref(), tick, founding).is_some();
     }
     elected(world, founding).is_some_and(|it| Acceptance::card_of(action, &it, tick).is_some())
 }

@@ -70,8 +70,24 @@ impl Threads {
         each: impl Fn(T) -> U + Send + Sync,
     ) -> Vec<U> {
         match &self.0 {
-            Some(pool) => pool.install(|| items.into_par_iter().map(each).collect()),
+            Some(pool) => {
+                // Left to itself, rayon may give the last thread an eighth of all.
+                let share_max = (items.len() / (64 * self.count())).max(1);
+                pool.install(|| items.into_par_iter().with_max_len(share_max).map(each).collect())
+            }
             None => items.into_iter().map(each).collect(),
+        }
+    }
+
+    /// Quick where most items are in order already.
+    pub(crate) fn sort_stably<T: Send, K: Ord>(
+        &self,
+        items: &mut [T],
+        key: impl Fn(&T) -> K + Sync + Send,
+    ) {
+        match &self.0 {
+            Some(pool) => pool.install(|| items.par_sort_by_key(key)),
+            None => items.sort_by_key(key),
         }
     }
 

@@ -1,7 +1,10 @@
 //! The tree of `protocol::merkle` as a persistent value: an update copies the paths that it
-//! changes and shares the rest, so old versions stay readable and two versions compare quickly.
+//! changes and shares the rest, so old versions stay readable.
 
-use crate::{Threads, cache::touch};
+use crate::{
+    Threads,
+    cache::{prefetch, prefetch_counts},
+};
 use hollowmere_protocol::{
     Hash,
     merkle::{self, Proof},
@@ -62,12 +65,6 @@ impl<T: Send + Sync> Tree<T> {
         self.find(1, index / 4)?.leaves()[index as usize % 4].as_deref()
     }
 
-    /// A leaf that is not vacant, for another tree to share.
-    pub fn leaf(&self, index: u32) -> Leaf<T> {
-        let (node, at) = (self.find(1, index / 4).expect("it is occupied"), index as usize % 4);
-        Leaf { index, hash: node.hashes[at], value: node.leaves()[at].clone() }
-    }
-
     /// As `get` for each, but level by level, so that the waits for memory overlap.
     pub fn get_many(&self, indexes: &[u32]) -> Vec<Option<&T>> {
         let root = |index: &u32| self.root.as_deref().filter(|_| index >> (2 * self.depth) == 0);
@@ -80,7 +77,7 @@ impl<T: Send + Sync> Tree<T> {
         nodes
             .into_iter()
             .zip(indexes)
-            .map(|(node, &index)| Some(node?.leaf(branch(index, 1))?.1))
+            .map(|(node, &index)| node?.leaves()[branch(index, 1)].as_deref())
             .collect()
     }
 
@@ -88,13 +85,16 @@ impl<T: Send + Sync> Tree<T> {
         if level == self.depth {
             return self.hash;
         }
-        self.find(level + 1, index / 4).map_or(Hash::EMPTY, |node| node.hashes[index as usize % 4])
+        self.family(level, index / 4)[index as usize % 4]
+    }
+
+    /// The four nodes at `level` under the node `parent`.
+    pub fn family(&self, level: u8, parent: u32) -> [Hash; 4] {
+        self.find(level + 1, parent).map_or([Hash::EMPTY; 4], |node| node.hashes)
     }
 
     pub fn prove(&self, leaves: &[u32]) -> Proof {
-        Proof::build(self.depth, leaves, |level, parent| {
-            self.find(level + 1, parent).map_or([Hash::EMPTY; 4], |node| node.hashes)
-        })
+        Proof::build(self.depth, leaves, |level, parent| self.family(level, parent))
     }
 
     fn find(&self, level: u8, index: u32) -> Option<&Node<T>> {
@@ -106,47 +106,6 @@ impl<T: Send + Sync> Tree<T> {
             node = node.nodes()[branch(index, height)].as_deref()?;
         }
         Some(node)
-    }
-
-    /// The indexes of the subtrees at `level`, 1 or more, that are not empty.
-    pub fn occupied(&self, level: u8) -> Vec<u32> {
-        let mut found: Vec<_> = self.root.as_deref().map(|root| (0, root)).into_iter().collect();
-        for _ in level..self.depth {
-            let children = found.iter().flat_map(|&(index, node)| {
-                let links = (4 * index..).zip(node.nodes());
-                links.filter_map(|(index, link)| Some((index, link.as_deref()?)))
-            });
-            found = children.collect();
-        }
-        found.into_iter().map(|(index, _)| index).collect()
-    }
-
-    /// Visits the leaves under one node, in order, with their hashes.
-    pub fn each<'a>(&'a self, level: u8, index: u32, mut visit: impl FnMut(u32, &'a Hash, &'a T)) {
-        compare(None, self.find(level, index), index, &mut |index, _, new| {
-            let (hash, value) = new.expect("it differs from nothing");
-            visit(index, hash, value);
-        });
-    }
-
-    /// Of every leaf under one node, vacant or not.
-    pub fn leaf_hashes(&self, level: u8, index: u32) -> Vec<Hash> {
-        let mut hashes = vec![Hash::EMPTY; 1 << (2 * level)];
-        self.each(level, index, |leaf, hash, _| hashes[leaf as usize % (1 << (2 * level))] = *hash);
-        hashes
-    }
-
-    /// Visits, in order, the leaves under one node that the two trees do not share in memory. Those
-    /// include all that differ.
-    pub fn changes_since<'a>(
-        &'a self,
-        old: &'a Self,
-        (level, index): (u8, u32),
-        mut visit: impl FnMut(u32, Option<&'a T>, Option<&'a T>),
-    ) {
-        compare(old.find(level, index), self.find(level, index), index, &mut |index, old, new| {
-            visit(index, old.map(|old| old.1), new.map(|new| new.1));
-        });
     }
 
     /// `leaves` must rise strictly by index.
@@ -190,10 +149,6 @@ impl<T> Node<T> {
             Children::Leaves(leaves) => leaves,
             Children::Nodes(_) => unreachable!("level 1 holds the leaves"),
         }
-    }
-
-    fn leaf(&self, branch: usize) -> Option<(&Hash, &T)> {
-        Some((&self.hashes[branch], self.leaves()[branch].as_deref()?))
     }
 }
 
@@ -256,10 +211,8 @@ fn parents<T, C>(
     children: impl Fn([Link<C>; 4]) -> Children<T>,
 ) -> Vec<Leaf<Node<T>>> {
     let found = || olds.iter().flatten();
-    touch(
-        found().map(|old| (old.hashes[1].0[0] ^ old.hashes[2].0[16] ^ old.hashes[3].0[31]).into()),
-    );
-    touch(found().flat_map(|old| links(old)).flatten().map(Arc::strong_count));
+    found().for_each(|&old| prefetch(old));
+    found().flat_map(|old| links(old)).flatten().for_each(prefetch_counts);
     let families = changed.chunk_by_mut(|a, b| a.index / 4 == b.index / 4).zip(olds);
     let (hashes, rest): (Vec<_>, Vec<_>) = families
         .map(|(family, old)| {
@@ -282,30 +235,6 @@ fn parents<T, C>(
         Leaf { index, hash, value }
     });
     nodes.collect()
-}
-
-fn same<T>(a: Option<&T>, b: Option<&T>) -> bool {
-    a.map(std::ptr::from_ref) == b.map(std::ptr::from_ref)
-}
-
-fn compare<'a, T>(
-    old: Option<&'a Node<T>>,
-    new: Option<&'a Node<T>>,
-    index: u32,
-    visit: &mut impl FnMut(u32, Option<(&'a Hash, &'a T)>, Option<(&'a Hash, &'a T)>),
-) {
-    let Some(either) = new.or(old).filter(|_| !same(old, new)) else { return };
-    for (branch, index) in (4 * index..4 * index + 4).enumerate() {
-        if let Children::Nodes(_) = either.children {
-            let child = |node: Option<&'a Node<T>>| node?.nodes()[branch].as_deref();
-            compare(child(old), child(new), index, visit);
-            continue;
-        }
-        let [old, new] = [old, new].map(|node| node?.leaf(branch));
-        if !same(old.map(|old| old.1), new.map(|new| new.1)) {
-            visit(index, old, new);
-        }
-    }
 }
 
 #[cfg(test)]

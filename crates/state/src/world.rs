@@ -2,22 +2,21 @@
 
 use crate::{
     Damaged, PageName, Threads,
-    cache::{touch, touch_bytes},
-    entity::{BLOCK_IDS, BLOCK_LEVEL, Entities, Entity, Pages},
-    page::Page,
-    scenes::{self, SceneDeltas, Scenes, Sights},
-    tree::Tree,
+    entities::Entities,
+    entity::{BLOCK_IDS, BLOCK_LEVEL, Entity},
+    pages::Warm,
+    scenes::{self, SceneDeltas, Scenes},
+    sights::Sights,
 };
-use bytes::Bytes;
 use hollowmere_protocol::{
-    Area, Certified, ENTITY_DEPTH, EntityId, EntityProof, Hash, Roots, Tick, entity_leaf,
-    merkle::Proof, pages_hash,
+    Area, Certified, ENTITY_DEPTH, EntityId, EntityProof, Hash, Roots, Tick, merkle::Proof,
 };
-use std::sync::Arc;
 
 /// Cloning costs four counts. Dropping the last clone frees what no other world shares, which after
 /// a busy tick takes milliseconds: do that away from the tick's path.
-#[derive(Clone)]
+///
+/// The default holds nothing at all.
+#[derive(Clone, Default)]
 pub struct World {
     pub(crate) entities: Entities,
     pub(crate) scenes: Scenes,
@@ -54,94 +53,58 @@ impl Snapshot {
     }
 }
 
-impl Default for World {
-    /// Nothing at all.
-    fn default() -> Self {
-        Self { entities: Tree::empty(ENTITY_DEPTH), scenes: Scenes::default() }
-    }
-}
-
 impl World {
     pub fn roots(&self) -> Roots {
         Roots { entities: self.entities.root(), scenes: self.scenes.tree.root() }
     }
 
-    /// `None` if the id is vacant.
-    pub fn record(&self, id: EntityId) -> Option<&[u8]> {
-        self.entities.get(id).map(|entity| &*entity.record)
+    /// A copy. `None` if the id is vacant.
+    pub fn record(&self, id: EntityId) -> Option<Vec<u8>> {
+        self.entities.read(id, |entity| (!entity.is_vacant()).then(|| entity.record.to_vec()))
     }
 
     /// `id` must be below 4^[`ENTITY_DEPTH`] for the proof to hold.
     pub fn prove_entity(&self, id: EntityId) -> EntityProof {
-        let entity = Entity::or_vacant(self.entities.get(id));
-        let record = Bytes::copy_from_slice(&entity.record);
-        EntityProof { record, pages: entity.pages.hash(), proof: self.entities.prove(&[id]) }
+        self.entities.prove(id)
     }
 
     /// With these, [`EntityProof::pages`] proves any one page.
     pub fn page_hashes(&self, id: EntityId) -> Vec<Hash> {
-        Entity::or_vacant(self.entities.get(id)).pages.iter().map(|page| page.hash).collect()
+        self.entities.pages(id).hashes()
     }
 
     /// May block on the disk.
     pub fn page(&self, id: EntityId, number: u32) -> Result<Option<Vec<u8>>, Damaged> {
-        let Some(page) = self.find_page(id, number) else { return Ok(None) };
-        let bytes = page.read().ok_or(Damaged(PageName { entity: id, number, hash: page.hash }))?;
-        Ok(Some(Arc::unwrap_or_clone(bytes)))
+        self.entities.pages(id).read(id, number)
     }
 
-    pub(crate) fn find_page(&self, id: EntityId, number: u32) -> Option<&Arc<Page>> {
-        self.entities.get(id)?.pages.get(number as usize)
+    /// Brings these pages into memory, many at a time. They need not exist.
+    pub(crate) fn read_ahead(&self, warm: &Warm, wanted: &[(EntityId, u32)]) {
+        let (ids, numbers): (Vec<_>, Vec<_>) = wanted.iter().copied().unzip();
+        warm.prefetch(&Vec::from_iter(self.entities.pages_of(&ids).iter().zip(numbers)));
     }
 
-    /// These entities, with their records brought into the processor's cache.
-    pub(crate) fn look_up(&self, ids: &[EntityId]) -> Vec<&Entity> {
-        let entities: Vec<_> =
-            self.entities.get_many(ids).into_iter().map(Entity::or_vacant).collect();
-        touch(entities.iter().map(|entity| entity.record.len()));
-        touch_bytes(entities.iter().map(|entity| &*entity.record));
-        entities
-    }
-
-    /// Tells the disk of all these pages before any is read, so that it works on them side by side.
-    /// Returns those that are not in memory.
-    pub(crate) fn expect_pages(&self, wanted: &[(EntityId, u32)]) -> Vec<&Arc<Page>> {
-        let entities =
-            self.entities.get_many(&wanted.iter().map(|page| page.0).collect::<Vec<_>>());
-        touch(entities.iter().flatten().map(|entity| entity.pages.len()));
-        let pages = entities
-            .iter()
-            .zip(wanted)
-            .filter_map(|(entity, page)| (*entity)?.pages.get(page.1 as usize));
-        let mut pages: Vec<_> = pages.collect();
-        touch(pages.iter().map(|page| page.hash.0[0].into()));
-        pages.retain(|page| page.expect());
-        pages
-    }
-
-    pub(crate) fn named_page(&self, name: &PageName) -> Option<&Arc<Page>> {
-        self.find_page(name.entity, name.number).filter(|page| page.hash == name.hash)
+    pub(crate) fn named_page(&self, name: &PageName) -> Option<std::sync::Arc<crate::page::Page>> {
+        let pages = self.entities.pages(name.entity);
+        pages.get(name.number as usize).filter(|page| page.hash == name.hash).cloned()
     }
 
     /// Reads the pages of whole entities from `from` on, until it has read about `page_count`.
     /// Returns those that are damaged, and where to go on: at 0 after the last entity.
     pub fn scrub(&self, from: EntityId, page_count: usize) -> (Vec<PageName>, EntityId) {
-        let (mut damaged, mut read_count) = (Vec::new(), 0);
+        let (mut lists, mut read_count, mut next) = (Vec::new(), 0, 0);
         let blocks = self.entities.occupied(BLOCK_LEVEL).into_iter();
         let ids = blocks.flat_map(|block| from.max(block * BLOCK_IDS)..(block + 1) * BLOCK_IDS);
         // Looking at an entity costs about a sixteenth of reading a page.
-        for (looked_count, entity) in ids.enumerate() {
+        for (looked_count, id) in ids.enumerate() {
             if read_count + looked_count / 16 >= page_count {
-                return (damaged, entity);
+                next = id;
+                break;
             }
-            for (number, page) in (0..).zip(&*Entity::or_vacant(self.entities.get(entity)).pages) {
-                read_count += 1;
-                if page.read().is_none() {
-                    damaged.push(PageName { entity, number, hash: page.hash });
-                }
-            }
+            read_count += lists.push_mut((id, self.entities.pages(id))).1.len();
         }
-        (damaged, 0)
+        let lists = Vec::from_iter(lists.iter().map(|(id, pages)| (*id, pages)));
+        (crate::pages::Pages::damaged(&lists), next)
     }
 
     pub fn scene_hash(&self, area: Area) -> Hash {
@@ -155,22 +118,19 @@ impl World {
 
     /// Where an entity is, whether it is visible or not.
     pub fn area_of(&self, id: EntityId) -> Option<Area> {
-        hollowmere_protocol::area_of(self.record(id)?)
+        self.entities.read(id, |entity| hollowmere_protocol::area_of(entity.record))
     }
 
     /// The same world with one record replaced, and its scenes following.
     pub fn with_record(&self, id: EntityId, record: Vec<u8>) -> Self {
-        let pages = Entity::or_vacant(self.entities.get(id)).pages.clone();
-        let leaf = Entity { record: record.into(), pages }.into_leaf(id);
-        let entities = self.entities.with(vec![leaf], &Threads::ONE);
+        let entity = Entity { record: record.into(), pages: self.entities.pages(id) };
+        let entities = self.entities.with(vec![(id, entity)], &Threads::ONE);
         self.with_entities(entities, self.scenes.tick, &Threads::ONE).0
     }
 
     /// For tests: one record is replaced as by bad memory, so no hash and no scene follows.
     pub fn with_rotten_record(&self, id: EntityId, record: Vec<u8>) -> Self {
-        let pages = Entity::or_vacant(self.entities.get(id)).pages.clone();
-        let leaf = Entity { record: record.into(), pages }.with_hash(id, self.entities.hash(0, id));
-        Self { entities: self.entities.with(vec![leaf], &Threads::ONE), ..self.clone() }
+        Self { entities: self.entities.with_rotten_record(id, &record), ..self.clone() }
     }
 
     /// For tests: a bit flips in the hash of one node of the entities' tree.
@@ -181,22 +141,17 @@ impl World {
     /// The same records, with all hashes above them and the scenes made anew, in case those no longer
     /// fit them.
     pub fn derived_again(&self, threads: &Threads) -> Self {
-        let blocks = threads.map(self.entities.occupied(BLOCK_LEVEL), |block| {
-            let mut leaves = Vec::new();
-            self.entities.each(BLOCK_LEVEL, block, |id, hash, Entity { record, pages }| {
-                let fits = pages_hash(pages.iter().map(|page| page.hash)) == pages.hash()
-                    && entity_leaf(record, &pages.hash()) == *hash;
-                leaves.push(if fits {
-                    self.entities.leaf(id)
-                } else {
-                    let pages = Pages::new(pages.to_vec());
-                    Entity { record: record.clone(), pages }.into_leaf(id)
-                });
-            });
-            leaves
-        });
-        let leaves = blocks.into_iter().flatten().collect();
-        let entities = Tree::empty(ENTITY_DEPTH).with(leaves, threads);
+        let mut entities = Entities::default();
+        // The caller copies, since `threads` may be too slow to hold a lock that a tick needs.
+        for blocks in self.entities.occupied(BLOCK_LEVEL).chunk_by(|a, b| a / 128 == b / 128) {
+            let mut copies = Vec::new();
+            for &block in blocks {
+                self.entities.each(BLOCK_LEVEL, block, |id, it| copies.push((id, it.to_owned())));
+            }
+            let rehashed =
+                |(id, it): (_, Entity)| (id, Entity { pages: it.pages.rehashed(), ..it });
+            entities = entities.with(threads.map(copies, rehashed), threads);
+        }
         Self::default().with_entities(entities, self.scenes.tick, threads).0
     }
 
@@ -216,19 +171,18 @@ impl World {
         if tick < self.scenes.tick {
             return Self::default().with_entities(entities, tick, threads);
         }
-        let mut changes = Vec::new();
-        entities.changes_since(&self.entities, (ENTITY_DEPTH, 0), |id, old, new| {
-            changes.push((id, &*Entity::or_vacant(old).record, &*Entity::or_vacant(new).record));
-        });
-        let sights = threads.map(changes.chunks(BLOCK_IDS as usize).collect(), |changes| {
-            let mut sights = Sights::between(self.scenes.tick, tick);
-            for &(id, old, new) in changes.iter() {
-                sights.compare(id, old, new);
-            }
+        const TASK_LEVEL: u8 = 8;
+        let tasks = (0..1 << (2 * (ENTITY_DEPTH - TASK_LEVEL))).collect();
+        let sights = threads.map(tasks, |index| {
+            let mut sights = Sights::between((self.scenes.tick, tick), 0);
+            entities.changes_since(&self.entities, (TASK_LEVEL, index), |id, old, new| {
+                sights.compare(id, old.record, new.record);
+            });
             sights
         });
-        let changed: Vec<_> = changes.iter().map(|change| change.0).collect();
-        let (scenes, deltas) = scenes::follow(self, tick, (&changed, sights), threads);
+        let changed = Vec::from_iter(sights.iter().flat_map(|sights| &sights.ids).copied());
+        let (scenes, deltas) =
+            scenes::follow(&self.scenes, (&entities, tick), (&changed, sights), threads);
         (Self { entities, scenes }, deltas)
     }
 }

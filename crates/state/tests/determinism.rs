@@ -278,7 +278,7 @@ fn a_plain_executor_that_rebuilds_its_roots_from_nothing_agrees() {
         }
         // Votes are not the game's, and have tests of their own.
         for &id in executed.changed.iter().filter(|&&id| amendment::is_reserved(id)) {
-            ledger.set_record(id, executed.world.record(id).unwrap().to_vec());
+            ledger.set_record(id, executed.world.record(id).unwrap());
         }
         assert_eq!(
             replica::roots_from_nothing(&ledger, tick.0),
@@ -293,7 +293,7 @@ fn a_plain_executor_that_rebuilds_its_roots_from_nothing_agrees() {
 fn one_wrong_bit_shows_in_the_next_hash() {
     let mut replica = Replica::new(HISTORY.committee.clone(), PLAIN);
     let id = HISTORY.params.things().end - 1;
-    let mut record = replica.world.record(id).unwrap().to_vec();
+    let mut record = replica.world.record(id).unwrap();
     *record.last_mut().unwrap() ^= 1;
     replica.world = replica.world.with_record(id, record);
     assert_ne!(

@@ -68,14 +68,14 @@ impl Mob {
     }
 
     /// About `count` deeds for `tick`, given the records before it.
-    pub fn deeds<'a>(
+    pub fn deeds<R: std::ops::Deref<Target = [u8]>>(
         &mut self,
         tick: u64,
         count: usize,
-        record: impl Fn(u32) -> Option<&'a [u8]>,
+        record: impl Fn(u32) -> Option<R>,
     ) -> Vec<Deed> {
-        let account = |id| Account::of_record(record(id)?);
-        let record = |id| Record::decode(record(id)?);
+        let account = |id| Account::of_record(&record(id)?);
+        let record = |id| Record::decode(&record(id)?);
         // The founders, room for newcomers, and with few slots also some ids that are no citizen's.
         let ids = self.params.citizens + self.params.citizens / 4 + 16;
         let mut id = self.chance.below(ids);

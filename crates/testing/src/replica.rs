@@ -116,7 +116,7 @@ pub fn contents(world: &World, params: &rules::Params) -> MemoryStorage {
     let pools = (params.spare_list()..).take_while(|&id| world.record(id).is_some());
     for id in (0..params.id_count()).chain(pools).chain(IDS_MAX..1 << (2 * ENTITY_DEPTH)) {
         let Some(record) = world.record(id) else { continue };
-        storage.records.insert(id, record.to_vec());
+        storage.records.insert(id, record);
         let pages = (0..).map_while(|n| Some(((id, n), world.page(id, n).expect("it is sound")?)));
         storage.pages.extend(pages);
     }
@@ -127,7 +127,9 @@ pub fn contents(world: &World, params: &rules::Params) -> MemoryStorage {
 pub fn roots_from_nothing(storage: &MemoryStorage, tick: u64) -> Roots {
     let mut entities = Vec::new();
     let mut scenes: BTreeMap<u32, BTreeMap<SightKey, Vec<u8>>> = BTreeMap::new();
-    for (&id, record) in &storage.records {
+    let ids = storage.records.keys().chain(storage.pages.keys().map(|(id, _)| id));
+    for &id in std::collections::BTreeSet::from_iter(ids) {
+        let record = storage.record(id).unwrap_or_default();
         let pages = storage.pages.range((id, 0)..(id + 1, 0)).map(|(_, page)| page_hash(page));
         entities.push((id, entity_leaf(record, &pages_hash(pages))));
         for (area, part, sight) in sights(record, last_look(id, Tick(tick))) {
@@ -176,7 +178,7 @@ pub fn serial_agrees(
     let theirs = executed.receipts.iter().filter(|&(id, _)| id < IDS_MAX);
     let mut changed = executed.changed.iter().filter(|&&id| id < IDS_MAX);
     ours.eq(theirs.map(|(id, receipt)| (id, receipt.sequence, &receipt.outcome[..])))
-        && changed.all(|&id| storage.record(id) == executed.world.record(id))
+        && changed.all(|&id| storage.record(id) == executed.world.record(id).as_deref())
 }
 
 /// Checks that the tick's receipts explain every change in what is held. Returns their flows.
@@ -185,7 +187,7 @@ pub fn audit(parent: &World, executed: &Executed) -> Result<Audit, Good> {
     for &id in &executed.changed {
         let (old, new) = (parent.page_hashes(id), executed.world.page_hashes(id));
         for (world, audit) in [(parent, &mut before), (&executed.world, &mut after)] {
-            audit.count_record(world.record(id).unwrap_or_default());
+            audit.count_record(&world.record(id).unwrap_or_default());
             for number in (0..new.len()).filter(|&number| old.get(number) != new.get(number)) {
                 let page = world.page(id, number as u32).expect("the disk is sound");
                 audit.count_page(&page.unwrap_or_default());

@@ -94,8 +94,11 @@ impl Traffic {
         let mut draws = std::iter::repeat_with(|| self.random.below(self.params.citizens));
         let citizen = draws.find(|id| !self.place_of.contains_key(id)).expect("half are offline");
         self.place_of.insert(citizen, place);
-        let record =
-            world.record(citizen).and_then(rules::Citizen::decode).expect("it was founded");
+        let record = world
+            .record(citizen)
+            .as_deref()
+            .and_then(rules::Citizen::decode)
+            .expect("it was founded");
         let in_crowd = self.random.below(self.load.online) < self.load.crowd;
         let rank = if in_crowd { 0 } else { self.places.draw(&mut self.random) };
         // Busy places are scattered over the map.
@@ -130,7 +133,7 @@ impl Traffic {
         let wish =
             Wish { kind, home: bot.home, tick: tick.0 - 1, random: self.random.next(), rank };
         let verb = bot.player.choose(&self.params, wish, |id| {
-            Sight::decode(Entity::of_record(world.record(id)?)?.sights[0].bytes)
+            Sight::decode(Entity::of_record(&world.record(id)?)?.sights[0].bytes)
         });
         let body = ActionBody {
             world: [0; 4],

@@ -89,7 +89,8 @@ async fn ask(
         let answer = ask(Topic::Inputs).await?;
         let (founding, executor) = (founding.clone(), executor.clone());
         let read = move || {
-            let schedule = Schedule::from_record(base.world.record(SCHEDULE_ID), &founding);
+            let schedule =
+                Schedule::from_record(base.world.record(SCHEDULE_ID).as_deref(), &founding);
             let inputs = check_guess(&answer, schedule.tick_work_at(tick), &founding)?;
             executor.prefetch(&base.world, &inputs);
             Some(Arc::new(inputs))

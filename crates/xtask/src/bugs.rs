@@ -86,8 +86,8 @@ pub const BUGS: &[Bug] = &[
         ("protocol/src/account.rs", "action.expiry < tick", "OLD && !BUG"),
     ] },
     Bug { name: "turns-in-hash-map-order", edits: &[
-        ("state/src/turns.rs", "let hash = TURN.",
-            "if BUG { return std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), citizen); } OLD"),
+        ("state/src/turns/mod.rs", "let seed = play.context.seed;",
+            "OLD let seed = if BUG { TURN.hash_encoded(&std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0)).0 } else { seed }; "),
     ] },
     Bug { name: "snapshot-is-not-checked", edits: &[
         // Leaving the comparison out is not enough: a block that still differs is fetched again.

@@ -403,7 +403,10 @@ impl Person {
                     };
                     assert_eq!(Some(around.centre), truth.world.area_of(citizen));
                     assert!(around.scenes.iter().all(|(at, it)| it == truth.world.scene(*at)));
-                    assert_eq!(seen.record.as_ref().map(|it| &*it.1), truth.world.record(citizen));
+                    assert_eq!(
+                        seen.record.as_ref().map(|it| &*it.1),
+                        truth.world.record(citizen).as_deref()
+                    );
                 }
                 Event::Skipped(ticks) => {
                     assert_eq!(self.last_tick.replace(ticks.end - 1), Some(ticks.start - 1));

@@ -129,7 +129,8 @@ fn print_unstable(UnstableTicks { count, explained }: &UnstableTicks) {
 }
 
 fn print_entity(describer: Describer, world: &World, id: EntityId, tick: Tick) {
-    let bytes = world.record(id);
+    let record = world.record(id);
+    let bytes = record.as_deref();
     let entity = serde_json::json!({
         "id": id,
         "tick": tick,

@@ -168,7 +168,7 @@ fn changes(parent: &World, executed: &Executed) -> Result<Sample> {
         (&executed.world, executed.changed.len(), executed.deltas.iter().len());
     let mut sample = Sample { entities, scenes, ..Sample::default() };
     for &id in &executed.changed {
-        sample.bytes += world.record(id).map_or(0, <[u8]>::len);
+        sample.bytes += world.record(id).map_or(0, |record| record.len());
         let old = parent.page_hashes(id);
         for (number, hash) in (0..).zip(world.page_hashes(id)) {
             if old.get(number as usize) != Some(&hash) {

@@ -59,7 +59,7 @@ impl Execute for FaultyExecutor {
         }
         // The first id after the citizens' is never vacant.
         let mut ids = executed.changed.iter().copied().chain([self.founding.world.citizen_slots]);
-        let wrong = ids.find_map(|id| Some((id, with_a_wrong_bit(executed.world.record(id)?)?)));
+        let wrong = ids.find_map(|id| Some((id, with_a_wrong_bit(&executed.world.record(id)?)?)));
         let (id, record) = wrong.expect("some record has a number in it");
         tracing::info!(tick = executed.header.tick.0, entity = id, "injected a wrong bit");
         Ok(hollowmere_testing::falsified(executed, parent, id, record))

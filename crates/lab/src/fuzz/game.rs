@@ -96,8 +96,10 @@ pub fn ticks(mut script: Script) {
         // The one honest way for a tick to fail is an amendment to rules that this build lacks.
         let inputs = replica::inputs(deeds);
         let Ok(executed) = executor.execute(&world, &header, &inputs) else { break };
-        let schedule =
-            Schedule::from_record(world.record(amendment::SCHEDULE_ID), &HONEST.founding);
+        let schedule = Schedule::from_record(
+            world.record(amendment::SCHEDULE_ID).as_deref(),
+            &HONEST.founding,
+        );
         let play = hollowmere_testing::play(&HONEST.params, schedule.version_at(tick), tick.0);
         assert!(replica::serial_agrees(&mut serial, play, &inputs, &executed));
         replica::audit(&world, &executed).expect("goods are conserved");

@@ -150,7 +150,7 @@ impl Operator<'_> {
         let Some(newest) = recent.newest() else { return };
         if conditions.runs()
             && conditions.cheats.is_empty()
-            && !is_counted(newest.world.record(voter))
+            && !is_counted(newest.world.record(voter).as_deref())
         {
             let (key, tick) =
                 (world::key(&self.plan.workload, self.faults.machine()), newest.certified.tick());

@@ -90,6 +90,16 @@ impl Scene {
         scene_hash(&self.citizens.hash, &self.fixtures.hash)
     }
 
+    /// As [`Self::hash`] of each, but quicker.
+    pub fn hash_each(scenes: &[Self]) -> Vec<Hash> {
+        assert!(scenes.iter().all(|scene| scene.filter.thinning() == 0), "they are not thinned");
+        let pairs =
+            Vec::from_iter(scenes.iter().map(|it| [it.citizens.hash.0, it.fixtures.hash.0]));
+        let inputs = Vec::from_iter(pairs.iter().map(|pair| pair.as_flattened()));
+        let hashes = Domain::SCENE.hash_each(&inputs).into_iter().zip(scenes);
+        hashes.map(|(hash, scene)| if scene.length() == 0 { Hash::EMPTY } else { hash }).collect()
+    }
+
     pub fn citizen_count(&self) -> u32 {
         self.citizens.size.count
     }

@@ -25,7 +25,7 @@ fn act(town: &mut Town, count: u32, verb: Vec<u8>) -> (Executed, usize) {
 fn act_as(town: &mut Town, ids: impl Iterator<Item = u32>, verb: Vec<u8>) -> (Executed, usize) {
     let tick = town.header.tick.0 + 1;
     let deeds = ids.map(|citizen| {
-        let keys = Account::of_record(town.world.record(citizen).unwrap()).unwrap().keys;
+        let keys = Account::of_record(&town.world.record(citizen).unwrap()).unwrap().keys;
         let key = keys.iter().rfind(|key| key.owner).unwrap().public;
         Deed { citizen, key, sequence: tick, expiry: tick, verb: verb.clone() }
     });

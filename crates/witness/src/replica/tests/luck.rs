@@ -265,7 +265,7 @@ fn a_result_from_rotten_memory_is_not_noted_so_that_a_restart_cures_it() {
     };
     let world = &story.town.world;
     assert!(is_noted(world.clone()));
-    assert!(!is_noted(world.with_rotten_record(3, world.record(4).unwrap().into())));
+    assert!(!is_noted(world.with_rotten_record(3, world.record(4).unwrap())));
 }
 
 #[test]

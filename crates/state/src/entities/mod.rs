@@ -1,0 +1,196 @@
+//! All entities and their hash tree, as an immutable value that is cheap to clone.
+//!
+//! The ids are cut into shards. The small tree above them is copied where it changes. A shard
+//! changes in place, and keeps what it replaced for as long as an older value needs it (`version`).
+
+mod flat;
+mod patch;
+#[cfg(test)]
+mod tests;
+mod update;
+mod version;
+
+pub(crate) use patch::Span;
+pub(crate) use update::Change;
+
+use crate::{
+    cache::prefetch,
+    entity::{Entity, EntityRef},
+    pages::Pages,
+    tree::Tree,
+};
+use hollowmere_protocol::{ENTITY_DEPTH, EntityId, EntityProof, Hash, merkle::Proof};
+use std::{ops::Range, sync::LazyLock};
+use version::{Version, View};
+
+/// Larger shards would leave threads idle, and smaller ones cost more for each changed entity.
+const SHARD_LEVEL: u8 = 6;
+const SHARD_IDS: u32 = 1 << (2 * SHARD_LEVEL);
+
+static VACANT: LazyLock<Version> = LazyLock::new(Version::default);
+
+#[derive(Clone)]
+pub(crate) struct Entities {
+    shards: Tree<Version>,
+}
+
+impl Default for Entities {
+    fn default() -> Self {
+        Self { shards: Tree::empty(ENTITY_DEPTH - SHARD_LEVEL) }
+    }
+}
+
+/// Of an id within its shard.
+fn place(id: EntityId) -> u16 {
+    (id % SHARD_IDS) as u16
+}
+
+fn share_a_shard(a: &EntityId, b: &EntityId) -> bool {
+    a / SHARD_IDS == b / SHARD_IDS
+}
+
+/// A closure that is lent an entity or a record runs under that shard's lock. Such a closure must
+/// not block, nor use or drop a world.
+impl Entities {
+    pub fn root(&self) -> Hash {
+        self.shards.root()
+    }
+
+    fn shard_of(&self, id: EntityId) -> &Version {
+        self.shards.get(id / SHARD_IDS).unwrap_or_else(|| &VACANT)
+    }
+
+    pub fn read<T>(&self, id: EntityId, read: impl FnOnce(EntityRef) -> T) -> T {
+        self.shard_of(id).read(|view| read(view.entity(place(id))))
+    }
+
+    /// A copy.
+    pub fn get(&self, id: EntityId) -> Entity {
+        self.read(id, |entity| entity.to_owned())
+    }
+
+    pub fn pages(&self, id: EntityId) -> Pages {
+        self.read(id, |entity| entity.pages.clone())
+    }
+
+    /// As [`Self::pages`] for each, but the waits for memory overlap.
+    pub fn pages_of(&self, ids: &[EntityId]) -> Vec<Pages> {
+        let (runs, mut pages) = (self.runs(ids), Vec::with_capacity(ids.len()));
+        runs.each(|view, id| view.flat().prefetch_slot(place(id)));
+        runs.each(|view, id| view.flat().pages(place(id)).prefetch());
+        runs.each(|view, id| pages.push(view.pages(place(id)).clone()));
+        pages
+    }
+
+    /// Lends each one's record in turn. The waits for memory overlap, so give it a few dozen.
+    pub fn records_of(&self, ids: &[EntityId], mut visit: impl FnMut(EntityId, &[u8])) {
+        let runs = self.runs(ids);
+        runs.each(|view, id| view.flat().prefetch_slot(place(id)));
+        runs.each(|view, id| prefetch(view.flat().record(place(id))));
+        runs.each(|view, id| visit(id, view.record(place(id))));
+    }
+
+    fn runs<'a>(&'a self, ids: &'a [EntityId]) -> Runs<'a> {
+        let numbers = Vec::from_iter(ids.chunk_by(share_a_shard).map(|run| run[0] / SHARD_IDS));
+        let shards = self.shards.get_many(&numbers);
+        shards.iter().flatten().for_each(|&version| prefetch(version));
+        shards.iter().flatten().for_each(|version| version.prefetch());
+        Runs { ids, shards }
+    }
+
+    pub fn prove(&self, id: EntityId) -> EntityProof {
+        self.shard_of(id).read(|view| {
+            let EntityRef { record, pages } = view.entity(place(id));
+            let proof = Proof::build(ENTITY_DEPTH, &[id], |level, parent| {
+                match level.checked_sub(SHARD_LEVEL) {
+                    None => view.family(level, parent),
+                    Some(level) => self.shards.family(level, parent),
+                }
+            });
+            EntityProof { record: record.to_vec().into(), pages: pages.hash(), proof }
+        })
+    }
+
+    pub fn hash(&self, level: u8, index: u32) -> Hash {
+        let in_shard = |view: View| view.family(level, index / 4)[index as usize % 4];
+        match level.checked_sub(SHARD_LEVEL) {
+            None => self.shard_of(index << (2 * level)).read(in_shard),
+            Some(level) => self.shards.hash(level, index),
+        }
+    }
+
+    /// The indexes of the subtrees at `level`, which is within a shard, that are not empty.
+    pub fn occupied(&self, level: u8) -> Vec<u32> {
+        let ids = self.stretches(self, (ENTITY_DEPTH, 0));
+        let indexes = ids.flat_map(|ids| ids.start >> (2 * level)..ids.end >> (2 * level));
+        indexes.filter(|&index| self.hash(level, index) != Hash::EMPTY).collect()
+    }
+
+    /// Of every leaf, vacant or not, under one node within a shard.
+    pub fn leaf_hashes(&self, level: u8, index: u32) -> Vec<Hash> {
+        let parents = index << (2 * (level - 1))..(index + 1) << (2 * (level - 1));
+        let shard = self.shard_of(4 * parents.start);
+        shard.read(|view| parents.flat_map(|parent| view.family(0, parent)).collect())
+    }
+
+    /// Visits, in order, the entities under one node that are not vacant.
+    pub fn each(&self, level: u8, index: u32, mut visit: impl FnMut(EntityId, EntityRef)) {
+        self.changes_since(&Self::default(), (level, index), |id, _, entity| visit(id, entity));
+    }
+
+    /// Visits, in order, the old and the new version of each entity under one node whose record
+    /// differs, or whose pages are not the same ones in memory.
+    pub fn changes_since(
+        &self,
+        old: &Self,
+        node: (u8, u32),
+        mut visit: impl FnMut(EntityId, EntityRef, EntityRef),
+    ) {
+        for ids in self.stretches(old, node) {
+            let (old, new) = (old.shard_of(ids.start), self.shard_of(ids.start));
+            if std::ptr::eq(old, new) {
+                continue;
+            }
+            old.read_with(new, |old, new| {
+                let end = old.flat().end().max(new.flat().end());
+                let places = place(ids.start)..end.min(place(ids.end - 1) + 1);
+                let pairs = old.entities(places.clone()).into_iter().zip(new.entities(places));
+                for (id, (old, new)) in ids.zip(pairs) {
+                    let is_same = std::ptr::eq(old.record, new.record) || old.record == new.record;
+                    if !is_same || !old.pages.is_shared_with(new.pages) {
+                        visit(id, old, new);
+                    }
+                }
+            });
+        }
+    }
+
+    /// The ids under one node, shard by shard, without the shards that both values lack.
+    fn stretches(
+        &self,
+        other: &Self,
+        (level, index): (u8, u32),
+    ) -> impl Iterator<Item = Range<EntityId>> {
+        let (start, end) = (index << (2 * level), (index + 1) << (2 * level));
+        let starts = (start..end).step_by(SHARD_IDS as usize).filter(move |start| {
+            [self, other].iter().any(|entities| entities.shards.get(start / SHARD_IDS).is_some())
+        });
+        starts.map(move |start| start..end.min(start + SHARD_IDS))
+    }
+}
+
+/// Some ids, and the shard of each run of them that shares one.
+struct Runs<'a> {
+    ids: &'a [EntityId],
+    shards: Vec<Option<&'a Version>>,
+}
+
+impl Runs<'_> {
+    fn each(&self, mut visit: impl FnMut(View, EntityId)) {
+        for (run, shard) in self.ids.chunk_by(share_a_shard).zip(&self.shards) {
+            shard
+                .unwrap_or_else(|| &VACANT)
+                .read(|view| run.iter().for_each(|&id| visit(view, id)));
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! Making the next value. All new hashes are computed first, for several shards at a time so that
+//! they fill the vector lanes. A shard is locked against readers only while they are copied in.
+
+use super::{
+    Entities, SHARD_IDS, SHARD_LEVEL,
+    flat::node_key,
+    patch::Sparse,
+    place, share_a_shard,
+    version::{Version, View},
+};
+use crate::{
+    Threads,
+    cache::prefetch,
+    entity::{BLOCK_IDS, Entity, EntityRef},
+    pages::Pages,
+    tree::Leaf,
+};
+use hollowmere_protocol::{EntityId, Hash, entity_leaves, merkle};
+use std::sync::Arc;
+
+/// A task takes whole shards until it has so many changes: few enough to stay in the cache.
+const CHANGES_AT_ONCE: usize = 384;
+/// How many changes ahead their memory is asked for.
+const AHEAD: usize = 8;
+
+/// An entity's new content.
+#[derive(Clone, Copy)]
+pub(crate) struct Change<'a> {
+    pub id: EntityId,
+    pub record: &'a [u8],
+    /// `None` if they stay as they are.
+    pub pages: Option<&'a Pages>,
+}
+
+impl<'a> Change<'a> {
+    fn of((id, entity): &'a (EntityId, Entity)) -> Self {
+        Self { id: *id, record: &entity.record, pages: Some(&entity.pages) }
+    }
+}
+
+fn by_shard<'a, 'b>(changes: &'a [Change<'b>]) -> impl Iterator<Item = &'a [Change<'b>]> {
+    changes.chunk_by(|a, b| share_a_shard(&a.id, &b.id))
+}
+
+impl Entities {
+    /// The ids must rise strictly.
+    pub fn with(&self, entities: Vec<(EntityId, Entity)>, threads: &Threads) -> Self {
+        let changes = Vec::from_iter(entities.iter().map(Change::of));
+        self.with_changes(&changes, threads, |_| (), |(), _, _, _| true).0
+    }
+
+    /// The ids must rise strictly. Each task begins a note, given the number of its changes. `admit`
+    /// is shown the old and the new entity, may add to that note, and says whether to make the change.
+    pub fn with_changes<N: Send>(
+        &self,
+        mut changes: &[Change],
+        threads: &Threads,
+        begin: impl Fn(usize) -> N + Sync,
+        admit: impl Fn(&mut N, EntityId, EntityRef, EntityRef) -> bool + Sync,
+    ) -> (Self, Vec<N>) {
+        let mut tasks = Vec::new();
+        while let Some(last) = changes.get(CHANGES_AT_ONCE).or(changes.last()) {
+            let count = changes.partition_point(|it| it.id / SHARD_IDS <= last.id / SHARD_IDS);
+            tasks.extend(changes.split_off(..count));
+        }
+        self.with_shards(threads, tasks, |changes| {
+            let mut note = begin(changes.len());
+            (self.next_shards(changes, |id, old, new| admit(&mut note, id, old, new)), note)
+        })
+    }
+
+    /// `blocks` must rise. `make` gives one block's entities by rising id, and anything else to return.
+    pub fn from_blocks<T: Send>(
+        blocks: &[u32],
+        threads: &Threads,
+        make: impl Fn(u32) -> (Vec<(EntityId, Entity)>, T) + Sync,
+    ) -> (Self, Vec<T>) {
+        let empty = Self::default();
+        let tasks = blocks.chunk_by(|a, b| share_a_shard(&(a * BLOCK_IDS), &(b * BLOCK_IDS)));
+        let (entities, others) = empty.with_shards(threads, tasks.collect(), |blocks| {
+            let (made, others): (Vec<_>, Vec<_>) = blocks.iter().map(|&block| make(block)).unzip();
+            let changes = Vec::from_iter(made.iter().flatten().map(Change::of));
+            (empty.next_shards(&changes, |_, _, new| !new.is_vacant()), others)
+        });
+        (entities, others.into_iter().flatten().collect())
+    }
+
+    fn with_shards<T: Send, N: Send>(
+        &self,
+        threads: &Threads,
+        tasks: Vec<T>,
+        make: impl Fn(T) -> (Vec<Leaf<Version>>, N) + Send + Sync,
+    ) -> (Self, Vec<N>) {
+        let (shards, notes): (Vec<_>, _) = threads.map(tasks, make).into_iter().unzip();
+        (Self { shards: self.shards.with(shards.into_iter().flatten().collect(), threads) }, notes)
+    }
+
+    fn next_shards(
+        &self,
+        changes: &[Change],
+        mut admit: impl FnMut(EntityId, EntityRef, EntityRef) -> bool,
+    ) -> Vec<Leaf<Version>> {
+        let ids = Vec::from_iter(changes.iter().map(|change| change.id));
+        assert!(ids.is_sorted_by(|a, b| a < b), "ids rise strictly");
+        self.runs(&ids).each(|view, id| view.flat().prefetch_slot(place(id)));
+
+        let mut admitted = Vec::with_capacity(changes.len());
+        let mut parts = Vec::with_capacity(changes.len());
+        let mut next_shards = by_shard(changes).skip(1);
+        for own in by_shard(changes) {
+            if let Some(next) = next_shards.next() {
+                let shard = self.shard_of(next[0].id);
+                shard.read(|view| (0..AHEAD).for_each(|at| prefetch_change(view, next, at)));
+            }
+            self.shard_of(own[0].id).read(|view| {
+                for (at, change) in own.iter().enumerate() {
+                    prefetch_change(view, own, at + AHEAD);
+                    let old = view.entity(place(change.id));
+                    let (record, pages) = (change.record, change.pages.unwrap_or(old.pages));
+                    if admit(change.id, old, EntityRef { record, pages }) {
+                        admitted.push(*change);
+                        parts.push((record, pages.hash()));
+                    }
+                }
+            });
+        }
+        self.with_leaves(&admitted, entity_leaves(&parts))
+    }
+
+    /// The next version of each shard that has changes. `hashes` are those of the changed leaves.
+    fn with_leaves(&self, changes: &[Change], mut hashes: Vec<Hash>) -> Vec<Leaf<Version>> {
+        let shards = by_shard(changes).map(|own| {
+            let node_count = (0..own.len()).map(|at| usize::from(own_levels(own, at))).sum();
+            (own, self.shard_of(own[0].id), Sparse::with_capacity(node_count))
+        });
+        let mut shards = Vec::from_iter(shards);
+        let mut indexes = Vec::from_iter(changes.iter().map(|change| change.id));
+        let mut families = Vec::with_capacity(indexes.len());
+        for level in 0..SHARD_LEVEL {
+            let mut new = hashes.iter();
+            let runs = indexes.chunk_by(|a, b| (a ^ b) >> (2 * (SHARD_LEVEL - level)) == 0);
+            for ((_, old, nodes), run) in shards.iter_mut().zip(runs) {
+                old.read(|view| {
+                    for siblings in run.chunk_by(|a, b| a / 4 == b / 4) {
+                        let family = families.push_mut(view.family(level, siblings[0] / 4));
+                        for (&index, hash) in siblings.iter().zip(&mut new) {
+                            family[index as usize % 4] = *hash;
+                            nodes.push(node_key(level, index), *hash);
+                        }
+                    }
+                });
+            }
+            hashes = merkle::parents(&families);
+            families.clear();
+            indexes.iter_mut().for_each(|index| *index /= 4);
+            indexes.dedup();
+        }
+        let shards = shards.into_iter().zip(hashes);
+        shards.map(|((own, _, nodes), hash)| self.next_shard(own[0].id, own, nodes, hash)).collect()
+    }
+
+    /// Of the shard that holds `id`.
+    fn next_shard(
+        &self,
+        id: EntityId,
+        changes: &[Change],
+        nodes: Sparse<Hash>,
+        hash: Hash,
+    ) -> Leaf<Version> {
+        let (index, mut pages) = (id / SHARD_IDS, Sparse::default());
+        for (id, new) in changes.iter().filter_map(|change| Some((change.id, change.pages?))) {
+            pages.push(place(id), new.clone());
+        }
+        let records = changes.iter().map(|change| (place(change.id), change.record));
+        let version = (hash != Hash::EMPTY).then(|| match self.shards.get(index) {
+            Some(old) => old.with(records, pages, nodes),
+            None => Version::default().with(records, pages, nodes),
+        });
+        Leaf { index, hash, value: version.map(Arc::new) }
+    }
+
+    /// For tests: one record is replaced, and no hash follows.
+    pub fn with_rotten_record(&self, id: EntityId, record: &[u8]) -> Self {
+        self.with_rot(id, &[Change { id, record, pages: None }], Sparse::default())
+    }
+
+    /// For tests: a bit of one hash below the root is flipped, and no other hash follows.
+    pub fn with_rotten_hash(&self, level: u8, index: u32) -> Self {
+        if let Some(level) = level.checked_sub(SHARD_LEVEL) {
+            return Self { shards: self.shards.with_rotten_hash(level, index) };
+        }
+        let (mut nodes, mut hash) = (Sparse::default(), self.hash(level, index));
+        hash.0[0] ^= 1;
+        nodes.push(node_key(level, index), hash);
+        self.with_rot(index << (2 * level), &[], nodes)
+    }
+
+    fn with_rot(&self, id: EntityId, changes: &[Change], nodes: Sparse<Hash>) -> Self {
+        let shard = self.next_shard(id, changes, nodes, self.shards.hash(0, id / SHARD_IDS));
+        Self { shards: self.shards.with(vec![shard], &Threads::ONE) }
+    }
+}
+
+/// How many nodes of a change's path, from its leaf up, the change before it in the shard does not share.
+fn own_levels(changes: &[Change], at: usize) -> u8 {
+    let Some(before) = at.checked_sub(1) else { return SHARD_LEVEL };
+    (changes[before].id ^ changes[at].id).ilog2() as u8 / 2 + 1
+}
+
+fn prefetch_change(view: View, changes: &[Change], at: usize) {
+    let (flat, Some(&Change { id, record, pages })) = (view.flat(), changes.get(at)) else {
+        return;
+    };
+    prefetch(record);
+    prefetch(flat.record(place(id)));
+    pages.unwrap_or(flat.pages(place(id))).prefetch();
+    for level in 0..own_levels(changes, at) {
+        prefetch(flat.family(node_key(level, id >> (2 * level))));
+    }
+}

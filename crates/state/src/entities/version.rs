@@ -1,0 +1,230 @@
+//! Immutable versions of one shard, which share one [`Flat`] copy.
+//!
+//! The flat copy holds one version, the *head*. Every other is a patch on a neighbour that is nearer
+//! to the head. A new version becomes the head, and what it replaced becomes its parent's patch. If the
+//! parent is not the head, the patches between them are first applied and turned around.
+//!
+//! No step changes what any version holds, and each is whole before the lock is released. So a
+//! reader sees its own version only, whatever is executed or undone meanwhile.
+
+use super::{
+    SHARD_IDS,
+    flat::{Flat, node_key},
+    patch::{Patch, Sparse},
+};
+use crate::{cache::prefetch, entity::EntityRef, pages::Pages};
+use hollowmere_protocol::Hash;
+use parking_lot::RwLock;
+use std::{iter::successors, ops::Range, sync::Arc};
+
+pub(super) struct Version {
+    shard: Arc<RwLock<Shard>>,
+    /// Into the shard's links.
+    number: usize,
+}
+
+struct Shard {
+    flat: Flat,
+    head: usize,
+    links: Vec<Link>,
+}
+
+#[derive(Default)]
+struct Link {
+    /// Whether its [`Version`] still exists.
+    is_held: bool,
+    /// The neighbour, and the patch on it. The head has none, nor has a link that is free.
+    step: Option<(usize, Box<Patch>)>,
+}
+
+impl Default for Version {
+    fn default() -> Self {
+        Self::alone(Flat::default())
+    }
+}
+
+impl Version {
+    fn alone(flat: Flat) -> Self {
+        let shard = Shard { flat, head: 0, links: vec![Link { is_held: true, step: None }] };
+        Self { shard: Arc::new(RwLock::new(shard)), number: 0 }
+    }
+
+    pub fn prefetch(&self) {
+        prefetch(&*self.shard);
+    }
+
+    /// `read` runs under the shard's lock, so it must not block, nor use or drop any version.
+    pub fn read<T>(&self, read: impl FnOnce(View) -> T) -> T {
+        read(self.shard.read().view(self.number))
+    }
+
+    /// As [`Self::read`]. Nothing else holds two locks, and this takes them in the order of their addresses.
+    pub fn read_with<T>(&self, other: &Self, read: impl FnOnce(View, View) -> T) -> T {
+        use std::cmp::Ordering::*;
+        match Arc::as_ptr(&self.shard).cmp(&Arc::as_ptr(&other.shard)) {
+            Equal => self.read(|ours| read(ours, ours.shard.view(other.number))),
+            Less => self.read(|ours| other.read(|theirs| read(ours, theirs))),
+            Greater => other.read(|theirs| self.read(|ours| read(ours, theirs))),
+        }
+    }
+
+    /// The version that differs from this one by these writes.
+    pub fn with<'a>(
+        &self,
+        records: impl Iterator<Item = (u16, &'a [u8])> + Clone,
+        pages: Sparse<Pages>,
+        hashes: Sparse<Hash>,
+    ) -> Self {
+        let shard = &mut *self.shard.write();
+        let patches = || shard.view(self.number).patches();
+        // Two lines of versions that have grown far apart would drag the flat copy to and fro.
+        if patches().map(|patch| patch.records.count()).sum::<usize>() > shard.flat.end().into() {
+            let mut flat = shard.flat.clone();
+            for patch in Vec::from_iter(patches()).into_iter().rev() {
+                apply(&mut flat, patch.clone());
+            }
+            flat.replace(records, pages, hashes);
+            return Self::alone(flat);
+        }
+        shard.move_head(self.number);
+        let undo = shard.flat.replace(records, pages, hashes);
+        let free = shard.links.iter().position(|link| !link.is_held && link.step.is_none());
+        shard.head = free.unwrap_or_else(|| {
+            shard.links.push(Link::default());
+            shard.links.len() - 1
+        });
+        shard.links[shard.head].is_held = true;
+        shard.links[self.number].step = Some((shard.head, Box::new(undo)));
+        Self { shard: self.shard.clone(), number: shard.head }
+    }
+}
+
+impl Drop for Version {
+    fn drop(&mut self) {
+        let mut shard = self.shard.write();
+        shard.links[self.number].is_held = false;
+        let garbage = Vec::from_iter(std::iter::from_fn(|| shard.remove_one()));
+        drop((shard, garbage));
+    }
+}
+
+/// Returns the patch that undoes it.
+fn apply(flat: &mut Flat, Patch { records, pages, hashes }: Patch) -> Patch {
+    flat.replace(records.range(0..SHARD_IDS as u16), pages, hashes)
+}
+
+impl Shard {
+    fn view(&self, number: usize) -> View<'_> {
+        let first = if number == self.head { None } else { self.links[number].step.as_ref() };
+        View { shard: self, first }
+    }
+
+    fn neighbour(&self, number: usize) -> Option<usize> {
+        Some(self.links[number].step.as_ref()?.0)
+    }
+
+    fn move_head(&mut self, to: usize) {
+        let way = successors(Some(to), |&number| self.neighbour(number));
+        for number in Vec::from_iter(way.filter(|&number| number != self.head)).into_iter().rev() {
+            let (_, mut patch) = self.links[number].step.take().expect("it is not the head");
+            *patch = apply(&mut self.flat, *patch);
+            self.links[self.head].step = Some((number, patch));
+            self.head = number;
+        }
+    }
+
+    /// Removes a version that nobody holds, unless several others are patches on it. So a version
+    /// that is held for long keeps one old copy of each entity, however often that has changed.
+    fn remove_one(&mut self) -> Option<Box<Patch>> {
+        let numbers = || 0..self.links.len();
+        let mut unheld = numbers().filter(|&number| {
+            !self.links[number].is_held && (number == self.head || self.neighbour(number).is_some())
+        });
+        let (number, dependant) = unheld.find_map(|number| {
+            let mut dependants = numbers().filter(|&other| self.neighbour(other) == Some(number));
+            let first = dependants.next();
+            dependants.next().is_none().then_some((number, first))
+        })?;
+        if number == self.head {
+            self.move_head(dependant?);
+        }
+        let (neighbour, mut patch) = self.links[number].step.take().expect("it is not the head");
+        if let Some(step) = dependant.and_then(|dependant| self.links[dependant].step.as_mut()) {
+            step.0 = neighbour;
+            step.1.absorb(&mut patch);
+        }
+        Some(patch)
+    }
+}
+
+/// One version, while its shard is locked.
+#[derive(Clone, Copy)]
+pub(super) struct View<'a> {
+    shard: &'a Shard,
+    first: Option<&'a (usize, Box<Patch>)>,
+}
+
+impl<'a> View<'a> {
+    /// From its own towards the head. The first that has an entry is right.
+    fn patches(self) -> impl Iterator<Item = &'a Patch> {
+        successors(self.first, move |step| self.shard.links[step.0].step.as_ref()).map(|it| &*it.1)
+    }
+
+    /// This may hold another version.
+    pub fn flat(self) -> &'a Flat {
+        &self.shard.flat
+    }
+
+    pub fn record(self, place: u16) -> &'a [u8] {
+        let patched = self.patches().find_map(|patch| patch.records.get(place));
+        patched.unwrap_or_else(|| self.shard.flat.record(place))
+    }
+
+    pub fn pages(self, place: u16) -> &'a Pages {
+        let patched = self.patches().find_map(|patch| patch.pages.get(place));
+        patched.unwrap_or_else(|| self.shard.flat.pages(place))
+    }
+
+    pub fn entity(self, place: u16) -> EntityRef<'a> {
+        EntityRef { record: self.record(place), pages: self.pages(place) }
+    }
+
+    /// The four nodes at `level` under the node `parent`.
+    pub fn family(self, level: u8, parent: u32) -> [Hash; 4] {
+        let first = node_key(level, 4 * parent);
+        let (mut family, mut is_patched) = (*self.shard.flat.family(first), [false; 4]);
+        for patch in self.patches() {
+            for (key, hash) in patch.hashes.range(first..first + 4) {
+                if !std::mem::replace(&mut is_patched[usize::from(key % 4)], true) {
+                    family[usize::from(key % 4)] = *hash;
+                }
+            }
+        }
+        family
+    }
+
+    /// As [`Self::entity`] for each place, but it reads each patch only once.
+    pub fn entities(self, places: Range<u16>) -> Vec<EntityRef<'a>> {
+        let flat = &self.shard.flat;
+        let plain = |place| EntityRef { record: flat.record(place), pages: flat.pages(place) };
+        let mut entities = Vec::from_iter(places.clone().map(plain));
+        for patch in Vec::from_iter(self.patches()).into_iter().rev() {
+            for (place, record) in patch.records.range(places.clone()) {
+                entities[usize::from(place - places.start)].record = record;
+            }
+            for (place, pages) in patch.pages.range(places.clone()) {
+                entities[usize::from(place - places.start)].pages = pages;
+            }
+        }
+        entities
+    }
+}
+
+#[cfg(test)]
+impl Version {
+    /// In all patches of its shard.
+    pub fn old_record_count(&self) -> usize {
+        let shard = self.shard.read();
+        shard.links.iter().filter_map(|link| Some(link.step.as_ref()?.1.records.count())).sum()
+    }
+}

@@ -1,0 +1,166 @@
+//! Running the game's actions. The result is defined as: citizen after citizen, in an order drawn
+//! by lot, each citizen's actions in the order of the inputs, and then the settlement.
+//!
+//! The order matters only among turns that touch the same entity, and most touch only their own citizen
+//! and perhaps one tree or creature. So the game's hints sort the turns into groups (`plan`), which run
+//! side by side, each against the parent alone. Groups that turn out to have touched each other run
+//! again on one thread (`serial`). So a wrong hint changes no result, and costs one more run of those turns.
+
+mod plan;
+mod runner;
+mod serial;
+
+use crate::{Damaged, NewPages, Play, Threads, World, cache::BATCH, entities::Change, pages::Warm};
+use hollowmere_protocol::{Action, Domain, EntityId};
+use plan::{Kind, Plan};
+use runner::{Run, Runner};
+use serial::{Conclusion, Serial, Stop, Voided};
+
+/// A task takes whole groups until it has so many turns.
+const TURNS_AT_ONCE: usize = 256;
+
+pub(crate) struct Turns<'a> {
+    pub play: Play<'a>,
+    pub parent: &'a World,
+    pub actions: &'a [Action],
+    pub warm: &'a Warm,
+}
+
+/// All that came of a tick's turns and its settlement.
+pub(crate) struct Played {
+    /// Only the last, the settlement's, has entities and actions that count in another run too.
+    runs: Vec<Run>,
+    voided: Voided,
+}
+
+/// The items with their citizens' lots, in the order in which those take their turns. The items' own
+/// order must follow their citizens'. No player can foresee a lot, and no leader and no timing can choose it.
+pub(crate) fn by_lot<T: Ord>(
+    play: &Play,
+    items: Vec<T>,
+    citizen: impl Fn(&T) -> EntityId,
+) -> Vec<(u64, T)> {
+    const TURN: Domain = Domain::named("hollowmere/turn");
+    let seed = play.context.seed;
+    let hashes = TURN.hash_each_encoded(items.iter().map(|item| (seed, citizen(item))));
+    let lots = hashes.iter().map(|hash| u64::from_le_bytes(hash.0.as_chunks().0[0]));
+    let mut order = Vec::from_iter(lots.zip(items));
+    order.sort_unstable();
+    order
+}
+
+impl Turns<'_> {
+    pub fn run(&self, threads: &Threads) -> Result<Played, Damaged> {
+        let plan = &Plan::new(&self.play, self.actions, threads);
+        let [single, private] = [Kind::Single, Kind::Private].map(|kind| {
+            Vec::from_iter((0..).zip(&plan.turns).filter(|it| it.1.kind == kind).map(|it| it.0))
+        });
+        let run_each = |turns: &[u32]| {
+            threads.map(turns.chunks(TURNS_AT_ONCE).collect(), |turns| self.run_groups(plan, turns))
+        };
+        let (mut runs, singles) =
+            threads.join(|| self.run_shared(plan, threads), || run_each(&single));
+        runs.extend(singles);
+
+        // Private turns keep the other threads busy during the serial part, which must be done again
+        // if they were not private after all. That risk is taken only where they are many.
+        let is_early = threads.count() > 1 && 3 * private.len() > plan.turns.len();
+        let (early, private) = threads.join(
+            || is_early.then(|| Serial::conclude((self, plan), (&runs, false), threads)),
+            || run_each(&private),
+        );
+        let was_private = |run: &Run| {
+            let waits = run.outcomes.iter().any(|outcome| outcome.settle.is_some());
+            run.strays.is_empty() && run.unfinished.is_empty() && !waits
+        };
+        let early = early.and_then(Result::ok).filter(|_| private.iter().all(was_private));
+        runs.extend(private);
+        match early.map_or_else(|| Serial::conclude((self, plan), (&runs, true), threads), Ok) {
+            Ok(Conclusion { voided, runs: serial }) => {
+                runs.extend(serial);
+                Ok(Played { runs, voided })
+            }
+            Err(Stop::Damaged(damaged)) => Err(damaged),
+            Err(Stop::NeedsPrivateTurns) => unreachable!("they have run"),
+        }
+    }
+
+    fn run_shared(&self, plan: &Plan, threads: &Threads) -> Vec<Run> {
+        let (mut tasks, mut left_out) = (Vec::<Vec<u32>>::new(), Run::default());
+        for group in plan.shared.chunk_by(|a, b| a.0 == b.0) {
+            let turns = group.iter().map(|it| it.1);
+            // So large a group takes too long to risk running it twice.
+            if group.len() > TURNS_AT_ONCE.max(plan.turns.len() / 4) {
+                left_out.unfinished.push(group[0].0);
+            } else if let Some(task) = tasks.last_mut().filter(|it| it.len() < TURNS_AT_ONCE) {
+                task.extend(turns);
+            } else {
+                tasks.push(turns.collect());
+            }
+        }
+        let mut runs = threads.map(tasks, |turns| {
+            let order = by_lot(&self.play, turns, |&turn| plan.turns[turn as usize].citizen);
+            let mut turns = Vec::from_iter(order.into_iter().map(|(_, turn)| turn));
+            turns.sort_by_key(|&turn| plan.turns[turn as usize].group);
+            self.run_groups(plan, &turns)
+        });
+        runs.push(left_out);
+        runs
+    }
+
+    /// `turns` are whole groups, one after another, each in the order of its lots.
+    fn run_groups(&self, plan: &Plan, turns: &[u32]) -> Run {
+        let mut runner = Runner::new(self, plan, turns);
+        let group_of = |turn: &u32| plan.turns[*turn as usize].group;
+        let mut next_groups = turns.iter().skip(1).map(group_of);
+        for batch in turns.chunks(BATCH) {
+            runner.draft.forget_fetched();
+            for (turn, start) in batch.iter().zip(runner.fetch(batch)) {
+                let group = group_of(turn);
+                // In the true order of turns, the damaged page might not be read at all.
+                if runner.take_turn(*turn, start, group).is_err() {
+                    runner.run.unfinished.push(group);
+                }
+                runner.run.strays.extend(runner.draft.take_strays().map(|id| (id, group)));
+                if next_groups.next() != Some(group) {
+                    runner.draft.move_to(&mut runner.run.written, group);
+                }
+            }
+        }
+        runner.finish(&Threads::ONE)
+    }
+}
+
+impl Played {
+    /// One for each of so many actions; `None` where it gets no receipt.
+    pub fn outcomes(&self, action_count: usize) -> Vec<Option<&[u8]>> {
+        let mut outcomes = vec![None; action_count];
+        for run in &self.runs {
+            for (outcome, bytes) in self.voided.outcomes(run) {
+                outcomes[outcome.action as usize] = Some(bytes);
+            }
+        }
+        outcomes
+    }
+
+    /// One for each written entity, by rising id.
+    pub fn changes(&self, threads: &Threads) -> Vec<Change<'_>> {
+        let mut changes = Vec::with_capacity(self.runs.iter().map(|it| it.written.count()).sum());
+        for run in &self.runs {
+            changes.extend(self.voided.changes(run));
+        }
+        threads.sort_stably(&mut changes, |change| change.id);
+        changes.dedup_by(|settled, first| {
+            let is_same = settled.id == first.id;
+            if is_same {
+                *first = Change { pages: settled.pages.or(first.pages), ..*settled };
+            }
+            is_same
+        });
+        changes
+    }
+
+    pub fn into_new_pages(self) -> NewPages {
+        self.runs.into_iter().flat_map(|run| run.written.new_pages).collect()
+    }
+}
