@@ -1,10 +1,10 @@
-# A finding of unstable rules is lost if its report cannot be created
+# A finding of unstable rules was lost if its report could not be created
 
-**Open.** Found by reading. No test covers it.
+**Fixed.** Found by reading. `a_report_that_the_disk_refuses_is_written_once_it_can_be` covers the second try.
 
-**Cause.** `Driver::record` tries once, and only logs a failure. The finding is otherwise in the replica alone, which ends with the run. A disk that refuses the report also fails the next checkpoint, and the witness then starts again by itself, without the finding.
-`record` also removes the old file first and writes in place, so a kill can tear a `split-vote.json`.
+**Cause.** The driver tried once, and only logged a failure. The finding was otherwise in the replica alone, which ends with the run. A disk that refuses the report also fails the next checkpoint, and the witness then started again by itself, without the finding.
 
-**Harm.** That witness previews again with unstable rules. The inquiry after a start guards only a halt that is a minute old.
+**Harm.** That witness previewed again with unstable rules.
 
-**A fix would** keep the finding across runs, and write reports by a rename, trying again until that works.
+**Fix.** A finding waits in memory that outlasts a run, and is tried every 5 s. No run begins until it is written.
+If the process is killed while its disk still refuses, there is nowhere left to keep it. That is a wiped state folder, which the inquiry after a long halt guards.

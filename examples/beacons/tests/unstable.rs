@@ -89,6 +89,30 @@ async fn a_restart_is_no_second_try_for_rules_that_differ_from_process_to_proces
     .await;
 }
 
+#[tokio::test]
+async fn a_report_that_the_disk_refuses_is_written_once_it_can_be() {
+    within_time(async {
+        let mut world = World::start(tempfile::tempdir().unwrap(), UNSTABLE).await;
+        let folders = ALL.map(|witness| world.state_files(witness));
+        let obstacles = || {
+            let names = (0..1_000).map(|tick| format!("unstable-{tick}.json.new"));
+            names.flat_map(|name| folders.each_ref().map(|folder| folder.join(&name)))
+        };
+        obstacles().for_each(|path| fs::create_dir(path).unwrap());
+        let (_, ada) = world.join(1).await;
+        while_tossing(ada, world.next_stop()).await;
+        until(async || world.logs_with("a report could not be written") > 0).await;
+
+        obstacles().for_each(|path| fs::remove_dir(path).unwrap());
+        until(async || {
+            let mut files = folders.iter().flat_map(|folder| fs::read_dir(folder).unwrap());
+            files.any(|file| file.unwrap().file_name().to_string_lossy().starts_with("unstable-"))
+        })
+        .await;
+    })
+    .await;
+}
+
 async fn while_tossing<T>(mut player: Player, wait: impl Future<Output = T>) -> T {
     let tossing = async {
         loop {

@@ -40,10 +40,16 @@ impl Label {
         Self { format: FORMAT, holds: "state".into(), world, witness: None }
     }
 
-    /// Refuses a folder that is labelled otherwise.
+    /// Refuses a folder that is labelled otherwise, or may be.
     pub fn check(&self, folder: &Path) -> anyhow::Result<()> {
-        let Ok(Some(found)) = Self::of(folder) else { return Ok(()) };
         let shown = folder.display();
+        let found = Self::of(folder).with_context(|| {
+            format!(
+                "cannot read {shown}/{LABEL_FILE}; make it readable, or remove it if this is the \
+                 right folder"
+            )
+        })?;
+        let Some(found) = found else { return Ok(()) };
         let Self { holds, world, .. } = self;
         ensure!(
             found.format == FORMAT,
@@ -220,6 +226,14 @@ mod tests {
         assert!(refusal(Label::state(WORLD)).contains("swapped"));
         folder.write_label(&Label { format: FORMAT + 1, ..Label::log(WORLD, ADA) }).unwrap();
         assert!(refusal(Label::log(WORLD, ADA)).contains("is in format 2"));
+    }
+
+    #[test]
+    fn a_label_that_cannot_be_read_is_not_taken_for_a_missing_one() {
+        let home = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink(LABEL_FILE, home.path().join(LABEL_FILE)).unwrap();
+        let refusal = Label::state(WORLD).check(home.path()).unwrap_err().to_string();
+        assert!(refusal.contains("/label; make it readable, or remove it"), "{refusal}");
     }
 
     #[test]
