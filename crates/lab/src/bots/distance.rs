@@ -1,15 +1,22 @@
-//! The distance between bots and witnesses, in a workload that has regions.
+//! The distance between bots and witnesses, in a workload that has regions, and their wait at a
+//! witness's capped link.
 //!
 //! [`Distant`] stands between [`Players`] and their driver, and holds back what passes either way. So real sockets
 //! and the simulator's get the same delays. Each connection keeps its order.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance};
 
 use super::{Link, Order, Output, Players, Share};
-use crate::workload::Network;
+use crate::{
+    faults::cards::{Queue, Way},
+    workload::Network,
+};
 
 /// TCP's handshake takes two hops, and the request for a WebSocket a third.
 const HOPS_TO_CONNECT: f64 = 3.0;
@@ -32,14 +39,9 @@ pub struct Distant<P, C> {
 
 struct Path {
     round_trip_ms: f64,
-    /// When the last order, and the last event, is due.
+    /// When the last event, and the last order, is due.
     due_ms: [u64; 2],
-}
-
-#[derive(Clone, Copy)]
-enum Way {
-    Out,
-    In,
+    queues: [Option<Queue>; 2],
 }
 
 enum Event {
@@ -52,7 +54,18 @@ impl<P: Players, C: Fn() -> u64> Distant<P, C> {
     pub fn new(players: P, network: Network, share: Share, seed: u64, clock: C) -> Self {
         let chance = Chance::seed_from_u64(seed ^ u64::from(share.troupe) << 32);
         let (paths, events, orders, out) = Default::default();
+        let network = match network {
+            Network { link_mbit_s, cards, .. } if network.regions.is_empty() => {
+                Network { link_mbit_s, cards, ..Network::default() }
+            }
+            network => network,
+        };
         Self { players, clock, network, share, chance, paths, events, orders, count: 0, out }
+    }
+
+    /// Then every call goes straight through.
+    fn is_direct(&self) -> bool {
+        self.network.regions.is_empty() && self.network.link_mbit_s.is_none()
     }
 
     /// A bot lives beside one of the witnesses. Steps of the golden ratio spread any run of bots evenly over them.
@@ -65,18 +78,22 @@ impl<P: Players, C: Fn() -> u64> Distant<P, C> {
     }
 
     /// A place in a queue for what sets out now. `None` if the link is closed.
-    fn due(&mut self, link: Link, way: Way, hops: f64) -> Option<(u64, u64)> {
+    fn due(&mut self, link: Link, way: Way, hops: f64, bytes: usize) -> Option<(u64, u64)> {
         let path = self.paths.get_mut(&link)?;
         let round_trip_ms =
             path.round_trip_ms + self.network.jitter_ms * self.chance.random::<f64>();
         let due_ms = &mut path.due_ms[way as usize];
-        *due_ms = (*due_ms).max((self.clock)() + (hops * round_trip_ms / 2.0).round() as u64);
+        let now = UNIX_EPOCH + Duration::from_millis((self.clock)());
+        let passed = path.queues[way as usize].as_ref().map_or(now, |it| it.pass(now, bytes));
+        let passed_ms = passed.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64;
+        *due_ms = (*due_ms).max(passed_ms + (hops * round_trip_ms / 2.0).round() as u64);
         self.count += 1;
         Some((*due_ms, self.count))
     }
 
     fn hold_event(&mut self, link: Link, event: Event) {
-        if let Some(due) = self.due(link, Way::In, 1.0) {
+        let bytes = if let Event::Frame(frame) = &event { frame.len() } else { 0 };
+        if let Some(due) = self.due(link, Way::Out, 1.0, bytes) {
             self.events.insert(due, (link, event));
         }
     }
@@ -86,12 +103,13 @@ impl<P: Players, C: Fn() -> u64> Distant<P, C> {
             let due = match order {
                 Order::Connect { link, witness, .. } => {
                     let round_trip_ms = self.round_trip_ms(link, witness);
-                    self.paths.insert(link, Path { round_trip_ms, due_ms: [0; 2] });
-                    self.due(link, Way::Out, HOPS_TO_CONNECT)
+                    let queues = [Way::Out, Way::In].map(|way| self.network.queue(witness, way));
+                    self.paths.insert(link, Path { round_trip_ms, due_ms: [0; 2], queues });
+                    self.due(link, Way::In, HOPS_TO_CONNECT, 0)
                 }
-                Order::Send { link, .. } => self.due(link, Way::Out, 1.0),
+                Order::Send { link, ref frame } => self.due(link, Way::In, 1.0, frame.len()),
                 Order::Close { link } => {
-                    let due = self.due(link, Way::Out, 1.0);
+                    let due = self.due(link, Way::In, 1.0, 0);
                     self.paths.remove(&link);
                     due
                 }
@@ -105,24 +123,23 @@ impl<P: Players, C: Fn() -> u64> Distant<P, C> {
     }
 }
 
-/// Without regions, every call goes straight through.
 impl<P: Players, C: Fn() -> u64> Players for Distant<P, C> {
     fn handle_opened(&mut self, link: Link, now_ms: u64) {
-        if self.network.regions.is_empty() {
+        if self.is_direct() {
             return self.players.handle_opened(link, now_ms);
         }
         self.hold_event(link, Event::Opened);
     }
 
     fn handle_frame(&mut self, link: Link, frame: &[u8], clock: &dyn Fn() -> u64) {
-        if self.network.regions.is_empty() {
+        if self.is_direct() {
             return self.players.handle_frame(link, frame, clock);
         }
         self.hold_event(link, Event::Frame(Bytes::copy_from_slice(frame)));
     }
 
     fn handle_closed(&mut self, link: Link, now_ms: u64) {
-        if self.network.regions.is_empty() {
+        if self.is_direct() {
             return self.players.handle_closed(link, now_ms);
         }
         self.hold_event(link, Event::Closed);
@@ -161,7 +178,7 @@ impl<P: Players, C: Fn() -> u64> Players for Distant<P, C> {
     }
 
     fn output(&mut self) -> &mut Output {
-        if self.network.regions.is_empty() {
+        if self.is_direct() {
             return self.players.output();
         }
         self.hold_orders();

@@ -34,7 +34,12 @@ pub use plan::{Plan, Share};
 use record::{Record, What, Writer};
 pub use troupe::Troupe;
 
-use crate::{check, run::unix_ms, workload::Workload};
+use crate::{
+    check,
+    faults::cards::Cards,
+    run::{self, unix_ms},
+    workload::Workload,
+};
 
 /// A thread's worth. Real players have a device each, and the last bot of a thread waits for all
 /// the others' updates: about 40 ms with this many.
@@ -157,12 +162,17 @@ pub fn run(args: &Args) -> Result<()> {
     let own = (0..threads).map(|thread| thread * shards + shard);
 
     let certificates = Arc::<CertificateCache>::default();
+    let cards = Cards::open(&dir.join(run::CARDS))?;
     let play = |troupe| {
         let share = Share { troupe, troupes: threads * shards };
         let writer = Writer::create(&record::troupe_file(dir, troupe))?;
         let troupe = Troupe::new(plan.clone(), share, certificates.clone(), unix_ms());
         let Workload { network, seed, .. } = &plan.workload;
-        let network = if args.real_network { network.without_distance() } else { network.clone() };
+        let network = if args.real_network {
+            network.without_distance()
+        } else {
+            network.with_cards(cards.clone())
+        };
         let troupe = Distant::new(troupe, network, share, *seed, unix_ms);
         sockets::drive(troupe, addresses, writer, || true)
     };

@@ -86,7 +86,7 @@ impl Cheater {
     fn junk(&self, network: &Network) -> Bytes {
         let peers = self.founding.witnesses.len() as f64 - 1.0;
         let share = |mbit_s| (mbit_s * 125.0 * ROUND_MS as f64 / peers) as usize;
-        let length = network.witness_mbit_s.map_or(JUNK_BYTES_UNCAPPED, share);
+        let length = network.mbit_s().map_or(JUNK_BYTES_UNCAPPED, share);
         let mut junk = vec![0; length.clamp(256, hollowmere_network::MESSAGE_BYTES_MAX)];
         blake3::Hasher::new().finalize_xof().fill(&mut junk);
         junk.into()

@@ -20,6 +20,7 @@ use tokio::sync::Notify;
 
 use super::{
     Faults,
+    cards::Way,
     wire::{Cap, Distance},
 };
 use crate::workload::Network;
@@ -140,7 +141,7 @@ impl<C: Clock + Spawner> FaultyOutbox<C> {
     pub fn new(context: C, inner: Arc<dyn Outbox>, network: &Network, faults: Faults) -> Self {
         let count = faults.witness_count();
         let line = Line::new(network, count);
-        let cap = Cap::new(network, line.links.len());
+        let cap = Cap::new(network, faults.witness().into(), Way::Out, line.links.len());
         let shared = Arc::new(Mutex::new((line, cap)));
         let outbox = inner.clone();
         release(&context, shared.clone(), move |peer, channel, message| {
@@ -200,7 +201,7 @@ impl<C: Clock + Spawner> Arrivals<C> {
     ) -> Self {
         let line = Line::new(network, witness_count);
         let wire = (
-            Cap::new(network, line.links.len()),
+            Cap::new(network, witness, Way::In, line.links.len()),
             Distance::new(network, witness, witness_count, seed),
         );
         let shared = Arc::new(Mutex::new((line, wire)));

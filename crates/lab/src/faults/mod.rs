@@ -6,6 +6,7 @@
 //! touches the operating system, so all run on the deterministic runtime too.
 
 mod archive;
+pub mod cards;
 mod context;
 mod disk;
 mod executor;

@@ -12,14 +12,17 @@ use std::{
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     thread,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use hollowmere_network::links::{Datagrams, Wire};
 use hollowmere_testing::path::{Bottleneck, HEADER_BYTES, Line};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::Faults;
+use super::{
+    Faults,
+    cards::{Queue, Way},
+};
 use crate::workload::Network;
 
 /// Of a link that the workload caps.
@@ -80,10 +83,24 @@ struct Far {
 
 struct Air {
     bottleneck: Option<Bottleneck>,
+    /// In place of that, if players share it.
+    card: Option<Queue>,
     /// By seat.
     lines: Vec<Line>,
     flying: BTreeMap<(Duration, u64), Packet>,
     count: u64,
+}
+
+impl Air {
+    /// When a datagram has left the witness, unless a full queue drops it.
+    fn leave(&mut self, now: Duration, bytes: usize) -> Option<Duration> {
+        let Some(card) = &self.card else {
+            return self.bottleneck.as_mut().map_or(Some(now), |it| it.pass(now, bytes));
+        };
+        let wall = SystemTime::now();
+        let wait = |bytes| card.pass(wall, bytes).duration_since(wall).unwrap_or_default();
+        (wait(0) <= QUEUE).then(|| now + wait(bytes))
+    }
 }
 
 type Packet = (SocketAddr, Option<IpAddr>, Vec<u8>);
@@ -94,6 +111,7 @@ impl Far {
             |to| Line::new(network.path(faults.witness().into(), to), seed ^ (to as u64) << 48);
         let air = Air {
             bottleneck: network.witness_mbit_s.map(|mbit_s| Bottleneck::new(mbit_s, QUEUE)),
+            card: network.queue(faults.witness().into(), Way::Out),
             lines: (0..faults.witness_count()).map(line).collect(),
             flying: BTreeMap::new(),
             count: 0,
@@ -104,8 +122,7 @@ impl Far {
     fn carry(&self, seat: usize, Datagrams { to, from, bytes, each_bytes }: Datagrams) {
         let (now, air) = (self.began_at.elapsed(), &mut *self.air.lock());
         for datagram in bytes.chunks(each_bytes) {
-            let left_at =
-                air.bottleneck.as_mut().map_or(Some(now), |it| it.pass(now, datagram.len()));
+            let left_at = air.leave(now, datagram.len());
             let Some(due) = left_at.and_then(|at| air.lines[seat].carry(at)) else { continue };
             if air.flying.first_key_value().is_none_or(|((first, _), _)| due < *first) {
                 self.has_new_first.notify_one();

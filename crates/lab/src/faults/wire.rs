@@ -6,6 +6,7 @@ use hollowmere_network::links::{Class, redundancy::*};
 use hollowmere_testing::path::Line;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
+use super::cards::{Queue, Way};
 use crate::workload::Network;
 
 const SEGMENT_BYTES: usize = 1448;
@@ -19,16 +20,22 @@ const RESENDS_MAX: i32 = 8;
 pub struct Cap {
     bits_per_s: Option<f64>,
     busy_until: Vec<SystemTime>,
+    /// In place of those, if players share it.
+    queue: Option<Queue>,
 }
 
 impl Cap {
-    pub fn new(network: &Network, links: usize) -> Self {
+    pub fn new(network: &Network, witness: usize, way: Way, links: usize) -> Self {
         let bits_per_s = network.witness_mbit_s.map(|mbit_s| mbit_s * 1e6);
-        Self { bits_per_s, busy_until: vec![SystemTime::UNIX_EPOCH; links] }
+        let queue = network.queue(witness, way);
+        Self { bits_per_s, busy_until: vec![SystemTime::UNIX_EPOCH; links], queue }
     }
 
     /// When the last byte has passed.
     pub fn pass(&mut self, now: SystemTime, link: usize, bytes: usize) -> SystemTime {
+        if let Some(queue) = &self.queue {
+            return queue.pass(now, bytes);
+        }
         let Some(bits_per_s) = self.bits_per_s else { return now };
         let alone = Duration::from_secs_f64(bytes as f64 * 8.0 / bits_per_s);
         let others = self.busy_until.iter().enumerate().filter(|&(other, _)| other != link);

@@ -161,6 +161,7 @@ pub(crate) fn begin_run(dir: &Path, workload: &[u8]) -> Result<()> {
             run::USAGE,
             run::CRASHES,
             run::INSIDE,
+            run::CARDS,
             check::REPORT,
             html::PAGE,
         ] {

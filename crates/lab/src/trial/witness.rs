@@ -25,7 +25,7 @@ use rustix::process::{Signal, getpid, kill_process};
 use super::{keeper::Notice, machine, site::Layout, usage, world};
 use crate::{
     cheats,
-    faults::{Arrivals, Faults, FaultyWire, Operator, Rig},
+    faults::{Arrivals, Faults, FaultyWire, Operator, Rig, cards::Cards},
     run::{self, Imitation},
     tap::{self, Signed},
     workload::{Network, Workload},
@@ -120,7 +120,8 @@ pub(super) fn add_settings(command: &mut Command, layout: &Layout, place: Place)
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let workload = Workload::read(&args.run.join(run::WORKLOAD))?;
+    let mut workload = Workload::read(&args.run.join(run::WORKLOAD))?;
+    workload.network.cards = Some(Cards::open(&args.run.join(run::CARDS))?);
     let mut config = args.node.load()?;
     config.limits = Limits { trust_forwarded_for: true, ..Limits::default() };
     let node = &Node::open(hollowmere::Program::HOLLOWMERE, config)?;
@@ -149,19 +150,19 @@ pub fn run(args: Args) -> Result<()> {
         Imitation::RealPackets => Network::default(),
         Imitation::Outside => workload.network.without_distance(),
     };
+    let mut inward = network.clone();
+    if args.network == Imitation::RealPackets {
+        // Packets are shaped where they leave, so the receiver's cap is left for whole messages.
+        let Network { witness_mbit_s, link_mbit_s, cards, .. } = workload.network.clone();
+        inward = Network { witness_mbit_s, link_mbit_s, cards, ..inward };
+    }
 
     node.runner().start(|context| async move {
         let context = Monotonic::new(context);
         let (count, seed) = (faults.witness_count(), workload.seed ^ (machine as u64) << 32);
         let inbox = Inbox::new(count);
-        let arrivals = Arrivals::new(
-            context.child("in"),
-            Arc::new(inbox.clone()),
-            &network,
-            seat,
-            count,
-            seed,
-        );
+        let arrivals =
+            Arrivals::new(context.child("in"), Arc::new(inbox.clone()), &inward, seat, count, seed);
         let outbox = node.connect_through(key, Arc::new(arrivals), |sockets| {
             let packets =
                 (args.network == Imitation::RealPackets).then_some((&workload.network, seed));
