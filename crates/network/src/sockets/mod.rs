@@ -20,6 +20,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc, Weak,
+        atomic::AtomicU64,
         mpsc::{self, Receiver, SyncSender},
     },
     thread,
@@ -30,6 +31,8 @@ use udp::Buffers;
 const WAKER: Token = Token(usize::MAX);
 /// Messages on their way to the thread, which takes them all at each turn.
 const HANDED_MAX: usize = 16_384;
+/// After a turn in which something came, so that the next takes many peers' datagrams for one wake-up.
+const REST: Duration = Duration::from_millis(1);
 const REPORT_EVERY: Duration = Duration::from_millis(500);
 
 type Message = (To, Channel, Bytes);
@@ -40,9 +43,15 @@ pub struct Network {
     messages: SyncSender<Message>,
     waker: Waker,
     reports: Mutex<Vec<LinkReport>>,
+    sent_bytes: Arc<AtomicU64>,
 }
 
 impl Network {
+    /// Counts every datagram as it leaves, with its headers.
+    pub fn sent_bytes(&self) -> Arc<AtomicU64> {
+        self.sent_bytes.clone()
+    }
+
     pub fn reports(&self) -> Vec<LinkReport> {
         self.reports.lock().clone()
     }
@@ -66,7 +75,8 @@ pub fn connect(
     sockets.register(poll.registry())?;
     let (messages, handed) = mpsc::sync_channel(HANDED_MAX);
     let waker = Waker::new(poll.registry(), WAKER)?;
-    let network = Arc::new(Network { messages, waker, reports: Mutex::default() });
+    let (reports, sent_bytes) = (Mutex::default(), sockets.sent_bytes.clone());
+    let network = Arc::new(Network { messages, waker, reports, sent_bytes });
     let links = Links::new(setup, wire, Instant::now());
     let driver = Driver { links, sockets, poll, handed, network: Arc::downgrade(&network) };
     thread::Builder::new().name("links".into()).spawn(move || driver.run())?;
@@ -89,7 +99,7 @@ impl Driver {
         let mut readable = BTreeSet::new();
         let mut report_at = Instant::now();
         while self.network.strong_count() > 0 {
-            let now = Instant::now();
+            let (now, has_received) = (Instant::now(), !readable.is_empty());
             readable.retain(|&socket| {
                 self.sockets.receive(socket, &mut buffers, |from, to, datagram| {
                     self.links.handle_datagram(from, to, datagram, now);
@@ -106,6 +116,9 @@ impl Driver {
             {
                 *network.reports.lock() = self.links.reports();
                 report_at = now + REPORT_EVERY;
+            }
+            if has_received && readable.is_empty() {
+                thread::sleep(now + REST - Instant::now());
             }
             let wait = if readable.is_empty() { wake_at - Instant::now() } else { Duration::ZERO };
             if let Err(error) = self.poll.poll(&mut events, Some(wait)) {

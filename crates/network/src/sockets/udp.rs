@@ -17,7 +17,10 @@ use std::{
     io::{self, IoSliceMut},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     os::fd::AsRawFd,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 /// Asked for each socket, each way. The kernel gives what its settings allow.
@@ -25,6 +28,8 @@ const BUFFER_BYTES: usize = 1 << 20;
 /// The kernel joins a peer's datagrams up to this length.
 const JOINED_BYTES_MAX: usize = 64 << 10;
 const SHARING_MAX: usize = 32;
+/// Of IPv6 and UDP.
+const HEADER_BYTES: usize = 48;
 
 struct Socket {
     inner: socket2::Socket,
@@ -56,6 +61,7 @@ pub struct Sockets {
     outgoing: Mutex<[Option<Arc<Socket>>; 2]>,
     registry: OnceLock<Registry>,
     spread: RandomState,
+    pub(super) sent_bytes: Arc<AtomicU64>,
 }
 
 pub struct Buffers(Vec<u8>);
@@ -76,8 +82,8 @@ impl Sockets {
         for _ in 1..witness_count.min(SHARING_MAX) {
             listening.push(Arc::new(Socket::bind(address, true)?));
         }
-        let (outgoing, registry, spread) = Default::default();
-        Ok(Arc::new(Self { address, listening, outgoing, registry, spread }))
+        let (outgoing, registry, spread, sent_bytes) = Default::default();
+        Ok(Arc::new(Self { address, listening, outgoing, registry, spread, sent_bytes }))
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -146,6 +152,8 @@ impl Wire for Sockets {
             let Ok(socket) = self.outgoing(to.ip()) else { return };
             socket
         };
+        let header_bytes = bytes.len().div_ceil(each_bytes) * HEADER_BYTES;
+        self.sent_bytes.fetch_add((header_bytes + bytes.len()) as u64, Relaxed);
         for contents in bytes.chunks(each_bytes * socket.state.max_gso_segments()) {
             let segment_size = (contents.len() > each_bytes).then_some(each_bytes);
             let transmit =
