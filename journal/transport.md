@@ -105,3 +105,16 @@ Now a link that uses little of its window heeds only a queue that outlasts a tic
 - Followers fetch over TCP, which loss slows as it did the links.
 - `--real-packets` caps only what a witness sends.
 - The audit's relays cannot reset a QUIC connection as they did a TCP one. Their cuts with `reset` drop the datagrams instead, so one under 5 s now forces no new link.
+
+## What the links cost
+
+`examples/cost.rs` in `crates/network` times one witness's thread for 63 links, at twice the peak's bytes, with parity on. These are ms of processor a tick, in turn, on 7 cores of a busy virtual machine with loopback sockets.
+
+| | Three runs | Wake-ups a tick |
+| --- | --- | --- |
+| A turn for every event | 120, 122, 120 | 560 |
+| **A rest of 1 ms after a turn that received** | 110, 115, 111 | 205 |
+| That, and acknowledgements held for 130 ms, to ride with the next vote | 128, 118, 126 | 500 |
+
+We expected the third to save a third of the packets. It saved nothing, and a tenth of the messages had not arrived at the end. We did not find out why. It is in a97bcf88.
+The rest of the profile is flat: half is the kernel, of which a third is waking the receiver on loopback, and no function of QUIC has over 2%. An eighth of the bytes still cost 70% of the time, so fewer messages gain more than cheaper bytes would.

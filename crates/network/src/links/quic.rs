@@ -63,7 +63,6 @@ pub fn shorten_reset(response: &mut Vec<u8>) {
 fn transport() -> TransportConfig {
     let mut acks = AckFrequencyConfig::default();
     acks.ack_eliciting_threshold(10u32.into()).reordering_threshold(0u32.into());
-    acks.max_ack_delay(Some(Duration::from_millis(130)));
     let mut config = TransportConfig::default();
     config
         .max_concurrent_bidi_streams(0u32.into())

@@ -154,12 +154,12 @@ impl Window {
 }
 
 impl Controller for Window {
-    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
         if self.is_news(sent) {
             if self.round.acked_bytes == 0.0 {
                 self.round.began_at = now;
             }
-            self.round.quickest = self.round.quickest.min(now - sent).min(rtt.get());
+            self.round.quickest = self.round.quickest.min(now - sent);
             self.round.acked_bytes += bytes as f64;
             self.round.is_over |= sent >= self.round.began_at;
         }
