@@ -155,7 +155,7 @@ fn check_seen(seen: &Seen, follow: Follow) -> u64 {
         assert_eq!(seen.receipts, receipts);
         if let Some((tick, record)) = &seen.record {
             let world = &HONEST.ticks[tick.0 as usize].world;
-            assert_eq!(record, world.record(citizen).unwrap_or_default());
+            assert_eq!(*record, world.record(citizen).unwrap_or_default());
         }
     }
     seen.tick().0
