@@ -59,7 +59,7 @@ fn describe(describer: Describer, entity: &Entity) -> Value {
     json!({
         "record": describer.entity(&entity.record),
         "account": describer.account(&entity.record),
-        "pages": entity.pages.iter().map(|page| page.hash).collect::<Vec<_>>(),
+        "pages": entity.pages.hashes(),
     })
 }
 

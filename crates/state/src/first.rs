@@ -5,7 +5,6 @@ use crate::{
     checkpoint::Claim,
     entities::Entities,
     entity::{BLOCK_IDS, Entity},
-    page::Page,
     pages::Pages,
 };
 use hollowmere_game::{Context, Game};
@@ -105,22 +104,16 @@ fn generate_block(
     for &id in ids {
         let mut lone = Lone { id, record: Vec::new(), pages: Vec::new() };
         play.first(&mut lone, id);
-        let name = |bytes: Vec<u8>| {
-            let page = Page::missing(page_hash(&bytes));
-            unwritten_bytes += bytes.len();
-            unwritten.push((page.clone(), bytes));
-            page
-        };
+        unwritten_bytes += lone.pages.iter().map(Vec::len).sum::<usize>();
         let pages = match keep {
-            Keep::InMemory => Pages::in_memory(lone.pages),
-            _ => Pages::new(lone.pages.into_iter().map(name).collect()),
+            Keep::Hashes => Pages::missing(lone.pages.iter().map(|page| page_hash(page)).collect()),
+            _ => Pages::in_memory(lone.pages),
         };
+        unwritten.push(pages.clone());
         entities.push((id, Entity { record: lone.record.into(), pages }));
         if unwritten_bytes >= BYTES_AT_ONCE || ids.last() == Some(&id) {
             if let Keep::On(store) = keep {
-                let pages: Vec<_> =
-                    unwritten.iter().map(|(page, bytes)| (&**page, &bytes[..])).collect();
-                store.pages.place(&pages)?;
+                store.pages.settle(&unwritten)?;
             }
             unwritten.clear();
             unwritten_bytes = 0;

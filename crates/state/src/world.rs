@@ -4,7 +4,7 @@ use crate::{
     Damaged, PageName, Threads,
     entities::Entities,
     entity::{BLOCK_IDS, BLOCK_LEVEL, Entity},
-    pages::Warm,
+    pages::{Pages, Warm},
     scenes::{self, SceneDeltas, Scenes},
     sights::Sights,
 };
@@ -84,9 +84,10 @@ impl World {
         warm.prefetch(&Vec::from_iter(self.entities.pages_of(&ids).iter().zip(numbers)));
     }
 
-    pub(crate) fn named_page(&self, name: &PageName) -> Option<std::sync::Arc<crate::page::Page>> {
+    /// The entity's pages, if the named one is among them.
+    pub(crate) fn pages_with(&self, name: &PageName) -> Option<Pages> {
         let pages = self.entities.pages(name.entity);
-        pages.get(name.number as usize).filter(|page| page.hash == name.hash).cloned()
+        (pages.hash_of(name.number) == Some(name.hash)).then_some(pages)
     }
 
     /// Reads the pages of whole entities from `from` on, until it has read about `page_count`.
@@ -104,7 +105,7 @@ impl World {
             read_count += lists.push_mut((id, self.entities.pages(id))).1.len();
         }
         let lists = Vec::from_iter(lists.iter().map(|(id, pages)| (*id, pages)));
-        (crate::pages::Pages::damaged(&lists), next)
+        (Pages::damaged(&lists), next)
     }
 
     pub fn scene_hash(&self, area: Area) -> Hash {

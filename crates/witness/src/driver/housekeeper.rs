@@ -10,7 +10,7 @@ use crate::{
 use commonware_runtime::Handle;
 use futures::FutureExt;
 use hollowmere_host::{Runtime, time, watch};
-use hollowmere_state::{NewPages, Pace, Store, Threads};
+use hollowmere_state::{NewPages, Pace, Store};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
@@ -19,13 +19,8 @@ const PAUSE: Duration = Duration::from_millis(60);
 /// Empty ticks can come by the hundred a second, and are cheap to replay.
 const CHECKPOINT_PAUSE: Duration = Duration::from_secs(2);
 
-/// A full tick of the usual mix writes fewer pages. One that writes more needs the memory for its
-/// records and scenes, so no page is held.
-const TICK_PAGES_MAX: usize = 8_192;
-
 pub struct Housekeeper {
     pub store: Arc<Store>,
-    pub leisure: Threads,
     pub replay: Replay,
     pub recent: watch::Receiver<Arc<Recent>>,
     /// Bounded by the pipeline, which waits when `done` falls far behind.
@@ -71,6 +66,8 @@ impl Replay {
 struct Held {
     ticks: VecDeque<(NewPages, usize)>,
     bytes: usize,
+    /// No page is held after a tick that wrote more.
+    tick_pages_max: usize,
 }
 
 impl Held {
@@ -82,7 +79,8 @@ impl Held {
     }
 
     fn has_excess(&self) -> bool {
-        self.bytes > PAGE_BYTES_HELD || self.ticks.iter().any(|it| it.0.count() > TICK_PAGES_MAX)
+        self.bytes > PAGE_BYTES_HELD
+            || self.ticks.iter().any(|it| it.0.count() > self.tick_pages_max)
     }
 
     fn take_excess(&mut self) -> Vec<(NewPages, usize)> {
@@ -101,11 +99,12 @@ impl Housekeeper {
     /// Ends once its sender is gone and all is on the disk.
     pub async fn run(mut self, context: impl Runtime) -> Result<(), Error> {
         let mut checkpoint: Option<Handle<std::io::Result<()>>> = None;
-        let mut freeing: Option<Handle<()>> = None;
         let mut checkpoint_after = time::instant(&context);
+        let mut checkpoint_began = checkpoint_after;
         let mut work = Vec::new();
         let mut spilling: Option<Handle<std::io::Result<()>>> = None;
-        let (mut held, mut spilling_bytes) = (Held::default(), 0);
+        let tick_pages_max = self.store.budget().tick_pages;
+        let (mut held, mut spilling_bytes) = (Held { tick_pages_max, ..Held::default() }, 0);
         while self.work.recv_many(&mut work, 64).await > 0 {
             if work.len() == 1 {
                 context.sleep(PAUSE).await;
@@ -119,13 +118,8 @@ impl Housekeeper {
                 self.replay.handle_tick(retired.saved.stages.execute_ms().unwrap_or(0));
             }
             let expired: Vec<_> = work.drain(..).flat_map(|retired| retired.expired).collect();
-            // Freeing waits for an idle core, unless it has fallen behind.
-            if freeing.as_mut().is_none_or(|last| last.now_or_never().is_some()) {
-                let leisure = self.leisure.clone();
-                freeing = Some(blocking(&context, move || leisure.run(|| drop(expired))));
-            } else {
-                blocking(&context, || drop(expired)).await?;
-            }
+            // Not on idle-priority threads: dropping a world takes locks that the next tick needs.
+            blocking(&context, || drop(expired)).await?;
             let tick = newest.certified.tick();
             if let Some(ended) = checkpoint.as_mut().and_then(FutureExt::now_or_never) {
                 checkpoint = None;
@@ -142,13 +136,19 @@ impl Housekeeper {
                 let spill = move || excess.iter().try_for_each(|(pages, _)| store.spill(pages));
                 spilling = Some(blocking(&context, spill));
             }
-            self.done.send_replace(Housekeeping { tick, page_bytes: held.bytes + spilling_bytes });
+            let now = time::instant(&context);
+            let running_ms = checkpoint.as_ref().map(|_| now.as_ms() - checkpoint_began.as_ms());
+            self.done.send_replace(Housekeeping {
+                tick,
+                page_bytes: held.bytes + spilling_bytes,
+                checkpoint_s: running_ms.unwrap_or(0) / 1_000,
+            });
 
             if checkpoint.is_none()
-                && time::instant(&context) >= checkpoint_after
+                && now >= checkpoint_after
                 && self.replay.poll_checkpoint(self.recent.borrow().current)
             {
-                checkpoint_after = time::instant(&context) + CHECKPOINT_PAUSE;
+                (checkpoint_began, checkpoint_after) = (now, now + CHECKPOINT_PAUSE);
                 let store = self.store.clone();
                 checkpoint = Some(blocking(&context, move || {
                     store.checkpoint_at(Pace::Gentle, &newest.world, &newest.certified)
@@ -163,21 +163,4 @@ impl Housekeeper {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn slow_ticks_bring_checkpoints_forward_but_not_while_catching_up() {
-        let checkpoints = |execute_ms, is_current, random| {
-            let mut replay = Replay::new(50, 4_000, random);
-            Vec::from_iter((1..=60).filter(|_| {
-                replay.handle_tick(execute_ms);
-                replay.poll_checkpoint(is_current)
-            }))
-        };
-        assert_eq!(checkpoints(65, true, 9), [10, 60]);
-        assert_eq!(checkpoints(280, true, 9), [3, 18, 33, 48]);
-        assert_eq!(checkpoints(280, true, 49), [15, 30, 45, 60]);
-        assert_eq!(checkpoints(280, false, 9), [10, 60]);
-    }
-}
+mod tests;
