@@ -4,6 +4,7 @@ use commonware_runtime::{Runner, Spawner, Supervisor, deterministic, tokio as ru
 use hollowmere_host::time::Monotonic;
 use hollowmere_protocol::Tick;
 use hollowmere_state::Disk;
+use hollowmere_state::Threads;
 use hollowmere_testing::{MemoryDisk, Town};
 use std::{io, sync::OnceLock};
 
@@ -54,7 +55,6 @@ impl Story {
         let (sender, work) = mpsc::unbounded_channel();
         let housekeeper = Housekeeper {
             store: Arc::new(store),
-            leisure: Threads::ONE,
             replay: Replay::new(1, 4_000, 0),
             recent: watch::Sender::new(Arc::default()).subscribe(),
             work,
