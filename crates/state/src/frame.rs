@@ -8,7 +8,8 @@
 //!    location, and its patch with the length in front; and then a 0.
 
 use crate::{
-    entity::{BLOCK_IDS, BLOCK_LEVEL, Entities, Entity},
+    entities::Entities,
+    entity::{BLOCK_IDS, BLOCK_LEVEL},
     pages::{Location, PageFile, StoredPage},
     patch::{self, Differ},
     varint,
@@ -23,19 +24,18 @@ pub(crate) fn encode(old: &Entities, new: &Entities, block: u32, file: &Arc<Page
     let (mut frame, mut differ) = (Vec::new(), Differ::default());
     let out = &mut frame;
     new.changes_since(old, (BLOCK_LEVEL, block), |id, old, new| {
-        let (old, new) = (Entity::or_vacant(old), Entity::or_vacant(new));
-        let has_new_pages = !new.pages.is_shared_with(&old.pages);
+        let has_new_pages = !new.pages.is_shared_with(old.pages);
         varint::put(out, 2 * (id % BLOCK_IDS) as usize + usize::from(has_new_pages));
 
         let shorter = new.record.len().checked_sub(1).filter(|_| !old.record.is_empty());
-        let patch = shorter.and_then(|it| differ.patch((None, &old.record), &new.record, it));
-        let record = patch.unwrap_or(&new.record);
+        let patch = shorter.and_then(|it| differ.patch((None, old.record), new.record, it));
+        let record = patch.unwrap_or(new.record);
         varint::put(out, 2 * record.len() + usize::from(patch.is_some()));
         out.extend_from_slice(record);
 
         if has_new_pages {
             varint::put(out, new.pages.len());
-            new.pages.stored_since(&old.pages, file, |number, page| {
+            new.pages.stored_since(old.pages, file, |number, page| {
                 varint::put(out, number as usize + 1);
                 out.extend_from_slice(&page.hash.0);
                 out.extend_from_slice(&page.location.map_or(0, Location::bits).to_le_bytes());

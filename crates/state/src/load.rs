@@ -4,13 +4,13 @@
 use crate::{
     Disk, Threads, aside,
     checkpoint::{self, Claim, Frame, Reader, UNFINISHED},
-    entity::{BLOCK_IDS, Entities, Entity},
+    entities::Entities,
+    entity::{BLOCK_IDS, Entity},
     frame::StoredEntity,
     pages::{Location, PAGE_FILE, PageFile, Pages, StoredPage},
     store::Saved,
-    tree::Leaf,
 };
-use hollowmere_protocol::ENTITY_DEPTH;
+use hollowmere_protocol::{ENTITY_DEPTH, EntityId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
@@ -26,7 +26,6 @@ pub(crate) struct Loaded {
 
 #[derive(Default)]
 struct Block {
-    leaves: Vec<Leaf<Entity>>,
     slots: Vec<Location>,
     is_damaged: bool,
     lacks_pages: bool,
@@ -67,13 +66,13 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
         }
     }
 
-    let blocks = threads.map(frames.iter().collect(), |(&block, frames)| {
-        load_block(block, (&reader, frames), file, page_file_length)
+    let numbers = Vec::from_iter(frames.keys().copied());
+    let (entities, blocks) = Entities::from_blocks(&numbers, threads, |block| {
+        load_block(block, (&reader, &frames[&block]), file, page_file_length)
     });
-    let (mut leaves, mut damaged_blocks) = (Vec::new(), BTreeSet::new());
+    let mut damaged_blocks = BTreeSet::new();
     let mut slots = Vec::with_capacity(blocks.iter().map(|block| block.slots.len()).sum());
     for (&index, block) in frames.keys().zip(blocks) {
-        leaves.extend(block.leaves);
         slots.extend(block.slots);
         if block.lacks_pages {
             claim = Claim::Unfinished;
@@ -82,7 +81,6 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
             damaged_blocks.insert(index);
         }
     }
-    let entities = Entities::empty(ENTITY_DEPTH).with(leaves, threads);
     for block in restore_space(file, &entities, slots, threads) {
         claim = Claim::Unfinished;
         damaged_blocks.insert(block);
@@ -120,8 +118,8 @@ fn load_block(
     (reader, frames): (&Reader, &[(u64, Frame)]),
     file: &Arc<PageFile>,
     file_length: u64,
-) -> Block {
-    let mut block = Block::default();
+) -> (Vec<(EntityId, Entity)>, Block) {
+    let (mut loaded, mut block) = (Vec::new(), Block::default());
     let mut entities = vec![StoredEntity::default(); BLOCK_IDS as usize];
     for frame in frames {
         block.is_damaged |= checkpoint::apply_frame(reader, frame, &mut entities).is_none();
@@ -136,14 +134,10 @@ fn load_block(
                 *page = StoredPage::missing(page.hash);
             }
         }
-        let leaf =
-            Entity { record: record.into(), pages: Pages::stored(file, pages) }.into_leaf(id);
-        if leaf.value.is_some() {
-            block.leaves.push(leaf);
-        }
+        loaded.push((id, Entity { record: record.into(), pages: Pages::stored(file, pages) }));
     }
     block.slots.shrink_to_fit();
-    block
+    (loaded, block)
 }
 
 /// Works out which slots are free. Where a lost frame left an old version of a page in force, its
@@ -159,7 +153,7 @@ fn restore_space(
     let (disputed, mut blocks) = (overlapping(&slots), Vec::new());
     if !disputed.is_empty() {
         let mut claims = Vec::new();
-        entities.each(ENTITY_DEPTH, 0, |id, _, entity| {
+        entities.each(ENTITY_DEPTH, 0, |id, entity| {
             entity.pages.stored_since(&Pages::NONE, file, |number, page| {
                 let location = page.location.filter(|location| disputed.contains(location));
                 claims.extend(location.map(|at| (at, id, number, entity.pages.clone())));

@@ -8,7 +8,8 @@
 use crate::{
     Budget, Disk, NewPages, Pace, PageName, Snapshot, Threads, World, aside,
     checkpoint::{self, Claim, UNFINISHED, Writer},
-    entity::{BLOCK_IDS, BLOCK_LEVEL, Entities, Entity},
+    entities::Entities,
+    entity::{BLOCK_IDS, BLOCK_LEVEL},
     frame,
     load::{claims, load},
     pace::Pacer,
@@ -334,8 +335,7 @@ impl Store {
     fn place_new_pages(&self, pacer: &mut Pacer, old: &Entities, new: &Entities) -> io::Result<()> {
         let mut changed = Vec::new();
         new.changes_since(old, (ENTITY_DEPTH, 0), |_, old, new| {
-            let (old, new) = (Entity::or_vacant(old), Entity::or_vacant(new));
-            changed.extend((!new.pages.is_shared_with(&old.pages)).then(|| new.pages.clone()));
+            changed.extend((!new.pages.is_shared_with(old.pages)).then(|| new.pages.clone()));
         });
         self.in_batches(changed.into_iter(), |batch| {
             self.settle(pacer, batch).map(|()| pacer.rest_if_due())
@@ -377,7 +377,7 @@ impl Store {
             return Ok(());
         }
         let (mut lists, mut idle) = (Vec::new(), Vec::new());
-        entities.each(BLOCK_LEVEL, block, |_, _, entity| lists.push(entity.pages.clone()));
+        entities.each(BLOCK_LEVEL, block, |_, entity| lists.push(entity.pages.clone()));
         for pages in &lists {
             idle.extend(pages.idle_patches().into_iter().map(|number| (pages, number)));
         }
@@ -412,7 +412,7 @@ impl Store {
         entities: &Entities,
         mut whole: BTreeSet<u32>,
     ) -> io::Result<BTreeSet<u32>> {
-        let nothing = Entities::empty(ENTITY_DEPTH);
+        let nothing = Entities::default();
         let frame = |old, block| frame::encode(old, entities, block, &self.pages);
         let mut add_whole = |writer: &mut Writer, block| {
             self.retire_patches(pacer, (entities, block), &mut saved.vacated)?;

@@ -110,6 +110,11 @@ impl Pages {
         self.0.as_ref().map_or(Hash::EMPTY, |edition| edition.hash)
     }
 
+    /// Of what [`Self::hash`] reads.
+    pub fn prefetch(&self) {
+        self.0.as_deref().map(crate::cache::prefetch);
+    }
+
     pub fn len(&self) -> usize {
         self.0.as_ref().map_or(0, |edition| edition.count as usize)
     }

@@ -10,7 +10,7 @@ use crate::{
 use commonware_runtime::Handle;
 use futures::FutureExt;
 use hollowmere_host::{Runtime, time, watch};
-use hollowmere_state::{NewPages, Pace, Store, Threads};
+use hollowmere_state::{NewPages, Pace, Store};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
@@ -21,7 +21,6 @@ const CHECKPOINT_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Housekeeper {
     pub store: Arc<Store>,
-    pub leisure: Threads,
     pub replay: Replay,
     pub recent: watch::Receiver<Arc<Recent>>,
     /// Bounded by the pipeline, which waits when `done` falls far behind.
@@ -100,7 +99,6 @@ impl Housekeeper {
     /// Ends once its sender is gone and all is on the disk.
     pub async fn run(mut self, context: impl Runtime) -> Result<(), Error> {
         let mut checkpoint: Option<Handle<std::io::Result<()>>> = None;
-        let mut freeing: Option<Handle<()>> = None;
         let mut checkpoint_after = time::instant(&context);
         let mut checkpoint_began = checkpoint_after;
         let mut work = Vec::new();
@@ -120,13 +118,8 @@ impl Housekeeper {
                 self.replay.handle_tick(retired.saved.stages.execute_ms().unwrap_or(0));
             }
             let expired: Vec<_> = work.drain(..).flat_map(|retired| retired.expired).collect();
-            // Freeing waits for an idle core, unless it has fallen behind.
-            if freeing.as_mut().is_none_or(|last| last.now_or_never().is_some()) {
-                let leisure = self.leisure.clone();
-                freeing = Some(blocking(&context, move || leisure.run(|| drop(expired))));
-            } else {
-                blocking(&context, || drop(expired)).await?;
-            }
+            // Not on idle-priority threads: dropping a world takes locks that the next tick needs.
+            blocking(&context, || drop(expired)).await?;
             let tick = newest.certified.tick();
             if let Some(ended) = checkpoint.as_mut().and_then(FutureExt::now_or_never) {
                 checkpoint = None;

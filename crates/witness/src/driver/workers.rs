@@ -74,7 +74,6 @@ impl<E: Runtime> Workers<E> {
         events.add_watch(done.subscribe(), Event::Housekeeping);
         let housekeeper = Housekeeper {
             store: store.clone(),
-            leisure: config.leisure.clone(),
             replay: Replay::new(config.checkpoint_ticks, config.checkpoint_ms, context.next_u64()),
             recent: driver.shared.recent.subscribe(),
             work,
