@@ -116,13 +116,14 @@ impl<'a> Writer<'a> {
     }
 
     /// Once this returns, the file is there after any loss of power; before, it may not be.
-    pub fn commit(mut self, number: u64, claim: Claim) -> io::Result<()> {
+    /// Returns its length.
+    pub fn commit(mut self, number: u64, claim: Claim) -> io::Result<u64> {
         let index = Index { claim, frames: std::mem::take(&mut self.frames) };
         let length = self.append(&encode(&index));
         self.buffer.extend_from_slice(&length.to_le_bytes());
         self.flush()?;
         self.pacer.disk.sync(UNFINISHED)?;
-        self.pacer.disk.rename(UNFINISHED, &file_name(number))
+        self.pacer.disk.rename(UNFINISHED, &file_name(number)).map(|()| self.written)
     }
 
     fn append(&mut self, bytes: &[u8]) -> u32 {

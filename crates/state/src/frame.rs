@@ -3,9 +3,12 @@
 //! Numbers are [varints](crate::varint). For each entity, by rising id:
 //!
 //! 1. twice its place in the block, plus 1 if its pages changed;
-//! 2. twice the length of its record, plus 1 if that is a [patch](crate::patch), and those bytes;
+//! 2. its record;
 //! 3. if its pages changed: their count; for each new one its number plus 1, its hash, 8 bytes of
-//!    location, and its patch with the length in front; and then a 0.
+//!    location, and its patch; and then a 0.
+//!
+//! A record, like a page's patch, follows twice its length. If that number is odd, the bytes are a
+//! [patch](crate::patch) to what the frames before had in their place.
 
 use crate::{
     entities::Entities,
@@ -26,21 +29,14 @@ pub(crate) fn encode(old: &Entities, new: &Entities, block: u32, file: &Arc<Page
     new.changes_since(old, (BLOCK_LEVEL, block), |id, old, new| {
         let has_new_pages = !new.pages.is_shared_with(old.pages);
         varint::put(out, 2 * (id % BLOCK_IDS) as usize + usize::from(has_new_pages));
-
-        let shorter = new.record.len().checked_sub(1).filter(|_| !old.record.is_empty());
-        let patch = shorter.and_then(|it| differ.patch((None, old.record), new.record, it));
-        let record = patch.unwrap_or(new.record);
-        varint::put(out, 2 * record.len() + usize::from(patch.is_some()));
-        out.extend_from_slice(record);
-
+        put_changed(out, &mut differ, old.record, new.record);
         if has_new_pages {
             varint::put(out, new.pages.len());
-            new.pages.stored_since(old.pages, file, |number, page| {
+            new.pages.stored_since(old.pages, file, |number, page, old_patch| {
                 varint::put(out, number as usize + 1);
                 out.extend_from_slice(&page.hash.0);
                 out.extend_from_slice(&page.location.map_or(0, Location::bits).to_le_bytes());
-                varint::put(out, page.patch.len());
-                out.extend_from_slice(page.patch);
+                put_changed(out, &mut differ, old_patch, page.patch);
             });
             varint::put(out, 0);
         }
@@ -48,10 +44,26 @@ pub(crate) fn encode(old: &Entities, new: &Entities, block: u32, file: &Arc<Page
     frame
 }
 
+fn put_changed(frame: &mut Vec<u8>, differ: &mut Differ, old: &[u8], new: &[u8]) {
+    let shorter = new.len().checked_sub(1).filter(|_| !old.is_empty());
+    let patch = shorter.and_then(|length_max| differ.patch((None, old), new, length_max));
+    let bytes = patch.unwrap_or(new);
+    varint::put(frame, 2 * bytes.len() + usize::from(patch.is_some()));
+    frame.extend_from_slice(bytes);
+}
+
+/// Says whether the change fitted `bytes`, which it may not after a lost frame.
+fn take_changed(frame: &mut &[u8], bytes: &mut Box<[u8]>) -> Option<bool> {
+    let head = varint::take(frame)?;
+    let taken = frame.split_off(..head / 2)?;
+    let new = if head % 2 == 0 { Some(taken.into()) } else { patch::apply(bytes, taken) };
+    Some(new.map(|new| *bytes = new.into()).is_some())
+}
+
 /// An entity, as the frames so far have it.
 #[derive(Clone, Default)]
 pub(crate) struct StoredEntity {
-    pub record: Vec<u8>,
+    pub record: Box<[u8]>,
     pub pages: Vec<StoredPage>,
 }
 
@@ -66,25 +78,19 @@ impl StoredEntity {
 pub(crate) fn apply(block: &mut [StoredEntity], mut frame: &[u8]) -> Option<()> {
     let (frame, mut fits) = (&mut frame, true);
     while !frame.is_empty() {
-        let (place, length) = (varint::take(frame)?, varint::take(frame)?);
-        let (entity, record) = (block.get_mut(place / 2)?, frame.split_off(..length / 2)?);
-        if length % 2 == 0 {
-            record.clone_into(&mut entity.record);
-        } else if let Some(record) = patch::apply(&entity.record, record) {
-            entity.record = record;
-        } else {
-            fits = false;
-        }
+        let place = varint::take(frame)?;
+        let entity = block.get_mut(place / 2)?;
+        fits &= take_changed(frame, &mut entity.record)?;
         if place % 2 == 0 {
             continue;
         }
         entity.set_page_count(varint::take(frame)?)?;
         while let Some(number) = varint::take(frame)?.checked_sub(1) {
-            let hash = Hash(frame.split_off(..32)?.try_into().ok()?);
+            let page = entity.pages.get_mut(number)?;
+            page.hash = Hash(frame.split_off(..32)?.try_into().ok()?);
             let bits = u64::from_le_bytes(frame.split_off(..8)?.try_into().ok()?);
-            let (location, length) = (Location::from_bits(bits), varint::take(frame)?);
-            let patch = frame.split_off(..length)?.into();
-            *entity.pages.get_mut(number)? = StoredPage { hash, location, patch };
+            page.location = Location::from_bits(bits);
+            fits &= take_changed(frame, &mut page.patch)?;
         }
     }
     fits.then_some(())
@@ -96,7 +102,7 @@ pub(crate) fn apply_plain(block: &mut [StoredEntity], frame: &[u8]) -> Option<()
     #[derive(BorshDeserializeBounded)]
     struct Entry {
         place: u16,
-        record: Vec<u8>,
+        record: Box<[u8]>,
         page_count: u32,
         pages: Vec<(u32, Hash, Option<OffsetAndLength>)>,
     }

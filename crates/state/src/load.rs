@@ -91,7 +91,7 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
         vacated: Vec::new(),
         tick: None,
         kept: None,
-        files: files.into_keys().collect(),
+        files,
         whole_in: frames.iter().map(|(&block, frames)| (block, frames[0].0)).collect(),
     };
     Ok(Loaded { saved, claim, damaged_blocks, read_error: reader.error.into_inner() })
@@ -134,7 +134,7 @@ fn load_block(
                 *page = StoredPage::missing(page.hash);
             }
         }
-        loaded.push((id, Entity { record: record.into(), pages: Pages::stored(file, pages) }));
+        loaded.push((id, Entity { record, pages: Pages::stored(file, pages) }));
     }
     block.slots.shrink_to_fit();
     (loaded, block)
@@ -154,7 +154,7 @@ fn restore_space(
     if !disputed.is_empty() {
         let mut claims = Vec::new();
         entities.each(ENTITY_DEPTH, 0, |id, entity| {
-            entity.pages.stored_since(&Pages::NONE, file, |number, page| {
+            entity.pages.stored_since(&Pages::NONE, file, |number, page, _| {
                 let location = page.location.filter(|location| disputed.contains(location));
                 claims.extend(location.map(|at| (at, id, number, entity.pages.clone())));
             });

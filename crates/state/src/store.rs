@@ -67,7 +67,8 @@ pub(crate) struct Saved {
     pub tick: Option<Tick>,
     /// Its header, if [`Store::keep`] was called for it.
     pub kept: Option<Header>,
-    pub files: BTreeSet<u64>,
+    /// Their numbers and lengths.
+    pub files: BTreeMap<u64, u64>,
     /// For each block, the file with its newest whole frame.
     pub whole_in: BTreeMap<u32, u64>,
 }
@@ -301,7 +302,7 @@ impl Store {
             return Ok(());
         }
         self.write(|| {
-            let number = saved.files.last().map_or(0, |last| last + 1);
+            let number = saved.files.keys().next_back().map_or(0, |last| last + 1);
             let rewrite = std::mem::take(&mut *self.rewrite.lock());
             saved.vacated.extend(rewrite.vacated);
             let mut pacer = self.pacer(PAGE_FILE, pace);
@@ -311,16 +312,18 @@ impl Store {
                 self.write_frames((&mut writer, &mut pacer), saved, entities, rewrite.blocks)?;
             // Only now, since a page may have been filled while the frames were written.
             self.in_turn(|| self.pages.disk.sync(PAGE_FILE))?;
-            writer.commit(number, claim.clone())?;
+            let length = writer.commit(number, claim.clone())?;
 
             saved.entities = entities.clone();
             saved.vacated.clear();
             saved.tick = claim.tick();
             saved.kept = None;
-            saved.files.insert(number);
+            saved.files.insert(number, length);
             saved.whole_in.extend(whole.into_iter().map(|block| (block, number)));
             let oldest_needed = saved.whole_in.values().copied().min().unwrap_or(number);
-            while let Some(&oldest) = saved.files.first().filter(|&&first| first < oldest_needed) {
+            while let Some(&oldest) =
+                saved.files.keys().next().filter(|&&first| first < oldest_needed)
+            {
                 self.pages.disk.remove(&checkpoint::file_name(oldest))?;
                 saved.files.remove(&oldest);
             }
@@ -381,7 +384,10 @@ impl Store {
         for pages in &lists {
             idle.extend(pages.idle_patches().into_iter().map(|number| (pages, number)));
         }
-        for batch in idle.chunks(PAGES_AT_ONCE) {
+        // The old slots stay taken until the checkpoint ends, so the file may grow by as much.
+        let count_max = (self.pages.end() / 64).div_ceil(PAGE_COST_BYTES as u64) as usize;
+        idle.truncate(count_max.saturating_sub(vacated.len()));
+        for batch in idle.chunks(PAGES_AT_ONCE).take_while(|_| self.pages.has_many_patches()) {
             self.in_turn(|| {
                 self.pages.rewrite(batch, vacated)?;
                 pacer.sync_if_due(batch.len() * PAGE_COST_BYTES)
@@ -404,7 +410,8 @@ impl Store {
 
     /// Writes what changed, and then as many bytes again of the blocks that were written whole the
     /// longest ago. So old files fall out of use at a steady cost, and all of them together stay
-    /// near twice the records' size. Returns the blocks that it wrote whole.
+    /// near twice the records' size. While they are small beside the pages, half as many bytes will do,
+    /// and they grow to three times that size. Returns the blocks that it wrote whole.
     fn write_frames(
         &self,
         (writer, pacer): (&mut Writer, &mut Pacer),
@@ -429,7 +436,8 @@ impl Store {
                 writer.add(block, false, &changes)?;
             }
         }
-        let budget = 2 * writer.length();
+        let are_small = saved.files.values().sum::<u64>() < self.pages.end() / 8;
+        let budget = writer.length() + writer.length() / if are_small { 2 } else { 1 };
         others.sort_by_key(|block| saved.whole_in[block]);
         let count_min = others.len().div_ceil(FILES_MAX);
         for &block in &whole {

@@ -164,23 +164,26 @@ impl Pages {
         Self::edition(&old.book, &mut book, indexes, hash)
     }
 
-    /// Shows the pages, with their numbers, that it does not share with `old`.
+    /// Shows the pages, with their numbers, that it does not share with `old`, and the patch that
+    /// `old` has at each number.
     pub fn stored_since(
         &self,
         old: &Self,
         file: &Arc<PageFile>,
-        mut visit: impl FnMut(u32, StoredPage<&[u8]>),
+        mut visit: impl FnMut(u32, StoredPage<&[u8]>, &[u8]),
     ) {
         let Some(new) = &self.0 else { return };
         let old = old.0.as_ref().filter(|old| Arc::ptr_eq(&old.book, &new.book));
         let book = new.book.lock();
         for number in 0..new.count {
             let index = book.index(new.id, number);
-            if old.is_none_or(|old| number >= old.count || book.index(old.id, number) != index) {
+            let old = old.filter(|old| number < old.count).map(|old| book.index(old.id, number));
+            if old != Some(index) {
                 let Page { hash, location } = *book.page(index);
                 let location = location.filter(|_| book.is_in(file));
                 let patch = location.and(book.patch(index)).unwrap_or_default();
-                visit(number, StoredPage { hash, location, patch });
+                let old_patch = old.and_then(|old| book.patch(old)).unwrap_or_default();
+                visit(number, StoredPage { hash, location, patch }, old_patch);
             }
         }
     }
