@@ -11,8 +11,9 @@ pub(crate) fn slot_length(page_length: usize) -> u64 {
     (page_length as u64).max(1).next_multiple_of(GRAIN)
 }
 
-/// A shorter run of free space is not worth a write of its own, while there is room to spare.
-const RUN_MIN: u64 = 64 << 10;
+/// A disk writes whole blocks of 4 KiB. A shorter gap than this would waste most of them, so it is
+/// left to merge with its neighbours while there is room to spare.
+const RUN_MIN: u64 = 6 << 10;
 
 /// Pages are written in long runs while little is free, and by best fit once too much is.
 /// Neighbouring gaps are merged. Unlike free lists by size, this keeps working when pages grow or
@@ -48,7 +49,7 @@ impl Space {
         let next = self.gaps_by_offset.get(&self.next).map(|&gap_length| (gap_length, self.next));
         let longest = || self.gaps_by_length.last().copied().filter(|gap| gap.0 >= RUN_MIN);
         let best = || self.gaps_by_length.range((length, 0)..).next().copied();
-        let spare = (self.end - self.free) / 32;
+        let spare = (self.end - self.free) / 16;
         next.filter(|gap| gap.0 >= length)
             .or_else(longest)
             .or_else(|| best().filter(|_| self.free > spare))

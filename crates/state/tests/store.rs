@@ -1,6 +1,7 @@
 //! Whatever a disk does, opening it gives a certified world or says that it cannot.
 
 use hollowmere_protocol::{Certified, Epoch, Founding, Header, Tick};
+use hollowmere_rules::Hollowmere;
 use hollowmere_state::*;
 use hollowmere_testing::{MemoryDisk, Random, Town, first_world};
 use parking_lot::Mutex;
@@ -55,10 +56,9 @@ fn move_in(town: &mut Town, disk: Arc<dyn Disk>) -> Store {
     store
 }
 
-/// So little that, within a few ticks, pages are patched, written whole, and retired as idle.
-fn move_in_tightly(town: &mut Town, disk: Arc<dyn Disk>) -> Store {
+fn move_in_with(patch_bytes: usize, town: &mut Town, disk: Arc<dyn Disk>) -> Store {
     let founding = &town.committee.founding;
-    let budget = Budget { patch_bytes: 4_000, ..Budget::of(founding) };
+    let budget = Budget { patch_bytes, ..Budget::of(founding) };
     let (store, opened) = Store::open_within(budget, disk, founding, &Threads::ONE).unwrap();
     town.world = opened.world().clone();
     store
@@ -137,7 +137,8 @@ fn power_may_fail_while_patches_are_retired_and_pages_spill_into_freed_slots() {
         }
         Ok(())
     });
-    let store = move_in_tightly(&mut town, Arc::new(Watched { disk: disk.clone(), before }));
+    // So little that, within a few ticks, pages are patched, written whole, and retired as idle.
+    let store = move_in_with(4_000, &mut town, Arc::new(Watched { disk: disk.clone(), before }));
     let first = page_file(&disk);
     for tick in 1..=90 {
         store.spill(&town.tick().1.new_pages).unwrap();
@@ -242,7 +243,8 @@ fn a_flipped_bit_anywhere_is_noticed_or_harmless() {
 fn a_pinned_world_stays_readable_and_its_space_is_used_again() {
     let disk = Arc::new(MemoryDisk::default());
     let mut town = founded(disk.clone(), 400, 4);
-    let store = move_in(&mut town, disk.clone());
+    // With no patches, every change takes a slot, and the pin keeps the old one.
+    let store = move_in_with(0, &mut town, disk.clone());
     let pinned = town.world.clone();
     let mut play = |checkpoint_count| {
         for _ in 0..checkpoint_count {
@@ -257,6 +259,27 @@ fn a_pinned_world_stays_readable_and_its_space_is_used_again() {
     drop(pinned);
     // Only the checkpoint files' share still varies.
     assert!(play(300) < bytes_with_pin + 300_000);
+}
+
+#[test]
+fn a_pinned_world_outlasts_the_patches_on_its_slots_and_the_folder_stops_growing() {
+    let disk = Arc::new(MemoryDisk::default());
+    let mut town = founded(disk.clone(), 400, 4);
+    let store = move_in(&mut town, disk.clone());
+    let first_bytes = page_file(&disk).len();
+    for _ in 0..40 {
+        let pinned = town.world.clone();
+        for _ in 0..10 {
+            (0..4).for_each(|_| drop(town.tick()));
+            store.checkpoint(&town.world, &town.certified()).unwrap();
+        }
+        // Or the executor would answer for the disk, from the pages that it keeps.
+        town.executor = Executor::new(town.committee.founding.clone(), &Hollowmere, Threads::ONE);
+        assert!(is_sound(&pinned) && disk.list().unwrap().len() < 70);
+    }
+    let pages = page_file(&disk);
+    assert!(pages.len() > first_bytes && pages.len() < first_bytes * 5 / 4, "{}", pages.len());
+    checkpoint_on(disk.after_power_loss(|| false), &town.committee.founding);
 }
 
 #[test]

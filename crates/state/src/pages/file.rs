@@ -24,9 +24,8 @@ use std::{
 pub(crate) const PAGE_FILE: &str = "pages";
 /// What a patch takes in memory besides its bytes.
 const PATCH_OVERHEAD: usize = 56;
-/// A page is written whole once its patch would be longer. Each checkpoint after a change writes
-/// the patch again, so longer ones would cost more than they save.
-const PATCH_BYTES_MAX: usize = 384;
+/// A page is written whole once its patch would be longer, which takes about 30 usual changes.
+const PATCH_BYTES_MAX: usize = 768;
 
 /// Where a page lies in the page file: a set bit, 47 bits of offset and 16 of length.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
