@@ -12,8 +12,9 @@ impl Threads {
 
     pub fn new(count: usize) -> Self {
         // Threads that wait for each other must not yield: one that is preempted idles them all.
-        // A witness with one thread probably shares its machine, and lets everybody's votes go first.
-        Self::start("state", count, if count > 1 { 0 } else { 8 })
+        // A witness with one thread probably shares its machine, and lets everybody's votes go first,
+        // but not the gateways and doors, which admit new work at a niceness of 4.
+        Self::start("state", count, if count > 1 { 0 } else { 3 })
     }
 
     /// Others, which run only when a core has nothing else to do. [`Self::ONE`] has none.

@@ -58,9 +58,9 @@ impl World {
         Roots { entities: self.entities.root(), scenes: self.scenes.tree.root() }
     }
 
-    /// A copy. `None` if the id has no record.
+    /// A copy. `None` if the id is vacant.
     pub fn record(&self, id: EntityId) -> Option<Vec<u8>> {
-        self.entities.read(id, |entity| (!entity.record.is_empty()).then(|| entity.record.to_vec()))
+        self.entities.read(id, |entity| (!entity.is_vacant()).then(|| entity.record.to_vec()))
     }
 
     /// `id` must be below 4^[`ENTITY_DEPTH`] for the proof to hold.

@@ -178,7 +178,9 @@ pub fn serial_agrees(
     let theirs = executed.receipts.iter().filter(|&(id, _)| id < IDS_MAX);
     let mut changed = executed.changed.iter().filter(|&&id| id < IDS_MAX);
     ours.eq(theirs.map(|(id, receipt)| (id, receipt.sequence, &receipt.outcome[..])))
-        && changed.all(|&id| storage.record(id) == executed.world.record(id).as_deref())
+        && changed.all(|&id| {
+            storage.record(id).unwrap_or_default() == executed.world.record(id).unwrap_or_default()
+        })
 }
 
 /// Checks that the tick's receipts explain every change in what is held. Returns their flows.
