@@ -1,6 +1,5 @@
 //! The few blocking file operations that state needs, so that tests and trials can fail each one.
 
-mod direct;
 #[cfg(target_os = "linux")]
 mod scattered;
 
@@ -96,31 +95,7 @@ impl Disk for Folder {
 
     #[cfg(target_os = "linux")]
     fn read_each(&self, name: &str, parts: &[(u64, usize)], take: &mut dyn FnMut(usize, &[u8])) {
-        static WAY: std::sync::LazyLock<String> =
-            std::sync::LazyLock::new(|| std::env::var("PAGE_READS").unwrap_or_default());
-        if *WAY == "direct" {
-            use std::os::unix::fs::OpenOptionsExt;
-            static FILE: std::sync::OnceLock<File> = std::sync::OnceLock::new();
-            let open = || {
-                File::options().read(true).custom_flags(libc::O_DIRECT).open(self.path.join(name))
-            };
-            direct::read_each(
-                FILE.get_or_init(|| open().expect("a trial has one page file")),
-                parts,
-                take,
-            );
-        } else if let ("advised", Ok(file)) = (&WAY[..], self.file(name, false)) {
-            for &(offset, length) in parts {
-                let length = std::num::NonZero::new(length as u64);
-                let _ = rustix::fs::fadvise(&*file, offset, length, rustix::fs::Advice::WillNeed);
-            }
-            let mut buffer = [0; 4 << 10];
-            for (place, &(offset, length)) in parts.iter().enumerate() {
-                if file.read_exact_at(&mut buffer[..length], offset).is_ok() {
-                    take(place, &buffer[..length]);
-                }
-            }
-        } else if let Ok(file) = self.file(name, false) {
+        if let Ok(file) = self.file(name, false) {
             scattered::read_each(&file, parts, take);
         }
     }
