@@ -98,6 +98,7 @@ class World:
         await asyncio.gather(*(step(w, "init", f"w{w}") for w in self.witnesses))
         draft = self.folder / "draft.json"
         await step(0, "found", "assemble", *self.folder.glob("*/*.card.json"), "--name", "Audit", "--starts", "3s",
+                   "--rules-version", "1",
                    "--notice", NOTICE, "--entities", 20000, "--state-mb", 10, "--out", draft,
                    *(["--tick-work", tick_work] if tick_work else []))
         await asyncio.gather(*(step(w, "found", "endorse", draft) for w in self.witnesses))

@@ -29,9 +29,26 @@ Now only that tab deletes the key. Otherwise the key stays until the citizen is 
 
 ## A second claim
 
-`claim` names no quest. Tabs of one browser now see each other's claims in storage. Two devices share nothing but the world, which shows a claim only once it has applied, and no action can be made conditional on another key's.
-So only a new version of the rules, in which the claim names its quest, can close that case. The second claim finishes the next quest only if that is complete, and pays its reward.
-"the next quest is left unclaimed" in `web/test/devices.test.ts` is the expected failure.
+`claim` names no quest. Tabs of one browser see each other's claims in storage. Two devices share nothing but the world, which shows a claim only once it has applied, and no action can be made conditional on another key's.
+So the second claim finished the next quest if that was complete, and could hand over its goods. Only the rules can close that case, and version 3 does: `finish` names its quest.
+
+Every other verb was read for the same fault, which is to act on something that the sender did not name:
+
+| Verb | Unnamed | Decision |
+| --- | --- | --- |
+| `equip` | the piece that it throws away | the same fault, and it destroys goods. `swap` names the piece. It does not name the uses left, which change with every blow |
+| `retract`, `offer` | the offer that ends | left: no goods move, and the offer can be made again |
+| `mend` | the piece, and so the price | left: a piece that another device has just put on is whole, so the verb fails |
+| `build` | whether it claims the plot | left: it names the plot and the material |
+| `cancel`, `accept` | nothing | they name the order or the terms |
+
+- **New verbs beside the old.** To give `claim` a field, or to retire it, would break every released bot in a world that amends.
+- **No new failure.** A late `finish` is `no_such_target`, because a released client throws on a receipt that it cannot read, also one of another device.
+- **Libraries do not rewrite `act(claim)`.** A program may send two claims without waiting, and mean two quests. `act_as_seen` names what the caller sees. The page and the command line know the version in force; the libraries try the new verb,
+  and send the old one if it is `malformed`.
+- **New worlds begin with the newest version.** They used to begin with 1. `--rules-version` is for trying an amendment.
+
+A world keeps the fault until it amends. A page of 0.1.0 that is hosted apart from the witnesses says that it is outdated in a world of version 3.
 
 ## Clearing the site's data
 

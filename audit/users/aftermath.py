@@ -124,7 +124,7 @@ async def amendment_at_a_switch(stage, _):
     for node in stage.witnesses:
         words = (await stage.command(node, "status"))[1]
         caps = [*map(int, re.findall(r"up to (\d+) units", words))]
-        stage.expect("P86", caps and caps[0] <= 30000 and re.search(r"rules +version 2", words), f"node {node}'s `status` has the new rules, and is within the new cap: {caps}")
+        stage.expect("P86", caps and caps[0] <= 30000 and re.search(rf"rules +version {max(2, stage.founding['rules_version'])}", words), f"node {node}'s `status` has the new rules, and is within the new cap: {caps}")
 
 
 @plot(witnesses=4, users=2)

@@ -17,7 +17,7 @@ A witness could still have held back the action with which a lapsed citizen retu
 **Cost.** A lapsed citizen cannot come back with these clients, though the rules allow it. It owns nothing but its untouched gift.
 A rightful key that has never acted is refused if another key acted after its `safe_until`. The page then warns and asks, the command line names the value to put into the file, and the libraries take it as an argument.
 So a bot's fresh key needs that argument in a world that is over 28 days old. The code of such a key has a third part, which an older page does not read.
-An offer that was accepted during a gap is not announced, and a quest that another program finished takes a click. A click while another device's claim is on its way is [a second claim](../what-the-page-stores.md#a-second-claim).
+An offer that was accepted during a gap is not announced, and a quest that another program finished takes a click. A click while another device's claim is on its way is [a second claim](../what-the-page-stores.md#a-second-claim), which version 3 of the rules makes fail.
 
 **Attack.** A second reader looked for a rightful owner who is locked out, and found three. After an interrupted `replace-key` whose new file had an old `safe_until`, or none, every command said that the key was revoked, and named no way on. The old key's used numbers now vouch for its successor.
 A Rust `Bot` left its limit on its `player`, which later called a citizen who had earned lapsed. A later record now puts the limit off. The page said of a doubted key that it no longer acts, and now says how to confirm it.

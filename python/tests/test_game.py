@@ -1,5 +1,6 @@
-"""The game's bytes and functions, against vectors/rules.json."""
+"""The game's bytes and functions, against vectors/rules.json and real witnesses."""
 
+import asyncio
 import json
 import re
 from collections import Counter
@@ -9,10 +10,12 @@ from pathlib import Path
 from typing import Any, get_args
 
 import pytest
+from conftest import Dev
 
-from hollowmere import game
+from hollowmere import World, game
 from hollowmere.borsh import decode, from_json
 from hollowmere.game import Creature, Land, Resource, Tile
+from hollowmere.layouts import Area
 
 VECTORS = json.loads((Path(__file__).parents[2] / "vectors/rules.json").read_text())
 LAND = Land(int(VECTORS["params"]["seed"]), VECTORS["params"]["areas_per_side"])
@@ -99,3 +102,15 @@ def test_legs_lead_to_every_open_tile_and_to_the_shore_of_any_other() -> None:
             here, legs = LAND.walk_end(here, leg), legs + 1
             assert legs < 12
         assert game.distance(here, goal) <= (0 if LAND.is_open(goal) else 4)
+
+
+def test_of_two_claims_of_one_quest_the_second_finds_no_target(dev: Dev) -> None:
+    async def story() -> None:
+        async with World.open(dev.url) as world:
+            bot = game.Bot(await world.join("Ada"))
+            await bot.act(game.Travel(Area(0, 0)))
+            outcomes = await asyncio.gather(bot.act_as_seen(game.Claim()), bot.act_as_seen(game.Claim()))
+            assert game.Rewarded("first_steps") in outcomes and game.Failed("no_such_target") in outcomes
+            assert game.as_seen(game.Equip("club"), bot.me) == game.Swap("club", None)
+
+    asyncio.run(asyncio.wait_for(story(), 240))

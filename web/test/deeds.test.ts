@@ -142,7 +142,7 @@ test("a click sends no claim while another tab's claim is on its way", async () 
   await stage.halt(ada);
   const [claims, others] = [new Set<bigint>(), new Set<bigint>()];
   proxy.passesAction = ({ body }) =>
-    Boolean((decode(Verb, body.verb).type === "claim" ? claims : others).add(body.sequence));
+    Boolean((decode(Verb, body.verb).type === "finish" ? claims : others).add(body.sequence));
   await ada.press("Finish the quest");
   await expect.poll(() => claims.size).toBe(1);
   await tab.press("Finish the quest");

@@ -1,6 +1,6 @@
 // One citizen in several tabs and on several devices, in real Chromium against real witness processes.
 
-import { describe, expect, onTestFinished, test } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
 import { encode } from "../src/client/borsh.ts";
 import { currentQuest, Key, Verb } from "../src/client/index.ts";
@@ -79,46 +79,35 @@ test("a device whose clock is an hour ahead plays, looks its vault up and is liv
   await ada.page.locator(".health.live").waitFor();
 });
 
-// The story is a test of its own, so that a fault in it cannot pass for the expected failure.
-describe("two devices claim one quest at once, while the next is complete too", () => {
-  let questAfter: string | undefined;
+test("two devices claim one quest at once, and the next is left unclaimed although it is complete", async () => {
+  const { url, proxy } = await stage.behindProxy();
+  const [phone, key] = [await stage.world.join("Ada"), new Key()];
+  onTestFinished(() => phone.close());
+  const quest = () => currentQuest(phone.me, phone.land)!.name;
+  await phone.act({ type: "add_key", key: key.public, owner: false });
+  await phone.act({ type: "travel", area: { ...phone.land.middle, x: phone.land.middle.x + 1 } });
+  await phone.act(CLAIM);
+  await earn(phone, { good: "wood", amount: 6 });
+  await phone.act(CLAIM);
+  await phone.act({ type: "craft", recipe: "plank", times: 3 });
+  await phone.act(CLAIM);
+  await earn(phone, { good: "stone", amount: 4 });
+  await phone.act(CLAIM);
+  for (const good of ["tool", "club"] as const) {
+    await phone.act({ type: "craft", recipe: good, times: 1 });
+    await phone.actAsSeen({ type: "equip", good });
+  }
+  expect([quest(), phone.me.career.gear.weapon?.good]).toEqual(["proper_tool", "club"]);
 
-  test("the quest is finished, and both claims get a fate", async () => {
-    const { url, proxy } = await stage.behindProxy();
-    const [phone, key] = [await stage.world.join("Ada"), new Key()];
-    onTestFinished(() => phone.close());
-    const quest = () => currentQuest(phone.me, phone.land)!.name;
-    await phone.act({ type: "add_key", key: key.public, owner: false });
-    await phone.act({ type: "travel", area: { ...phone.land.middle, x: phone.land.middle.x + 1 } });
-    await phone.act(CLAIM);
-    await earn(phone, { good: "wood", amount: 6 });
-    await phone.act(CLAIM);
-    await phone.act({ type: "craft", recipe: "plank", times: 3 });
-    await phone.act(CLAIM);
-    await earn(phone, { good: "stone", amount: 4 });
-    await phone.act(CLAIM);
-    for (const good of ["tool", "club"] as const) {
-      await phone.act({ type: "craft", recipe: good, times: 1 });
-      await phone.act({ type: "equip", good });
-    }
-    expect([quest(), phone.me.career.gear.weapon?.good]).toEqual(["proper_tool", "club"]);
-
-    const ada = await stage.open(`${url}#key/${phone.citizen}-${key.secret}-${phone.safeUntil}`);
-    await ada.press("Sign in");
-    const held = new Promise<() => void>((resolve) => (proxy.passesAction = (_, pass) => (resolve(pass), false)));
-    const raced = held.then(async (pass) => {
-      await phone.act(CLAIM);
-      proxy.passesAction = () => true;
-      pass();
-    });
-    await Promise.all([ada.press("Finish the quest"), raced]);
-    await expect.poll(() => ada.storedActions()).toBe(0);
-    questAfter = currentQuest(await stage.recordOf(ada), phone.land)!.name;
-    expect(questAfter).not.toBe("proper_tool");
+  const ada = await stage.open(`${url}#key/${phone.citizen}-${key.secret}-${phone.safeUntil}`);
+  await ada.press("Sign in");
+  const held = new Promise<() => void>((resolve) => (proxy.passesAction = (_, pass) => (resolve(pass), false)));
+  const raced = held.then(async (pass) => {
+    await phone.actAsSeen(CLAIM);
+    proxy.passesAction = () => true;
+    pass();
   });
-
-  // Known issue A8: `claim` names no quest (journal/what-the-page-stores.md).
-  test.fails("the next quest is left unclaimed", () => {
-    expect(questAfter).toBe("stout_stick");
-  });
+  await Promise.all([ada.press("Finish the quest"), raced]);
+  await expect.poll(() => ada.storedActions()).toBe(0);
+  expect(currentQuest(await stage.recordOf(ada), phone.land)!.name).toBe("stout_stick");
 });

@@ -17,7 +17,7 @@ let browser: Browser;
 const players: Player[] = [];
 
 beforeAll(async () => {
-  dev = await startDevWorld("--bots", "0");
+  dev = await startDevWorld("--bots", "0", "--rules-version", "1");
   [world, browser] = await Promise.all([World.open(dev.url, dev.id), launch()]);
 });
 
@@ -304,8 +304,12 @@ test("an amendment opens its recipe, and a page that does not know it says that 
   onTestFinished(host.close);
   const [ada, old] = [await enter("Ada"), await enter("Old", `${host.url}/game/`)];
   await ada.press("Craft");
-  const notYet = ada.page.getByText(`adopt rules ${RULES_VERSION}`).first();
+  const notYet = ada.page.getByText("adopt rules 2").first();
   await notYet.waitFor();
+  const bot = await world.join("Bot");
+  onTestFinished(() => bot.close());
+  await bot.act({ type: "travel", area: bot.land.middle });
+  expect((await bot.actAsSeen({ type: "claim" })).outcome).toEqual({ type: "rewarded", quest: "first_steps" });
   // Votes that come too late for the notice count for nothing, so on a slow machine the witnesses vote again.
   for (let ahead = 16; (await world.rules()).value.after < RULES_VERSION; ahead *= 2) {
     const change = ["--rules-version", `${RULES_VERSION}`, "--first-tick", `${(await world.tick()).tick + ahead}`];

@@ -17,7 +17,7 @@ use hollowmere_protocol::{
     decode, encode,
     keys::PublicKey,
 };
-use rules::{Citizen, Outcome, Params, Sight, Tile, Verb};
+use rules::{Citizen, Failure, Outcome, Params, Sight, Tile, Verb};
 use std::sync::Arc;
 
 #[derive(Debug, thiserror::Error)]
@@ -236,6 +236,18 @@ impl Bot {
             Fate::Applied { outcome, .. } => Outcome::decode(&outcome).ok_or(Error::Outdated),
             rejected => Err(Error::Rejected(rejected)),
         }
+    }
+
+    /// As [`Self::act`], but `Claim` and `Equip` apply only to the quest or the piece that [`Self::me`] shows.
+    /// A world whose rules are too old for that gets the plain verb, one action later.
+    pub async fn act_as_seen(&mut self, verb: Verb) -> Result<Outcome, Error> {
+        if let Some(exact) = verb.as_seen(&self.me.career) {
+            let outcome = self.act(exact).await?;
+            if outcome != Outcome::Failed(Failure::Malformed) {
+                return Ok(outcome);
+            }
+        }
+        self.act(verb).await
     }
 
     /// Walks round obstacles until `goal` is `within` so many tiles. False if there is no such way.

@@ -66,11 +66,18 @@ impl Program {
             "this world's game is {:?}, and this program runs {name:?}",
             record.game
         );
+        self.first_version(Some(version))?;
+        self.game.check(&record.first_context()).map_err(|flaw| anyhow!(flaw))
+    }
+
+    /// The version of the rules that a world begins with: the newest, unless its founder chose another.
+    pub(crate) fn first_version(&self, chosen: Option<u32>) -> anyhow::Result<u32> {
+        let version = chosen.unwrap_or(self.game.version_newest());
         ensure!(
             (1..=self.game.version_newest()).contains(&version),
             "this build does not have version {version} of the rules"
         );
-        self.game.check(&record.first_context()).map_err(|flaw| anyhow!(flaw))
+        Ok(version)
     }
 }
 

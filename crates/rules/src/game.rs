@@ -13,7 +13,8 @@ use hollowmere_game::{Applied, Call, Context, Game, Json, Ledger, Reads, Subject
 use serde_json::to_value;
 
 /// Versions start at 1, and every one stays, for replay. Version 2 adds a good, the woven cloak.
-pub const VERSION_NEWEST: u32 = 2;
+/// Version 3 adds the verbs `finish` and `swap`.
+pub const VERSION_NEWEST: u32 = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Hollowmere;

@@ -3,8 +3,8 @@
 //! As in `turn`, each checks all that can fail before it changes anything.
 
 use crate::{
-    Creature, CreatureKind, Failure, Goal, Good, Harm, Outcome, Recipe, Record, STAMINA_MAX, Skill,
-    Slot, Worn, hash,
+    Creature, CreatureKind, Failure, Goal, Good, Harm, Outcome, Quest, Recipe, Record, STAMINA_MAX,
+    Skill, Slot, Worn, hash,
     turn::{Acted, Turn, require},
 };
 
@@ -165,6 +165,13 @@ impl Turn<'_> {
         Ok(Outcome::Equipped { good })
     }
 
+    pub(crate) fn swap(&mut self, good: Good, worn: Option<Good>) -> Acted {
+        let gear = good.row().gear.ok_or(Failure::WrongGood)?;
+        let present = self.citizen.career.gear.get(gear.slot).map(|present| present.good);
+        require(present == worn, Failure::NoSuchTarget)?;
+        self.equip(good)
+    }
+
     pub(crate) fn mend(&mut self, slot: Slot) -> Acted {
         let worn = self.citizen.career.gear.get(slot).filter(|worn| worn.mend_coins() > 0);
         let worn = worn.ok_or(Failure::NoSuchTarget)?;
@@ -174,7 +181,11 @@ impl Turn<'_> {
         Ok(Outcome::Mended { slot, coins })
     }
 
-    /// The verb names no quest, so a copy that comes late can only claim one that is also done.
+    pub(crate) fn finish(&mut self, quest: Quest) -> Acted {
+        require(self.citizen.career.quest() == Some(quest), Failure::NoSuchTarget)?;
+        self.claim()
+    }
+
     pub(crate) fn claim(&mut self) -> Acted {
         let quest = self.citizen.career.quest().filter(|it| it.row().since <= self.version);
         let quest = quest.ok_or(Failure::NoSuchTarget)?;

@@ -72,6 +72,8 @@ impl Turn<'_> {
             Verb::Equip { good } => self.equip(good),
             Verb::Mend { slot } => self.mend(slot),
             Verb::Claim => self.claim(),
+            Verb::Finish { quest } => self.finish(quest),
+            Verb::Swap { good, worn } => self.swap(good, worn),
             Verb::Offer { to, terms } => self.offer(to, terms),
             Verb::Accept { from, terms } => self.accept(from, terms),
             Verb::Retract => self.retract(),

@@ -1,6 +1,6 @@
 //! What a citizen can ask for, and what comes of it.
 
-use crate::{Area, CreatureKind, Good, Quest, Recipe, Side, Slot, Terms, Tile, Walk};
+use crate::{Area, Career, CreatureKind, Good, Quest, Recipe, Side, Slot, Terms, Tile, Walk};
 use alloc::string::String;
 use core::fmt;
 
@@ -30,16 +30,20 @@ data! {
         Withdraw { vault: u32, good: Good, amount: u64 } = 0x8a,
         /// Adds to the citizen's house. The first time, it claims the plot.
         Build { plot: u32, material: Good } = 0x8b,
-        /// Puts on a piece of gear from the bag, in place of what its slot holds.
+        /// Puts on a piece of gear from the bag, in place of whatever its slot holds by then.
         Equip { good: Good } = 0x10,
         Mend { slot: Slot } = 0x11,
-        /// Finishes the present quest.
+        /// Finishes whichever quest is the present one by then.
         Claim = 0x12,
         /// Offers a trade or a present to a citizen in reach.
         Offer { to: u32, terms: Terms } = 0x33,
         /// Applies only if `terms` are exactly those on offer.
         Accept { from: u32, terms: Terms } = 0x34,
         Retract = 0x15,
+        /// As `Claim`, but only if `quest` is the present one.
+        Finish { quest: Quest } = 0x16,
+        /// As `Equip`, but only if the slot holds `worn`.
+        Swap { good: Good, worn: Option<Good> } = 0x17,
     }
 
     /// What a receipt says. Every good that enters or leaves the world is named in one.
@@ -146,6 +150,23 @@ impl Verb {
             | Verb::Attack { .. }
             | Verb::Mend { .. }
             | Verb::Claim => 1,
+            Verb::Finish { quest } => quest.row().since.max(3),
+            Verb::Swap { good, worn } => {
+                worn.into_iter().chain([good]).map(|good| good.row().since).fold(3, u32::max)
+            }
+        }
+    }
+
+    /// The same wish, naming the quest or the worn piece that its sender sees in `career`, so that it
+    /// fails if another device changes that first. `None` if the verb leaves nothing unnamed.
+    pub fn as_seen(&self, career: &Career) -> Option<Verb> {
+        match *self {
+            Verb::Claim => Some(Verb::Finish { quest: career.quest()? }),
+            Verb::Equip { good } => {
+                let worn = career.gear.get(good.row().gear?.slot).map(|worn| worn.good);
+                Some(Verb::Swap { good, worn })
+            }
+            _ => None,
         }
     }
 }

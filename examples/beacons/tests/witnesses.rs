@@ -23,7 +23,10 @@ async fn a_second_game_is_played_amended_and_replayed_on_real_witnesses() {
 
 async fn story(home: &Path) {
     let mut dev = Command::new(PROGRAM);
-    dev.args(["dev", "--port", "0"]).current_dir(home).stdout(Stdio::piped()).kill_on_drop(true);
+    dev.args(["dev", "--port", "0", "--rules-version", "1"])
+        .current_dir(home)
+        .stdout(Stdio::piped())
+        .kill_on_drop(true);
     let mut dev = dev.spawn().unwrap();
     let mut lines = BufReader::new(dev.stdout.take().unwrap()).lines();
     let first_line = lines.next_line().await.unwrap().unwrap();

@@ -8,7 +8,25 @@ from ..actions import Fate
 from ..borsh import Lie, decode
 from ..client import Client
 from .land import Land, distance, walk_position
-from .layouts import Citizen, Creature, Move, Outcome, Plot, Resource, Sight, Tile, Verb, Walker, read
+from .layouts import (
+    Citizen,
+    Claim,
+    Creature,
+    Equip,
+    Failed,
+    Finish,
+    Move,
+    Outcome,
+    Plot,
+    Resource,
+    Sight,
+    Swap,
+    Tile,
+    Verb,
+    Walker,
+    read,
+)
+from .tables import ITEMS, QUESTS
 
 # The greatest distance at which a citizen can act on a thing.
 REACH = 8
@@ -90,6 +108,15 @@ class Bot:
             outcome: Outcome = decode(Outcome, fate.outcome)
         return outcome
 
+    async def act_as_seen(self, verb: Verb) -> Outcome:
+        """As `act`, but `Claim` and `Equip` apply only to the quest or the piece that `me` shows.
+
+        A world whose rules are too old for that gets the plain verb, one action later.
+        """
+        if (exact := as_seen(verb, self.me)) and (outcome := await self.act(exact)) != Failed("malformed"):
+            return outcome
+        return await self.act(verb)
+
     async def walk_to(self, goal: Tile, within: int = 0) -> bool:
         """Walks round obstacles until the goal is `within` so many tiles. False if there is no such way."""
         while distance(self.position, goal) > within:
@@ -100,6 +127,16 @@ class Bot:
                 lambda _: self.position == self.me.walk.to or distance(self.position, goal) <= within
             )
         return True
+
+
+def as_seen(verb: Verb, me: Citizen) -> Finish | Swap | None:
+    """The same wish, naming the quest or the worn piece that `me` shows. None if the verb leaves nothing unnamed."""
+    if isinstance(verb, Claim) and me.career.quest < len(QUESTS):
+        return Finish(list(QUESTS)[me.career.quest])
+    if isinstance(verb, Equip) and (gear := ITEMS[verb.good]["gear"]):
+        worn = getattr(me.career.gear, gear["slot"])
+        return Swap(verb.good, worn.good if worn else None)
+    return None
 
 
 @contextmanager

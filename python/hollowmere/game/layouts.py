@@ -134,10 +134,19 @@ class Accept(Struct, tag=0x34):
 class Retract(Struct, tag=0x15): ...
 
 
+class Finish(Struct, tag=0x16):
+    quest: Quest
+
+
+class Swap(Struct, tag=0x17):
+    good: Good
+    worn: Good | None
+
+
 # fmt: off
 Verb = (
     Move | Travel | Say | Gather | Craft | Attack | Trade | Cancel | Deposit | Withdraw | Build | Equip | Mend | Claim
-    | Offer | Accept | Retract | AccountVerb
+    | Offer | Accept | Retract | Finish | Swap | AccountVerb
 )
 # fmt: on
 

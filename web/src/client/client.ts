@@ -12,6 +12,7 @@ import { TwoChains, type Certified, type Founding } from "./protocol/founding.ts
 import { actionId } from "./protocol/hashes.ts";
 import { Action, type Follow, type Receipt } from "./protocol/layouts.ts";
 import type { Verified } from "./protocol/verifier.ts";
+import { asSeen } from "./rules/career.ts";
 import { Land, distance, walkPosition } from "./rules/land.ts";
 import { EntityRecord, Outcome, Verb, type Citizen, type Tile } from "./rules/layouts.ts";
 import { isStillOf, liveKey, safeUntilOf } from "./rules/tables.ts";
@@ -297,6 +298,17 @@ export class Client extends Emitter<ClientEvents> {
     if (!this.tick) throw new Error("no tick has come yet: await next() first");
     if (!this.#me) throw new Error("the citizen is not in the world");
     return this.#me;
+  }
+
+  /**
+   * As `act`, but `claim` and `equip` apply only to the quest or the piece that `me` shows. A world whose rules are too
+   * old for that gets the plain verb, one action later.
+   */
+  async actAsSeen(verb: Verb, options?: ActOptions): Promise<Fate> {
+    const exact = asSeen(verb, this.me);
+    const fate = exact && (await this.act(exact, options));
+    const isUnknown = fate?.outcome?.type === "failed" && fate.outcome.failure === "malformed";
+    return fate && !isUnknown ? fate : this.act(verb, options);
   }
 
   /** Where the citizen is in the newest tick. */

@@ -1,3 +1,4 @@
+import { AS_SEEN_SINCE, asSeen, type Verb } from "../client/index.ts";
 import type { Game } from "./game.ts";
 
 /** Ten minutes, so that a failed lookup or a long sleep is never left uncorrected for days. */
@@ -21,3 +22,7 @@ export function watchRules(game: Game, report: (version: number) => void): void 
     report(isInForce ? after : before);
   });
 }
+
+/** The verb that names the quest or the piece that the player sees, where the world's rules have it. */
+export const exactly = (game: Game, verb: Verb): Verb =>
+  (game.rulesVersion >= AS_SEEN_SINCE && game.me && asSeen(verb, game.me)) || verb;

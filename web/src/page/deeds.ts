@@ -10,6 +10,7 @@ import { isUsed } from "../client/gaps.ts";
 import { liveKey, Verb, type Fate, type Hex } from "../client/index.ts";
 import { Action, type ActionBody } from "../client/protocol/layouts.ts";
 import type { Game } from "./game.ts";
+import { isClaim } from "./quests.ts";
 import { namesUnder, read } from "./storage.ts";
 import { verbInWords } from "./words.ts";
 
@@ -85,9 +86,9 @@ export class Deeds extends Emitter<{ fate: Deed }> {
       isStored = !isStep(verb) && game.store(name, action);
     };
     // Another tab with this key may take our sequence number, or leap past it. The action is then proved never to
-    // apply, so the verb can safely be sent again. But not a claim, which would be for the next quest.
+    // apply, so the verb can safely be sent again. But not a claim, which that tab has probably made.
     const maySendAgain = () =>
-      verb.type !== "claim" && game.saved.citizen === deed.citizen && (!isStored || read(name) !== null);
+      !isClaim(verb) && game.saved.citizen === deed.citizen && (!isStored || read(name) !== null);
     try {
       let fate: Fate;
       do fate = await game.checker.act(verb, store);

@@ -2,12 +2,15 @@
 
 import { areaOf, creatureHealth, CREATURES, currentQuest, ITEMS, level, namesOf } from "../client/index.ts";
 import { QUESTS, RECIPES, REGIONS, RESOURCES, SKILLS, SLOTS, stock } from "../client/index.ts";
-import type { Citizen, CreatureKind, Good, Goods, Recipe, ResourceKind, Skill, Thing } from "../client/index.ts";
+import type { Citizen, CreatureKind, Good, Goods, Recipe, ResourceKind, Skill, Thing, Verb } from "../client/index.ts";
+import { exactly } from "./amendments.ts";
 import type { Game, Panel } from "./game.ts";
 import { read } from "./storage.ts";
 import { capital, goodsInWords, nameOf, pluralOf } from "./words.ts";
 
 export const CLAIM = { type: "claim" } as const;
+export const isClaim = ({ type }: Verb) => type === "claim" || type === "finish";
+export const isClaimPending = (game: Game) => game.deeds.own.some(({ verb, fate }) => !fate && isClaim(verb));
 
 export interface Step {
   text: string;
@@ -116,7 +119,7 @@ export function followCareer(game: Game): void {
     if (me && old?.keys[0]?.public === me.keys[0]?.public) announce(game, old!, me);
   });
   game.deeds.on("fate", ({ verb, fate, citizen }) => {
-    if (verb.type === "claim" && fate!.outcome) game.store(claimedName(game, citizen), fate!.tick);
+    if (isClaim(verb) && fate!.outcome) game.store(claimedName(game, citizen), fate!.tick);
   });
   claimQuests(game);
 }
@@ -124,13 +127,13 @@ export function followCareer(game: Game): void {
 const claimedName = (game: Game, citizen = game.saved.citizen): string => `hollowmere:${game.id}:claimed:${citizen}`;
 
 /**
- * A claim names no quest, so a second one would finish the next quest, and could hand goods over unasked. None is sent
- * while any tab has one on its way, or has had one applied that this tab's record does not show yet.
+ * Before version 3 of the rules a claim names no quest, so a second one would finish the next quest. None is sent while
+ * any tab has one on its way, or has had one applied that this tab's record does not show yet.
  */
 export async function claim(game: Game): Promise<boolean> {
   game.deeds.resume();
   const isBehind = (read<number>(claimedName(game)) ?? 0) > game.tick!.recordTick;
-  return !isBehind && !game.deeds.isPending(CLAIM) && Boolean(await game.act(CLAIM));
+  return !isBehind && !isClaimPending(game) && Boolean(await game.act(exactly(game, CLAIM)));
 }
 
 /**

@@ -77,8 +77,10 @@ export function verbInWords(verb: Verb): string {
     case "craft":
       return `Craft ${nameOf(RECIPES[verb.recipe].makes)}`;
     case "equip":
+    case "swap":
       return `Put on the ${nameOf(verb.good)}`;
     case "claim":
+    case "finish":
       return "Finish the quest";
     case "trade":
       return `${verb.side === "buy" ? "Buy" : "Sell"} ${count(verb.amount, verb.good)} at ${figure(verb.price)}`;

@@ -179,7 +179,7 @@ async fn present<P: BorshDeserializeBounded>(
     Ok((tick, proof))
 }
 
-async fn entity(
+pub(super) async fn entity(
     visit: &Visit,
     id: EntityId,
     is_expected: impl Fn(&EntityProof) -> bool,

@@ -54,6 +54,9 @@ pub struct NewWorld {
     /// The game's own parameters for a new world, if it takes any.
     #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
     game_params: String,
+    /// The version of the rules that a new world begins with. The default is the newest.
+    #[arg(long, value_name = "VERSION")]
+    rules_version: Option<u32>,
 }
 
 pub async fn run(program: Program, folder: &Path, port: u16, new: &NewWorld) -> anyhow::Result<()> {
@@ -121,6 +124,7 @@ fn found(program: Program, folder: &Path, new: &NewWorld) -> anyhow::Result<Foun
     let world = WorldParams::derive(rand::random(), new.bots, new.bots.saturating_add(THINGS), 2);
     let context = hollowmere_game::Context {
         params: &new.game_params,
+        version: program.first_version(new.rules_version)?,
         ..hollowmere_game::Context::new(&world)
     };
     world.check().and_then(|()| program.game.check(&context)).map_err(anyhow::Error::msg)?;
@@ -146,6 +150,7 @@ fn found(program: Program, folder: &Path, new: &NewWorld) -> anyhow::Result<Foun
     }
     let record = FoundingRecord::new("dev", now_ms(), cards, program.game.name(), world, roots);
     let record = FoundingRecord {
+        rules_version: context.version,
         notice_ticks: FoundingRecord::NOTICE_TICKS_SHORT,
         game_params: new.game_params.clone(),
         ..record

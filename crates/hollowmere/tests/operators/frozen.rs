@@ -51,7 +51,7 @@ async fn record_a_frozen_history() {
     let home = tempfile::tempdir().unwrap();
     let [mut founders, mut newcomer] =
         ["founders", "newcomer"].map(|it| Person::new(home.path(), it));
-    founders.start("exec hollowmere dev --port 0 --bots 12");
+    founders.start("exec hollowmere dev --port 0 --bots 12 --rules-version 1");
     until("ticks", async || founders.log().find("\ntick 10 ")).await;
     let url = fs::read_to_string(founders.folder.join("dev-world/address")).unwrap();
     let world = founders.folder.join("dev-world").display().to_string();
@@ -69,6 +69,10 @@ async fn record_a_frozen_history() {
     founders.run(&format!("hollowmere join Ada --at {url}; {votes}")).await;
     until("the amendment", async || founders.log().find("\ntick 120 ")).await;
     founders.run("hollowmere act replace-key; hollowmere act say 'For good.'").await;
+    founders.run("hollowmere act travel 0 0; hollowmere act claim").await;
+    for late in ["claim first_steps", "equip club"] {
+        founders.is_refused(&format!("hollowmere act {late}"), "failed in the game").await;
+    }
     until("the newcomer to sign", async || {
         newcomer.attempt("hollowmere status").await.ok()?.find("epoch 1; the world can lose 1 more")
     })

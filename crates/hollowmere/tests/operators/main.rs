@@ -34,7 +34,8 @@ async fn draft(home: &Path) -> [Person; 4] {
     everyone(&operators, step("card")).await;
     operators[2].set("STARTS", "1s");
     operators[2].set("NOTICE", "3s");
-    operators[2].run(step("assemble")).await;
+    // So that there is a version to amend to.
+    operators[2].run(&step("assemble").replace("--out", "--rules-version 1 --out")).await;
     operators
 }
 

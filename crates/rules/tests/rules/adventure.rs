@@ -215,5 +215,40 @@ fn before_version_two_the_woven_cloak_is_as_unknown_as_any_other_tag() {
     story.version = 2;
     story.wait(1);
     assert!(verbs.iter().all(|verb| story.act(ADA, verb).changed_state()));
-    assert_eq!(Hollowmere.version_newest(), 2);
+}
+
+#[test]
+fn of_two_devices_that_finish_one_quest_the_second_leaves_the_next_quest_and_its_goods() {
+    let mut story = Story::new();
+    let quest = Quest::Thatch;
+    story.start_at(ADA, LEVEL_MAX);
+    story.edit(ADA, |ada| ada.career.quest = quest as u8);
+    story.set_bag(ADA, &Good::ALL.map(|good| (good, 10_000)));
+    let finish = Verb::Claim.as_seen(&story.citizen(ADA).career).unwrap();
+    story.version = 2;
+    assert_eq!(story.act(ADA, &finish), failed(Failure::Malformed));
+    story.version = Hollowmere.version_newest();
+    assert_eq!(story.act(ADA, &finish), Outcome::Rewarded { quest });
+    let before = story.citizen(ADA);
+    assert_eq!(story.act(ADA, &finish), failed(Failure::NoSuchTarget));
+    assert_eq!(story.citizen(ADA), before);
+    assert!(story.act(ADA, Verb::Claim).changed_state(), "the next quest was complete too");
+}
+
+#[test]
+fn a_swap_throws_away_no_piece_that_another_device_has_put_on() {
+    let mut story = Story::new();
+    story.start_at(ADA, LEVEL_MAX);
+    story.edit(ADA, |ada| ada.career.gear.weapon = None);
+    story.set_bag(ADA, &[(Good::Sword, 1), (Good::Club, 1)]);
+    let swap = |story: &Story, good| Verb::Equip { good }.as_seen(&story.citizen(ADA).career);
+    let [sword, club] = [Good::Sword, Good::Club].map(|good| swap(&story, good).unwrap());
+    story.version = 2;
+    assert_eq!(story.act(ADA, &sword), failed(Failure::Malformed));
+    story.version = 3;
+    assert_eq!(story.act(ADA, sword), Outcome::Equipped { good: Good::Sword });
+    assert_eq!(story.act(ADA, club), failed(Failure::NoSuchTarget));
+    let club = swap(&story, Good::Club).unwrap();
+    assert_eq!(club, Verb::Swap { good: Good::Club, worn: Some(Good::Sword) });
+    assert_eq!(story.act(ADA, club), Outcome::Equipped { good: Good::Club });
 }

@@ -60,6 +60,11 @@ fn encodings(params: &Params) -> [(&'static str, Value); 7] {
             }
         }
     }
+    // The mob plays version 1.
+    let swap = Verb::Swap { good: Good::Sword, worn: Some(Good::Club) };
+    for verb in [Verb::Finish { quest: Quest::Firewood }, swap] {
+        verbs.add("", &verb, &verb.encode());
+    }
     for bytes in ledger.records.values() {
         let record = Record::decode(bytes).unwrap();
         let is_free = matches!(record, Record::Plot(Plot { owner: None, .. }));
@@ -211,6 +216,6 @@ fn the_committed_vectors_are_what_the_rules_give() {
         .map(|text| serde_json::from_str::<Value>(&text).unwrap());
     assert!(committed == made, "the rules' bytes changed");
     let count = |name: &str| made[name].as_array().unwrap().len();
-    assert_eq!(["verbs", "outcomes", "records", "pages", "sights"].map(count), [17, 37, 9, 3, 7]);
+    assert_eq!(["verbs", "outcomes", "records", "pages", "sights"].map(count), [19, 37, 9, 3, 7]);
     assert_eq!(["account_verbs", "account_outcomes"].map(count), [4, 8]);
 }

@@ -2,7 +2,7 @@
 
 import { ITEMS, QUESTS, RECIPES } from "./content.ts";
 import { areaOf, type Land } from "./land.ts";
-import { namesOf, type Citizen, type Good, type Recipe, type Worn } from "./layouts.ts";
+import { namesOf, type Citizen, type Good, type Recipe, type Verb, type Worn } from "./layouts.ts";
 
 export const LEVEL_MAX = 30;
 export const STAMINA_MAX = 4;
@@ -52,4 +52,19 @@ export function currentQuest(citizen: Pick<Citizen, "career" | "bag" | "walk">, 
     done = Number(worn !== null && (ITEMS[worn.good].gear?.tier ?? 0) >= tier);
   }
   return { name, ...QUESTS[name], done: Math.min(done, count) };
+}
+
+/** The first version of the rules with the verbs that `asSeen` gives. */
+export const AS_SEEN_SINCE = 3;
+
+/**
+ * The same wish, naming the quest or the worn piece that its sender sees, so that it fails if another device changes that
+ * first. Null if the verb leaves nothing unnamed.
+ */
+export function asSeen(verb: Verb, { career }: Pick<Citizen, "career">): Verb | null {
+  const quest = namesOf(QUESTS)[career.quest];
+  if (verb.type === "claim" && quest) return { type: "finish", quest };
+  if (verb.type !== "equip") return null;
+  const { gear } = ITEMS[verb.good];
+  return gear && { type: "swap", good: verb.good, worn: career.gear[gear.slot]?.good ?? null };
 }

@@ -88,7 +88,7 @@ const limit = { side: Side, good: Good, price: b.u32 };
 const VERB_TAGS = {
   join: 0xe0, move: 0x01, travel: 0x22, say: 0x83, gather: 0x04, craft: 0x05, attack: 0x06, trade: 0x27,
   cancel: 0x28, deposit: 0x89, withdraw: 0x8a, build: 0x8b, add_key: 0x4c, revoke_key: 0x4d, replace_key: 0x4e,
-  equip: 0x10, mend: 0x11, claim: 0x12, offer: 0x33, accept: 0x34, retract: 0x15,
+  equip: 0x10, mend: 0x11, claim: 0x12, offer: 0x33, accept: 0x34, retract: 0x15, finish: 0x16, swap: 0x17,
 };
 
 const verbs = {
@@ -110,6 +110,8 @@ const verbs = {
   offer: { to: b.u32, terms: Terms },
   accept: { from: b.u32, terms: Terms },
   retract: {},
+  finish: { quest: b.oneOf(namesOf(QUESTS)) },
+  swap: { good: Good, worn: b.option(Good) },
   add_key: { key: PublicKey, owner: b.bool },
   revoke_key: { key: PublicKey },
   replace_key: { key: PublicKey },

@@ -8,6 +8,7 @@ import type { Good, Plot, Thing } from "../../client/index.ts";
 import { paint } from "../art/pen.ts";
 import { freePlot, house, HOUSE_STAGES, houseStage } from "../art/scenery.ts";
 import type { Game } from "../game.ts";
+import { exactly } from "../amendments.ts";
 import { levelOf, nextStep, skillFor } from "../quests.ts";
 import { count, figure, nameOf } from "../words.ts";
 import {
@@ -50,7 +51,7 @@ function PutOn({ game, good }: Props & { good: Good }) {
   const isAble = levelOf(me, skillFor(gear)) >= gear.level;
   const old = me.career.gear[gear.slot];
   return (
-    <ActButton game={game} verb={{ type: "equip", good }} disabled={!isAble}>
+    <ActButton game={game} verb={exactly(game, { type: "equip", good })} disabled={!isAble}>
       {!isAble ? `Needs ${skillFor(gear)} ${gear.level}` : old ? `Replace ${gear.slot}` : "Put on"}
     </ActButton>
   );

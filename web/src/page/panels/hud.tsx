@@ -7,7 +7,7 @@ import { paint } from "../art/pen.ts";
 import { citizen } from "../art/people.ts";
 import { isStep, type Deed } from "../deeds.ts";
 import { faceOf } from "../map/figure.ts";
-import { claim, CLAIM, nextStep, questOf } from "../quests.ts";
+import { claim, isClaim, isClaimPending, nextStep, questOf } from "../quests.ts";
 import { deedInWords, figure, goodsInWords } from "../words.ts";
 import { backUp } from "./keys.tsx";
 import { Icon, Meter, OnceButton, type Props } from "./parts.tsx";
@@ -95,7 +95,7 @@ export function Guide({ game }: Props) {
   const quest = questOf(game);
   if (!quest || quest.since > game.rulesVersion) return null;
   const { name, title, text, goal, done, count } = quest;
-  const isClaiming = game.deeds.isPending(CLAIM);
+  const isClaiming = isClaimPending(game);
   const [step, reward] = [nextStep(game), goodsInWords(quest.reward)];
   return (
     <aside class="card guide quest" aria-label="Your quest" key={name}>
@@ -122,7 +122,7 @@ export function Guide({ game }: Props) {
       )}
       {isOpen && reward && <p class="quiet">Reward: {reward}</p>}
       {done >= count && (goal.type === "bring" || !isClaiming) && (
-        <OnceButton isPending={() => game.deeds.isPending(CLAIM)} act={() => claim(game)}>
+        <OnceButton isPending={() => isClaimPending(game)} act={() => claim(game)}>
           {goal.type === "bring" ? `Hand over ${goodsInWords({ [goal.of]: count })}` : "Finish the quest"}
         </OnceButton>
       )}
@@ -184,7 +184,7 @@ export function Notices({ game }: Props) {
 
 /** What a step does shows on the map, and a claim as a notice. Any rejection but a step's is an alert, which stays. */
 function isListed({ verb, fate }: Deed): boolean {
-  return fate && fate.type !== "applied" ? isStep(verb) : !isStep(verb) && verb.type !== "claim";
+  return fate && fate.type !== "applied" ? isStep(verb) : !isStep(verb) && !isClaim(verb);
 }
 
 export function Deeds({ game }: Props) {
