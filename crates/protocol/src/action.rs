@@ -2,7 +2,7 @@
 
 use crate::{
     Domain, EntityId, Founding, Hash, Tick,
-    encoding::encode,
+    encoding::{DecodeError, encode, take, take_list, take_slice},
     keys::{self, PublicKey, SecretKey, Signature, Signed},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -63,12 +63,36 @@ impl Action {
         Domain::ACTION.hash_encoded(&self.body)
     }
 
+    /// As [`Self::id`] of each, but about ten times as quick.
+    pub fn ids<'a>(actions: impl IntoIterator<Item = &'a Self>) -> Vec<ActionId> {
+        Domain::ACTION.hash_each_encoded(actions.into_iter().map(|action| &action.body))
+    }
+
+    #[inline]
+    pub fn encoded_len(&self) -> usize {
+        Self::HEAD_BYTES + self.verb.len()
+    }
+
+    /// Decodes one off the front of `bytes`. Its verb is a slice, and keeps the whole buffer alive.
+    #[inline]
+    pub fn take(bytes: &mut Bytes) -> Result<Self, DecodeError> {
+        let (world, citizen, key, sequence, expiry) = take(bytes)?;
+        let body = ActionBody { world, citizen, key, sequence, expiry, verb: take_slice(bytes)? };
+        Ok(Self { body, signature: take(bytes)? })
+    }
+
+    /// As [`Self::take`], for a list.
+    pub fn take_list(bytes: &mut Bytes) -> Result<Vec<Self>, DecodeError> {
+        take_list(bytes, Self::HEAD_BYTES, Self::take)
+    }
+
     /// What it counts for against a tick's cap. The top three bits of the verb's first byte state its
     /// price, and the game gives each verb a tag with the right bits. So nobody can understate a
     /// price, and no version of the rules is needed to read it.
+    #[inline]
     pub fn work(&self) -> usize {
         let price = 1 + self.verb.first().map_or(0, |tag| usize::from(tag >> 5));
-        price.max((Self::HEAD_BYTES + self.verb.len()).div_ceil(Self::BYTES_PER_WORK))
+        price.max(self.encoded_len().div_ceil(Self::BYTES_PER_WORK))
     }
 
     /// Whether it counts against the bounds on joins, whatever the rules then make of it.

@@ -1,6 +1,7 @@
 //! The one encoding, and byte arrays that people read as hex.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
+use bytes::{Buf, Bytes};
 
 pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(128);
@@ -17,13 +18,55 @@ const MEMORY_PER_BYTE_MAX: usize = 64;
 /// is allocated for it, whereas borsh's plain decoder zeroes up to 1 MiB on the sender's word.
 pub fn decode<T: BorshDeserializeBounded>(mut bytes: &[u8]) -> Result<T, DecodeError> {
     let value = decode_first(&mut bytes)?;
-    if bytes.is_empty() { Ok(value) } else { Err(DecodeError("bytes follow the value".into())) }
+    unless_followed(value, bytes)
+}
+
+pub(crate) fn unless_followed<T>(value: T, rest: &[u8]) -> Result<T, DecodeError> {
+    if rest.is_empty() { Ok(value) } else { Err(DecodeError("bytes follow the value".into())) }
 }
 
 /// Takes one value off the front of `bytes`, with the same check of lengths as [`decode`].
+#[inline]
 pub fn decode_first<T: BorshDeserializeBounded>(bytes: &mut &[u8]) -> Result<T, DecodeError> {
     let mut budget = Budget::from_bytes(bytes.len().saturating_mul(MEMORY_PER_BYTE_MAX));
     T::deserialize_bounded_alloc(bytes, &mut budget).map_err(|error| DecodeError(error.to_string()))
+}
+
+/// As [`decode_first`], from a shared buffer.
+#[inline]
+pub(crate) fn take<T: BorshDeserializeBounded>(bytes: &mut Bytes) -> Result<T, DecodeError> {
+    let mut rest = &bytes[..];
+    let value = decode_first(&mut rest)?;
+    bytes.advance(bytes.len() - rest.len());
+    Ok(value)
+}
+
+/// Takes a byte string as a slice of the buffer, which saves an allocation.
+#[inline]
+pub(crate) fn take_slice(bytes: &mut Bytes) -> Result<Bytes, DecodeError> {
+    let length = take_count(bytes, 1)?;
+    Ok(bytes.split_to(length))
+}
+
+/// Takes a list, whose items each have at least `item_bytes_min` bytes.
+pub(crate) fn take_list<T>(
+    bytes: &mut Bytes,
+    item_bytes_min: usize,
+    take_item: impl Fn(&mut Bytes) -> Result<T, DecodeError>,
+) -> Result<Vec<T>, DecodeError> {
+    let count = take_count(bytes, item_bytes_min)?;
+    let mut items = Vec::with_capacity(count);
+    for _ in 0..count {
+        items.push(take_item(bytes)?);
+    }
+    Ok(items)
+}
+
+#[inline]
+fn take_count(bytes: &mut Bytes, item_bytes_min: usize) -> Result<usize, DecodeError> {
+    let count = take::<u32>(bytes)? as usize;
+    let fits = count <= bytes.len() / item_bytes_min;
+    if fits { Ok(count) } else { Err(DecodeError("a length exceeds the input".into())) }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

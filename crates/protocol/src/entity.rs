@@ -53,8 +53,8 @@ pub fn page_hash(page: &[u8]) -> Hash {
 
 /// Pages are numbered from 0, without gaps.
 pub fn pages_hash(page_hashes: impl IntoIterator<Item = Hash>) -> Hash {
-    let joined: Vec<u8> = page_hashes.into_iter().flat_map(|hash| hash.0).collect();
-    if joined.is_empty() { Hash::EMPTY } else { Domain::PAGES.hash(&joined) }
+    let hashes = Vec::from_iter(page_hashes);
+    if hashes.is_empty() { Hash::EMPTY } else { Domain::PAGES.hash(Hash::joined(&hashes)) }
 }
 
 /// A vacant id has an empty record and no pages.

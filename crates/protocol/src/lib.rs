@@ -22,6 +22,8 @@ pub mod present;
 mod receipt;
 mod scene;
 mod seed;
+mod sort;
+mod spread;
 mod tick;
 pub mod time;
 
@@ -46,6 +48,7 @@ pub use scene::{
     SceneError, SceneProof, SightKey, Unseen,
 };
 pub use seed::Seed;
+pub use spread::{Serial, Spread};
 pub use tick::{Header, Inputs, RecordError, TickRecord};
 
 /// A witness's seat: its place in its committee.

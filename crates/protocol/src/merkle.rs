@@ -3,22 +3,26 @@
 //! Level 0 is the leaves and level `depth` the root. Node `i` has the children `4i..4i + 4`.
 //! A node with four empty children is empty, so vacant stretches cost nothing to hash or to prove.
 
-use crate::{Domain, Hash};
+use crate::{Domain, ENTITY_DEPTH, Hash};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use std::{hint::select_unpredictable, mem::replace};
 
 pub fn parent(children: &[Hash; 4]) -> Hash {
     if *children == [Hash::EMPTY; 4] {
         return Hash::EMPTY;
     }
-    Domain::NODE.hash(children.map(|child| child.0).as_flattened())
+    Domain::NODE.hash(Hash::joined(children))
 }
 
 /// As [`parent`] of each, but quicker.
 pub fn parents(families: &[[Hash; 4]]) -> Vec<Hash> {
-    let bytes: Vec<_> = families.iter().map(|family| family.map(|child| child.0)).collect();
-    let inputs = bytes.as_flattened().as_flattened();
-    let or_empty = |(hash, input)| if input == &[0; 128] { Hash::EMPTY } else { Hash(hash) };
-    Domain::NODE.hash_nodes(inputs).into_iter().zip(inputs.as_chunks().0).map(or_empty).collect()
+    let mut parents = Domain::NODE.hash_chunks(families.iter().map(|it| (Hash::joined(it), 0)));
+    for (parent, family) in parents.iter_mut().zip(families) {
+        if family.iter().all(|child| *child == Hash::EMPTY) {
+            *parent = Hash::EMPTY;
+        }
+    }
+    parents
 }
 
 /// The siblings needed to get from some leaves to the root: level by level, left to right.
@@ -59,6 +63,16 @@ impl Proof {
             known.dedup();
         }
         proof
+    }
+
+    /// As [`Self::build`]. `trace` fills in what is not vacant on a leaf's path.
+    pub(crate) fn along(depth: u8, leaves: &[u32], trace: impl Fn(u32, &mut Path)) -> Self {
+        let mut paths: Vec<Path> = vec![[[Hash::EMPTY; 4]; _]; leaves.len()];
+        leaves.iter().zip(&mut paths).for_each(|(&leaf, path)| trace(leaf, path));
+        Self::build(depth, leaves, |level, parent| {
+            let below = leaves.partition_point(|leaf| leaf >> (2 * level + 2) < parent);
+            paths[below][usize::from(level)]
+        })
     }
 
     /// Checks that the tree under `root` has these leaves, which must rise strictly by index.
@@ -103,69 +117,93 @@ impl Proof {
 #[error("the proof does not lead to the certified root")]
 pub struct BadProof;
 
-/// A tree built once from its leaves.
+/// A tree built once from its leaves, or the lowest levels of one.
 #[derive(Clone, Debug)]
 pub struct Tree {
+    /// From the leaves up.
     levels: Vec<Level>,
+    /// The nodes above the last level, by rising index. A whole tree has only its root here.
+    tops: Vec<(u32, Hash)>,
 }
 
 /// The nodes of one level that are not vacant.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 struct Level {
-    indexes: Vec<u32>,
     hashes: Vec<Hash>,
-    /// Where each node's children begin in the level below, and then where the last one's end.
-    starts: Vec<u32>,
+    /// For each node of the level above: 16 times the place of its first child, and a bit for each child
+    /// that it has. These stay in the cache, so a descent searches nothing and waits for no hash.
+    links: Vec<u32>,
 }
+
+/// The four nodes of each level that lie around the way from a leaf to the root.
+pub(crate) type Path = [[Hash; 4]; ENTITY_DEPTH as usize];
 
 impl Tree {
     pub fn build(depth: u8, leaves: Vec<(u32, Hash)>) -> Self {
-        assert!(leaves.is_sorted_by(|a, b| a.0 < b.0), "leaves rise strictly");
         assert!(leaves.last().is_none_or(|last| u64::from(last.0) >> (2 * depth) == 0));
         let (indexes, hashes) = leaves.into_iter().unzip();
-        let mut levels = vec![Level { indexes, hashes, starts: Vec::new() }];
-        for level in 0..usize::from(depth) {
-            let Level { indexes, hashes, .. } = &levels[level];
-            let (mut above, mut families) = (Level::default(), Vec::new());
-            for (at, (&index, &hash)) in (0..).zip(indexes.iter().zip(hashes)) {
-                if above.indexes.last() != Some(&(index / 4)) {
-                    above.indexes.push(index / 4);
-                    above.starts.push(at);
-                    families.push([Hash::EMPTY; 4]);
-                }
-                families[above.indexes.len() - 1][index as usize % 4] = hash;
+        Self::lowest_levels(depth, indexes, hashes)
+    }
+
+    pub(crate) fn lowest_levels(depth: u8, mut indexes: Vec<u32>, mut hashes: Vec<Hash>) -> Self {
+        assert!(depth <= ENTITY_DEPTH, "a path has room for no more");
+        assert!(indexes.is_sorted_by(|a, b| a < b), "leaves rise strictly");
+        let (mut levels, mut families) = (Vec::new(), Vec::new());
+        for _ in 0..depth {
+            let mut links = vec![0; indexes.len()];
+            families.clear();
+            families.resize(indexes.len(), [Hash::EMPTY; 4]);
+            // Whether a node begins a family cannot be predicted, so nothing here branches on that.
+            let (mut count, mut last) = (0, u32::MAX);
+            for (at, hash) in hashes.iter().enumerate() {
+                let (parent, child) = (indexes[at] / 4, indexes[at] % 4);
+                let begins = replace(&mut last, parent) != parent;
+                count += usize::from(begins);
+                indexes[count - 1] = parent;
+                links[count - 1] |= (16 * at as u32 * u32::from(begins)) | 1 << child;
+                families[count - 1][child as usize] = *hash;
             }
-            above.starts.push(indexes.len() as u32);
-            above.hashes = families.chunks(64).flat_map(parents).collect();
-            levels.push(above);
+            indexes.truncate(count);
+            links.truncate(count);
+            levels.push(Level { hashes: replace(&mut hashes, parents(&families[..count])), links });
         }
-        Self { levels }
+        Self { levels, tops: indexes.into_iter().zip(hashes).collect() }
     }
 
     pub fn root(&self) -> Hash {
-        self.levels[self.levels.len() - 1].hashes.first().copied().unwrap_or_default()
+        self.tops.first().map_or(Hash::EMPTY, |top| top.1)
     }
 
-    /// Goes down from the root first, so that the proof of one leaf searches four nodes of each level.
+    pub(crate) fn tops(&self) -> &[(u32, Hash)] {
+        &self.tops
+    }
+
     pub fn prove(&self, leaves: &[u32]) -> Proof {
-        let depth = self.levels.len() - 1;
-        let [first, last] = [leaves.first(), leaves.last()].map(|it| it.map_or(0, |&leaf| leaf));
-        let mut windows = vec![0..self.levels[depth].indexes.len(); depth + 1];
-        for level in (1..=depth).rev() {
-            let (Level { indexes, starts, .. }, window) = (&self.levels[level], &windows[level]);
-            let (indexes, starts) = (&indexes[window.clone()], &starts[window.start..]);
-            let from = indexes.partition_point(|&index| index < first >> (2 * level));
-            let until = indexes.partition_point(|&index| index <= last >> (2 * level));
-            windows[level - 1] = starts[from] as usize..starts[until] as usize;
-        }
-        Proof::build(depth as u8, leaves, |level, parent| {
-            let (nodes, window) = (&self.levels[usize::from(level)], &windows[usize::from(level)]);
-            let mut family = [Hash::EMPTY; 4];
-            for at in window.clone().filter(|&at| nodes.indexes[at] / 4 == parent) {
-                family[nodes.indexes[at] as usize % 4] = nodes.hashes[at];
-            }
-            family
+        Proof::along(self.levels.len() as u8, leaves, |leaf, path| {
+            self.descend(0, leaf, path);
         })
+    }
+
+    /// The place of `leaf` among the leaves, if it lies under the top at `place`. Also fills in as many
+    /// levels of the leaf's path as `path` has.
+    pub(crate) fn descend(
+        &self,
+        mut place: usize,
+        leaf: u32,
+        path: &mut [[Hash; 4]],
+    ) -> Option<usize> {
+        for (level, Level { hashes, links }) in self.levels.iter().enumerate().rev() {
+            let link = *links.get(place)? as usize;
+            let [a, b, c, d] = [0, 1, 2, 3].map(|child| link >> child & 1);
+            let children = [(a, 0), (b, a), (c, a + b), (d, a + b + c)];
+            for (hash, (count, before)) in path.get_mut(level).into_iter().flatten().zip(children) {
+                let next = &hashes[(link / 16 + before).min(hashes.len() - 1)];
+                *hash = *select_unpredictable(count == 1, next, &Hash::EMPTY);
+            }
+            let (count, before) = children[(leaf >> (2 * level)) as usize % 4];
+            place = (count == 1).then_some(link / 16 + before)?;
+        }
+        Some(place)
     }
 }
 

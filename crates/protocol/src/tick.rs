@@ -1,8 +1,10 @@
 //! A tick: what went in, and the header whose hash the witnesses sign.
 
 use crate::{
-    Action, ActionBody, Certificate, CertificateError, Certified, Domain, ENTITY_DEPTH, Epoch,
-    Founding, Hash, Receipt, Receipts, Seed, Tick,
+    Action, Certificate, CertificateError, Certified, Domain, ENTITY_DEPTH, Epoch, Founding, Hash,
+    Receipts, Seed, Serial, Spread, Tick,
+    encoding::{DecodeError, encode, take, take_list, take_slice, unless_followed},
+    sort,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
@@ -51,21 +53,17 @@ impl Inputs {
         Self::of(&actions)
     }
 
-    /// All of a tick waits for this. So it sorts pointers, nearly always without following them, and
-    /// copies the verbs into one buffer, where cloning each would allocate.
     pub fn of<'a>(actions: impl IntoIterator<Item = &'a Action>) -> Self {
-        let start =
-            |a: &Action| u64::from(u32::from_be_bytes(a.world)) << 32 | u64::from(a.citizen);
-        let mut sorted: Vec<_> = actions.into_iter().map(|a| (start(a), a)).collect();
-        sorted.sort_unstable();
-        sorted.dedup_by(|later, earlier| later.0 == earlier.0 && later.1.body == earlier.1.body);
-        let verbs: Vec<_> = sorted.iter().map(|(_, action)| &action.verb[..]).collect();
-        let mut verbs = Bytes::from(verbs.concat());
-        let copies = sorted.into_iter().map(|(_, Action { body, signature })| Action {
-            body: ActionBody { verb: verbs.split_to(body.verb.len()), ..*body },
-            signature: *signature,
-        });
-        Self { actions: copies.collect(), seed: None }
+        Self::of_on(&Serial, actions)
+    }
+
+    pub fn of_on<'a>(threads: &impl Spread, actions: impl IntoIterator<Item = &'a Action>) -> Self {
+        Self { actions: sort::distinct(threads, actions), seed: None }
+    }
+
+    /// Decodes them off the front of `bytes`, as [`Action::take`] does.
+    pub fn take(bytes: &mut Bytes) -> Result<Self, DecodeError> {
+        Ok(Self { actions: Action::take_list(bytes)?, seed: take(bytes)? })
     }
 
     /// A tick without actions has no use for a seed, and keeps none. So the ticks of a halt need no signatures.
@@ -95,6 +93,41 @@ impl Inputs {
     /// Covers the signatures too, so inputs under a certificate need no second check.
     pub fn root(&self) -> Hash {
         Domain::INPUTS.hash_encoded(self)
+    }
+
+    /// As [`Self::root`]. Each thread encodes and hashes some pieces of the whole.
+    pub fn root_on(&self, threads: &impl Spread) -> Hash {
+        const PIECE_BYTES: usize = 64 << 10;
+        let count = encode(&(self.len() as u32));
+        // For each piece: the action in which it begins, and how many of that one's bytes come before.
+        let (mut starts, mut offset) = (vec![(0, 0)], count.len());
+        let lengths = self.iter().map(Action::encoded_len).chain([encode(&self.seed).len()]);
+        for (at, length) in lengths.enumerate() {
+            while starts.len() * PIECE_BYTES < offset + length {
+                starts.push((at, starts.len() * PIECE_BYTES - offset));
+            }
+            offset += length;
+        }
+        let piece_count = starts.len();
+        if piece_count == 1 {
+            return self.root();
+        }
+        let values =
+            threads.map(starts.into_iter().enumerate().collect(), |(number, (first, before))| {
+                let (mut bytes, end) =
+                    (Vec::with_capacity(PIECE_BYTES + 1024), before + PIECE_BYTES);
+                bytes.extend(count.iter().filter(|_| number == 0));
+                let mut actions = self[first..].iter();
+                while bytes.len() < end
+                    && let Some(action) = actions.next()
+                {
+                    action.serialize(&mut bytes).expect("writing to memory cannot fail");
+                }
+                bytes.extend(encode(&self.seed));
+                bytes.truncate(end);
+                Domain::INPUTS.hash_piece(&bytes[before..], number * PIECE_BYTES)
+            });
+        Domain::INPUTS.merge_each(values, [piece_count])[0]
     }
 
     /// As a [`TickRecord`] holds them.
@@ -139,6 +172,15 @@ impl TickRecord {
         Self { certificate, inputs, outcomes }
     }
 
+    /// As [`crate::decode`], but verbs and outcomes are slices, and keep the whole buffer alive.
+    pub fn decode(mut bytes: Bytes) -> Result<Self, DecodeError> {
+        let (certificate, inputs) = (take(&mut bytes)?, Inputs::take(&mut bytes)?);
+        let outcome =
+            |bytes: &mut Bytes| take::<bool>(bytes)?.then(|| take_slice(bytes)).transpose();
+        let outcomes = take_list(&mut bytes, 1, outcome)?;
+        unless_followed(Self { certificate, inputs, outcomes }, &bytes)
+    }
+
     pub fn tick(&self) -> Tick {
         self.certificate.header.tick
     }
@@ -150,18 +192,21 @@ impl TickRecord {
 
     /// Checks the inputs and outcomes against the header, but not the header's signature.
     pub fn receipts(&self) -> Result<Receipts, RecordError> {
+        self.receipts_on(&Serial)
+    }
+
+    pub fn receipts_on(&self, threads: &impl Spread) -> Result<Receipts, RecordError> {
         let header = &self.certificate.header;
-        if self.inputs.root() != header.inputs || !self.inputs.is_sorted() {
+        if self.inputs.root_on(threads) != header.inputs || !self.inputs.is_sorted() {
             return Err(RecordError::Inputs(header.tick));
         }
-        let applied =
-            || self.inputs.iter().zip(&self.outcomes).filter_map(|(a, o)| Some((a, o.as_ref()?)));
-        let in_tree = applied().all(|(action, _)| action.citizen >> (2 * ENTITY_DEPTH) == 0);
+        let mut applied = self.inputs.iter().zip(&self.outcomes).filter(|it| it.1.is_some());
+        let in_tree = applied.all(|(action, _)| action.citizen >> (2 * ENTITY_DEPTH) == 0);
         if self.outcomes.len() != self.inputs.len() || !in_tree {
             return Err(RecordError::Outcomes(header.tick));
         }
-        let applied = applied().map(|(action, outcome)| (action, outcome.clone()));
-        let receipts = Receipts::new(Receipt::of_each(applied.collect()));
+        let receipts =
+            Receipts::from_outcomes(threads, &self.inputs, |at| self.outcomes[at].as_deref());
         if receipts.root() != header.receipts {
             return Err(RecordError::Outcomes(header.tick));
         }
@@ -183,7 +228,7 @@ pub enum RecordError {
 mod tests {
     use super::*;
     use crate::{
-        encode,
+        ActionBody, Receipt, decode,
         keys::{PublicKey, Signature},
     };
 
@@ -220,6 +265,59 @@ mod tests {
             let receipts =
                 Receipts::new(applied.filter_map(|(a, o)| Some((a.citizen, Receipt::new(a, o?)))));
             assert_eq!(inputs.outcomes(&receipts), outcomes);
+        }
+    }
+
+    /// Splits work as so many threads would.
+    struct Split(usize);
+
+    impl Spread for Split {
+        fn count(&self) -> usize {
+            self.0
+        }
+
+        fn map<T: Send, U: Send>(&self, items: Vec<T>, each: impl Fn(T) -> U) -> Vec<U> {
+            items.into_iter().map(each).collect()
+        }
+    }
+
+    #[test]
+    fn inputs_are_the_same_on_any_number_of_threads() {
+        for citizens in [1, 40, 100_000] {
+            let mut actions: Vec<_> = (0..20_000).map(action).collect();
+            (0..).zip(&mut actions).for_each(|(at, it)| it.body.citizen = at * 7_919 % citizens);
+            let all = [1, 2, 7].map(|count| Inputs::of_on(&Split(count), &actions));
+            actions.sort();
+            actions.dedup_by(|later, earlier| later.body == earlier.body);
+            assert!(all.iter().all(|inputs| **inputs == *actions));
+            assert_eq!(all[0].root_on(&Serial), all[0].root());
+        }
+    }
+
+    #[test]
+    fn the_root_is_the_same_wherever_a_piece_ends() {
+        let seed = Seed { leader: 3, signature: crate::keys::BlsSignature([5; 48]) };
+        for length in (65_200..65_600).chain([0, 200_000]) {
+            let mut actions = vec![action(0), action(1)];
+            actions[0].body.verb = vec![7; length].into();
+            let inputs = Inputs { actions, seed: Some(seed) };
+            assert_eq!(inputs.root_on(&Serial), Domain::INPUTS.hash(&encode(&inputs)));
+        }
+    }
+
+    #[test]
+    fn a_record_decodes_into_slices_exactly_when_and_as_it_decodes_into_copies() {
+        let certificate = crate::decode_first(&mut &[0; 1_000][..]).unwrap();
+        let outcomes = vec![Some(vec![1, 2].into()), None, Some(Bytes::new())];
+        let record =
+            TickRecord { certificate, inputs: Inputs::new((0..3).map(action).collect()), outcomes };
+        let whole = encode(&record);
+        assert_eq!(TickRecord::decode(whole.clone().into()), Ok(record));
+        for (at, byte) in (0..=whole.len()).flat_map(|at| [0, 1, 2, 255].map(|byte| (at, byte))) {
+            let changed = [&whole[..at], &[byte], whole.get(at + 1..).unwrap_or_default()].concat();
+            for bytes in [changed, whole[..at].to_vec()] {
+                assert_eq!(decode(&bytes).ok(), TickRecord::decode(bytes.into()).ok());
+            }
         }
     }
 }

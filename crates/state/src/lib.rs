@@ -24,6 +24,7 @@ mod page;
 mod play;
 mod scenes;
 mod space;
+mod spread;
 mod store;
 pub mod succession;
 mod threads;

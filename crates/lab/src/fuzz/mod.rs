@@ -7,6 +7,7 @@
 
 mod committee;
 mod game;
+mod hashes;
 mod honest;
 mod players;
 mod script;
@@ -16,7 +17,7 @@ use script::Script;
 
 type Target = fn(Script);
 
-const TARGETS: [(&str, Target); 11] = [
+const TARGETS: [(&str, Target); 12] = [
     ("values", game::values),
     ("ticks", game::ticks),
     ("founding", game::founding),
@@ -28,6 +29,7 @@ const TARGETS: [(&str, Target); 11] = [
     ("history", storage::history),
     ("peer", committee::peer),
     ("restart", committee::restart),
+    ("lanes", hashes::lanes),
 ];
 
 pub fn names() -> impl Iterator<Item = &'static str> {

@@ -1,0 +1,217 @@
+//! BLAKE3, keyed by the kind of thing hashed, so that no bytes can pass for another kind.
+//!
+//! The library hashes several chunks at once, in the lanes of the processor's vectors, but only those of
+//! one long input. A tick has thousands of short ones, so [`Domain::hash_each`] fills the lanes itself.
+
+mod lanes;
+
+use crate::encoding::hex_array;
+use blake3::{CHUNK_LEN, hazmat::HasherExt};
+use borsh::BorshSerialize;
+use lanes::{Job, Kernel};
+use std::io::{BufWriter, Write};
+use zerocopy::{Immutable, IntoBytes};
+
+hex_array!(
+    #[derive(IntoBytes, Immutable)]
+    #[repr(transparent)]
+    Hash,
+    32
+);
+
+impl Hash {
+    /// Stands for nothing at all: a vacant leaf, or a subtree of vacant leaves.
+    pub const EMPTY: Self = Self([0; 32]);
+
+    /// Their bytes, end to end.
+    pub fn joined(hashes: &[Self]) -> &[u8] {
+        hashes.as_bytes()
+    }
+}
+
+impl Default for Hash {
+    fn default() -> Self {
+        Self::EMPTY
+    }
+}
+
+/// Enough to fill the lanes, and few enough to stay in the processor's cache.
+const WRITTEN_AT_ONCE: usize = 256;
+
+/// A BLAKE3 key: a name padded with zeros. A prefix would cost a tree node a third block.
+#[derive(Clone, Copy)]
+pub struct Domain([u8; 32]);
+
+impl Domain {
+    pub const WORLD: Self = Self::named("hollowmere/world");
+    pub const HEADER: Self = Self::named("hollowmere/header");
+    pub const ACTION: Self = Self::named("hollowmere/action");
+    pub const INPUTS: Self = Self::named("hollowmere/inputs");
+    pub const NODE: Self = Self::named("hollowmere/node");
+    pub const RECEIPTS: Self = Self::named("hollowmere/receipts");
+    pub const ENTITY: Self = Self::named("hollowmere/entity");
+    pub const PAGES: Self = Self::named("hollowmere/pages");
+    pub const PAGE: Self = Self::named("hollowmere/page");
+    pub const SCENE: Self = Self::named("hollowmere/scene");
+    pub const SIGHTS: Self = Self::named("hollowmere/sights");
+    pub const SPLIT: Self = Self::named("hollowmere/split");
+
+    pub const fn named(name: &str) -> Self {
+        let mut key = [0; 32];
+        key.split_at_mut(name.len()).0.copy_from_slice(name.as_bytes());
+        Self(key)
+    }
+
+    pub fn hash(&self, bytes: &[u8]) -> Hash {
+        Hash(*blake3::keyed_hash(&self.0, bytes).as_bytes())
+    }
+
+    /// As [`Self::hash`] of each, but about ten times as quick for short inputs.
+    pub fn hash_each(&self, inputs: &[&[u8]]) -> Vec<Hash> {
+        self.hash_each_in(quickest(), inputs)
+    }
+
+    /// [`Self::hash_each`] once in each kind of lanes that this processor has, for tests and fuzzers.
+    pub fn hash_each_in_every_way(&self, inputs: &[&[u8]]) -> Vec<Vec<Hash>> {
+        lanes::kernels().map(|kernel| self.hash_each_in(kernel, inputs)).collect()
+    }
+
+    fn hash_each_in(&self, kernel: Kernel, inputs: &[&[u8]]) -> Vec<Hash> {
+        let counts = inputs.iter().map(|input| input.len().div_ceil(CHUNK_LEN).max(1));
+        let mut jobs = Vec::with_capacity(inputs.len());
+        for (input, count) in inputs.iter().zip(counts.clone()) {
+            (0..count).for_each(|number| jobs.push(Job::chunk(input, number)));
+        }
+        let values = kernel(&self.0, &jobs);
+        if jobs.len() == inputs.len() { values } else { self.merge_each_in(kernel, values, counts) }
+    }
+
+    /// As [`Self::hash_each`] of the bytes that `write` appends for each item.
+    pub fn hash_each_written<T>(
+        &self,
+        items: impl IntoIterator<Item = T>,
+        mut write: impl FnMut(T, &mut Vec<u8>),
+    ) -> Vec<Hash> {
+        let (mut items, mut bytes, mut hashes) = (items.into_iter(), Vec::new(), Vec::new());
+        loop {
+            let ranges = items.by_ref().take(WRITTEN_AT_ONCE).map(|item| {
+                let start = bytes.len();
+                write(item, &mut bytes);
+                start..bytes.len()
+            });
+            let ranges: Vec<_> = ranges.collect();
+            if ranges.is_empty() {
+                return hashes;
+            }
+            hashes.extend(self.hash_each(&Vec::from_iter(ranges.into_iter().map(|at| &bytes[at]))));
+            bytes.clear();
+        }
+    }
+
+    /// As [`Self::hash_encoded`] of each, but quicker.
+    pub fn hash_each_encoded(&self, values: impl IntoIterator<Item: BorshSerialize>) -> Vec<Hash> {
+        self.hash_each_written(values, |value, bytes| {
+            value.serialize(bytes).expect("writing to memory cannot fail")
+        })
+    }
+
+    /// The chaining value of each 1 KiB chunk, named by its whole input and its number there. Whoever
+    /// keeps these need hash only the chunks that change. An input's only chunk has another value than
+    /// the same bytes have in a longer input.
+    pub fn hash_chunks<'a>(
+        &self,
+        chunks: impl IntoIterator<Item = (&'a [u8], usize)>,
+    ) -> Vec<Hash> {
+        let jobs = chunks.into_iter().map(|(input, number)| Job::chunk(input, number));
+        quickest()(&self.0, &Vec::from_iter(jobs))
+    }
+
+    /// The chaining value of one of an input's several pieces. All but the last must be equally long,
+    /// and that length a power of two of at least 1 KiB.
+    pub(crate) fn hash_piece(&self, piece: &[u8], offset: usize) -> Hash {
+        Hash(self.hasher().set_input_offset(offset as u64).update(piece).finalize_non_root())
+    }
+
+    /// The hashes of inputs that have so many of these chaining values each, and at least one.
+    pub fn merge_each(
+        &self,
+        values: Vec<Hash>,
+        counts: impl IntoIterator<Item = usize>,
+    ) -> Vec<Hash> {
+        self.merge_each_in(quickest(), values, counts.into_iter())
+    }
+
+    /// Pairing from the left gives BLAKE3's tree. The parents of all inputs share the lanes.
+    fn merge_each_in(
+        &self,
+        kernel: Kernel,
+        mut values: Vec<Hash>,
+        counts: impl Iterator<Item = usize>,
+    ) -> Vec<Hash> {
+        let mut rest = &mut values[..];
+        let own = counts.map(|count| rest.split_off_mut(..count).expect("each chunk has a value"));
+        let mut open = Vec::from_iter(own.enumerate());
+        let mut hashes = vec![Hash::EMPTY; open.len()];
+        loop {
+            open.retain(|(at, level)| {
+                hashes[*at] = level[0];
+                level.len() > 1
+            });
+            if open.is_empty() {
+                return hashes;
+            }
+            let mut jobs = Vec::with_capacity(2 * open.len());
+            for (_, level) in &open {
+                jobs.extend(level.as_chunks().0.iter().map(|it| Job::parent(it, level.len() == 2)));
+            }
+            let mut parents = kernel(&self.0, &jobs).into_iter();
+            for (_, level) in &mut open {
+                let count = level.len();
+                level[..count / 2].fill_with(|| parents.next().expect("each pair has one"));
+                level[count / 2] = level[count - 1];
+                *level = &mut std::mem::take(level)[..count.div_ceil(2)];
+            }
+        }
+    }
+
+    pub fn hash_encoded(&self, value: &(impl BorshSerialize + ?Sized)) -> Hash {
+        // Most values are small and hashed by the thousand, so they stay off the heap.
+        let mut small = [0; 256];
+        let mut free = &mut small[..];
+        if value.serialize(&mut free).is_ok() {
+            let unused = free.len();
+            return self.hash(&small[..small.len() - unused]);
+        }
+        let mut hasher = self.hasher();
+        let mut writer = BufWriter::with_capacity(32 << 10, &mut hasher);
+        value.serialize(&mut writer).and_then(|()| writer.flush()).expect("hashing cannot fail");
+        drop(writer);
+        Hash(hasher.finalize().into())
+    }
+
+    pub fn hasher(&self) -> blake3::Hasher {
+        blake3::Hasher::new_keyed(&self.0)
+    }
+}
+
+fn quickest() -> Kernel {
+    lanes::kernels().next().expect("one runs anywhere")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn inputs_of_every_length_hash_together_as_they_do_alone() {
+        let mut bytes = vec![0; 20_000];
+        Domain::PAGE.hasher().finalize_xof().fill(&mut bytes);
+        let inputs: Vec<_> = (0..10_000).map(|at| &bytes[at..][..at * 37 % 10_000]).collect();
+        for batch in [1, 3, 61, 10_000].into_iter().flat_map(|count| inputs.chunks(count)) {
+            let alone: Vec<_> = batch.iter().map(|input| Domain::SCENE.hash(input)).collect();
+            for together in Domain::SCENE.hash_each_in_every_way(batch) {
+                assert_eq!(together, alone);
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Puts a tick's actions in order. All of a tick waits for this.
+//!
+//! The actions lie all over memory, so each is visited only twice: once in the order in which they lie,
+//! for a key to sort by, and once to copy it, in a loop whose cache misses can overlap.
+
+use crate::{
+    Action, ActionBody, Spread, Tick,
+    keys::{PublicKey, Signature},
+};
+use bytes::Bytes;
+
+/// Fewer actions are not worth waking a thread.
+const SHARE_MIN: usize = 2048;
+/// So many actions share a buffer of verbs, and are still in the cache when they get their slices of it.
+const COPIED_AT_ONCE: usize = 512;
+
+/// An action after its [`owner`] and its sequence number, in which copies of one body agree.
+type Keyed<'a> = (u64, u64, &'a Action);
+
+/// The first two fields, as a number that sorts as they do.
+fn owner(action: &Action) -> u64 {
+    u64::from(u32::from_be_bytes(action.world)) << 32 | u64::from(action.citizen)
+}
+
+/// Each body once, with its lowest signature. The copies keep no batch's buffer alive.
+pub fn distinct<'a>(
+    threads: &impl Spread,
+    actions: impl IntoIterator<Item = &'a Action>,
+) -> Vec<Action> {
+    let mut keyed = Vec::new();
+    actions.into_iter().for_each(|action| keyed.push((owner(action), action.sequence, action)));
+    let shares = threads.map(share_out(keyed, threads.count()), |mut share| {
+        share.sort_unstable_by_key(|it| it.0);
+        share.chunk_by_mut(|a, b| a.0 == b.0).for_each(<[_]>::sort_unstable);
+        share.dedup_by(|b, a| (a.0, a.1) == (b.0, b.1) && a.2.body == b.2.body);
+        share
+    });
+    let mut sorted = Vec::new();
+    sorted.resize_with(shares.iter().map(Vec::len).sum(), blank);
+    let mut rest = &mut sorted[..];
+    let places = shares.iter().map(|it| rest.split_off_mut(..it.len()).expect("all have room"));
+    threads.map(shares.iter().zip(places).collect(), |(share, place)| copy(share, place));
+    sorted
+}
+
+/// Up to `count` shares of about equal size, each for a range of owners, by rising range.
+fn share_out(keyed: Vec<Keyed>, count: usize) -> Vec<Vec<Keyed>> {
+    let count = count.min(keyed.len() / SHARE_MIN);
+    if count < 2 {
+        return vec![keyed];
+    }
+    let mut sample =
+        Vec::from_iter(keyed.iter().step_by(keyed.len() / (128 * count)).map(|it| it.0));
+    sample.sort_unstable();
+    let bounds = Vec::from_iter((1..count).map(|at| sample[at * sample.len() / count]));
+    let room = keyed.len() / count * 5 / 4;
+    let mut shares = Vec::from_iter((0..count).map(|_| Vec::with_capacity(room)));
+    for it in keyed {
+        shares[bounds.partition_point(|&bound| bound <= it.0)].push(it);
+    }
+    shares
+}
+
+fn copy(share: &[Keyed], place: &mut [Action]) {
+    for (few, copies) in share.chunks(COPIED_AT_ONCE).zip(place.chunks_mut(COPIED_AT_ONCE)) {
+        let mut length = 0;
+        for ((.., Action { body, signature }), copy) in few.iter().zip(&mut *copies) {
+            *copy =
+                Action { body: ActionBody { verb: Bytes::new(), ..*body }, signature: *signature };
+            length += body.verb.len();
+        }
+        let mut verbs = Vec::with_capacity(length);
+        few.iter().for_each(|(.., action)| verbs.extend_from_slice(&action.verb));
+        // Sharing a buffer is an atomic step, which in the loops above would make the misses take turns.
+        let mut verbs = Bytes::from(verbs);
+        for ((.., action), copy) in few.iter().zip(copies) {
+            copy.body.verb = verbs.split_to(action.verb.len());
+        }
+    }
+    // A citizen's actions go by key before they go by number.
+    place.chunk_by_mut(|a, b| owner(a) == owner(b)).for_each(<[_]>::sort_unstable);
+}
+
+fn blank() -> Action {
+    let (key, verb) = (PublicKey([0; 32]), Bytes::new());
+    let body = ActionBody { world: [0; 4], citizen: 0, key, sequence: 0, expiry: Tick(0), verb };
+    Action { body, signature: Signature([0; 64]) }
+}
