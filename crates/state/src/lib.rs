@@ -30,6 +30,7 @@ mod play;
 mod scenes;
 mod sights;
 mod space;
+mod spread;
 mod store;
 pub mod succession;
 mod threads;
