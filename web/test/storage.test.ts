@@ -117,6 +117,28 @@ test("a key that is being replaced can be neither saved nor forgotten, also in a
   expect(liveKey(await stage.recordOf(ada), new Key(saved.secret).public)?.owner).toBe(true);
 });
 
+test("nor can a key whose replacement the page of 93ed34e left pending", async () => {
+  const ada = await stage.enter("Ada");
+  await ada.press("Keys");
+  await saveKey(ada);
+  const [twin, next] = [await stage.twinOf(ada), new Key()];
+  const name = `hollowmere:${stage.dev.id}:key:${twin.citizen}:${next.public}`;
+  const entry = JSON.stringify({ ...next, citizen: twin.citizen, safeUntil: twin.safeUntil });
+  await ada.page.evaluate(([name, entry]) => localStorage.setItem(name!, entry!), [name, entry]);
+  await ada.page.reload();
+  await ada.page.getByLabel("Your citizen").waitFor();
+  await ada.press("Keys");
+  await ada.seesTicks(3);
+  for (const name of ["Save key file", "Log out and forget key"])
+    expect(await button(ada, name).isDisabled(), name).toBe(true);
+  // Had the replacement been lost, the wait would end at this tick.
+  const awaitedUntil = () => ada.page.evaluate((name) => JSON.parse(localStorage[name]).awaitedUntil, name);
+  await expect.poll(awaitedUntil).toBeGreaterThan(twin.tick!.tick + 100);
+
+  await twin.act({ type: "replace_key", key: next.public });
+  expect((await saveKey(ada)).secret).toBe(next.secret);
+});
+
 test("a page that gets no tick still lets the player save the key and forget it", async () => {
   const { url, proxy } = await stage.behindProxy();
   const ada = await stage.enter("Ada", url);

@@ -1,6 +1,6 @@
 // Replacing and lending keys, and when a key may therefore be saved or forgotten.
 
-import { liveKey } from "../client/index.ts";
+import { liveKey, type Hex } from "../client/index.ts";
 import { LIFE_TICKS } from "../client/protocol/actions.ts";
 import type { Deed } from "./deeds.ts";
 import type { Game } from "./game.ts";
@@ -15,6 +15,7 @@ export class KeyChanges {
     readonly keyring: Keyring,
   ) {
     game.deeds.on("fate", (deed) => this.#forgetUnused(deed).catch((error) => game.complain(error)));
+    game.on("tick", () => this.#dateSuccessors().catch(() => {}));
   }
 
   get #held(): Kept[] {
@@ -25,12 +26,36 @@ export class KeyChanges {
   get isReplacingKey(): boolean {
     if (this.#announcing.has("replace_key")) return true;
     const { me } = this.game;
-    return this.#held.some(({ public: key, awaitedUntil }) => {
-      if (awaitedUntil === undefined || key === this.game.publicKey) return false;
-      if (!me) return true;
-      const isListed = me.keys.some((it) => it.public === key);
-      return isListed ? this.game.isKeyRevoked && Boolean(liveKey(me, key)) : this.game.tick!.recordTick < awaitedUntil;
+    return this.#successors.some(({ public: key, awaitedUntil }) => {
+      if (!me) return awaitedUntil !== undefined;
+      if (this.#isListed(key)) return this.game.isKeyRevoked && Boolean(liveKey(me, key));
+      return this.game.tick!.recordTick < (awaitedUntil ?? Infinity);
     });
+  }
+
+  /** The keys that may have been made to replace the one in use. The page of 0.1.0 marked none as such. */
+  get #successors(): Kept[] {
+    return this.#held.filter((kept) => !kept.isLent && !kept.isDrawn && kept.public !== this.game.publicKey);
+  }
+
+  #isListed(key: Hex): boolean {
+    return this.game.me!.keys.some((it) => it.public === key);
+  }
+
+  /** The last tick in which a replacement that has been asked for by now can apply. */
+  get #awaitedUntil(): number {
+    const { founded_at_ms, tick_ms } = this.game.record;
+    const byWall = (Date.now() - founded_at_ms) / tick_ms;
+    const present = Math.ceil(Math.max(byWall, this.game.now + (performance.now() - this.game.tickAt) / tick_ms));
+    // One life for the action, and one for the time until it is signed.
+    return present + 2 * LIFE_TICKS;
+  }
+
+  /** An unmarked key that the record lacks is awaited from the first current tick at which a page finds it. */
+  async #dateSuccessors(): Promise<void> {
+    if (!this.game.me || this.game.health !== "live") return;
+    const undated = this.#successors.filter((kept) => kept.awaitedUntil === undefined && !this.#isListed(kept.public));
+    for (const kept of undated) await this.keyring.amend({ ...kept, awaitedUntil: this.#awaitedUntil });
   }
 
   get isLendingKey(): boolean {
@@ -62,11 +87,7 @@ export class KeyChanges {
 
   /** The game goes over to the new key, also after a reload. */
   replaceKey(): Promise<void> {
-    const { founded_at_ms, tick_ms } = this.game.record;
-    const byWall = (Date.now() - founded_at_ms) / tick_ms;
-    const present = Math.ceil(Math.max(byWall, this.game.now + (performance.now() - this.game.tickAt) / tick_ms));
-    // One life for the action, and one for the time until it is signed.
-    return this.#announceKey("replace_key", { awaitedUntil: present + 2 * LIFE_TICKS });
+    return this.#announceKey("replace_key", { awaitedUntil: this.#awaitedUntil });
   }
 
   lendKey(): Promise<void> {
