@@ -64,7 +64,7 @@ class Gateways:
         """Asks one witness after another until an answer passes. The next lookup begins where this one ended.
 
         An answer about the present is passed over if it is from before `since`, or before a tick that is verified by
-        now. If it is old by our clock, it needs a proof of the present. The first denial waits for a second answer.
+        now. It also needs a proof of the present. The first denial waits for a second answer.
         """
         floor, trouble = max(since, self.founding.newest_tick), "every witness has lied"
         held: list[T] = []

@@ -1,7 +1,8 @@
 """Whether a tick may pass for the present (docs/protocol.md, section 9).
 
-A certificate shows only that a tick was the newest once. If it is old by our clock, that clock is ahead, or the world
-is late, or witnesses keep us behind, and only a quorum can rule out the last.
+A certificate shows only that a tick was the newest once, and our clock may be wrong either way. A quorum's proof needs
+no clock, and we count on from it. Once the proof is old, our clock must agree too, since the world gains on that count
+after a halt.
 """
 
 import secrets
@@ -19,7 +20,7 @@ from .layouts import digest
 from .transport import request
 
 OLD_S = 4.0
-# A proof counts for this long. The world may have gained on our clock since, as it does after a halt.
+# For so long a proof overrules our clock.
 PROOF_LIFE_S = 12.0
 PATH_MAX = 256
 
@@ -64,9 +65,12 @@ class Present:
 
     def includes(self, tick: int) -> bool:
         tick_s = self._founding.record.tick_ms / 1000
-        self._proofs = [it for it in self._proofs if _since_s(*it[1:]) < PROOF_LIFE_S]
-        ages_s = [(newest - tick) * tick_s + _since_s(at, by_wall) for newest, at, by_wall in self._proofs]
-        return min([self._founding.age_s(tick), *ages_s]) <= OLD_S
+        for newest, at, by_wall in self._proofs:
+            since_s = _since_s(at, by_wall)
+            by_clock_s = 0 if since_s < PROOF_LIFE_S else self._founding.age_s(tick)
+            if max((newest - tick) * tick_s + since_s, by_clock_s) <= OLD_S:
+                return True
+        return False
 
     async def confirm(self, tick: int, url: str) -> bool:
         """Asks this witness for a proof if one is needed. Having none convicts nobody: in a halt there is none."""
@@ -74,7 +78,8 @@ class Present:
             challenge, asked_at = secrets.token_bytes(32), (time.monotonic(), time.time())
             with suppress(Lie, aiohttp.ClientError, OSError, ValueError):
                 proof = PresentProof.decode(await request(self._http, f"{url}/v1/peer/lease", challenge))
-                self._proofs.append((verify_present(self._founding, challenge, proof), *asked_at))
+                alive = [it for it in self._proofs if _since_s(*it[1:]) < PROOF_LIFE_S]
+                self._proofs = [*alive, (verify_present(self._founding, challenge, proof), *asked_at)]
         return self.includes(tick)
 
 

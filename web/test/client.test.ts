@@ -498,6 +498,17 @@ test("a client that every witness keeps 30 s behind is not live", async () => {
   expect([ticks.at(-1), healths.at(-1), healths.includes("live")]).toEqual([START + 30, "catching_up", false]);
 });
 
+test("nor is it if its clock is 30 s behind too", async () => {
+  for (let i = 0; i < 50; i++) script.certify();
+  for (const witness of script.witnesses) witness.stuckAt = START;
+  await play();
+  for (let i = 0; i < 30; i++) {
+    for (const witness of script.witnesses) witness.stuckAt++;
+    await pass(1);
+  }
+  expect([ticks.at(-1), healths]).toEqual([START + 30, ["catching_up"]]);
+});
+
 // Known issue N81. Each certificate takes some 35 ms, which is 40 s after a halt of 11 minutes.
 test.fails("a client that wants every tick checks few certificates of those that a halt left overdue", async () => {
   await play(true);

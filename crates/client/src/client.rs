@@ -5,6 +5,7 @@ use crate::{
     gaps::{Gaps, Number, first_free_sequence},
     links::{Blame, Change, Links},
     pending::{Arrival, Pending},
+    present::Present,
     verify::verify_certificate,
 };
 use bytes::Bytes;
@@ -50,8 +51,6 @@ const RECALL_TIME_MAX: Duration = Duration::from_secs(10);
 const RECALL_STRIDE_TICKS: u64 = 32;
 /// Witnesses count as answering for this long after one said that it is not ready. A client retries every 2 s.
 const TURNED_AWAY: Duration = Duration::from_secs(10);
-/// A proof of the present counts for this long. The world may have gained on the clock since, as it does after a halt.
-const PROOF_LIFE: Duration = Duration::from_secs(12);
 
 #[derive(Clone)]
 pub struct Config {
@@ -142,7 +141,7 @@ pub enum Event {
     },
 }
 
-/// A tick is fresh if the local clock says so, or else a [proof of the present](Client::handle_present). Either way, a
+/// A tick is fresh by a [proof of the present](Client::require_proof), or else by the local clock. Either way, a
 /// client is not `Live` for longer than a tick and 2 s after its last tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Health {
@@ -225,8 +224,7 @@ pub struct Client {
     timekeeper: Option<LinkId>,
     /// That tick's boundary in Unix milliseconds, and when it came. No tick is certified before its boundary.
     told_time: Option<(u64, Instant)>,
-    /// No later tick than this was certified at that instant.
-    present: Option<(Tick, Instant)>,
+    present: Present,
     /// The gateways that have said, since the last tick, that they have no newer one.
     stalled: BTreeSet<Gateway>,
 }
@@ -264,7 +262,7 @@ impl Client {
             withheld: 0,
             timekeeper: None,
             told_time: None,
-            present: None,
+            present: Present::ByClock,
             stalled: BTreeSet::new(),
         };
         client.handle_timeout(now);
@@ -430,6 +428,7 @@ impl Client {
         let is_turned_away = self.turned_away_at.is_some_and(|at| now.instant < at + TURNED_AWAY);
         let health = match self.seen {
             Some(_) if now.instant < self.live_until() => Health::Live,
+            Some(_) if self.awaits_first_proof() => Health::Connecting,
             Some(_) if now.instant < self.seen_at + LATE => Health::CatchingUp,
             Some(_) if is_answered && has_asked_around => Health::Halted,
             None if is_turned_away && now.instant >= self.seen_at + LATE => Health::Halted,
@@ -449,9 +448,27 @@ impl Client {
             && self.next_boundary() + LATE < self.seen_at + self.founding.tick_length()
     }
 
+    /// From now on the wall clock alone makes no tick pass for the present, since it may be behind. The caller must
+    /// fetch a proof whenever the client [wants one](Self::wants_proof). A [`Player`](crate::Player) does both.
+    pub fn require_proof(&mut self) {
+        self.present = Present::Unproved;
+    }
+
+    /// Whether a [proof of the present](Self::handle_present) could make or keep this client live.
+    pub fn wants_proof(&self) -> bool {
+        let stays_behind = self.health == Health::CatchingUp && !self.is_gaining;
+        self.awaits_first_proof() || stays_behind || self.doubts_its_clock()
+    }
+
+    fn awaits_first_proof(&self) -> bool {
+        matches!(self.present, Present::Unproved)
+            && self.seen.is_some()
+            && self.now.instant < self.next_boundary() + LATE
+    }
+
     /// Takes what [`prove_present`](crate::prove_present) returned to a call at `asked_at`.
     pub fn handle_present(&mut self, newest: Tick, asked_at: Instant, now: Now) {
-        self.present = Some((newest, asked_at));
+        self.present = Present::Proved { newest, asked_at };
         self.handle_timeout(now);
     }
 
@@ -825,14 +842,8 @@ impl Client {
 
     fn live_until(&self) -> Instant {
         let tick_length = self.founding.tick_length();
-        let by_proof = self.present.zip(self.seen.as_ref()).map(|((newest, asked_at), seen)| {
-            let time = |from: Tick, to: Tick| {
-                tick_length * to.0.saturating_sub(from.0).min(1 << 20) as u32
-            };
-            let due_at = asked_at + time(newest, seen.tick()) - time(seen.tick(), newest);
-            (due_at.min(self.seen_at) + tick_length + LATE).min(asked_at + PROOF_LIFE)
-        });
-        by_proof.unwrap_or_default().max(self.next_boundary() + LATE)
+        let seen = (self.last_tick().unwrap_or_default(), self.seen_at);
+        self.present.fresh_until(seen, tick_length, tick_length + LATE, self.next_boundary() + LATE)
     }
 
     fn overdue_at(&self) -> Instant {

@@ -20,6 +20,7 @@ mod links;
 mod patience;
 mod pending;
 mod player;
+mod present;
 mod transport;
 mod verify;
 

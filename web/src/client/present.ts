@@ -1,5 +1,6 @@
-// Whether a tick may pass for the present. A certificate shows only that it was the newest once. If it is old by our
-// clock, that clock is ahead, or the world is late, or witnesses keep us behind, and only a quorum can rule out the last.
+// Whether a tick may pass for the present. A certificate shows only that it was the newest once, and our clock may be
+// wrong either way. A quorum's proof needs no clock, and we count on from it. Once the proof is old, our clock must
+// agree too, since the world gains on that count after a halt.
 
 import { decode, toHex } from "./borsh.ts";
 import { request } from "./http.ts";
@@ -7,18 +8,37 @@ import type { Certified, Founding } from "./protocol/founding.ts";
 import { PresentProof, verifyPresent } from "./protocol/present.ts";
 
 export const OLD_MS = 4_000;
-/** A proof counts for this long. The world may have gained on our clock since, as it does after a halt. */
+/** For so long a proof overrules our clock. */
 const PROOF_LIFE_MS = 12_000;
 
-export class Present {
-  /** Each with the boundary of the tick that it proved, and both clocks' readings when it was asked for. */
-  #proofs: { boundaryMs: number; at: number; atByWall: number }[] = [];
+/** The boundary of the tick that it proved, and both clocks' readings when it was asked for. */
+type Proof = { boundaryMs: number; at: number; atByWall: number };
 
-  constructor(readonly founding: Founding) {}
+/** The monotonic clock stands still while a device sleeps. */
+const sinceMs = ({ at, atByWall }: Proof) => Math.max(performance.now() - at, Date.now() - atByWall);
+
+const presents = new WeakMap<Founding, Present>();
+
+export class Present {
+  #proofs: Proof[] = [];
+
+  private constructor(readonly founding: Founding) {}
+
+  /** One for all of a world's streams and lookups. */
+  static of(founding: Founding): Present {
+    if (!presents.has(founding)) presents.set(founding, new Present(founding));
+    return presents.get(founding)!;
+  }
+
+  get isProved(): boolean {
+    return this.#proofs.length > 0;
+  }
 
   includes({ boundaryMs }: Certified): boolean {
-    const readings = this.#alive().map((proof) => proof.boundaryMs + proof.sinceMs);
-    return Math.min(Date.now(), ...readings) - boundaryMs <= OLD_MS;
+    return this.#proofs.some((proof) => {
+      const byClock = sinceMs(proof) < PROOF_LIFE_MS ? 0 : Date.now();
+      return Math.max(proof.boundaryMs + sinceMs(proof), byClock) - boundaryMs <= OLD_MS;
+    });
   }
 
   /** Asks this witness for a proof. Having none convicts nobody: in a halt there is none. */
@@ -27,14 +47,8 @@ export class Present {
     const newest = await request(`${url}/v1/peer/lease`, challenge)
       .then((proof) => verifyPresent(this.founding, toHex(challenge), decode(PresentProof, proof)))
       .catch(() => null);
-    if (newest !== null)
-      this.#proofs = [...this.#alive(), { boundaryMs: this.founding.boundaryMs(newest), at, atByWall }];
-  }
-
-  /** The monotonic clock stands still while a device sleeps. */
-  #alive() {
-    return this.#proofs
-      .map((proof) => ({ ...proof, sinceMs: Math.max(performance.now() - proof.at, Date.now() - proof.atByWall) }))
-      .filter(({ sinceMs }) => sinceMs < PROOF_LIFE_MS);
+    if (newest === null) return;
+    const alive = this.#proofs.filter((proof) => sinceMs(proof) < PROOF_LIFE_MS);
+    this.#proofs = [...alive, { boundaryMs: this.founding.boundaryMs(newest), at, atByWall }];
   }
 }

@@ -173,6 +173,7 @@ async fn present<P: BorshDeserializeBounded>(
             answer => answer,
         })
     };
+    visit.prove_present().await;
     let (tick, proof) = visit.ask(path, check).await?;
     visit.remember(tick);
     visit.warn_if_old(tick);
@@ -226,6 +227,9 @@ async fn tick(visit: &Visit, wanted: Option<Tick>) -> anyhow::Result<Value> {
             None => visit.as_of(certified.tick(), certified),
         }
     };
+    if wanted.is_none() {
+        visit.prove_present().await;
+    }
     let certified = visit.ask(&path, check).await?;
     visit.remember(certified.tick());
     if wanted.is_none() {

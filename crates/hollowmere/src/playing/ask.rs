@@ -8,9 +8,9 @@ use crate::{
 use anyhow::{Context, bail};
 use futures::{StreamExt, stream::FuturesUnordered};
 use hollowmere_gateway::json;
-use hollowmere_protocol::{Founding, HandoverError, Tick};
-use std::{collections::BTreeMap, fmt, time::Duration};
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use hollowmere_protocol::{Founding, HandoverError, Hash, Tick, present};
+use std::{collections::BTreeMap, fmt, future::ready, time::Duration};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 /// After this long without an answer, the next witness is asked as well.
 const SILENCE: Duration = Duration::from_secs(1);
@@ -18,6 +18,8 @@ const SILENCE: Duration = Duration::from_secs(1);
 const SECOND_OPINION: Duration = Duration::from_secs(2);
 /// When a witness that was a moment behind is asked again.
 const RETRY: Duration = Duration::from_millis(500);
+/// After this long without a proof of the present, the next witness is asked for one as well.
+const PROOF_STAGGER: Duration = Duration::from_millis(400);
 const FAILURES_SHOWN_MAX: usize = 8;
 
 pub enum Answer<T> {
@@ -82,6 +84,19 @@ pub async fn ask<T>(
     }
     let failures = Vec::from_iter(failures.into_values().take(FAILURES_SHOWN_MAX));
     best.map(|(_, answer)| answer).with_context(|| failures.join("\n       "))
+}
+
+/// The first proof of the present that a witness gives in time. A halted world has none.
+pub async fn prove_present(remotes: &Remotes, founding: &Founding) -> Option<Tick> {
+    let ask_at = |remote: usize| async move {
+        sleep(PROOF_STAGGER * remote as u32).await;
+        let challenge = Hash(rand::random());
+        let proof = remotes.post(remote, "/v1/peer/lease", challenge.0.to_vec().into()).await?;
+        chain::fetch_from(remotes, remote, founding).await.ok()?;
+        present::verify(founding, challenge, &proof)
+    };
+    let asks = FuturesUnordered::from_iter((0..remotes.urls().len()).map(ask_at));
+    timeout(CATCH_UP_MAX, asks.filter_map(ready).next()).await.ok()?
 }
 
 async fn get(

@@ -15,7 +15,7 @@ use crate::{
 };
 use anyhow::{Context, anyhow, bail, ensure};
 use ask::{NotYet, ask};
-use hollowmere_client::{ActError, Config, Event, Follow, Health, Player, Seen, now_ms};
+use hollowmere_client::{ActError, Config, Event, Follow, Health, Player, Seen};
 use hollowmere_gateway::json;
 use hollowmere_protocol::{
     Action, Fate, FateProof, Founding, Hash, Tick,
@@ -34,7 +34,10 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, timeout, timeout_at},
+};
 
 const PATIENCE: Duration = Duration::from_secs(15);
 /// Beyond this the world has halted or this clock is ahead: a witness that lags so far turns players away.
@@ -80,6 +83,8 @@ pub struct Visit {
     citizen: Option<CitizenFile>,
     citizen_path: PathBuf,
     memory: Memory,
+    /// By a quorum's proof, no later tick was certified when this run asked. `None` if no witness gave one.
+    present: OnceCell<Option<Tick>>,
 }
 
 impl Drop for Visit {
@@ -139,7 +144,8 @@ impl Args {
         let remotes = Remotes::new(urls).unwrap_or(given);
         ensure!(!remotes.urls().is_empty(), "say which witness to ask, with --at URL");
         let citizen_path = self.citizen_file.clone();
-        Ok(Visit { founding: founding.into(), remotes, citizen, citizen_path, memory })
+        let (founding, present) = (founding.into(), OnceCell::new());
+        Ok(Visit { founding, remotes, citizen, citizen_path, memory, present })
     }
 
     /// For output that may end when its reader has had enough, as `head` does.
@@ -220,22 +226,33 @@ impl Visit {
         Ok(())
     }
 
-    fn due(&self) -> Tick {
-        self.founding.tick_at(SystemTime::now())
+    /// To be awaited before a question about the present, since this machine's clock may be behind.
+    pub async fn prove_present(&self) {
+        self.present.get_or_init(|| ask::prove_present(&self.remotes, &self.founding)).await;
     }
 
-    /// By this machine's clock.
+    fn proved(&self) -> Option<Tick> {
+        self.present.get().copied().flatten()
+    }
+
+    /// By this machine's clock or by the proof, whichever says the later tick.
+    fn due(&self) -> Tick {
+        self.founding.tick_at(SystemTime::now()).max(self.proved().unwrap_or_default())
+    }
+
     pub fn is_recent(&self, tick: Tick) -> bool {
         tick + LAG_TICKS_MAX >= self.due()
     }
 
-    /// Says so if an answer about the present is old.
+    /// Says so if an answer about the present is old, or may be.
     pub fn warn_if_old(&self, tick: Tick) {
         if !self.is_recent(tick) {
-            let age_s = now_ms().saturating_sub(self.founding.boundary_ms(tick)) / 1000;
+            let age_s = self.due().since(tick).saturating_mul(self.founding.tick_ms.into()) / 1000;
             eprintln!(
                 "This is as of tick {tick}, which is {age_s} s old. No witness gave a newer one."
             );
+        } else if self.proved().is_none() {
+            eprintln!("This is as of tick {tick}, which may be old. No witness proved it current.");
         }
     }
 
@@ -332,8 +349,9 @@ impl Visit {
     /// Waits for a tick that has all that earlier commands did, also those on other machines. That is the
     /// tick due now, unless it fails to come.
     pub async fn catch_up(&self, player: &mut Player) -> anyhow::Result<Arc<Seen>> {
-        let due = self.due();
-        let mut seen = self.arrive(player).await?;
+        let by_clock = self.due();
+        let ((), seen) = tokio::join!(self.prove_present(), self.arrive(player));
+        let (mut seen, due) = (seen?, by_clock.max(self.proved().unwrap_or_default()));
         let deadline = Instant::now() + CATCH_UP_MAX;
         while seen.tick() < due
             && let Ok(newer) = timeout_at(deadline, self.arrive(player)).await

@@ -193,3 +193,21 @@ async fn a_first_look_calls_an_old_tick_old_though_all_whom_it_asks_give_one() {
     let said = world.run("cat said").await.unwrap();
     assert!(said.contains(&format!("as of tick {tick},")) && said.contains(" s old"), "{said}");
 }
+
+#[tokio::test]
+async fn a_clock_that_is_behind_lets_no_old_tick_pass_for_the_present() {
+    let world = World::start().await;
+    let liar = frozen(&world, &["/v1/ticks/newest"]).await;
+    let present = async || hollowmere_client::prove_present(&world.founding, &world.urls[0]).await;
+    let frozen_in = until(present).await;
+    until(async || present().await.filter(|&tick| tick > frozen_in + 6)).await;
+    let look = format!(
+        "LD_PRELOAD=$(echo /usr/lib/*/faketime/libfaketimeMT.so.1) FAKETIME=-1h \
+         FAKETIME_DONT_FAKE_MONOTONIC=1 hollowmere look tick {liar} \
+         --founding dev-world/founding.json --json"
+    );
+    let said = world.run(&format!("{look} 2>&1 >/dev/null")).await.unwrap();
+    assert!(said.contains("This is as of tick"), "{said}");
+    let found: Value = world.run(&format!("{look} --at $URL")).await.unwrap().parse().unwrap();
+    assert!(found["header"]["tick"].as_u64() > Some(frozen_in.0), "{found}");
+}
