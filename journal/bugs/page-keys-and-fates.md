@@ -22,4 +22,8 @@ The test of every panel found two more: a long name pushed "See offer" under the
 
 **Tests.** `storage.test.ts`, `deeds.test.ts`, `devices.test.ts` and `screens.test.ts` in `web/test/`. `fixtures/storage-93ed34e.json` was recorded from the page of 93ed34e.
 
-**Open, found by reading.** A replacement of a key that the page of 0.1.0 left pending has no `awaitedUntil`. If the new page shows a record from before it applies, "forget key" deletes the new key too. And a replacement whose rejection was only looked up keeps "Save key file" shut while the page has no record.
+**A pending key across the upgrade: fixed.** The page of 0.1.0 did not mark a key whose replacement was pending, so "forget key" deleted it if the record did not list it yet.
+Now every unlisted key of the citizen is awaited, for 200 ticks from the first current tick at which a page finds it. The cost is that a dead key from a rejected replacement under 0.1.0 shuts "Save key file" for two minutes, once.
+The test is "nor can a key whose replacement the page of 93ed34e left pending" in `storage.test.ts`.
+
+**Left as it is.** A replacement whose rejection was only looked up keeps "Save key file" shut while the page has no record. Nothing is lost by that.

@@ -66,11 +66,11 @@ async def cheat_before(witness: str) -> AsyncIterator[Cheat]:
 
     async def get(request: web.Request) -> web.Response:
         path = request.path.replace("/entities/0", "/entities/1") if cheat.mode == "swaps records" else request.path
-        async with http.get(witness + path) as answer:
+        async with http.request(request.method, witness + path, data=await request.read() or None) as answer:
             return web.Response(status=answer.status, body=await answer.read())
 
     app = web.Application()
-    app.add_routes([web.get("/v1/stream", stream), web.get("/{path:.*}", get)])
+    app.add_routes([web.get("/v1/stream", stream), web.route("*", "/{path:.*}", get)])
     runner = web.AppRunner(app, shutdown_timeout=1)
     async with aiohttp.ClientSession() as http:
         await runner.setup()

@@ -16,7 +16,10 @@ pub enum Present {
     ByClock,
     Unproved,
     /// No later tick than `newest` was certified at `asked_at`.
-    Proved { newest: Tick, asked_at: Instant },
+    Proved {
+        newest: Tick,
+        asked_at: Instant,
+    },
 }
 
 impl Present {

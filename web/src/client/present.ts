@@ -20,6 +20,8 @@ const sinceMs = ({ at, atByWall }: Proof) => Math.max(performance.now() - at, Da
 const presents = new WeakMap<Founding, Present>();
 
 export class Present {
+  /** The last request for a proof. */
+  proving = Promise.resolve();
   #proofs: Proof[] = [];
 
   private constructor(readonly founding: Founding) {}
@@ -34,15 +36,20 @@ export class Present {
     return this.#proofs.length > 0;
   }
 
-  includes({ boundaryMs }: Certified): boolean {
+  /** `spareMs` is taken off a proof's life, so that the next can be fetched in time. */
+  includes({ boundaryMs }: Certified, spareMs = 0): boolean {
     return this.#proofs.some((proof) => {
-      const byClock = sinceMs(proof) < PROOF_LIFE_MS ? 0 : Date.now();
+      const byClock = sinceMs(proof) + spareMs < PROOF_LIFE_MS ? 0 : Date.now();
       return Math.max(proof.boundaryMs + sinceMs(proof), byClock) - boundaryMs <= OLD_MS;
     });
   }
 
   /** Asks this witness for a proof. Having none convicts nobody: in a halt there is none. */
-  async prove(url: string): Promise<void> {
+  prove(url: string): Promise<void> {
+    return (this.proving = this.#prove(url));
+  }
+
+  async #prove(url: string): Promise<void> {
     const [challenge, at, atByWall] = [crypto.getRandomValues(new Uint8Array(32)), performance.now(), Date.now()];
     const newest = await request(`${url}/v1/peer/lease`, challenge)
       .then((proof) => verifyPresent(this.founding, toHex(challenge), decode(PresentProof, proof)))
