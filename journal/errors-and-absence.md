@@ -26,7 +26,7 @@ The store itself refuses writes after a failed read, so that no caller can forge
 ## Saying that a tick is lacking
 
 Peers give up a record that all lack. Staying silent while in doubt would keep a halt going for as long as one bad sector exists, since some steps wait for every answer.
-So a node claims the tick. Peers already bound their wait for a false claim, at 60 s.
+So a node claims the tick, [if the file can hold it](bugs/faultcheck-unreadable-file-claims-all.md). Peers already bound their wait for a false claim, at 60 s.
 
 ## A leaver's last copy
 
@@ -36,11 +36,11 @@ Rot changes no file's stamp, so a proof from years ago counted. Now a proof incl
 | --- | --- |
 | Proofs expire by age | Needs a clock, and an archive that takes longer to read than that age never counts |
 | The leaver's question starts a new read | Any stranger could have the archive read without end |
-| Ask 43 holders in place of 22 | One honest witness without a public URL beside 21 silent cheats blocks every leaver |
+| **Ask 43 holders in place of 22** | One honest witness without a public URL beside 21 silent cheats blocks every leaver. We first refused it for that. But a leaver who waits loses only rent, and the one honest copy among 22 could rot |
 | **Void proofs at each hand-over** | At most one more read of the archive for each, at 700 GB a day, and only if somebody asks |
 
 If hand-overs come faster than an archive can be read, leavers wait until they pause. That loses nothing. Naming the leaver's epoch in the question would end the wait, and was not built.
-One honest holder is still all that is promised, and its copy can rot after the read.
+With 43 words, 22 honest witnesses have read their copies since the hand-over, and they mend each other's. No protocol can promise more: asking for 44 lets the cheats alone block, and any copy can rot just after its proof.
 
 ## The other branch
 
@@ -50,7 +50,8 @@ What that misses is found when the hole is filled, by comparing neighbours. That
 ## Buckets
 
 A folder's unreadable segment is fetched anew, since a bad sector does not heal. A bucket keeps its own redundancy, so its errors say nothing about the bytes, and fetching would undo every lifecycle rule.
-One overwrite remains: a node that writes a segment or a hand-over under a name which its bucket cannot read replaces that object. A bucket renames by copying, which fails too, and refusing would stop all sealing. The name fixes the ticks, so the two can differ in substance only after a fork.
+A bucket cannot set aside what it cannot read, since it renames by copying. At first we overwrote such an object, on the guess that refusing would stop all sealing. It need not: a listing tells a taken name from an outage,
+and only the one log file waits, while later ones are sealed and removed. Each restart can leave about 100 MB in the log that way, if a lifecycle rule moves objects within minutes. Writing under another name was the alternative, but no reader of 93ed34e would find it.
 
 Uploads have a client of their own with a limit of ten minutes. One long limit for all would let a hung read keep one of the eight turns for as long.
 

@@ -20,6 +20,6 @@ One newcomer's unsound URL made the command fail for every leaver, and a URL wit
 
 **Since then.** Each hand-over voids all proofs, so a holder has read every segment after the leaver's successor was chosen. See [errors are not absence](../errors-and-absence.md).
 
-**Tests.** `a_leaver_keeps_its_history_until_more_than_a_third_of_the_others_hold_all_of_it`, `a_peer_says_up_to_which_tick_it_has_all_history`,
+**Tests.** `a_leaver_keeps_its_history_until_a_quorum_of_the_others_hold_all_of_it`, `a_peer_says_up_to_which_tick_it_has_all_history`,
 `a_url_counts_once_and_an_unsound_one_keeps_no_leaver_waiting`,
 `a_hole_that_no_peer_can_fill_is_reported_without_a_break` and `a_wiped_witness_refills_its_history_in_a_halt_too`.

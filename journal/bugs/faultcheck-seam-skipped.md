@@ -1,10 +1,15 @@
-# A failed read skips the comparison of branches beside a hole
+# A failed read skipped the comparison of branches beside a hole
 
-**Open.** Found by reading. No test covers it, and it needs a world that has forked already.
+**Fixed.** Found by reading. It needed a world that had forked already.
 
-**Cause.** `Shared::neighbour` gives `None` both for a hole and for a tick that cannot be read now, as when a bucket times out. The hole is then filled without the comparison, and nothing makes it later.
-Segments that an operator copies into a hole are not compared either.
+**Cause.** `Shared::neighbour` gave `None` both for a hole and for a tick that could not be read just then, as when a bucket times out. The hole was then filled without the comparison, and nothing made it later.
+Segments that an operator copied into a hole were not compared either.
 
-**Harm.** A node that has downloaded the other branch's state keeps a mixture of both histories, and reports no fork. A replay of that archive fails at the seam.
+**Harm.** A node that had downloaded the other branch's state kept a mixture of both histories, and reported no fork. A replay of that archive failed at the seam.
 
-**A fix would** remember each seam until it has been compared. Waiting for the neighbour will not do: two unreadable segments in a row would wait for each other.
+**Fix.** Both ends of each hole, and of each run of copied segments, are noted in the log folder as *seams*. A seam stays until both its ticks have been read and compared. The scrub also follows the chain of hashes through all segments,
+which finds files that were copied in during a stop, and seams whose note was lost. Waiting for the neighbour would not have done: two unreadable segments in a row would wait for each other.
+
+**Cost.** A hole beside an unreadable tick is still filled, so the mixture exists until that tick can be read. The node then stops, as for any fork.
+
+**Tests.** The three in `crates/history/tests/history/seams.rs`.

@@ -10,6 +10,7 @@
 | A witness told peers that it lacked ticks that it could not read, so they might give those up | the two that begin `no_peer_is_told_that_` |
 | One failed read hid a tick of the open log file until a restart | `one_failed_read_of_the_log_hides_no_tick` |
 | An unreadable segment was overwritten, and so was one of another branch | `an_unreadable_segment_is_fetched_anew_…`, `a_segment_of_another_branch_is_not_overwritten` |
+| A bucket's unreadable segment or hand-over was overwritten by one of the same name | `an_unreadable_object_is_not_written_over_…` |
 | A copied segment counted as durable at the try after its sync had failed | `a_copy_whose_sync_failed_counts_only_…` |
 | `lost+found` failed every listing of an archive, so no hole was filled | `foreign_entries_do_not_stop_the_filling_…` |
 | `replay` took a log folder that it could not look into for an empty archive | `a_log_that_cannot_be_looked_into_is_not_an_empty_archive` |

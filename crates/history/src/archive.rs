@@ -4,7 +4,7 @@ use crate::pool::Pool;
 use crate::segment::{self, CHAPTER_TICKS, Frame, SEGMENT_BYTES_MAX, Span};
 use crate::{bucket, folder};
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{TryStreamExt, future::ready};
 use hollowmere_protocol::{
     Domain, Epoch, Founding, Handover, HandoverError, Hash, Inputs, Tick, decode, encode,
 };
@@ -53,6 +53,8 @@ pub enum ArchiveError {
     NoCredentials,
     #[error("{0} was not read back as it was written")]
     ReadBack(String),
+    #[error("{0} cannot be read, and is not written over; restore it, or remove it")]
+    Occupied(String),
     #[error(transparent)]
     Chain(#[from] HandoverError),
 }
@@ -351,8 +353,8 @@ impl WorldArchive {
         if object.size <= range.start { Ok(Bytes::new()) } else { Err(error.into()) }
     }
 
-    /// Succeeds only once the very same bytes were synced, and read back from the disk. A file in
-    /// their place is set aside if it cannot be read, or `is_sound` although it differs.
+    /// Succeeds only once the very same bytes were synced, and read back from the disk. What is in
+    /// their place is not destroyed if it cannot be read, or `is_sound` although it differs.
     async fn put_object(
         &self,
         path: Path,
@@ -366,7 +368,13 @@ impl WorldArchive {
                 self.set_aside(&path, stamp, "replaced").await?;
             }
             Ok(_) => {}
-            // A bucket cannot rename what it cannot read, and must go on taking segments.
+            // A bucket cannot rename what it cannot read, but it still lists it.
+            Err(_) if !self.is_folder() => {
+                let listing = self.store.list(path.parent().as_ref());
+                if listing.try_any(|it| ready(it.location == path)).await? {
+                    return Err(ArchiveError::Occupied(path.into()));
+                }
+            }
             Err(_) => {
                 if let Some(stamp) = self.stamp_of_file(&path).await? {
                     self.set_aside(&path, stamp, "unreadable").await?;
@@ -421,7 +429,7 @@ impl WorldArchive {
     }
 
     pub async fn put(&self, span: Span, bytes: Bytes) -> Result<Stamp, ArchiveError> {
-        let is_intact = |old: &Bytes| segment::is_intact(span, old, &self.world);
+        let is_intact = |old: &Bytes| segment::open(span, old, &self.world).is_some();
         let stamp = self.put_object(self.path(span), bytes, is_intact).await?;
         let mut chapters = self.chapters.lock().await;
         if let Some((_, spans)) = chapters.iter_mut().find(|(it, _)| *it == span.chapter()) {

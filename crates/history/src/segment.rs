@@ -214,10 +214,14 @@ pub(crate) fn seal(frames: &[Frame]) -> (Span, Bytes) {
     (span, parts.concat().into())
 }
 
-/// Whether every byte is as it was sealed.
-pub(crate) fn is_intact(span: Span, bytes: &Bytes, world: &Hash) -> bool {
+/// A segment's frames, if every byte is as it was sealed.
+pub(crate) fn open(span: Span, bytes: &Bytes, world: &Hash) -> Option<Vec<Frame>> {
     let frames = run(&bytes.slice(span.frames_start().min(bytes.len())..), span.first, world);
-    !frames.is_empty() && seal(&frames) == (span, bytes.clone())
+    (!frames.is_empty() && seal(&frames) == (span, bytes.clone())).then_some(frames)
+}
+
+pub(crate) fn headers(frames: Vec<Frame>) -> Vec<Header> {
+    frames.iter().filter_map(|frame| Some(frame.certificate()?.header)).collect()
 }
 
 /// Cuts frames into segments: at a gap, at a chapter's end, and when one is full.

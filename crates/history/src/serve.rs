@@ -66,7 +66,8 @@ impl Shared {
             if (request.from, request.count) == (Tick(0), 0) {
                 answer.records = vec![encode(&self.whole_through().await).into()];
             } else if request.count == 0 {
-                if request.from <= *newest.borrow() || !self.log.lock().unreadable.is_empty() {
+                if request.from <= *newest.borrow() || self.log.lock().reach.may_hide(request.from)
+                {
                     (answer, read_bytes) = self.first_held(request.from).await;
                 }
             } else if request.from <= *newest.borrow() {
@@ -87,7 +88,7 @@ impl Shared {
         let is_sure =
             Some(self.inventory.lock()).is_some_and(|it| it.listed && it.damaged.is_empty());
         let is_readable = Some(self.log.lock())
-            .is_some_and(|log| log.unreadable.is_empty() && !log.unread.contains_key(&from));
+            .is_some_and(|log| !log.reach.may_hide(from) && !log.unread.contains_key(&from));
         let (first, read_bytes) = if is_sure && is_readable {
             (listed(from), 0)
         } else {

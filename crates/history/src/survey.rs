@@ -8,10 +8,11 @@ use crate::Shared;
 use crate::archive::{ArchiveError, STAMP, Stamp};
 use crate::mend::{self, TICK_COST_BYTES};
 use crate::ranges::Ranges;
+use crate::seam::Walk;
 use crate::segment::{CHAPTER_TICKS, Span};
 use commonware_runtime::Error;
 use futures::future::join;
-use hollowmere_host::{files::Folder, time::Instant, watch};
+use hollowmere_host::{time::Instant, watch};
 use hollowmere_protocol::{Tick, decode_first, encode};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -74,9 +75,8 @@ impl Proofs {
     }
 }
 
+#[derive(Default)]
 pub(crate) struct Surveys {
-    /// Holds the proofs, since to make them all again can take months.
-    disk: Box<dyn Folder>,
     question_count: AtomicU64,
     wanted: Notify,
     proof_wanted: Notify,
@@ -91,18 +91,6 @@ struct Survey {
     /// A large archive takes longer to list than a question can wait. Until about when the next
     /// survey should have ended, this one stands in for it.
     stands_until: Instant,
-}
-
-impl Surveys {
-    pub fn new(disk: Box<dyn Folder>) -> Self {
-        Self {
-            disk,
-            question_count: AtomicU64::new(0),
-            wanted: Notify::new(),
-            proof_wanted: Notify::new(),
-            last: watch::Sender::new(Survey::default()),
-        }
-    }
 }
 
 impl Shared {
@@ -222,7 +210,7 @@ async fn prove_when_wanted(shared: &Shared) {
 }
 
 async fn prove_all(shared: &Shared) -> Result<(), ArchiveError> {
-    let mut budget = shared.mend_budget();
+    let (mut budget, mut walk) = (shared.mend_budget(), Walk::default());
     for chapter in shared.archive.chapters().await? {
         let (listing, unproven) = shared.list_for_proofs(chapter).await?;
         shared.pay(&mut budget, listing.len() * LISTING_COST_BYTES).await;
@@ -238,7 +226,7 @@ async fn prove_all(shared: &Shared) -> Result<(), ArchiveError> {
                 }
             };
             let cost = bytes.len() + (span.last - span.first + 1) as usize * TICK_COST_BYTES;
-            if !mend::prove(shared, span, stamp, bytes).await? {
+            if !mend::prove(shared, span, stamp, bytes, &mut walk).await? {
                 shared.note_damage(span);
             }
             shared.pay(&mut budget, cost).await;
@@ -248,7 +236,7 @@ async fn prove_all(shared: &Shared) -> Result<(), ArchiveError> {
 }
 
 async fn load(shared: &Shared) -> Result<(), Error> {
-    let (file, length) = shared.surveys.disk.open(FILE).await?;
+    let (file, length) = shared.notes.open(FILE).await?;
     let bytes = file.read(0, length as usize).await?;
     let (segments, chapters): Saved = decode_first(&mut &bytes[..]).unwrap_or_default();
     let inventory = &mut *shared.inventory.lock();
@@ -271,7 +259,7 @@ async fn save(shared: &Shared) -> Result<(), Error> {
         let segments = proofs.segments.iter().map(|(span, stamp)| (span.first, span.last, *stamp));
         (segments.collect(), proofs.chapters.clone().into_iter().collect())
     };
-    let disk = &shared.surveys.disk;
+    let disk = &shared.notes;
     let written = async { disk.open(FILE).await?.0.write_and_sync(0, encode(&saved)).await }.await;
     if written.is_err() {
         // The file may be damaged, and must not keep a proof that was taken back.

@@ -1,6 +1,6 @@
 use super::*;
 use commonware_runtime::deterministic::{FaultConfig, PartialWriteMode, WriteConfig};
-use commonware_runtime::{Blob, Metrics, ReadOptions, Spawner, Storage, WriteOptions};
+use commonware_runtime::{Blob, BlobVersion, Metrics, ReadOptions, Spawner, Storage, WriteOptions};
 use commonware_utils::probability;
 use hollowmere_history::Draft;
 use hollowmere_protocol::{Certificate, Domain, encode};
@@ -422,6 +422,36 @@ fn no_peer_is_told_that_a_tick_is_lacking_which_an_unreadable_file_may_hold() {
     simulate(|context| async move {
         let itself = peers_of(&[start_with_an_unreadable_file(&context, &chain).await]);
         assert_eq!(hollowmere_history::lacks(&itself, 0, Tick(50)).await, Some(false));
+    });
+}
+
+#[test]
+fn an_unreadable_file_is_no_claim_to_ticks_that_came_long_after_it() {
+    let chain = Chain::new(400, |_| 0);
+    simulate(|context| async move {
+        life(&context, &chain, async |chain, history| {
+            chain.append(&history, 1..=50).await;
+            chain.append(&history, 150..=150).await;
+        })
+        .await;
+        // The runtime opens no file of another version.
+        let (name, other) = (0u64.to_be_bytes(), BlobVersion::new(7));
+        context.remove("history", Some(&name)).await.unwrap();
+        let (file, ..) = context.open_versioned("history", &name, other..=other).await.unwrap();
+        file.write_at(0, vec![1], WriteOptions::SYNC).await.unwrap();
+        drop(file);
+        for _ in 0..2 {
+            life(&context, &chain, async |chain, history| {
+                assert_eq!(history.status().unreadable_files, 1);
+                chain.append(&history, 400..=400).await;
+                let itself = peers_of(&[history]);
+                for (tick, lacks) in [(50, false), (150, false), (399, true), (401, true)] {
+                    let said = hollowmere_history::lacks(&itself, 0, Tick(tick)).await;
+                    assert_eq!(said, Some(lacks), "tick {tick}");
+                }
+            })
+            .await;
+        }
     });
 }
 

@@ -1,9 +1,11 @@
 //! History's promises, in simulated time.
 
 mod archive;
+mod cold;
 mod errors;
 mod fetch;
 mod log;
+mod seams;
 
 use bytes::Bytes;
 use commonware_runtime::deterministic::{self, Context};

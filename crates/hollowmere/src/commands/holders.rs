@@ -1,7 +1,9 @@
 //! `hollowmere holders`: tells a leaver when its history may go.
 //!
 //! A hand-over takes minutes, and a newcomer's archive may take months to fill. Each witness is taken
-//! at its signed word, so more than a third must say that they hold all of it: then an honest one does.
+//! at its signed word, so a quorum must say that they hold all of it. Then more than a third of the seats
+//! are honest holders, as after any tick, and can mend each other's rot. Cheats can make a leaver wait,
+//! which loses nothing.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -37,7 +39,7 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
         let (seats, _) = addresses::read(&config.addresses, &founding)?;
         let remotes = holders_at(seats.into_iter().filter_map(|seat| seat.public_url))?;
         // Later ticks are this committee's own.
-        let (last, needed) = (committee.first_tick(), committee.size() / 3 + 1);
+        let (last, needed) = (committee.first_tick(), committee.quorum());
         let count = count_holders(&remotes, &committee, &founding).await;
         // Those who were asked may have left since.
         learn_chain(&remotes.peers(), &founding).await;

@@ -1,0 +1,106 @@
+//! A bucket whose objects can go to cold storage, where they are listed and cannot be read.
+
+use super::archive::segments;
+use super::*;
+use commonware_runtime::Spawner;
+use futures::stream::BoxStream;
+use object_store::{
+    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, memory::InMemory, path::Path,
+};
+use parking_lot::Mutex;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Bucket {
+    objects: Arc<InMemory>,
+    /// An object that is written over leaves this list.
+    pub cold: Arc<Mutex<Vec<Path>>>,
+}
+
+impl std::fmt::Display for Bucket {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("a bucket")
+    }
+}
+
+#[async_trait::async_trait]
+impl ObjectStore for Bucket {
+    async fn put_opts(&self, at: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
+        self.cold.lock().retain(|cold| cold != at);
+        self.objects.put_opts(at, bytes, how).await
+    }
+
+    async fn get_opts(&self, at: &Path, how: GetOptions) -> Result<GetResult> {
+        if self.cold.lock().contains(at) {
+            let (path, source) = (at.to_string(), "InvalidObjectState".into());
+            return Err(object_store::Error::PermissionDenied { path, source });
+        }
+        self.objects.get_opts(at, how).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        at: &Path,
+        how: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.objects.put_multipart_opts(at, how).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {
+        self.get_opts(from, GetOptions::default()).await?;
+        self.objects.copy_opts(from, to, how).await
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        self.objects.delete_stream(paths)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.objects.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.objects.list_with_delimiter(prefix).await
+    }
+}
+
+#[test]
+fn an_unreadable_object_is_not_written_over_and_keeps_no_other_segment_out() {
+    let (theirs, mut ours) =
+        (Chain::new(20, |_| 9), Arc::into_inner(Chain::new(200, |_| 10)).unwrap());
+    ours.committee.hand_over(0, Tick(300));
+    simulate(|context| async move {
+        let bucket = Bucket::default();
+        let archive = Archive::new(bucket.clone());
+        let mut writer = archive.write(&ours.committee.founding);
+        writer.push(&theirs.at(1)).await.unwrap();
+        writer.finish().await.unwrap();
+        let cold = segments(&archive).await;
+        assert_eq!(cold.len(), 2, "a segment and a hand-over");
+        bucket.cold.lock().clone_from(&cold);
+
+        // A run leaves tick 1 in a file of its own.
+        let (config, first) = (ours.config("a", &archive), ours.at(1));
+        let run = context.child("run").spawn(|context| async move {
+            let history = History::open(context.child("history"), config).await.unwrap();
+            history.append(first).await.unwrap();
+        });
+        run.await.unwrap();
+        seconds(&context, 1).await;
+        let history = ours.open(&context, "a", &archive).await;
+        ours.append(&history, 2..=200).await;
+        seconds(&context, 100).await;
+        assert_eq!(*bucket.cold.lock(), cold, "an unreadable object was written over");
+        assert!(history.status().log_bytes < 50_000, "{:?}", history.status());
+        assert_eq!(ours.absent(&history, 1..=200).await, NONE);
+
+        bucket.cold.lock().clear();
+        seconds(&context, 40).await;
+        assert!(segments(&archive).await.iter().any(|it| it.as_ref().ends_with(".replaced")));
+        let mut reader = archive.read(&ours.committee.founding, Tick(1));
+        assert_eq!(reader.next().await.unwrap().as_ref(), Some(&*ours.at(1)));
+    });
+}
