@@ -92,15 +92,18 @@ pub struct Signed<'a> {
 
 /// True only if all are valid. `rng` must be unpredictable to the signers.
 pub fn verify_all(signed: &[Signed], rng: &mut impl CryptoRng) -> bool {
+    let one_by_one =
+        || signed.iter().all(|it| it.key.verify(it.namespace, &it.message, &it.signature));
     if signed.len() < 3 {
-        return signed
-            .iter()
-            .all(|one| one.key.verify(one.namespace, &one.message, &one.signature));
+        return one_by_one();
     }
     // So that a simulation draws the same numbers on any processor.
     let rng = &mut StdRng::from_rng(rng);
     if without_ifma::is_quicker() {
         without_ifma::verify_all(signed, rng)
+    } else if signed.len() < 5 {
+        // This library's smallest pool costs as much as five single checks.
+        one_by_one()
     } else {
         verify_batch(signed, rng)
     }

@@ -4,10 +4,16 @@
 use super::{Namespace, PublicKey, Signature, Signed, from_array, verify_parsed};
 use commonware_cryptography::{Verifier, ed25519};
 use rand::CryptoRng;
-use std::sync::{LazyLock, Mutex};
+use std::{
+    collections::VecDeque,
+    sync::{LazyLock, Mutex},
+};
 
-/// Each key has one place, by its first two bytes. Keys that share one only cost time.
-type Points = Vec<Mutex<Option<Box<ed25519::PublicKey>>>>;
+/// So the table holds 99% of 250,000 players' keys, and never takes more than 103 MB.
+const KEYS_PER_PLACE: usize = 8;
+
+/// Each key has one place, by its first two bytes, from which a new key pushes out the oldest.
+type Points = Vec<Mutex<VecDeque<ed25519::PublicKey>>>;
 static POINTS: LazyLock<Points> =
     LazyLock::new(|| (0..=u16::MAX).map(|_| Mutex::default()).collect());
 
@@ -38,8 +44,12 @@ pub fn verify_all(signed: &[Signed], rng: &mut impl CryptoRng) -> bool {
 fn point_of(key: &PublicKey) -> Option<ed25519::PublicKey> {
     let place = &POINTS[usize::from(u16::from_le_bytes([key.0[0], key.0[1]]))];
     let mut known = place.lock().expect("no holder panics");
-    if known.as_deref().is_none_or(|point| point[..] != key.0) {
-        *known = Some(Box::new(key.for_commonware()?));
+    if let Some(point) = known.iter().find(|point| point[..] == key.0) {
+        return Some(point.clone());
     }
-    known.as_deref().cloned()
+    let point = key.for_commonware()?;
+    known.truncate(KEYS_PER_PLACE - 1);
+    known.reserve_exact(1);
+    known.push_front(point.clone());
+    Some(point)
 }
