@@ -1,6 +1,6 @@
 //! Plays the standard mix against the rules alone, and prints what journal/lazy-rules.md quotes.
 //!
-//! `cargo run --release -p hollowmere-rules --example crowd -- [ticks] [place skew] [crowd] [online]`
+//! `cargo run --release -p hollowmere-rules --example crowd -- [ticks] [place skew] [crowd] [online] [% more trades]`
 
 #![expect(clippy::disallowed_types, reason = "this measures the rules from outside")]
 
@@ -13,6 +13,9 @@ use std::{
     collections::{BTreeMap, VecDeque},
     time::{Duration, Instant},
 };
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Bots choose their action for a tick from what they saw this many ticks before the last.
 const STALE_TICKS: usize = 2;
@@ -100,6 +103,7 @@ fn main() {
     let argument = |n, default| std::env::args().nth(n).map_or(default, |a| a.parse().unwrap());
     let (ticks, place_skew) = (argument(1, 500.0) as u64, argument(2, 0.8));
     let (crowd, online) = (argument(3, 0.0) as usize, argument(4, 40_000.0) as usize);
+    let more_trades = argument(5, 0.0) as u64;
     let params =
         Params(WorldParams::derive(1, online as u32 * 10, online as u32 * 75, online as u32 / 2));
     let actions_per_tick = online * 45 / 100;
@@ -137,6 +141,7 @@ fn main() {
 
     let mut unseen = VecDeque::new();
     let (mut apply_times, mut choosing) = (Vec::new(), Duration::ZERO);
+    let (mut settling, mut settled) = (Duration::ZERO, 0);
     let mut tally: BTreeMap<String, [u64; 2]> = BTreeMap::new();
     for number in 1..=ticks {
         let mut sent = vec![0u8; online];
@@ -149,6 +154,7 @@ fn main() {
             sent[n] += 1;
             let (player, home, sequence) = &mut bots[n];
             let (kind, rank) = (STANDARD_MIX[random.draw(&mix)].0, random.draw(&targets) as u32);
+            let kind = if random.next() % 100 < more_trades { Kind::Trade } else { kind };
             let tick = number.saturating_sub(1 + STALE_TICKS as u64);
             let wish = Wish { kind, home: *home, tick, random: random.next(), rank };
             let started = Instant::now();
@@ -169,6 +175,7 @@ fn main() {
         let started = Instant::now();
         let mut receipts: Vec<_> =
             signed.iter().map(|action| tick.apply(&mut ledger, action).unwrap()).collect();
+        let applied = Instant::now();
         tick.settle(
             &mut ledger,
             signed.iter().map(|action| &action.body).enumerate(),
@@ -176,6 +183,8 @@ fn main() {
         )
         .unwrap();
         apply_times.push(started.elapsed());
+        settling += applied.elapsed();
+        settled += receipts.iter().flatten().filter(|it| it.settle.is_some()).count() as u32;
 
         let mut outcomes = Vec::new();
         for ((_, n, _, verb), receipt) in actions.iter().zip(receipts) {
@@ -218,6 +227,7 @@ fn main() {
     apply_times.sort();
     let [p50, p99] = [50, 99].map(|percent| apply_times[apply_times.len() * percent / 100]);
     println!("{actions_per_tick} actions a tick: applied in {p50:.1?} (p50), {p99:.1?} (p99)");
+    println!("{:?} to settle an order", settling / settled.max(1));
     println!("{} pages written a tick", ledger.page_writes / ticks);
     println!("{:.2} us to choose a verb", choosing.as_secs_f64() * 1e6 / total);
 }

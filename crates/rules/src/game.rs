@@ -7,6 +7,7 @@ use crate::{
     founding::{Chance, first_vaults, house_pages},
     page::{in_turn, journal_page, vault_page},
     turn::{Turn, newcomer},
+    verb::SAY_TAG,
 };
 use alloc::vec::Vec;
 use hollowmere_game::{Applied, Call, Context, Game, Json, Ledger, Reads, Subject, Waiting};
@@ -73,6 +74,10 @@ impl Game for Hollowmere {
     fn reads(&self, context: &Context, call: &Call) -> Reads {
         let params = &Params(*context.world);
         let own_page = |number| Reads { page: Some((call.citizen, number)), ..Reads::default() };
+        // Decoding the text would allocate.
+        if call.verb.first() == Some(&SAY_TAG) {
+            return own_page(journal_page(first_vaults(params, call.citizen), call.sequence));
+        }
         match Verb::decode(call.verb) {
             Some(
                 Verb::Gather { resource: id }
@@ -80,9 +85,6 @@ impl Game for Hollowmere {
                 | Verb::Offer { to: id, .. }
                 | Verb::Accept { from: id, .. },
             ) => Reads { entity: Some(id), ..Reads::default() },
-            Some(Verb::Say { .. }) => {
-                own_page(journal_page(first_vaults(params, call.citizen), call.sequence))
-            }
             Some(Verb::Deposit { vault, .. } | Verb::Withdraw { vault, .. }) => {
                 own_page(vault_page(vault))
             }

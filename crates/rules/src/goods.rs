@@ -66,27 +66,44 @@ impl core::fmt::Debug for Goods {
 }
 
 impl BorshSerialize for Goods {
+    #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let held = || (0u8..).zip(&self.0).filter(|&(_, &amount)| amount > 0);
-        (held().count() as u8).serialize(writer)?;
-        held().try_for_each(|entry| entry.serialize(writer))
+        // Which goods are held cannot be predicted, so this visits the set bits of a mask.
+        const { assert!(Good::ALL.len() <= 64) };
+        let mut held =
+            self.0.iter().rev().fold(0, |mask, &amount| mask << 1 | u64::from(amount > 0));
+        (held.count_ones() as u8).serialize(writer)?;
+        while let Some(amount) = self.0.get(held.trailing_zeros() as usize) {
+            let [a, b, c, d, e, f, g, h] = amount.to_le_bytes();
+            writer.write_all(&[held.trailing_zeros() as u8, a, b, c, d, e, f, g, h])?;
+            held &= held.wrapping_sub(1);
+        }
+        Ok(())
     }
 }
 
 impl BorshDeserializeBounded for Goods {
-    fn deserialize_bounded_alloc<R: io::Read>(
-        reader: &mut R,
-        budget: &mut Budget,
-    ) -> io::Result<Goods> {
-        let (mut goods, mut last) = (Goods::default(), None);
-        for _ in 0..u8::deserialize_bounded_alloc(reader, budget)? {
-            let (good, amount) = <(Good, u64)>::deserialize_bounded_alloc(reader, budget)?;
-            if amount == 0 || last.replace(good) >= Some(good) {
-                return Err(io::ErrorKind::InvalidData.into());
-            }
-            goods[good] = amount;
-        }
+    fn deserialize_bounded_alloc<R: io::Read>(reader: &mut R, _: &mut Budget) -> io::Result<Goods> {
+        let mut goods = Goods::default();
+        goods.fill(reader)?;
         Ok(goods)
+    }
+}
+
+impl Goods {
+    /// Decodes into goods that are empty, which saves moving them.
+    #[inline]
+    pub(crate) fn fill(&mut self, reader: &mut impl io::Read) -> io::Result<()> {
+        let (mut count, mut entry, mut last) = ([0], [0; 9], None);
+        reader.read_exact(&mut count)?;
+        for _ in 0..u8::from_le_bytes(count) {
+            reader.read_exact(&mut entry)?;
+            let [tag, amount @ ..] = entry;
+            let is_sound = amount != [0; 8] && last.replace(tag) < Some(tag);
+            let place = self.0.get_mut(usize::from(tag)).filter(|_| is_sound);
+            *place.ok_or(io::ErrorKind::InvalidData)? = u64::from_le_bytes(amount);
+        }
+        Ok(())
     }
 }
 

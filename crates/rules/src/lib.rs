@@ -106,10 +106,15 @@ bytes!(Verb, Outcome, Sight, Page);
 
 /// Checks every claimed length before allocating for it. The budget never decides a result: no value
 /// here takes twice its encoding in memory on any machine, so what exceeds it is cut short anyway.
-fn decode<T: borsh::BorshDeserializeBounded>(mut bytes: &[u8]) -> Option<T> {
+#[inline]
+fn decode_first<T: borsh::BorshDeserializeBounded>(bytes: &mut &[u8]) -> Option<T> {
     let mut budget = borsh::Budget::from_bytes(bytes.len().saturating_mul(2));
-    let value = T::deserialize_bounded_alloc(&mut bytes, &mut budget).ok()?;
-    bytes.is_empty().then_some(value)
+    T::deserialize_bounded_alloc(bytes, &mut budget).ok()
+}
+
+#[inline]
+fn decode<T: borsh::BorshDeserializeBounded>(mut bytes: &[u8]) -> Option<T> {
+    decode_first(&mut bytes).filter(|_| bytes.is_empty())
 }
 
 /// A tick number as the game stores it. 32 bits keep sights small, and last for 81 years.

@@ -5,7 +5,8 @@
 //! look changes about as rarely as its name, so the two share a part and a crowd has no more entries.
 
 use crate::{
-    Citizen, Creature, Failure, Goods, Look, Offer, Plot, Record, Resource, Speech, Walk, decode,
+    Citizen, Creature, Dealings, Failure, Goods, Look, Offer, Plot, Record, Resource, Speech, Tile,
+    Walk, decode, decode_first,
 };
 use alloc::string::String;
 use borsh::{BorshSerialize, io};
@@ -104,17 +105,29 @@ impl Citizen {
         let [_, name, speech, _] = &entity.sights;
         let (name, _): (_, Look) = decode(name.bytes.strip_prefix(&[TAG_NAME])?)?;
         let speech = speech.bytes.strip_prefix(&[TAG_SPEECH]).and_then(decode);
-        Some(Citizen { name, speech, ..Self::without_words(entity)? })
+        let mut citizen = Citizen { name, speech, ..Self::blank() };
+        citizen.fill_all_but_words(entity)?;
+        Some(citizen)
     }
 
-    fn without_words(entity: &Entity) -> Option<Citizen> {
+    #[inline]
+    fn blank() -> Citizen {
+        Citizen::new(String::new(), Walk::standing(Tile { x: 0, y: 0 }, 0), Goods::default())
+    }
+
+    /// Decodes in place, since a citizen is large enough for each move of it to show in a tick's time.
+    fn fill_all_but_words(&mut self, entity: &Entity) -> Option<()> {
         let [walk, _, _, offer] = &entity.sights;
-        let offer = offer.bytes.strip_prefix(&[TAG_OFFER]).and_then(decode);
-        let walk = decode(walk.bytes.strip_prefix(&[TAG_CITIZEN])?)?;
-        let body = entity.body.strip_prefix(&[TAG_CITIZEN])?;
-        let (healed_at, bag, plot, vaults, career, dealings) = decode(body)?;
-        let (name, speech) = (String::new(), None);
-        Some(Citizen { name, walk, speech, offer, healed_at, bag, plot, vaults, career, dealings })
+        self.offer = offer.bytes.strip_prefix(&[TAG_OFFER]).and_then(decode);
+        self.walk = decode(walk.bytes.strip_prefix(&[TAG_CITIZEN])?)?;
+        let body = &mut entity.body.strip_prefix(&[TAG_CITIZEN])?;
+        self.healed_at = decode_first(body)?;
+        self.bag.fill(body).ok()?;
+        (self.plot, self.vaults, self.career) = decode_first(body)?;
+        let Dealings { bound, packed_house, next_order, orders } = &mut self.dealings;
+        bound.fill(body).ok()?;
+        (*packed_house, *next_order, *orders) = decode(body)?;
+        Some(())
     }
 
     /// Lends a citizen to `act`, and writes it back unless that fails. No verb reads a name or what
@@ -125,7 +138,8 @@ impl Citizen {
         act: impl FnOnce(&mut Citizen, &mut dyn Ledger) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
         let entity = ledger.entity(id).unwrap_or_default();
-        let mut citizen = Self::without_words(&entity).ok_or(Failure::NoSuchTarget)?;
+        let mut citizen = Self::blank();
+        citizen.fill_all_but_words(&entity).ok_or(Failure::NoSuchTarget)?;
         let room = &mut Room(&mut [0; 288]);
         let [_, name, speech, _] = entity.sights;
         let look_bytes = borsh::object_length(&citizen.career.gear.look()).unwrap_or(0);
@@ -186,6 +200,7 @@ struct Room<'a>(&'a mut [u8]);
 
 impl<'a> Room<'a> {
     /// Encodes `value` at the front, and takes those bytes off.
+    #[inline(always)]
     fn put(&mut self, value: &impl BorshSerialize) -> &'a [u8] {
         let mut rest = Room(self.0);
         let _ = value.serialize(&mut rest);

@@ -5,6 +5,7 @@ use alloc::string::String;
 use core::fmt;
 
 pub const SPEECH_BYTES_MAX: usize = 100;
+pub(crate) const SAY_TAG: u8 = 0x83;
 
 data! {
     /// The top three bits of a tag, plus one, are the verb's price in units of work. To change a price,
@@ -17,7 +18,7 @@ data! {
         Move { to: Tile } = 0x01,
         /// A move by waystone: arrives at once, anywhere in that area.
         Travel { area: Area } = 0x22,
-        Say { text: String } = 0x83,
+        Say { text: String } = SAY_TAG,
         Gather { resource: u32 } = 0x04,
         /// Makes as many as the bag allows, up to `times`.
         Craft { recipe: Recipe, times: u16 } = 0x05,
