@@ -1,8 +1,9 @@
 //! Executes history again from the founding record alone, and compares every state hash.
 //!
-//! Three threads work side by side: one reads ticks and checks their players' signatures, one
-//! executes, and one writes checkpoints, which keep memory flat and let a replay resume.
+//! Four stages work side by side: reading ticks, checking their signatures, executing them, and writing
+//! checkpoints, which keep memory flat and let a replay resume.
 
+mod checked;
 mod rescued;
 mod retry;
 mod source;
@@ -16,14 +17,11 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use hollowmere_protocol::{
-    Action, Certificate, Certified, Founding, HANDOVER_ID, Tick, TickRecord,
-};
+use hollowmere_protocol::{Certificate, Certified, Founding, HANDOVER_ID, Tick, TickRecord};
 use hollowmere_state::{
     self as state, Execute, Executed, Executor, Instability, Opened, Store, Threads, World, Writes,
     succession,
 };
-use rayon::prelude::*;
 use rescued::Rescued;
 
 /// About 50 ticks at peak.
@@ -113,21 +111,12 @@ impl Replay {
         mut each: impl FnMut(&TickRecord, &Executed),
     ) -> anyhow::Result<()> {
         let Self { founding, game, executor, store, world, certified, unstable } = self;
-        let (founding, store, mut tick) = (&**founding, &*store, certified.tick().next());
+        let (founding, store, first) = (&**founding, &*store, certified.tick().next());
         // The source has checked every certificate. Only those that are kept are checked again.
         let certify = |last: &Certificate| last.clone().verify(founding).expect("it passed before");
         let mut last = certified.certificate().clone();
         let result = thread::scope(|scope| {
-            let (read, records) = mpsc::sync_channel(4);
-            scope.spawn(move || {
-                while tick <= to {
-                    let record = read_checked(source, founding, &mut tick, to);
-                    let is_last = record.is_err();
-                    if read.send(record).is_err() || is_last {
-                        break;
-                    }
-                }
-            });
+            let records = checked::ticks(scope, source, founding, first, to);
             let (save, saves) = mpsc::sync_channel::<(World, Certified)>(0);
             let saver = scope.spawn(move || {
                 saves.iter().try_for_each(|(world, certified)| store.checkpoint(&world, &certified))
@@ -194,27 +183,6 @@ impl Replay {
     pub fn save(&self) -> anyhow::Result<()> {
         self.store.checkpoint(&self.world, &self.certified).context("cannot write a checkpoint")
     }
-}
-
-/// A witness takes a quorum's word for the players' signatures and the seed. A replay does not.
-/// Returns the `next` record after any rescued inputs, and whether its seed is true.
-fn read_checked(
-    source: &mut Source,
-    founding: &Founding,
-    next: &mut Tick,
-    to: Tick,
-) -> anyhow::Result<(Rescued, Arc<TickRecord>, bool)> {
-    let (rescued, record) = source.get_past_holes(*next)?;
-    let tick = record.tick();
-    ensure!(tick <= to, "tick {to} has no record; replay to tick {tick}, which proves it");
-    *next = tick.next();
-    let signed = |actions: &[Action]| Action::check_all(actions, founding, &mut rand::rng());
-    ensure!(
-        record.inputs.par_chunks(512).all(signed),
-        "tick {tick} is bad: a quorum certified an action that its player did not sign"
-    );
-    let has_true_seed = record.inputs.has_true_seed(founding, tick);
-    Ok((rescued, record, has_true_seed))
 }
 
 impl std::fmt::Display for Differs {

@@ -4,7 +4,7 @@
 //! tick before it, and that covers all earlier inputs. So they count only if they lead to that hash.
 
 use anyhow::{Context, anyhow, ensure};
-use hollowmere_protocol::{Action, Founding, HandoverError, Header, Inputs};
+use hollowmere_protocol::{Founding, HandoverError, Header, Inputs};
 use hollowmere_state::{Execute, World, succession};
 
 /// The inputs of consecutive ticks, in each version that the sources have. None is trusted.
@@ -55,8 +55,7 @@ fn execute_one(
     let tick = parent.tick.next();
     check_chain(founding, &world, &parent)?;
     ensure!(
-        inputs.chunks(512).all(|actions| Action::check_all(actions, founding, &mut rand::rng()))
-            && inputs.has_true_seed(founding, tick),
+        super::checked::are_signed(inputs.iter(), founding) && inputs.has_true_seed(founding, tick),
         "tick {tick} has a false signature"
     );
     let executed = executor.execute(&world, &parent, inputs)?;
