@@ -225,7 +225,7 @@ mod tests {
                 Action { body, signature: Signature([0; 64]) }
             };
             let inputs = Inputs::new((0..count).map(action).collect());
-            let has_receipt = |at: usize| at % 7 > 0 && !(1_000..3_500).contains(&at);
+            let has_receipt = |at: usize| !at.is_multiple_of(7) && !(1_000..3_500).contains(&at);
             let outcome = |at: usize| has_receipt(at).then(|| &b"an outcome"[at % 11..]);
             let own = |(at, it): (usize, &Action)| {
                 Some((it.citizen, Receipt::new(it, outcome(at)?.into())))

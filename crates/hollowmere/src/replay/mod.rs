@@ -22,7 +22,6 @@ use hollowmere_state::{
     self as state, Execute, Executed, Executor, Instability, Opened, Store, Threads, World, Writes,
     succession,
 };
-use rescued::Rescued;
 
 /// About 50 ticks at peak.
 const CHECKPOINT_INPUTS: usize = 1_000_000;

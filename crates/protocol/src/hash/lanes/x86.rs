@@ -21,13 +21,13 @@ pub fn kernels() -> impl Iterator<Item = Kernel> {
 #[target_feature(enable = "avx512f,avx512bw,bmi2")]
 fn avx512(key: &[u8; 32], jobs: &[Job]) -> Vec<Hash> {
     run::<16>(key, jobs, |inputs, offset, words| {
+        prefetch(inputs, offset);
         let mut rows = [_mm512_setzero_si512(); 16];
         for (row, input) in rows.iter_mut().zip(inputs) {
             let rest = &input[offset.min(input.len())..];
             let mask = _bzhi_u64(u64::MAX, rest.len().min(BLOCK_LEN) as u32);
             // SAFETY: the mask selects only bytes of `rest`, and the others are not accessed.
             *row = unsafe { _mm512_maskz_loadu_epi8(mask, rest.as_ptr().cast()) };
-            prefetch(input, offset);
         }
         // Four perfect shuffles turn sixteen rows into columns.
         let low = _mm512_setr_epi32(0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
@@ -46,10 +46,10 @@ fn avx512(key: &[u8; 32], jobs: &[Job]) -> Vec<Hash> {
 #[target_feature(enable = "avx2")]
 fn avx2(key: &[u8; 32], jobs: &[Job]) -> Vec<Hash> {
     run::<8>(key, jobs, |inputs, offset, words| {
+        prefetch(inputs, offset);
         let mut blocks = [[_mm_setzero_si128(); 4]; 8];
         for (quarters, input) in blocks.iter_mut().zip(inputs) {
             *quarters = transmute!(block(input, offset));
-            prefetch(input, offset);
         }
         // Each half of a vector takes four lanes, and two perfect shuffles turn four rows into columns.
         let shuffle = |[a, b, c, d]: [__m256i; 4]| {
@@ -67,12 +67,15 @@ fn avx2(key: &[u8; 32], jobs: &[Job]) -> Vec<Hash> {
     })
 }
 
-/// Asks for the next two blocks, since the processor does not follow so many streams by itself.
+/// The processor does not follow so many streams by itself. Short inputs are mostly in the cache.
 #[inline]
 #[target_feature(enable = "sse")]
-fn prefetch(input: &[u8], offset: usize) {
-    for ahead in [BLOCK_LEN, 2 * BLOCK_LEN] {
-        let at = offset.wrapping_add(ahead + BLOCK_LEN - 1).min(input.len());
-        _mm_prefetch::<_MM_HINT_T0>(input[at..].as_ptr().cast());
+fn prefetch(longest_first: &[&[u8]], offset: usize) {
+    if longest_first[0].len() > 8 * BLOCK_LEN {
+        for input in longest_first {
+            let ahead = input.as_ptr().wrapping_add(offset + 2 * BLOCK_LEN);
+            _mm_prefetch::<_MM_HINT_T0>(ahead.cast());
+            _mm_prefetch::<_MM_HINT_T0>(ahead.wrapping_add(BLOCK_LEN).cast());
+        }
     }
 }
