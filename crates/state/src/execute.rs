@@ -13,14 +13,11 @@ use crate::{
     succession,
     turns::Turns,
 };
-use bytes::Bytes;
 use hollowmere_game::Game;
 use hollowmere_protocol::{
-    Action, Domain, EntityId, Founding, HANDOVER_ID, Hash, Header, Inputs, Receipt, Receipts, Tick,
+    Action, Domain, EntityId, Founding, HANDOVER_ID, Hash, Header, Inputs, Receipts, Tick,
 };
 use std::sync::{Arc, LazyLock};
-
-const RECEIPTS_AT_ONCE: usize = 256;
 
 /// All that a tick gave. To undo the tick, drop it.
 #[derive(Clone, Debug)]
@@ -142,7 +139,8 @@ impl Executor {
 
         let (plays, votes) = plays_and_votes(inputs);
         let turns = Turns { play, parent, actions: plays, warm: &self.warm };
-        let (played, inputs_root) = threads.join(|| turns.run(threads), || inputs.root());
+        let sums = || (inputs.root_on(threads), inputs.iter().map(Action::work).sum());
+        let (played, (inputs_root, work)) = threads.join(|| turns.run(threads), sums);
         let played = played.map_err(|first| self.all_damage(first, parent, inputs))?;
 
         // Votes touch only the reserved ids, and the game none of those.
@@ -169,7 +167,7 @@ impl Executor {
             || {
                 let mut outcomes = played.outcomes(plays.len());
                 outcomes.extend(seats.iter().chain(&votes).map(Option::as_deref));
-                receipts(inputs, &outcomes, threads)
+                Receipts::from_outcomes(threads, inputs, |at| outcomes[at])
             },
         );
         let new_pages = played.into_new_pages();
@@ -185,7 +183,6 @@ impl Executor {
             entities: roots.entities,
             scenes: roots.scenes,
         };
-        let work = inputs.iter().map(Action::work).sum();
         Ok(Executed {
             world,
             header,
@@ -242,17 +239,4 @@ fn next_world(
     let (scenes, deltas) =
         scenes::follow(&parent.scenes, (&entities, tick), (&changed, sights), threads);
     (World { entities, scenes }, deltas, changed, bytes.into_iter().sum())
-}
-
-fn receipts(inputs: &Inputs, outcomes: &[Option<&[u8]>], threads: &Threads) -> Receipts {
-    let batches = inputs.chunks(RECEIPTS_AT_ONCE).zip(outcomes.chunks(RECEIPTS_AT_ONCE));
-    let receipts = threads.map(batches.collect(), |(actions, outcomes)| {
-        // One buffer for all, since each allocation waits for memory, and so does freeing it.
-        let mut joined = Bytes::from(Vec::from_iter(outcomes.iter().flatten().copied()).concat());
-        let applied = actions.iter().zip(outcomes).filter_map(|(action, outcome)| {
-            Some((action, joined.split_to(outcome.as_ref()?.len())))
-        });
-        Receipt::of_each(applied.collect())
-    });
-    Receipts::new(receipts.into_iter().flatten())
 }

@@ -150,8 +150,9 @@ impl Scene {
         changed: impl IntoIterator<Item = (&'a Self, &'a SceneDelta)>,
     ) -> Result<Vec<Self>, SceneError> {
         let (mut builder, mut filters) = (Builder::default(), Vec::new());
+        let mut changes = Vec::new();
         for (scene, delta) in changed {
-            let changes = delta.parse()?;
+            delta.parse_into(&mut changes)?;
             if !changes.iter().all(|change| scene.filter.passes(change.key)) {
                 return Err(SceneError);
             }
@@ -178,14 +179,26 @@ fn scene_hash(citizens: &Hash, fixtures: &Hash) -> Hash {
 impl SceneDelta {
     /// `changes` must rise strictly by key. An empty sight removes its key, and each must change something.
     pub fn new<S: AsRef<[u8]>>(changes: impl IntoIterator<Item = (SightKey, S)>) -> Self {
-        let mut bytes = Vec::new();
-        for (key, sight) in changes {
-            let sight = sight.as_ref();
-            bytes.extend_from_slice(&key.0.to_le_bytes());
-            bytes.push(sight.len().try_into().expect("a sight is at most 255 bytes"));
-            bytes.extend_from_slice(sight);
+        Self::new_each([changes]).remove(0)
+    }
+
+    /// As [`Self::new`] for each, but they share one buffer.
+    pub fn new_each<S: AsRef<[u8]>>(
+        deltas: impl IntoIterator<Item: IntoIterator<Item = (SightKey, S)>>,
+    ) -> Vec<Self> {
+        let (mut bytes, mut ranges) = (Vec::new(), Vec::new());
+        for changes in deltas {
+            let start = bytes.len();
+            for (key, sight) in changes {
+                let sight = sight.as_ref();
+                bytes.extend_from_slice(&key.0.to_le_bytes());
+                bytes.push(sight.len().try_into().expect("a sight is at most 255 bytes"));
+                bytes.extend_from_slice(sight);
+            }
+            ranges.push(start..bytes.len());
         }
-        Self(bytes.into())
+        let bytes = Bytes::from(bytes.into_boxed_slice());
+        ranges.into_iter().map(|range| Self(bytes.slice(range))).collect()
     }
 
     pub fn changes(&self) -> impl Iterator<Item = (SightKey, &[u8])> {
@@ -193,8 +206,15 @@ impl SceneDelta {
     }
 
     fn parse(&self) -> Result<Vec<Entry<'_>>, SceneError> {
-        let (mut bytes, mut changes) = (&self.0[..], Vec::with_capacity(self.0.len() / 16));
-        let mut last_key = None;
+        let mut changes = Vec::new();
+        self.parse_into(&mut changes).map(|()| changes)
+    }
+
+    /// Replaces what `changes` held.
+    fn parse_into<'a>(&'a self, changes: &mut Vec<Entry<'a>>) -> Result<(), SceneError> {
+        let (mut bytes, mut last_key) = (&self.0[..], None);
+        changes.clear();
+        changes.reserve(bytes.len() / 16);
         while !bytes.is_empty() {
             let change = take_entry(&mut bytes).ok_or(SceneError)?;
             if last_key.replace(change.key) >= Some(change.key) {
@@ -202,7 +222,7 @@ impl SceneDelta {
             }
             changes.push(change);
         }
-        Ok(changes)
+        Ok(())
     }
 }
 
