@@ -19,12 +19,16 @@ pub(crate) fn prefetch<T: ?Sized>(value: &T) {
     }
 }
 
-/// Of the counts that a clone or a drop will change, which lie just before the value.
+/// Of the counts that a clone or a drop will change.
 #[inline]
 pub(crate) fn prefetch_counts<T>(shared: &std::sync::Arc<T>) {
-    prefetch_line(
-        std::sync::Arc::as_ptr(shared).cast::<u8>().wrapping_sub(size_of::<[usize; 2]>()),
-    );
+    prefetch_counts_before(std::sync::Arc::as_ptr(shared).cast());
+}
+
+/// The same, given the address of the value in an `Arc`.
+#[inline]
+pub(crate) fn prefetch_counts_before(value: *const u8) {
+    prefetch_line(value.wrapping_sub(size_of::<[usize; 2]>()));
 }
 
 /// Does nothing on other processors than x86-64 and 64-bit ARM.

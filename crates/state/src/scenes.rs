@@ -5,7 +5,7 @@
 
 use crate::{
     Threads, World,
-    cache::{BATCH, prefetch},
+    cache::{BATCH, prefetch, prefetch_counts_before},
     entities::Entities,
     sights::{SightChange, Sights},
     tree::{Leaf, Tree},
@@ -24,6 +24,9 @@ const LOOK_TICKS: u64 = 1 << LOOK_BITS;
 
 /// Enough for their new leaves to be hashed side by side.
 const SCENES_AT_ONCE: usize = 64;
+
+/// More than any tick has. A whole world's sights are sorted in rounds, which bounds their memory.
+const CHANGES_AT_ONCE: usize = 1 << 20;
 
 /// Less is quicker to copy than to look up.
 const SHARED_BYTES_MIN: usize = 16 << 10;
@@ -102,6 +105,14 @@ impl Default for Scenes {
     }
 }
 
+impl Drop for Scenes {
+    fn drop(&mut self) {
+        std::mem::replace(&mut self.tree, Tree::empty(SCENE_DEPTH)).dismantle(|scenes| {
+            scenes.iter().flat_map(Scene::allocations).for_each(prefetch_counts_before);
+        });
+    }
+}
+
 /// How one tick changed the scenes.
 #[derive(Clone, Debug, Default)]
 pub struct SceneDeltas {
@@ -146,13 +157,25 @@ pub(crate) fn follow(
 ) -> (Scenes, SceneDeltas) {
     sights.extend(fade(scenes, (entities, tick), changed, threads));
     let change_areas = || {
-        let mut changes = Vec::with_capacity(sights.iter().map(|it| it.changes().len()).sum());
-        sights.iter().for_each(|sights| changes.extend(sights.changes()));
-        threads.sort(&mut changes, |it| u64::from(it.leaf) << 32 | u64::from(it.key.0));
-        let areas = Vec::from_iter(changes.chunk_by(|a, b| a.leaf == b.leaf));
-        let batches = areas.chunks(SCENES_AT_ONCE).collect();
-        let batches = threads.map(batches, |areas| next_scenes(scenes, areas));
-        let (changed, deltas): (Vec<_>, _) = batches.into_iter().flatten().unzip();
+        let count: usize = sights.iter().map(|sights| sights.changes().len()).sum();
+        let round_count = count.div_ceil(CHANGES_AT_ONCE).next_power_of_two();
+        let (mut changes, mut changed) = (Vec::with_capacity(count / round_count), Vec::new());
+        for round in 0..round_count {
+            changes.clear();
+            for sights in &sights {
+                changes.extend(
+                    sights.changes().filter(|it| it.leaf as usize & (round_count - 1) == round),
+                );
+            }
+            threads.sort(&mut changes, |it| u64::from(it.leaf) << 32 | u64::from(it.key.0));
+            let areas = Vec::from_iter(changes.chunk_by(|a, b| a.leaf == b.leaf));
+            let batches = areas.chunks(SCENES_AT_ONCE).collect();
+            changed.reserve(areas.len());
+            changed
+                .extend(threads.map(batches, |it| next_scenes(scenes, it)).into_iter().flatten());
+        }
+        changed.sort_unstable_by_key(|(leaf, _)| leaf.index);
+        let (changed, deltas): (Vec<_>, _) = changed.into_iter().unzip();
         let leaves = Vec::from_iter(changed.iter().map(|leaf| leaf.index));
         let starts = vec![OnceLock::new(); leaves.len()];
         (scenes.tree.with(changed, threads), SceneDeltas { leaves, deltas, starts })
@@ -167,6 +190,7 @@ fn next_scenes(scenes: &Scenes, areas: &[&[SightChange]]) -> Vec<(Leaf<Scene>, S
     let olds = scenes.tree.get_many(&leaves).into_iter().map(|old| old.unwrap_or(&NO_SCENE));
     let olds = Vec::from_iter(olds.inspect(|&old| prefetch(old)));
     areas.iter().copied().flatten().for_each(|change| prefetch(change.sight));
+    olds.iter().flat_map(|old| old.allocations()).for_each(prefetch_counts_before);
     let changes = areas.iter().map(|changes| changes.iter().map(|it| (it.key, it.sight)));
     let deltas = SceneDelta::new_each(changes);
     let mut ahead = olds.iter().zip(areas).map(|(old, changes)| {

@@ -108,6 +108,30 @@ impl<T: Send + Sync> Tree<T> {
         Some(node)
     }
 
+    /// Frees what no other tree shares, level by level so that the waits for memory overlap. Gives
+    /// such leaves to `free`, some at a time.
+    pub fn dismantle(self, mut free: impl FnMut(Vec<T>)) {
+        fn last_owned<T>(links: &mut Vec<Arc<T>>) -> Vec<T> {
+            let first = links.len().saturating_sub(LEAVES_AT_ONCE);
+            links[first..].iter().for_each(prefetch_counts);
+            let unshared = links[first..].iter().filter(|link| Arc::strong_count(link) == 1);
+            unshared.for_each(|link| prefetch(&**link));
+            links.drain(first..).filter_map(Arc::into_inner).collect()
+        }
+        let (mut nodes, mut leaves) = (Vec::from_iter(self.root), Vec::new());
+        while !nodes.is_empty() {
+            for node in last_owned(&mut nodes) {
+                match node.children {
+                    Children::Nodes(links) => nodes.extend(links.into_iter().flatten()),
+                    Children::Leaves(links) => leaves.extend(links.into_iter().flatten()),
+                }
+            }
+            while !leaves.is_empty() {
+                free(last_owned(&mut leaves));
+            }
+        }
+    }
+
     /// `leaves` must rise strictly by index.
     pub fn with(&self, mut leaves: Vec<Leaf<T>>, threads: &Threads) -> Self {
         let Some(last) = leaves.last() else { return self.clone() };

@@ -123,6 +123,11 @@ impl Scene {
         trie.descend(key, (depth, ID_BITS), |_| ()).0.leaf()
     }
 
+    /// The addresses of the shared values that a clone or a drop will count, for the same callers.
+    pub fn allocations(&self) -> impl Iterator<Item = *const u8> {
+        [&self.citizens, &self.fixtures].into_iter().filter_map(Trie::allocation)
+    }
+
     /// In the order of their keys.
     pub fn sights(&self) -> impl Iterator<Item = (SightKey, &[u8])> {
         self.leaves().flat_map(entries).map(|entry| (entry.key, entry.sight()))

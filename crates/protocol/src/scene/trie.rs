@@ -84,6 +84,14 @@ impl Trie {
         }
     }
 
+    pub fn allocation(&self) -> Option<*const u8> {
+        match &self.node {
+            Node::Empty => None,
+            Node::Leaf(bytes) => Some(bytes.as_ptr()),
+            Node::Split(children) => Some(children.as_ptr().cast()),
+        }
+    }
+
     fn chunk_count(&self) -> usize {
         (self.size.bytes as usize).div_ceil(CHUNK_LEN)
     }

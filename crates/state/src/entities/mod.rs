@@ -14,14 +14,14 @@ pub(crate) use patch::Span;
 pub(crate) use update::Change;
 
 use crate::{
-    cache::prefetch,
+    cache::{BATCH, prefetch},
     entity::{Entity, EntityRef},
     pages::Pages,
     tree::Tree,
 };
 use hollowmere_protocol::{ENTITY_DEPTH, EntityId, EntityProof, Hash, merkle::Proof};
 use std::{ops::Range, sync::LazyLock};
-use version::{Version, View};
+use version::{Locked, Version, View};
 
 /// Larger shards would leave threads idle, and smaller ones cost more for each changed entity.
 const SHARD_LEVEL: u8 = 6;
@@ -75,27 +75,29 @@ impl Entities {
 
     /// As [`Self::pages`] for each, but the waits for memory overlap.
     pub fn pages_of(&self, ids: &[EntityId]) -> Vec<Pages> {
-        let (runs, mut pages) = (self.runs(ids), Vec::with_capacity(ids.len()));
-        runs.each(|view, id| view.flat().prefetch_slot(place(id)));
-        runs.each(|view, id| view.flat().pages(place(id)).prefetch());
-        runs.each(|view, id| pages.push(view.pages(place(id)).clone()));
+        let (locks, mut pages) = (self.lock(ids), Vec::with_capacity(ids.len()));
+        locks.iter().for_each(|(view, id)| view.flat().pages(place(id)).prefetch());
+        locks.iter().for_each(|(view, id)| pages.push(view.pages(place(id)).clone()));
         pages
     }
 
     /// Lends each one's record in turn. The waits for memory overlap, so give it a few dozen.
     pub fn records_of(&self, ids: &[EntityId], mut visit: impl FnMut(EntityId, &[u8])) {
-        let runs = self.runs(ids);
-        runs.each(|view, id| view.flat().prefetch_slot(place(id)));
-        runs.each(|view, id| prefetch(view.flat().record(place(id))));
-        runs.each(|view, id| visit(id, view.record(place(id))));
+        let locks = self.lock(ids);
+        locks.iter().for_each(|(view, id)| prefetch(view.flat().record(place(id))));
+        locks.iter().for_each(|(view, id)| visit(id, view.record(place(id))));
     }
 
-    fn runs<'a>(&'a self, ids: &'a [EntityId]) -> Runs<'a> {
+    /// Locks the shards of all these ids, and asks for their slots.
+    fn lock<'a>(&'a self, ids: &'a [EntityId]) -> Locks<'a> {
         let numbers = Vec::from_iter(ids.chunk_by(share_a_shard).map(|run| run[0] / SHARD_IDS));
         let shards = self.shards.get_many(&numbers);
         shards.iter().flatten().for_each(|&version| prefetch(version));
         shards.iter().flatten().for_each(|version| version.prefetch());
-        Runs { ids, shards }
+        let shards = shards.into_iter().map(|shard| shard.unwrap_or_else(|| &VACANT).lock());
+        let locks = Locks(shards.zip(ids.chunk_by(share_a_shard)).collect());
+        locks.iter().for_each(|(view, id)| view.flat().prefetch_slot(place(id)));
+        locks
     }
 
     pub fn prove(&self, id: EntityId) -> EntityProof {
@@ -151,17 +153,22 @@ impl Entities {
             if std::ptr::eq(old, new) {
                 continue;
             }
-            old.read_with(new, |old, new| {
-                let end = old.flat().end().max(new.flat().end());
-                let places = place(ids.start)..end.min(place(ids.end - 1) + 1);
-                let pairs = old.entities(places.clone()).into_iter().zip(new.entities(places));
-                for (id, (old, new)) in ids.zip(pairs) {
-                    let is_same = std::ptr::eq(old.record, new.record) || old.record == new.record;
-                    if !is_same || !old.pages.is_shared_with(new.pages) {
+            let (old, new) = (old.lock(), new.lock());
+            let (old, new) = (old.view(), new.view());
+            let end = old.flat().end().max(new.flat().end());
+            let places = place(ids.start)..end.min(place(ids.end - 1) + 1);
+            let pairs = ids.zip(old.entities(places.clone()).into_iter().zip(new.entities(places)));
+            let unshared = pairs.filter(|(_, (old, new))| {
+                !std::ptr::eq(old.record, new.record) || !old.pages.is_shared_with(new.pages)
+            });
+            for batch in Vec::from_iter(unshared).chunks(BATCH) {
+                batch.iter().for_each(|(_, (old, new))| _ = [old.record, new.record].map(prefetch));
+                for &(id, (old, new)) in batch {
+                    if old.record != new.record || !old.pages.is_shared_with(new.pages) {
                         visit(id, old, new);
                     }
                 }
-            });
+            }
         }
     }
 
@@ -179,18 +186,13 @@ impl Entities {
     }
 }
 
-/// Some ids, and the shard of each run of them that shares one.
-struct Runs<'a> {
-    ids: &'a [EntityId],
-    shards: Vec<Option<&'a Version>>,
-}
+/// Some ids in runs that share a shard, each run with that shard.
+struct Locks<'a>(Vec<(Locked<'a>, &'a [EntityId])>);
 
-impl Runs<'_> {
-    fn each(&self, mut visit: impl FnMut(View, EntityId)) {
-        for (run, shard) in self.ids.chunk_by(share_a_shard).zip(&self.shards) {
-            shard
-                .unwrap_or_else(|| &VACANT)
-                .read(|view| run.iter().for_each(|&id| visit(view, id)));
-        }
+impl Locks<'_> {
+    fn iter(&self) -> impl Iterator<Item = (View<'_>, EntityId)> + Clone {
+        self.0
+            .iter()
+            .flat_map(|(shard, ids)| std::iter::repeat(shard.view()).zip(ids.iter().copied()))
     }
 }

@@ -1,6 +1,6 @@
 //! How one version of a shard differs from a neighbouring version.
 
-use crate::pages::Pages;
+use crate::{cache::prefetch, pages::Pages};
 use hollowmere_protocol::Hash;
 use std::{mem::take, ops::Range};
 
@@ -17,6 +17,9 @@ impl Patch {
     /// Takes from the neighbour's patch whatever this one lacks, so that the neighbour can go.
     pub fn absorb(&mut self, next: &mut Self) {
         let Records { spans, bytes } = &mut self.records;
+        for keys in [&spans.keys, &next.records.spans.keys, &self.hashes.keys, &next.hashes.keys] {
+            prefetch(&keys[..]);
+        }
         let theirs = &next.records.bytes;
         spans.absorb(&mut next.records.spans, |span| Span::append(bytes, span.of(theirs)));
         self.pages.absorb(&mut next.pages, take);

@@ -102,36 +102,32 @@ impl Entities {
     ) -> Vec<Leaf<Version>> {
         let ids = Vec::from_iter(changes.iter().map(|change| change.id));
         assert!(ids.is_sorted_by(|a, b| a < b), "ids rise strictly");
-        self.runs(&ids).each(|view, id| view.flat().prefetch_slot(place(id)));
-
+        let locks = self.lock(&ids);
+        let views = locks.iter().map(|(view, _)| view);
+        let mut ahead = views.clone().enumerate().map(|(at, it)| prefetch_change(it, changes, at));
+        ahead.by_ref().take(AHEAD).for_each(drop);
         let mut admitted = Vec::with_capacity(changes.len());
         let mut parts = Vec::with_capacity(changes.len());
-        let mut next_shards = by_shard(changes).skip(1);
-        for own in by_shard(changes) {
-            if let Some(next) = next_shards.next() {
-                let shard = self.shard_of(next[0].id);
-                shard.read(|view| (0..AHEAD).for_each(|at| prefetch_change(view, next, at)));
+        for (view, change) in views.zip(changes) {
+            ahead.next();
+            let old = view.entity(place(change.id));
+            let (record, pages) = (change.record, change.pages.unwrap_or(old.pages));
+            if admit(change.id, old, EntityRef { record, pages }) {
+                admitted.push(*change);
+                parts.push((record, pages.hash()));
             }
-            self.shard_of(own[0].id).read(|view| {
-                for (at, change) in own.iter().enumerate() {
-                    prefetch_change(view, own, at + AHEAD);
-                    let old = view.entity(place(change.id));
-                    let (record, pages) = (change.record, change.pages.unwrap_or(old.pages));
-                    if admit(change.id, old, EntityRef { record, pages }) {
-                        admitted.push(*change);
-                        parts.push((record, pages.hash()));
-                    }
-                }
-            });
         }
-        self.with_leaves(&admitted, entity_leaves(&parts))
+        drop(ahead);
+        drop(locks);
+        let shards = by_shard(&admitted).zip(self.hash_paths(&admitted, entity_leaves(&parts)));
+        shards.map(|(own, (nodes, root))| self.next_shard(own[0].id, own, nodes, root)).collect()
     }
 
-    /// The next version of each shard that has changes. `hashes` are those of the changed leaves.
-    fn with_leaves(&self, changes: &[Change], mut hashes: Vec<Hash>) -> Vec<Leaf<Version>> {
+    /// For each shard that has changes, its new nodes and its root. `hashes` are the changed leaves.
+    fn hash_paths(&self, changes: &[Change], mut hashes: Vec<Hash>) -> Vec<(Sparse<Hash>, Hash)> {
         let shards = by_shard(changes).map(|own| {
             let node_count = (0..own.len()).map(|at| usize::from(own_levels(own, at))).sum();
-            (own, self.shard_of(own[0].id), Sparse::with_capacity(node_count))
+            (self.shard_of(own[0].id).lock(), Sparse::with_capacity(node_count))
         });
         let mut shards = Vec::from_iter(shards);
         let mut indexes = Vec::from_iter(changes.iter().map(|change| change.id));
@@ -139,24 +135,22 @@ impl Entities {
         for level in 0..SHARD_LEVEL {
             let mut new = hashes.iter();
             let runs = indexes.chunk_by(|a, b| (a ^ b) >> (2 * (SHARD_LEVEL - level)) == 0);
-            for ((_, old, nodes), run) in shards.iter_mut().zip(runs) {
-                old.read(|view| {
-                    for siblings in run.chunk_by(|a, b| a / 4 == b / 4) {
-                        let family = families.push_mut(view.family(level, siblings[0] / 4));
-                        for (&index, hash) in siblings.iter().zip(&mut new) {
-                            family[index as usize % 4] = *hash;
-                            nodes.push(node_key(level, index), *hash);
-                        }
+            for ((old, nodes), run) in shards.iter_mut().zip(runs) {
+                let old = old.view();
+                for siblings in run.chunk_by(|a, b| a / 4 == b / 4) {
+                    let family = families.push_mut(old.family(level, siblings[0] / 4));
+                    for (&index, hash) in siblings.iter().zip(&mut new) {
+                        family[index as usize % 4] = *hash;
+                        nodes.push(node_key(level, index), *hash);
                     }
-                });
+                }
             }
             hashes = merkle::parents(&families);
             families.clear();
             indexes.iter_mut().for_each(|index| *index /= 4);
             indexes.dedup();
         }
-        let shards = shards.into_iter().zip(hashes);
-        shards.map(|((own, _, nodes), hash)| self.next_shard(own[0].id, own, nodes, hash)).collect()
+        shards.into_iter().map(|(_, nodes)| nodes).zip(hashes).collect()
     }
 
     /// Of the shard that holds `id`.
@@ -201,10 +195,10 @@ impl Entities {
     }
 }
 
-/// How many nodes of a change's path, from its leaf up, the change before it in the shard does not share.
+/// How many nodes of a change's path, from its leaf up, the change before it does not share.
 fn own_levels(changes: &[Change], at: usize) -> u8 {
     let Some(before) = at.checked_sub(1) else { return SHARD_LEVEL };
-    (changes[before].id ^ changes[at].id).ilog2() as u8 / 2 + 1
+    SHARD_LEVEL.min((changes[before].id ^ changes[at].id).ilog2() as u8 / 2 + 1)
 }
 
 fn prefetch_change(view: View, changes: &[Change], at: usize) {

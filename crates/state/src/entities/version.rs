@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{cache::prefetch, entity::EntityRef, pages::Pages};
 use hollowmere_protocol::Hash;
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockReadGuard};
 use std::{iter::successors, ops::Range, sync::Arc};
 
 pub(super) struct Version {
@@ -53,19 +53,14 @@ impl Version {
         prefetch(&*self.shard);
     }
 
-    /// `read` runs under the shard's lock, so it must not block, nor use or drop any version.
-    pub fn read<T>(&self, read: impl FnOnce(View) -> T) -> T {
-        read(self.shard.read().view(self.number))
+    /// The holder must not block, nor make or drop any version. It may lock others too: this waits only
+    /// for a writer that is at work, and a writer waits for no other shard.
+    pub fn lock(&self) -> Locked<'_> {
+        Locked { shard: self.shard.read_recursive(), number: self.number }
     }
 
-    /// As [`Self::read`]. Nothing else holds two locks, and this takes them in the order of their addresses.
-    pub fn read_with<T>(&self, other: &Self, read: impl FnOnce(View, View) -> T) -> T {
-        use std::cmp::Ordering::*;
-        match Arc::as_ptr(&self.shard).cmp(&Arc::as_ptr(&other.shard)) {
-            Equal => self.read(|ours| read(ours, ours.shard.view(other.number))),
-            Less => self.read(|ours| other.read(|theirs| read(ours, theirs))),
-            Greater => other.read(|theirs| self.read(|ours| read(ours, theirs))),
-        }
+    pub fn read<T>(&self, read: impl FnOnce(View) -> T) -> T {
+        read(self.lock().view())
     }
 
     /// The version that differs from this one by these writes.
@@ -158,6 +153,17 @@ impl Shard {
 }
 
 /// One version, while its shard is locked.
+pub(super) struct Locked<'a> {
+    shard: RwLockReadGuard<'a, Shard>,
+    number: usize,
+}
+
+impl Locked<'_> {
+    pub fn view(&self) -> View<'_> {
+        self.shard.view(self.number)
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct View<'a> {
     shard: &'a Shard,
@@ -190,6 +196,7 @@ impl<'a> View<'a> {
     }
 
     /// The four nodes at `level` under the node `parent`.
+    #[inline]
     pub fn family(self, level: u8, parent: u32) -> [Hash; 4] {
         let first = node_key(level, 4 * parent);
         let (mut family, mut is_patched) = (*self.shard.flat.family(first), [false; 4]);
