@@ -4,6 +4,7 @@
 //! a page's index is its number, nothing is counted, and a page takes 40 bytes.
 
 use super::{Location, PageFile, StoredPage};
+use crate::cache::prefetch;
 use hollowmere_protocol::Hash;
 use std::sync::Arc;
 
@@ -70,6 +71,18 @@ impl Book {
             book.hold_patch(index, page.patch);
         }
         book
+    }
+
+    /// Asks the processor for the memory that is so many pointers away, from 1 to 3.
+    pub fn prefetch(&self, depth: u8) {
+        match (depth, self.editions.as_deref()) {
+            (1, editions) => {
+                _ = (prefetch(&*self.pages), prefetch(&*self.held), editions.map(prefetch))
+            }
+            (2, Some(it)) => _ = (prefetch(&*it.picks), prefetch(&*it.uses), prefetch(&*it.free)),
+            (3, Some(it)) => _ = it.picks.last().map(|newest| prefetch(&*newest.1)),
+            _ => {}
+        }
     }
 
     pub fn is_in(&self, file: &Arc<PageFile>) -> bool {

@@ -69,6 +69,9 @@ impl Warm {
 
     /// Reads those of the pages that are not in memory. Damage is left for whoever needs the page.
     pub fn prefetch(&self, wanted: &[(&Pages, u32)]) {
+        let books = || wanted.iter().filter_map(|(pages, _)| Some(&*pages.0.as_ref()?.book));
+        books().for_each(crate::cache::prefetch);
+        (1..=3).for_each(|depth| books().for_each(|book| book.lock().prefetch(depth)));
         let cold = wanted.iter().filter_map(|&(pages, number)| {
             let (book, index) = pages.open(number).filter(|it| it.0.bytes(it.1).is_none())?;
             Some(((pages.0.as_deref()?, number), Cold::of(&book, index)?))
