@@ -12,7 +12,7 @@ mod serial;
 
 use crate::{Damaged, NewPages, Play, Threads, World, cache::BATCH, entities::Change, pages::Warm};
 use hollowmere_protocol::{Action, Domain, EntityId};
-use plan::{Kind, Plan};
+use plan::{Kind, Plan, Turn};
 use runner::{Run, Runner};
 use serial::{Conclusion, Serial, Stop, Voided};
 
@@ -52,22 +52,23 @@ pub(crate) fn by_lot<T: Ord>(
 impl Turns<'_> {
     pub fn run(&self, threads: &Threads) -> Result<Played, Damaged> {
         let plan = &Plan::new(&self.play, self.actions, threads);
-        let [single, private] = [Kind::Single, Kind::Private].map(|kind| {
-            Vec::from_iter((0..).zip(&plan.turns).filter(|it| it.1.kind == kind).map(|it| it.0))
-        });
-        let run_each = |turns: &[u32]| {
-            threads.map(turns.chunks(TURNS_AT_ONCE).collect(), |turns| self.run_groups(plan, turns))
+        let run_each = |kind| {
+            let stretches = plan.turns.chunks(2 * TURNS_AT_ONCE).collect();
+            threads.map(stretches, |turns: &[Turn]| {
+                let own = turns.iter().filter(|turn| turn.kind == kind);
+                self.run_groups(plan, &Vec::from_iter(own.map(|turn| turn.group)))
+            })
         };
         let (mut runs, singles) =
-            threads.join(|| self.run_shared(plan, threads), || run_each(&single));
+            threads.join(|| self.run_shared(plan, threads), || run_each(Kind::Single));
         runs.extend(singles);
 
         // Private turns keep the other threads busy during the serial part, which must be done again
         // if they were not private after all. That risk is taken only where they are many.
-        let is_early = threads.count() > 1 && 3 * private.len() > plan.turns.len();
+        let is_early = threads.count() > 1 && 3 * plan.private_count > plan.turns.len();
         let (early, private) = threads.join(
             || is_early.then(|| Serial::conclude((self, plan), (&runs, false), threads)),
-            || run_each(&private),
+            || run_each(Kind::Private),
         );
         let was_private = |run: &Run| {
             let waits = run.outcomes.iter().any(|outcome| outcome.settle.is_some());
@@ -145,10 +146,7 @@ impl Played {
 
     /// One for each written entity, by rising id.
     pub fn changes(&self, threads: &Threads) -> Vec<Change<'_>> {
-        let mut changes = Vec::with_capacity(self.runs.iter().map(|it| it.written.count()).sum());
-        for run in &self.runs {
-            changes.extend(self.voided.changes(run));
-        }
+        let mut changes = self.voided.changes(self.runs.iter());
         threads.sort_stably(&mut changes, |change| change.id);
         changes.dedup_by(|settled, first| {
             let is_same = settled.id == first.id;

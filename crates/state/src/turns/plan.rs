@@ -14,7 +14,6 @@ pub(super) struct Hint {
     pub citizen: EntityId,
     pub target: Option<EntityId>,
     pub page: Option<(EntityId, u32)>,
-    may_settle: bool,
 }
 
 /// One citizen's actions in this tick. Turns are numbered by rising citizen.
@@ -46,64 +45,94 @@ impl Turn {
 pub(super) struct Plan {
     pub hints: Vec<Hint>,
     pub turns: Vec<Turn>,
+    pub private_count: usize,
     /// The group and the number of each shared turn, rising.
     pub shared: Vec<(u32, u32)>,
     /// For each target, one of the turns that have it as their citizen or their target.
     targets: HashMap<EntityId, u32>,
 }
 
+/// Some consecutive turns, numbered from 0, each still in a group of its own.
+struct Part {
+    turns: Vec<Turn>,
+    private_count: usize,
+    /// A turn, and one of its targets.
+    aims: Vec<(u32, EntityId)>,
+}
+
+impl Part {
+    /// Fills in the hints of the actions from `start` on.
+    fn new(play: &Play, actions: &[Action], start: usize, hints: &mut [Hint]) -> Self {
+        let context = &Context { seed: [0; 32], ..play.context };
+        let actions = &actions[start..][..hints.len()];
+        let (mut turns, mut aims) = (Vec::<Turn>::with_capacity(actions.len()), Vec::new());
+        for ((at, action), hint) in (start as u32..).zip(actions).zip(hints) {
+            let (citizen, call) = (action.citizen, &call(action));
+            if turns.last().is_none_or(|turn| turn.citizen != citizen) {
+                let group = turns.len() as u32;
+                turns.push(Turn { citizen, actions: at..at, group, kind: Kind::Private });
+            }
+            let reads = play.game.reads(context, call);
+            let target = reads.entity.filter(|&id| id != citizen);
+            *hint = Hint { citizen, target, page: reads.page };
+
+            let turn = turns.last_mut().expect("it was begun");
+            turn.actions.end += 1;
+            aims.extend(target.map(|target| (turn.group, target)));
+            if target.is_some() || play.game.may_settle(context, call) {
+                turn.kind = Kind::Single;
+            }
+        }
+        let private_count = turns.iter().filter(|turn| turn.kind == Kind::Private).count();
+        Self { turns, private_count, aims }
+    }
+}
+
 impl Plan {
     pub fn new(play: &Play, actions: &[Action], threads: &Threads) -> Self {
-        let context = &Context { seed: [0; 32], ..play.context };
         let mut hints = vec![Hint::default(); actions.len()];
-        let batches = hints.chunks_mut(HINTS_AT_ONCE).zip(actions.chunks(HINTS_AT_ONCE));
-        threads.map(batches.collect(), |(hints, actions)| {
-            actions.iter().for_each(|action| crate::cache::prefetch(&action.verb[..]));
-            for (hint, action) in hints.iter_mut().zip(actions) {
-                let (citizen, call) = (action.citizen, &call(action));
-                let reads = play.game.reads(context, call);
-                let target = reads.entity.filter(|&id| id != citizen);
-                let may_settle = target.is_some() || play.game.may_settle(context, call);
-                *hint = Hint { citizen, target, page: reads.page, may_settle };
-            }
-        });
-
-        let (mut turns, mut end) = (Vec::with_capacity(hints.len()), 0);
-        for (group, own) in (0..).zip(hints.chunk_by(|a, b| a.citizen == b.citizen)) {
-            let kind =
-                if own.iter().any(|it| it.may_settle) { Kind::Single } else { Kind::Private };
-            let actions = end..end + own.len() as u32;
-            end = actions.end;
-            turns.push(Turn { citizen: own[0].citizen, actions, group, kind });
+        let (mut batches, mut rest, mut start) = (Vec::new(), &mut hints[..], 0);
+        while let Some(last) = actions[start..].iter().take(HINTS_AT_ONCE).next_back() {
+            let count = actions[start..].partition_point(|action| action.citizen <= last.citizen);
+            batches.push((start, rest.split_off_mut(..count).expect("each action has a hint")));
+            start += count;
         }
-        let targets = HashMap::with_capacity(hints.len() / 3);
-        let mut plan = Self { hints, turns, shared: Vec::new(), targets };
-        plan.form_groups();
+        let parts = threads.map(batches, |(start, hints)| Part::new(play, actions, start, hints));
+
+        let mut turns = Vec::with_capacity(parts.iter().map(|part| part.turns.len()).sum());
+        let (mut aims, private_count) = (Vec::new(), parts.iter().map(|it| it.private_count).sum());
+        for part in parts {
+            let first = turns.len() as u32;
+            aims.extend(part.aims.into_iter().map(|(turn, target)| (first + turn, target)));
+            turns.extend(part.turns.into_iter().map(|it| Turn { group: first + it.group, ..it }));
+        }
+        let targets = HashMap::with_capacity(aims.len());
+        let mut plan = Self { hints, turns, private_count, shared: Vec::new(), targets };
+        plan.form_groups(aims);
         plan
     }
 
     /// Union-find, in which [`Turn::group`] is the parent until the end.
-    fn form_groups(&mut self) {
-        for turn in 0..self.turns.len() as u32 {
-            for at in self.turns[turn as usize].actions() {
-                let Some(target) = self.hints[at].target else { continue };
-                let first = self.turn_of(target).unwrap_or(turn);
-                let first = *self.targets.entry(target).or_insert(first);
-                if first != turn {
-                    let roots = [first, turn].map(|turn| self.root(turn));
-                    for root in roots {
-                        let root = &mut self.turns[root as usize];
-                        (root.group, root.kind) = (roots[0], Kind::Shared);
-                    }
-                }
+    fn form_groups(&mut self, aims: Vec<(u32, EntityId)>) {
+        let mut shared = Vec::new();
+        for (turn, target) in aims {
+            let first = self.turn_of(target).unwrap_or(turn);
+            let first = *self.targets.entry(target).or_insert(first);
+            if first == turn {
+                continue;
+            }
+            let roots = [first, turn].map(|turn| self.root(turn));
+            for number in roots {
+                let root = &mut self.turns[number as usize];
+                self.private_count -= usize::from(root.kind == Kind::Private);
+                shared.extend((root.kind != Kind::Shared).then_some(number));
+                (root.group, root.kind) = (roots[0], Kind::Shared);
             }
         }
-        for turn in 0..self.turns.len() as u32 {
-            if self.turns[turn as usize].kind == Kind::Shared {
-                let group = self.root(turn);
-                self.turns[turn as usize].group = group;
-                self.shared.push((group, turn));
-            }
+        for turn in shared {
+            let group = self.root(turn);
+            self.turns[turn as usize].group = group;
+            self.shared.push((group, turn));
         }
         self.shared.sort_unstable();
     }

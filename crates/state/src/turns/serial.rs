@@ -8,7 +8,7 @@ use super::{
 use crate::{
     Damaged, Threads,
     cache::{BATCH, prefetch},
-    draft::Draft,
+    draft::{Draft, Earlier},
     entities::Change,
 };
 use foldhash::{HashMap, HashMapExt};
@@ -33,8 +33,12 @@ impl Voided {
     }
 
     /// Those that count.
-    pub fn changes<'a>(&self, run: &'a Run) -> impl Iterator<Item = Change<'a>> {
-        run.written.changes().filter(|(group, _)| !self.has(*group)).map(|(_, change)| change)
+    pub fn changes<'a>(&self, runs: impl Iterator<Item = &'a Run> + Clone) -> Vec<Change<'a>> {
+        let mut changes = Vec::with_capacity(runs.clone().map(|run| run.written.count()).sum());
+        for run in runs {
+            changes.extend(run.written.changes().filter(|it| !self.has(it.0)).map(|it| it.1));
+        }
+        changes
     }
 
     /// Those that count, each with its bytes.
@@ -158,21 +162,24 @@ impl<'a> Serial<'a> {
     fn settle(&self, repeated: &Run, threads: &Threads) -> Result<Run, Stop> {
         let Turns { play, parent, actions, warm } = self.tick;
         let runs = || self.runs.iter().chain([repeated]);
-        let outcomes = runs().flat_map(|run| self.voided.outcomes(run));
-        let waiting =
-            outcomes.filter_map(|(it, bytes)| Some((it.action as usize, it.settle?, bytes)));
+        let outcomes = runs().flat_map(|run| run.outcomes.iter().map(move |it| (it, run)));
+        let waiting = outcomes.filter_map(|(it, run)| {
+            let id = it.settle.filter(|_| !self.voided.has(it.group))?;
+            Some((it.action as usize, id, it.bytes?.of(&run.outcome_bytes)))
+        });
         let waiting = by_lot(play, waiting.collect(), |it| self.plan.hints[it.0].citizen);
         if waiting.is_empty() {
             return Ok(Run::default());
         }
 
-        let mut earlier = HashMap::with_capacity(runs().map(|run| run.written.count()).sum());
-        for run in runs() {
-            earlier.extend(self.voided.changes(run).map(|change| (change.id, change)));
+        let earlier = Earlier::new(self.voided.changes(runs()));
+        let citizens =
+            waiting.iter().filter_map(|(_, it)| earlier.get(self.plan.hints[it.0].citizen));
+        for change in Vec::from_iter(citizens.inspect(|&change| prefetch(change))) {
+            prefetch(change.record);
         }
         let results = waiting.iter().map(|&(_, (at, id, outcome))| {
             prefetch(&actions[at].body);
-            earlier.get(&self.plan.hints[at].citizen).inspect(|change| prefetch(change.record));
             Some(Applied { outcome: outcome.to_vec(), has_earned: false, settle: Some(id) })
         });
         let mut results = Vec::from_iter(results);
