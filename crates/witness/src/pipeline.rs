@@ -7,7 +7,7 @@ use crate::{Stages, replica::Case};
 use hollowmere_host::time::Instant;
 use hollowmere_ordering::{Agenda, ClosedCut, TICKS_AHEAD_MAX};
 use hollowmere_protocol::{Certified, Hash, Header, Inputs, Tick};
-use hollowmere_state::{Execute, ExecuteError, Executed, World};
+use hollowmere_state::{Execute, ExecuteError, Executed, Threads, World};
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
@@ -67,6 +67,7 @@ impl Job {
     pub fn run(
         mut self,
         executor: &dyn Execute,
+        threads: &Threads,
         since_boundary: impl Fn(Tick, Option<Instant>) -> i64,
     ) -> Done {
         let mut runs = Vec::new();
@@ -78,7 +79,7 @@ impl Job {
             let (inputs, tentative) = match &source {
                 Source::Cut(cut) => {
                     stages.proposed = Some(since_boundary(tick, Some(cut.closed_at)));
-                    (Arc::new(cut.inputs(tick)), Some(cut.digest))
+                    (Arc::new(cut.inputs_on(threads, tick)), Some(cut.digest))
                 }
                 Source::Record(inputs) => (inputs.clone(), None),
             };

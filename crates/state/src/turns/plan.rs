@@ -92,8 +92,10 @@ impl Plan {
     pub fn new(play: &Play, actions: &[Action], threads: &Threads) -> Self {
         let mut hints = vec![Hint::default(); actions.len()];
         let (mut batches, mut rest, mut start) = (Vec::new(), &mut hints[..], 0);
-        while let Some(last) = actions[start..].iter().take(HINTS_AT_ONCE).next_back() {
-            let count = actions[start..].partition_point(|action| action.citizen <= last.citizen);
+        while start < actions.len() {
+            let pairs = actions[start..].windows(2).skip(HINTS_AT_ONCE - 1);
+            let rest_of_turn = pairs.take_while(|pair| pair[0].citizen == pair[1].citizen).count();
+            let count = rest.len().min(HINTS_AT_ONCE + rest_of_turn);
             batches.push((start, rest.split_off_mut(..count).expect("each action has a hint")));
             start += count;
         }

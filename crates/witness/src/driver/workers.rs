@@ -173,7 +173,7 @@ impl<E: Runtime> Workers<E> {
                 since_boundary(&founding, tick, began)
                     + (at.as_ms() as i64 - began.instant.as_ms() as i64)
             };
-            threads.run(|| job.run(&*executor, since))
+            threads.run(|| job.run(&*executor, &threads, since))
         });
         let executed = async { Ok(Event::Executed(done.await?)) };
         if std::mem::replace(&mut self.has_recalled, true) {

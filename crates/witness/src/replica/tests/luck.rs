@@ -96,8 +96,10 @@ impl Story {
             self.wait(second.min(1) * 1_000);
             self.check_on(machine);
             while let Some(job) = self.jobs().pop() {
-                self.replica
-                    .handle_event(Event::Executed(job.run(machine, |_, _| 60_000)), self.now);
+                self.replica.handle_event(
+                    Event::Executed(job.run(machine, &Threads::ONE, |_, _| 60_000)),
+                    self.now,
+                );
                 self.poll();
                 self.check_on(machine);
             }
