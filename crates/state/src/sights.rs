@@ -4,7 +4,7 @@ use crate::last_look;
 use hollowmere_protocol::{Entity, EntityId, SightKey, Tick, for_each_sight};
 
 /// How some entities' sights changed from one tick to another.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Sights {
     ticks: (Tick, Tick),
     /// The entities that were compared, in that order.
@@ -16,8 +16,9 @@ pub(crate) struct Sights {
     bytes: Vec<u8>,
 }
 
+#[derive(Clone)]
 struct Seen {
-    leaf: u32,
+    leaf: u16,
     key: SightKey,
     length: u8,
 }
@@ -71,7 +72,7 @@ impl Sights {
         let stays = (old.leaf, old.first_part) == (new.leaf, new.first_part);
         let mut push = |look: &Look, index: u8, sight: &[u8]| {
             let key = SightKey::new(id, look.first_part + index);
-            self.changes.push(Seen { leaf: look.leaf, key, length: sight.len() as u8 });
+            self.changes.push(Seen { leaf: look.leaf as u16, key, length: sight.len() as u8 });
             self.bytes.extend_from_slice(sight);
         };
         for (index, (before, after)) in (0..).zip(old.parts.into_iter().zip(new.parts)) {
@@ -91,7 +92,7 @@ impl Sights {
         let mut bytes = &self.bytes[..];
         self.changes.iter().map(move |&Seen { leaf, key, length }| {
             let sight = bytes.split_off(..length.into()).expect("it was appended");
-            SightChange { leaf, key, sight }
+            SightChange { leaf: leaf.into(), key, sight }
         })
     }
 }

@@ -13,7 +13,8 @@ use hollowmere_protocol::{
 };
 
 /// Cloning costs four counts. Dropping the last clone frees what no other world shares, which after
-/// a busy tick takes milliseconds: do that away from the tick's path.
+/// a busy tick takes milliseconds: do that away from the tick's path, but not on a thread of low
+/// priority, since reading and dropping a world take locks that the next tick needs.
 ///
 /// The default holds nothing at all.
 #[derive(Clone, Default)]
@@ -179,7 +180,8 @@ impl World {
             entities.changes_since(&self.entities, (TASK_LEVEL, index), |id, old, new| {
                 sights.compare(id, old.record, new.record);
             });
-            sights
+            // A copy has no spare room, which for a whole world would be a tenth of its memory.
+            sights.clone()
         });
         let changed = Vec::from_iter(sights.iter().flat_map(|sights| &sights.ids).copied());
         let (scenes, deltas) =

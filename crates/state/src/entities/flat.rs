@@ -90,6 +90,13 @@ impl Flat {
         self.slots.get(usize::from(place)).map(prefetch);
     }
 
+    /// Of the families on the way up from a leaf, at so many levels.
+    pub fn prefetch_path(&self, leaf: u32, level_count: u8) {
+        for level in 0..level_count {
+            prefetch(self.family(node_key(level, leaf >> (2 * level))));
+        }
+    }
+
     /// Writes all of these, and returns what they replaced. The records' places must rise.
     pub fn replace<'a>(
         &mut self,

@@ -102,7 +102,10 @@ impl Entities {
 
     pub fn prove(&self, id: EntityId) -> EntityProof {
         self.shard_of(id).read(|view| {
+            view.flat().prefetch_path(id, SHARD_LEVEL);
             let EntityRef { record, pages } = view.entity(place(id));
+            prefetch(record);
+            pages.prefetch();
             let proof = Proof::build(ENTITY_DEPTH, &[id], |level, parent| {
                 match level.checked_sub(SHARD_LEVEL) {
                     None => view.family(level, parent),

@@ -208,7 +208,5 @@ fn prefetch_change(view: View, changes: &[Change], at: usize) {
     prefetch(record);
     prefetch(flat.record(place(id)));
     pages.unwrap_or(flat.pages(place(id))).prefetch();
-    for level in 0..own_levels(changes, at) {
-        prefetch(flat.family(node_key(level, id >> (2 * level))));
-    }
+    flat.prefetch_path(id, own_levels(changes, at));
 }
