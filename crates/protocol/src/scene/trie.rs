@@ -3,12 +3,9 @@
 //! The shape follows from the entries alone. Those that fit in [`LEAF_BYTES_MAX`] are one leaf. More
 //! are split in two by one bit of their entity's id: the lowest bit at depth 0, the next at depth 1.
 //! Entries are sorted by the same bits, so each node holds a stretch of them.
-//!
-//! BLAKE3 hashes each KiB of its input apart, so a leaf keeps those values and a change reuses most.
 
 use super::{CrowdSize, Entry, SceneError, SightKey, entries, take_entry};
 use crate::{Domain, Hash};
-use blake3::CHUNK_LEN;
 use std::sync::Arc;
 
 /// Smaller leaves make one change cheaper, and a busy crowd dearer: journal/scenes.md has the figures.
@@ -29,7 +26,6 @@ pub(super) struct Trie {
 enum Node {
     #[default]
     Empty,
-    /// The entries and then, if they fill several chunks, the value of each chunk.
     Leaf(Arc<[u8]>),
     Split(Arc<[Trie; 2]>),
 }
@@ -79,7 +75,7 @@ impl Trie {
     pub fn leaf(&self) -> &[u8] {
         match &self.node {
             Node::Empty => &[],
-            Node::Leaf(bytes) => &bytes[..self.size.bytes as usize],
+            Node::Leaf(bytes) => bytes,
             Node::Split(_) => unreachable!("the caller went down to a leaf"),
         }
     }
@@ -89,18 +85,6 @@ impl Trie {
             Node::Empty => None,
             Node::Leaf(bytes) => Some(bytes.as_ptr()),
             Node::Split(children) => Some(children.as_ptr().cast()),
-        }
-    }
-
-    fn chunk_count(&self) -> usize {
-        (self.size.bytes as usize).div_ceil(CHUNK_LEN)
-    }
-
-    /// None unless it is a leaf of several chunks.
-    fn chunk_values(&self) -> &[[u8; 32]] {
-        match &self.node {
-            Node::Leaf(bytes) => bytes[self.size.bytes as usize..].as_chunks().0,
-            Node::Empty | Node::Split(_) => &[],
         }
     }
 
@@ -122,8 +106,8 @@ pub(super) struct Builder {
 
 enum Step {
     Kept(Trie),
-    /// Without its hash, and with a bit for each chunk whose value is still to be found.
-    Leaf(Trie, u64),
+    /// Without its hash.
+    Leaf(Trie),
     Split,
 }
 
@@ -144,7 +128,7 @@ impl Builder {
             let citizen_count = merge(trie, changes, &mut merged)?;
             let length = merged.len();
             if length <= LEAF_BYTES_MAX {
-                self.leaf(&mut merged, citizen_count, trie);
+                self.leaf(&merged, citizen_count);
             } else {
                 self.cut(&merged, depth);
             }
@@ -159,14 +143,14 @@ impl Builder {
         } else {
             let (right, left) = (self.pop_leaf(), self.pop_leaf());
             let citizen_count = left.size.count + right.size.count;
-            self.leaf(&mut [left.leaf(), right.leaf()].concat(), citizen_count, &Trie::default());
+            self.leaf(&[left.leaf(), right.leaf()].concat(), citizen_count);
         }
         Ok(length)
     }
 
     fn pop_leaf(&mut self) -> Trie {
         match self.steps.pop() {
-            Some(Step::Kept(leaf) | Step::Leaf(leaf, _)) => leaf,
+            Some(Step::Kept(leaf) | Step::Leaf(leaf)) => leaf,
             _ => unreachable!("what is this short is a leaf"),
         }
     }
@@ -174,7 +158,7 @@ impl Builder {
     fn cut(&mut self, bytes: &[u8], depth: u8) {
         if bytes.len() <= LEAF_BYTES_MAX || depth == ID_BITS {
             let citizen_count = CrowdSize::of(entries(bytes)).count;
-            return self.leaf(&mut bytes.to_vec(), citizen_count, &Trie::default());
+            return self.leaf(bytes, citizen_count);
         }
         let left = entries(bytes).take_while(|entry| entry.key.side(depth) == 0);
         let (left, right) = bytes.split_at(left.map(|entry| entry.bytes.len()).sum());
@@ -183,61 +167,22 @@ impl Builder {
         self.steps.push(Step::Split);
     }
 
-    /// `old` is a hashed leaf that may have some of the same chunks. `bytes` is left longer.
-    fn leaf(&mut self, bytes: &mut Vec<u8>, citizen_count: u32, old: &Trie) {
+    fn leaf(&mut self, bytes: &[u8], citizen_count: u32) {
         if bytes.is_empty() {
             return self.steps.push(Step::Kept(Trie::default()));
         }
-        let (length, mut unknown) = (bytes.len(), u64::MAX);
-        if length > CHUNK_LEN {
-            bytes.resize(length + 32 * length.div_ceil(CHUNK_LEN), 0);
-        }
-        let (entries, values) = bytes.split_at_mut(length);
-        let new = entries.chunks(CHUNK_LEN).zip(values.as_chunks_mut().0);
-        let old = old.leaf().chunks(CHUNK_LEN).zip(old.chunk_values());
-        for (number, (new, old)) in new.zip(old).enumerate() {
-            if new.0 == old.0 {
-                *new.1 = *old.1;
-                unknown ^= 1 << number;
-            }
-        }
-        let size = CrowdSize { count: citizen_count, bytes: length as u32 };
-        let leaf = Trie { hash: Hash::EMPTY, size, node: Node::Leaf(bytes[..].into()) };
-        self.steps.push(Step::Leaf(leaf, unknown));
-    }
-
-    /// The hashes of the new leaves, in order.
-    fn hash_leaves(&mut self) -> Vec<Hash> {
-        let leaves = self.steps.iter_mut().filter_map(|step| match step {
-            Step::Leaf(leaf, unknown) => Some((leaf, *unknown)),
-            _ => None,
-        });
-        let (mut leaves, mut values) = (Vec::from_iter(leaves), Vec::new());
-        let unknown = leaves.iter().flat_map(|(leaf, unknown)| {
-            let numbers = (0..leaf.chunk_count()).filter(move |number| unknown >> number & 1 == 1);
-            numbers.map(|number| (leaf.leaf(), number))
-        });
-        let mut found = Domain::SIGHTS.hash_chunks(unknown).into_iter();
-        for (Trie { size, node, .. }, unknown) in &mut leaves {
-            let Node::Leaf(bytes) = node else { unreachable!("it is a leaf") };
-            let bytes = Arc::get_mut(bytes).expect("a new leaf is not shared");
-            let (entries, kept) = bytes.split_at_mut(size.bytes as usize);
-            if entries.len() <= CHUNK_LEN {
-                values.extend(found.next());
-            }
-            for (number, value) in kept.as_chunks_mut().0.iter_mut().enumerate() {
-                if *unknown >> number & 1 == 1 {
-                    *value = found.next().expect("each was hashed").0;
-                }
-                values.push(Hash(*value));
-            }
-        }
-        Domain::SIGHTS.merge_each(values, leaves.iter().map(|(leaf, _)| leaf.chunk_count()))
+        let size = CrowdSize { count: citizen_count, bytes: bytes.len() as u32 };
+        let leaf = Trie { hash: Hash::EMPTY, size, node: Node::Leaf(bytes.into()) };
+        self.steps.push(Step::Leaf(leaf));
     }
 
     /// One trie for each call of [`Self::apply`], in order.
-    pub fn finish(mut self) -> Vec<Trie> {
-        let mut hashes = self.hash_leaves().into_iter();
+    pub fn finish(self) -> Vec<Trie> {
+        let leaves = self.steps.iter().filter_map(|step| match step {
+            Step::Leaf(leaf) => Some(leaf.leaf()),
+            _ => None,
+        });
+        let mut hashes = Domain::SIGHTS.hash_each(&leaves.collect::<Vec<_>>()).into_iter();
         // For each height, its splits: their steps' places, and those of their children.
         let mut splits = Vec::<Vec<(usize, [usize; 2])>>::new();
         let (mut summaries, mut open) =
@@ -245,7 +190,7 @@ impl Builder {
         for (at, step) in self.steps.iter().enumerate() {
             let (summary, height) = match step {
                 Step::Kept(trie) => (trie.summary(), 0),
-                Step::Leaf(leaf, _) => ((hashes.next().expect("each was hashed"), leaf.size), 0),
+                Step::Leaf(leaf) => ((hashes.next().expect("each was hashed"), leaf.size), 0),
                 Step::Split => {
                     let children = open.pop().zip(open.pop()).expect("children come first");
                     let (right, left): ((usize, usize), (usize, usize)) = children;
@@ -270,7 +215,7 @@ impl Builder {
         let mut tries = Vec::<Trie>::with_capacity(open.len());
         for (step, (hash, size)) in self.steps.into_iter().zip(summaries) {
             let node = match step {
-                Step::Kept(trie) | Step::Leaf(trie, _) => trie.node,
+                Step::Kept(trie) | Step::Leaf(trie) => trie.node,
                 Step::Split => {
                     let (right, left) = tries.pop().zip(tries.pop()).expect("children come first");
                     Node::Split(Arc::new([left, right]))
