@@ -25,7 +25,10 @@ pub(crate) struct Clearing<'a> {
 /// An order of this tick, and the outcome to complete for it.
 struct Entry<'a> {
     citizen: u32,
+    /// Once it is filled, its amount and pool are those of what waits.
     order: Order,
+    /// The part of it that does not wait.
+    closed: Pool,
     outcome: &'a mut Vec<u8>,
 }
 
@@ -54,12 +57,13 @@ impl Clearing<'_> {
                     book.get_or_insert_with(|| Book::new(good));
                     let order = Order { number: order, side, good, price, amount, pool: NO_POOL };
                     let entries = if side == Side::Buy { &mut buys } else { &mut sells };
-                    entries.push(Entry { citizen, order, outcome });
+                    let closed = Pool { side, good, price, amount: 0, filled: 0, coins: 0 };
+                    entries.push(Entry { citizen, order, closed, outcome });
                 }
                 Some(Outcome::Cancelled { good, order, .. }) => {
                     let book = book.get_or_insert_with(|| Book::new(good));
-                    *outcome =
-                        self.cancel(book, citizen, order).unwrap_or_else(Outcome::Failed).encode();
+                    let cancelled = self.cancel(book, citizen, order);
+                    cancelled.unwrap_or_else(Outcome::Failed).encode_over(outcome);
                 }
                 _ => {}
             }
@@ -72,6 +76,35 @@ impl Clearing<'_> {
         book.bids = self.fill(bids, book.last_price);
         book.asks = self.fill(asks, book.last_price);
         Record::Book(book).write(id, self.ledger);
+
+        // By rising id, each trader is written once, and the records are read in the order in which they lie.
+        let mut entries =
+            Vec::from_iter(buys.iter_mut().chain(&mut sells).map(|it| (it.citizen, it)));
+        entries.sort_by_key(|it| it.0);
+        entries.chunk_by_mut(|a, b| a.0 == b.0).for_each(|own| self.pay(own));
+    }
+
+    /// Gives one citizen what its orders of this tick came to, and completes their outcomes.
+    fn pay(&mut self, own: &mut [(u32, &mut Entry)]) {
+        let Some(&(id, _)) = own.first() else { return };
+        let paid = Citizen::update(id, self.ledger, |citizen, _| {
+            for (_, Entry { order, closed, .. }) in &*own {
+                citizen.bag.add_all(closed.holds());
+                citizen.dealings.orders.retain_mut(|kept| {
+                    if kept.number == order.number {
+                        (kept.amount, kept.pool) = (order.amount, order.pool);
+                    }
+                    kept.amount > 0
+                });
+            }
+            Ok(())
+        });
+        for (_, Entry { order, closed, outcome, .. }) in own {
+            let Pool { side, good, price, filled, coins, .. } = *closed;
+            let (filled, resting, order) = (filled as u32, order.amount, order.number);
+            let traded = Outcome::Traded { side, good, price, filled, coins, resting, order };
+            paid.map_or_else(Outcome::Failed, |()| traded).encode_over(outcome);
+        }
     }
 
     /// Takes an order out of its pool, with its share of what that has traded.
@@ -158,26 +191,15 @@ impl Clearing<'_> {
 
         // One lot for all, applied to running sums, makes the shares add up.
         let (lot, mut sum, mut given) = (self.chance.next(), 0u64, 0);
-        for Entry { citizen, order, outcome } in tier.entries {
+        for Entry { order, closed, .. } in tier.entries {
             sum = sum.saturating_add(order.amount.into());
             let filled = part(sum, tier.filled, tier.amount, lot).saturating_sub(given);
             given = given.saturating_add(filled);
             let resting = pool.map_or(0, |_| order.amount.saturating_sub(filled as u32));
             let coins = filled.saturating_mul(price.into());
             let amount = order.amount.saturating_sub(resting).into();
-            let (price, filled32, number) = (order.price, filled as u32, order.number);
-            let traded = Citizen::update(*citizen, self.ledger, |citizen, _| {
-                citizen.bag.add_all(Pool { amount, filled, coins, ..empty }.holds());
-                citizen.dealings.orders.retain_mut(|order| {
-                    if order.number == number {
-                        (order.amount, order.pool) = (resting, pool.unwrap_or(NO_POOL));
-                    }
-                    order.amount > 0
-                });
-                let (filled, order) = (filled32, number);
-                Ok(Outcome::Traded { side, good, price, filled, coins, resting, order })
-            });
-            **outcome = traded.unwrap_or_else(Outcome::Failed).encode();
+            *closed = Pool { amount, filled, coins, ..empty };
+            (order.amount, order.pool) = (resting, pool.unwrap_or(NO_POOL));
         }
         level
     }

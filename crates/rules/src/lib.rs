@@ -47,9 +47,15 @@ macro_rules! bytes {
                 // Measured first, because a page may be kept in memory for long.
                 let length = borsh::object_length(self).unwrap_or(0);
                 let mut bytes = alloc::vec::Vec::with_capacity(length);
-                let written = borsh::BorshSerialize::serialize(self, &mut bytes);
-                assert!(written.is_ok(), "writing to memory cannot fail");
+                self.encode_over(&mut bytes);
                 bytes
+            }
+
+            /// Replaces what `bytes` held, and keeps their allocation.
+            pub(crate) fn encode_over(&self, bytes: &mut alloc::vec::Vec<u8>) {
+                bytes.clear();
+                let written = borsh::BorshSerialize::serialize(self, bytes);
+                assert!(written.is_ok(), "writing to memory cannot fail");
             }
 
             /// `None` unless `bytes` are exactly one canonical encoding.
