@@ -63,7 +63,7 @@ impl Action {
         Domain::ACTION.hash_encoded(&self.body)
     }
 
-    /// As [`Self::id`] of each, but about ten times as quick.
+    /// As [`Self::id`] of each, but three times as quick.
     pub fn ids<'a>(actions: impl IntoIterator<Item = &'a Self>) -> Vec<ActionId> {
         Domain::ACTION.hash_each_encoded(actions.into_iter().map(|action| &action.body))
     }

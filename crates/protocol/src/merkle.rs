@@ -16,7 +16,7 @@ pub fn parent(children: &[Hash; 4]) -> Hash {
 
 /// As [`parent`] of each, but quicker.
 pub fn parents(families: &[[Hash; 4]]) -> Vec<Hash> {
-    let mut parents = Domain::NODE.hash_chunks(families.iter().map(|it| (Hash::joined(it), 0)));
+    let mut parents = Domain::NODE.hash_nodes(families);
     for (parent, family) in parents.iter_mut().zip(families) {
         if family.iter().all(|child| *child == Hash::EMPTY) {
             *parent = Hash::EMPTY;

@@ -10,10 +10,10 @@ use blake3::{CHUNK_LEN, hazmat::HasherExt};
 use borsh::BorshSerialize;
 use lanes::{Job, Kernel};
 use std::io::{BufWriter, Write};
-use zerocopy::{Immutable, IntoBytes};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 hex_array!(
-    #[derive(IntoBytes, Immutable)]
+    #[derive(FromBytes, IntoBytes, Immutable)]
     #[repr(transparent)]
     Hash,
     32
@@ -66,7 +66,7 @@ impl Domain {
         Hash(*blake3::keyed_hash(&self.0, bytes).as_bytes())
     }
 
-    /// As [`Self::hash`] of each, but about ten times as quick for short inputs.
+    /// As [`Self::hash`] of each, but five to ten times as quick for short inputs.
     pub fn hash_each(&self, inputs: &[&[u8]]) -> Vec<Hash> {
         self.hash_each_in(quickest(), inputs)
     }
@@ -113,6 +113,10 @@ impl Domain {
         self.hash_each_written(values, |value, bytes| {
             value.serialize(bytes).expect("writing to memory cannot fail")
         })
+    }
+
+    pub(crate) fn hash_nodes(&self, families: &[[Hash; 4]]) -> Vec<Hash> {
+        lanes::hash_nodes(&self.0, families)
     }
 
     /// The chaining value of each 1 KiB chunk, named by its whole input and its number there. Whoever

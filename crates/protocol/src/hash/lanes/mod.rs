@@ -1,7 +1,7 @@
 //! BLAKE3's compression of many inputs side by side, each with its own length, counter and flags.
 //!
 //! The library's lanes take only whole blocks, equally many in each, which leaves the last block of
-//! nearly every short input to be hashed alone at 14 times the cost (journal/hashing-in-lanes.md).
+//! nearly every short input to be hashed alone at many times the cost (journal/hashing-in-lanes.md).
 //! Here the rounds are plain Rust in a loop over the lanes, which the compiler turns into the vector
 //! instructions of each processor. Only the loading of blocks is written apart for x86-64.
 
@@ -9,8 +9,12 @@
 mod x86;
 
 use super::Hash;
-use blake3::{BLOCK_LEN, CHUNK_LEN};
+use blake3::{
+    BLOCK_LEN, CHUNK_LEN, IncrementCounter,
+    platform::{Platform, words_from_le_bytes_32},
+};
 use std::array::from_fn;
+use zerocopy::{IntoBytes, transmute_ref};
 
 // BLAKE3's flags: on a chunk's first block, on its last, on a parent, on the last of a whole input, and on all.
 const START: u8 = 1;
@@ -63,6 +67,16 @@ pub fn kernels() -> impl Iterator<Item = Kernel> {
     #[cfg(target_arch = "x86_64")]
     let kernels = x86::kernels().chain(kernels);
     kernels
+}
+
+/// A tree's nodes are just what the library's own lanes take, and those need no sorting.
+pub fn hash_nodes(key: &[u8; 32], families: &[[Hash; 4]]) -> Vec<Hash> {
+    // Its assembly reads up to 48 bytes past any input but the last, so they must lie end to end.
+    let inputs: Vec<&[u8; 128]> = families.iter().map(|family| transmute_ref!(family)).collect();
+    let (key, mut hashes) = (words_from_le_bytes_32(key), vec![Hash::EMPTY; families.len()]);
+    let (same, out) = (IncrementCounter::No, hashes.as_mut_bytes());
+    Platform::detect().hash_many(&inputs, &key, 0, same, KEYED, START, END | ROOT, out);
+    hashes
 }
 
 fn portable(key: &[u8; 32], jobs: &[Job]) -> Vec<Hash> {
@@ -141,6 +155,9 @@ fn run<const N: usize>(
 
 /// The jobs' places, in a counting sort. Lanes that run together then end together.
 fn longest_first(jobs: &[Job]) -> Vec<usize> {
+    if jobs.is_sorted_by(|a, b| a.block_count() >= b.block_count()) {
+        return (0..jobs.len()).collect();
+    }
     let mut starts = [0; BLOCKS_MAX + 1];
     jobs.iter().for_each(|job| starts[job.block_count() - 1] += 1);
     (0..BLOCKS_MAX).rev().for_each(|count| starts[count] += starts[count + 1]);
