@@ -1,7 +1,7 @@
 //! Executes history again from the founding record alone, and compares every state hash.
 //!
-//! Four stages work side by side: reading ticks, checking their signatures, executing them, and writing
-//! checkpoints, which keep memory flat and let a replay resume.
+//! Five stages work side by side: reading ticks, checking their signatures, executing them, freeing
+//! them, and writing checkpoints, which keep memory flat and let a replay resume.
 
 mod checked;
 mod rescued;
@@ -120,6 +120,8 @@ impl Replay {
             let saver = scope.spawn(move || {
                 saves.iter().try_for_each(|(world, certified)| store.checkpoint(&world, &certified))
             });
+            let (free, spent) = mpsc::sync_channel(2);
+            scope.spawn(move || spent.iter().for_each(drop));
             let mut unsaved_inputs = 0;
             for read in records {
                 let (rescued, record, has_true_seed) = read?;
@@ -161,9 +163,10 @@ impl Replay {
                     founding.learn(handover)?;
                 }
                 each(&record, &executed);
-                *world = executed.world;
+                *world = executed.world.clone();
                 last = record.certificate.clone();
                 unsaved_inputs += record.inputs.len();
+                let _ = free.send((base, executed, record));
                 if unsaved_inputs >= CHECKPOINT_INPUTS || tick.is_multiple_of(CHECKPOINT_TICKS) {
                     unsaved_inputs = 0;
                     if save.send((world.clone(), certify(&last))).is_err() {
