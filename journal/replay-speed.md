@@ -1,0 +1,21 @@
+# The speed of a replay
+
+**Decision.** A replay reads, checks signatures, executes, frees and saves on separate threads. It checks up to 64 ticks or 300,000 actions together, in pools of 4,096 sorted by citizen.
+**Why.** The library adds up all signatures of one key in a pool before its dearest step. A player rarely acts twice in a tick, but often in 64: a pool of 4,096 by 512 signers costs 2.6 µs a signature,
+where the old pools of 512 cost 4.6. If a run fails, its ticks are checked singly, so the error still names the first bad one.
+
+## Figures
+
+The history is a trial of 93ed34e with 8,000 players: 181 ticks, 603,691 actions and 750,000 entities, read from a folder. The machine was a busy virtual AMD EPYC with IFMA. The programs ran in turn.
+
+| Seconds, on 7 cores | The ticks | The whole command, with the first state |
+| --- | --- | --- |
+| 93ed34e | 4.6, 4.7, 4.2 | 8.1, 8.2, 6.7 |
+| Runs of ticks, [lanes](hashing-in-lanes.md) and the flat state | 2.9, 3.1, 2.6 | 3.7, 4.2, 3.4 |
+| Also freeing on a thread of its own | 2.5, 2.3, 2.2 | 3.5, 3.1, 3.0 |
+
+The last two rows had the state engine of 85bdb415, and the signature library [built as one unit](release-profile.md). With the old engine, runs and lanes took the ticks from 4.7, 5.2 and 5.1 s to 4.1 s each time, on 4 cores.
+The two were not timed apart. On 3 cores the freeing thread gains little: 3.0, 3.2 and 3.2 s against 3.4, 3.2 and 3.3.
+
+So ticks replay 1.8 to 2.0 times as fast, and the aim of 2.5 is **missed**. Execution is now 55% of the processor time, reading and checking 38%, and freeing 7%. These ticks have only 3,300 actions each.
+A history at the peak was not timed.
