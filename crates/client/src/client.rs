@@ -537,6 +537,8 @@ impl Client {
                 Ok(())
             }
             Ok(Reply::Handover(handover)) => self.handle_handover(handover).map_err(Trouble::Lied),
+            Ok(Reply::Wait(_)) => Err(Trouble::Goodbye(Goodbye::Busy)),
+            Ok(Reply::Crowded) => Ok(()),
             Ok(Reply::Goodbye(goodbye)) => {
                 if goodbye == Goodbye::NotReady {
                     self.turned_away_at = Some(now.instant);

@@ -21,6 +21,8 @@ pub(crate) const OLD_TICKS_PER_ADDRESS_PER_S: u64 = 1_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
+    /// What the machine can send in all: to witnesses, players and followers.
+    pub link_mbit_s: u32,
     /// In all. Each is an open file.
     pub connections: u32,
     pub connections_per_address: u32,
@@ -48,6 +50,7 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
+            link_mbit_s: 1_000,
             connections: 18_000,
             // 200 phones, each with a second stream and a browser's few requests.
             connections_per_address: 1_000,

@@ -100,6 +100,8 @@ pub struct Resume {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 #[allow(clippy::large_enum_variant, reason = "nearly every reply is an update")]
+#[repr(u8)]
+#[borsh(use_discriminant = true)]
 pub enum Reply {
     /// The answer to a hello, and the heartbeat.
     Status(Status),
@@ -111,6 +113,27 @@ pub enum Reply {
     Pong(u64),
     /// The next that the player lacks. It comes before any tick of its epoch.
     Handover(Handover),
+    /// A full gateway's answer to a hello, and the last message of its connection.
+    Wait(Wait) = 8,
+    /// The witness has more than its share of the players, and asks this one to move. The stream goes on.
+    Crowded = 9,
+}
+
+/// A place in a gateway's line. The gateway keeps it for the same address and the same [`Follow`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Wait {
+    /// How many are before this player.
+    pub ahead: u32,
+    /// At the pace at which the line has moved lately. `None` while it has not moved.
+    pub estimate_s: Option<u32>,
+    /// When to say hello again. The place is lost [`Self::GRACE_MS`] after that.
+    pub return_ms: u32,
+}
+
+impl Wait {
+    pub const RETURN_MS_MIN: u32 = 2_000;
+    pub const RETURN_MS_MAX: u32 = 60_000;
+    pub const GRACE_MS: u32 = 5_000;
 }
 
 /// The answer to a recall: a tick of its range, before which the witness saw no receipt of the citizen.
@@ -261,7 +284,7 @@ pub enum Goodbye {
     Oversized,
     #[error("it is starting or catching up")]
     NotReady,
-    #[error("it is full, and this address held more than its share")]
+    #[error("it is full")]
     Busy,
     #[error("it lacks the next tick's history")]
     NoHistory,

@@ -99,6 +99,9 @@ pub struct Settings {
     /// How many cores to plan for [default: all].
     #[arg(long, env = "HOLLOWMERE_THREADS", value_name = "COUNT")]
     pub threads: Option<NonZeroUsize>,
+    /// What this machine can send in all, players included, in Mbit/s.
+    #[arg(long, env = "HOLLOWMERE_LINK_MBIT_S", value_name = "MBIT")]
+    pub link_mbit_s: Option<u32>,
     /// The most connections on the public port.
     #[arg(long, env = "HOLLOWMERE_CONNECTIONS", value_name = "COUNT")]
     pub connections: Option<u32>,
@@ -232,6 +235,7 @@ impl Config {
         }
         Self {
             limits: limits!(
+                link_mbit_s,
                 connections,
                 connections_per_address,
                 memory_mb,
