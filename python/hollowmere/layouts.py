@@ -313,6 +313,10 @@ class Submit(Struct, tag=1):
     action: Action
 
 
+class Ping(Struct, tag=3):
+    number: U64
+
+
 class Knows(Struct, tag=4):
     committee: Hash
 
@@ -366,5 +370,21 @@ class HandoverReply(Struct, tag=6):
     handover: Handover
 
 
-# This client neither recalls nor pings, so the answers to those are no replies to it.
-Reply = Status | Update | Refusal | Goodbye | HandoverReply
+class Pong(Struct, tag=5):
+    number: U64
+
+
+class Wait(Struct, tag=8):
+    """A place in a full witness's line, by its word. `estimate_s` is None while the line has not moved."""
+
+    ahead: U32
+    estimate_s: U32 | None
+    return_ms: U32
+
+
+class Crowded(Struct, tag=9):
+    pass
+
+
+# This client does not recall, so the answer to that is no reply to it.
+Reply = Status | Update | Refusal | Goodbye | HandoverReply | Pong | Wait | Crowded

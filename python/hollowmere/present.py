@@ -60,6 +60,8 @@ def verify_present(founding: Founding, challenge: bytes, proof: PresentProof) ->
 class Present:
     def __init__(self, http: aiohttp.ClientSession, founding: Founding) -> None:
         self._http, self._founding = http, founding
+        # The newest tick that a proof has shown the world to have reached, and when.
+        self.reached = (0, 0.0)
         # Each proved tick, with the monotonic and the wall clock's readings when it was asked for.
         self._proofs: list[tuple[int, float, float]] = []
 
@@ -80,6 +82,10 @@ class Present:
                 proof = PresentProof.decode(await request(self._http, f"{url}/v1/peer/lease", challenge))
                 alive = [it for it in self._proofs if _since_s(*it[1:]) < PROOF_LIFE_S]
                 self._proofs = [*alive, (verify_present(self._founding, challenge, proof), *asked_at)]
+                # More witnesses name this tick than can be cheats.
+                cheats = len(self._founding.record.witnesses) - self._founding.record.quorum
+                if (reached := sorted(it.signed for it in proof.answers)[-1 - cheats]) > self.reached[0]:
+                    self.reached = (reached, time.monotonic())
         return self.includes(tick)
 
 

@@ -4,12 +4,12 @@ import asyncio
 import math
 from collections.abc import Callable
 from typing import Any
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from test_witnesses import story
 
-from hollowmere import Client, Key, client, layouts
+from hollowmere import Client, Key, client, layouts, stream
 from hollowmere.scenes import Doubt
 from hollowmere.verifier import Tick
 
@@ -30,21 +30,25 @@ class Town:
         self.behind = dict.fromkeys(self.urls, 0)
         self.stuck_at = dict.fromkeys(self.urls, math.inf)
         self.links: list[tuple[Mock, Callable[..., None]]] = []
-        monkeypatch.setattr(client, "time", Mock(monotonic=lambda: self.now))
-        monkeypatch.setattr(client, "random", Mock(random=lambda: 0.5))
-        monkeypatch.setattr(client, "Link", self._connect)
+        self.full: set[str] = set()
+        for module in (client, stream):
+            monkeypatch.setattr(module, "time", Mock(monotonic=lambda: self.now))
+        monkeypatch.setattr(stream, "random", Mock(random=lambda: 0.5))
+        monkeypatch.setattr(stream, "Link", self._connect)
         founding = Mock(newest_tick=0, record=Mock(tick_ms=600, witnesses=self.urls))
         founding.age_s = lambda number: self.now - slow_s - number * TICK_S
         founding.tick_now = lambda: int((self.now - slow_s) / TICK_S)
-        self.client = Client(Mock(founding=founding, all=lambda: self.urls), layouts.FollowTicks(), None)
+        self.present = Mock(reached=(0, 0.0), confirm=AsyncMock())
+        gateways = Mock(founding=founding, all=lambda: self.urls, present=self.present)
+        self.client = Client(gateways, layouts.FollowTicks(), None)
         self.dead = set(self.urls)
         self.run(down_s)
         self.dead = set()
         self.run(3)
 
-    def _connect(self, _: Any, url: str, __: Any, last: Tick | None, ___: Any, handle: Callable[..., None]) -> Mock:
-        brought = last.number if last else self.newest - 1
-        link = Mock(url=url, opened_at=self.now, heard_at=self.now, answered_at=None, brought=brought, claimed=brought)
+    def _connect(self, _: Any, url: str, handle: Callable[..., None]) -> Mock:
+        link = Mock(url=url, brought=None)
+        link.greet = lambda _, last, __: setattr(link, "brought", last.number if last else self.newest - 1)
         link.task, link.has_withheld = asyncio.get_running_loop().create_future(), False
         self.links.append((link, handle))
         return link
@@ -53,17 +57,22 @@ class Town:
         for _ in range(round(duration_s / STEP_S)):
             self.now += STEP_S
             self.newest = self.newest if self.is_halted else int((self.now - 0.4) / TICK_S)
-            self.client._steer()
+            self.client._stream.steer()
             for link, handle in [it for it in self.links if not it[0].task.done()]:
                 if link.url in self.dead:
                     link.task.cancel()
+                    handle("lost")
                     continue
-                link.heard_at, link.answered_at = self.now, link.answered_at or self.now
-                link.claimed = min(self.newest - self.behind[link.url], self.stuck_at[link.url])
-                handle(link, None)
-                while link.brought < link.claimed:
+                if link.brought is None:
+                    handle("opened")
+                if link.brought is None or link.url in self.full:
+                    handle("pong" if link.brought is None else layouts.Wait(7, 30, 4000))
+                    continue
+                claimed = int(min(self.newest - self.behind[link.url], self.stuck_at[link.url]))
+                handle(layouts.Status(claimed))
+                while link.brought < claimed:
                     link.brought += 1
-                    handle(link, tick(link.brought))
+                    handle(tick(link.brought))
 
     def halt(self, duration_s: float) -> None:
         """All but the first witness are down meanwhile."""
@@ -146,11 +155,11 @@ async def test_a_link_that_lags_makes_no_client_skip_that_the_other_has_kept_clo
     town = Town(monkeypatch)
     last, town.is_halted = town.newest, True
     town.run(12)
-    (own, handle), (second, _) = (it for it in town.links if not it[0].task.done())
+    (_, handle_own), (second, handle) = (it for it in town.links if not it[0].task.done())
     for second.brought in range(last + 1, last + 9):
-        handle(second, tick(second.brought))
+        handle(tick(second.brought))
     with pytest.raises(Doubt):
-        handle(own, tick(last + 20))
+        handle_own(tick(last + 20))
     assert town.client.tick.number == last + 8
 
 
@@ -170,7 +179,7 @@ async def test_an_action_that_is_called_far_behind_is_signed_with_its_life_befor
     town.run(0.5)
     for _ in range(10):
         await asyncio.sleep(0)
-    assert [it.action.body.expiry for it in town.client._pending.waiting] == [called_in + 20]
+    assert [it.action.body.expiry for it in town.client._waiting] == [called_in + 20]
     action.cancel()
 
 
@@ -187,7 +196,7 @@ async def test_callers_that_give_up_sooner_do_not_put_off_the_signing_for_ever(m
         action = asyncio.create_task(town.client.act(b"hello"))
         for _ in range(10):
             await asyncio.sleep(0)
-        signed.append(len(town.client._pending.waiting))
+        signed.append(len(town.client._waiting))
         action.cancel()
         await asyncio.gather(action, return_exceptions=True)
         town.run(4)
@@ -222,12 +231,12 @@ async def test_an_action_that_was_signed_too_far_behind_is_signed_anew_while_it_
     loop = asyncio.get_running_loop()
     monkeypatch.setattr(loop, "time", lambda real=loop.time: real() + 6.5)
     await spin()
-    assert [it.action.body.expiry < called_in for it in town.client._pending.waiting] == [True]
+    assert [it.action.body.expiry < called_in for it in town.client._waiting] == [True]
     town.run(behind_s)
     town.stuck_at = dict.fromkeys(town.urls, math.inf)
     town.run(0.5)
     await spin()
-    assert [it.action.body.expiry for it in town.client._pending.waiting] == [called_in + 20] * count
+    assert [it.action.body.expiry for it in town.client._waiting] == [called_in + 20] * count
     assert action.done() == (count == 0)
     action.cancel()
 
@@ -242,7 +251,7 @@ async def test_an_action_is_not_signed_anew_with_under_three_ticks_left(monkeypa
         ahead.setattr(town.client, "_present", lambda: town.newest + 50)
         action = asyncio.create_task(town.client.act(b"hello", 96))
         await spin()
-    [first] = town.client._pending.waiting
+    [first] = town.client._waiting
     while not first.fate:
         town.run(0.1)
     await spin()
@@ -259,7 +268,7 @@ async def test_a_change_of_keys_is_signed_anew_but_never_after_a_later_one(monke
     town.run(0.5)
     await spin()
     assert first.result().kind == "expired"
-    assert [it.action.body.verb for it in town.client._pending.waiting] == verbs[1:]
+    assert [it.action.body.verb for it in town.client._waiting] == verbs[1:]
     second.cancel()
 
 
@@ -275,7 +284,7 @@ async def test_a_revocation_is_signed_anew_though_other_actions_followed(
     town.stuck_at = dict.fromkeys(town.urls, math.inf)
     town.run(0.5)
     await spin()
-    assert sorted(it.action.body.verb for it in town.client._pending.waiting) == sorted(verbs)
+    assert sorted(it.action.body.verb for it in town.client._waiting) == sorted(verbs)
     for call in calls:
         call.cancel()
 
@@ -289,9 +298,49 @@ async def test_no_action_is_signed_anew_behind_one_that_was_called_later(monkeyp
     town.stuck_at = dict.fromkeys(town.urls, math.inf)
     town.run(0.5)
     await spin()
-    assert [it.action.body.verb for it in town.client._pending.waiting] == [b"later"]
+    assert [it.action.body.verb for it in town.client._waiting] == [b"later"]
     assert first.result().kind == "expired"
     second.cancel()
+
+
+@story
+async def test_an_action_counts_its_life_from_a_tick_that_the_world_is_proved_to_have_reached(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    town = far_behind(monkeypatch)
+    town.present.reached = (town.newest, town.now)
+    action = asyncio.create_task(town.client.act(layouts.AddKey.tag))
+    await spin()
+    [waiting] = town.client._waiting
+    assert waiting.action.body.expiry == town.newest + 96
+    assert any(link.submit.called for link, _ in town.links)
+    action.cancel()
+
+
+@story
+async def test_the_stream_proves_no_expiry_across_a_gap_and_keeps_no_such_action(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    town = Town(monkeypatch)
+    town.client.key, town.client._follow, town.client.founding.id = Key(), layouts.FollowCitizen(0), bytes(32)
+    action = asyncio.create_task(town.client.act(b"hello"))
+    await spin()
+    [waiting] = town.client._waiting
+    town.links[0][1](tick(town.newest + 100))
+    assert (waiting.fate, town.client._waiting) == (None, [])
+    action.cancel()
+
+
+@story
+async def test_in_a_full_world_a_client_knows_its_place_and_knocks_seldom(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch)
+    town.full = set(town.urls)
+    town.run(15)
+    assert town.client.place_in_line == layouts.Wait(7, 30, 4000)
+    assert len(town.links) <= 3 + 15 // 4
+    town.full = set()
+    town.run(4.5)
+    assert (town.client.tick.number, bool(town.client.place_in_line)) == (town.newest, False)
 
 
 def test_many_runs_on_one_key_draw_different_numbers_and_those_do_not_run_out() -> None:

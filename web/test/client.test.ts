@@ -2,8 +2,7 @@
 
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { Founding, Key, World, type Client, type Fate, type Health } from "../src/client/index.ts";
-import { Choice } from "../src/client/choice.ts";
-import { Gateways } from "../src/client/gateways.ts";
+import { Choice } from "../src/client/policy/choice.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
 import { leapFrom } from "../src/client/leap.ts";
 import { verifyPresent } from "../src/client/protocol/present.ts";
@@ -509,8 +508,8 @@ test("nor is it if its clock is 30 s behind too", async () => {
   expect([ticks.at(-1), healths]).toEqual([START + 30, ["catching_up"]]);
 });
 
-// Known issue N81. Each certificate takes some 35 ms, which is 40 s after a halt of 11 minutes.
-test.fails("a client that wants every tick checks few certificates of those that a halt left overdue", async () => {
+// Each certificate takes some 35 ms, which is 40 s after a halt of 11 minutes.
+test("a client that wants every tick checks few certificates of those that a halt left overdue", async () => {
   await play(true);
   await pass(30, { isHalted: true });
   for (let i = 0; i < 30; i++) script.certify();
@@ -520,8 +519,38 @@ test.fails("a client that wants every tick checks few certificates of those that
   expect(new Set(verify.mock.calls.map(([{ header }]) => header.tick)).size).toBeLessThan(20);
 });
 
-// Known issue N52.
-test.fails("an action applies though we stay over 96 ticks behind for all of its life", async () => {
+test("no forged tick hides in such a run", async () => {
+  await play(true);
+  await pass(30, { isHalted: true });
+  for (let i = 0; i < 30; i++) script.certify();
+  script.witnesses[0]!.forges = START + 5;
+  const inputs = new Set<string>();
+  client.on("tick", ({ certificate }) => inputs.add(certificate.header.inputs));
+  await pass(5);
+  expect([ticks, inputs.size]).toEqual([everyTick(), 1]);
+  expect(script.world.gateways.all()).not.toContain("http://w0");
+});
+
+test("in a full world we are told our place, knock seldom, and get in when it is our turn", async () => {
+  for (const witness of script.witnesses) witness.is = "full";
+  await play();
+  await pass(20);
+  expect([client.placeInLine, client.health]).toEqual([{ ahead: 7, estimateS: 30 }, "connecting"]);
+  expect(script.connects).toBeLessThanOrEqual(3 + 12 / 4);
+  script.witnesses[0]!.is = "honest";
+  await pass(8);
+  expect([client.placeInLine, client.url, client.health]).toEqual([null, "http://w0", "live"]);
+});
+
+test("we leave a crowded witness for one that is not, and lose no tick or action", async () => {
+  script.witnesses[0]!.isCrowded = script.witnesses[1]!.isCrowded = true;
+  await play();
+  const action = act();
+  await pass(6);
+  expect([client.url, ticks, action.fate?.type]).toEqual(["http://w2", everyTick(), "applied"]);
+});
+
+test("an action applies though we stay over 96 ticks behind for all of its life", async () => {
   await lagFarBehind();
   const action = act();
   await catchUpAfter(20);
@@ -763,7 +792,7 @@ test("a client fails over to the next nearest, and the near witness that it left
 
 test("a search ends after 16 probes, and each departure allows a new one after twice the rest", async () => {
   await play();
-  const choice = new Choice(new Gateways(Array.from({ length: 64 }, (_, id) => `http://w${id}`)));
+  const choice = new Choice([...Array(64).keys()]);
   for (const restTicks of [8, 16, 32]) {
     const own = choice.next()!;
     let [probes, ticks] = [0, 1];

@@ -131,7 +131,11 @@ export function presentProof(challenge: string, signed: number, seats = [0, 1, 2
 
 export interface Witness {
   url: string;
-  is: "honest" | "dead" | "silent" | "censoring" | "bare" | "busy" | "hiding" | "quiet" | "forgetful" | "unsure";
+  is: "honest" | "dead" | "silent" | "censoring" | "bare" | "busy" | "hiding" | "quiet" | "forgetful" | "unsure" | "full";
+  /** It says so before it answers a hello. */
+  isCrowded?: boolean;
+  /** It changes the header of this tick. */
+  forges?: number;
   /** It has no tick after this one. */
   stuckAt: number;
   /** How long it takes to answer a ping. */
@@ -249,6 +253,9 @@ export class ScriptedWorld {
           const goodbye = encode(Reply, { type: "goodbye", reason: "not_ready" });
           return void setTimeout(() => this.links.has(link) && handlers.frame(goodbye), 10);
         }
+        const say = (reply: Reply) => setTimeout(() => this.links.has(link) && handlers.frame(encode(Reply, reply)), 5);
+        if (link.witness.is === "full") return void say({ type: "wait", ahead: 7, estimate_s: 30, return_ms: 4_000 });
+        if (link.witness.isCrowded) say({ type: "crowded" });
         link.next = request.resume ? request.resume.after + 1 : Math.min(this.newest, link.witness.stuckAt);
         link.skipFrom = request.skip_from;
         setTimeout(() => this.#serve(link), 10);
@@ -291,7 +298,10 @@ export class ScriptedWorld {
     if (maySkip(link.next, link.skipFrom!, newest)) link.next = newest;
     while (link.next <= newest) {
       const update = this.#updates.get(link.next++)!;
-      if (witness.is === "quiet") send({ ...update, record: null });
+      const { certificate } = update;
+      const header = { ...certificate.header, inputs: "ab".repeat(32) };
+      if (witness.forges === header.tick) send({ ...update, certificate: { ...certificate, header } });
+      else if (witness.is === "quiet") send({ ...update, record: null });
       else
         send(
           witness.is === "bare" || (witness.is === "forgetful" && link.next <= newest - 6)

@@ -9,7 +9,7 @@ use crate::{
 use hollowmere_protocol::{
     Action, EntityId, Founding,
     account::{self, Account, AccountOutcome, AccountVerb},
-    api::Reason,
+    api::{Reason, Wait},
     keys::SecretKey,
 };
 use rand::seq::IteratorRandom;
@@ -64,7 +64,19 @@ pub async fn join(
     addresses: Arc<[String]>,
     key: &SecretKey,
     name: &str,
+    save: impl FnMut(&Action) -> io::Result<()>,
+) -> Result<Newcomer, JoinError> {
+    join_in_line(founding, addresses, key, name, save, |_| {}).await
+}
+
+/// Like [`join`], and tells `on_wait` the place in line while the world is full.
+pub async fn join_in_line(
+    founding: Arc<Founding>,
+    addresses: Arc<[String]>,
+    key: &SecretKey,
+    name: &str,
     mut save: impl FnMut(&Action) -> io::Result<()>,
+    mut on_wait: impl FnMut(Wait),
 ) -> Result<Newcomer, JoinError> {
     if !account::is_name(name) {
         return Err(JoinError::BadName);
@@ -85,7 +97,7 @@ pub async fn join(
         }
         let config = Config::new(Follow::Citizen(id), Some(key.clone()), order);
         let mut player = Player::new(founding.clone(), addresses.clone(), config);
-        let seen = first_tick(&mut player).await?;
+        let seen = first_tick(&mut player, &mut on_wait).await?;
         // The next draw does not wait again for the witnesses that were down.
         let own = gateways.iter().position(|&gateway| Some(gateway) == player.client().gateway());
         gateways.rotate_left(own.filter(|_| common.contains(&id)).unwrap_or(0));
@@ -130,7 +142,7 @@ fn record(seen: &Seen) -> Option<&[u8]> {
     seen.record.as_ref().map(|(_, record)| &record[..]).filter(|record| !record.is_empty())
 }
 
-async fn first_tick(player: &mut Player) -> Result<Arc<Seen>, JoinError> {
+async fn first_tick(player: &mut Player, mut on_wait: impl FnMut(Wait)) -> Result<Arc<Seen>, JoinError> {
     let (mut last_trouble, mut has_halted) = (None, false);
     let mut deadline = Instant::now() + FIRST_TICK_PATIENCE;
     loop {
@@ -138,8 +150,9 @@ async fn first_tick(player: &mut Player) -> Result<Arc<Seen>, JoinError> {
             Ok(Event::Tick(seen)) if seen.record.is_some() => return Ok(seen),
             Ok(Event::Health(Health::TwoChains)) => return Err(ActError::TwoChains.into()),
             Ok(Event::Left { trouble, .. }) => last_trouble = Some(trouble),
+            Ok(Event::InLine(wait)) => on_wait(wait),
             Ok(event) => has_halted |= matches!(event, Event::Health(Health::Halted)),
-            Err(_) if has_halted => deadline += FIRST_TICK_PATIENCE,
+            Err(_) if has_halted || player.client().place_in_line().is_some() => deadline += FIRST_TICK_PATIENCE,
             Err(_) => return Err(JoinError::Unreachable(last_trouble)),
         }
     }

@@ -8,37 +8,33 @@
 //! Time is passed in. The clocks decide when to worry, and whether a tick is old enough to come without
 //! its surroundings, but never what is true.
 
-mod choice;
 mod client;
+mod config;
 #[cfg(feature = "discover")]
 mod discover;
 pub mod durable;
+mod events;
 mod gaps;
 mod join;
 mod kept;
-mod links;
-mod patience;
-mod pending;
 mod player;
+mod policy;
 mod present;
 mod transport;
 mod verify;
 
-pub use choice::Gateway;
-pub use client::{
-    ActError, Client, Config, Event, Health, LIFE_TICKS_DEFAULT, LIFE_TICKS_MAX, Unsent,
-    random_jump, usual_life_ticks,
-};
+pub use client::{ActError, Client, LIFE_TICKS_DEFAULT, LIFE_TICKS_MAX, Unsent, usual_life_ticks};
+pub use config::{Config, Gateway, random_jump};
 #[cfg(feature = "discover")]
 pub use discover::{DiscoverError, discover};
 pub use hollowmere_protocol::{
     Fate,
-    api::Follow,
+    api::{Follow, Wait},
     time::{Instant, Now, UnixMs},
 };
-pub use join::{JoinError, Newcomer, join, made_citizen};
+pub use join::{JoinError, Newcomer, join, join_in_line, made_citizen};
 pub use kept::KeptChainError;
-pub use links::{Command, LinkId, Trouble};
+pub use events::{Command, Event, Health, LinkId, Trouble};
 pub use player::{Player, now_ms};
 pub use transport::{Socket, connect, prove_present};
 pub use verify::{CertificateCache, Lie, Seen, Surroundings};

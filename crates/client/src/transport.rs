@@ -7,7 +7,7 @@ use hyper_util::client::{
     proxy::matcher::{Intercept, Matcher},
 };
 use reqwest::{Method, RequestBuilder, redirect::Policy};
-use std::{io, time::Duration};
+use std::{io, ops::RangeInclusive, time::Duration};
 use tokio::net::TcpStream;
 use tokio_tungstenite::{
     MaybeTlsStream, WebSocketStream, client_async_tls_with_config, connect_async_with_config,
@@ -41,10 +41,15 @@ pub(crate) async fn seat_at(address: &str) -> Option<WitnessId> {
 /// Has the gateway [prove](present) a tick beyond which none was certified at this call. That needs no clock.
 /// `None` if it does not, as none can in a halt.
 pub async fn prove_present(founding: &Founding, address: &str) -> Option<Tick> {
+    Some(*bound_present(founding, address).await?.end())
+}
+
+/// The same, from a tick that the world has reached for sure.
+pub(crate) async fn bound_present(founding: &Founding, address: &str) -> Option<RangeInclusive<Tick>> {
     let challenge = Hash(rand::random());
     let request = request(Method::POST, address, "/v1/peer/lease").ok()?;
     let response = request.body(challenge.0.to_vec()).timeout(PROOF_PATIENCE).send().await.ok()?;
-    present::verify(founding, challenge, &body(response).await.ok()??)
+    present::verify_bounds(founding, challenge, &body(response).await.ok()??)
 }
 
 pub(crate) fn request(

@@ -626,24 +626,8 @@ fn an_action_outlasts_a_run_of_eight_cheats() {
     }
 }
 
-/// No client can tell a censor before it has tried it, and this one's order begins with censors.
-/// Known issue T4.
+/// No client can tell a censor before it has tried it, and this one's order begins with all that there may be.
 #[test]
-#[should_panic(expected = "the action expired")]
-fn no_action_expires_in_a_long_run_of_censors() {
-    let mut town = Town::new(64, 1, 1);
-    town.act_every_ms = 0;
-    town.run(3500);
-    town.people[0].act(&say("hello"), town.now).unwrap();
-    town.moods.fill(Mood::Censor);
-    town.run(15_000);
-    assert!(town.connects <= 21, "it takes more censors than there may be");
-    assert!(town.people[0].rejections.is_empty(), "the action expired");
-}
-
-/// The same in a world that a better client could get through. Known issue T4.
-#[test]
-#[should_panic(expected = "the action expired")]
 fn no_action_expires_if_the_first_21_witnesses_censor() {
     let mut town = Town::with(64, 1, 1, |it| Config { gateways: (0..64).collect(), ..it });
     town.act_every_ms = 0;
@@ -758,4 +742,103 @@ fn a_proof_of_the_present_tells_a_clock_that_is_ahead_from_a_witness_that_is_beh
     }
     client.handle_timeout(ahead(town.now + 2600));
     assert_ne!(client.health(), Health::Live);
+}
+
+#[test]
+fn a_world_that_is_slow_everywhere_is_sent_ever_fewer_connections() {
+    for (mood, first_minute, later_minutes) in [(Mood::Stale(2), 5, 7), (Mood::Tardy(1500), 6, 7)] {
+        let mut town = Town::new(64, 1, 1);
+        town.act_every_ms = 600;
+        town.run(9500);
+        town.moods.fill(mood);
+        town.connects = 0;
+        town.run(60_000);
+        let first = std::mem::take(&mut town.connects);
+        town.run(240_000);
+        println!("slow everywhere: {first} connections, and then {}", town.connects);
+        assert!(first <= first_minute && town.connects <= later_minutes);
+    }
+}
+
+#[test]
+fn after_halts_and_beside_the_dead_losing_a_witness_costs_two_ticks_at_most() {
+    for mood in [Mood::Dead, Mood::Paused, Mood::CatchingUp] {
+        let mut town = Town::new(7, 28, 1);
+        town.run(3500);
+        town.moods[5..].fill(Mood::Dead);
+        for halt_ms in [17_000, 7000] {
+            town.halted_until = town.now + halt_ms;
+            town.run(halt_ms + 5000);
+        }
+        town.run(2000);
+        town.moods[0] = mood;
+        for _ in 0..600 {
+            town.run(10);
+            let oldest = town.people.iter().map(|it| it.client.seen().unwrap().tick()).min();
+            assert!(town.stage.newest() - oldest.unwrap() <= 2, "at {} ms", town.now);
+        }
+        assert!(town.people.iter().all(|person| person.client.gateway() != Some(0)));
+    }
+}
+
+#[test]
+fn in_a_full_world_a_newcomer_keeps_its_best_place_and_knocks_seldom() {
+    let mut town = Town::with(13, 1, 1, |it| Config { gateways: (0..13).collect(), ..it });
+    town.moods.fill(Mood::Full(90));
+    town.moods[1] = Mood::Full(7);
+    town.run(16_000);
+    assert_eq!(town.people[0].client.place_in_line().map(|it| it.ahead), Some(7));
+    assert_eq!((town.connects, &town.people[0].healths[..]), (3 + 3, &[][..]));
+    town.moods[1] = Mood::Honest;
+    town.run(5000);
+    let client = &town.people[0].client;
+    assert_eq!((client.gateway(), client.place_in_line()), (Some(1), None));
+}
+
+#[test]
+fn a_cheats_endless_line_holds_nobody() {
+    let mut town = Town::new(13, 1, 1);
+    town.moods.fill(Mood::Full(90));
+    town.moods[0] = Mood::Full(0);
+    town.run(5000);
+    town.moods[1..].fill(Mood::Honest);
+    town.run(16_000);
+    assert_eq!(town.people[0].client.health(), Health::Live);
+}
+
+#[test]
+fn a_crowded_witnesss_players_spread_over_the_near_ones_and_lose_nothing() {
+    let mut town = Town::with(4, 40, 1, |mut config| {
+        config.gateways.sort_by_key(|&gateway| gateway != 0);
+        config
+    });
+    (town.moods[0], town.pong_ms[3]) = (Mood::Crowded, 300);
+    town.run(9000);
+    assert!(*town.finish().last().unwrap() <= 1120);
+    let at = |gateway| town.people.iter().filter(|it| it.client.gateway() == Some(gateway)).count();
+    assert!(at(1) + at(2) == 40 && at(1).min(at(2)) >= 10, "{:?}", [0, 1, 2, 3].map(at));
+}
+
+#[test]
+fn where_all_are_crowded_players_look_ever_more_seldom_and_stay() {
+    let mut town = Town::new(13, 13, 1);
+    town.moods.fill(Mood::Crowded);
+    town.run(60_000);
+    assert_eq!(town.connects, 13 * (1 + 3 + 2));
+    assert!(town.people.iter().all(|person| person.troubles.is_empty()));
+}
+
+#[test]
+fn an_action_that_is_signed_far_behind_counts_its_life_from_the_proved_present() {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    town.run(3500);
+    town.people[0].is_asleep = true;
+    town.run(90_000);
+    town.moods.fill(Mood::Stale(140));
+    town.people[0].is_asleep = false;
+    town.run(1000);
+    let newest = town.stage.newest();
+    town.people[0].client.handle_reached(newest, Now::on_one_clock(town.now));
+    assert!(town.people[0].act(&say("hello"), town.now).unwrap().expiry >= newest + 20);
 }

@@ -9,6 +9,7 @@ use crate::{
     keys::{Signature, WitnessKey},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use std::{cmp::Reverse, ops::RangeInclusive};
 
 const PAIR: Domain = Domain::named("hollowmere/probe/pair");
 const PURPOSE: &str = "hollowmere/probe";
@@ -61,8 +62,15 @@ pub fn verify_answers(
 
 /// The same for a whole proof, as a gateway sends it. A committee that has handed over proves nothing.
 pub fn verify(founding: &Founding, challenge: Hash, proof: &[u8]) -> Option<Tick> {
-    let (path, epoch, answers): (Vec<Hash>, Epoch, Vec<_>) = decode(proof).ok()?;
+    Some(*verify_bounds(founding, challenge, proof)?.end())
+}
+
+/// The same, from the newest tick that more witnesses name than can be cheats. The world has come that far.
+pub fn verify_bounds(founding: &Founding, challenge: Hash, proof: &[u8]) -> Option<RangeInclusive<Tick>> {
+    let (path, epoch, mut answers): (Vec<Hash>, Epoch, Vec<_>) = decode(proof).ok()?;
     let committee = founding.committees.of(epoch)?;
-    verify_answers(committee, challenge, &path, &answers)
-        .filter(|&tick| tick < committee.last_tick())
+    let newest = verify_answers(committee, challenge, &path, &answers)?;
+    answers.sort_by_key(|(_, answer)| Reverse(answer.signed));
+    let (_, reached) = answers.get(committee.faults_max())?;
+    (newest < committee.last_tick()).then_some(reached.signed..=newest)
 }

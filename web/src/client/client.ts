@@ -4,9 +4,9 @@ import { decode, encode, Lie, toHex, type Hex } from "./borsh.ts";
 import { Emitter } from "./emitter.ts";
 import { Gaps, type Numbered, type Ticks } from "./gaps.ts";
 import type { Gateways } from "./gateways.ts";
+import type { Health } from "./health.ts";
 import { leapFrom, RESTART_GAP } from "./leap.ts";
-import { Pending, type Entry } from "./pending.ts";
-import { OLD_MS } from "./present.ts";
+import { OLD_MS, Present } from "./present.ts";
 import { fateIn, LIFE_TICKS, VERB_BYTES_MAX, type Fate as RawFate, type Key } from "./protocol/actions.ts";
 import { TwoChains, type Certified, type Founding } from "./protocol/founding.ts";
 import { actionId } from "./protocol/hashes.ts";
@@ -16,7 +16,7 @@ import { Land, distance, walkPosition } from "./rules/land.ts";
 import { EntityRecord, Outcome, Verb, type Citizen, type Tile } from "./rules/layouts.ts";
 import { isStillOf, liveKey, safeUntilOf } from "./rules/tables.ts";
 import { thingsIn, type Thing } from "./rules/things.ts";
-import { Stream, type Health, type StreamEvents, type StreamOptions } from "./stream.ts";
+import { Stream, type PlaceInLine, type StreamEvents, type StreamOptions } from "./stream.ts";
 
 /** Long enough for a halt of 3 s or a run of bad witnesses. No backlog can last longer than this either. */
 const LIFE_TICKS_DEFAULT = 20;
@@ -87,7 +87,10 @@ function checkFollow({ record: { game, world } }: Founding, follow: Follow): voi
     throw new RangeError(`The id ${follow.citizen} is no citizen's: those are below ${world.citizen_slots}.`);
 }
 
-interface Promised extends Entry {
+interface Promised {
+  id: Hex;
+  action: Action;
+  giveUpAt: number;
   resolve(fate: Fate): void;
   reject(error: Error): void;
 }
@@ -101,6 +104,8 @@ export interface ClientOptions extends StreamOptions {
   leaps?: boolean;
   /** If false, skipped ticks are searched only for this client's own actions. A full search may ask for each tick. */
   recallsOthers?: boolean;
+  /** Told our place in line while the world is full, also before `join` or `rejoin` has returned. */
+  onInLine?: (place: PlaceInLine) => void;
 }
 
 export interface ActOptions {
@@ -110,7 +115,7 @@ export interface ActOptions {
   onSigned?: (signed: Hex) => void;
 }
 
-type ClientEvents = Omit<StreamEvents, "verified" | "recalled" | "carrying"> & {
+type ClientEvents = Omit<StreamEvents, "verified" | "recalled"> & {
   tick: Tick;
   /** We were far behind, and will not be shown these ticks. */
   skipped: Ticks;
@@ -128,7 +133,7 @@ export class Client extends Emitter<ClientEvents> {
   safeUntil: number | undefined;
   #isReplaced = false;
   readonly #stream: Stream;
-  readonly #pending: Pending<Promised>;
+  readonly #pending = new Set<Promised>();
   readonly #gaps: Gaps;
   /** Since when the present witness has been asked about gaps. */
   #recallingSince: number | null = null;
@@ -156,7 +161,7 @@ export class Client extends Emitter<ClientEvents> {
     readonly founding: Founding,
     gateways: Gateways,
     readonly follow: Follow,
-    { key, leaps = true, recallsOthers, ...options }: ClientOptions = {},
+    { key, leaps = true, recallsOthers, onInLine, ...options }: ClientOptions = {},
   ) {
     super();
     checkFollow(founding, follow);
@@ -164,7 +169,6 @@ export class Client extends Emitter<ClientEvents> {
     this.#leaps = leaps;
     this.#gaps = new Gaps(recallsOthers);
     this.land = new Land(founding.record.world);
-    this.#pending = new Pending(founding.record.tick_ms);
     const stream = new Stream(founding, gateways, follow, options);
     this.#stream = stream;
     stream.on("verified", (verified) => this.#handleVerified(verified));
@@ -174,30 +178,27 @@ export class Client extends Emitter<ClientEvents> {
     });
     stream.on("left", (left) => this.emit("left", left));
     stream.on("recalled", (recalled) => this.#handleRecalled(recalled));
-    stream.on("carrying", (submit) => {
-      for (const action of this.#pending.copy(performance.now())) submit(action);
-    });
+    stream.on("in_line", (place) => (onInLine?.(place), this.emit("in_line", place)));
     stream.on("connected", (connected) => {
-      this.#pending.handleMove();
-      this.#sendHeld();
       this.#recallingSince = null;
       this.#askAboutGaps();
       this.emit("connected", connected);
     });
-    stream.on("refused", (refused) => {
-      this.#pending.handleRefusal(refused.action, refused.reason, performance.now());
-      if (refused.reason === "join_elsewhere") stream.blame({ why: "it takes no more joins from here" });
-      this.emit("refused", refused);
-    });
+    stream.on("refused", (refused) => this.emit("refused", refused));
   }
 
   get health(): Health {
     return this.#stream.health;
   }
 
-  /** Whether `tick` is fresh, by our clock or by a proof of the present. */
+  /** Whether `tick` is fresh, by a proof of the present. */
   get isCurrent(): boolean {
     return this.#stream.isCurrent;
+  }
+
+  /** Null unless the world is full and we wait for our turn. */
+  get placeInLine(): PlaceInLine | null {
+    return this.#stream.placeInLine;
   }
 
   /** The witness in use, if one has answered. */
@@ -276,7 +277,7 @@ export class Client extends Emitter<ClientEvents> {
     // pass for our citizen.
     const expiryMax = verb.type === "join" ? Infinity : (this.safeUntil ?? Infinity);
     if (this.tick!.tick >= expiryMax) throw new Error(LAPSED);
-    const [now, waiting] = [performance.now(), this.#pending.all()];
+    const [now, waiting] = [performance.now(), [...this.#pending]];
     if (waiting.filter(({ giveUpAt }) => now < giveUpAt).length >= ALIVE_MAX || waiting.length >= PENDING_MAX) {
       throw new Error("too many actions are waiting for their fate");
     }
@@ -285,10 +286,14 @@ export class Client extends Emitter<ClientEvents> {
     if (this.#sequence === 0n && this.#leaps && verb.type !== "join") this.#sequence = leapFrom(0n);
     const action = key.sign(this.founding.id, { citizen, sequence: this.#sequence++, expiry, verb: bytes });
     onSigned?.(toHex(encode(Action, action)));
-    const isUrgent = KEY_VERBS.includes(verb.type);
+    const [id, firstTick] = [actionId(action.body), expiry - LIFE_TICKS];
     return new Promise<Fate>((resolve, reject) => {
-      const entry = { id: actionId(action.body), action, isUrgent, giveUpAt, resolve, reject };
-      if (this.#pending.add(entry, this.#maySend(action), now)) this.#stream.submit(action);
+      this.#pending.add({ id, action, giveUpAt, resolve, reject });
+      this.#stream.submit(id, action, {
+        is_urgent: KEY_VERBS.includes(verb.type),
+        life_ms: Math.max(0, Math.floor(giveUpAt - now)),
+        first_tick: firstTick <= this.#reached().tick + 1 ? 0 : firstTick,
+      });
     });
   }
 
@@ -333,12 +338,19 @@ export class Client extends Emitter<ClientEvents> {
   #end(why: Error): void {
     this.#ending ??= why;
     this.#release(Infinity);
-    for (const { reject } of this.#pending.all()) reject(why);
+    for (const { reject } of this.#pending) reject(why);
     this.emit("closed", undefined);
   }
 
+  /** Our newest tick and when it came, unless a proof of the present shows that the world is far beyond it. */
+  #reached(): { tick: number; at: number } {
+    const { reached } = Present.of(this.founding);
+    return reached.tick > this.tick!.tick + LIFE_TICKS_DEFAULT ? reached : { tick: this.tick!.tick, at: this.#tickAt };
+  }
+
   #counted(): number {
-    return this.tick!.tick + Math.floor((performance.now() - this.#tickAt) / this.founding.record.tick_ms);
+    const { tick, at } = this.#reached();
+    return tick + Math.floor((performance.now() - at) / this.founding.record.tick_ms);
   }
 
   /** The tick that is due now, by whichever clock says the later one. */
@@ -366,15 +378,6 @@ export class Client extends Emitter<ClientEvents> {
     clearTimeout(timer);
     if (this.#isFarBehind()) this.#ageLeastMs = this.#lagMs();
     this.#catchingUp = null;
-  }
-
-  #maySend({ body }: Action): boolean {
-    return this.url !== undefined && body.expiry - LIFE_TICKS <= this.tick!.tick + 1 && !this.#gaps.mayHold(body);
-  }
-
-  #sendHeld(): void {
-    const released = this.#pending.release(performance.now(), (action) => this.#maySend(action));
-    for (const action of released) this.#stream.submit(action);
   }
 
   /** Null if some of it cannot be decoded. The bytes are certified, so that is nobody's lie. */
@@ -425,8 +428,7 @@ export class Client extends Emitter<ClientEvents> {
     if (!this.#stream.options.everyTick) this.#unrecorded.push(...receipts);
     const gap = before && before.tick + 1 < tick.tick && { from: before.tick + 1, through: tick.tick - 1 };
     if (gap) {
-      const pending = this.#pending
-        .all()
+      const pending = [...this.#pending]
         .filter(({ id, action }) => (fateIn(tick.tick, receipts, action.body, id)?.type ?? "expired") === "expired")
         .map(({ action }) => action.body);
       const after = me || !record?.length ? { keys: me?.keys ?? [], actedAt: me?.allowance.at ?? 0 } : null;
@@ -435,18 +437,10 @@ export class Client extends Emitter<ClientEvents> {
     }
     if (record) this.#unrecorded = [];
 
-    const [now, hasApplied] = [performance.now(), this.#settle(tick.tick, receipts)];
-    const ageMs = Date.now() - tick.boundaryMs;
-    // Whoever logs in just after a stall can tell only by the age of its first tick.
-    const sinceLastMs = Math.max(now - this.#tickAt, before ? 0 : ageMs);
-    const blame = this.#pending.handleTick(now, sinceLastMs, ageMs, receipts.length);
-    if (this.#pending.isCalm) this.#stream.handleCalmTick();
-    if (blame) this.#stream.blame(blame);
-    else if (now - (this.#recallingSince ?? now) >= RECALL_MS_MAX) {
-      this.#stream.blame({ why: "it did not find our receipts" });
-    } else if (hasApplied && !this.#stream.isMoving) this.#stream.blame(null);
-    [this.#tickAt, this.#ageLeastMs] = [now, Math.min(this.#ageLeastMs, ageMs)];
-    if (!this.#stream.isMoving) this.#sendHeld();
+    this.#settle(tick.tick, receipts);
+    const now = performance.now();
+    if (now - (this.#recallingSince ?? now) >= RECALL_MS_MAX) this.#stream.complain();
+    [this.#tickAt, this.#ageLeastMs] = [now, Math.min(this.#ageLeastMs, Date.now() - tick.boundaryMs)];
     if (gap) this.emit("skipped", gap);
     this.emit("tick", tick);
   }
@@ -471,21 +465,19 @@ export class Client extends Emitter<ClientEvents> {
     if (question) this.#stream.recall(question);
   }
 
-  /** Returns whether one of our actions applied in `tick`. */
-  #settle(tick: number, receipts: Receipt[]): boolean {
-    let hasApplied = false;
-    for (const { id, action, resolve } of this.#pending.all()) {
+  #settle(tick: number, receipts: Receipt[]): void {
+    for (const promised of this.#pending) {
+      const { id, action, resolve } = promised;
       const fate = fateIn(tick, receipts, action.body, id);
       // One tick proves no expiry after a gap.
       const hasReceipt = fate !== null && fate.type !== "expired";
       if (hasReceipt) this.#held.push({ tick, release: () => resolve(readFate(action, tick, fate)) });
       else if (action.body.expiry > this.tick!.tick || this.#gaps.mayHold(action.body)) continue;
       else resolve(readFate(action, action.body.expiry, { type: "expired" }));
-      this.#pending.remove(id, !hasReceipt);
-      hasApplied ||= hasReceipt;
+      this.#pending.delete(promised);
+      this.#stream.settle(id, !hasReceipt);
     }
     this.#release(this.tick!.recordTick);
-    return hasApplied;
   }
 
   #release(recordTick: number): void {

@@ -14,5 +14,6 @@ export * from "./rules/layouts.ts";
 export * from "./rules/market.ts";
 export * from "./rules/tables.ts";
 export type { Person, Thing } from "./rules/things.ts";
-export type { Health } from "./stream.ts";
+export type { Health } from "./health.ts";
+export type { PlaceInLine } from "./stream.ts";
 export { World, type Applied, type JoinOptions, type Proved, type RejoinOptions } from "./world.ts";

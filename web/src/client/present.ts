@@ -5,7 +5,7 @@
 import { decode, toHex } from "./borsh.ts";
 import { request } from "./http.ts";
 import type { Certified, Founding } from "./protocol/founding.ts";
-import { PresentProof, verifyPresent } from "./protocol/present.ts";
+import { PresentProof, reachedBy, verifyPresent } from "./protocol/present.ts";
 
 export const OLD_MS = 4_000;
 /** For so long a proof overrules our clock. */
@@ -22,6 +22,8 @@ const presents = new WeakMap<Founding, Present>();
 export class Present {
   /** The last request for a proof. */
   proving = Promise.resolve();
+  /** The newest tick that a proof has shown the world to have reached, and when. */
+  reached = { tick: 0, at: 0 };
   #proofs: Proof[] = [];
 
   private constructor(readonly founding: Founding) {}
@@ -51,10 +53,13 @@ export class Present {
 
   async #prove(url: string): Promise<void> {
     const [challenge, at, atByWall] = [crypto.getRandomValues(new Uint8Array(32)), performance.now(), Date.now()];
-    const newest = await request(`${url}/v1/peer/lease`, challenge)
-      .then((proof) => verifyPresent(this.founding, toHex(challenge), decode(PresentProof, proof)))
+    const proved = await request(`${url}/v1/peer/lease`, challenge)
+      .then((bytes) => decode(PresentProof, bytes))
+      .then((proof) => ({ proof, newest: verifyPresent(this.founding, toHex(challenge), proof) }))
       .catch(() => null);
-    if (newest === null) return;
+    if (!proved) return;
+    const [{ newest }, tick] = [proved, reachedBy(this.founding, proved.proof)];
+    if (tick > this.reached.tick) this.reached = { tick, at: performance.now() };
     const alive = this.#proofs.filter((proof) => sinceMs(proof) < PROOF_LIFE_MS);
     this.#proofs = [...alive, { boundaryMs: this.founding.boundaryMs(newest), at, atByWall }];
   }

@@ -10,7 +10,7 @@ use hollowmere_client::{
 use hollowmere_gateway::{Door, Limits, Next, Recent, Session};
 use hollowmere_protocol::{
     Action, ActionId, Tick,
-    api::{HEARTBEAT_MS, Reason, Refusal, Reply, Request, Update},
+    api::{HEARTBEAT_MS, Reason, Refusal, Reply, Request, Update, Wait},
     decode, encode,
 };
 use hollowmere_rules::{Area, Verb};
@@ -53,6 +53,10 @@ pub enum Mood {
     Forgetful,
     /// It answers a ping before that has come, with a number that it guessed.
     Guessing,
+    /// It answers every hello with a place in line, behind so many.
+    Full(u32),
+    /// It says that it is crowded before each status.
+    Crowded,
 }
 
 pub struct Town {
@@ -245,6 +249,12 @@ impl Town {
                 }
                 _ => {
                     for mut reply in self.serve(wire, mood, recent) {
+                        if let (Mood::Full(ahead), Reply::Status(_)) = (mood, &reply) {
+                            reply = Reply::Wait(Wait { ahead, estimate_s: None, return_ms: 5000 });
+                        }
+                        if let (Mood::Crowded, Reply::Status(_)) = (mood, &reply) {
+                            person.client.handle_frame(wire.link, &encode(&Reply::Crowded), clocks);
+                        }
                         if let (Mood::Liar(tell), Reply::Update(update)) = (mood, &mut reply) {
                             tell(update);
                         }
@@ -440,7 +450,7 @@ impl Person {
                 Event::Left { trouble, .. } => self.troubles.push(trouble),
                 Event::Health(health) => self.healths.push(health),
                 Event::Refused(_) => self.refusals += 1,
-                Event::Joined(_) => {}
+                Event::Joined(_) | Event::InLine(_) => {}
             }
         }
     }

@@ -115,7 +115,8 @@ async fn draw(visit: &Visit, name: &str, path: &Path, draft_path: &Path) -> anyh
         let saved = saved.and_then(|()| turn::replace(draft_path, &draft));
         saved.map_err(|error| io::Error::other(format!("{error:#}")))
     };
-    match hollowmere_client::join(visit.founding.clone(), urls.into(), &key, name, save).await {
+    let (founding, say) = (visit.founding.clone(), |wait| eprintln!("{}", words::line(wait)));
+    match hollowmere_client::join_in_line(founding, urls.into(), &key, name, save, say).await {
         Ok(Newcomer { join, fate, .. }) => Ok((citizen, join, fate)),
         Err(error) => {
             // Two chains end a join without a fate.

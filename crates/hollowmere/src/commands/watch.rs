@@ -75,6 +75,7 @@ pub async fn run(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result
                 has_lapsed = true;
                 eprintln!("Far behind: skipped ticks {} to {}.", ticks.start, ticks.end - 1);
             }
+            Event::InLine(wait) => eprintln!("{}", words::line(wait)),
             Event::Left { gateway, trouble } => {
                 eprintln!("Left {}: {trouble}.", without_passwords(player.address(gateway)));
             }

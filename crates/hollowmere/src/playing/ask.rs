@@ -91,7 +91,7 @@ pub async fn prove_present(remotes: &Remotes, founding: &Founding) -> Option<Tic
     let ask_at = |remote: usize| async move {
         sleep(PROOF_STAGGER * remote as u32).await;
         let challenge = Hash(rand::random());
-        let proof = remotes.post(remote, "/v1/peer/lease", challenge.0.to_vec().into()).await?;
+        let proof = remotes.post(remote, "lease", challenge.0.to_vec().into()).await?;
         chain::fetch_from(remotes, remote, founding).await.ok()?;
         present::verify(founding, challenge, &proof)
     };

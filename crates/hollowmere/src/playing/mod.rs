@@ -384,6 +384,10 @@ impl Visit {
                 Event::Health(Health::Connecting) => {
                     eprintln!("No tick is coming. Trying other witnesses.")
                 }
+                Event::InLine(wait) => {
+                    was_answered = true;
+                    eprintln!("{}", words::line(wait));
+                }
                 Event::Left { gateway, trouble: why } => {
                     trouble = format!("{}: {why}", without_passwords(player.address(gateway)));
                 }

@@ -1,5 +1,6 @@
 //! The game's values as plain text. Names and speech are strangers', so they are always escaped.
 
+use hollowmere_client::Wait;
 use hollowmere_client::Surroundings;
 use hollowmere_gateway::json::{self, Fate, FateKind};
 use hollowmere_protocol::{EntityId, Tick, account::AccountOutcome};
@@ -167,6 +168,15 @@ pub fn surroundings(
     }
     lines.extend(offers);
     lines.join("\n")
+}
+
+pub fn line(Wait { ahead, estimate_s, .. }: Wait) -> String {
+    let estimate = match estimate_s {
+        None => "The line has not moved yet.".into(),
+        Some(seconds @ ..90) => format!("At its present pace that is about {} s.", seconds.max(1)),
+        Some(seconds) => format!("At its present pace that is about {} minutes.", seconds.div_ceil(60)),
+    };
+    format!("The world is full. You are number {} in line. {estimate}", u64::from(ahead) + 1)
 }
 
 #[cfg(test)]

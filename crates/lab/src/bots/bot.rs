@@ -240,7 +240,7 @@ impl Bot {
                     continue;
                 }
                 // The checker finds a skip by the ticks that were shown, whatever the client says.
-                Event::Health(_) | Event::Skipped(_) => continue,
+                Event::Health(_) | Event::InLine(_) | Event::Skipped(_) => continue,
             };
             out.record(self.citizen, self.witness, what);
         }

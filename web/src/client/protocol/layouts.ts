@@ -178,7 +178,9 @@ export const Reply = b.union({
   recalled: { certificate: Certificate, receipts: ReceiptsProof },
   pong: { number: b.bigU64 },
   handover: { handover: Handover },
-});
+  wait: { ahead: b.u32, estimate_s: b.option(b.u32), return_ms: b.u32 },
+  crowded: {},
+}, { status: 0, update: 1, refusal: 2, goodbye: 3, recalled: 4, pong: 5, handover: 6, wait: 8, crowded: 9 });
 export type Reply = b.Of<typeof Reply>;
 export type Update = Extract<Reply, { type: "update" }>;
 export type Recalled = Extract<Reply, { type: "recalled" }>;

@@ -37,3 +37,8 @@ export function verifyPresent(
   check(newest + 1 < (next?.change!.first_tick ?? Infinity), "the proof's committee has handed over");
   return newest;
 }
+
+/** The newest tick that more witnesses name in a verified proof than can be cheats. The world has come that far. */
+export function reachedBy({ record }: Founding, { answers }: Of<typeof PresentProof>): number {
+  return answers.map(({ signed }) => signed).sort((one, other) => other - one)[record.witnesses.length - record.quorum]!;
+}

@@ -69,13 +69,13 @@ export class Verifier {
   }
 
   /** Throws a `Lie` and changes nothing, unless every part of the update is proved. A skip must stand alone. */
-  verify(update: Update, wallMs = Date.now(), monotonicMs = performance.now(), isSkip = false): Verified {
+  verify(update: Update, wallMs = Date.now(), monotonicMs = performance.now(), isSkip = false, proved?: Certified): Verified {
     const { follow } = this;
     const { header } = update.certificate;
     const last = isSkip ? null : this.#last;
     const before = last?.certified;
     check(!before || header.tick === before.tick + 1, "a tick was skipped or repeated");
-    const certified = this.founding.verify(update.certificate);
+    const certified = proved ?? this.founding.verify(update.certificate);
     check(!before || header.previous === before.stateHash, "the tick does not follow from the one before");
 
     const surroundings = update.surroundings && this.#surroundings(header, update.surroundings, last);

@@ -49,7 +49,7 @@ export function TickBar({ game }: Props) {
         aria-label="Witnesses"
         onClick={() => game.show(game.panel === "witnesses" ? null : "witnesses")}
       >
-        <span class={`health ${health}`}>{HEALTH[health]}</span>
+        <span class={`health ${health}`}>{game.placeInLine ? "In line" : HEALTH[health]}</span>
         {tick && (
           <span class="when">
             <b data-tick={tick.tick} data-hash={tick.stateHash}>
@@ -70,6 +70,11 @@ export function TickBar({ game }: Props) {
   );
 }
 
+function waitInWords(seconds: number | null): string {
+  if (seconds === null) return "The line has not moved yet.";
+  return `At its present pace that is about ${seconds < 90 ? `${Math.max(1, seconds)} s` : `${figure(Math.round(seconds / 60))} minutes`}.`;
+}
+
 export function Alerts({ game }: Props) {
   const { quorum, witnesses } = game.record;
   const lie = game.lies.findLast(({ isRead }) => !isRead);
@@ -80,6 +85,12 @@ export function Alerts({ game }: Props) {
   );
   return (
     <div class="alerts" role="alert">
+      {game.placeInLine && (
+        <p class="alert mild">
+          <b>The world is full. You are number {figure(game.placeInLine.ahead + 1)} in line.</b>{" "}
+          {waitInWords(game.placeInLine.estimateS)} Keep this page open, and it lets you in when it is your turn.
+        </p>
+      )}
       {game.health === "halted" && (
         <p class="alert">
           <b>No quorum: the world has stopped{game.tick && ` at tick ${figure(game.now)}`}.</b> A tick needs {quorum} of

@@ -3,30 +3,35 @@
 //! Lateness is counted in *misses*: ticks that should have held the action and did not. One miss proves nothing, since
 //! a slow leader causes it in every lane at once. Beyond that a client cannot tell a late world from a censor, so it
 //! does what TCP does with its timeout. Late receipts lengthen the *slack*, each blame doubles it, and it fades once
-//! nothing is late. In a late world the slack soon covers the delay, and the player stays.
-//!
-//! No slack excuses a witness that delivers nothing, or one that stays late for long.
+//! nothing is late. No slack excuses a witness that delivers nothing, or one that stays late for long.
 
-use crate::links::Blame;
-
-/// In misses.
-const SLACK_MIN: f32 = 1.0;
+/// The slack is counted in hundredths of a miss, and is at least one miss.
+const MISS: i64 = 100;
 /// Whoever has just logged in does not know yet whether the world is on time.
-const SLACK_FIRST: f32 = 4.0;
+const SLACK_FIRST: i64 = 4 * MISS;
 /// The most that a witness can earn with its receipts. A cheat can hold an action back for so long.
-const SLACK_EARNED_MAX: u32 = 5;
+const SLACK_EARNED_MAX: i64 = 5 * MISS;
 /// Most of an action's usual life. Only a stall or repeated blame leads to this.
-const SLACK_MAX: f32 = 16.0;
-/// What a tick leaves of the slack, which so halves in seven ticks.
-const FADING: f32 = 0.9;
+const SLACK_MAX: i64 = 16 * MISS;
 /// So many ticks with a miss and no receipt are borne from nobody.
-const DRY_TICKS_MAX: u32 = 6;
+const DRY_TICKS_MAX: i64 = 6;
 /// Nor are so many with a late action. The backlog of a short halt is gone sooner.
-const LATE_TICKS_MAX: u32 = 32;
+const LATE_TICKS_MAX: i64 = 32;
+
+/// What the own witness does to actions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Blame {
+    /// Some get through, as at an honest witness in an overload.
+    Slow,
+    /// None gets through.
+    Blocking,
+    /// They vanish, and nothing suggests an overload.
+    Swallowing,
+}
 
 pub struct Patience {
     /// Describes the world, and so outlasts a move.
-    slack: f32,
+    slack: i64,
     own: Standing,
 }
 
@@ -34,12 +39,12 @@ pub struct Patience {
 #[derive(Default)]
 struct Standing {
     /// Since the last tick: the most misses of an action that has missed again, and of one that has its receipt.
-    missed: u32,
-    delivered: Option<u32>,
+    missed: i64,
+    delivered: Option<i64>,
     /// The ticks with a miss since the last receipt.
-    dry_ticks: u32,
+    dry_ticks: i64,
     /// The ticks in which an action with over one miss missed or applied, less those with only punctual receipts.
-    late_ticks: u32,
+    late_ticks: i64,
 }
 
 impl Patience {
@@ -49,16 +54,16 @@ impl Patience {
 
     /// Whether nothing has been late for a while.
     pub fn is_calm(&self) -> bool {
-        self.slack == SLACK_MIN
+        self.slack == MISS
     }
 
     /// Takes all the misses that the action has now.
-    pub fn handle_miss(&mut self, misses: u32) {
+    pub fn handle_miss(&mut self, misses: i64) {
         self.own.missed = self.own.missed.max(misses);
     }
 
     /// `None` for an action that another witness had too. Its receipt earns the own witness no slack.
-    pub fn handle_receipt(&mut self, misses: Option<u32>) {
+    pub fn handle_receipt(&mut self, misses: Option<i64>) {
         self.own.delivered = self.own.delivered.max(misses);
         self.own.dry_ticks = 0;
     }
@@ -74,57 +79,40 @@ impl Patience {
 
     pub fn handle_tick(&mut self, is_rush: bool) -> Option<Blame> {
         // A tick that comes on the heels of another has given no action a second chance, so the next one decides.
-        if is_rush && self.slack < 2.0 * SLACK_MIN {
+        if is_rush && self.slack < 2 * MISS {
             return None;
         }
         let Standing { missed, delivered, mut dry_ticks, mut late_ticks } =
             std::mem::take(&mut self.own);
-        let is_late = missed as f32 > SLACK_MIN;
+        let is_late = missed > 1;
         // Ticks in a rush were held up, which is no sign that all is on time again.
         if !is_late && !is_rush {
-            self.slack = (FADING * self.slack).max(SLACK_MIN);
+            self.slack = (self.slack * 9 / 10).max(MISS);
         }
         if let Some(delivered) = delivered {
             let misses = delivered.max(if is_late { missed } else { 0 });
-            self.slack = self.slack.max((2 * misses + 1).min(SLACK_EARNED_MAX) as f32);
+            self.slack = self.slack.max(((2 * misses + 1) * MISS).min(SLACK_EARNED_MAX));
         }
-        dry_ticks += u32::from(missed > 0);
-        late_ticks = match delivered {
-            _ if is_late => late_ticks + 1,
-            // Or a player who acts seldom would bear a late witness for longer than a busy one.
-            Some(misses) if misses as f32 > SLACK_MIN => late_ticks + 1,
-            Some(0) => late_ticks.saturating_sub(1),
-            _ => late_ticks,
-        };
+        dry_ticks += i64::from(missed > 0);
+        if is_late || delivered > Some(1) {
+            late_ticks += 1;
+        } else if delivered == Some(0) {
+            late_ticks = (late_ticks - 1).max(0);
+        }
 
-        if missed as f32 > self.slack {
-            let is_sudden = self.slack < 2.0 * SLACK_MIN;
-            self.slack = (2.0 * self.slack).min(SLACK_MAX);
-            Some(if is_sudden { Blame::Swallowing } else { Blame::Overloaded })
+        if missed * MISS > self.slack {
+            let is_sudden = self.slack < 2 * MISS;
+            self.slack = (2 * self.slack).min(SLACK_MAX);
+            Some(if is_sudden { Blame::Swallowing } else { Blame::Slow })
         } else if dry_ticks > DRY_TICKS_MAX {
             // The slack has only sheltered a censor, and must not shelter the next.
-            self.slack = SLACK_MIN;
+            self.slack = MISS;
             Some(Blame::Swallowing)
         } else if late_ticks > LATE_TICKS_MAX {
-            Some(Blame::Overloaded)
+            Some(Blame::Slow)
         } else {
             self.own = Standing { dry_ticks, late_ticks, ..Standing::default() };
             None
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_rush_of_ticks_uses_up_no_slack() {
-        let mut patience = Patience::new();
-        for _ in 0..16 {
-            assert!(patience.handle_tick(true).is_none());
-        }
-        patience.handle_miss(2);
-        assert!(patience.handle_tick(false).is_none());
     }
 }

@@ -1,0 +1,333 @@
+//! The client, with no socket, clock or thread. It verifies what witnesses send, and does what the
+//! [policy](crate::policy) says.
+
+mod fates;
+mod frames;
+mod health;
+mod signing;
+
+pub(crate) use signing::is_join;
+pub use signing::{ActError, LIFE_TICKS_DEFAULT, LIFE_TICKS_MAX, Unsent, usual_life_ticks};
+
+use crate::{
+    Command, Config, Event, Gateway, Health, Instant, LinkId, Now, Seen, Trouble,
+    gaps::{Gaps, Number},
+    policy::{ActionNumber, Input, NEVER, Output, Policy, Settings, Why},
+    present::Present,
+};
+use bytes::Bytes;
+use hollowmere_protocol::{
+    Action, ActionId, Founding, Tick,
+    api::{Follow, Request, Wait},
+    encode,
+};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+/// One connection.
+struct Wire {
+    id: LinkId,
+    gateway: Gateway,
+    /// What its hello said. `None` if it has said none.
+    skip_from: Option<Tick>,
+    has_answered: bool,
+    /// The tick that it must send next, once that is known.
+    next: Option<Tick>,
+    /// The number of the open ping.
+    ping: Option<u64>,
+}
+
+/// An action that has no fate yet.
+struct Pending {
+    number: ActionNumber,
+    id: ActionId,
+    action: Action,
+    give_up_at: Instant,
+}
+
+/// To drive it: feed it with the `handle_*` calls and [`Self::act`]. After each, drain
+/// [`Self::poll_command`] and [`Self::poll_event`], and call [`Self::handle_timeout`] by the time that
+/// [`Self::poll_timeout`] names. Hand over waiting frames before a timeout, or a busy caller takes its
+/// own delay for the witness's silence.
+pub struct Client {
+    founding: Arc<Founding>,
+    config: Config,
+    policy: Policy,
+    wires: Vec<Wire>,
+    commands: VecDeque<Command>,
+    pending: Vec<Pending>,
+    signed: ActionNumber,
+    gaps: Gaps,
+    /// The open question about a gap: to which link, and its first and last tick.
+    recall: Option<(LinkId, Tick, Tick)>,
+    /// Since when the own witness has had such questions.
+    recalling_since: Option<Instant>,
+    /// The numbers of the receipts that came without the record, in ticks from history.
+    unrecorded: Vec<Number>,
+    events: VecDeque<Event>,
+    seen: Option<Arc<Seen>>,
+    seen_at: Instant,
+    /// The last reading of the clocks, by which the next boundary is turned into a deadline.
+    now: Now,
+    /// The least age at which a tick has come since the last that was fresh.
+    age_least: Duration,
+    /// The last tick was clearly younger than all of them. Being younger than the one before is not enough: a
+    /// witness could send ticks in pairs, and fall behind for ever.
+    is_gaining: bool,
+    health: Health,
+    next_sequence: u64,
+    /// Whether the key had signed no number from `next_sequence` on, when that was set.
+    knows_sequence: bool,
+    /// See [`Self::expire_by`].
+    expiry_max: Tick,
+    /// First ticks that were turned down as old: how many, and the newest of them.
+    doubts: (usize, Tick),
+    /// When a witness last said that it is not ready.
+    turned_away_at: Option<Instant>,
+    /// The ticks that were turned down for lack of surroundings, since the last complete one.
+    withheld: u32,
+    /// The link that was asked for the newest tick, only to tell the time by.
+    timekeeper: Option<LinkId>,
+    /// That tick's boundary in Unix milliseconds, and when it came. No tick is certified before its boundary.
+    told_time: Option<(u64, Instant)>,
+    present: Present,
+    /// The gateways that have said, since the last tick, that they have no newer one.
+    stalled: BTreeSet<Gateway>,
+    /// A tick that the world had reached by that instant, as a proof of the present showed.
+    reached: Option<(Tick, Instant)>,
+    /// What full gateways last said.
+    places: BTreeMap<Gateway, Wait>,
+}
+
+impl Client {
+    pub fn new(founding: Arc<Founding>, mut config: Config, now: Now) -> Self {
+        assert!(!config.gateways.is_empty(), "a client needs at least one gateway");
+        let settings = Settings {
+            tick_ms: founding.tick_ms.into(),
+            gateways: std::mem::take(&mut config.gateways),
+            finds_nearest: config.finds_nearest,
+            // Fibonacci hashing spreads even consecutive seeds evenly.
+            luck: (((config.seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * 1000) >> 32) as i64,
+            after: config.after.map_or(-1, |tick| small(tick.0)),
+        };
+        config.every_tick |= config.after.is_some();
+        let mut client = Self {
+            founding,
+            config,
+            policy: Policy::new(settings, small(now.instant.as_ms())),
+            wires: Vec::with_capacity(2),
+            commands: VecDeque::new(),
+            pending: Vec::new(),
+            signed: 0,
+            gaps: Gaps::default(),
+            recall: None,
+            recalling_since: None,
+            unrecorded: Vec::new(),
+            events: VecDeque::new(),
+            seen: None,
+            seen_at: now.instant,
+            now,
+            age_least: Duration::MAX,
+            is_gaining: false,
+            health: Health::Connecting,
+            next_sequence: 0,
+            knows_sequence: false,
+            expiry_max: Tick::MAX,
+            doubts: (0, Tick(0)),
+            turned_away_at: None,
+            withheld: 0,
+            timekeeper: None,
+            told_time: None,
+            present: Present::ByClock,
+            stalled: BTreeSet::new(),
+            reached: None,
+            places: BTreeMap::new(),
+        };
+        client.handle_timeout(now);
+        client
+    }
+
+    pub fn founding(&self) -> &Arc<Founding> {
+        &self.founding
+    }
+
+    pub fn follow(&self) -> Follow {
+        self.config.follow
+    }
+
+    /// The newest verified tick.
+    pub fn seen(&self) -> Option<&Arc<Seen>> {
+        self.seen.as_ref()
+    }
+
+    pub fn health(&self) -> Health {
+        self.health
+    }
+
+    pub fn gateway(&self) -> Option<Gateway> {
+        self.policy.own().map(|(_, gateway)| gateway)
+    }
+
+    /// While the world is full: the client's best place in line, by a witness's word.
+    pub fn place_in_line(&self) -> Option<Wait> {
+        self.places.get(&self.policy.best_line()?).copied()
+    }
+
+    /// How many actions have no fate yet.
+    pub fn waiting(&self) -> usize {
+        self.pending.len()
+    }
+
+    /// One more gateway to try, or a new witness in a known gateway's place.
+    pub fn add_gateway(&mut self, gateway: Gateway) {
+        self.tell(Input::Add { gateway }, self.now);
+    }
+
+    /// Sends any bytes to the own witness, once, and keeps no track of them. False if there is none.
+    pub fn send_untracked(&mut self, frame: Bytes) -> bool {
+        let own = self.policy.own().filter(|_| self.health != Health::TwoChains);
+        self.commands.extend(own.map(|(link, _)| Command::Send { link, frame }));
+        own.is_some()
+    }
+
+    pub fn poll_command(&mut self) -> Option<Command> {
+        self.commands.pop_front()
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        if self.health == Health::TwoChains {
+            return Instant::MAX;
+        }
+        let wake_at = self.policy.wake_at(small(self.now.instant.as_ms()));
+        self.health_changes_at().min(Instant::from_ms(wake_at.max(0) as u64))
+    }
+
+    /// Harmless if it comes early.
+    pub fn handle_timeout(&mut self, now: Now) {
+        self.tell(Input::Timeout, now);
+        self.take_stock(now);
+    }
+
+    pub fn handle_connected(&mut self, link: LinkId, now: Now) {
+        self.tell(Input::Opened { link }, now);
+    }
+
+    /// The connection ended, or could not be made.
+    pub fn handle_closed(&mut self, link: LinkId, now: Now) {
+        self.give_up(link, Trouble::Closed, now);
+        self.take_stock(now);
+    }
+
+    fn take_stock(&mut self, now: Now) {
+        if self.health != Health::TwoChains {
+            self.now = now;
+            self.ask_about_gaps(now);
+            self.find_health(now);
+        }
+    }
+
+    fn wire(&mut self, id: LinkId) -> Option<&mut Wire> {
+        self.wires.iter_mut().find(|wire| wire.id == id)
+    }
+
+    fn is_own(&self, link: LinkId) -> bool {
+        self.policy.own().is_some_and(|(own, _)| own == link)
+    }
+
+    fn give_up(&mut self, link: LinkId, trouble: Trouble, now: Now) {
+        let Some(gateway) = self.wire(link).map(|wire| wire.gateway) else { return };
+        let has_lied = matches!(trouble, Trouble::Lied(_));
+        if has_lied || self.is_own(link) {
+            self.events.push_back(Event::Left { gateway, trouble });
+        }
+        self.tell(Input::Lost { link, has_lied }, now);
+    }
+
+    /// Gives the policy an input, and carries out what follows.
+    fn tell(&mut self, input: Input, now: Now) {
+        if self.health == Health::TwoChains {
+            return;
+        }
+        self.policy.handle(input, small(now.instant.as_ms()));
+        while let Some(output) = self.policy.poll_output() {
+            self.carry_out(output);
+        }
+    }
+
+    fn carry_out(&mut self, output: Output) {
+        match output {
+            Output::Dial { link: id, gateway } => {
+                let (skip_from, next, ping) = (None, None, None);
+                self.wires.push(Wire { id, gateway, skip_from, has_answered: false, next, ping });
+                self.commands.push_back(Command::Connect { link: id, gateway });
+            }
+            Output::Hello { link } => self.say_hello(link),
+            Output::Ping { link } => {
+                // Not from the client's seed, which a witness could guess, and then answer ahead of time.
+                let number = rand::random();
+                self.wire(link).expect("the link is open").ping = Some(number);
+                self.request(link, &Request::Ping(number));
+            }
+            Output::Submit { link, action } => {
+                let pending = self.pending.iter().find(|pending| pending.number == action);
+                let action = pending.expect("a settled action is not sent").action.clone();
+                self.request(link, &Request::Submit(action));
+            }
+            Output::Close { link } => {
+                self.wires.retain(|wire| wire.id != link);
+                self.commands.push_back(Command::Close { link });
+            }
+            Output::Joined { gateway } => {
+                self.recalling_since = None;
+                self.places.clear();
+                self.events.push_back(Event::Joined(gateway));
+            }
+            Output::Left { gateway, why } => {
+                let trouble = match why {
+                    // `give_up` has reported it, with its reason.
+                    Why::Lost => return,
+                    Why::Silent => Trouble::Silent,
+                    Why::Stale => Trouble::Stale,
+                    Why::Far => Trouble::Far,
+                    Why::Crowded => Trouble::Crowded,
+                    Why::Swallowing => Trouble::Swallowing,
+                };
+                self.events.push_back(Event::Left { gateway, trouble });
+            }
+        }
+    }
+
+    fn request(&mut self, link: LinkId, request: &Request) {
+        self.commands.push_back(Command::Send { link, frame: encode(request).into() });
+    }
+
+    pub(crate) fn handle_second_chain(&mut self) {
+        self.commands.extend(self.wires.drain(..).map(|wire| Command::Close { link: wire.id }));
+        self.health = Health::TwoChains;
+        self.events.push_back(Event::Health(self.health));
+    }
+
+    fn last_tick(&self) -> Option<Tick> {
+        self.seen.as_ref().map(|seen| seen.tick()).or(self.config.after)
+    }
+
+    fn tick_at(&self, now: Now) -> Tick {
+        self.founding.tick_at_ms(now.wall.0)
+    }
+
+    fn age(&self, tick: Tick, now: Now) -> Duration {
+        Duration::from_millis(now.wall.0.saturating_sub(self.founding.boundary_ms(tick)))
+    }
+}
+
+/// As the policy takes it. No true tick or time is cut short by this.
+fn small(number: u64) -> i64 {
+    number.min(NEVER as u64) as i64
+}

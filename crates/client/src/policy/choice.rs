@@ -1,0 +1,126 @@
+//! Which witness to try next: after trouble, or in the search for a near one.
+//!
+//! The caller's order is random, and a witness has no say in it. The search goes through that order and stops at the
+//! first witness that is near, so players spread evenly over the near ones, and being nearer still draws nobody.
+//! Nearness is only ever a round trip that this client timed. Every near witness may be a cheat, so one that the
+//! client left is never sought again, and each departure doubles the time for which nearness counts for nothing.
+
+use super::{Ms, NEVER};
+use crate::Gateway;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A tenth of the usual tick. No search can gain more than this on a witness that is so near.
+pub const NEAR_MS: Ms = 60;
+/// Round trips that differ by no more than this count as equal.
+pub const MARGIN_MS: Ms = 30;
+/// For a player who has no witness near. This many nearly always include one of the nearest quarter.
+const PROBES_MAX: i64 = 16;
+/// The search rests for this many timely ticks after the first departure, and at most 512 times as long.
+const REST_TICKS: i64 = 8;
+const DOUBLINGS_MAX: i64 = 9;
+
+#[derive(Default)]
+pub struct Choice {
+    /// The one that has waited longest for its turn comes first.
+    order: Vec<Gateway>,
+    pub liars: BTreeSet<Gateway>,
+    /// Those that the client left because of trouble.
+    left: BTreeSet<Gateway>,
+    /// Of those that were measured. `NEVER` for one that gave no answer, or did not keep up.
+    pub round_trips_ms: BTreeMap<Gateway, Ms>,
+    /// Since the last departure.
+    probes: i64,
+    departures: i64,
+    rest_ticks: i64,
+    /// Whether the next try goes by nearness. Only one in a row does.
+    prefers_near: bool,
+}
+
+impl Choice {
+    pub fn new(order: Vec<Gateway>) -> Self {
+        Self { order, ..Self::default() }
+    }
+
+    /// A newcomer owes nothing to whoever had this place before it.
+    pub fn add(&mut self, gateway: Gateway) {
+        if !self.order.contains(&gateway) {
+            self.order.push(gateway);
+        }
+        self.liars.remove(&gateway);
+        self.left.remove(&gateway);
+        self.round_trips_ms.remove(&gateway);
+    }
+
+    pub fn remove(&mut self, gateway: Gateway) {
+        self.order.retain(|&other| other != gateway);
+    }
+
+    pub fn count(&self) -> i64 {
+        self.order.len() as i64
+    }
+
+    /// The nearest that is known, and then each in turn, so that a run of bad witnesses is no longer than chance makes
+    /// it. A liar comes last, and the own gateway only if there is no other: its link may have died unseen.
+    pub fn next(&mut self, own: Option<Gateway>) -> Gateway {
+        let nearest = if std::mem::take(&mut self.prefers_near) { self.nearest(own) } else { None };
+        let rank = |gateway: &Gateway| (Some(*gateway) == own, self.liars.contains(gateway));
+        let next = nearest.or_else(|| self.order.iter().copied().min_by_key(rank));
+        let next = next.expect("there is a gateway");
+        self.send_back(next);
+        next
+    }
+
+    /// The first in turn of those that are about as near as the nearest.
+    fn nearest(&self, own: Option<Gateway>) -> Option<Gateway> {
+        let round_trip_ms = |it: Gateway| self.round_trips_ms.get(&it).copied().unwrap_or(NEVER);
+        let least_ms = self.others(own).map(round_trip_ms).min().filter(|&ms| ms < NEVER)?;
+        self.others(own).find(|&it| round_trip_ms(it) <= least_ms + MARGIN_MS)
+    }
+
+    /// The first in turn that is known to be nearer than the own gateway, which is `own_ms` away, or else may be.
+    pub fn worth_probing(&self, own: Gateway, own_ms: Ms) -> Option<Gateway> {
+        let is_known_nearer =
+            |it: &Gateway| self.round_trips_ms.get(it).is_some_and(|ms| ms + MARGIN_MS < own_ms);
+        let is_unknown = |it: &Gateway| !self.round_trips_ms.contains_key(it);
+        let mut others = self.others(Some(own)).take_while(|_| self.probes < PROBES_MAX);
+        others.clone().find(is_known_nearer).or_else(|| others.find(is_unknown))
+    }
+
+    fn others(&self, own: Option<Gateway>) -> impl Iterator<Item = Gateway> + Clone {
+        let is_other = move |it: &Gateway| {
+            Some(*it) != own && !self.liars.contains(it) && !self.left.contains(it)
+        };
+        self.order.iter().copied().filter(is_other)
+    }
+
+    pub fn send_back(&mut self, gateway: Gateway) {
+        self.order.sort_by_key(|&other| other == gateway);
+    }
+
+    /// Makes it the next.
+    pub fn bring_forward(&mut self, gateway: Gateway) {
+        self.order.sort_by_key(|&other| other != gateway);
+        self.prefers_near = false;
+    }
+
+    /// A gateway is passed over until it has answered its probe.
+    pub fn handle_probe(&mut self, gateway: Gateway) {
+        self.round_trips_ms.insert(gateway, NEVER);
+        self.probes += 1;
+    }
+
+    /// The client has left its own gateway because of trouble.
+    pub fn handle_departure(&mut self, gateway: Gateway) {
+        self.left.insert(gateway);
+        self.probes = 0;
+        self.rest_ticks = REST_TICKS << self.departures;
+        self.departures = (self.departures + 1).min(DOUBLINGS_MAX);
+    }
+
+    /// Returns whether the search may go on.
+    pub fn handle_timely_tick(&mut self) -> bool {
+        self.rest_ticks = (self.rest_ticks - 1).max(0);
+        self.prefers_near = self.rest_ticks == 0;
+        self.prefers_near
+    }
+}

@@ -1,0 +1,68 @@
+//! The places that a client holds in the lines of full gateways.
+//!
+//! The client asks a few gateways and keeps the best place. A cheat can name any place and never let anybody in, so
+//! a client that waits for long takes more places, ever more seldom.
+
+use super::{LONG_AGO, Ms, NEVER};
+use crate::Gateway;
+use hollowmere_protocol::api::Wait;
+
+const FIRST_LOOKS: i64 = 3;
+/// Until the second place is taken. Each further one takes twice as long.
+const LOOK_MS: Ms = 20_000;
+const PLACES_MAX: usize = 6;
+/// A return that gets no answer is repeated after this long, and so often.
+const RETRY_MS: Ms = 3000;
+const RETURNS_MAX: i64 = 3;
+
+struct Place {
+    gateway: Gateway,
+    ahead: i64,
+    return_at: Ms,
+    /// Since the gateway last answered.
+    returns: i64,
+}
+
+#[derive(Default)]
+pub struct Line {
+    places: Vec<Place>,
+    looks: i64,
+    looked_at: Ms,
+}
+
+impl Line {
+    pub fn best(&self) -> Option<Gateway> {
+        self.places.iter().min_by_key(|place| place.ahead).map(|place| place.gateway)
+    }
+
+    pub fn handle_wait(&mut self, gateway: Gateway, ahead: i64, return_ms: Ms, now: Ms) {
+        let return_at = now + return_ms.clamp(Wait::RETURN_MS_MIN.into(), Wait::RETURN_MS_MAX.into());
+        self.places.retain(|place| place.gateway != gateway);
+        self.places.push(Place { gateway, ahead, return_at, returns: 0 });
+        if self.looks < FIRST_LOOKS {
+            let best = self.best();
+            self.places.retain(|place| Some(place.gateway) == best);
+        }
+    }
+
+    /// When to dial next. `None` if the client is in no line.
+    pub fn due_at(&self) -> Option<Ms> {
+        let return_at = self.places.iter().map(|place| place.return_at).min()?;
+        Some(return_at.min(match self.places.len() {
+            _ if self.looks + 1 < FIRST_LOOKS => LONG_AGO,
+            PLACES_MAX.. => NEVER,
+            count => self.looked_at + (LOOK_MS << (count - 1)),
+        }))
+    }
+
+    /// The gateway to return to now, or `None` for a look at one more.
+    pub fn take_turn(&mut self, now: Ms) -> Option<Gateway> {
+        self.places.retain(|place| place.returns < RETURNS_MAX || now < place.return_at);
+        let Some(place) = self.places.iter_mut().find(|place| place.return_at <= now) else {
+            (self.looks, self.looked_at) = (self.looks + 1, now);
+            return None;
+        };
+        (place.return_at, place.returns) = (now + RETRY_MS, place.returns + 1);
+        Some(place.gateway)
+    }
+}

@@ -1,0 +1,168 @@
+//! When a connection is opened. Every one waits for a [`Backoff`](crate::policy::backoff::Backoff) or has a bound,
+//! so trouble that no other witness cures brings ever fewer of them.
+
+use super::*;
+
+/// A client that falls this much further behind asks another witness, however long it was to rest.
+const SLIDE_MS: Ms = 5400;
+/// A rival that brings nothing is kept for ever longer, up to this. In a halt it costs only heartbeats.
+const HOLD_MS_MAX: Ms = 12_000;
+/// A busy moment delays one answer, so the own link gets this many pings before it counts as far.
+const PINGS_MIN: i64 = 2;
+
+impl Links {
+    /// Does all that is due.
+    pub fn steer(&mut self, now: Ms) {
+        self.judge(now);
+        if now >= self.dial_at() {
+            self.open(now);
+        } else if self.couriers_due > 0
+            && self.second.is_none()
+            && self.choice.count() > 1
+            && now >= self.couriers.ready_at()
+            && let Some(own) = self.own().map(|own| own.gateway)
+        {
+            self.couriers_due -= 1;
+            self.couriers.spend(now);
+            let gateway = self.choice.next(Some(own));
+            self.dial(gateway, Role::Courier, self.trial_ms(), now);
+        }
+    }
+
+    pub fn wake_at(&self, now: Ms) -> Ms {
+        let verdict_at = self.second.as_ref().map(Link::verdict_at).filter(|&at| at > now);
+        verdict_at.unwrap_or(NEVER).min(self.dial_at())
+    }
+
+    /// When trouble calls for the next connection.
+    fn dial_at(&self) -> Ms {
+        let held_until = self.rival().map_or(LONG_AGO, |rival| self.held_until(rival));
+        let wanted_at = match (self.own(), self.line.due_at()) {
+            _ if self.choice.count() == 0 => NEVER,
+            (_, Some(due_at)) => return due_at.max(held_until).max(self.unanswered_at()),
+            (None, _) => self.unanswered_at(),
+            (Some(own), _) => self.doubt_at(own).min(self.blame_at()),
+        };
+        let redial_at = if self.has_lost_one { self.redials.ready_at() } else { LONG_AGO };
+        wanted_at.max(held_until).max(redial_at)
+    }
+
+    fn unanswered_at(&self) -> Ms {
+        self.own.as_ref().map_or(LONG_AGO, |own| own.heard_at + SILENCE_MS)
+    }
+
+    fn doubt_at(&self, own: &Link) -> Ms {
+        // One late tick must not bring every player at once. But no witness may keep all ticks just short of that.
+        let spread_ms = self.luck >> (self.late_ticks / knob(2, 2)).min(10);
+        let overdue_at = (self.due_at + TIMELY_MS + spread_ms).max(self.grace_until);
+        let rested_at = match self.tries {
+            0 => self.doubts.ready_at().min(self.due_at + self.late_ms_least + SLIDE_MS),
+            _ => LONG_AGO,
+        };
+        let silent_at = (own.heard_at + SILENCE_MS).max(rested_at.min(self.silences.ready_at()));
+        overdue_at.max(rested_at).min(silent_at).min(self.catch_up_by)
+    }
+
+    fn blame_at(&self) -> Ms {
+        match self.blame {
+            None => NEVER,
+            Some(_) if self.tries > 0 => LONG_AGO,
+            Some(Blame::Slow) => self.complaints.ready_at(),
+            Some(_) => self.escapes.ready_at(),
+        }
+    }
+
+    /// A witness that does not even answer is soon replaced, unless the own link has fallen silent too. Then all may be
+    /// paused or overloaded, and each new connection would only join their backlog.
+    fn held_until(&self, rival: &Link) -> Ms {
+        let is_mute = self.own().is_none_or(|own| own.heard_at >= rival.heard_at + SILENCE_MS);
+        let doublings = (self.tries + self.doubts.level().max(0) - 3).clamp(0, 4);
+        let hold_ms = (TRIAL_MS << doublings).min(if is_mute { TRIAL_MS_MAX } else { HOLD_MS_MAX });
+        rival.verdict_at().max(rival.trial_at + hold_ms)
+    }
+
+    /// A slow line needs longer for any witness.
+    fn trial_ms(&self) -> Ms {
+        let greeting_ms = self.own().and_then(|own| own.greeting_ms).unwrap_or(0);
+        (4 * greeting_ms).clamp(TRIAL_MS, TRIAL_MS_MAX)
+    }
+
+    fn open(&mut self, now: Ms) {
+        let is_first_rival = self.tries == 0 && self.own().is_some();
+        if is_first_rival {
+            match self.blame.filter(|_| now >= self.blame_at()) {
+                Some(Blame::Slow) => self.complaints.spend(now),
+                Some(_) => self.escapes.spend(now),
+                None => self.doubts.spend(now),
+            }
+            self.late_ms_least = now - self.due_at;
+        }
+        if std::mem::take(&mut self.has_lost_one) {
+            self.redials.spend(now);
+        }
+        self.tries += i64::from(self.tries == 0 || self.rival().is_some());
+        // An overdue tick can open the rival just before the silence would.
+        let follows_silence = is_first_rival && self.is_silent(now + SILENCE_MS / 2);
+        if follows_silence {
+            self.silences.spend(now);
+        }
+        let trial_ms = if follows_silence { TRIAL_MS_MAX } else { self.trial_ms() };
+        self.close_second();
+        let place = self.line.due_at().and_then(|_| self.line.take_turn(now));
+        let own = self.own.as_ref().map(|own| own.gateway);
+        let gateway = place.unwrap_or_else(|| self.choice.next(own));
+        self.dial(gateway, Role::Rival, trial_ms, now);
+    }
+
+    /// Seeks a witness that is nearer, or not crowded. One step for each timely tick, so a slow world is spared.
+    pub(super) fn search(&mut self, now: Ms) {
+        let seeks_near = self.finds_nearest && self.choice.handle_timely_tick();
+        let Some(own) = &mut self.own else { return };
+        let is_free = self.second.is_none() && self.choice.count() > 1;
+        if own.crowded_tries > 0 {
+            if is_free && now >= self.favours.ready_at() {
+                self.favours.spend(now);
+                let gateway = self.choice.next(Some(own.gateway));
+                self.choice.round_trips_ms.insert(gateway, NEVER);
+                self.dial(gateway, Role::Probe, TRIAL_MS_MAX, now);
+            }
+        } else if seeks_near
+            && own.round_trip_ms > NEAR_MS
+            && let Some(gateway) = self.choice.worth_probing(own.gateway, own.round_trip_ms)
+        {
+            self.outputs.push_back(own.ping(now));
+            if is_free && own.pings > PINGS_MIN {
+                self.choice.handle_probe(gateway);
+                self.dial(gateway, Role::Probe, TRIAL_MS_MAX, now);
+            }
+        }
+    }
+
+    /// The link is the own one if there is none.
+    fn dial(&mut self, gateway: Gateway, role: Role, trial_ms: Ms, now: Ms) {
+        self.dialled += 1;
+        let id = LinkId(self.dialled);
+        self.outputs.push_back(Output::Dial { link: id, gateway });
+        let slot = if self.own.is_some() { &mut self.second } else { &mut self.own };
+        *slot = Some(Link {
+            id,
+            gateway,
+            role,
+            heard_at: now,
+            greeting_ms: None,
+            is_lively: false,
+            brought: -1,
+            ties: 0,
+            tied_at: now,
+            pings: 0,
+            pinged_at: LONG_AGO,
+            round_trip_ms: NEVER,
+            crowded_tries: 0,
+            trial_at: now,
+            trial_ms,
+            ahead_since: None,
+            has_own_kept_up: false,
+            is_carrying: false,
+        });
+    }
+}

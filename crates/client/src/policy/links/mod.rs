@@ -1,0 +1,498 @@
+//! Which witness to listen to.
+//!
+//! From one connection, a failed witness and a stalled world look alike. So a client that doubts its *own* link keeps
+//! it, opens a *rival*, and takes each tick from whichever brings it first. The client moves when the own link is lost,
+//! stays behind the rival or lets no action through. If the own link keeps up, that is a *tie*: the world is slow, and
+//! the next rival must wait. This file judges links, and `dialling` says when another is opened.
+
+mod dialling;
+
+use super::{
+    ActionNumber, LONG_AGO, Ms, NEVER, Output, Settings, TIMELY_MS, Why,
+    backoff::Backoff,
+    choice::{Choice, MARGIN_MS, NEAR_MS},
+    knob,
+    line::Line,
+    patience::Blame,
+    sender::Sender,
+};
+use crate::{Gateway, LinkId};
+use hollowmere_protocol::api::HEARTBEAT_MS;
+use std::collections::VecDeque;
+
+const SILENCE_MS: Ms = HEARTBEAT_MS as Ms + 500;
+/// How long a rival has at least to answer, then again to bring a tick, and how long it must stay ahead to win.
+const TRIAL_MS: Ms = 1000;
+/// The first rival after a silence gets this long, so that one connection outlasts a short pause of the whole world.
+const TRIAL_MS_MAX: Ms = 3000;
+/// A tie may have been staged with an accomplice, so a link gets only this many, each within `TIES_KEPT_MS` of the last.
+const TIES_MAX: i64 = 2;
+const TIES_KEPT_MS: Ms = 120_000;
+/// So long without a tick is a halt, which gathers the players at the few witnesses that stayed up.
+const HALT_MS: Ms = 6000;
+/// How many other witnesses are tried when the own one says that it is crowded.
+const CROWDED_TRIES: i64 = 3;
+
+/// What a link was opened for. The own link keeps the role that it had.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    Rival,
+    /// Says no hello, and times a ping to a witness that may suit better.
+    Probe,
+    /// A probe that was near enough, and has said hello. It wins by keeping up.
+    Candidate,
+    /// Says no hello, and delivers actions. Its pong says that the witness has read them.
+    Courier,
+}
+
+pub struct Link {
+    pub id: LinkId,
+    pub gateway: Gateway,
+    role: Role,
+    /// When it was last heard, or else opened.
+    heard_at: Ms,
+    /// How long it took to answer its hello.
+    greeting_ms: Option<Ms>,
+    /// Whether it has been heard again since.
+    is_lively: bool,
+    /// The last tick that it sent, or that its hello named.
+    brought: i64,
+    ties: i64,
+    tied_at: Ms,
+    pings: i64,
+    pinged_at: Ms,
+    /// The shortest so far.
+    round_trip_ms: Ms,
+    /// How many more witnesses are to be tried since this one said that it is crowded.
+    crowded_tries: i64,
+    /// As the second link: its trial begins when it is opened, and again when it answers.
+    trial_at: Ms,
+    trial_ms: Ms,
+    /// Since when it has been ahead of the own link without a break.
+    ahead_since: Option<Ms>,
+    has_own_kept_up: bool,
+    /// Whether it gets a copy of each action, since the own link is silent or far behind.
+    is_carrying: bool,
+}
+
+impl Link {
+    fn verdict_at(&self) -> Ms {
+        self.ahead_since.map_or(self.trial_at + self.trial_ms, |since| since + TRIAL_MS)
+    }
+
+    fn has_stream(&self) -> bool {
+        matches!(self.role, Role::Rival | Role::Candidate)
+    }
+
+    fn ping(&mut self, now: Ms) -> Output {
+        (self.pings, self.pinged_at) = (self.pings + 1, now);
+        Output::Ping { link: self.id }
+    }
+}
+
+pub struct Links {
+    pub outputs: VecDeque<Output>,
+    /// The own link is new, and has seen none of the actions.
+    pub has_joined: bool,
+    pub choice: Choice,
+    pub line: Line,
+    tick_ms: Ms,
+    finds_nearest: bool,
+    luck: i64,
+    own: Option<Link>,
+    second: Option<Link>,
+    dialled: u32,
+    /// Set while the own link lets no action through. Any rival that is not behind is then better.
+    blame: Option<Blame>,
+
+    /// The newest tick: its number, when it came, whether it had no surroundings, and the boundary after it.
+    pub newest: i64,
+    newest_at: Option<Ms>,
+    is_newest_bare: bool,
+    due_at: Ms,
+    /// Ticks in a row that were not timely.
+    late_ticks: i64,
+    /// The links that were given up since the newest tick.
+    pub opinions: i64,
+
+    /// For a connection after a lost one, for a silence, for a late tick, for a witness that delivers nothing, for one
+    /// that delivers badly, for a courier, and for a witness that is crowded.
+    redials: Backoff,
+    silences: Backoff,
+    doubts: Backoff,
+    escapes: Backoff,
+    complaints: Backoff,
+    couriers: Backoff,
+    favours: Backoff,
+    has_lost_one: bool,
+    /// The links that were opened in turn for the same trouble, with no tick and no verdict between them.
+    tries: i64,
+    /// No tick is overdue before this.
+    grace_until: Ms,
+    /// The least by which the next tick has been late since the last rival.
+    late_ms_least: Ms,
+    /// After a halt: when one more witness is asked, unless a tick is timely by then.
+    catch_up_by: Ms,
+    couriers_due: i64,
+}
+
+impl Links {
+    pub fn new(settings: Settings, now: Ms) -> Self {
+        let Settings { tick_ms, gateways, finds_nearest, luck, after } = settings;
+        let (count, share) = (gateways.len() as i64, |ms: Ms| ms - ms * luck / 4000);
+        Self {
+            outputs: VecDeque::new(),
+            has_joined: false,
+            choice: Choice::new(gateways),
+            line: Line::default(),
+            tick_ms,
+            finds_nearest,
+            luck,
+            own: None,
+            second: None,
+            dialled: 0,
+            blame: None,
+            newest: after,
+            newest_at: None,
+            is_newest_bare: false,
+            due_at: now,
+            late_ticks: 0,
+            opinions: 0,
+            redials: Backoff::new(count.clamp(4, 8), share(2200), 0, 3),
+            silences: Backoff::new(1, share(6500), 3, 30),
+            doubts: Backoff::new(3, share(6500), 3, 30),
+            escapes: Backoff::new((count / 3 + 1).clamp(4, 8), 12_000, 2, 10),
+            complaints: Backoff::new(1, share(12_000), 2, 30),
+            couriers: Backoff::new((count / 3).max(2), 60_000, 0, 10),
+            favours: Backoff::new(CROWDED_TRIES, share(12_000), 3, 50),
+            has_lost_one: false,
+            tries: 0,
+            grace_until: now,
+            late_ms_least: 0,
+            catch_up_by: NEVER,
+            couriers_due: 0,
+        }
+    }
+
+    /// The own link, once it has answered.
+    pub fn own(&self) -> Option<&Link> {
+        self.own.as_ref().filter(|own| own.greeting_ms.is_some())
+    }
+
+    fn is_own(&self, id: LinkId) -> bool {
+        self.own.as_ref().is_some_and(|own| own.id == id)
+    }
+
+    fn get(&mut self, id: LinkId) -> Option<&mut Link> {
+        self.own.iter_mut().chain(&mut self.second).find(|link| link.id == id)
+    }
+
+    /// The second link, if it gets ticks.
+    fn rival(&self) -> Option<&Link> {
+        self.second.as_ref().filter(|second| second.has_stream())
+    }
+
+    pub fn is_silent(&self, now: Ms) -> bool {
+        self.own().is_none_or(|own| now >= own.heard_at + SILENCE_MS)
+    }
+
+    /// Whether the actions that wait had better wait for the rival.
+    pub fn is_moving(&self, now: Ms) -> bool {
+        self.blame.is_some() && self.rival().is_some_and(|rival| now < rival.verdict_at())
+    }
+
+    fn ties(&self, now: Ms) -> i64 {
+        self.own().filter(|own| now < own.tied_at + TIES_KEPT_MS).map_or(0, |own| own.ties)
+    }
+
+    /// The own link gets every action, even while a rival carries them too. Only so can it be blamed for any that is lost.
+    pub fn submit(&mut self, action: ActionNumber) {
+        let links = self.own.iter().chain(self.second.iter().filter(|second| second.is_carrying));
+        self.outputs.extend(links.map(|link| Output::Submit { link: link.id, action }));
+    }
+
+    pub fn set_blame(&mut self, blame: Option<Blame>) {
+        self.blame = blame.filter(|_| self.choice.count() > 1);
+    }
+
+    pub fn handle_opened(&mut self, id: LinkId, sender: &mut Sender, now: Ms) {
+        let newest = self.newest;
+        let Some(link) = self.get(id) else { return };
+        link.brought = newest;
+        let last = if link.has_stream() { Output::Hello { link: id } } else { link.ping(now) };
+        if link.role == Role::Courier {
+            self.send_copies(id, sender, now);
+        }
+        self.outputs.push_back(last);
+    }
+
+    pub fn handle_heard(&mut self, id: LinkId, now: Ms) {
+        // If the rival was stalled as well, the whole world has paused, and its backlog should be streamed only once.
+        if self.own().is_some_and(|own| own.id == id)
+            && self.is_silent(now)
+            && let Some(rival) = self.rival()
+            && rival.greeting_ms.unwrap_or(now - rival.heard_at) >= TRIAL_MS / 2
+        {
+            self.tie(true, now);
+        }
+        if let Some(link) = self.get(id).filter(|link| link.greeting_ms.is_some()) {
+            (link.heard_at, link.is_lively) = (now, true);
+        }
+    }
+
+    pub fn handle_status(&mut self, id: LinkId, newest: i64, sender: &mut Sender, now: Ms) {
+        self.handle_heard(id, now);
+        let Some(link) = self.get(id).filter(|link| link.has_stream()) else { return };
+        let is_answer = link.greeting_ms.is_none();
+        if is_answer {
+            link.greeting_ms = Some(now - link.heard_at);
+            (link.heard_at, link.trial_at) = (now, now);
+            self.catch_up_by = NEVER;
+        }
+        let is_level = newest + 1 >= self.newest;
+        if self.is_own(id) {
+            if is_answer {
+                self.join(now);
+            }
+        } else if self.own().is_none() {
+            self.leave(Why::Silent, now);
+        } else if is_level && self.blame.is_some() {
+            // Where one witness swallows actions, a third of the others may too.
+            self.couriers_due += i64::from(self.blame == Some(Blame::Swallowing));
+            self.leave(Why::Swallowing, now);
+        } else if is_level && self.ties(now) >= TIES_MAX {
+            self.leave_slow(now);
+        } else if is_level && self.is_silent(now) {
+            self.start_carrying(sender, now);
+        }
+    }
+
+    pub fn handle_pong(&mut self, id: LinkId, now: Ms) {
+        self.handle_heard(id, now);
+        let wanted_ms = self.own().map_or(LONG_AGO, |own| match own.round_trip_ms {
+            own_ms if own.crowded_tries > 0 => own_ms + NEAR_MS,
+            ..=NEAR_MS => LONG_AGO,
+            own_ms => own_ms - MARGIN_MS - 1,
+        });
+        let newest = self.newest;
+        let Some(link) = self.get(id) else { return };
+        link.round_trip_ms = link.round_trip_ms.min(now - link.pinged_at);
+        let (gateway, round_trip_ms) = (link.gateway, link.round_trip_ms);
+        if link.role == Role::Probe && round_trip_ms <= wanted_ms {
+            (link.role, link.brought) = (Role::Candidate, newest);
+            (link.heard_at, link.trial_at) = (now, now);
+            self.choice.send_back(gateway);
+            self.outputs.push_back(Output::Hello { link: id });
+        } else if !link.has_stream() {
+            self.choice.round_trips_ms.insert(gateway, round_trip_ms);
+            self.close_second();
+        }
+    }
+
+    /// Takes a tick that no link has brought before, ahead of [`Self::handle_tick`]. Returns the time since the last.
+    pub fn handle_news(&mut self, tick: i64, age_ms: Ms, is_bare: bool, now: Ms) -> Ms {
+        let last_at = self.newest_at.replace(now);
+        (self.newest, self.is_newest_bare) = (tick, is_bare);
+        (self.tries, self.opinions, self.couriers_due) = (0, 0, 0);
+        self.due_at = now - age_ms + self.tick_ms;
+        self.late_ms_least = self.late_ms_least.min(now - self.due_at);
+        self.late_ticks = if age_ms < TIMELY_MS { 0 } else { self.late_ticks + 1 };
+        // While ticks come twice as fast as the world makes them, another witness would be no help.
+        let grace_ms = if last_at.is_none() { TIMELY_MS } else { self.tick_ms / 2 };
+        self.grace_until = self.grace_until.max(now + grace_ms);
+        if age_ms < TIMELY_MS || now >= self.catch_up_by + TRIAL_MS_MAX {
+            self.catch_up_by = NEVER;
+        }
+        if age_ms >= TIMELY_MS && last_at.is_some_and(|at| now >= at + HALT_MS) {
+            self.catch_up_by = now + knob(0, TIMELY_MS) - self.luck / 3;
+        }
+        // Whoever logs in just after a stall can tell only by the age of its first tick.
+        last_at.map_or(age_ms, |at| now - at)
+    }
+
+    /// A new tick was timely. `is_calm` says that no action has been late for a while, and `is_ignored` that
+    /// actions have long had neither a receipt nor a refusal, which no honest witness does in a timely world.
+    pub fn handle_timely(&mut self, is_calm: bool, is_ignored: bool) {
+        self.redials.handle_good_tick();
+        self.silences.handle_good_tick();
+        self.doubts.handle_good_tick();
+        self.favours.handle_good_tick();
+        if is_calm {
+            self.escapes.handle_good_tick();
+            self.complaints.handle_good_tick();
+            self.couriers.handle_good_tick();
+        }
+        self.couriers_due = if is_ignored { 2 } else { 0 };
+    }
+
+    pub fn handle_tick(
+        &mut self,
+        id: LinkId,
+        tick: i64,
+        (is_news, is_bare): (bool, bool),
+        sender: &mut Sender,
+        now: Ms,
+    ) {
+        self.handle_heard(id, now);
+        let Some(link) = self.get(id) else { return };
+        let (gateway, is_first) = (link.gateway, std::mem::replace(&mut link.brought, tick) < 0);
+        let is_own = self.is_own(id);
+        if tick == self.newest && self.is_newest_bare && !is_bare {
+            // This link's next tick would build on surroundings that the client has not taken. A cheat could shake off
+            // every rival so. Hence a rival has tied, and one that has already won is asked again.
+            if !is_own {
+                return self.tie(false, now);
+            }
+            self.choice.bring_forward(gateway);
+            return self.leave(Why::Stale, now);
+        }
+        // The other link's hello no longer says what the client holds.
+        if is_news && !is_own && (is_first || is_bare) {
+            self.leave_slow(now);
+        } else if is_first && self.second.is_some() {
+            self.tie(true, now);
+        }
+        self.compare(id, sender, now);
+    }
+
+    /// The link `id` has just sent a tick.
+    fn compare(&mut self, id: LinkId, sender: &mut Sender, now: Ms) {
+        let Some(own) = &self.own else { return };
+        let lag = self.newest - own.brought;
+        let is_timely = now < self.due_at - self.tick_ms + TIMELY_MS;
+        let is_at_ease = lag == 0 && is_timely && self.blame.is_none();
+        let Some(rival) = self.second.as_mut().filter(|second| second.has_stream()) else {
+            if is_at_ease {
+                self.search(now);
+            }
+            return;
+        };
+        rival.has_own_kept_up |= own.id == id;
+        rival.ahead_since = (lag > 0).then(|| rival.ahead_since.unwrap_or(now));
+        if rival.role == Role::Candidate {
+            let is_prompt = self.newest_at.is_some_and(|at| now <= at + NEAR_MS);
+            if rival.id == id && rival.brought == self.newest && is_prompt {
+                let why = if own.crowded_tries > 0 { Why::Crowded } else { Why::Far };
+                self.leave(self.blame.map_or(why, |_| Why::Swallowing), now);
+            }
+        } else if lag >= 2 {
+            self.start_carrying(sender, now);
+        } else if is_at_ease && self.ties(now) < TIES_MAX {
+            self.tie(false, now);
+        }
+    }
+
+    pub fn handle_wait(&mut self, id: LinkId, ahead: i64, return_ms: Ms, now: Ms) {
+        let Some(gateway) = self.get(id).map(|link| link.gateway) else { return };
+        self.handle_lost(id, false, now);
+        if self.own().is_none() {
+            self.line.handle_wait(gateway, ahead, return_ms, now);
+        }
+    }
+
+    pub fn handle_crowded(&mut self, id: LinkId, now: Ms) {
+        self.handle_heard(id, now);
+        let is_own = self.is_own(id);
+        match self.get(id) {
+            Some(link) if is_own || link.role == Role::Rival => link.crowded_tries = CROWDED_TRIES,
+            Some(_) => self.close_second(),
+            None => {}
+        }
+    }
+
+    pub fn handle_lost(&mut self, id: LinkId, has_lied: bool, now: Ms) {
+        let Some(link) = self.get(id) else { return };
+        let (gateway, has_stream) = (link.gateway, link.has_stream());
+        self.has_lost_one |= has_stream;
+        self.choice.round_trips_ms.insert(gateway, NEVER);
+        if has_lied {
+            self.choice.liars.insert(gateway);
+        }
+        if self.is_own(id) { self.leave(Why::Lost, now) } else { self.close_second() }
+    }
+
+    /// Ends a trial that is over. A rival stays for as long as neither link brings a tick.
+    fn judge(&mut self, now: Ms) {
+        let Some(second) = self.second.as_ref().filter(|it| now >= it.verdict_at()) else { return };
+        // A rival that fell silent after its answer is no better, and a move would lose the own link's place.
+        if second.ahead_since.is_some() || (second.is_lively && self.is_silent(now)) {
+            self.leave_slow(now);
+        } else if second.role != Role::Rival || (second.has_own_kept_up && self.blame.is_some()) {
+            self.close_second();
+        } else if second.has_own_kept_up {
+            self.tie(true, now);
+        }
+    }
+
+    fn start_carrying(&mut self, sender: &mut Sender, now: Ms) {
+        if let Some(rival) = self.second.as_mut().filter(|rival| !rival.is_carrying) {
+            rival.is_carrying = true;
+            let id = rival.id;
+            self.send_copies(id, sender, now);
+        }
+    }
+
+    fn send_copies(&mut self, link: LinkId, sender: &mut Sender, now: Ms) {
+        let copies = sender.copy(now).into_iter();
+        self.outputs.extend(copies.map(|action| Output::Submit { link, action }));
+    }
+
+    /// A tie on a timely tick earns no rest, or a cheat would deliver whenever a rival is due, and be late in between.
+    fn tie(&mut self, is_late: bool, now: Ms) {
+        self.close_second();
+        let ties = self.ties(now) + 1;
+        if let Some(own) = &mut self.own {
+            (own.ties, own.tied_at) = (ties, now);
+        }
+        self.tries = 0;
+        if is_late {
+            self.rest(now);
+        }
+    }
+
+    /// The world or the player's line is slow, and a second stream would make it slower.
+    fn rest(&mut self, now: Ms) {
+        self.doubts.rest(now);
+        self.late_ms_least = now - self.due_at;
+    }
+
+    fn leave_slow(&mut self, now: Ms) {
+        self.rest(now);
+        self.leave(if self.is_silent(now) { Why::Silent } else { Why::Stale }, now);
+    }
+
+    /// Closes the own link. The rival takes its place, if there is one.
+    fn leave(&mut self, why: Why, now: Ms) {
+        let rival = self.second.take_if(|second| second.has_stream());
+        let old = std::mem::replace(&mut self.own, rival).expect("a rival needs an own link");
+        self.outputs.push_back(Output::Close { link: old.id });
+        self.blame = None;
+        self.opinions += 1;
+        if old.greeting_ms.is_some() {
+            self.outputs.push_back(Output::Left { gateway: old.gateway, why });
+            match why {
+                Why::Far => _ = self.choice.round_trips_ms.insert(old.gateway, old.round_trip_ms),
+                Why::Crowded => _ = self.choice.round_trips_ms.insert(old.gateway, NEVER),
+                _ => self.choice.handle_departure(old.gateway),
+            }
+        }
+        self.join(now);
+    }
+
+    fn join(&mut self, now: Ms) {
+        let Some(gateway) = self.own().map(|own| own.gateway) else { return };
+        self.outputs.push_back(Output::Joined { gateway });
+        (self.has_joined, self.tries, self.line) = (true, 0, Line::default());
+        self.grace_until = now + if self.newest_at.is_some() { TRIAL_MS } else { knob(1, 2 * TRIAL_MS) };
+    }
+
+    fn close_second(&mut self) {
+        let Some(second) = self.second.take() else { return };
+        self.outputs.push_back(Output::Close { link: second.id });
+        match (second.role, &mut self.own) {
+            (Role::Rival, _) => self.opinions += 1,
+            (Role::Probe | Role::Candidate, Some(own)) => own.crowded_tries -= 1,
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,337 @@
+//! Actions that have no fate yet, and when to send each.
+//!
+//! Every copy that is sent spends credit, and credit comes only with ticks, so a halt is sent little. A `busy` refusal
+//! halves the credit that a tick brings, which then grows back slowly at first and soon fast, as in TCP's CUBIC.
+//! A new action may overdraw, and one that was held back may not: old actions get only what new ones leave. Nothing is
+//! sent after its life, so no backlog outlasts its cause by more than that.
+//!
+//! Neither that thrift nor patience may use an action's life up, so in its second half the action has its *last call*.
+//! If it is *stuck*, it gets credit whatever the rate, and its witness gets no slack. If the door has stopped refusing,
+//! it gets the credit too. An expiry ends all that, as the sign of a true overload.
+//!
+//! Each action counts its misses at the own witness, and [`Patience`] judges them. No refusal and no other action's
+//! receipt takes a miss back, or a witness could keep out just the one action that it dislikes.
+
+use super::{
+    ActionNumber, LONG_AGO, Ms, NEVER, knob,
+    patience::{Blame, Patience},
+};
+use hollowmere_protocol::{
+    account::{ALLOWANCE_BURST, ALLOWANCE_PER_TICK},
+    api::Reason,
+};
+
+/// The credit that one copy of an action costs.
+const COPY: i64 = 100;
+/// Credit for each tick.
+const RATE_MAX: i64 = ALLOWANCE_PER_TICK as i64 * COPY;
+const RATE_MIN: i64 = COPY / 4;
+const OVERDRAFT: i64 = 4 * COPY;
+/// With a quorum no tick takes longer than `LATE_MS`, so a gap that is `STALL_MS` longer than usual was a stall.
+const LATE_MS: Ms = 2000;
+const STALL_MS: Ms = 1600;
+/// A refusal is forgotten after this many ticks.
+const MEMORY_TICKS: i64 = 10;
+/// For a last call, so many ticks show that a door has stopped refusing, or stopped delivering.
+const LULL_TICKS: i64 = 3;
+/// After so many ticks with neither a receipt nor a refusal, actions count as ignored.
+const IGNORED_TICKS: i64 = 6;
+/// What a refusal adds to an action's misses. The time for which the client then holds the action back adds none.
+const REFUSAL_MISSES: i64 = 2;
+/// For so long after it has admitted an action, a door turns copies away.
+const DUPLICATE_MS: Ms = 1000;
+
+pub struct Sender {
+    tick_ms: Ms,
+    /// The urgent ones first, and otherwise by age.
+    waiting: Vec<Waiting>,
+    rate: i64,
+    quiet_ticks: i64,
+    credit: i64,
+    /// Ticks can come in a rush, which brings no more credit than one.
+    credited_at: Ms,
+    /// One full door refuses many actions, and only those sent after this halve the rate again.
+    halved_at: Ms,
+    /// A door has said `busy` since the last tick, so nothing is sent before the next.
+    is_paused: bool,
+    refused_at: Ms,
+    stalled_at: Ms,
+    /// The ticks that have brought credit since the last receipt.
+    barren_ticks: i64,
+    /// Those of them in a row in which an action waited and none was refused.
+    ignored_ticks: i64,
+    /// Of the citizen's allowance, as its receipts show.
+    spent: i64,
+    /// An action has expired since the backlog was last empty. Not all can be sent in time, so the newest go
+    /// first, and while doors refuse, none in the second half of its life: an overload then leaves little behind.
+    is_shedding: bool,
+    patience: Patience,
+}
+
+struct Waiting {
+    action: ActionNumber,
+    is_urgent: bool,
+    first_tick: i64,
+    last_call_at: Ms,
+    give_up_at: Ms,
+    /// `None` while it is held back.
+    sent_at: Option<Ms>,
+    /// At the own witness.
+    misses: i64,
+    /// Whether a tick that was itself a tick late found it waiting. That is no miss, but its receipt is then a late one.
+    is_delayed: bool,
+    /// Whether another witness has had it too. Its receipt may then be the work of any witness.
+    is_shared: bool,
+    /// By any witness.
+    refusals: i64,
+    /// When a tick came that used the allowance up, and so may have dropped the last copy without a refusal.
+    dropped_at: Ms,
+}
+
+impl Sender {
+    pub fn new(tick_ms: Ms) -> Self {
+        Self {
+            tick_ms,
+            waiting: Vec::new(),
+            rate: RATE_MAX,
+            quiet_ticks: 0,
+            credit: 3 * RATE_MAX,
+            credited_at: LONG_AGO,
+            halved_at: LONG_AGO,
+            is_paused: false,
+            refused_at: LONG_AGO,
+            stalled_at: LONG_AGO,
+            barren_ticks: 0,
+            ignored_ticks: 0,
+            spent: 0,
+            is_shedding: false,
+            patience: Patience::new(),
+        }
+    }
+
+    /// Whether an action has applied since the last tick.
+    pub fn has_receipt(&self) -> bool {
+        self.barren_ticks == 0
+    }
+
+    pub fn is_calm(&self) -> bool {
+        self.patience.is_calm()
+    }
+
+    pub fn is_ignored(&self) -> bool {
+        self.ignored_ticks >= IGNORED_TICKS
+    }
+
+    /// Returns whether to send it now. `may_send` is false if no witness could take it.
+    pub fn add(
+        &mut self,
+        action: ActionNumber,
+        is_urgent: bool,
+        (life_ms, first_tick): (Ms, i64),
+        may_send: bool,
+        now: Ms,
+    ) -> bool {
+        let urgent = self.waiting.partition_point(|waiting| waiting.is_urgent);
+        // Nothing overtakes an urgent action, or a revocation could come before the key that it names.
+        let is_blocked = self.waiting[..urgent].iter().any(|waiting| waiting.is_held(now));
+        let is_sent = may_send && !is_blocked && (!self.is_paused || knob(3, 0) == 1) && self.credit >= COPY - OVERDRAFT;
+        self.credit -= COPY * i64::from(is_sent);
+        let waiting = Waiting {
+            action,
+            is_urgent,
+            first_tick,
+            last_call_at: now + life_ms / 2,
+            give_up_at: now + life_ms,
+            sent_at: is_sent.then_some(now),
+            misses: 0,
+            is_delayed: false,
+            is_shared: false,
+            refusals: 0,
+            dropped_at: NEVER,
+        };
+        self.waiting.insert(if is_urgent { urgent } else { self.waiting.len() }, waiting);
+        is_sent
+    }
+
+    /// The held actions that the credit allows, and that a door which holds the tick `newest` would take.
+    pub fn release(&mut self, newest: i64, now: Ms) -> Vec<ActionNumber> {
+        let is_refused = self.is_refused(now);
+        let mut held: Vec<_> = self.waiting.iter_mut().filter(|it| it.is_held(now)).collect();
+        self.is_shedding &= !held.is_empty();
+        if self.is_shedding {
+            let urgent = held.partition_point(|waiting| waiting.is_urgent);
+            held[urgent..].reverse();
+            held.retain(|waiting| !is_refused || waiting.is_urgent || now < waiting.last_call_at);
+        }
+        let mut released = Vec::new();
+        for waiting in held.into_iter().filter(|waiting| waiting.first_tick <= newest + 1) {
+            let overdraft = if waiting.is_urgent { OVERDRAFT } else { 0 };
+            if self.is_paused || self.credit < COPY - overdraft {
+                break;
+            }
+            self.credit -= COPY;
+            (waiting.sent_at, waiting.dropped_at) = (Some(now), NEVER);
+            released.push(waiting.action);
+        }
+        released
+    }
+
+    /// Second copies of the actions that are on their way, as far as the credit goes.
+    pub fn copy(&mut self, now: Ms) -> Vec<ActionNumber> {
+        let mut copies = Vec::new();
+        for waiting in &mut self.waiting {
+            if waiting.sent_at.is_some() && now < waiting.give_up_at && self.credit >= COPY {
+                self.credit -= COPY;
+                waiting.is_shared = true;
+                copies.push(waiting.action);
+            }
+        }
+        copies
+    }
+
+    /// The own witness is another now, and has seen none of the actions.
+    pub fn handle_move(&mut self) {
+        // The refusals may have been that one witness's alone.
+        self.rate = (2 * self.rate).min(RATE_MAX);
+        self.credit = self.credit.max(self.rate);
+        self.is_paused = false;
+        self.patience.handle_move();
+        self.waiting.iter_mut().for_each(Waiting::take_back);
+    }
+
+    pub fn handle_refusal(&mut self, action: ActionNumber, reason: Reason, now: Ms) {
+        let waiting = self.waiting.iter_mut().find(|waiting| waiting.action == action);
+        // With these two, another copy is ahead of this one.
+        let is_copy = matches!(reason, Reason::Duplicate | Reason::NumberUsed);
+        let Some(waiting) = waiting.filter(|_| !is_copy) else { return };
+        let Some(sent_at) = waiting.sent_at.take() else { return };
+        waiting.misses += REFUSAL_MISSES;
+        waiting.refusals += 1;
+        self.patience.handle_miss(waiting.misses);
+        self.refused_at = now;
+        if matches!(reason, Reason::Busy | Reason::OverAllowance) {
+            self.credit = self.credit.min(0);
+            self.is_paused = true;
+        }
+        // A spent allowance says nothing of the door, and comes back at the highest rate.
+        if reason == Reason::Busy {
+            if sent_at > self.halved_at {
+                self.rate = (self.rate * knob(4, 50) / 100).max(RATE_MIN);
+                self.halved_at = now;
+            }
+            self.quiet_ticks = 0;
+        }
+    }
+
+    pub fn settle(&mut self, action: ActionNumber, is_expired: bool) {
+        let Some(at) = self.waiting.iter().position(|it| it.action == action) else { return };
+        let waiting = self.waiting.remove(at);
+        if is_expired {
+            self.is_shedding = true;
+        } else {
+            let misses = waiting.misses.max(waiting.is_delayed.into());
+            self.patience.handle_receipt((!waiting.is_shared).then_some(misses));
+            (self.barren_ticks, self.ignored_ticks) = (0, 0);
+            self.credit += knob(5, 0);
+        }
+    }
+
+    /// Adds credit, and judges the own witness. `receipts` counts the citizen's in this tick.
+    pub fn handle_tick(
+        &mut self,
+        since_last_ms: Ms,
+        age_ms: Ms,
+        receipts: i64,
+        now: Ms,
+    ) -> Option<Blame> {
+        let is_stall = since_last_ms > self.tick_ms + STALL_MS;
+        if is_stall {
+            self.patience.handle_stall();
+            (self.stalled_at, self.ignored_ticks) = (now, 0);
+        }
+        // The ticks that fell due in a stall say nothing about a witness. They are old, and come in quick succession.
+        let counts = age_ms < LATE_MS || (since_last_ms >= self.tick_ms && !is_stall);
+        // The way from a player into a tick is about a third of the way from its boundary back to the player.
+        // The bounds are for a wall clock that is wrong.
+        let missed_before = now - age_ms.clamp(500, 5000) * 4 / 3;
+        let burst = i64::from(ALLOWANCE_BURST);
+        self.spent = ((self.spent - i64::from(ALLOWANCE_PER_TICK)).max(0) + receipts).min(burst);
+        let mut has_missed = false;
+        for waiting in self.waiting.iter_mut().filter(|waiting| now < waiting.give_up_at) {
+            waiting.is_delayed |= age_ms >= 2 * self.tick_ms;
+            if counts && waiting.sent_at.is_some_and(|sent_at| sent_at <= missed_before) {
+                waiting.misses += 1;
+                self.patience.handle_miss(waiting.misses);
+                has_missed = true;
+                if now >= waiting.dropped_at + DUPLICATE_MS {
+                    waiting.sent_at = None;
+                }
+            }
+            if self.spent == burst {
+                waiting.dropped_at = waiting.dropped_at.min(now);
+            }
+        }
+        // After a stall every door has a backlog, and no other would do better.
+        let is_clearing = now < self.stalled_at + 2 * MEMORY_TICKS * self.tick_ms;
+        if now >= self.credited_at + self.tick_ms / 2 {
+            self.add_credit(has_missed && self.is_refused(now) && knob(6, 1) == 1, now);
+            let is_waiting = self.waiting.iter().any(|waiting| now < waiting.give_up_at);
+            let is_ignored = is_waiting && !is_clearing && !self.is_refused(now);
+            self.ignored_ticks = if is_ignored { self.ignored_ticks + 1 } else { 0 };
+        }
+
+        let is_failing =
+            !is_clearing && self.last_calls(now).any(|it| it.misses > 1 && self.is_stuck(it));
+        let blame = counts.then(|| self.patience.handle_tick(since_last_ms < self.tick_ms / 2))?;
+        let blame = blame.or(is_failing.then_some(Blame::Slow))?;
+        // These are sent again, even if the client cannot move.
+        self.waiting.iter_mut().filter(|it| it.misses > 1).for_each(Waiting::take_back);
+        match blame {
+            Blame::Swallowing if !self.is_refused(now) => Some(blame),
+            _ if self.barren_ticks > knob(7, 2) => Some(Blame::Blocking).filter(|_| knob(8, 0) == 0 || !is_clearing),
+            _ => (!is_clearing).then_some(Blame::Slow),
+        }
+    }
+
+    fn last_calls(&self, now: Ms) -> impl Iterator<Item = &Waiting> {
+        let waiting = self.waiting.iter().filter(|_| !self.is_shedding);
+        waiting.filter(move |it| (it.last_call_at..it.give_up_at).contains(&now))
+    }
+
+    /// A door that is merely full still delivers, and seldom refuses one action twice.
+    fn is_stuck(&self, waiting: &Waiting) -> bool {
+        self.barren_ticks > LULL_TICKS || waiting.refusals > 1
+    }
+
+    fn is_refused(&self, now: Ms) -> bool {
+        now < self.refused_at + MEMORY_TICKS * self.tick_ms
+    }
+
+    /// The rate does not grow while the door's queue `is_long`.
+    fn add_credit(&mut self, is_long: bool, now: Ms) {
+        self.credited_at = now;
+        self.barren_ticks += 1;
+        if !std::mem::take(&mut self.is_paused) && !is_long && self.rate < RATE_MAX {
+            self.quiet_ticks += 1;
+            self.rate = (self.rate + 2 * self.quiet_ticks * self.quiet_ticks).min(RATE_MAX);
+        }
+        self.credit = (self.credit + self.rate).min((3 * self.rate).max(knob(9, COPY)));
+        let has_room = now >= self.refused_at + LULL_TICKS * self.tick_ms;
+        let held = self.last_calls(now).filter(|waiting| waiting.is_held(now));
+        let count = held.filter(|waiting| has_room || self.is_stuck(waiting)).count() as i64;
+        if count > 0 {
+            self.credit = self.credit.max(RATE_MAX.min(count * COPY));
+        }
+    }
+}
+
+impl Waiting {
+    fn take_back(&mut self) {
+        self.is_shared |= self.sent_at.take().is_some();
+        self.misses = 0;
+    }
+
+    fn is_held(&self, now: Ms) -> bool {
+        self.sent_at.is_none() && now < self.give_up_at
+    }
+}

@@ -1,0 +1,151 @@
+//! Short stories of the rules for actions. Those for witnesses are in `crates/gateway/tests/failover.rs`.
+
+mod traces;
+
+use super::{
+    Ms,
+    patience::{Blame, Patience},
+    sender::Sender,
+};
+use hollowmere_protocol::api::Reason;
+
+const TICK_MS: Ms = 600;
+
+fn act(sender: &mut Sender, action: u64, now: Ms) -> bool {
+    sender.add(action, false, (20 * TICK_MS, 0), true, now)
+}
+
+fn tick(sender: &mut Sender, number: i64) -> Option<Blame> {
+    sender.handle_tick(TICK_MS, 400, 0, number * TICK_MS)
+}
+
+#[test]
+fn without_ticks_only_one_burst_is_sent_and_a_change_of_keys_goes_before_the_backlog() {
+    let mut sender = Sender::new(TICK_MS);
+    assert_eq!((0..40).filter(|&action| act(&mut sender, action, 0)).count(), 16);
+    assert!(!sender.add(40, true, (12_000, 0), true, 0));
+    tick(&mut sender, 1);
+    assert_eq!(sender.release(1, TICK_MS), [40]);
+}
+
+#[test]
+fn a_full_door_halves_the_rate_once_however_many_it_refuses() {
+    let mut sender = Sender::new(TICK_MS);
+    assert!((0..10).all(|action| act(&mut sender, action, 0)));
+    (0..10).for_each(|action| sender.handle_refusal(action, Reason::Busy, 0));
+    tick(&mut sender, 1);
+    assert_eq!(sender.release(1, TICK_MS), [0, 1]);
+}
+
+#[test]
+fn a_spent_allowance_holds_actions_until_the_next_tick_and_does_not_lower_the_rate() {
+    let mut sender = Sender::new(TICK_MS);
+    assert!((0..10).all(|action| act(&mut sender, action, 0)));
+    for number in 0..3 {
+        let now = number * TICK_MS;
+        (0..10).for_each(|action| sender.handle_refusal(action, Reason::OverAllowance, now));
+        assert!(sender.release(number, now).is_empty());
+        tick(&mut sender, number + 1);
+        assert_eq!(sender.release(number + 1, now + TICK_MS).len(), 4);
+    }
+}
+
+#[test]
+fn a_witness_that_refuses_one_action_slowly_is_blamed_in_time_however_many_others_it_delivers() {
+    let mut sender = Sender::new(TICK_MS);
+    act(&mut sender, 0, 0);
+    let blamed = Vec::from_iter((1..=7).filter(|&number| {
+        let now = number * TICK_MS;
+        act(&mut sender, number as u64, now - 500);
+        if number % 4 == 0 {
+            sender.handle_refusal(0, Reason::NotReady, now - 100);
+        }
+        sender.settle(number as u64, false);
+        let blame = tick(&mut sender, number);
+        sender.release(number, now);
+        blame.is_some()
+    }));
+    assert_eq!(blamed, [7]);
+}
+
+/// One action a tick, each of which misses as many ticks as `misses` says. Returns the ticks that blamed.
+fn blames(count: i64, misses: fn(i64) -> i64) -> Vec<i64> {
+    let mut sender = Sender::new(TICK_MS);
+    Vec::from_iter((1..=count).filter(|&number| {
+        act(&mut sender, number as u64, number * TICK_MS - 800);
+        for action in (1..=number).filter(|&action| number >= action + misses(action)) {
+            sender.settle(action as u64, false);
+        }
+        tick(&mut sender, number).is_some()
+    }))
+}
+
+#[test]
+fn one_miss_is_never_blamed_and_a_sudden_second_one_is() {
+    assert!(blames(100, |action| (action % 30 < 3).into()).is_empty());
+    assert!(blames(100, |_| 1).is_empty());
+    assert_eq!(blames(12, |action| if action < 10 { 0 } else { 3 }), [11]);
+}
+
+#[test]
+fn a_witness_that_slows_down_by_degrees_is_borne_for_a_while_and_then_blamed() {
+    assert_eq!(blames(60, |action| (action / 5).min(3))[0], 43);
+}
+
+#[test]
+fn a_late_receipt_counts_as_a_late_tick() {
+    let mut patience = Patience::new();
+    let blamed = (0..80).position(|number| {
+        if number % 2 == 0 { patience.handle_miss(2) } else { patience.handle_receipt(Some(2)) }
+        patience.handle_tick(false).is_some()
+    });
+    assert_eq!(blamed, Some(32));
+}
+
+#[test]
+fn no_stall_excuses_seven_ticks_without_a_receipt() {
+    let mut patience = Patience::new();
+    patience.handle_stall();
+    let blamed = (1..20).find(|&misses| {
+        patience.handle_miss(misses);
+        patience.handle_tick(false).is_some()
+    });
+    assert_eq!(blamed, Some(7));
+}
+
+#[test]
+fn a_rush_of_ticks_uses_up_no_slack() {
+    let mut patience = Patience::new();
+    assert!((0..16).all(|_| patience.handle_tick(true).is_none()));
+    patience.handle_miss(2);
+    assert!(patience.handle_tick(false).is_none());
+}
+
+#[test]
+fn an_action_that_is_always_refused_is_sent_and_blamed_in_every_tick_of_its_last_call() {
+    let mut sender = Sender::new(TICK_MS);
+    act(&mut sender, 0, 0);
+    for number in 1..20 {
+        sender.handle_refusal(0, Reason::Busy, number * TICK_MS - 100);
+        let is_blamed = tick(&mut sender, number).is_some();
+        let sent = sender.release(number, number * TICK_MS);
+        assert!(number <= 10 || (is_blamed && sent == [0]), "tick {number}");
+    }
+}
+
+#[test]
+fn an_action_that_a_tick_may_have_dropped_as_over_the_allowance_is_sent_again() {
+    for (receipts, resent_in) in [(16, &[2][..]), (15, &[])] {
+        let mut sender = Sender::new(TICK_MS);
+        act(&mut sender, 0, 0);
+        let resent = Vec::from_iter((0..8).filter(|&number| {
+            let now = 7000 + number * TICK_MS;
+            act(&mut sender, 1, now - 500);
+            sender.settle(1, false);
+            let (since_ms, receipts) = if number == 0 { (7000, receipts) } else { (TICK_MS, 1) };
+            assert_eq!(sender.handle_tick(since_ms, 400, receipts, now), None);
+            !sender.release(number, now).is_empty()
+        }));
+        assert_eq!(resent, resent_in);
+    }
+}

@@ -1,0 +1,257 @@
+//! Records `vectors/policy.jsonl`: the policy among pretend witnesses whose moods change at random.
+//! `UPDATE_VECTORS=1` rewrites the file. `docs/client-policy.md` has its format.
+
+use super::TICK_MS;
+use crate::{
+    Gateway, LinkId,
+    policy::{ActionNumber, Input, Ms, Output, Policy, Settings},
+};
+use hollowmere_protocol::api::Reason;
+use serde_json::json;
+use std::collections::BTreeMap;
+
+const STEP_MS: Ms = 25;
+const TRACE_MS: Ms = 70_000;
+const TRACES: u32 = 26;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Mood {
+    Honest,
+    Dead,
+    Paused,
+    CutOff,
+    Stale,
+    Censor,
+    Busy,
+    HalfBusy,
+    Tardy,
+    Liar,
+    Full,
+    Crowded,
+    Reminiscing,
+}
+
+const MOODS: [Mood; 13] = {
+    use Mood::*;
+    [Honest, Dead, Paused, CutOff, Stale, Censor, Busy, HalfBusy, Tardy, Liar, Full, Crowded, Reminiscing]
+};
+
+#[derive(Default)]
+struct Wire {
+    gateway: Gateway,
+    /// What the witness has yet to react to, and when that arrives.
+    requests: Vec<(Ms, Output)>,
+    /// The tick to send next, once the hello is answered.
+    next: Option<i64>,
+    resumes_after: i64,
+    spoke_at: Ms,
+}
+
+struct World {
+    seed: u32,
+    draws: u32,
+    now: Ms,
+    policy: Policy,
+    wake_at: Ms,
+    moods: Vec<Mood>,
+    wires: BTreeMap<LinkId, Wire>,
+    /// The client's newest tick.
+    seen: i64,
+    /// For each action, the tick that settles it, and whether by expiry.
+    fates: BTreeMap<ActionNumber, (i64, bool)>,
+    lines: Vec<String>,
+}
+
+impl World {
+    fn draw(&mut self, below: usize) -> usize {
+        self.draws += 1;
+        hollowmere_rules::hash(self.seed, self.draws, 0) as usize % below
+    }
+
+    fn tell(&mut self, input: Input) {
+        self.policy.handle(input, self.now);
+        let outputs = Vec::from_iter(std::iter::from_fn(|| self.policy.poll_output()));
+        self.wake_at = self.policy.wake_at(self.now);
+        assert!(self.wake_at > self.now || !matches!(input, Input::Timeout), "a busy loop");
+        let (asked, line) = (self.policy.has_asked_around(), self.policy.best_line());
+        self.lines.push(json!([self.now, input, outputs, self.wake_at, asked, line]).to_string());
+        for output in outputs {
+            let link = match output {
+                Output::Dial { link, gateway } => {
+                    self.wires.insert(link, Wire { gateway, ..Wire::default() });
+                    assert!(self.wires.len() <= 2, "a third connection");
+                    link
+                }
+                Output::Hello { link } | Output::Ping { link } | Output::Submit { link, .. } => link,
+                Output::Close { link } => {
+                    self.wires.remove(&link).expect("only an open link is closed");
+                    continue;
+                }
+                Output::Joined { .. } | Output::Left { .. } => continue,
+            };
+            let wire = self.wires.get_mut(&link).expect("only an open link is used");
+            if let Output::Hello { .. } = output {
+                wire.resumes_after = self.seen;
+            }
+            let round_trip_ms = [200, 150, 25, 300, 100][(wire.gateway + self.seed as usize) % 5];
+            wire.requests.push((self.now + round_trip_ms, output));
+        }
+    }
+
+    /// Says at most one thing on this link.
+    fn serve(&mut self, link: LinkId) {
+        let (now, seen, luck) = (self.now, self.seen, self.draw(1000));
+        let Some(wire) = self.wires.get_mut(&link) else { return };
+        let (mood, certified) = (self.moods[wire.gateway], (now - 400) / TICK_MS);
+        let newest = match mood {
+            Mood::CutOff => wire.next.map_or(seen, |next| next - 1).max(1),
+            Mood::Stale => certified - 3,
+            Mood::Reminiscing => certified - 7,
+            _ => certified,
+        };
+        let is_due = wire.requests.first().is_some_and(|it| it.0 <= now) && mood != Mood::Paused;
+        let input = match (is_due.then(|| wire.requests.remove(0).1), mood) {
+            (_, Mood::Paused) => return,
+            (_, Mood::Dead) => Input::Lost { link, has_lied: false },
+            (Some(Output::Dial { .. }), _) => Input::Opened { link },
+            (Some(Output::Ping { .. }), _) => Input::Pong { link },
+            (Some(Output::Hello { .. }), Mood::Full) => {
+                Input::Wait { link, ahead: luck as i64, return_ms: 9 * luck as Ms }
+            }
+            (Some(hello @ Output::Hello { .. }), Mood::Crowded) if wire.spoke_at == 0 => {
+                wire.spoke_at = now;
+                wire.requests.insert(0, (now, hello));
+                Input::Crowded { link }
+            }
+            (Some(Output::Hello { .. }), _) => {
+                let next = if wire.resumes_after < 0 { newest } else { wire.resumes_after + 1 };
+                (wire.next, wire.spoke_at) = (Some(next), now);
+                Input::Status { link, newest }
+            }
+            (Some(Output::Submit { action, .. }), Mood::Busy | Mood::HalfBusy)
+                if mood == Mood::Busy || luck < 400 =>
+            {
+                let rare = [Reason::OverAllowance, Reason::Duplicate, Reason::JoinElsewhere];
+                Input::Refused { link, action, reason: *rare.get(luck % 30).unwrap_or(&Reason::Busy) }
+            }
+            (Some(_), Mood::Censor | Mood::CutOff) => return,
+            (Some(Output::Submit { action, .. }), _) => {
+                let tick = now / TICK_MS + if mood == Mood::Tardy { 4 } else { 1 };
+                self.fates.entry(action).and_modify(|fate| *fate = (tick, false).min(*fate));
+                return;
+            }
+            _ => match wire.next {
+                Some(next) if next <= newest && mood == Mood::Liar => {
+                    Input::Lost { link, has_lied: true }
+                }
+                Some(next) if next <= newest => {
+                    let tick = if newest >= next.max(seen) + 20 { newest } else { next };
+                    (wire.next, wire.spoke_at) = (Some(tick + 1), now);
+                    return self.bring(link, tick, mood == Mood::Reminiscing);
+                }
+                Some(_) if mood == Mood::Crowded && luck < 10 => Input::Crowded { link },
+                Some(_) if now >= wire.spoke_at + 800 => {
+                    wire.spoke_at = now;
+                    if luck < 50 { Input::Heard { link } } else { Input::Status { link, newest } }
+                }
+                _ => return,
+            },
+        };
+        self.tell(input);
+    }
+
+    fn bring(&mut self, link: LinkId, tick: i64, is_bare: bool) {
+        // Now and then another device uses the allowance up.
+        let mut receipts = if self.draw(40) == 0 { 16 } else { 0 };
+        let settled = Vec::from_iter(self.fates.extract_if(.., |_, fate| fate.0 <= tick));
+        for (action, (_, is_expired)) in settled {
+            receipts += i64::from(!is_expired);
+            self.tell(Input::Settled { action, is_expired });
+        }
+        self.seen = self.seen.max(tick);
+        self.tell(Input::Tick { link, tick, age_ms: self.now - tick * TICK_MS, is_bare, receipts });
+    }
+
+    /// Each trace dwells on one mood.
+    fn change_moods(&mut self) {
+        let (theme, any) = (MOODS[self.seed as usize % MOODS.len()], MOODS[self.draw(MOODS.len())]);
+        let gateway = self.draw(self.moods.len());
+        let own = self.policy.own().map_or(gateway, |(_, own)| own);
+        match self.draw(16) {
+            0..3 => self.moods.fill(Mood::Honest),
+            3..6 => self.moods.fill(theme),
+            6..9 => self.moods[own] = theme,
+            9..11 => self.moods[own] = any,
+            11..13 => self.moods[..=gateway].fill(any),
+            13 => self.tell(Input::Unhelpful),
+            14 => self.tell(Input::Add { gateway }),
+            _ => self.tell(Input::Remove { gateway }),
+        }
+    }
+}
+
+fn trace(seed: u32) -> Vec<String> {
+    let (count, start) = ([4, 7, 13, 4, 2, 64, 1][seed as usize % 7], 60_000);
+    let settings = Settings {
+        tick_ms: TICK_MS,
+        gateways: (0..count).collect(),
+        finds_nearest: !seed.is_multiple_of(3),
+        luck: i64::from(seed) * 377 % 1000,
+        after: if seed % 5 == 4 { 80 } else { -1 },
+    };
+    let mut world = World {
+        seed,
+        draws: 0,
+        now: start,
+        lines: vec![json!({ "at": start, "settings": settings }).to_string()],
+        seen: settings.after,
+        policy: Policy::new(settings, start),
+        wake_at: start,
+        moods: vec![Mood::Honest; count],
+        wires: BTreeMap::new(),
+        fates: BTreeMap::new(),
+    };
+    // Every other trace begins with its mood everywhere, and for long.
+    let is_lasting = seed.is_multiple_of(2);
+    world.moods[..if is_lasting { count } else { 1 }].fill(MOODS[seed as usize % MOODS.len()]);
+    while world.now < start + TRACE_MS {
+        for link in Vec::from_iter(world.wires.keys().copied()) {
+            world.serve(link);
+        }
+        if world.now >= world.wake_at {
+            world.tell(Input::Timeout);
+        }
+        if world.seen >= 0 && world.draw(if seed % 4 == 3 { 15 } else { 80 }) == 0 {
+            let (action, is_urgent) = (world.draws.into(), world.draw(15) == 0);
+            let expiry = world.now / TICK_MS + if is_urgent { 96 } else { 20 };
+            world.fates.insert(action, (expiry, true));
+            let life_ms = expiry * TICK_MS - world.now;
+            world.tell(Input::Act { action, is_urgent, life_ms, first_tick: expiry - 100 });
+        }
+        if world.draw(180) == 0 && (!is_lasting || world.now > start + 40_000) {
+            world.change_moods();
+        }
+        world.now += STEP_MS;
+    }
+    world.lines
+}
+
+#[test]
+fn the_recorded_traces_are_this_policys() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/policy.jsonl");
+    let traces = Vec::from_iter((0..TRACES).flat_map(trace)).join("\n") + "\n";
+    for why in ["lost", "silent", "stale", "far", "crowded", "swallowing"] {
+        assert!(traces.contains(&format!(r#""why":"{why}""#)), "no trace leaves a witness as {why}");
+    }
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        std::fs::write(path, &traces).unwrap();
+        std::fs::write("/tmp/policy/many.jsonl", Vec::from_iter((0..800).flat_map(trace)).join("\n") + "\n").unwrap(); // TEMP
+    }
+    let committed = std::fs::read_to_string(path).unwrap();
+    assert!(committed == traces, "the policy changed: every other client must change with it");
+}
+
+#[test]
+fn no_mix_of_troubles_opens_a_third_connection_or_keeps_the_timer_busy() {
+    (TRACES..400).for_each(|seed| drop(trace(seed)));
+}

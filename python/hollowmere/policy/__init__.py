@@ -1,0 +1,74 @@
+"""When to connect, to whom, and when to send an action: the state machine of docs/client-policy.md.
+
+It mirrors crates/client/src/policy/, and must repeat the traces in vectors/policy.jsonl exactly.
+"""
+
+from .links import Links
+from .messages import NEVER, TIMELY_MS, Input, Output, Settings
+from .sender import Sender
+
+__all__ = ["Input", "Output", "Policy", "Settings"]
+
+
+class Policy:
+    def __init__(self, settings: Settings, now: int) -> None:
+        """Dials at the first timeout."""
+        self._sender = Sender(settings.tick_ms)
+        self._links = Links(settings, self._sender, now)
+
+    def handle(self, event: Input, now: int) -> list[Output]:
+        links = self._links
+        # The first four come whether or not frames lie unread, so they must judge no witness.
+        match event.type:
+            case "act":
+                if self._sender.add(event, links.own is not None and event.first_tick <= links.newest + 1, now):
+                    links.submit(event.action)
+            case "settled":
+                self._sender.settle(event.action, event.is_expired)
+            case "add":
+                links.choice.add(event.gateway)
+            case "remove":
+                links.choice.remove(event.gateway)
+            case _:
+                self._steer(event, now)
+        outputs, links.outputs = links.outputs, []
+        return outputs
+
+    def wake_at(self, now: int) -> int:
+        """When the next timeout is due, if the last input was at `now`."""
+        return min(self._links.wake_at(now), NEVER)
+
+    @property
+    def own(self) -> int | None:
+        """The own link, once it has answered."""
+        return self._links.own.id if self._links.own else None
+
+    @property
+    def has_asked_around(self) -> bool:
+        """Whether as many other witnesses as a halt calls for have had their turn since the newest tick."""
+        return self._links.opinions + 1 >= min(len(self._links.choice.order), 4)
+
+    @property
+    def best_line(self) -> int | None:
+        """The gateway in whose line the client has its best place."""
+        return self._links.line.best
+
+    def _steer(self, event: Input, now: int) -> None:
+        links, sender = self._links, self._sender
+        if event.type == "unhelpful":
+            links.set_blame("blocking")
+        if is_news := event.type == "tick" and event.tick > links.newest:
+            has_receipt = sender.has_receipt
+            blame = sender.handle_tick(links.handle_news(event, now), event.age_ms, event.receipts, now)
+            if blame or (has_receipt and not links.is_moving(now)):
+                links.set_blame(blame)
+            if event.age_ms < TIMELY_MS:
+                links.handle_timely()
+        links.handle(event, is_news, now)
+        links.steer(now)
+        has_joined, links.has_joined = links.has_joined, False
+        if has_joined:
+            sender.handle_move()
+        if (has_joined or is_news) and links.own and not links.is_moving(now):
+            for action in sender.release(links.newest, now):
+                links.submit(action)

@@ -1,0 +1,80 @@
+"""Which witness to try next: after trouble, or in the search for a near one."""
+
+from .messages import NEVER
+
+# No search can gain more than this on a witness that is so near.
+NEAR_MS = 60
+# Round trips that differ by no more than this count as equal.
+MARGIN_MS = 30
+PROBES_MAX = 16
+# The search rests for this many timely ticks after the first departure, and at most 512 times as long.
+REST_TICKS, DOUBLINGS_MAX = 8, 9
+
+
+class Choice:
+    def __init__(self, order: list[int]) -> None:
+        # The one that has waited longest for its turn comes first.
+        self.order = list(order)
+        self.liars, self._left = set[int](), set[int]()
+        # Of those that were measured. NEVER for one that gave no answer, or did not keep up.
+        self.round_trips_ms: dict[int, int] = {}
+        self._probes = self._departures = self._rest_ticks = 0
+        # Whether the next try goes by nearness. Only one in a row does.
+        self._prefers_near = False
+
+    def add(self, gateway: int) -> None:
+        if gateway not in self.order:
+            self.order.append(gateway)
+        self.liars.discard(gateway)
+        self._left.discard(gateway)
+        self.round_trips_ms.pop(gateway, None)
+
+    def remove(self, gateway: int) -> None:
+        self.order = [other for other in self.order if other != gateway]
+
+    def next(self, own: int | None) -> int:
+        """The nearest that is known, and then each in turn. A liar comes last, and after it only the own one."""
+        known = [it for it in self._others(own) if self._prefers_near and self._round_trip_ms(it) < NEVER]
+        least_ms = min(map(self._round_trip_ms, known), default=0)
+        near = [it for it in known if self._round_trip_ms(it) <= least_ms + MARGIN_MS]
+        chosen = near[0] if near else min(self.order, key=lambda it: (it == own, it in self.liars))
+        self._prefers_near = False
+        self.send_back(chosen)
+        return chosen
+
+    def worth_probing(self, own: int, own_ms: int) -> int | None:
+        """The first in turn that is known to be nearer than the own gateway, or else may be."""
+        others = self._others(own) if self._probes < PROBES_MAX else []
+        nearer = [it for it in others if self._round_trip_ms(it) + MARGIN_MS < own_ms]
+        found = nearer or [it for it in others if it not in self.round_trips_ms]
+        return found[0] if found else None
+
+    def send_back(self, gateway: int) -> None:
+        self.order.sort(key=lambda other: other == gateway)
+
+    def bring_forward(self, gateway: int) -> None:
+        self.order.sort(key=lambda other: other != gateway)
+        self._prefers_near = False
+
+    def handle_probe(self, gateway: int) -> None:
+        """A gateway is passed over until it has answered its probe."""
+        self.round_trips_ms[gateway] = NEVER
+        self._probes += 1
+
+    def handle_departure(self, gateway: int) -> None:
+        """The client has left its own gateway because of trouble."""
+        self._left.add(gateway)
+        self._probes, self._rest_ticks = 0, REST_TICKS << self._departures
+        self._departures = min(self._departures + 1, DOUBLINGS_MAX)
+
+    def handle_timely_tick(self) -> bool:
+        """Returns whether the search may go on."""
+        self._rest_ticks = max(0, self._rest_ticks - 1)
+        self._prefers_near = self._rest_ticks == 0
+        return self._prefers_near
+
+    def _round_trip_ms(self, gateway: int) -> int:
+        return self.round_trips_ms.get(gateway, NEVER)
+
+    def _others(self, own: int | None) -> list[int]:
+        return [it for it in self.order if it != own and it not in self.liars and it not in self._left]

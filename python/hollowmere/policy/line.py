@@ -1,0 +1,55 @@
+"""The places that a client holds in the lines of full gateways."""
+
+from dataclasses import dataclass
+
+from .messages import LONG_AGO, NEVER, clamp
+
+FIRST_LOOKS = 3
+# Until the second place is taken. Each further one takes twice as long.
+LOOK_MS = 20_000
+PLACES_MAX = 6
+RETURN_MS_MIN, RETURN_MS_MAX = 2000, 60_000
+# A return that gets no answer is repeated after this long, and so often.
+RETRY_MS, RETURNS_MAX = 3000, 3
+
+
+@dataclass
+class Place:
+    gateway: int
+    ahead: int
+    return_at: int
+    returns: int = 0
+
+
+class Line:
+    def __init__(self) -> None:
+        self._places: list[Place] = []
+        self._looks = self._looked_at = 0
+
+    @property
+    def best(self) -> int | None:
+        return min(self._places, key=lambda it: it.ahead).gateway if self._places else None
+
+    def handle_wait(self, gateway: int, ahead: int, return_ms: int, now: int) -> None:
+        place = Place(gateway, ahead, now + clamp(return_ms, RETURN_MS_MIN, RETURN_MS_MAX))
+        self._places = [*(it for it in self._places if it.gateway != gateway), place]
+        if self._looks < FIRST_LOOKS:
+            self._places = [it for it in self._places if it.gateway == self.best]
+
+    @property
+    def due_at(self) -> int | None:
+        """When to dial next. None if the client is in no line."""
+        if not (count := len(self._places)):
+            return None
+        later_at = NEVER if count >= PLACES_MAX else self._looked_at + (LOOK_MS << (count - 1))
+        return min(LONG_AGO if self._looks + 1 < FIRST_LOOKS else later_at, *(it.return_at for it in self._places))
+
+    def take_turn(self, now: int) -> int | None:
+        """The gateway to return to now, or None for a look at one more."""
+        self._places = [it for it in self._places if it.returns < RETURNS_MAX or now < it.return_at]
+        for it in self._places:
+            if it.return_at <= now:
+                it.return_at, it.returns = now + RETRY_MS, it.returns + 1
+                return it.gateway
+        self._looks, self._looked_at = self._looks + 1, now
+        return None

@@ -1,0 +1,444 @@
+"""Which witness to listen to, and when to open a connection.
+
+A client that doubts its own link keeps it, opens a rival, and takes each tick from whichever brings it first.
+"""
+
+from dataclasses import dataclass
+from typing import Literal
+
+from .backoff import Backoff
+from .choice import MARGIN_MS, NEAR_MS, Choice
+from .line import Line
+from .messages import LONG_AGO, NEVER, TIMELY_MS, Input, Output, Settings, Why, clamp
+from .patience import Blame
+from .sender import Sender
+
+# An idle witness speaks every 800 ms.
+SILENCE_MS = 1300
+# How long a rival has to answer, and then again to bring a tick. The first is also how long it must lead to win.
+TRIAL_MS, TRIAL_MS_MAX = 1000, 3000
+# A tie may have been staged with an accomplice, so a link gets only this many, each so soon after the last.
+TIES_MAX, TIES_KEPT_MS = 2, 120_000
+HALT_MS = 6000
+CROWDED_TRIES = 3
+# A client that falls this much further behind asks another witness, however long it was to rest.
+SLIDE_MS = 5400
+HOLD_MS_MAX = 12_000
+# A busy moment delays one answer, so the own link gets this many pings before it counts as far.
+PINGS_MIN = 2
+
+# A probe times a ping, and becomes a candidate by saying hello. A courier only delivers actions.
+Role = Literal["rival", "probe", "candidate", "courier"]
+
+
+@dataclass
+class Link:
+    id: int
+    gateway: int
+    role: Role
+    trial_ms: int
+    trial_at: int
+    # When it was last heard, or else opened.
+    heard_at: int
+    # How long it took to answer its hello, and whether it has been heard again since.
+    greeting_ms: int | None = None
+    is_lively: bool = False
+    # The last tick that it sent, or that its hello named.
+    brought: int = -1
+    ties: int = 0
+    tied_at: int = LONG_AGO
+    pings: int = 0
+    pinged_at: int = LONG_AGO
+    round_trip_ms: int = NEVER
+    # How many more witnesses are to be tried since this one said that it is crowded.
+    crowded_tries: int = 0
+    # Since when it has been ahead of the own link without a break.
+    ahead_since: int | None = None
+    has_own_kept_up: bool = False
+    # Whether it gets a copy of each action, since the own link is silent or far behind.
+    is_carrying: bool = False
+
+    @property
+    def verdict_at(self) -> int:
+        return self.trial_at + self.trial_ms if self.ahead_since is None else self.ahead_since + TRIAL_MS
+
+    @property
+    def has_stream(self) -> bool:
+        return self.role in ("rival", "candidate")
+
+    def ping(self, now: int) -> Output:
+        self.pings, self.pinged_at = self.pings + 1, now
+        return Output("ping", self.id)
+
+
+class Links:
+    def __init__(self, settings: Settings, sender: Sender, now: int) -> None:
+        self._settings, self._sender = settings, sender
+        self.outputs: list[Output] = []
+        # The own link is new, and has seen none of the actions.
+        self.has_joined = False
+        self.choice, self.line = Choice(settings.gateways), Line()
+        self._own: Link | None = None
+        self._second: Link | None = None
+        self._blame: Blame | None = None
+        # The newest tick: its number, when it came, whether it had no surroundings, and the boundary after it.
+        self.newest, self._is_newest_bare, self._due_at = settings.after, False, now
+        self._newest_at: int | None = None
+        # The links that were given up since the newest tick.
+        self.opinions = 0
+        self._dialled = self._late_ticks = self._couriers_due = 0
+
+        def share(ms: int) -> int:
+            return ms - ms * settings.luck // 4000
+
+        count = len(settings.gateways)
+        self._redials = Backoff(clamp(count, 4, 8), share(2200), 0, 3)
+        self._silences = Backoff(1, share(6500), 3, 30)
+        self._doubts = Backoff(3, share(6500), 3, 30)
+        self._escapes = Backoff(clamp(count // 3 + 1, 4, 8), 12_000, 2, 10)
+        self._complaints = Backoff(1, share(12_000), 2, 30)
+        self._couriers = Backoff(max(count // 3, 2), 60_000, 0, 10)
+        self._favours = Backoff(CROWDED_TRIES, share(12_000), 3, 50)
+        self._has_lost_one = False
+        # The links that were opened in turn for the same trouble, with no tick and no verdict between them.
+        self._tries = 0
+        # No tick is overdue before this.
+        self._grace_until = now
+        # The least by which the next tick has been late since the last rival.
+        self._late_ms_least = 0
+        # After a halt: when one more witness is asked, unless a tick is timely by then.
+        self._catch_up_by = NEVER
+
+    @property
+    def own(self) -> Link | None:
+        """The own link, once it has answered."""
+        return self._own if self._own and self._own.greeting_ms is not None else None
+
+    @property
+    def _rival(self) -> Link | None:
+        """The second link, if it gets ticks."""
+        return self._second if self._second and self._second.has_stream else None
+
+    def _is_silent(self, now: int) -> bool:
+        return not self.own or now >= self.own.heard_at + SILENCE_MS
+
+    def is_moving(self, now: int) -> bool:
+        """Whether the actions that wait had better wait for the rival."""
+        return bool(self._blame and self._rival and now < self._rival.verdict_at)
+
+    def _ties(self, now: int) -> int:
+        return self.own.ties if self.own and now < self.own.tied_at + TIES_KEPT_MS else 0
+
+    def submit(self, action: int) -> None:
+        """The own link gets every action, even while a rival carries them too. Only so can it be blamed."""
+        links = [it for it in (self._own, self._second) if it and (it is self._own or it.is_carrying)]
+        self.outputs += [Output("submit", it.id, action=action) for it in links]
+
+    def set_blame(self, blame: Blame | None) -> None:
+        self._blame = blame if len(self.choice.order) > 1 else None
+
+    def handle(self, event: Input, is_news: bool, now: int) -> None:
+        if not (link := next((it for it in (self._own, self._second) if it and it.id == event.link), None)):
+            return
+        if event.type not in ("opened", "lost", "wait"):
+            self._handle_heard(link, now)
+        match event.type:
+            case "opened":
+                link.brought = self.newest
+                if link.role == "courier":
+                    self._send_copies(link, now)
+                self.outputs.append(Output("hello", link.id) if link.has_stream else link.ping(now))
+            case "lost" | "wait":
+                self._handle_lost(link, event.has_lied, now)
+                if event.type == "wait" and not self.own:
+                    self.line.handle_wait(link.gateway, event.ahead, event.return_ms, now)
+            case "status" if link.has_stream:
+                self._handle_status(link, event.newest, now)
+            case "pong":
+                self._handle_pong(link, now)
+            case "tick":
+                self._handle_tick(link, event, is_news, now)
+            case "refused" if link is self.own:
+                self._sender.handle_refusal(event.action, event.reason, now)
+                if event.reason == "join_elsewhere":
+                    self.set_blame("blocking")
+            case "crowded" if link is self._own or link.role == "rival":
+                link.crowded_tries = CROWDED_TRIES
+            case "crowded":
+                self._close_second()
+
+    def _handle_heard(self, link: Link, now: int) -> None:
+        # If the rival was stalled as well, the whole world has paused, and its backlog should be streamed only once.
+        rival = self._rival if link is self.own and self._is_silent(now) else None
+        if rival and (now - rival.heard_at if rival.greeting_ms is None else rival.greeting_ms) >= TRIAL_MS // 2:
+            self._tie(True, now)
+        if link.greeting_ms is not None:
+            link.heard_at, link.is_lively = now, True
+
+    def _handle_status(self, link: Link, newest: int, now: int) -> None:
+        if is_answer := link.greeting_ms is None:
+            link.greeting_ms = now - link.heard_at
+            link.heard_at, link.trial_at, self._catch_up_by = now, now, NEVER
+        is_level = newest + 1 >= self.newest
+        if link is self._own:
+            if is_answer:
+                self._join(now)
+        elif not self.own:
+            self._leave("silent", now)
+        elif is_level and self._blame:
+            # Where one witness swallows actions, a third of the others may too.
+            self._couriers_due += self._blame == "swallowing"
+            self._leave("swallowing", now)
+        elif is_level and self._ties(now) >= TIES_MAX:
+            self._leave_slow(now)
+        elif is_level and self._is_silent(now):
+            self._start_carrying(link, now)
+
+    def _handle_pong(self, link: Link, now: int) -> None:
+        own, link.round_trip_ms = self.own, min(link.round_trip_ms, now - link.pinged_at)
+        is_nearer = own and own.round_trip_ms > max(NEAR_MS, link.round_trip_ms + MARGIN_MS)
+        is_near_enough = own and own.crowded_tries > 0 and link.round_trip_ms <= own.round_trip_ms + NEAR_MS
+        if link.role == "probe" and (is_nearer or is_near_enough):
+            link.role, link.brought, link.heard_at, link.trial_at = "candidate", self.newest, now, now
+            self.choice.send_back(link.gateway)
+            self.outputs.append(Output("hello", link.id))
+        elif not link.has_stream:
+            self.choice.round_trips_ms[link.gateway] = link.round_trip_ms
+            self._close_second()
+
+    def handle_news(self, event: Input, now: int) -> int:
+        """Takes a tick that no link has brought before, ahead of `handle`. Returns the time since the last."""
+        last_at, is_timely, tick_ms = self._newest_at, event.age_ms < TIMELY_MS, self._settings.tick_ms
+        self.newest, self._newest_at, self._is_newest_bare = event.tick, now, event.is_bare
+        self._tries = self.opinions = self._couriers_due = 0
+        self._due_at = now - event.age_ms + tick_ms
+        self._late_ms_least = min(self._late_ms_least, now - self._due_at)
+        self._late_ticks = 0 if is_timely else self._late_ticks + 1
+        # While ticks come twice as fast as the world makes them, another witness would be no help.
+        self._grace_until = max(self._grace_until, now + (TIMELY_MS if last_at is None else tick_ms // 2))
+        if is_timely or now >= self._catch_up_by + TRIAL_MS_MAX:
+            self._catch_up_by = NEVER
+        if not is_timely and last_at is not None and now >= last_at + HALT_MS:
+            self._catch_up_by = now + TIMELY_MS - self._settings.luck // 3
+        # Whoever logs in just after a stall can tell only by the age of its first tick.
+        return event.age_ms if last_at is None else now - last_at
+
+    def handle_timely(self) -> None:
+        for_actions = [self._escapes, self._complaints, self._couriers] if self._sender.patience.is_calm else []
+        for it in (self._redials, self._silences, self._doubts, self._favours, *for_actions):
+            it.handle_good_tick()
+        self._couriers_due = 2 if self._sender.is_ignored else 0
+
+    def _handle_tick(self, link: Link, event: Input, is_news: bool, now: int) -> None:
+        is_first, is_own, link.brought = link.brought < 0, link is self._own, event.tick
+        if event.tick == self.newest and self._is_newest_bare and not event.is_bare:
+            # This link's next tick would build on surroundings that the client has not taken. A cheat could shake off
+            # every rival so. Hence a rival has tied, and one that has already won is asked again.
+            if not is_own:
+                return self._tie(False, now)
+            self.choice.bring_forward(link.gateway)
+            return self._leave("stale", now)
+        # The other link's hello no longer says what the client holds.
+        if is_news and not is_own and (is_first or event.is_bare):
+            self._leave_slow(now)
+        elif is_first and self._second:
+            self._tie(True, now)
+        return self._compare(link, now)
+
+    def _compare(self, link: Link, now: int) -> None:
+        """`link` has just sent a tick."""
+        own, rival = self._own, self._rival
+        assert own
+        lag = self.newest - own.brought
+        is_at_ease = lag == 0 and now < self._due_at - self._settings.tick_ms + TIMELY_MS and not self._blame
+        if not rival:
+            if is_at_ease:
+                self._search(own, now)
+            return
+        rival.has_own_kept_up |= link is own
+        rival.ahead_since = None if lag <= 0 else now if rival.ahead_since is None else rival.ahead_since
+        if rival.role == "candidate":
+            is_prompt = self._newest_at is not None and now <= self._newest_at + NEAR_MS
+            if link is rival and rival.brought == self.newest and is_prompt:
+                self._leave("swallowing" if self._blame else "crowded" if own.crowded_tries > 0 else "far", now)
+        elif lag >= 2:
+            self._start_carrying(rival, now)
+        elif is_at_ease and self._ties(now) < TIES_MAX:
+            self._tie(False, now)
+
+    def _handle_lost(self, link: Link, has_lied: bool, now: int) -> None:
+        self._has_lost_one |= link.has_stream
+        self.choice.round_trips_ms[link.gateway] = NEVER
+        if has_lied:
+            self.choice.liars.add(link.gateway)
+        if link is self._own:
+            self._leave("lost", now)
+        else:
+            self._close_second()
+
+    def _judge(self, second: Link, now: int) -> None:
+        """Ends a trial that is over. A rival stays for as long as neither link brings a tick."""
+        # A rival that fell silent after its answer is no better, and a move would lose the own link's place.
+        if second.ahead_since is not None or (second.is_lively and self._is_silent(now)):
+            self._leave_slow(now)
+        elif second.role != "rival" or (second.has_own_kept_up and self._blame):
+            self._close_second()
+        elif second.has_own_kept_up:
+            self._tie(True, now)
+
+    def _start_carrying(self, rival: Link, now: int) -> None:
+        if not rival.is_carrying:
+            self._send_copies(rival, now)
+        rival.is_carrying = True
+
+    def _send_copies(self, link: Link, now: int) -> None:
+        self.outputs += [Output("submit", link.id, action=action) for action in self._sender.copy(now)]
+
+    def _tie(self, is_late: bool, now: int) -> None:
+        """A tie on a timely tick earns no rest, or a cheat would deliver only whenever a rival is due."""
+        assert self._own
+        self._close_second()
+        self._own.ties, self._own.tied_at, self._tries = self._ties(now) + 1, now, 0
+        if is_late:
+            self._rest(now)
+
+    def _rest(self, now: int) -> None:
+        """The world or the player's line is slow, and a second stream would make it slower."""
+        self._doubts.rest(now)
+        self._late_ms_least = now - self._due_at
+
+    def _leave_slow(self, now: int) -> None:
+        self._rest(now)
+        self._leave("silent" if self._is_silent(now) else "stale", now)
+
+    def _leave(self, why: Why, now: int) -> None:
+        """Closes the own link. The rival takes its place, if there is one."""
+        old, self._own = self._own, self._rival
+        assert old
+        if self._own:
+            self._second = None
+        self.outputs.append(Output("close", old.id))
+        self._blame, self.opinions = None, self.opinions + 1
+        if old.greeting_ms is not None:
+            self.outputs.append(Output("left", gateway=old.gateway, why=why))
+            if why in ("far", "crowded"):
+                self.choice.round_trips_ms[old.gateway] = old.round_trip_ms if why == "far" else NEVER
+            else:
+                self.choice.handle_departure(old.gateway)
+        self._join(now)
+
+    def _join(self, now: int) -> None:
+        if self.own:
+            self.outputs.append(Output("joined", gateway=self.own.gateway))
+            self.has_joined, self._tries, self.line = True, 0, Line()
+            self._grace_until = now + (2 * TRIAL_MS if self._newest_at is None else TRIAL_MS)
+
+    def _close_second(self) -> None:
+        second, self._second = self._second, None
+        if not second:
+            return
+        self.outputs.append(Output("close", second.id))
+        if second.role == "rival":
+            self.opinions += 1
+        elif second.role != "courier" and self._own:
+            self._own.crowded_tries -= 1
+
+    def steer(self, now: int) -> None:
+        """Does all that is due."""
+        if self._second and now >= self._second.verdict_at:
+            self._judge(self._second, now)
+        if now >= self._dial_at():
+            self._open(now)
+        elif self._couriers_due and self.own and self._has_room() and now >= self._couriers.ready_at:
+            self._couriers_due -= 1
+            self._couriers.spend(now)
+            self._dial(self.choice.next(self.own.gateway), "courier", self._trial_ms(), now)
+
+    def wake_at(self, now: int) -> int:
+        verdict_at = self._second.verdict_at if self._second else NEVER
+        return min(verdict_at if verdict_at > now else NEVER, self._dial_at())
+
+    def _has_room(self) -> bool:
+        return not self._second and len(self.choice.order) > 1
+
+    def _dial_at(self) -> int:
+        """When trouble calls for the next connection."""
+        if not self.choice.order:
+            return NEVER
+        held_until = self._held_until(self._rival) if self._rival else LONG_AGO
+        unanswered_at = self._own.heard_at + SILENCE_MS if self._own else LONG_AGO
+        if (due_at := self.line.due_at) is not None:
+            return max(due_at, held_until, unanswered_at)
+        wanted_at = min(self._doubt_at(self.own), self._blame_at()) if self.own else unanswered_at
+        return max(wanted_at, held_until, self._redials.ready_at if self._has_lost_one else LONG_AGO)
+
+    def _doubt_at(self, own: Link) -> int:
+        # One late tick must not bring every player at once. But no witness may keep all ticks just short of that.
+        spread_ms = self._settings.luck >> min(self._late_ticks // 2, 10)
+        overdue_at = max(self._due_at + TIMELY_MS + spread_ms, self._grace_until)
+        slid_at = self._due_at + self._late_ms_least + SLIDE_MS
+        rested_at = LONG_AGO if self._tries else min(self._doubts.ready_at, slid_at)
+        silent_at = max(own.heard_at + SILENCE_MS, min(rested_at, self._silences.ready_at))
+        return min(max(overdue_at, rested_at), silent_at, self._catch_up_by)
+
+    def _blame_at(self) -> int:
+        return NEVER if not self._blame else LONG_AGO if self._tries else self._blame_backoff().ready_at
+
+    def _blame_backoff(self) -> Backoff:
+        return self._complaints if self._blame == "slow" else self._escapes
+
+    def _held_until(self, rival: Link) -> int:
+        """A witness that does not even answer is soon replaced, unless the own link has fallen silent too."""
+        is_mute = not self.own or self.own.heard_at >= rival.heard_at + SILENCE_MS
+        doublings = clamp(self._tries + max(self._doubts.level, 0) - 3, 0, 4)
+        hold_ms = min(TRIAL_MS << doublings, TRIAL_MS_MAX if is_mute else HOLD_MS_MAX)
+        return max(rival.verdict_at, rival.trial_at + hold_ms)
+
+    def _trial_ms(self) -> int:
+        """A slow line needs longer for any witness."""
+        return clamp(4 * (self.own.greeting_ms or 0) if self.own else 0, TRIAL_MS, TRIAL_MS_MAX)
+
+    def _open(self, now: int) -> None:
+        if is_first_rival := not self._tries and self.own is not None:
+            (self._blame_backoff() if now >= self._blame_at() else self._doubts).spend(now)
+            self._late_ms_least = now - self._due_at
+        if self._has_lost_one:
+            self._redials.spend(now)
+        self._has_lost_one = False
+        self._tries += not self._tries or self._rival is not None
+        # An overdue tick can open the rival just before the silence would.
+        if follows_silence := is_first_rival and self._is_silent(now + SILENCE_MS // 2):
+            self._silences.spend(now)
+        trial_ms = TRIAL_MS_MAX if follows_silence else self._trial_ms()
+        self._close_second()
+        gateway = None if self.line.due_at is None else self.line.take_turn(now)
+        if gateway is None:
+            gateway = self.choice.next(self._own.gateway if self._own else None)
+        self._dial(gateway, "rival", trial_ms, now)
+
+    def _search(self, own: Link, now: int) -> None:
+        """Seeks a witness that is nearer, or not crowded. One step for each timely tick, so a slow world is spared."""
+        seeks_near = self._settings.finds_nearest and self.choice.handle_timely_tick()
+        if own.crowded_tries > 0:
+            if self._has_room() and now >= self._favours.ready_at:
+                self._favours.spend(now)
+                other = self.choice.next(own.gateway)
+                self.choice.round_trips_ms[other] = NEVER
+                self._dial(other, "probe", TRIAL_MS_MAX, now)
+        elif seeks_near and own.round_trip_ms > NEAR_MS:
+            if (gateway := self.choice.worth_probing(own.gateway, own.round_trip_ms)) is None:
+                return
+            self.outputs.append(own.ping(now))
+            if self._has_room() and own.pings > PINGS_MIN:
+                self.choice.handle_probe(gateway)
+                self._dial(gateway, "probe", TRIAL_MS_MAX, now)
+
+    def _dial(self, gateway: int, role: Role, trial_ms: int, now: int) -> None:
+        """The link is the own one if there is none."""
+        self._dialled += 1
+        link = Link(self._dialled, gateway, role, trial_ms, now, now)
+        self.outputs.append(Output("dial", link.id, gateway))
+        if self._own:
+            self._second = link
+        else:
+            self._own = link

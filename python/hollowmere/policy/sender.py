@@ -1,0 +1,213 @@
+"""Actions that have no fate yet, and when to send each. Every copy spends credit, and credit comes only with ticks."""
+
+from dataclasses import dataclass
+
+from .messages import LONG_AGO, NEVER, Input, clamp
+from .patience import Blame, Patience
+
+# The credit that one copy of an action costs.
+COPY = 100
+ALLOWANCE_PER_TICK, ALLOWANCE_BURST = 4, 16
+# Credit for each tick.
+RATE_MAX, RATE_MIN = ALLOWANCE_PER_TICK * COPY, COPY // 4
+OVERDRAFT = 4 * COPY
+# With a quorum no tick takes longer than LATE_MS, so a gap that is STALL_MS longer than usual was a stall.
+LATE_MS, STALL_MS = 2000, 1600
+# A refusal is forgotten after this many ticks.
+MEMORY_TICKS = 10
+# For a last call, so many ticks show that a door has stopped refusing, or stopped delivering.
+LULL_TICKS = 3
+# After so many ticks with neither a receipt nor a refusal, actions count as ignored.
+IGNORED_TICKS = 6
+REFUSAL_MISSES = 2
+# For so long after it has admitted an action, a door turns copies away.
+DUPLICATE_MS = 1000
+
+
+@dataclass
+class Waiting:
+    action: int
+    is_urgent: bool
+    first_tick: int
+    last_call_at: int
+    give_up_at: int
+    # None while it is held back.
+    sent_at: int | None = None
+    # At the own witness.
+    misses: int = 0
+    # Whether a tick that was itself a tick late found it waiting.
+    is_delayed: bool = False
+    # Whether another witness has had it too.
+    is_shared: bool = False
+    refusals: int = 0
+    # When a tick came that used the allowance up, and so may have dropped the last copy without a refusal.
+    dropped_at: int = NEVER
+
+    def take_back(self) -> None:
+        self.is_shared |= self.sent_at is not None
+        self.sent_at, self.misses = None, 0
+
+    def is_held(self, now: int) -> bool:
+        return self.sent_at is None and now < self.give_up_at
+
+
+class Sender:
+    def __init__(self, tick_ms: int) -> None:
+        self._tick_ms, self.patience = tick_ms, Patience()
+        # The urgent ones first, and otherwise by age.
+        self._waiting: list[Waiting] = []
+        self._rate, self._credit, self._quiet_ticks = RATE_MAX, 3 * RATE_MAX, 0
+        self._credited_at = self._halved_at = self._refused_at = self._stalled_at = LONG_AGO
+        # A door has said `busy` since the last tick.
+        self._is_paused = False
+        # The ticks with credit since the last receipt, and those in a row in which an action waited unrefused.
+        self._barren_ticks = self._ignored_ticks = 0
+        # Of the citizen's allowance, as its receipts show.
+        self._spent = 0
+        # An action has expired since the backlog was last empty, so the newest go first.
+        self._is_shedding = False
+
+    @property
+    def has_receipt(self) -> bool:
+        """Whether an action has applied since the last tick."""
+        return self._barren_ticks == 0
+
+    @property
+    def is_ignored(self) -> bool:
+        return self._ignored_ticks >= IGNORED_TICKS
+
+    def add(self, act: Input, may_send: bool, now: int) -> bool:
+        """Returns whether to send it now. `may_send` is false if no witness could take it."""
+        urgent = [it for it in self._waiting if it.is_urgent]
+        waiting = Waiting(act.action, act.is_urgent, act.first_tick, now + act.life_ms // 2, now + act.life_ms)
+        self._waiting.insert(len(urgent if act.is_urgent else self._waiting), waiting)
+        # Nothing overtakes an urgent action, or a revocation could come before the key that it names.
+        if not may_send or any(it.is_held(now) for it in urgent):
+            return False
+        if self._is_paused or self._credit < COPY - OVERDRAFT:
+            return False
+        self._credit, waiting.sent_at = self._credit - COPY, now
+        return True
+
+    def release(self, newest: int, now: int) -> list[int]:
+        """The held actions that the credit allows, and that a door which holds the tick `newest` would take."""
+        held = [it for it in self._waiting if it.is_held(now)]
+        self._is_shedding &= bool(held)
+        if self._is_shedding:
+            others = [it for it in held if not it.is_urgent and (not self._is_refused(now) or now < it.last_call_at)]
+            held = [it for it in held if it.is_urgent] + others[::-1]
+        released = []
+        for it in (it for it in held if it.first_tick <= newest + 1):
+            if self._is_paused or self._credit < COPY - OVERDRAFT * it.is_urgent:
+                break
+            self._credit, it.sent_at, it.dropped_at = self._credit - COPY, now, NEVER
+            released.append(it.action)
+        return released
+
+    def copy(self, now: int) -> list[int]:
+        """Second copies of the actions that are on their way, as far as the credit goes."""
+        copies = []
+        for it in self._waiting:
+            if it.sent_at is not None and now < it.give_up_at and self._credit >= COPY:
+                self._credit, it.is_shared = self._credit - COPY, True
+                copies.append(it.action)
+        return copies
+
+    def handle_move(self) -> None:
+        """The new witness has seen none of the actions, and the refusals may have been the last one's alone."""
+        self._rate = min(2 * self._rate, RATE_MAX)
+        self._credit, self._is_paused = max(self._credit, self._rate), False
+        self.patience.handle_move()
+        for it in self._waiting:
+            it.take_back()
+
+    def handle_refusal(self, action: int, reason: str, now: int) -> None:
+        it = self._find(action)
+        # With these two, another copy is ahead of this one.
+        if not it or it.sent_at is None or reason in ("duplicate", "number_used"):
+            return
+        sent_at, it.sent_at, self._refused_at = it.sent_at, None, now
+        it.misses, it.refusals = it.misses + REFUSAL_MISSES, it.refusals + 1
+        self.patience.handle_miss(it.misses)
+        if reason in ("busy", "over_allowance"):
+            self._credit, self._is_paused = min(self._credit, 0), True
+        # A spent allowance says nothing of the door, and comes back at the highest rate.
+        if reason == "busy":
+            if sent_at > self._halved_at:
+                self._rate, self._halved_at = max(self._rate // 2, RATE_MIN), now
+            self._quiet_ticks = 0
+
+    def settle(self, action: int, is_expired: bool) -> None:
+        if not (it := self._find(action)):
+            return
+        self._waiting.remove(it)
+        if is_expired:
+            self._is_shedding = True
+        else:
+            self.patience.handle_receipt(-1 if it.is_shared else max(it.misses, it.is_delayed))
+            self._barren_ticks = self._ignored_ticks = 0
+
+    def handle_tick(self, since_last_ms: int, age_ms: int, receipts: int, now: int) -> Blame | None:
+        """Adds credit, and judges the own witness. `receipts` counts the citizen's in this tick."""
+        if is_stall := since_last_ms > self._tick_ms + STALL_MS:
+            self.patience.handle_stall()
+            self._stalled_at, self._ignored_ticks = now, 0
+        # The ticks that fell due in a stall say nothing about a witness. They are old, and come in quick succession.
+        counts = age_ms < LATE_MS or (since_last_ms >= self._tick_ms and not is_stall)
+        # The way from a player into a tick is about a third of the way from its boundary back to the player.
+        missed_before, has_missed = now - clamp(age_ms, 500, 5000) * 4 // 3, False
+        self._spent = min(max(0, self._spent - ALLOWANCE_PER_TICK) + receipts, ALLOWANCE_BURST)
+        alive = [it for it in self._waiting if now < it.give_up_at]
+        for it in alive:
+            it.is_delayed |= age_ms >= 2 * self._tick_ms
+            if counts and it.sent_at is not None and it.sent_at <= missed_before:
+                it.misses, has_missed = it.misses + 1, True
+                self.patience.handle_miss(it.misses)
+                if now >= it.dropped_at + DUPLICATE_MS:
+                    it.sent_at = None
+            if self._spent == ALLOWANCE_BURST:
+                it.dropped_at = min(it.dropped_at, now)
+        # After a stall every door has a backlog, and no other would do better.
+        is_clearing = now < self._stalled_at + 2 * MEMORY_TICKS * self._tick_ms
+        if now >= self._credited_at + self._tick_ms // 2:
+            self._add_credit(has_missed and self._is_refused(now), now)
+            is_ignored = alive and not is_clearing and not self._is_refused(now)
+            self._ignored_ticks = self._ignored_ticks + 1 if is_ignored else 0
+
+        if not counts:
+            return None
+        is_failing = not is_clearing and any(it.misses > 1 and self._is_stuck(it) for it in self._last_calls(now))
+        blame = self.patience.handle_tick(since_last_ms < self._tick_ms // 2)
+        if not blame and not is_failing:
+            return None
+        # These are sent again, even if the client cannot move.
+        for it in self._waiting:
+            if it.misses > 1:
+                it.take_back()
+        if blame == "swallowing" and not self._is_refused(now):
+            return blame
+        return "blocking" if self._barren_ticks > 2 else None if is_clearing else "slow"
+
+    def _find(self, action: int) -> Waiting | None:
+        return next((it for it in self._waiting if it.action == action), None)
+
+    def _last_calls(self, now: int) -> list[Waiting]:
+        return [it for it in self._waiting if not self._is_shedding and it.last_call_at <= now < it.give_up_at]
+
+    def _is_stuck(self, waiting: Waiting) -> bool:
+        """A door that is merely full still delivers, and seldom refuses one action twice."""
+        return self._barren_ticks > LULL_TICKS or waiting.refusals > 1
+
+    def _is_refused(self, now: int) -> bool:
+        return now < self._refused_at + MEMORY_TICKS * self._tick_ms
+
+    def _add_credit(self, is_long: bool, now: int) -> None:
+        """The rate does not grow while the door's queue `is_long`."""
+        self._credited_at, self._barren_ticks = now, self._barren_ticks + 1
+        if not self._is_paused and not is_long and self._rate < RATE_MAX:
+            self._quiet_ticks += 1
+            self._rate = min(self._rate + 2 * self._quiet_ticks**2, RATE_MAX)
+        self._is_paused, self._credit = False, min(self._credit + self._rate, max(3 * self._rate, COPY))
+        has_room = now >= self._refused_at + LULL_TICKS * self._tick_ms
+        if count := sum(it.is_held(now) and (has_room or self._is_stuck(it)) for it in self._last_calls(now)):
+            self._credit = max(self._credit, min(RATE_MAX, count * COPY))

@@ -1,0 +1,153 @@
+"""A client's connections. The policy says when to connect, to whom, and when to send an action."""
+
+import asyncio
+import random
+import time
+from collections.abc import Callable
+from functools import partial
+
+from . import layouts
+from .actions import LIFE_TICKS
+from .gateways import Gateways, Unreachable
+from .layouts import Action, Follow, Refusal, Status, Wait, read_record
+from .link import Event, Link
+from .policy import Input, Output, Policy, Settings
+from .verifier import Clock, Tick
+
+
+def is_bare(tick: Tick, follow: Follow) -> bool:
+    """Whether the tick lacks surroundings that it could have."""
+    if tick.view or isinstance(follow, layouts.FollowTicks):
+        return False
+    entity, _ = read_record(tick.record or b"")
+    return tick.record is None or bool(entity and entity.area)
+
+
+class Stream:
+    def __init__(
+        self,
+        gateways: Gateways,
+        follow: Follow,
+        first_url: str | None,
+        on_tick: Callable[[Tick], None],
+        on_error: Callable[[BaseException], None],
+    ) -> None:
+        """`on_tick` is given each tick that is newer than the last, and may refuse it by raising `Doubt`."""
+        self._gateways, self._follow, self._on_tick, self._on_error = gateways, follow, on_tick, on_error
+        self.clock, self.has_withheld = Clock(), asyncio.Event()
+        # For each witness that was sent an action, whether it has said that it takes no join from here.
+        self.is_door_shut: dict[str, bool] = {}
+        self._last: Tick | None = None
+        # The policy knows a gateway by its place in this list, and may dial those in the set.
+        self._urls = sorted(gateways.all(), key=lambda url: url != first_url)
+        self._usable = set(self._urls)
+        self._links: dict[int, Link] = {}
+        self._places: dict[int, Wait] = {}
+        # By their sequence numbers, those that have no fate yet.
+        self._actions: dict[int, Action] = {}
+        order, luck = list(range(len(self._urls))), int(1000 * random.random())
+        self._policy = Policy(Settings(gateways.founding.record.tick_ms, order, False, luck), _now_ms())
+        self._is_closed = False
+        self.tasks = {asyncio.create_task(self._keep_steering())}
+
+    @property
+    def own(self) -> Link | None:
+        """The link in use, once it has answered."""
+        return self._links.get(self._policy.own or 0)
+
+    @property
+    def place_in_line(self) -> Wait | None:
+        return None if self._policy.best_line is None else self._places[self._policy.best_line]
+
+    def submit(self, action: Action, is_urgent: bool, life_s: float, reached: int) -> None:
+        """Sends it, again and to other witnesses if need be. The world is known to have `reached` that tick."""
+        number, first_tick = action.body.sequence, action.body.expiry - LIFE_TICKS
+        self._actions[number], life_ms = action, max(0, int(1000 * life_s))
+        first_tick = 0 if first_tick <= reached + 1 else first_tick
+        self._tell(Input("act", action=number, is_urgent=is_urgent, life_ms=life_ms, first_tick=first_tick))
+
+    def settle(self, action: Action, is_expired: bool) -> None:
+        self._tell(Input("settled", action=action.body.sequence, is_expired=is_expired))
+        del self._actions[action.body.sequence]
+
+    def close(self) -> None:
+        self._is_closed, self._links = True, {}
+        for task in self.tasks:
+            task.cancel()
+
+    def steer(self) -> None:
+        self._follow_gateways()
+        self._tell(Input("timeout"))
+
+    async def _keep_steering(self) -> None:
+        while True:
+            self.steer()
+            await asyncio.sleep(0.1)
+
+    def _follow_gateways(self) -> None:
+        """Hand-overs bring new addresses, and a liar is dropped for all of the world's clients."""
+        before, urls = self._usable, self._gateways.all()
+        self._usable = set(urls)
+        self._urls += [url for url in urls if url not in before and url not in self._urls]
+        for gateway, url in enumerate(self._urls):
+            if (url in before) != (url in self._usable):
+                self._tell(Input("remove" if url in before else "add", gateway=gateway))
+        if not urls and not self._links:
+            self._on_error(Unreachable("every witness has lied"))
+
+    def _handle(self, number: int, event: Event) -> None:
+        if not (link := self._links.get(number)):
+            return
+        match event:
+            case Tick():
+                if not self._last or event.number > self._last.number:
+                    self._on_tick(event)
+                    self._last = event
+                age_ms = max(0, int(1000 * self._gateways.founding.age_s(event.number)))
+                lacks, receipts = is_bare(event, self._follow), len(event.receipts)
+                self._tell(Input("tick", number, tick=event.number, age_ms=age_ms, is_bare=lacks, receipts=receipts))
+            case Status(newest):
+                self._tell(Input("status", number, newest=newest))
+            case Refusal():
+                if event.reason == "join_elsewhere" and link is self.own:
+                    self.is_door_shut[link.url] = True
+                action = next((key for key, it in self._actions.items() if it.body.id == event.action), -1)
+                self._tell(Input("refused", number, action=action, reason=event.reason))
+            case Wait():
+                self._places[self._urls.index(link.url)] = event
+                self._tell(Input("wait", number, ahead=event.ahead, return_ms=event.return_ms))
+            case "lost":
+                if link.has_withheld:
+                    self.has_withheld.set()
+                if not link.task.cancelled() and (error := link.task.exception()):
+                    self._on_error(error)
+                self._follow_gateways()
+                self._tell(Input("lost", number))
+            case _:
+                self._tell(Input(event, number))
+
+    def _tell(self, event: Input) -> None:
+        for output in [] if self._is_closed else self._policy.handle(event, _now_ms()):
+            self._carry_out(output)
+
+    def _carry_out(self, output: Output) -> None:
+        match output.type:
+            case "dial":
+                link = Link(self._gateways, self._urls[output.gateway], partial(self._handle, output.link))
+                self._links[output.link] = link
+                self.tasks.add(link.task)
+                link.task.add_done_callback(self.tasks.discard)
+            case "hello":
+                self._links[output.link].greet(self._follow, self._last, self.clock)
+            case "ping":
+                self._links[output.link].ping()
+            case "submit":
+                if (link := self._links[output.link]) is self.own:
+                    self.is_door_shut.setdefault(link.url, False)
+                link.submit(self._actions[output.action])
+            case "close":
+                self._links.pop(output.link).task.cancel()
+
+
+def _now_ms() -> int:
+    return int(time.monotonic() * 1000)

@@ -1,0 +1,103 @@
+// Which witness to try next: after trouble, or in the search for a near one.
+
+import { NEVER } from "./types.ts";
+
+/** No search can gain more than this on a witness that is so near. */
+export const NEAR_MS = 60;
+/** Round trips that differ by no more than this count as equal. */
+export const MARGIN_MS = 30;
+const PROBES_MAX = 16;
+/** The search rests for this many timely ticks after the first departure, and at most 512 times as long. */
+const [REST_TICKS, DOUBLINGS_MAX] = [8, 9];
+
+export class Choice {
+  readonly liars = new Set<number>();
+  /** Of those that were measured. `NEVER` for one that gave no answer, or did not keep up. */
+  readonly roundTripsMs = new Map<number, number>();
+  /** The one that has waited longest for its turn comes first. */
+  #order: number[];
+  readonly #left = new Set<number>();
+  /** Since the last departure. */
+  #probes = 0;
+  #departures = 0;
+  #restTicks = 0;
+  /** Whether the next try goes by nearness. Only one in a row does. */
+  #prefersNear = false;
+
+  constructor(order: number[]) {
+    this.#order = [...order];
+  }
+
+  get count(): number {
+    return this.#order.length;
+  }
+
+  add(gateway: number): void {
+    if (!this.#order.includes(gateway)) this.#order.push(gateway);
+    for (const known of [this.liars, this.#left, this.roundTripsMs]) known.delete(gateway);
+  }
+
+  remove(gateway: number): void {
+    this.#order = this.#order.filter((other) => other !== gateway);
+  }
+
+  /** The nearest that is known, and then each in turn. A liar comes last, and the own one only if there is no other. */
+  next(own?: number): number {
+    const others = this.#order.filter((it) => it !== own);
+    const nearest = this.#prefersNear ? this.#nearest(own) : undefined;
+    const next = nearest ?? others.find((it) => !this.liars.has(it)) ?? others[0] ?? own!;
+    this.#prefersNear = false;
+    this.sendBack(next);
+    return next;
+  }
+
+  /** The first in turn that is known to be nearer than the own gateway, which is `ownMs` away, or else may be. */
+  worthProbing(own: number, ownMs: number): number | undefined {
+    const others = this.#probes < PROBES_MAX ? this.#others(own) : [];
+    const known = others.find((it) => this.#roundTripMs(it) + MARGIN_MS < ownMs);
+    return known ?? others.find((it) => !this.roundTripsMs.has(it));
+  }
+
+  sendBack(gateway: number): void {
+    this.#order.sort((one, other) => Number(one === gateway) - Number(other === gateway));
+  }
+
+  bringForward(gateway: number): void {
+    this.#order.sort((one, other) => Number(other === gateway) - Number(one === gateway));
+    this.#prefersNear = false;
+  }
+
+  /** A gateway is passed over until it has answered its probe. */
+  handleProbe(gateway: number): void {
+    this.roundTripsMs.set(gateway, NEVER);
+    this.#probes++;
+  }
+
+  /** We have left our own gateway because of trouble. */
+  handleDeparture(gateway: number): void {
+    this.#left.add(gateway);
+    this.#probes = 0;
+    this.#restTicks = REST_TICKS << Math.min(this.#departures++, DOUBLINGS_MAX);
+  }
+
+  /** Returns whether the search may go on. */
+  handleTimelyTick(): boolean {
+    this.#restTicks = Math.max(0, this.#restTicks - 1);
+    return (this.#prefersNear = this.#restTicks === 0);
+  }
+
+  #roundTripMs(gateway: number): number {
+    return this.roundTripsMs.get(gateway) ?? NEVER;
+  }
+
+  /** The first in turn of those that are about as near as the nearest. */
+  #nearest(own?: number): number | undefined {
+    const known = this.#others(own).filter((it) => this.#roundTripMs(it) < NEVER);
+    const leastMs = Math.min(...known.map((it) => this.#roundTripMs(it)));
+    return known.find((it) => this.#roundTripMs(it) <= leastMs + MARGIN_MS);
+  }
+
+  #others(own?: number): number[] {
+    return this.#order.filter((it) => it !== own && !this.liars.has(it) && !this.#left.has(it));
+  }
+}

@@ -1,0 +1,460 @@
+// Which witness to listen to, and when to open a connection. When we doubt our own link we keep it, open a rival, and
+// take each tick from whichever brings it first.
+
+import { Backoff } from "./backoff.ts";
+import { Choice, MARGIN_MS, NEAR_MS } from "./choice.ts";
+import { Line } from "./line.ts";
+import type { Blame } from "./patience.ts";
+import type { Sender } from "./sender.ts";
+import { clamp, LONG_AGO, NEVER, TIMELY_MS, type Input, type Output, type Settings, type Why } from "./types.ts";
+
+/** An idle witness speaks every 800 ms. */
+const SILENCE_MS = 1_300;
+/** How long a rival has to answer, and then again to bring a tick. The first is also how long it must lead to win. */
+const [TRIAL_MS, TRIAL_MS_MAX] = [1_000, 3_000];
+/** A tie may have been staged with an accomplice, so a link gets only this many, each so soon after the last. */
+const [TIES_MAX, TIES_KEPT_MS] = [2, 120_000];
+const HALT_MS = 6_000;
+const CROWDED_TRIES = 3;
+/** If we fall this much further behind we ask another witness, however long we were to rest. */
+const SLIDE_MS = 5_400;
+const HOLD_MS_MAX = 12_000;
+/** A busy moment delays one answer, so the own link gets this many pings before it counts as far. */
+const PINGS_MIN = 2;
+
+/** A probe times a ping, and becomes a candidate by saying hello. A courier only delivers actions. */
+type Role = "rival" | "probe" | "candidate" | "courier";
+
+class Link {
+  /** When it was last heard, or else opened. */
+  heardAt: number;
+  /** How long it took to answer its hello. */
+  greetingMs: number | null = null;
+  /** Whether it has been heard again since. */
+  isLively = false;
+  /** The last tick that it sent, or that its hello named. */
+  brought = -1;
+  ties = 0;
+  tiedAt = LONG_AGO;
+  pings = 0;
+  pingedAt = LONG_AGO;
+  roundTripMs = NEVER;
+  /** How many more witnesses are to be tried since this one said that it is crowded. */
+  crowdedTries = 0;
+  /** Since when it has been ahead of the own link without a break. */
+  aheadSince: number | null = null;
+  hasOwnKeptUp = false;
+  /** Whether it gets a copy of each action, since the own link is silent or far behind. */
+  isCarrying = false;
+
+  constructor(
+    readonly id: number,
+    readonly gateway: number,
+    public role: Role,
+    readonly trialMs: number,
+    public trialAt: number,
+  ) {
+    this.heardAt = trialAt;
+  }
+
+  get verdictAt(): number {
+    return this.aheadSince === null ? this.trialAt + this.trialMs : this.aheadSince + TRIAL_MS;
+  }
+
+  get hasStream(): boolean {
+    return this.role === "rival" || this.role === "candidate";
+  }
+
+  ping(now: number): Output {
+    [this.pings, this.pingedAt] = [this.pings + 1, now];
+    return { type: "ping", link: this.id };
+  }
+}
+
+export class Links {
+  readonly outputs: Output[] = [];
+  /** The own link is new, and has seen none of the actions. */
+  hasJoined = false;
+  readonly choice: Choice;
+  line = new Line();
+  #own: Link | null = null;
+  #second: Link | null = null;
+  #dialled = 0;
+  #blame: Blame | null = null;
+
+  /** The newest tick: its number, when it came, whether it had no surroundings, and the boundary after it. */
+  newest: number;
+  #newestAt: number | null = null;
+  #isNewestBare = false;
+  #dueAt: number;
+  #lateTicks = 0;
+  /** The links that were given up since the newest tick. */
+  opinions = 0;
+
+  readonly #redials: Backoff;
+  readonly #silences: Backoff;
+  readonly #doubts: Backoff;
+  readonly #escapes: Backoff;
+  readonly #complaints: Backoff;
+  readonly #couriers: Backoff;
+  readonly #favours: Backoff;
+  #hasLostOne = false;
+  /** The links that were opened in turn for the same trouble, with no tick and no verdict between them. */
+  #tries = 0;
+  /** No tick is overdue before this. */
+  #graceUntil: number;
+  /** The least by which the next tick has been late since the last rival. */
+  #lateMsLeast = 0;
+  /** After a halt: when one more witness is asked, unless a tick is timely by then. */
+  #catchUpBy = NEVER;
+  #couriersDue = 0;
+
+  constructor(
+    readonly settings: Settings,
+    readonly sender: Sender,
+    now: number,
+  ) {
+    const [{ length }, share] = [settings.gateways, (ms: number) => ms - Math.floor((ms * settings.luck) / 4_000)];
+    const third = Math.floor(length / 3);
+    this.choice = new Choice(settings.gateways);
+    this.newest = settings.after;
+    this.#dueAt = this.#graceUntil = now;
+    this.#redials = new Backoff(clamp(length, 4, 8), share(2_200), 0, 3);
+    this.#silences = new Backoff(1, share(6_500), 3, 30);
+    this.#doubts = new Backoff(3, share(6_500), 3, 30);
+    this.#escapes = new Backoff(clamp(third + 1, 4, 8), 12_000, 2, 10);
+    this.#complaints = new Backoff(1, share(12_000), 2, 30);
+    this.#couriers = new Backoff(Math.max(third, 2), 60_000, 0, 10);
+    this.#favours = new Backoff(CROWDED_TRIES, share(12_000), 3, 50);
+  }
+
+  /** The own link, once it has answered. */
+  get own(): Link | null {
+    return this.#own?.greetingMs === null ? null : this.#own;
+  }
+
+  /** The second link, if it gets ticks. */
+  get #rival(): Link | null {
+    return this.#second?.hasStream ? this.#second : null;
+  }
+
+  isSilent(now: number): boolean {
+    return !this.own || now >= this.own.heardAt + SILENCE_MS;
+  }
+
+  /** Whether the actions that wait had better wait for the rival. */
+  isMoving(now: number): boolean {
+    return this.#blame !== null && this.#rival !== null && now < this.#rival.verdictAt;
+  }
+
+  #ties(now: number): number {
+    return this.own && now < this.own.tiedAt + TIES_KEPT_MS ? this.own.ties : 0;
+  }
+
+  /** The own link gets every action, even while a rival carries them too. Only so can it be blamed for any that is lost. */
+  submit(action: number): void {
+    this.outputs.push({ type: "submit", link: this.#own!.id, action });
+    if (this.#second?.isCarrying) this.outputs.push({ type: "submit", link: this.#second.id, action });
+  }
+
+  setBlame(blame: Blame | null): void {
+    this.#blame = this.choice.count > 1 ? blame : null;
+  }
+
+  handle(input: Extract<Input, { link: number }>, isNews: boolean, now: number): void {
+    const link = [this.#own, this.#second].find((it) => it?.id === input.link);
+    if (!link) return;
+    if (input.type === "opened") return this.#handleOpened(link, now);
+    if (input.type === "lost") return this.#handleLost(link, input.has_lied, now);
+    if (input.type === "wait") {
+      this.#handleLost(link, false, now);
+      if (!this.own) this.line.handleWait(link.gateway, input.ahead, input.return_ms, now);
+      return;
+    }
+    this.#handleHeard(link, now);
+    if (input.type === "status") this.#handleStatus(link, input.newest, now);
+    else if (input.type === "pong") this.#handlePong(link, now);
+    else if (input.type === "tick") this.#handleTick(link, input.tick, isNews, input.is_bare, now);
+    else if (input.type === "refused" && link === this.own) {
+      this.sender.handleRefusal(input.action, input.reason, now);
+      if (input.reason === "join_elsewhere") this.setBlame("blocking");
+    } else if (input.type === "crowded") {
+      if (link === this.#own || link.role === "rival") link.crowdedTries = CROWDED_TRIES;
+      else this.#closeSecond();
+    }
+  }
+
+  #handleOpened(link: Link, now: number): void {
+    link.brought = this.newest;
+    if (link.role === "courier") this.#sendCopies(link, now);
+    this.outputs.push(link.hasStream ? { type: "hello", link: link.id } : link.ping(now));
+  }
+
+  #handleHeard(link: Link, now: number): void {
+    // If the rival was stalled as well, the whole world has paused, and its backlog should be streamed only once.
+    const rival = link === this.own && this.isSilent(now) && this.#rival;
+    if (rival && (rival.greetingMs ?? now - rival.heardAt) >= TRIAL_MS / 2) this.#tie(true, now);
+    if (link.greetingMs !== null) [link.heardAt, link.isLively] = [now, true];
+  }
+
+  #handleStatus(link: Link, newest: number, now: number): void {
+    if (!link.hasStream) return;
+    const isAnswer = link.greetingMs === null;
+    if (isAnswer) {
+      link.greetingMs = now - link.heardAt;
+      [link.heardAt, link.trialAt, this.#catchUpBy] = [now, now, NEVER];
+    }
+    if (link === this.#own) return isAnswer ? this.#join(now) : undefined;
+    if (!this.own) return this.#leave("silent", now);
+    if (newest + 1 < this.newest) return;
+    // Where one witness swallows actions, a third of the others may too.
+    if (this.#blame === "swallowing") this.#couriersDue++;
+    if (this.#blame) this.#leave("swallowing", now);
+    else if (this.#ties(now) >= TIES_MAX) this.#leaveSlow(now);
+    else if (this.isSilent(now)) this.#startCarrying(link, now);
+  }
+
+  #handlePong(link: Link, now: number): void {
+    const { own } = this;
+    link.roundTripMs = Math.min(link.roundTripMs, now - link.pingedAt);
+    const isNearer = own && own.roundTripMs > NEAR_MS && link.roundTripMs + MARGIN_MS < own.roundTripMs;
+    const isNearEnough = own && own.crowdedTries > 0 && link.roundTripMs <= own.roundTripMs + NEAR_MS;
+    if (link.role === "probe" && (isNearer || isNearEnough)) {
+      [link.role, link.brought, link.heardAt, link.trialAt] = ["candidate", this.newest, now, now];
+      this.choice.sendBack(link.gateway);
+      this.outputs.push({ type: "hello", link: link.id });
+    } else if (!link.hasStream) {
+      this.choice.roundTripsMs.set(link.gateway, link.roundTripMs);
+      this.#closeSecond();
+    }
+  }
+
+  /** Takes a tick that no link has brought before, ahead of `handle`. Returns the time since the last. */
+  handleNews(tick: number, ageMs: number, isBare: boolean, now: number): number {
+    const [lastAt, isTimely, { tick_ms, luck }] = [this.#newestAt, ageMs < TIMELY_MS, this.settings];
+    [this.newest, this.#newestAt, this.#isNewestBare] = [tick, now, isBare];
+    this.#tries = this.opinions = this.#couriersDue = 0;
+    this.#dueAt = now - ageMs + tick_ms;
+    this.#lateMsLeast = Math.min(this.#lateMsLeast, now - this.#dueAt);
+    this.#lateTicks = isTimely ? 0 : this.#lateTicks + 1;
+    // While ticks come twice as fast as the world makes them, another witness would be no help.
+    this.#graceUntil = Math.max(this.#graceUntil, now + (lastAt === null ? TIMELY_MS : tick_ms >> 1));
+    if (isTimely || now >= this.#catchUpBy + TRIAL_MS_MAX) this.#catchUpBy = NEVER;
+    if (!isTimely && lastAt !== null && now >= lastAt + HALT_MS) this.#catchUpBy = now + TIMELY_MS - Math.floor(luck / 3);
+    // Whoever logs in just after a stall can tell only by the age of its first tick.
+    return lastAt === null ? ageMs : now - lastAt;
+  }
+
+  handleTimely(): void {
+    for (const it of [this.#redials, this.#silences, this.#doubts, this.#favours]) it.handleGoodTick();
+    if (this.sender.patience.isCalm) for (const it of [this.#escapes, this.#complaints, this.#couriers]) it.handleGoodTick();
+    this.#couriersDue = this.sender.isIgnored ? 2 : 0;
+  }
+
+  #handleTick(link: Link, tick: number, isNews: boolean, isBare: boolean, now: number): void {
+    const [isFirst, isOwn] = [link.brought < 0, link === this.#own];
+    link.brought = tick;
+    if (tick === this.newest && this.#isNewestBare && !isBare) {
+      // This link's next tick would build on surroundings that we have not taken. A cheat could shake off every rival
+      // so. Hence a rival has tied, and one that has already won is asked again.
+      if (!isOwn) return this.#tie(false, now);
+      this.choice.bringForward(link.gateway);
+      return this.#leave("stale", now);
+    }
+    // The other link's hello no longer says what we hold.
+    if (isNews && !isOwn && (isFirst || isBare)) this.#leaveSlow(now);
+    else if (isFirst && this.#second) this.#tie(true, now);
+    this.#compare(link, this.#own!, now);
+  }
+
+  /** `link` has just sent a tick. */
+  #compare(link: Link, own: Link, now: number): void {
+    const [lag, rival] = [this.newest - own.brought, this.#rival];
+    const isAtEase = lag === 0 && now < this.#dueAt - this.settings.tick_ms + TIMELY_MS && !this.#blame;
+    if (!rival) return isAtEase ? this.#search(own, now) : undefined;
+    rival.hasOwnKeptUp ||= link === own;
+    rival.aheadSince = lag > 0 ? (rival.aheadSince ?? now) : null;
+    if (rival.role === "candidate") {
+      if (link === rival && rival.brought === this.newest && now <= (this.#newestAt ?? LONG_AGO) + NEAR_MS)
+        this.#leave(this.#blame ? "swallowing" : own.crowdedTries > 0 ? "crowded" : "far", now);
+    } else if (lag >= 2) this.#startCarrying(rival, now);
+    else if (isAtEase && this.#ties(now) < TIES_MAX) this.#tie(false, now);
+  }
+
+  #handleLost(link: Link, hasLied: boolean, now: number): void {
+    this.#hasLostOne ||= link.hasStream;
+    this.choice.roundTripsMs.set(link.gateway, NEVER);
+    if (hasLied) this.choice.liars.add(link.gateway);
+    if (link === this.#own) this.#leave("lost", now);
+    else this.#closeSecond();
+  }
+
+  /** Ends a trial that is over. A rival stays for as long as neither link brings a tick. */
+  #judge(second: Link, now: number): void {
+    // A rival that fell silent after its answer is no better, and a move would lose the own link's place.
+    if (second.aheadSince !== null || (second.isLively && this.isSilent(now))) this.#leaveSlow(now);
+    else if (second.role !== "rival" || (second.hasOwnKeptUp && this.#blame)) this.#closeSecond();
+    else if (second.hasOwnKeptUp) this.#tie(true, now);
+  }
+
+  #startCarrying(rival: Link, now: number): void {
+    if (!rival.isCarrying) this.#sendCopies(rival, now);
+    rival.isCarrying = true;
+  }
+
+  #sendCopies({ id }: Link, now: number): void {
+    for (const action of this.sender.copy(now)) this.outputs.push({ type: "submit", link: id, action });
+  }
+
+  /** A tie on a timely tick earns no rest, or a cheat would deliver whenever a rival is due, and be late in between. */
+  #tie(isLate: boolean, now: number): void {
+    this.#closeSecond();
+    [this.#own!.ties, this.#own!.tiedAt, this.#tries] = [this.#ties(now) + 1, now, 0];
+    if (isLate) this.#rest(now);
+  }
+
+  /** The world or our own line is slow, and a second stream would make it slower. */
+  #rest(now: number): void {
+    this.#doubts.rest(now);
+    this.#lateMsLeast = now - this.#dueAt;
+  }
+
+  #leaveSlow(now: number): void {
+    this.#rest(now);
+    this.#leave(this.isSilent(now) ? "silent" : "stale", now);
+  }
+
+  /** Closes the own link. The rival takes its place, if there is one. */
+  #leave(why: Why, now: number): void {
+    const { id, gateway, greetingMs, roundTripMs } = this.#own!;
+    this.#own = this.#rival;
+    if (this.#own) this.#second = null;
+    this.outputs.push({ type: "close", link: id });
+    [this.#blame, this.opinions] = [null, this.opinions + 1];
+    if (greetingMs !== null) {
+      this.outputs.push({ type: "left", gateway, why });
+      if (why === "far" || why === "crowded") this.choice.roundTripsMs.set(gateway, why === "far" ? roundTripMs : NEVER);
+      else this.choice.handleDeparture(gateway);
+    }
+    this.#join(now);
+  }
+
+  #join(now: number): void {
+    if (!this.own) return;
+    this.outputs.push({ type: "joined", gateway: this.own.gateway });
+    [this.hasJoined, this.#tries, this.line] = [true, 0, new Line()];
+    this.#graceUntil = now + (this.#newestAt === null ? 2 * TRIAL_MS : TRIAL_MS);
+  }
+
+  #closeSecond(): void {
+    const second = this.#second;
+    if (!second) return;
+    this.#second = null;
+    this.outputs.push({ type: "close", link: second.id });
+    if (second.role === "rival") this.opinions++;
+    else if (second.role !== "courier" && this.#own) this.#own.crowdedTries--;
+  }
+
+  /** Does all that is due. */
+  steer(now: number): void {
+    if (this.#second && now >= this.#second.verdictAt) this.#judge(this.#second, now);
+    if (now >= this.#dialAt()) return this.#open(now);
+    if (this.#couriersDue === 0 || this.#second || !this.own) return;
+    if (this.choice.count < 2 || now < this.#couriers.readyAt) return;
+    this.#couriersDue--;
+    this.#couriers.spend(now);
+    this.#dial(this.choice.next(this.own.gateway), "courier", this.#trialMs(), now);
+  }
+
+  wakeAt(now: number): number {
+    const verdictAt = this.#second?.verdictAt ?? NEVER;
+    return Math.min(verdictAt > now ? verdictAt : NEVER, this.#dialAt());
+  }
+
+  /** When trouble calls for the next connection. */
+  #dialAt(): number {
+    if (this.choice.count === 0) return NEVER;
+    const heldUntil = this.#rival ? this.#heldUntil(this.#rival) : LONG_AGO;
+    const [{ dueAt }, unansweredAt] = [this.line, this.#own ? this.#own.heardAt + SILENCE_MS : LONG_AGO];
+    if (dueAt !== null) return Math.max(dueAt, heldUntil, unansweredAt);
+    const wantedAt = this.own ? Math.min(this.#doubtAt(this.own), this.#blameAt()) : unansweredAt;
+    return Math.max(wantedAt, heldUntil, this.#hasLostOne ? this.#redials.readyAt : LONG_AGO);
+  }
+
+  #doubtAt(own: Link): number {
+    // One late tick must not bring every player at once. But no witness may keep all ticks just short of that.
+    const spreadMs = this.settings.luck >> Math.min(this.#lateTicks >> 1, 10);
+    const overdueAt = Math.max(this.#dueAt + TIMELY_MS + spreadMs, this.#graceUntil);
+    const slidAt = this.#dueAt + this.#lateMsLeast + SLIDE_MS;
+    const restedAt = this.#tries === 0 ? Math.min(this.#doubts.readyAt, slidAt) : LONG_AGO;
+    const silentAt = Math.max(own.heardAt + SILENCE_MS, Math.min(restedAt, this.#silences.readyAt));
+    return Math.min(Math.max(overdueAt, restedAt), silentAt, this.#catchUpBy);
+  }
+
+  #blameAt(): number {
+    if (!this.#blame) return NEVER;
+    return this.#tries > 0 ? LONG_AGO : this.#blameBackoff.readyAt;
+  }
+
+  get #blameBackoff(): Backoff {
+    return this.#blame === "slow" ? this.#complaints : this.#escapes;
+  }
+
+  /** A witness that does not even answer is soon replaced, unless the own link has fallen silent too. */
+  #heldUntil(rival: Link): number {
+    const isMute = !this.own || this.own.heardAt >= rival.heardAt + SILENCE_MS;
+    const doublings = clamp(this.#tries + Math.max(this.#doubts.level, 0) - 3, 0, 4);
+    return Math.max(rival.verdictAt, rival.trialAt + Math.min(TRIAL_MS << doublings, isMute ? TRIAL_MS_MAX : HOLD_MS_MAX));
+  }
+
+  /** A slow line needs longer for any witness. */
+  #trialMs(): number {
+    return clamp(4 * (this.own?.greetingMs ?? 0), TRIAL_MS, TRIAL_MS_MAX);
+  }
+
+  #open(now: number): void {
+    const isFirstRival = this.#tries === 0 && this.own !== null;
+    if (isFirstRival) {
+      (now >= this.#blameAt() ? this.#blameBackoff : this.#doubts).spend(now);
+      this.#lateMsLeast = now - this.#dueAt;
+    }
+    if (this.#hasLostOne) this.#redials.spend(now);
+    this.#hasLostOne = false;
+    if (this.#tries === 0 || this.#rival) this.#tries++;
+    // An overdue tick can open the rival just before the silence would.
+    const followsSilence = isFirstRival && this.isSilent(now + SILENCE_MS / 2);
+    if (followsSilence) this.#silences.spend(now);
+    const trialMs = followsSilence ? TRIAL_MS_MAX : this.#trialMs();
+    this.#closeSecond();
+    const place = this.line.dueAt === null ? null : this.line.takeTurn(now);
+    this.#dial(place ?? this.choice.next(this.#own?.gateway), "rival", trialMs, now);
+  }
+
+  /** Seeks a witness that is nearer, or not crowded. One step for each timely tick, so a slow world is spared. */
+  #search(own: Link, now: number): void {
+    const seeksNear = this.settings.finds_nearest && this.choice.handleTimelyTick();
+    const isFree = !this.#second && this.choice.count > 1;
+    if (own.crowdedTries > 0) {
+      if (!isFree || now < this.#favours.readyAt) return;
+      this.#favours.spend(now);
+      const gateway = this.choice.next(own.gateway);
+      this.choice.roundTripsMs.set(gateway, NEVER);
+      return this.#dial(gateway, "probe", TRIAL_MS_MAX, now);
+    }
+    if (!seeksNear || own.roundTripMs <= NEAR_MS) return;
+    const gateway = this.choice.worthProbing(own.gateway, own.roundTripMs);
+    if (gateway === undefined) return;
+    this.outputs.push(own.ping(now));
+    if (!isFree || own.pings <= PINGS_MIN) return;
+    this.choice.handleProbe(gateway);
+    this.#dial(gateway, "probe", TRIAL_MS_MAX, now);
+  }
+
+  /** The link is the own one if there is none. */
+  #dial(gateway: number, role: Role, trialMs: number, now: number): void {
+    const link = new Link(++this.#dialled, gateway, role, trialMs, now);
+    this.outputs.push({ type: "dial", link: link.id, gateway });
+    if (this.#own) this.#second = link;
+    else this.#own = link;
+  }
+}

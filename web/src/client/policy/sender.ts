@@ -1,0 +1,228 @@
+// Actions that have no fate yet, and when to send each. Every copy spends credit, and credit comes only with ticks.
+
+import type { Reason } from "../protocol/layouts.ts";
+import { Patience, type Blame } from "./patience.ts";
+import { clamp, LONG_AGO, NEVER } from "./types.ts";
+
+/** The credit that one copy of an action costs. */
+const COPY = 100;
+const [ALLOWANCE_PER_TICK, ALLOWANCE_BURST] = [4, 16];
+/** Credit for each tick. */
+const [RATE_MAX, RATE_MIN] = [ALLOWANCE_PER_TICK * COPY, COPY / 4];
+const OVERDRAFT = 4 * COPY;
+/** With a quorum no tick takes longer than `LATE_MS`, so a gap that is `STALL_MS` longer than usual was a stall. */
+const [LATE_MS, STALL_MS] = [2_000, 1_600];
+/** A refusal is forgotten after this many ticks. */
+const MEMORY_TICKS = 10;
+/** For a last call, so many ticks show that a door has stopped refusing, or stopped delivering. */
+const LULL_TICKS = 3;
+/** After so many ticks with neither a receipt nor a refusal, actions count as ignored. */
+const IGNORED_TICKS = 6;
+const REFUSAL_MISSES = 2;
+/** For so long after it has admitted an action, a door turns copies away. */
+const DUPLICATE_MS = 1_000;
+
+class Waiting {
+  /** Null while it is held back. */
+  sentAt: number | null = null;
+  /** At the own witness. */
+  misses = 0;
+  /** Whether a tick that was itself a tick late found it waiting. */
+  isDelayed = false;
+  /** Whether another witness has had it too. */
+  isShared = false;
+  refusals = 0;
+  /** When a tick came that used the allowance up, and so may have dropped the last copy without a refusal. */
+  droppedAt = NEVER;
+
+  constructor(
+    readonly action: number,
+    readonly isUrgent: boolean,
+    readonly firstTick: number,
+    readonly lastCallAt: number,
+    readonly giveUpAt: number,
+  ) {}
+
+  takeBack(): void {
+    this.isShared ||= this.sentAt !== null;
+    [this.sentAt, this.misses] = [null, 0];
+  }
+
+  isHeld(now: number): boolean {
+    return this.sentAt === null && now < this.giveUpAt;
+  }
+}
+
+export class Sender {
+  readonly patience = new Patience();
+  /** The urgent ones first, and otherwise by age. */
+  readonly #waiting: Waiting[] = [];
+  #rate = RATE_MAX;
+  #quietTicks = 0;
+  #credit = 3 * RATE_MAX;
+  #creditedAt = LONG_AGO;
+  /** One full door refuses many actions, and only those sent after this halve the rate again. */
+  #halvedAt = LONG_AGO;
+  /** A door has said `busy` since the last tick. */
+  #isPaused = false;
+  #refusedAt = LONG_AGO;
+  #stalledAt = LONG_AGO;
+  /** The ticks that have brought credit since the last receipt. */
+  #barrenTicks = 0;
+  /** Those of them in a row in which an action waited and none was refused. */
+  #ignoredTicks = 0;
+  /** Of the citizen's allowance, as its receipts show. */
+  #spent = 0;
+  /** An action has expired since the backlog was last empty, so the newest go first. */
+  #isShedding = false;
+
+  constructor(readonly tickMs: number) {}
+
+  /** Whether an action has applied since the last tick. */
+  get hasReceipt(): boolean {
+    return this.#barrenTicks === 0;
+  }
+
+  get isIgnored(): boolean {
+    return this.#ignoredTicks >= IGNORED_TICKS;
+  }
+
+  /** Returns whether to send it now. `maySend` is false if no witness could take it. */
+  add(action: number, isUrgent: boolean, lifeMs: number, firstTick: number, maySend: boolean, now: number): boolean {
+    const urgent = this.#waiting.filter((it) => it.isUrgent);
+    const waiting = new Waiting(action, isUrgent, firstTick, now + Math.floor(lifeMs / 2), now + lifeMs);
+    this.#waiting.splice(isUrgent ? urgent.length : Infinity, 0, waiting);
+    // Nothing overtakes an urgent action, or a revocation could come before the key that it names.
+    if (!maySend || urgent.some((it) => it.isHeld(now))) return false;
+    if (this.#isPaused || this.#credit < COPY - OVERDRAFT) return false;
+    [this.#credit, waiting.sentAt] = [this.#credit - COPY, now];
+    return true;
+  }
+
+  /** The held actions that the credit allows, and that a door which holds the tick `newest` would take. */
+  release(newest: number, now: number): number[] {
+    let held = this.#waiting.filter((it) => it.isHeld(now));
+    this.#isShedding &&= held.length > 0;
+    if (this.#isShedding) {
+      const others = held.filter((it) => !it.isUrgent && (!this.#isRefused(now) || now < it.lastCallAt));
+      held = [...held.filter((it) => it.isUrgent), ...others.reverse()];
+    }
+    const released = [];
+    for (const it of held.filter(({ firstTick }) => firstTick <= newest + 1)) {
+      if (this.#isPaused || this.#credit < COPY - (it.isUrgent ? OVERDRAFT : 0)) break;
+      [this.#credit, it.sentAt, it.droppedAt] = [this.#credit - COPY, now, NEVER];
+      released.push(it.action);
+    }
+    return released;
+  }
+
+  /** Second copies of the actions that are on their way, as far as the credit goes. */
+  copy(now: number): number[] {
+    const copies = [];
+    for (const it of this.#waiting) {
+      if (it.sentAt === null || now >= it.giveUpAt || this.#credit < COPY) continue;
+      [this.#credit, it.isShared] = [this.#credit - COPY, true];
+      copies.push(it.action);
+    }
+    return copies;
+  }
+
+  /** The new witness has seen none of the actions, and the refusals may have been the last one's alone. */
+  handleMove(): void {
+    this.#rate = Math.min(2 * this.#rate, RATE_MAX);
+    [this.#credit, this.#isPaused] = [Math.max(this.#credit, this.#rate), false];
+    this.patience.handleMove();
+    for (const it of this.#waiting) it.takeBack();
+  }
+
+  handleRefusal(action: number, reason: Reason, now: number): void {
+    const it = this.#waiting.find((waiting) => waiting.action === action);
+    // With these two, another copy is ahead of this one.
+    if (!it || it.sentAt === null || reason === "duplicate" || reason === "number_used") return;
+    const { sentAt } = it;
+    [it.sentAt, it.misses, it.refusals] = [null, it.misses + REFUSAL_MISSES, it.refusals + 1];
+    this.patience.handleMiss(it.misses);
+    this.#refusedAt = now;
+    if (reason === "busy" || reason === "over_allowance") [this.#credit, this.#isPaused] = [Math.min(this.#credit, 0), true];
+    // A spent allowance says nothing of the door, and comes back at the highest rate.
+    if (reason !== "busy") return;
+    if (sentAt > this.#halvedAt) [this.#rate, this.#halvedAt] = [Math.max(this.#rate >> 1, RATE_MIN), now];
+    this.#quietTicks = 0;
+  }
+
+  settle(action: number, isExpired: boolean): void {
+    const it = this.#waiting.find((waiting) => waiting.action === action);
+    if (!it) return;
+    this.#waiting.splice(this.#waiting.indexOf(it), 1);
+    if (isExpired) return void (this.#isShedding = true);
+    this.patience.handleReceipt(it.isShared ? -1 : Math.max(it.misses, Number(it.isDelayed)));
+    this.#barrenTicks = this.#ignoredTicks = 0;
+  }
+
+  /** Adds credit, and judges the own witness. `receipts` counts the citizen's in this tick. */
+  handleTick(sinceLastMs: number, ageMs: number, receipts: number, now: number): Blame | null {
+    const { tickMs } = this;
+    const isStall = sinceLastMs > tickMs + STALL_MS;
+    if (isStall) {
+      this.patience.handleStall();
+      [this.#stalledAt, this.#ignoredTicks] = [now, 0];
+    }
+    // The ticks that fell due in a stall say nothing about a witness. They are old, and come in quick succession.
+    const counts = ageMs < LATE_MS || (sinceLastMs >= tickMs && !isStall);
+    // The way from a player into a tick is about a third of the way from its boundary back to the player.
+    const missedBefore = now - Math.floor((clamp(ageMs, 500, 5_000) * 4) / 3);
+    this.#spent = Math.min(Math.max(0, this.#spent - ALLOWANCE_PER_TICK) + receipts, ALLOWANCE_BURST);
+    const alive = this.#waiting.filter((it) => now < it.giveUpAt);
+    let hasMissed = false;
+    for (const it of alive) {
+      it.isDelayed ||= ageMs >= 2 * tickMs;
+      if (counts && it.sentAt !== null && it.sentAt <= missedBefore) {
+        this.patience.handleMiss(++it.misses);
+        hasMissed = true;
+        if (now >= it.droppedAt + DUPLICATE_MS) it.sentAt = null;
+      }
+      if (this.#spent === ALLOWANCE_BURST) it.droppedAt = Math.min(it.droppedAt, now);
+    }
+    // After a stall every door has a backlog, and no other would do better.
+    const isClearing = now < this.#stalledAt + 2 * MEMORY_TICKS * tickMs;
+    if (now >= this.#creditedAt + (tickMs >> 1)) {
+      this.#addCredit(hasMissed && this.#isRefused(now), now);
+      const isIgnored = alive.length > 0 && !isClearing && !this.#isRefused(now);
+      this.#ignoredTicks = isIgnored ? this.#ignoredTicks + 1 : 0;
+    }
+
+    if (!counts) return null;
+    const isFailing = !isClearing && this.#lastCalls(now).some((it) => it.misses > 1 && this.#isStuck(it));
+    const blame = this.patience.handleTick(sinceLastMs < tickMs >> 1);
+    if (!blame && !isFailing) return null;
+    // These are sent again, even if we cannot move.
+    for (const it of this.#waiting) if (it.misses > 1) it.takeBack();
+    if (blame === "swallowing" && !this.#isRefused(now)) return blame;
+    return this.#barrenTicks > 2 ? "blocking" : isClearing ? null : "slow";
+  }
+
+  #lastCalls(now: number): Waiting[] {
+    return this.#waiting.filter((it) => !this.#isShedding && it.lastCallAt <= now && now < it.giveUpAt);
+  }
+
+  /** A door that is merely full still delivers, and seldom refuses one action twice. */
+  #isStuck({ refusals }: Waiting): boolean {
+    return this.#barrenTicks > LULL_TICKS || refusals > 1;
+  }
+
+  #isRefused(now: number): boolean {
+    return now < this.#refusedAt + MEMORY_TICKS * this.tickMs;
+  }
+
+  /** The rate does not grow while the door's queue `isLong`. */
+  #addCredit(isLong: boolean, now: number): void {
+    [this.#creditedAt, this.#barrenTicks] = [now, this.#barrenTicks + 1];
+    if (!this.#isPaused && !isLong && this.#rate < RATE_MAX)
+      this.#rate = Math.min(this.#rate + 2 * (++this.#quietTicks) ** 2, RATE_MAX);
+    this.#isPaused = false;
+    this.#credit = Math.min(this.#credit + this.#rate, Math.max(3 * this.#rate, COPY));
+    const hasRoom = now >= this.#refusedAt + LULL_TICKS * this.tickMs;
+    const { length } = this.#lastCalls(now).filter((it) => it.isHeld(now) && (hasRoom || this.#isStuck(it)));
+    if (length > 0) this.#credit = Math.max(this.#credit, Math.min(RATE_MAX, length * COPY));
+  }
+}
