@@ -77,7 +77,10 @@ class Stream:
 
     def steer(self) -> None:
         self._follow_gateways()
-        self._tell(Input("timeout"))
+        self._tell(Input("timeout", age_ms=self._age_ms(self._last) if self._last else 0))
+
+    def _age_ms(self, tick: Tick) -> int:
+        return max(0, int(1000 * self._gateways.founding.age_s(tick.number)))
 
     async def _keep_steering(self) -> None:
         while True:
@@ -103,8 +106,7 @@ class Stream:
                 if not self._last or event.number > self._last.number:
                     self._on_tick(event)
                     self._last = event
-                age_ms = max(0, int(1000 * self._gateways.founding.age_s(event.number)))
-                lacks, receipts = is_bare(event, self._follow), len(event.receipts)
+                age_ms, lacks, receipts = self._age_ms(event), is_bare(event, self._follow), len(event.receipts)
                 self._tell(Input("tick", number, tick=event.number, age_ms=age_ms, is_bare=lacks, receipts=receipts))
             case Status(newest):
                 self._tell(Input("status", number, newest=newest))

@@ -936,6 +936,8 @@ test("a proof of the present needs a quorum's word on our own challenge, from a 
 });
 
 test("an action is not signed anew behind one that was called later", async () => {
+  // With a proof of the present, the first action would not expire.
+  vi.stubGlobal("fetch", async () => new Response());
   await lagFarBehind();
   const first = act(40);
   for (let i = 0; i < 12; i++) {

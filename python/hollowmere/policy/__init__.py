@@ -55,6 +55,8 @@ class Policy:
 
     def _steer(self, event: Input, now: int) -> None:
         links, sender = self._links, self._sender
+        if event.type == "timeout":
+            links.handle_age(event.age_ms, now)
         if event.type == "unhelpful":
             links.set_blame("blocking")
         if is_news := event.type == "tick" and event.tick > links.newest:

@@ -86,7 +86,9 @@ class Links:
         self._newest_at: int | None = None
         # The links that were given up since the newest tick.
         self.opinions = 0
-        self._dialled = self._late_ticks = self._couriers_due = 0
+        self._dialled = self._couriers_due = 0
+        # Ticks in a row that were not timely, and the least age at which one of them came.
+        self._late_ticks, self._age_ms_least = 0, NEVER
 
         def share(ms: int) -> int:
             return ms - ms * settings.luck // 4000
@@ -213,15 +215,21 @@ class Links:
         self._tries = self.opinions = self._couriers_due = 0
         self._due_at = now - event.age_ms + tick_ms
         self._late_ms_least = min(self._late_ms_least, now - self._due_at)
+        # While the client gains on the world, another witness would be no help.
+        is_gaining = event.age_ms + tick_ms // 4 < self._age_ms_least
+        self._age_ms_least = min(self._age_ms_least, event.age_ms) if self._late_ticks else event.age_ms
         self._late_ticks = 0 if is_timely else self._late_ticks + 1
-        # While ticks come twice as fast as the world makes them, another witness would be no help.
-        self._grace_until = max(self._grace_until, now + (TIMELY_MS if last_at is None else tick_ms // 2))
+        self._grace_until = max(self._grace_until, now + (TIMELY_MS if is_gaining else tick_ms // 2))
         if is_timely or now >= self._catch_up_by + TRIAL_MS_MAX:
             self._catch_up_by = NEVER
         if not is_timely and last_at is not None and now >= last_at + HALT_MS:
             self._catch_up_by = now + TIMELY_MS - self._settings.luck // 3
         # Whoever logs in just after a stall can tell only by the age of its first tick.
         return event.age_ms if last_at is None else now - last_at
+
+    def handle_age(self, age_ms: int, now: int) -> None:
+        """The wall clock may bring the next tick forward, since the monotonic one stands still in a sleep."""
+        self._due_at = min(self._due_at, now - age_ms + self._settings.tick_ms)
 
     def handle_timely(self) -> None:
         for_actions = [self._escapes, self._complaints, self._couriers] if self._sender.patience.is_calm else []
@@ -390,7 +398,7 @@ class Links:
     def _held_until(self, rival: Link) -> int:
         """A witness that does not even answer is soon replaced, unless the own link has fallen silent too."""
         is_mute = not self.own or self.own.heard_at >= rival.heard_at + SILENCE_MS
-        doublings = clamp(self._tries + max(self._doubts.level, 0) - 3, 0, 4)
+        doublings = clamp(self._tries + max(self._doubts.level, 0) - (3 if self.own else 1), 0, 4)
         hold_ms = min(TRIAL_MS << doublings, TRIAL_MS_MAX if is_mute else HOLD_MS_MAX)
         return max(rival.verdict_at, rival.trial_at + hold_ms)
 

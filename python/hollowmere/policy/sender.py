@@ -186,7 +186,7 @@ class Sender:
                 it.take_back()
         if blame == "swallowing" and not self._is_refused(now):
             return blame
-        return "blocking" if self._barren_ticks > 2 else None if is_clearing else "slow"
+        return "blocking" if self._barren_ticks > 2 else "slow"
 
     def _find(self, action: int) -> Waiting | None:
         return next((it for it in self._waiting if it.action == action), None)

@@ -211,7 +211,8 @@ impl Client {
 
     /// Harmless if it comes early.
     pub fn handle_timeout(&mut self, now: Now) {
-        self.tell(Input::Timeout, now);
+        let age = self.seen.as_ref().map_or(Duration::ZERO, |seen| self.age(seen.tick(), now));
+        self.tell(Input::Timeout { age_ms: small(age.as_millis() as u64) }, now);
         self.take_stock(now);
     }
 

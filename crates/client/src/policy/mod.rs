@@ -51,7 +51,8 @@ pub struct Settings {
 #[derive(Clone, Copy, Debug)]
 #[cfg_attr(test, derive(serde::Serialize), serde(tag = "type", rename_all = "snake_case"))]
 pub enum Input {
-    Timeout,
+    /// With the newest tick's age by the wall clock, or else 0.
+    Timeout { age_ms: Ms },
     Opened { link: LinkId },
     /// A frame that is none of the following.
     Heard { link: LinkId },
@@ -117,7 +118,7 @@ impl Policy {
         let Self { links, sender } = self;
         let mut is_news = false;
         match input {
-            Input::Timeout => {}
+            Input::Timeout { age_ms } => links.handle_age(age_ms, now),
             Input::Opened { link } => links.handle_opened(link, sender, now),
             Input::Heard { link } => links.handle_heard(link, now),
             Input::Status { link, newest } => links.handle_status(link, newest, sender, now),

@@ -288,8 +288,9 @@ impl Sender {
         self.waiting.iter_mut().filter(|it| it.misses > 1).for_each(Waiting::take_back);
         match blame {
             Blame::Swallowing if !self.is_refused(now) => Some(blame),
-            _ if self.barren_ticks > knob(7, 2) => Some(Blame::Blocking).filter(|_| knob(8, 0) == 0 || !is_clearing),
-            _ => (!is_clearing).then_some(Blame::Slow),
+            _ if is_clearing && (3..=knob(8, 0)).contains(&self.barren_ticks) => None,
+            _ if self.barren_ticks > knob(7, 2) => Some(Blame::Blocking),
+            _ => Some(Blame::Slow),
         }
     }
 

@@ -30,6 +30,7 @@ export class Policy {
     if (input.type === "settled") return sender.settle(input.action, input.is_expired);
     if ("gateway" in input) return links.choice[input.type](input.gateway);
 
+    if (input.type === "timeout") links.handleAge(input.age_ms, now);
     if (input.type === "unhelpful") links.setBlame("blocking");
     if (isNews) {
       const { hasReceipt } = sender;

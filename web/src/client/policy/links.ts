@@ -88,6 +88,7 @@ export class Links {
   #isNewestBare = false;
   #dueAt: number;
   #lateTicks = 0;
+  #ageMsLeast = NEVER;
   /** The links that were given up since the newest tick. */
   opinions = 0;
 
@@ -236,13 +237,20 @@ export class Links {
     this.#tries = this.opinions = this.#couriersDue = 0;
     this.#dueAt = now - ageMs + tick_ms;
     this.#lateMsLeast = Math.min(this.#lateMsLeast, now - this.#dueAt);
+    // While we gain on the world, another witness would be no help. Being younger than the tick before is no gain.
+    const isGaining = ageMs + (tick_ms >> 2) < this.#ageMsLeast;
+    this.#ageMsLeast = this.#lateTicks === 0 ? ageMs : Math.min(this.#ageMsLeast, ageMs);
     this.#lateTicks = isTimely ? 0 : this.#lateTicks + 1;
-    // While ticks come twice as fast as the world makes them, another witness would be no help.
-    this.#graceUntil = Math.max(this.#graceUntil, now + (lastAt === null ? TIMELY_MS : tick_ms >> 1));
+    this.#graceUntil = Math.max(this.#graceUntil, now + (isGaining ? TIMELY_MS : tick_ms >> 1));
     if (isTimely || now >= this.#catchUpBy + TRIAL_MS_MAX) this.#catchUpBy = NEVER;
     if (!isTimely && lastAt !== null && now >= lastAt + HALT_MS) this.#catchUpBy = now + TIMELY_MS - Math.floor(luck / 3);
     // Whoever logs in just after a stall can tell only by the age of its first tick.
     return lastAt === null ? ageMs : now - lastAt;
+  }
+
+  /** The wall clock may bring the next tick forward, since the monotonic one stands still while a device sleeps. */
+  handleAge(ageMs: number, now: number): void {
+    this.#dueAt = Math.min(this.#dueAt, now - ageMs + this.settings.tick_ms);
   }
 
   handleTimely(): void {
@@ -403,7 +411,7 @@ export class Links {
   /** A witness that does not even answer is soon replaced, unless the own link has fallen silent too. */
   #heldUntil(rival: Link): number {
     const isMute = !this.own || this.own.heardAt >= rival.heardAt + SILENCE_MS;
-    const doublings = clamp(this.#tries + Math.max(this.#doubts.level, 0) - 3, 0, 4);
+    const doublings = clamp(this.#tries + Math.max(this.#doubts.level, 0) - (this.own ? 3 : 1), 0, 4);
     return Math.max(rival.verdictAt, rival.trialAt + Math.min(TRIAL_MS << doublings, isMute ? TRIAL_MS_MAX : HOLD_MS_MAX));
   }
 

@@ -198,7 +198,7 @@ export class Sender {
     // These are sent again, even if we cannot move.
     for (const it of this.#waiting) if (it.misses > 1) it.takeBack();
     if (blame === "swallowing" && !this.#isRefused(now)) return blame;
-    return this.#barrenTicks > 2 ? "blocking" : isClearing ? null : "slow";
+    return this.#barrenTicks > 2 ? "blocking" : "slow";
   }
 
   #lastCalls(now: number): Waiting[] {

@@ -21,7 +21,8 @@ export interface Settings {
 }
 
 export type Input =
-  | { type: "timeout" | "unhelpful" }
+  | { type: "timeout"; age_ms: number }
+  | { type: "unhelpful" }
   | { type: "opened" | "heard" | "pong" | "crowded"; link: number }
   | { type: "status"; link: number; newest: number }
   | { type: "tick"; link: number; tick: number; age_ms: number; is_bare: boolean; receipts: number }

@@ -76,7 +76,8 @@ impl Links {
     /// paused or overloaded, and each new connection would only join their backlog.
     fn held_until(&self, rival: &Link) -> Ms {
         let is_mute = self.own().is_none_or(|own| own.heard_at >= rival.heard_at + SILENCE_MS);
-        let doublings = (self.tries + self.doubts.level().max(0) - 3).clamp(0, 4);
+        let quick_tries = if self.own().is_some() { 3 } else { 1 };
+        let doublings = (self.tries + self.doubts.level().max(0) - quick_tries).clamp(0, 4);
         let hold_ms = (TRIAL_MS << doublings).min(if is_mute { TRIAL_MS_MAX } else { HOLD_MS_MAX });
         rival.verdict_at().max(rival.trial_at + hold_ms)
     }

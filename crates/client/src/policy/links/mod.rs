@@ -110,8 +110,9 @@ pub struct Links {
     newest_at: Option<Ms>,
     is_newest_bare: bool,
     due_at: Ms,
-    /// Ticks in a row that were not timely.
+    /// Ticks in a row that were not timely, and the least age at which one of them came.
     late_ticks: i64,
+    age_ms_least: Ms,
     /// The links that were given up since the newest tick.
     pub opinions: i64,
 
@@ -157,6 +158,7 @@ impl Links {
             is_newest_bare: false,
             due_at: now,
             late_ticks: 0,
+            age_ms_least: NEVER,
             opinions: 0,
             redials: Backoff::new(count.clamp(4, 8), share(2200), 0, 3),
             silences: Backoff::new(1, share(6500), 3, 30),
@@ -296,9 +298,12 @@ impl Links {
         (self.tries, self.opinions, self.couriers_due) = (0, 0, 0);
         self.due_at = now - age_ms + self.tick_ms;
         self.late_ms_least = self.late_ms_least.min(now - self.due_at);
+        // While the client gains on the world, another witness would be no help. Being younger than the tick before is
+        // no gain: a witness could send ticks in pairs, and fall behind for ever.
+        let is_gaining = age_ms + self.tick_ms / 4 < self.age_ms_least;
+        self.age_ms_least = if self.late_ticks == 0 { age_ms } else { self.age_ms_least.min(age_ms) };
         self.late_ticks = if age_ms < TIMELY_MS { 0 } else { self.late_ticks + 1 };
-        // While ticks come twice as fast as the world makes them, another witness would be no help.
-        let grace_ms = if last_at.is_none() { TIMELY_MS } else { self.tick_ms / 2 };
+        let grace_ms = if is_gaining { TIMELY_MS } else { self.tick_ms / 2 };
         self.grace_until = self.grace_until.max(now + grace_ms);
         if age_ms < TIMELY_MS || now >= self.catch_up_by + TRIAL_MS_MAX {
             self.catch_up_by = NEVER;
@@ -308,6 +313,11 @@ impl Links {
         }
         // Whoever logs in just after a stall can tell only by the age of its first tick.
         last_at.map_or(age_ms, |at| now - at)
+    }
+
+    /// The wall clock may bring the next tick forward, since the monotonic one stands still while a device sleeps.
+    pub fn handle_age(&mut self, age_ms: Ms, now: Ms) {
+        self.due_at = self.due_at.min(now - age_ms + self.tick_ms);
     }
 
     /// A new tick was timely. `is_calm` says that no action has been late for a while, and `is_ignored` that

@@ -72,7 +72,7 @@ impl World {
         self.policy.handle(input, self.now);
         let outputs = Vec::from_iter(std::iter::from_fn(|| self.policy.poll_output()));
         self.wake_at = self.policy.wake_at(self.now);
-        assert!(self.wake_at > self.now || !matches!(input, Input::Timeout), "a busy loop");
+        assert!(self.wake_at > self.now || !matches!(input, Input::Timeout { .. }), "a busy loop");
         let (asked, line) = (self.policy.has_asked_around(), self.policy.best_line());
         self.lines.push(json!([self.now, input, outputs, self.wake_at, asked, line]).to_string());
         for output in outputs {
@@ -219,7 +219,8 @@ fn trace(seed: u32) -> Vec<String> {
             world.serve(link);
         }
         if world.now >= world.wake_at {
-            world.tell(Input::Timeout);
+            let age_ms = if world.draw(10) == 0 { 9000 } else { 0 };
+            world.tell(Input::Timeout { age_ms });
         }
         if world.seen >= 0 && world.draw(if seed % 4 == 3 { 15 } else { 80 }) == 0 {
             let (action, is_urgent) = (world.draws.into(), world.draw(15) == 0);
