@@ -27,7 +27,7 @@ impl Client {
         let resume =
             self.last_tick().filter(|_| !starts_anew).map(|after| Resume { after, centre });
         let next = resume.map(|resume| resume.after.saturating_add(1));
-        let spared = next.map_or(Tick(0), |next| next.saturating_add(SPARE_TICKS));
+        let spared = next.map_or(Tick(0), |next| next.saturating_add(if crate::policy::knob(10,0)==1 && self.policy.has_asked_around() && self.policy.gateway_count() > 1 {0} else {SPARE_TICKS}));
         let skip_from = if self.config.every_tick { Tick::MAX } else { spared };
         let wire = self.wire(link).expect("the link is open");
         (wire.next, wire.skip_from) = (next, Some(skip_from));

@@ -55,7 +55,7 @@ pub enum Mood {
     Guessing,
     /// It answers every hello with a place in line, behind so many.
     Full(u32),
-    /// It says that it is crowded before each status.
+    /// It says that it is crowded before each status and update.
     Crowded,
 }
 
@@ -252,7 +252,7 @@ impl Town {
                         if let (Mood::Full(ahead), Reply::Status(_)) = (mood, &reply) {
                             reply = Reply::Wait(Wait { ahead, estimate_s: None, return_ms: 5000 });
                         }
-                        if let (Mood::Crowded, Reply::Status(_)) = (mood, &reply) {
+                        if let (Mood::Crowded, Reply::Status(_) | Reply::Update(_)) = (mood, &reply) {
                             person.client.handle_frame(wire.link, &encode(&Reply::Crowded), clocks);
                         }
                         if let (Mood::Liar(tell), Reply::Update(update)) = (mood, &mut reply) {

@@ -15,23 +15,33 @@ impl Links {
     pub fn steer(&mut self, now: Ms) {
         self.judge(now);
         if now >= self.dial_at() {
-            self.open(now);
-        } else if self.couriers_due > 0
-            && self.second.is_none()
-            && self.choice.count() > 1
-            && now >= self.couriers.ready_at()
-            && let Some(own) = self.own().map(|own| own.gateway)
-        {
+            return self.open(now);
+        }
+        let role = if now >= self.next_scout_at() {
+            (self.scouts_due, self.scout_at) = (self.scouts_due - 1, now + knob(13, TRIAL_MS));
+            Role::Scout
+        } else if self.couriers_due > 0 && self.has_room() && now >= self.couriers.ready_at() {
             self.couriers_due -= 1;
             self.couriers.spend(now);
-            let gateway = self.choice.next(Some(own));
-            self.dial(gateway, Role::Courier, self.trial_ms(), now);
-        }
+            Role::Courier
+        } else {
+            return;
+        };
+        let gateway = self.choice.next(self.own().map(|own| own.gateway));
+        self.dial(gateway, role, self.trial_ms(), now);
+    }
+
+    fn has_room(&self) -> bool {
+        self.own().is_some() && self.second.is_none() && self.choice.count() > 1
+    }
+
+    fn next_scout_at(&self) -> Ms {
+        if self.scouts_due > 0 && self.has_room() { self.scout_at } else { NEVER }
     }
 
     pub fn wake_at(&self, now: Ms) -> Ms {
         let verdict_at = self.second.as_ref().map(Link::verdict_at).filter(|&at| at > now);
-        verdict_at.unwrap_or(NEVER).min(self.dial_at())
+        verdict_at.unwrap_or(NEVER).min(self.dial_at()).min(self.next_scout_at())
     }
 
     /// When trouble calls for the next connection.
@@ -60,7 +70,7 @@ impl Links {
             _ => LONG_AGO,
         };
         let silent_at = (own.heard_at + SILENCE_MS).max(rested_at.min(self.silences.ready_at()));
-        overdue_at.max(rested_at).min(silent_at).min(self.catch_up_by)
+        overdue_at.max(rested_at).min(silent_at)
     }
 
     fn blame_at(&self) -> Ms {

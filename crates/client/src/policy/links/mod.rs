@@ -30,6 +30,8 @@ const TIES_MAX: i64 = 2;
 const TIES_KEPT_MS: Ms = 120_000;
 /// So long without a tick is a halt, which gathers the players at the few witnesses that stayed up.
 const HALT_MS: Ms = 6000;
+/// How many witnesses a client pings while it is behind after a halt.
+const SCOUTS: i64 = 8;
 /// How many other witnesses are tried when the own one says that it is crowded.
 const CROWDED_TRIES: i64 = 3;
 
@@ -41,6 +43,8 @@ enum Role {
     Probe,
     /// A probe that was near enough, and has said hello. It wins by keeping up.
     Candidate,
+    /// A probe after a halt. Only a witness that answers promptly has room for a backlog, and becomes a rival.
+    Scout,
     /// Says no hello, and delivers actions. Its pong says that the witness has read them.
     Courier,
 }
@@ -132,8 +136,11 @@ pub struct Links {
     grace_until: Ms,
     /// The least by which the next tick has been late since the last rival.
     late_ms_least: Ms,
-    /// After a halt: when one more witness is asked, unless a tick is timely by then.
-    catch_up_by: Ms,
+    /// The shortest time in which any witness has answered a hello.
+    greeting_ms_least: Ms,
+    /// How many more scouts may go, and when the next.
+    scouts_due: i64,
+    scout_at: Ms,
     couriers_due: i64,
 }
 
@@ -171,7 +178,9 @@ impl Links {
             tries: 0,
             grace_until: now,
             late_ms_least: 0,
-            catch_up_by: NEVER,
+            greeting_ms_least: NEVER,
+            scouts_due: 0,
+            scout_at: now,
             couriers_due: 0,
         }
     }
@@ -247,9 +256,9 @@ impl Links {
         let Some(link) = self.get(id).filter(|link| link.has_stream()) else { return };
         let is_answer = link.greeting_ms.is_none();
         if is_answer {
-            link.greeting_ms = Some(now - link.heard_at);
-            (link.heard_at, link.trial_at) = (now, now);
-            self.catch_up_by = NEVER;
+            let greeting_ms = now - link.heard_at;
+            (link.greeting_ms, link.heard_at, link.trial_at) = (Some(greeting_ms), now, now);
+            self.greeting_ms_least = self.greeting_ms_least.min(greeting_ms);
         }
         let is_level = newest + 1 >= self.newest;
         if self.is_own(id) {
@@ -276,12 +285,17 @@ impl Links {
             ..=NEAR_MS => LONG_AGO,
             own_ms => own_ms - MARGIN_MS - 1,
         });
-        let newest = self.newest;
+        let (newest, prompt_ms) = (self.newest, self.greeting_ms_least + knob(11, NEAR_MS));
         let Some(link) = self.get(id) else { return };
         link.round_trip_ms = link.round_trip_ms.min(now - link.pinged_at);
         let (gateway, round_trip_ms) = (link.gateway, link.round_trip_ms);
-        if link.role == Role::Probe && round_trip_ms <= wanted_ms {
-            (link.role, link.brought) = (Role::Candidate, newest);
+        let promotion = match link.role {
+            Role::Probe if round_trip_ms <= wanted_ms => Some(Role::Candidate),
+            Role::Scout if round_trip_ms <= prompt_ms => Some(Role::Rival),
+            _ => None,
+        };
+        if let Some(role) = promotion {
+            (link.role, link.brought) = (role, newest);
             (link.heard_at, link.trial_at) = (now, now);
             self.choice.send_back(gateway);
             self.outputs.push_back(Output::Hello { link: id });
@@ -305,11 +319,11 @@ impl Links {
         self.late_ticks = if age_ms < TIMELY_MS { 0 } else { self.late_ticks + 1 };
         let grace_ms = if is_gaining { TIMELY_MS } else { self.tick_ms / 2 };
         self.grace_until = self.grace_until.max(now + grace_ms);
-        if age_ms < TIMELY_MS || now >= self.catch_up_by + TRIAL_MS_MAX {
-            self.catch_up_by = NEVER;
-        }
-        if age_ms >= TIMELY_MS && last_at.is_some_and(|at| now >= at + HALT_MS) {
-            self.catch_up_by = now + knob(0, TIMELY_MS) - self.luck / 3;
+        if age_ms < TIMELY_MS {
+            self.scouts_due = 0;
+        } else if last_at.is_some_and(|at| now >= at + HALT_MS) {
+            (self.scouts_due, self.scout_at) = (knob(12, SCOUTS), now + knob(0, TIMELY_MS) - self.luck);
+            self.rest(now);
         }
         // Whoever logs in just after a stall can tell only by the age of its first tick.
         last_at.map_or(age_ms, |at| now - at)
@@ -449,6 +463,10 @@ impl Links {
 
     /// A tie on a timely tick earns no rest, or a cheat would deliver whenever a rival is due, and be late in between.
     fn tie(&mut self, is_late: bool, now: Ms) {
+        // If a witness that has room does no better, the world itself is behind.
+        if self.rival().is_some_and(|rival| rival.pings > 0) {
+            self.scouts_due = 0;
+        }
         self.close_second();
         let ties = self.ties(now) + 1;
         if let Some(own) = &mut self.own {
@@ -473,8 +491,10 @@ impl Links {
 
     /// Closes the own link. The rival takes its place, if there is one.
     fn leave(&mut self, why: Why, now: Ms) {
-        let rival = self.second.take_if(|second| second.has_stream());
-        let old = std::mem::replace(&mut self.own, rival).expect("a rival needs an own link");
+        if self.rival().is_none() {
+            self.close_second();
+        }
+        let old = std::mem::replace(&mut self.own, self.second.take()).expect("a rival needs an own link");
         self.outputs.push_back(Output::Close { link: old.id });
         self.blame = None;
         self.opinions += 1;
