@@ -140,7 +140,7 @@ class Stream:
                 self.tasks.add(link.task)
                 link.task.add_done_callback(self.tasks.discard)
             case "hello":
-                self._links[output.link].greet(self._follow, self._last, self.clock)
+                self._links[output.link].greet(self._follow, self._last, self.clock, output.spare_ticks)
             case "ping":
                 self._links[output.link].ping()
             case "submit":

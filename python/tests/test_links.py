@@ -48,7 +48,7 @@ class Town:
 
     def _connect(self, _: Any, url: str, handle: Callable[..., None]) -> Mock:
         link = Mock(url=url, brought=None)
-        link.greet = lambda _, last, __: setattr(link, "brought", last.number if last else self.newest - 1)
+        link.greet = lambda _, last, *__: setattr(link, "brought", last.number if last else self.newest - 1)
         link.task, link.has_withheld = asyncio.get_running_loop().create_future(), False
         self.links.append((link, handle))
         return link

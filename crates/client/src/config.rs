@@ -55,4 +55,3 @@ impl Config {
 pub fn random_jump() -> u64 {
     rand::random_range(1..1 << 40)
 }
-

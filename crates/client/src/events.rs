@@ -99,4 +99,3 @@ pub enum Health {
     /// stopped for good: no more ticks come, and no more fates.
     TwoChains,
 }
-

@@ -142,7 +142,10 @@ fn record(seen: &Seen) -> Option<&[u8]> {
     seen.record.as_ref().map(|(_, record)| &record[..]).filter(|record| !record.is_empty())
 }
 
-async fn first_tick(player: &mut Player, mut on_wait: impl FnMut(Wait)) -> Result<Arc<Seen>, JoinError> {
+async fn first_tick(
+    player: &mut Player,
+    mut on_wait: impl FnMut(Wait),
+) -> Result<Arc<Seen>, JoinError> {
     let (mut last_trouble, mut has_halted) = (None, false);
     let mut deadline = Instant::now() + FIRST_TICK_PATIENCE;
     loop {
@@ -152,7 +155,9 @@ async fn first_tick(player: &mut Player, mut on_wait: impl FnMut(Wait)) -> Resul
             Ok(Event::Left { trouble, .. }) => last_trouble = Some(trouble),
             Ok(Event::InLine(wait)) => on_wait(wait),
             Ok(event) => has_halted |= matches!(event, Event::Health(Health::Halted)),
-            Err(_) if has_halted || player.client().place_in_line().is_some() => deadline += FIRST_TICK_PATIENCE,
+            Err(_) if has_halted || player.client().place_in_line().is_some() => {
+                deadline += FIRST_TICK_PATIENCE
+            }
             Err(_) => return Err(JoinError::Unreachable(last_trouble)),
         }
     }

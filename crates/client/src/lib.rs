@@ -27,6 +27,7 @@ pub use client::{ActError, Client, LIFE_TICKS_DEFAULT, LIFE_TICKS_MAX, Unsent, u
 pub use config::{Config, Gateway, random_jump};
 #[cfg(feature = "discover")]
 pub use discover::{DiscoverError, discover};
+pub use events::{Command, Event, Health, LinkId, Trouble};
 pub use hollowmere_protocol::{
     Fate,
     api::{Follow, Wait},
@@ -34,7 +35,6 @@ pub use hollowmere_protocol::{
 };
 pub use join::{JoinError, Newcomer, join, join_in_line, made_citizen};
 pub use kept::KeptChainError;
-pub use events::{Command, Event, Health, LinkId, Trouble};
 pub use player::{Player, now_ms};
 pub use transport::{Socket, connect, prove_present};
 pub use verify::{CertificateCache, Lie, Seen, Surroundings};

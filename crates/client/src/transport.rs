@@ -45,7 +45,10 @@ pub async fn prove_present(founding: &Founding, address: &str) -> Option<Tick> {
 }
 
 /// The same, from a tick that the world has reached for sure.
-pub(crate) async fn bound_present(founding: &Founding, address: &str) -> Option<RangeInclusive<Tick>> {
+pub(crate) async fn bound_present(
+    founding: &Founding,
+    address: &str,
+) -> Option<RangeInclusive<Tick>> {
     let challenge = Hash(rand::random());
     let request = request(Method::POST, address, "/v1/peer/lease").ok()?;
     let response = request.body(challenge.0.to_vec()).timeout(PROOF_PATIENCE).send().await.ok()?;

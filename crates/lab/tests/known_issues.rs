@@ -238,9 +238,8 @@ fn a_bare_quorum_on_far_links_signs_within_its_allowance_after_a_short_split() {
     }
 }
 
-/// A player must meet the dead in its search, so the next seeds are tried too. Known issue N75.
+/// A player must meet the dead in its search, so the next seeds are tried too.
 #[test]
-#[should_panic(expected = "the leaver's players wait too long")]
 fn players_whom_a_leaver_sends_away_soon_after_a_halt_do_not_wait_long() {
     let mut workload = read("a-leaver-sends-players-away-after-a-halt");
     for _ in 0..5 {

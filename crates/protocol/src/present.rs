@@ -66,7 +66,11 @@ pub fn verify(founding: &Founding, challenge: Hash, proof: &[u8]) -> Option<Tick
 }
 
 /// The same, from the newest tick that more witnesses name than can be cheats. The world has come that far.
-pub fn verify_bounds(founding: &Founding, challenge: Hash, proof: &[u8]) -> Option<RangeInclusive<Tick>> {
+pub fn verify_bounds(
+    founding: &Founding,
+    challenge: Hash,
+    proof: &[u8],
+) -> Option<RangeInclusive<Tick>> {
     let (path, epoch, mut answers): (Vec<Hash>, Epoch, Vec<_>) = decode(proof).ok()?;
     let committee = founding.committees.of(epoch)?;
     let newest = verify_answers(committee, challenge, &path, &answers)?;

@@ -20,6 +20,9 @@ TRIAL_MS, TRIAL_MS_MAX = 1000, 3000
 # A tie may have been staged with an accomplice, so a link gets only this many, each so soon after the last.
 TIES_MAX, TIES_KEPT_MS = 2, 120_000
 HALT_MS = 6000
+# A new link sends this many more ticks before it may skip.
+SPARE_TICKS = 24
+SCOUTS = 2
 CROWDED_TRIES = 3
 # A client that falls this much further behind asks another witness, however long it was to rest.
 SLIDE_MS = 5400
@@ -27,8 +30,8 @@ HOLD_MS_MAX = 12_000
 # A busy moment delays one answer, so the own link gets this many pings before it counts as far.
 PINGS_MIN = 2
 
-# A probe times a ping, and becomes a candidate by saying hello. A courier only delivers actions.
-Role = Literal["rival", "probe", "candidate", "courier"]
+# A probe times a ping, and becomes a candidate by its hello, as a scout becomes a rival. A courier brings actions.
+Role = Literal["rival", "probe", "candidate", "scout", "courier"]
 
 
 @dataclass
@@ -108,8 +111,11 @@ class Links:
         self._grace_until = now
         # The least by which the next tick has been late since the last rival.
         self._late_ms_least = 0
-        # After a halt: when one more witness is asked, unless a tick is timely by then.
-        self._catch_up_by = NEVER
+        # The shortest time in which any witness has answered a hello.
+        self._greeting_ms_least = NEVER
+        self._scouts_due, self._scout_at = 0, NEVER
+        # The gateways that have said, since the newest tick, that they have no newer one or are not ready.
+        self._stalled = set[int]()
 
     @property
     def own(self) -> Link | None:
@@ -142,14 +148,17 @@ class Links:
     def handle(self, event: Input, is_news: bool, now: int) -> None:
         if not (link := next((it for it in (self._own, self._second) if it and it.id == event.link), None)):
             return
-        if event.type not in ("opened", "lost", "wait"):
+        if event.type not in ("opened", "lost", "wait", "not_ready"):
             self._handle_heard(link, now)
         match event.type:
             case "opened":
                 link.brought = self.newest
                 if link.role == "courier":
                     self._send_copies(link, now)
-                self.outputs.append(Output("hello", link.id) if link.has_stream else link.ping(now))
+                self.outputs.append(self._hello(link) if link.has_stream else link.ping(now))
+            case "not_ready":
+                self._stalled.add(link.gateway)
+                self._handle_lost(link, False, now)
             case "lost" | "wait":
                 self._handle_lost(link, event.has_lied, now)
                 if event.type == "wait" and not self.own:
@@ -169,6 +178,11 @@ class Links:
             case "crowded":
                 self._close_second()
 
+    def _hello(self, link: Link) -> Output:
+        """If more have stalled than can well be bad, the world has halted, and no gateway could replay that to all."""
+        is_halted = len(self._stalled) >= clamp(len(self.choice.order) // 3 + 1, 2, 8)
+        return Output("hello", link.id, spare_ticks=0 if is_halted else SPARE_TICKS)
+
     def _handle_heard(self, link: Link, now: int) -> None:
         # If the rival was stalled as well, the whole world has paused, and its backlog should be streamed only once.
         rival = self._rival if link is self.own and self._is_silent(now) else None
@@ -180,7 +194,10 @@ class Links:
     def _handle_status(self, link: Link, newest: int, now: int) -> None:
         if is_answer := link.greeting_ms is None:
             link.greeting_ms = now - link.heard_at
-            link.heard_at, link.trial_at, self._catch_up_by = now, now, NEVER
+            link.heard_at = link.trial_at = now
+            self._greeting_ms_least = min(self._greeting_ms_least, link.greeting_ms)
+        if newest <= self.newest:
+            self._stalled.add(link.gateway)
         is_level = newest + 1 >= self.newest
         if link is self._own:
             if is_answer:
@@ -200,10 +217,12 @@ class Links:
         own, link.round_trip_ms = self.own, min(link.round_trip_ms, now - link.pinged_at)
         is_nearer = own and own.round_trip_ms > max(NEAR_MS, link.round_trip_ms + MARGIN_MS)
         is_near_enough = own and own.crowded_tries > 0 and link.round_trip_ms <= own.round_trip_ms + NEAR_MS
-        if link.role == "probe" and (is_nearer or is_near_enough):
-            link.role, link.brought, link.heard_at, link.trial_at = "candidate", self.newest, now, now
+        is_prompt = link.role == "scout" and link.round_trip_ms <= self._greeting_ms_least + NEAR_MS
+        if is_prompt or (link.role == "probe" and (is_nearer or is_near_enough)):
+            link.role = "rival" if is_prompt else "candidate"
+            link.brought, link.heard_at, link.trial_at = self.newest, now, now
             self.choice.send_back(link.gateway)
-            self.outputs.append(Output("hello", link.id))
+            self.outputs.append(self._hello(link))
         elif not link.has_stream:
             self.choice.round_trips_ms[link.gateway] = link.round_trip_ms
             self._close_second()
@@ -217,13 +236,16 @@ class Links:
         self._late_ms_least = min(self._late_ms_least, now - self._due_at)
         # While the client gains on the world, another witness would be no help.
         is_gaining = event.age_ms + tick_ms // 4 < self._age_ms_least
-        self._age_ms_least = min(self._age_ms_least, event.age_ms) if self._late_ticks else event.age_ms
+        if last_at is not None:
+            self._age_ms_least = min(self._age_ms_least, event.age_ms) if self._late_ticks else event.age_ms
         self._late_ticks = 0 if is_timely else self._late_ticks + 1
         self._grace_until = max(self._grace_until, now + (TIMELY_MS if is_gaining else tick_ms // 2))
-        if is_timely or now >= self._catch_up_by + TRIAL_MS_MAX:
-            self._catch_up_by = NEVER
-        if not is_timely and last_at is not None and now >= last_at + HALT_MS:
-            self._catch_up_by = now + TIMELY_MS - self._settings.luck // 3
+        self._stalled.clear()
+        if is_timely:
+            self._scouts_due = 0
+        elif last_at is not None and now >= last_at + HALT_MS:
+            self._scouts_due, self._scout_at = SCOUTS, now + 2 * TRIAL_MS - self._settings.luck
+            self._rest(now)
         # Whoever logs in just after a stall can tell only by the age of its first tick.
         return event.age_ms if last_at is None else now - last_at
 
@@ -305,6 +327,9 @@ class Links:
     def _tie(self, is_late: bool, now: int) -> None:
         """A tie on a timely tick earns no rest, or a cheat would deliver only whenever a rival is due."""
         assert self._own
+        # If a witness that has room does no better, the world itself is behind.
+        if self._rival and self._rival.pings:
+            self._scouts_due = 0
         self._close_second()
         self._own.ties, self._own.tied_at, self._tries = self._ties(now) + 1, now, 0
         if is_late:
@@ -321,10 +346,10 @@ class Links:
 
     def _leave(self, why: Why, now: int) -> None:
         """Closes the own link. The rival takes its place, if there is one."""
-        old, self._own = self._own, self._rival
+        if not self._rival:
+            self._close_second()
+        old, self._own, self._second = self._own, self._second, None
         assert old
-        if self._own:
-            self._second = None
         self.outputs.append(Output("close", old.id))
         self._blame, self.opinions = None, self.opinions + 1
         if old.greeting_ms is not None:
@@ -357,6 +382,9 @@ class Links:
             self._judge(self._second, now)
         if now >= self._dial_at():
             self._open(now)
+        elif self.own and now >= self._next_scout_at():
+            self._scouts_due, self._scout_at = self._scouts_due - 1, now + TRIAL_MS_MAX
+            self._dial(self.choice.next(self.own.gateway), "scout", self._trial_ms(), now)
         elif self._couriers_due and self.own and self._has_room() and now >= self._couriers.ready_at:
             self._couriers_due -= 1
             self._couriers.spend(now)
@@ -364,7 +392,10 @@ class Links:
 
     def wake_at(self, now: int) -> int:
         verdict_at = self._second.verdict_at if self._second else NEVER
-        return min(verdict_at if verdict_at > now else NEVER, self._dial_at())
+        return min(verdict_at if verdict_at > now else NEVER, self._dial_at(), self._next_scout_at())
+
+    def _next_scout_at(self) -> int:
+        return self._scout_at if self._scouts_due and self.own and self._has_room() else NEVER
 
     def _has_room(self) -> bool:
         return not self._second and len(self.choice.order) > 1
@@ -387,7 +418,7 @@ class Links:
         slid_at = self._due_at + self._late_ms_least + SLIDE_MS
         rested_at = LONG_AGO if self._tries else min(self._doubts.ready_at, slid_at)
         silent_at = max(own.heard_at + SILENCE_MS, min(rested_at, self._silences.ready_at))
-        return min(max(overdue_at, rested_at), silent_at, self._catch_up_by)
+        return min(max(overdue_at, rested_at), silent_at)
 
     def _blame_at(self) -> int:
         return NEVER if not self._blame else LONG_AGO if self._tries else self._blame_backoff().ready_at

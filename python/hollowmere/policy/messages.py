@@ -13,7 +13,7 @@ Why = Literal["lost", "silent", "stale", "far", "crowded", "swallowing"]
 # fmt: off
 InputType = Literal[
     "timeout", "opened", "heard", "status", "pong", "tick", "refused", "wait", "crowded", "lost", "act", "settled",
-    "unhelpful", "add", "remove",
+    "not_ready", "unhelpful", "add", "remove",
 ]
 # fmt: on
 
@@ -61,4 +61,5 @@ class Output(NamedTuple):
     link: int = 0
     gateway: int = 0
     action: int = 0
+    spare_ticks: int = 0
     why: Why | None = None

@@ -17,6 +17,8 @@ LATE_MS, STALL_MS = 2000, 1600
 MEMORY_TICKS = 10
 # For a last call, so many ticks show that a door has stopped refusing, or stopped delivering.
 LULL_TICKS = 3
+# After a stall, a door may refuse all for so many ticks.
+CLEARING_TICKS = 12
 # After so many ticks with neither a receipt nor a refusal, actions count as ignored.
 IGNORED_TICKS = 6
 REFUSAL_MISSES = 2
@@ -186,7 +188,9 @@ class Sender:
                 it.take_back()
         if blame == "swallowing" and not self._is_refused(now):
             return blame
-        return "blocking" if self._barren_ticks > 2 else "slow"
+        if self._barren_ticks < LULL_TICKS:
+            return "slow"
+        return None if is_clearing and self._barren_ticks <= CLEARING_TICKS else "blocking"
 
     def _find(self, action: int) -> Waiting | None:
         return next((it for it in self._waiting if it.action == action), None)

@@ -82,7 +82,12 @@ impl Client {
         }
     }
 
-    pub(super) fn handle_recalled(&mut self, id: LinkId, recalled: Recalled, now: Now) -> Result<(), Lie> {
+    pub(super) fn handle_recalled(
+        &mut self,
+        id: LinkId,
+        recalled: Recalled,
+        now: Now,
+    ) -> Result<(), Lie> {
         let tick = recalled.certificate.header.tick;
         let asked = self
             .recall

@@ -10,14 +10,12 @@ use hollowmere_protocol::{
     decode,
 };
 
-/// A new link sends this many more ticks before it may skip, so a run of bad witnesses costs the player no tick.
-const SPARE_TICKS: u64 = 24;
 /// After this many ticks without surroundings that look too young for that, with no complete one between them, it is
 /// more likely that the local clock is slow than that so many witnesses cheat.
 const WITHHELD_MAX: u32 = 12;
 
 impl Client {
-    pub(super) fn say_hello(&mut self, link: LinkId) {
+    pub(super) fn say_hello(&mut self, link: LinkId, spare_ticks: u64) {
         let centre = self.seen.as_ref().and_then(|seen| seen.centre());
         // By a slow clock, ticks from history are always too young, so the client would never catch up through them.
         let starts_anew = self.withheld >= WITHHELD_MAX;
@@ -27,7 +25,7 @@ impl Client {
         let resume =
             self.last_tick().filter(|_| !starts_anew).map(|after| Resume { after, centre });
         let next = resume.map(|resume| resume.after.saturating_add(1));
-        let spared = next.map_or(Tick(0), |next| next.saturating_add(if crate::policy::knob(10,0)==1 && self.policy.has_asked_around() && self.policy.gateway_count() > 1 {0} else {SPARE_TICKS}));
+        let spared = next.map_or(Tick(0), |next| next.saturating_add(spare_ticks));
         let skip_from = if self.config.every_tick { Tick::MAX } else { spared };
         let wire = self.wire(link).expect("the link is open");
         (wire.next, wire.skip_from) = (next, Some(skip_from));
@@ -116,7 +114,9 @@ impl Client {
             self.events.push_back(Event::Refused(refusal));
         }
         match self.pending.iter().find(|pending| Some(pending.id) == refusal.action) {
-            Some(pending) => Input::Refused { link, action: pending.number, reason: refusal.reason },
+            Some(pending) => {
+                Input::Refused { link, action: pending.number, reason: refusal.reason }
+            }
             None => Input::Heard { link },
         }
     }
@@ -149,27 +149,31 @@ impl Client {
             return Err(Trouble::Stale);
         }
         let age_ms = small(self.age(tick, now).as_millis() as u64);
-        let input =
-            |is_bare, receipts| Input::Tick { link, tick: small(tick.0), age_ms, is_bare, receipts };
+        let input = |is_bare, receipts| Input::Tick {
+            link,
+            tick: small(tick.0),
+            age_ms,
+            is_bare,
+            receipts,
+        };
         // The other link was quicker with this tick.
         if last.is_some_and(|last| tick <= last) {
             let is_bare = follow != Follow::Ticks && update.surroundings.is_none();
             return Ok(input(is_bare, 0));
         }
-            let is_after_gap = last.is_some_and(|last| last + 1 < tick);
-            let before = self.seen.as_deref().filter(|_| !is_after_gap);
-            let told = Now { wall: UnixMs(now.wall.0.max(self.told_ms(now))), ..now };
-            let seen =
-                Seen::verify(update, frame_bytes, told, before, follow, &self.founding, cache)
-                    .map_err(|lie| match lie {
-                        Lie::Withheld => Trouble::Withholding,
-                        lie => Trouble::Lied(lie),
-                    })?;
-            if last.is_none() {
-                self.check_first(tick, now)?;
-            } else if is_after_gap && !seen.is_complete(follow) {
-                return Err(Trouble::Withholding);
-            }
+        let is_after_gap = last.is_some_and(|last| last + 1 < tick);
+        let before = self.seen.as_deref().filter(|_| !is_after_gap);
+        let told = Now { wall: UnixMs(now.wall.0.max(self.told_ms(now))), ..now };
+        let seen = Seen::verify(update, frame_bytes, told, before, follow, &self.founding, cache)
+            .map_err(|lie| match lie {
+            Lie::Withheld => Trouble::Withholding,
+            lie => Trouble::Lied(lie),
+        })?;
+        if last.is_none() {
+            self.check_first(tick, now)?;
+        } else if is_after_gap && !seen.is_complete(follow) {
+            return Err(Trouble::Withholding);
+        }
         if seen.is_complete(follow) {
             (self.withheld, self.told_time) = (0, None);
         }

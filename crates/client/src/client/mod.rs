@@ -18,7 +18,7 @@ use crate::{
 use bytes::Bytes;
 use hollowmere_protocol::{
     Action, ActionId, Founding, Tick,
-    api::{Follow, Request, Wait},
+    api::{Follow, Goodbye, Request, Wait},
     encode,
 };
 use std::{
@@ -248,7 +248,10 @@ impl Client {
         if has_lied || self.is_own(link) {
             self.events.push_back(Event::Left { gateway, trouble });
         }
-        self.tell(Input::Lost { link, has_lied }, now);
+        match trouble {
+            Trouble::Goodbye(Goodbye::NotReady) => self.tell(Input::NotReady { link }, now),
+            _ => self.tell(Input::Lost { link, has_lied }, now),
+        }
     }
 
     /// Gives the policy an input, and carries out what follows.
@@ -269,7 +272,7 @@ impl Client {
                 self.wires.push(Wire { id, gateway, skip_from, has_answered: false, next, ping });
                 self.commands.push_back(Command::Connect { link: id, gateway });
             }
-            Output::Hello { link } => self.say_hello(link),
+            Output::Hello { link, spare_ticks } => self.say_hello(link, spare_ticks),
             Output::Ping { link } => {
                 // Not from the client's seed, which a witness could guess, and then answer ahead of time.
                 let number = rand::random();

@@ -36,7 +36,8 @@ impl Line {
     }
 
     pub fn handle_wait(&mut self, gateway: Gateway, ahead: i64, return_ms: Ms, now: Ms) {
-        let return_at = now + return_ms.clamp(Wait::RETURN_MS_MIN.into(), Wait::RETURN_MS_MAX.into());
+        let return_at =
+            now + return_ms.clamp(Wait::RETURN_MS_MIN.into(), Wait::RETURN_MS_MAX.into());
         self.places.retain(|place| place.gateway != gateway);
         self.places.push(Place { gateway, ahead, return_at, returns: 0 });
         if self.looks < FIRST_LOOKS {

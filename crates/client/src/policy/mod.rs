@@ -52,38 +52,84 @@ pub struct Settings {
 #[cfg_attr(test, derive(serde::Serialize), serde(tag = "type", rename_all = "snake_case"))]
 pub enum Input {
     /// With the newest tick's age by the wall clock, or else 0.
-    Timeout { age_ms: Ms },
-    Opened { link: LinkId },
+    Timeout {
+        age_ms: Ms,
+    },
+    Opened {
+        link: LinkId,
+    },
     /// A frame that is none of the following.
-    Heard { link: LinkId },
-    Status { link: LinkId, newest: i64 },
+    Heard {
+        link: LinkId,
+    },
+    Status {
+        link: LinkId,
+        newest: i64,
+    },
     /// With the number of the link's last ping.
-    Pong { link: LinkId },
+    Pong {
+        link: LinkId,
+    },
     /// A new tick must be verified. `receipts` counts the citizen's, and a bare tick has no surroundings.
-    Tick { link: LinkId, tick: i64, age_ms: Ms, is_bare: bool, receipts: i64 },
-    Refused { link: LinkId, action: ActionNumber, reason: Reason },
-    Wait { link: LinkId, ahead: i64, return_ms: Ms },
-    Crowded { link: LinkId },
+    Tick {
+        link: LinkId,
+        tick: i64,
+        age_ms: Ms,
+        is_bare: bool,
+        receipts: i64,
+    },
+    Refused {
+        link: LinkId,
+        action: ActionNumber,
+        reason: Reason,
+    },
+    Wait {
+        link: LinkId,
+        ahead: i64,
+        return_ms: Ms,
+    },
+    Crowded {
+        link: LinkId,
+    },
+    /// The goodbye of that name.
+    NotReady {
+        link: LinkId,
+    },
     /// The connection ended, or the witness said goodbye, or it sent what the client cannot take.
-    Lost { link: LinkId, has_lied: bool },
+    Lost {
+        link: LinkId,
+        has_lied: bool,
+    },
     /// No door takes the action before it holds the tick before `first_tick`.
-    Act { action: ActionNumber, is_urgent: bool, life_ms: Ms, first_tick: i64 },
+    Act {
+        action: ActionNumber,
+        is_urgent: bool,
+        life_ms: Ms,
+        first_tick: i64,
+    },
     /// Comes before the tick that settles the action.
-    Settled { action: ActionNumber, is_expired: bool },
+    Settled {
+        action: ActionNumber,
+        is_expired: bool,
+    },
     /// The own witness leaves a question about skipped ticks unanswered.
     Unhelpful,
     /// One more gateway, or a new witness in a known one's place.
-    Add { gateway: Gateway },
+    Add {
+        gateway: Gateway,
+    },
     /// Never dial this gateway again.
     #[cfg_attr(not(test), expect(dead_code, reason = "only the other clients give liars up"))]
-    Remove { gateway: Gateway },
+    Remove {
+        gateway: Gateway,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[cfg_attr(test, derive(serde::Serialize), serde(tag = "type", rename_all = "snake_case"))]
 pub enum Output {
     Dial { link: LinkId, gateway: Gateway },
-    Hello { link: LinkId },
+    Hello { link: LinkId, spare_ticks: u64 },
     Ping { link: LinkId },
     Submit { link: LinkId, action: ActionNumber },
     Close { link: LinkId },
@@ -147,9 +193,15 @@ impl Policy {
                     }
                 }
             }
-            Input::Wait { link, ahead, return_ms } => links.handle_wait(link, ahead, return_ms, now),
+            Input::Wait { link, ahead, return_ms } => {
+                links.handle_wait(link, ahead, return_ms, now)
+            }
             Input::Crowded { link } => links.handle_crowded(link, now),
             Input::Lost { link, has_lied } => links.handle_lost(link, has_lied, now),
+            Input::NotReady { link } => {
+                links.handle_stalled(link);
+                links.handle_lost(link, false, now);
+            }
             Input::Unhelpful => links.set_blame(Some(Blame::Blocking)),
             // These come whether or not frames lie unread, so they must judge no witness.
             Input::Act { action, is_urgent, life_ms, first_tick } => {

@@ -34,6 +34,8 @@ const STALL_MS: Ms = 1600;
 const MEMORY_TICKS: i64 = 10;
 /// For a last call, so many ticks show that a door has stopped refusing, or stopped delivering.
 const LULL_TICKS: i64 = 3;
+/// After a stall, a door may refuse all for so many ticks.
+const CLEARING_TICKS: i64 = 12;
 /// After so many ticks with neither a receipt nor a refusal, actions count as ignored.
 const IGNORED_TICKS: i64 = 6;
 /// What a refusal adds to an action's misses. The time for which the client then holds the action back adds none.
@@ -134,7 +136,10 @@ impl Sender {
         let urgent = self.waiting.partition_point(|waiting| waiting.is_urgent);
         // Nothing overtakes an urgent action, or a revocation could come before the key that it names.
         let is_blocked = self.waiting[..urgent].iter().any(|waiting| waiting.is_held(now));
-        let is_sent = may_send && !is_blocked && (!self.is_paused || knob(3, 0) == 1) && self.credit >= COPY - OVERDRAFT;
+        let is_sent = may_send
+            && !is_blocked
+            && (!self.is_paused || knob(3, 0) == 1)
+            && self.credit >= COPY - OVERDRAFT;
         self.credit -= COPY * i64::from(is_sent);
         let waiting = Waiting {
             action,
@@ -288,8 +293,12 @@ impl Sender {
         self.waiting.iter_mut().filter(|it| it.misses > 1).for_each(Waiting::take_back);
         match blame {
             Blame::Swallowing if !self.is_refused(now) => Some(blame),
-            _ if is_clearing && (3..=knob(8, 0)).contains(&self.barren_ticks) => None,
-            _ if self.barren_ticks > knob(7, 2) => Some(Blame::Blocking),
+            _ if is_clearing
+                && (LULL_TICKS..=knob(8, CLEARING_TICKS)).contains(&self.barren_ticks) =>
+            {
+                None
+            }
+            _ if self.barren_ticks >= LULL_TICKS => Some(Blame::Blocking),
             _ => Some(Blame::Slow),
         }
     }

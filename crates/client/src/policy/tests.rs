@@ -96,7 +96,11 @@ fn a_witness_that_slows_down_by_degrees_is_borne_for_a_while_and_then_blamed() {
 fn a_late_receipt_counts_as_a_late_tick() {
     let mut patience = Patience::new();
     let blamed = (0..80).position(|number| {
-        if number % 2 == 0 { patience.handle_miss(2) } else { patience.handle_receipt(Some(2)) }
+        if number % 2 == 0 {
+            patience.handle_miss(2)
+        } else {
+            patience.handle_receipt(Some(2))
+        }
         patience.handle_tick(false).is_some()
     });
     assert_eq!(blamed, Some(32));

@@ -252,7 +252,8 @@ impl Town {
                         if let (Mood::Full(ahead), Reply::Status(_)) = (mood, &reply) {
                             reply = Reply::Wait(Wait { ahead, estimate_s: None, return_ms: 5000 });
                         }
-                        if let (Mood::Crowded, Reply::Status(_) | Reply::Update(_)) = (mood, &reply) {
+                        if let (Mood::Crowded, Reply::Status(_) | Reply::Update(_)) = (mood, &reply)
+                        {
                             person.client.handle_frame(wire.link, &encode(&Reply::Crowded), clocks);
                         }
                         if let (Mood::Liar(tell), Reply::Update(update)) = (mood, &mut reply) {

@@ -1,7 +1,7 @@
 //! The game's values as plain text. Names and speech are strangers', so they are always escaped.
 
-use hollowmere_client::Wait;
 use hollowmere_client::Surroundings;
+use hollowmere_client::Wait;
 use hollowmere_gateway::json::{self, Fate, FateKind};
 use hollowmere_protocol::{EntityId, Tick, account::AccountOutcome};
 use hollowmere_rules::{Citizen, Outcome, Page, Params, REACH, Sight, Skill, Tile, Verb, Walk};
@@ -174,7 +174,9 @@ pub fn line(Wait { ahead, estimate_s, .. }: Wait) -> String {
     let estimate = match estimate_s {
         None => "The line has not moved yet.".into(),
         Some(seconds @ ..90) => format!("At its present pace that is about {} s.", seconds.max(1)),
-        Some(seconds) => format!("At its present pace that is about {} minutes.", seconds.div_ceil(60)),
+        Some(seconds) => {
+            format!("At its present pace that is about {} minutes.", seconds.div_ceil(60))
+        }
     };
     format!("The world is full. You are number {} in line. {estimate}", u64::from(ahead) + 1)
 }

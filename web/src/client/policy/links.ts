@@ -15,6 +15,9 @@ const [TRIAL_MS, TRIAL_MS_MAX] = [1_000, 3_000];
 /** A tie may have been staged with an accomplice, so a link gets only this many, each so soon after the last. */
 const [TIES_MAX, TIES_KEPT_MS] = [2, 120_000];
 const HALT_MS = 6_000;
+/** A new link sends this many more ticks before it may skip. */
+const SPARE_TICKS = 24;
+const SCOUTS = 2;
 const CROWDED_TRIES = 3;
 /** If we fall this much further behind we ask another witness, however long we were to rest. */
 const SLIDE_MS = 5_400;
@@ -22,8 +25,8 @@ const HOLD_MS_MAX = 12_000;
 /** A busy moment delays one answer, so the own link gets this many pings before it counts as far. */
 const PINGS_MIN = 2;
 
-/** A probe times a ping, and becomes a candidate by saying hello. A courier only delivers actions. */
-type Role = "rival" | "probe" | "candidate" | "courier";
+/** A probe times a ping, and becomes a candidate by saying hello, as a scout becomes a rival. A courier only delivers actions. */
+type Role = "rival" | "probe" | "candidate" | "scout" | "courier";
 
 class Link {
   /** When it was last heard, or else opened. */
@@ -91,6 +94,8 @@ export class Links {
   #ageMsLeast = NEVER;
   /** The links that were given up since the newest tick. */
   opinions = 0;
+  /** The gateways that have said since then that they have no newer tick, or are not ready. */
+  readonly #stalled = new Set<number>();
 
   readonly #redials: Backoff;
   readonly #silences: Backoff;
@@ -106,8 +111,10 @@ export class Links {
   #graceUntil: number;
   /** The least by which the next tick has been late since the last rival. */
   #lateMsLeast = 0;
-  /** After a halt: when one more witness is asked, unless a tick is timely by then. */
-  #catchUpBy = NEVER;
+  /** The shortest time in which any witness has answered a hello. */
+  #greetingMsLeast = NEVER;
+  #scoutsDue = 0;
+  #scoutAt = NEVER;
   #couriersDue = 0;
 
   constructor(
@@ -167,6 +174,7 @@ export class Links {
     if (!link) return;
     if (input.type === "opened") return this.#handleOpened(link, now);
     if (input.type === "lost") return this.#handleLost(link, input.has_lied, now);
+    if (input.type === "not_ready") return this.#stalled.add(link.gateway), this.#handleLost(link, false, now);
     if (input.type === "wait") {
       this.#handleLost(link, false, now);
       if (!this.own) this.line.handleWait(link.gateway, input.ahead, input.return_ms, now);
@@ -185,10 +193,16 @@ export class Links {
     }
   }
 
+  /** If more have stalled than can well be bad, the world has halted, and no gateway could replay that to all at once. */
+  #hello({ id }: Link): Output {
+    const isHalted = this.#stalled.size >= clamp(Math.floor(this.choice.count / 3) + 1, 2, 8);
+    return { type: "hello", link: id, spare_ticks: isHalted ? 0 : SPARE_TICKS };
+  }
+
   #handleOpened(link: Link, now: number): void {
     link.brought = this.newest;
     if (link.role === "courier") this.#sendCopies(link, now);
-    this.outputs.push(link.hasStream ? { type: "hello", link: link.id } : link.ping(now));
+    this.outputs.push(link.hasStream ? this.#hello(link) : link.ping(now));
   }
 
   #handleHeard(link: Link, now: number): void {
@@ -203,8 +217,10 @@ export class Links {
     const isAnswer = link.greetingMs === null;
     if (isAnswer) {
       link.greetingMs = now - link.heardAt;
-      [link.heardAt, link.trialAt, this.#catchUpBy] = [now, now, NEVER];
+      link.heardAt = link.trialAt = now;
+      this.#greetingMsLeast = Math.min(this.#greetingMsLeast, link.greetingMs);
     }
+    if (newest <= this.newest) this.#stalled.add(link.gateway);
     if (link === this.#own) return isAnswer ? this.#join(now) : undefined;
     if (!this.own) return this.#leave("silent", now);
     if (newest + 1 < this.newest) return;
@@ -220,10 +236,11 @@ export class Links {
     link.roundTripMs = Math.min(link.roundTripMs, now - link.pingedAt);
     const isNearer = own && own.roundTripMs > NEAR_MS && link.roundTripMs + MARGIN_MS < own.roundTripMs;
     const isNearEnough = own && own.crowdedTries > 0 && link.roundTripMs <= own.roundTripMs + NEAR_MS;
-    if (link.role === "probe" && (isNearer || isNearEnough)) {
-      [link.role, link.brought, link.heardAt, link.trialAt] = ["candidate", this.newest, now, now];
+    const isPrompt = link.role === "scout" && link.roundTripMs <= this.#greetingMsLeast + NEAR_MS;
+    if (isPrompt || (link.role === "probe" && (isNearer || isNearEnough))) {
+      [link.role, link.brought, link.heardAt, link.trialAt] = [isPrompt ? "rival" : "candidate", this.newest, now, now];
       this.choice.sendBack(link.gateway);
-      this.outputs.push({ type: "hello", link: link.id });
+      this.outputs.push(this.#hello(link));
     } else if (!link.hasStream) {
       this.choice.roundTripsMs.set(link.gateway, link.roundTripMs);
       this.#closeSecond();
@@ -235,15 +252,19 @@ export class Links {
     const [lastAt, isTimely, { tick_ms, luck }] = [this.#newestAt, ageMs < TIMELY_MS, this.settings];
     [this.newest, this.#newestAt, this.#isNewestBare] = [tick, now, isBare];
     this.#tries = this.opinions = this.#couriersDue = 0;
+    this.#stalled.clear();
     this.#dueAt = now - ageMs + tick_ms;
     this.#lateMsLeast = Math.min(this.#lateMsLeast, now - this.#dueAt);
     // While we gain on the world, another witness would be no help. Being younger than the tick before is no gain.
     const isGaining = ageMs + (tick_ms >> 2) < this.#ageMsLeast;
-    this.#ageMsLeast = this.#lateTicks === 0 ? ageMs : Math.min(this.#ageMsLeast, ageMs);
+    if (lastAt !== null) this.#ageMsLeast = this.#lateTicks === 0 ? ageMs : Math.min(this.#ageMsLeast, ageMs);
     this.#lateTicks = isTimely ? 0 : this.#lateTicks + 1;
     this.#graceUntil = Math.max(this.#graceUntil, now + (isGaining ? TIMELY_MS : tick_ms >> 1));
-    if (isTimely || now >= this.#catchUpBy + TRIAL_MS_MAX) this.#catchUpBy = NEVER;
-    if (!isTimely && lastAt !== null && now >= lastAt + HALT_MS) this.#catchUpBy = now + TIMELY_MS - Math.floor(luck / 3);
+    if (isTimely) this.#scoutsDue = 0;
+    else if (lastAt !== null && now >= lastAt + HALT_MS) {
+      [this.#scoutsDue, this.#scoutAt] = [SCOUTS, now + 2 * TRIAL_MS - luck];
+      this.#rest(now);
+    }
     // Whoever logs in just after a stall can tell only by the age of its first tick.
     return lastAt === null ? ageMs : now - lastAt;
   }
@@ -316,6 +337,8 @@ export class Links {
 
   /** A tie on a timely tick earns no rest, or a cheat would deliver whenever a rival is due, and be late in between. */
   #tie(isLate: boolean, now: number): void {
+    // If a witness that has room does no better, the world itself is behind.
+    if (this.#rival?.pings) this.#scoutsDue = 0;
     this.#closeSecond();
     [this.#own!.ties, this.#own!.tiedAt, this.#tries] = [this.#ties(now) + 1, now, 0];
     if (isLate) this.#rest(now);
@@ -335,8 +358,8 @@ export class Links {
   /** Closes the own link. The rival takes its place, if there is one. */
   #leave(why: Why, now: number): void {
     const { id, gateway, greetingMs, roundTripMs } = this.#own!;
-    this.#own = this.#rival;
-    if (this.#own) this.#second = null;
+    if (!this.#rival) this.#closeSecond();
+    [this.#own, this.#second] = [this.#second, null];
     this.outputs.push({ type: "close", link: id });
     [this.#blame, this.opinions] = [null, this.opinions + 1];
     if (greetingMs !== null) {
@@ -367,16 +390,26 @@ export class Links {
   steer(now: number): void {
     if (this.#second && now >= this.#second.verdictAt) this.#judge(this.#second, now);
     if (now >= this.#dialAt()) return this.#open(now);
-    if (this.#couriersDue === 0 || this.#second || !this.own) return;
-    if (this.choice.count < 2 || now < this.#couriers.readyAt) return;
-    this.#couriersDue--;
-    this.#couriers.spend(now);
-    this.#dial(this.choice.next(this.own.gateway), "courier", this.#trialMs(), now);
+    const isScout = now >= this.#nextScoutAt;
+    if (isScout) [this.#scoutsDue, this.#scoutAt] = [this.#scoutsDue - 1, now + TRIAL_MS_MAX];
+    else if (this.#couriersDue > 0 && this.#hasRoom && now >= this.#couriers.readyAt) {
+      this.#couriersDue--;
+      this.#couriers.spend(now);
+    } else return;
+    this.#dial(this.choice.next(this.own!.gateway), isScout ? "scout" : "courier", this.#trialMs(), now);
+  }
+
+  get #hasRoom(): boolean {
+    return this.own !== null && !this.#second && this.choice.count > 1;
+  }
+
+  get #nextScoutAt(): number {
+    return this.#scoutsDue > 0 && this.#hasRoom ? this.#scoutAt : NEVER;
   }
 
   wakeAt(now: number): number {
     const verdictAt = this.#second?.verdictAt ?? NEVER;
-    return Math.min(verdictAt > now ? verdictAt : NEVER, this.#dialAt());
+    return Math.min(verdictAt > now ? verdictAt : NEVER, this.#dialAt(), this.#nextScoutAt);
   }
 
   /** When trouble calls for the next connection. */
@@ -396,7 +429,7 @@ export class Links {
     const slidAt = this.#dueAt + this.#lateMsLeast + SLIDE_MS;
     const restedAt = this.#tries === 0 ? Math.min(this.#doubts.readyAt, slidAt) : LONG_AGO;
     const silentAt = Math.max(own.heardAt + SILENCE_MS, Math.min(restedAt, this.#silences.readyAt));
-    return Math.min(Math.max(overdueAt, restedAt), silentAt, this.#catchUpBy);
+    return Math.min(Math.max(overdueAt, restedAt), silentAt);
   }
 
   #blameAt(): number {
@@ -441,9 +474,8 @@ export class Links {
   /** Seeks a witness that is nearer, or not crowded. One step for each timely tick, so a slow world is spared. */
   #search(own: Link, now: number): void {
     const seeksNear = this.settings.finds_nearest && this.choice.handleTimelyTick();
-    const isFree = !this.#second && this.choice.count > 1;
     if (own.crowdedTries > 0) {
-      if (!isFree || now < this.#favours.readyAt) return;
+      if (!this.#hasRoom || now < this.#favours.readyAt) return;
       this.#favours.spend(now);
       const gateway = this.choice.next(own.gateway);
       this.choice.roundTripsMs.set(gateway, NEVER);
@@ -453,7 +485,7 @@ export class Links {
     const gateway = this.choice.worthProbing(own.gateway, own.roundTripMs);
     if (gateway === undefined) return;
     this.outputs.push(own.ping(now));
-    if (!isFree || own.pings <= PINGS_MIN) return;
+    if (!this.#hasRoom || own.pings <= PINGS_MIN) return;
     this.choice.handleProbe(gateway);
     this.#dial(gateway, "probe", TRIAL_MS_MAX, now);
   }

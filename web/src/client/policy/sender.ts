@@ -16,6 +16,8 @@ const [LATE_MS, STALL_MS] = [2_000, 1_600];
 const MEMORY_TICKS = 10;
 /** For a last call, so many ticks show that a door has stopped refusing, or stopped delivering. */
 const LULL_TICKS = 3;
+/** After a stall, a door may refuse all for so many ticks. */
+const CLEARING_TICKS = 12;
 /** After so many ticks with neither a receipt nor a refusal, actions count as ignored. */
 const IGNORED_TICKS = 6;
 const REFUSAL_MISSES = 2;
@@ -198,7 +200,8 @@ export class Sender {
     // These are sent again, even if we cannot move.
     for (const it of this.#waiting) if (it.misses > 1) it.takeBack();
     if (blame === "swallowing" && !this.#isRefused(now)) return blame;
-    return this.#barrenTicks > 2 ? "blocking" : "slow";
+    if (this.#barrenTicks < LULL_TICKS) return "slow";
+    return isClearing && this.#barrenTicks <= CLEARING_TICKS ? null : "blocking";
   }
 
   #lastCalls(now: number): Waiting[] {

@@ -23,7 +23,7 @@ export interface Settings {
 export type Input =
   | { type: "timeout"; age_ms: number }
   | { type: "unhelpful" }
-  | { type: "opened" | "heard" | "pong" | "crowded"; link: number }
+  | { type: "opened" | "heard" | "pong" | "crowded" | "not_ready"; link: number }
   | { type: "status"; link: number; newest: number }
   | { type: "tick"; link: number; tick: number; age_ms: number; is_bare: boolean; receipts: number }
   | { type: "refused"; link: number; action: number; reason: Reason }
@@ -37,7 +37,8 @@ export type Why = "lost" | "silent" | "stale" | "far" | "crowded" | "swallowing"
 
 export type Output =
   | { type: "dial"; link: number; gateway: number }
-  | { type: "hello" | "ping" | "close"; link: number }
+  | { type: "hello"; link: number; spare_ticks: number }
+  | { type: "ping" | "close"; link: number }
   | { type: "submit"; link: number; action: number }
   | { type: "joined"; gateway: number }
   | { type: "left"; gateway: number; why: Why };

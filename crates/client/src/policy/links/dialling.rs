@@ -18,7 +18,7 @@ impl Links {
             return self.open(now);
         }
         let role = if now >= self.next_scout_at() {
-            (self.scouts_due, self.scout_at) = (self.scouts_due - 1, now + knob(13, TRIAL_MS));
+            (self.scouts_due, self.scout_at) = (self.scouts_due - 1, now + knob(13, TRIAL_MS_MAX));
             Role::Scout
         } else if self.couriers_due > 0 && self.has_room() && now >= self.couriers.ready_at() {
             self.couriers_due -= 1;

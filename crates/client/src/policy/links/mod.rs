@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{Gateway, LinkId};
 use hollowmere_protocol::api::HEARTBEAT_MS;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 const SILENCE_MS: Ms = HEARTBEAT_MS as Ms + 500;
 /// How long a rival has at least to answer, then again to bring a tick, and how long it must stay ahead to win.
@@ -30,8 +30,10 @@ const TIES_MAX: i64 = 2;
 const TIES_KEPT_MS: Ms = 120_000;
 /// So long without a tick is a halt, which gathers the players at the few witnesses that stayed up.
 const HALT_MS: Ms = 6000;
+/// A new link sends this many more ticks before it may skip.
+const SPARE_TICKS: u64 = 24;
 /// How many witnesses a client pings while it is behind after a halt.
-const SCOUTS: i64 = 8;
+const SCOUTS: i64 = 2;
 /// How many other witnesses are tried when the own one says that it is crowded.
 const CROWDED_TRIES: i64 = 3;
 
@@ -119,6 +121,8 @@ pub struct Links {
     age_ms_least: Ms,
     /// The links that were given up since the newest tick.
     pub opinions: i64,
+    /// The gateways that have said since then that they have no newer tick, or are not ready.
+    stalled: BTreeSet<Gateway>,
 
     /// For a connection after a lost one, for a silence, for a late tick, for a witness that delivers nothing, for one
     /// that delivers badly, for a courier, and for a witness that is crowded.
@@ -167,6 +171,7 @@ impl Links {
             late_ticks: 0,
             age_ms_least: NEVER,
             opinions: 0,
+            stalled: BTreeSet::new(),
             redials: Backoff::new(count.clamp(4, 8), share(2200), 0, 3),
             silences: Backoff::new(1, share(6500), 3, 30),
             doubts: Backoff::new(3, share(6500), 3, 30),
@@ -226,11 +231,23 @@ impl Links {
         self.blame = blame.filter(|_| self.choice.count() > 1);
     }
 
+    /// A run of bad witnesses must cost the player no tick. But if more have stalled than can well be bad, the world has
+    /// halted, and no gateway could replay that to all its players at once.
+    fn hello(&self, link: LinkId) -> Output {
+        let is_halted = self.stalled.len() as i64 >= (self.choice.count() / 3 + 1).clamp(2, 8);
+        Output::Hello { link, spare_ticks: if is_halted { 0 } else { SPARE_TICKS } }
+    }
+
+    pub fn handle_stalled(&mut self, id: LinkId) {
+        let gateway = self.get(id).map(|link| link.gateway);
+        self.stalled.extend(gateway);
+    }
+
     pub fn handle_opened(&mut self, id: LinkId, sender: &mut Sender, now: Ms) {
-        let newest = self.newest;
+        let (newest, hello) = (self.newest, self.hello(id));
         let Some(link) = self.get(id) else { return };
         link.brought = newest;
-        let last = if link.has_stream() { Output::Hello { link: id } } else { link.ping(now) };
+        let last = if link.has_stream() { hello } else { link.ping(now) };
         if link.role == Role::Courier {
             self.send_copies(id, sender, now);
         }
@@ -259,6 +276,9 @@ impl Links {
             let greeting_ms = now - link.heard_at;
             (link.greeting_ms, link.heard_at, link.trial_at) = (Some(greeting_ms), now, now);
             self.greeting_ms_least = self.greeting_ms_least.min(greeting_ms);
+        }
+        if newest <= self.newest {
+            self.handle_stalled(id);
         }
         let is_level = newest + 1 >= self.newest;
         if self.is_own(id) {
@@ -298,7 +318,7 @@ impl Links {
             (link.role, link.brought) = (role, newest);
             (link.heard_at, link.trial_at) = (now, now);
             self.choice.send_back(gateway);
-            self.outputs.push_back(Output::Hello { link: id });
+            self.outputs.push_back(self.hello(id));
         } else if !link.has_stream() {
             self.choice.round_trips_ms.insert(gateway, round_trip_ms);
             self.close_second();
@@ -310,19 +330,25 @@ impl Links {
         let last_at = self.newest_at.replace(now);
         (self.newest, self.is_newest_bare) = (tick, is_bare);
         (self.tries, self.opinions, self.couriers_due) = (0, 0, 0);
+        self.stalled.clear();
         self.due_at = now - age_ms + self.tick_ms;
         self.late_ms_least = self.late_ms_least.min(now - self.due_at);
         // While the client gains on the world, another witness would be no help. Being younger than the tick before is
         // no gain: a witness could send ticks in pairs, and fall behind for ever.
         let is_gaining = age_ms + self.tick_ms / 4 < self.age_ms_least;
-        self.age_ms_least = if self.late_ticks == 0 { age_ms } else { self.age_ms_least.min(age_ms) };
+        self.age_ms_least = match self.late_ticks {
+            _ if last_at.is_none() => NEVER,
+            0 => age_ms,
+            _ => self.age_ms_least.min(age_ms),
+        };
         self.late_ticks = if age_ms < TIMELY_MS { 0 } else { self.late_ticks + 1 };
         let grace_ms = if is_gaining { TIMELY_MS } else { self.tick_ms / 2 };
         self.grace_until = self.grace_until.max(now + grace_ms);
         if age_ms < TIMELY_MS {
             self.scouts_due = 0;
         } else if last_at.is_some_and(|at| now >= at + HALT_MS) {
-            (self.scouts_due, self.scout_at) = (knob(12, SCOUTS), now + knob(0, TIMELY_MS) - self.luck);
+            (self.scouts_due, self.scout_at) =
+                (knob(12, SCOUTS), now + knob(0, 2 * TRIAL_MS) - self.luck);
             self.rest(now);
         }
         // Whoever logs in just after a stall can tell only by the age of its first tick.
@@ -494,7 +520,8 @@ impl Links {
         if self.rival().is_none() {
             self.close_second();
         }
-        let old = std::mem::replace(&mut self.own, self.second.take()).expect("a rival needs an own link");
+        let old = std::mem::replace(&mut self.own, self.second.take())
+            .expect("a rival needs an own link");
         self.outputs.push_back(Output::Close { link: old.id });
         self.blame = None;
         self.opinions += 1;
@@ -513,7 +540,8 @@ impl Links {
         let Some(gateway) = self.own().map(|own| own.gateway) else { return };
         self.outputs.push_back(Output::Joined { gateway });
         (self.has_joined, self.tries, self.line) = (true, 0, Line::default());
-        self.grace_until = now + if self.newest_at.is_some() { TRIAL_MS } else { knob(1, 2 * TRIAL_MS) };
+        self.grace_until =
+            now + if self.newest_at.is_some() { TRIAL_MS } else { knob(1, 2 * TRIAL_MS) };
     }
 
     fn close_second(&mut self) {

@@ -33,7 +33,21 @@ enum Mood {
 
 const MOODS: [Mood; 13] = {
     use Mood::*;
-    [Honest, Dead, Paused, CutOff, Stale, Censor, Busy, HalfBusy, Tardy, Liar, Full, Crowded, Reminiscing]
+    [
+        Honest,
+        Dead,
+        Paused,
+        CutOff,
+        Stale,
+        Censor,
+        Busy,
+        HalfBusy,
+        Tardy,
+        Liar,
+        Full,
+        Crowded,
+        Reminiscing,
+    ]
 };
 
 #[derive(Default)]
@@ -82,7 +96,9 @@ impl World {
                     assert!(self.wires.len() <= 2, "a third connection");
                     link
                 }
-                Output::Hello { link } | Output::Ping { link } | Output::Submit { link, .. } => link,
+                Output::Hello { link, .. }
+                | Output::Ping { link }
+                | Output::Submit { link, .. } => link,
                 Output::Close { link } => {
                     self.wires.remove(&link).expect("only an open link is closed");
                     continue;
@@ -112,6 +128,7 @@ impl World {
         let is_due = wire.requests.first().is_some_and(|it| it.0 <= now) && mood != Mood::Paused;
         let input = match (is_due.then(|| wire.requests.remove(0).1), mood) {
             (_, Mood::Paused) => return,
+            (_, Mood::Dead) if luck < 300 => Input::NotReady { link },
             (_, Mood::Dead) => Input::Lost { link, has_lied: false },
             (Some(Output::Dial { .. }), _) => Input::Opened { link },
             (Some(Output::Ping { .. }), _) => Input::Pong { link },
@@ -132,7 +149,11 @@ impl World {
                 if mood == Mood::Busy || luck < 400 =>
             {
                 let rare = [Reason::OverAllowance, Reason::Duplicate, Reason::JoinElsewhere];
-                Input::Refused { link, action, reason: *rare.get(luck % 30).unwrap_or(&Reason::Busy) }
+                Input::Refused {
+                    link,
+                    action,
+                    reason: *rare.get(luck % 30).unwrap_or(&Reason::Busy),
+                }
             }
             (Some(_), Mood::Censor | Mood::CutOff) => return,
             (Some(Output::Submit { action, .. }), _) => {
@@ -242,11 +263,18 @@ fn the_recorded_traces_are_this_policys() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/policy.jsonl");
     let traces = Vec::from_iter((0..TRACES).flat_map(trace)).join("\n") + "\n";
     for why in ["lost", "silent", "stale", "far", "crowded", "swallowing"] {
-        assert!(traces.contains(&format!(r#""why":"{why}""#)), "no trace leaves a witness as {why}");
+        assert!(
+            traces.contains(&format!(r#""why":"{why}""#)),
+            "no trace leaves a witness as {why}"
+        );
     }
     if std::env::var_os("UPDATE_VECTORS").is_some() {
         std::fs::write(path, &traces).unwrap();
-        std::fs::write("/tmp/policy/many.jsonl", Vec::from_iter((0..800).flat_map(trace)).join("\n") + "\n").unwrap(); // TEMP
+        std::fs::write(
+            "/tmp/policy/many.jsonl",
+            Vec::from_iter((0..800).flat_map(trace)).join("\n") + "\n",
+        )
+        .unwrap(); // TEMP
     }
     let committed = std::fs::read_to_string(path).unwrap();
     assert!(committed == traces, "the policy changed: every other client must change with it");
