@@ -44,10 +44,6 @@ def apply(scene: Scene, delta: bytes) -> Scene:
     return scene
 
 
-def key_of(citizen: int, part: int) -> int:
-    return int(f"{citizen:024b}"[::-1], 2) << 7 | part
-
-
 def is_shown(entry: Entry, viewer: int, thinning: int) -> bool:
     return entry.part >= FIXTURE_PART or (entry.entity ^ viewer) % 2**thinning == 0
 

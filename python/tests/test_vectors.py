@@ -160,6 +160,7 @@ def test_a_stream_gives_the_same_ticks_receipts_and_scenes(founding: Founding) -
 
 @each(
     [{**lie, "after": 1} for lie in STREAM["lies_after_the_first_update"]]
+    + [{**lie, "after": 2} for lie in STREAM["lies_after_the_second_update"]]
     + [{**lie, "after": 5} for lie in STREAM["lies_after_the_fifth_update"]]
 )
 def test_a_lie_is_refused_and_leaves_no_trace(founding: Founding, case: Any) -> None:

@@ -144,6 +144,13 @@ describe("the protocol", () => {
     verifier.verify(updateIn(fromHex(vectors.stream.updates[1].frame)));
   });
 
+  test.each<any>(vectors.stream.lies_after_the_second_update)("a lie in an idle tick: $name", ({ frame, at_ms }) => {
+    const verifier = afterFirstUpdate();
+    verifier.verify(updateIn(fromHex(vectors.stream.updates[1].frame)));
+    expect(() => verifier.verify(updateIn(fromHex(frame)), at_ms, at_ms)).toThrow(Lie);
+    verifier.verify(updateIn(fromHex(vectors.stream.updates[2].frame)));
+  });
+
   test.each<any>(vectors.stream.lies_after_the_fifth_update)("a lie about a crowd: $name", ({ frame, at_ms }) => {
     const verifier = afterFirstUpdate();
     for (const { frame } of vectors.stream.updates.slice(1, 5)) verifier.verify(updateIn(fromHex(frame)));

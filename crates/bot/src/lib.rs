@@ -184,7 +184,7 @@ impl Bot {
         &self.me
     }
 
-    /// At most 15 ticks before [`Self::now`].
+    /// The same as [`Self::now`], unless that tick came from history.
     pub fn record_tick(&self) -> u64 {
         let record = self.player.client().seen().and_then(|seen| seen.record.as_ref());
         record.map_or(0, |(tick, _)| tick.0)

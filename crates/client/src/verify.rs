@@ -5,8 +5,8 @@ use bytes::Bytes;
 use hollowmere_protocol::{
     Area, Certificate, CertificateError, Certified, CrowdFilter, CrowdMeter, EntityId, Founding,
     HandoverError, Hash, Header, Receipt, SCENE_DEPTH, Scene, SightKey, Tick,
-    api::{Follow, SceneUpdate, SurroundingsUpdate, Update, YOUNG_TICKS, is_record_due},
-    area_of, for_each_sight,
+    api::{Follow, SceneUpdate, SurroundingsUpdate, Update, YOUNG_TICKS},
+    area_of,
 };
 use std::sync::{Arc, PoisonError, RwLock};
 
@@ -66,7 +66,7 @@ pub enum Lie {
     #[error("its scenes are of another place")]
     Elsewhere,
     /// Unlike the others this convicts nobody. It goes by the local clock, or by how another witness
-    /// thinned a crowd. It also stands for a change of the record that the scene gives away.
+    /// thinned a crowd.
     #[error("it held back some or all of the surroundings of a young tick")]
     Withheld,
 }
@@ -113,25 +113,14 @@ impl Seen {
                 if let Some(entity) = update.record {
                     entity.verify(citizen, header).map_err(|_| Lie::Record)?;
                     record = Some((header.tick, entity.record));
-                } else if surroundings.is_some()
-                    && (held.is_none()
-                        || !receipts.is_empty()
-                        || is_record_due(citizen, header.tick))
-                {
+                } else if surroundings.is_some() {
+                    // Another citizen can change the record, which leaves no receipt.
                     return Err(Lie::Record);
                 }
-                // A resting citizen is in no scene, so its record says where it is. Only its own
-                // actions move it, and they come with the record.
+                // A resting citizen is in no scene, so its record says where it is.
                 let here = record.as_ref().and_then(|(_, record)| area_of(record));
                 if surroundings.as_ref().is_some_and(|around| Some(around.centre) != here) {
                     return Err(Lie::Elsewhere);
-                }
-                // Another citizen can change the record, which leaves no receipt. The scene shows it if a sight changed.
-                if let (Some(around), Some((proved_in, record))) = (&surroundings, &record)
-                    && *proved_in < header.tick
-                    && !around.agrees_with(citizen, record, header.tick)
-                {
-                    return Err(Lie::Withheld);
                 }
             }
             (Follow::Area(area), Some(around)) if around.centre == area => {}
@@ -190,15 +179,6 @@ impl Surroundings {
     /// Those of the whole scenes, in the order of `scenes`.
     pub fn hashes(&self) -> impl Iterator<Item = Hash> {
         self.leaves.iter().map(|&(_, hash)| hash)
-    }
-
-    fn agrees_with(&self, citizen: EntityId, record: &[u8], tick: Tick) -> bool {
-        let mut agrees = true;
-        for_each_sight(record, tick, |area, part, sight| {
-            let shown = self.scene(area).and_then(|scene| scene.get(SightKey::new(citizen, part)));
-            agrees &= shown == Some(sight);
-        });
-        agrees
     }
 
     fn verify(

@@ -129,13 +129,10 @@ impl State {
     }
 
     fn update(&self, committee: &TestCommittee, before: Option<&Self>) -> Update {
-        let is_due = hollowmere_protocol::api::is_record_due(ADA, self.header.tick);
         Update {
             certificate: committee.certificate(self.header, 1..4),
             receipts: Some(self.receipts.prove(ADA)),
-            record: before
-                .is_none_or(|before| is_due || before.record != self.record)
-                .then(|| self.ada()),
+            record: Some(self.ada()),
             surroundings: Some(self.around(self.centre, self.filter(self.centre), before)),
         }
     }
@@ -583,6 +580,12 @@ impl Story {
             json!({ "name": name, "frame": frame(&update), "at_ms": on_time(Tick(6)) })
         });
 
+        // Nothing happens to Ada in the third tick, but only the record's proof shows that.
+        let quiet = Update { record: None, ..three.update(&self.committee, Some(two)) };
+        assert!(verify(&quiet, on_time(Tick(3)), Some(&seen[1])).is_err());
+        let quiet =
+            json!({ "name": "no record", "frame": frame(&quiet), "at_ms": on_time(Tick(3)) });
+
         let bare = Update { record: None, surroundings: None, ..two.update(&self.committee, None) };
         let old_ms = founding.boundary_ms(Tick(2 + api::YOUNG_TICKS));
         let from_history = [(old_ms - 1, false), (old_ms, true)].map(|(at_ms, valid)| {
@@ -596,6 +599,7 @@ impl Story {
         }
 
         json!({ "citizen": ADA, "updates": updates, "lies_after_the_first_update": lies,
+            "lies_after_the_second_update": [quiet],
             "meter": meter(),
             "lies_after_the_fifth_update": crowd_lies,
             "from_history_after_the_first_update": from_history })

@@ -9,7 +9,10 @@ use crate::{
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-pub const VERSION: u16 = 1;
+/// What a player says in its hello that it understands.
+pub const VERSION: u16 = 2;
+/// The oldest that a gateway still serves.
+pub const VERSION_MIN: u16 = 1;
 pub const STREAM_PATH: &str = "/v1/stream";
 /// In the answer that opens a stream, a witness names its seat under this HTTP header.
 pub const WITNESS_HEADER: &str = "hollowmere-witness";
@@ -128,9 +131,9 @@ pub struct Status {
 }
 
 /// Whether an update with surroundings must prove the citizen's record even if it is unchanged. Another citizen can
-/// change it without a receipt or a sight, so a witness can keep quiet about that for 15 ticks at most.
-pub fn is_record_due(citizen: EntityId, tick: Tick) -> bool {
-    tick.0 % 16 == u64::from(citizen) % 16
+/// change it without a receipt or a sight, so it always must. A player of version 1 asks for every 16th tick only.
+pub fn is_record_due(version: u16, citizen: EntityId, tick: Tick) -> bool {
+    version > 1 || tick.0 % 16 == u64::from(citizen) % 16
 }
 
 /// One tick. An old one, read from history, has neither `record` nor `surroundings`.
@@ -139,7 +142,7 @@ pub struct Update {
     pub certificate: Certificate,
     /// In every update of a citizen.
     pub receipts: Option<ReceiptsProof>,
-    /// The citizen's record: at first, whenever it changed or [is due](is_record_due), and for as long as its id is vacant.
+    /// The citizen's record: in every tick that is not from history. In version 1, only if it changed or [is due](is_record_due).
     pub record: Option<EntityProof>,
     /// Last, so that the same bytes can end the updates of all who stand in one area.
     pub surroundings: Option<SurroundingsUpdate>,

@@ -36,13 +36,3 @@ export type RawRecord = b.Of<typeof RawRecord>;
 /** Where an entity is. A vacant id and a witness's vote are nowhere. */
 export const areaOfRecord = ([hasArea, x, y]: Uint8Array): Area | null =>
   hasArea === 1 && x !== undefined && y !== undefined ? { x, y } : null;
-
-const AWAKE_TICKS = 300;
-
-/** Those of a citizen's sights that are sure to be in its area's scene in this tick ("What is seen"). */
-export function sightsShown(record: Uint8Array, tick: number): { part: number; bytes: Uint8Array }[] {
-  const { sights, account } = b.decode(RawRecord, record);
-  if (!account?.allowance.at || tick - account.allowance.at >= AWAKE_TICKS) return [];
-  const lasts = (part: number) => tick < (sights[part]!.until ?? Infinity);
-  return sights.flatMap(({ bytes }, part) => (lasts(0) && lasts(part) ? { part, bytes } : []));
-}

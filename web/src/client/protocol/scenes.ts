@@ -64,16 +64,6 @@ export class Scene {
     return leavesOf(this.fixtures, leavesOf(this.citizens));
   }
 
-  /** No bytes if it is not there. The citizen must be one that the filter passes. */
-  sightOf(citizen: number, part: number): Uint8Array {
-    let [node, depth, sight] = [this.citizens, this.filter.thinning, new Uint8Array() as Uint8Array];
-    const wanted = keyOf(citizen, part);
-    while ("children" in node) node = node.children[sideOf(wanted, depth++)]!;
-    const { bytes } = node;
-    eachEntry(bytes, (key, from, to) => key === wanted && (sight = bytes.subarray(from, to)));
-    return sight;
-  }
-
   apply(delta: Uint8Array): Scene {
     if (delta.length === 0) return this;
     const { filter } = this;

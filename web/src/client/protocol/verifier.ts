@@ -1,16 +1,14 @@
 // Checks a stream of updates (docs/protocol.md, section 7). A verifier has no socket, and outlives any one witness.
 
-import { check, Lie, toHex } from "../borsh.ts";
+import { check, Lie } from "../borsh.ts";
 import type { Certified, Founding } from "./founding.ts";
 import type { Area, Follow, Header, Recalled, Receipt, Request, Update } from "./layouts.ts";
 import { areaIndex, verifyEntity, verifyReceipts, verifyScenes, type Leaf } from "./proofs.ts";
-import { areaOfRecord, sightsShown } from "./records.ts";
+import { areaOfRecord } from "./records.ts";
 import { areasAround, census, Meter, Scene } from "./scenes.ts";
 
 /** A tick younger than this never comes from history. */
 const YOUNG_TICKS = 6;
-/** Once in so many ticks the record is proved even if it is unchanged, so no change can be kept quiet for longer. */
-const RECORD_TICKS = 16;
 const SKIP_TICKS = 16n;
 /** The `skip_from` of a hello that wants no tick skipped. */
 export const EVERY_TICK = 2n ** 64n - 1n;
@@ -46,8 +44,6 @@ export interface Verified {
 
 export class Verifier {
   #last: Verified | null = null;
-  /** The citizen's record as last proved. */
-  #record: Uint8Array | null = null;
   /**
    * The boundary of the newest complete tick, less the monotonic time at which that tick came. Counting on from there
    * keeps a slow wall clock from taking old ticks for young ones.
@@ -65,7 +61,7 @@ export class Verifier {
     // A new witness does not know how a crowd was thinned.
     const centre = last?.surroundings?.thinning === 0 ? last.surroundings.centre : null;
     const resume = last && { after: last.certified.tick, centre };
-    return { type: "hello", version: 1, world: this.founding.id, follow: this.follow, resume, skip_from: skipFrom };
+    return { type: "hello", version: 2, world: this.founding.id, follow: this.follow, resume, skip_from: skipFrom };
   }
 
   /** Throws a `Lie` and changes nothing, unless every part of the update is proved. A skip must stand alone. */
@@ -86,20 +82,14 @@ export class Verifier {
       receipts = verifyReceipts(header, follow.citizen, update.receipts);
       record = update.record && verifyEntity(header, follow.citizen, update.record);
       if (surroundings) {
-        const isDue = receipts.length > 0 || header.tick % RECORD_TICKS === follow.citizen % RECORD_TICKS;
-        check(record || (!isDue && last?.surroundings), "the citizen's record was left out");
-        // A resting citizen is in no scene, so its record says where it is. Only its own actions move it.
-        const here = record ? areaOfRecord(record) : this.#last!.surroundings!.centre;
+        // Another citizen can change the record, and that leaves no receipt.
+        check(record, "the citizen's record was left out");
+        // A resting citizen is in no scene, so its record says where it is.
+        const here = areaOfRecord(record);
         check(
           here && areaIndex(here) === areaIndex(surroundings.centre),
           "the surroundings are those of another place",
         );
-        // Another citizen can change the record, and that leaves no receipt. The scene shows it, if it changes a sight.
-        const scene = surroundings.scenes.get(areaIndex(here))!;
-        for (const { part, bytes } of record ? [] : sightsShown(this.#record!, header.tick)) {
-          const shown = scene.sightOf(follow.citizen, part);
-          if (toHex(shown) !== toHex(bytes)) throw new Withheld("it held back a change of the record");
-        }
       }
     } else if (surroundings) {
       const isFollowed = follow.type === "area" && areaIndex(follow.area) === areaIndex(surroundings.centre);
@@ -114,7 +104,6 @@ export class Verifier {
     ) {
       throw new Withheld("it held back the surroundings");
     }
-    this.#record = record ?? this.#record;
     return (this.#last = { certified, receipts, record, surroundings });
   }
 
