@@ -123,7 +123,8 @@ pub fn run(args: Args) -> Result<()> {
     let mut workload = Workload::read(&args.run.join(run::WORKLOAD))?;
     workload.network.cards = Some(Cards::open(&args.run.join(run::CARDS))?);
     let mut config = args.node.load()?;
-    config.limits = Limits { trust_forwarded_for: true, ..Limits::default() };
+    // Loopback carries at least this much.
+    config.limits = Limits { link_mbit_s: 10_000, trust_forwarded_for: true, ..Limits::default() };
     let node = &Node::open(hollowmere::Program::HOLLOWMERE, config)?;
     let key = node.key.as_ref().context("a trial's witness needs a key")?;
     let Place { seat, machine } = args.place;
