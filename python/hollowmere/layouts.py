@@ -366,5 +366,9 @@ class HandoverReply(Struct, tag=6):
     handover: Handover
 
 
+class Packed(Struct, tag=7):
+    data: bytes
+
+
 # This client neither recalls nor pings, so the answers to those are no replies to it.
-Reply = Status | Update | Refusal | Goodbye | HandoverReply
+Reply = Status | Update | Refusal | Goodbye | HandoverReply | Packed

@@ -13,6 +13,7 @@ from hollowmere.actions import Key, is_valid, verify_fate
 from hollowmere.borsh import Lie, decode, from_json
 from hollowmere.founding import Founding, TwoChains, UnknownEpoch
 from hollowmere.layouts import Action, Area, Certificate, FollowCitizen, Handover, Size, Update
+from hollowmere.packed import Unpacker
 from hollowmere.present import PresentProof, verify_present
 from hollowmere.proofs import verify_entity, verify_page
 from hollowmere.scenes import Meter, verify_scene
@@ -192,3 +193,41 @@ def test_no_damaged_update_changes_what_is_shown_or_raises_anything_but_a_lie(fo
         damaged = frame[:at] + bytes([frame[at] ^ 1 << at % 8]) + frame[at + 1 :]
         if passes(partial(feed, verifier, {**case, "frame": damaged.hex()})):
             assert verifier.last == truth
+
+
+PACKED_FRAMES = [raw(case["frame"]) for case in VECTORS["packed"]["updates"]]
+
+
+def receive(founding: Founding, frames: list[bytes]) -> tuple[Update, Tick]:
+    """The last of these frames, unpacked and verified."""
+    unpacker, verifier = Unpacker(), after(founding, 0)
+    for frame in frames:
+        update = unpacker.unpack(decode(layouts.Reply, frame))
+        assert isinstance(update, Update)
+        received = update, verifier.verify(update, 0, 0)
+    return received
+
+
+def test_packed_updates_unpack_to_the_same_bytes_which_verify(founding: Founding) -> None:
+    for at, case in enumerate(VECTORS["packed"]["updates"]):
+        assert receive(founding, PACKED_FRAMES[: at + 1])[0].encode().hex() == (case["unpacked"] or case["frame"])
+
+
+@each(VECTORS["packed"]["lies"])
+def test_a_false_packed_update_is_refused(founding: Founding, case: Any) -> None:
+    assert not passes(lambda: receive(founding, [*PACKED_FRAMES[: case["after"]], raw(case["frame"])]))
+
+
+def test_a_short_packed_update_cannot_stand_for_scenes_without_bound() -> None:
+    unpacker = Unpacker()
+    unpacker.unpack(decode(layouts.Reply, PACKED_FRAMES[0]))
+    packed = layouts.Packed(PACKED_FRAMES[1][5:] + raw("3b00000000" + "1b" * 140_000 + "41"))
+    assert not passes(lambda: unpacker.unpack(packed))
+
+
+def test_no_damaged_packed_update_changes_what_is_shown_or_raises_anything_but_a_lie(founding: Founding) -> None:
+    first, frame = PACKED_FRAMES[:2]
+    for at in range(1, len(frame), 3):
+        frames = [first, frame[:at] + bytes([frame[at] ^ 1 << at % 8]) + frame[at + 1 :]]
+        if passes(partial(receive, founding, frames)):
+            assert receive(founding, frames)[1] == receive(founding, [first, frame])[1]

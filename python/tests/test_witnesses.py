@@ -15,6 +15,7 @@ from conftest import Dev
 from hollowmere import CannotEnter, Client, Closed, Key, Tick, Unreachable, World, layouts, link
 from hollowmere.borsh import decode
 from hollowmere.layouts import AccountOutcome, Reply, Update, read_record
+from hollowmere.packed import Unpacker
 
 # It gets a receipt and changes nothing.
 HARMLESS = layouts.RevokeKey(bytes(32)).encode()
@@ -32,15 +33,14 @@ class Cheat:
     url = ""
     mode = "honest"
 
-    def doctor(self, frame: bytes) -> bytes | None:
-        reply = decode(Reply, frame)
+    def doctor(self, reply: Reply) -> bytes | None:
         if self.mode == "hides receipts" and isinstance(reply, Update) and reply.receipts:
             return replace(reply, receipts=replace(reply.receipts, receipts=[])).encode()
         if self.mode == "hides records" and isinstance(reply, Update):
             return replace(reply, record=None).encode()
         if self.mode == "holds ticks back" and isinstance(reply, Update):
             return layouts.Status(reply.certificate.header.tick).encode()
-        return None if self.mode == "falls silent" else frame
+        return None if self.mode == "falls silent" else reply.encode()
 
 
 @asynccontextmanager
@@ -53,8 +53,9 @@ async def cheat_before(witness: str) -> AsyncIterator[Cheat]:
         async with http.ws_connect(witness + request.path) as upstream:
 
             async def pass_down() -> None:
+                unpacker = Unpacker()
                 async for message in upstream:
-                    if frame := cheat.doctor(message.data):
+                    if frame := cheat.doctor(unpacker.unpack(decode(Reply, message.data))):
                         await player.send_bytes(frame)
 
             down = asyncio.create_task(pass_down())

@@ -9,6 +9,7 @@ import { decode, encode, toHex } from "../src/client/borsh.ts";
 import { AREA_TILES, Land, Verb, World } from "../src/client/index.ts";
 import { signedBytes } from "../src/client/protocol/actions.ts";
 import { Reply, Request } from "../src/client/protocol/layouts.ts";
+import { Unpacker } from "../src/client/protocol/packed.ts";
 import { Verifier } from "../src/client/protocol/verifier.ts";
 import { startDevWorld } from "../test/dev-world.ts";
 import { DESKTOP, launch, PHONE, Player } from "../test/player.ts";
@@ -86,12 +87,13 @@ async function measureChecking(): Promise<void> {
   const socket = await connect(dev.witnesses[0]!.url);
   socket.send(encode(Request, verifier.hello(0n)));
   const frames: Buffer[] = [];
-  socket.on("message", (frame: Buffer) => frame[0] === 1 && frames.push(frame));
+  socket.on("message", (frame: Buffer) => [1, 7].includes(frame[0]!) && frames.push(frame));
   await watcher.next(() => frames.length > 30);
   socket.terminate();
+  const unpacker = new Unpacker();
   const times = frames.map((frame) => {
     const start = performance.now();
-    verifier.verify(decode(Reply, frame) as Reply & { type: "update" });
+    verifier.verify(unpacker.unpack(decode(Reply, frame)) as Reply & { type: "update" });
     return performance.now() - start;
   });
   console.log(

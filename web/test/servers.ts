@@ -10,6 +10,7 @@ import { WebSocket, WebSocketServer } from "ws";
 import { decode, encode } from "../src/client/borsh.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
 import { Reply, Request, type Action, type Reason, type Update } from "../src/client/protocol/layouts.ts";
+import { Unpacker } from "../src/client/protocol/packed.ts";
 import { WEB } from "./dev-world.ts";
 
 const TYPES: Record<string, string> = { ".html": "text/html", ".js": "text/javascript", ".css": "text/css" };
@@ -97,9 +98,10 @@ export async function startProxy(witness: string, delayMs = 0) {
       }
       pass();
     });
+    const unpacker = new Unpacker();
     upstream.on("message", (frame: Buffer) => {
+      const reply = structuredClone(unpacker.unpack(decode(Reply, frame)));
       if (proxy.isMute) return;
-      const reply = decode(Reply, frame);
       if (reply.type === "update") proxy.doctorUpdate(reply);
       late(() => player.send(encode(Reply, reply)));
     });

@@ -8,6 +8,7 @@ import { isValid, Key, verifyFate } from "../src/client/protocol/actions.ts";
 import { Founding, TwoChains } from "../src/client/protocol/founding.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
 import * as layouts from "../src/client/protocol/layouts.ts";
+import { Unpacker } from "../src/client/protocol/packed.ts";
 import { ActionsProof, verifyActions } from "../src/client/protocol/listing.ts";
 import { PresentProof, verifyPresent } from "../src/client/protocol/present.ts";
 import { areaIndex, verifyEntity, verifyPage } from "../src/client/protocol/proofs.ts";
@@ -156,6 +157,42 @@ describe("the protocol", () => {
     for (const { frame } of vectors.stream.updates.slice(1, 5)) verifier.verify(updateIn(fromHex(frame)));
     expect(() => verifier.verify(updateIn(fromHex(frame)), at_ms, at_ms)).toThrow(Lie);
     verifier.verify(updateIn(fromHex(vectors.stream.updates[5].frame)));
+  });
+
+  /** The last of these frames, unpacked and verified. */
+  function receive(frames: Uint8Array[]) {
+    const [unpacker, verifier] = [
+      new Unpacker(),
+      new Verifier(founding, { type: "citizen", citizen: vectors.stream.citizen }),
+    ];
+    const updates = frames.map((frame) => unpacker.unpack(decode(layouts.Reply, frame)) as layouts.Update);
+    return { update: updates.at(-1)!, verified: updates.map((update) => verifier.verify(update, 0, 0)).at(-1) };
+  }
+  const packedFrames: Uint8Array[] = vectors.packed.updates.map(({ frame }: any) => fromHex(frame));
+
+  test("packed updates unpack to the same bytes, which verify", () => {
+    for (const [at, { unpacked }] of vectors.packed.updates.entries())
+      expect(toHex(encode(layouts.Reply, receive(packedFrames.slice(0, at + 1)).update))).toBe(
+        unpacked ?? toHex(packedFrames[at]!),
+      );
+  });
+
+  test.each<any>(vectors.packed.lies)("a false packed update: $name", ({ after, frame }) => {
+    expect(() => receive([...packedFrames.slice(0, after), fromHex(frame)])).toThrow(Lie);
+  });
+
+  test("a short packed update cannot stand for scenes without bound", () => {
+    const unpacker = new Unpacker();
+    unpacker.unpack(decode(layouts.Reply, packedFrames[0]!));
+    const bytes = fromHex(`${toHex(packedFrames[1]!.subarray(5))}3b00000000${"1b".repeat(140_000)}41`);
+    expect(() => unpacker.unpack({ type: "packed", bytes })).toThrow("too long");
+  });
+
+  test("no damaged packed update changes what is shown, or raises anything but a lie", () => {
+    const [first, frame] = [packedFrames[0]!, packedFrames[1]!];
+    const { verified } = receive([first, frame]);
+    for (let at = 1; at < frame.length; at += 3)
+      passes(() => expect(receive([first, frame.with(at, frame[at]! ^ (1 << (at % 8)))]).verified).toEqual(verified));
   });
 
   test("changes that come too fast allow a crowd to be thinned, for a while", () => {

@@ -510,11 +510,10 @@ impl Client {
             }
             return;
         }
-        if self.links.get(link).is_none() {
-            return;
-        }
+        let Some(connected) = self.links.get(link) else { return };
+        let reply = decode(frame).and_then(|reply| connected.packing.unpack(reply));
         self.links.handle_heard(link, now.instant);
-        let handled = match decode(frame) {
+        let handled = match reply {
             Ok(Reply::Update(update)) => self.handle_update(link, update, frame.len(), now),
             Ok(Reply::Status(status)) => {
                 let is_level =
@@ -545,7 +544,7 @@ impl Client {
                 }
                 Err(Trouble::Goodbye(goodbye))
             }
-            Err(_) => Err(Trouble::Lied(Lie::Malformed)),
+            Ok(Reply::Packed(_)) | Err(_) => Err(Trouble::Lied(Lie::Malformed)),
         };
         if let Err(trouble) = handled {
             self.withheld = self.withheld.saturating_add((trouble == Trouble::Withholding).into());

@@ -152,6 +152,7 @@ pub struct Link {
     pub next: Option<Tick>,
     /// What its hello said.
     pub skip_from: Tick,
+    pub packing: hollowmere_protocol::packed::Packing,
     /// When it was last heard, or else opened.
     heard_at: Instant,
     /// How long it took to answer its hello.
@@ -627,6 +628,7 @@ impl Links {
             gateway,
             next: None,
             skip_from: Tick(0),
+            packing: Default::default(),
             heard_at: now,
             greeting: None,
             is_lively: false,

@@ -107,9 +107,17 @@ impl Seen {
         let mut record = before.and_then(|before| before.record.clone());
         match (follow, &surroundings) {
             (Follow::Citizen(citizen), _) => {
-                let proof = update.receipts.ok_or(Lie::Receipts)?;
-                proof.verify(citizen, header).map_err(|_| Lie::Receipts)?;
-                receipts = proof.receipts;
+                if let Some(proof) = update.receipts {
+                    proof.verify(citizen, header).map_err(|_| Lie::Receipts)?;
+                    receipts = proof.receipts;
+                } else {
+                    // Every receipt uses a number, so a record that has not changed proves that there is none.
+                    let both = record.as_ref().zip(update.record.as_ref());
+                    let ((proved_in, old), new) = both.ok_or(Lie::Receipts)?;
+                    if header.tick.since(*proved_in) != 1 || *old != new.record {
+                        return Err(Lie::Receipts);
+                    }
+                }
                 if let Some(entity) = update.record {
                     entity.verify(citizen, header).map_err(|_| Lie::Record)?;
                     record = Some((header.tick, entity.record));

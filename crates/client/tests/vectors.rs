@@ -11,6 +11,7 @@ use hollowmere_protocol::{
     api::{self, Reply, SceneUpdate, SurroundingsUpdate, Update},
     keys::{SecretKey, WitnessKey},
     merkle::Tree,
+    packed::Packing,
     *,
 };
 use hollowmere_testing::TestCommittee;
@@ -605,6 +606,59 @@ impl Story {
             "from_history_after_the_first_update": from_history })
     }
 
+    /// The stream's honest updates as a gateway sends them, and lies that each come `after` so many of those.
+    fn packed(&self) -> Value {
+        let (founding, follow) = (&self.committee.founding, Follow::Citizen(ADA));
+        let receive = |replies: &[Reply]| {
+            let (mut packing, mut seen, mut last) = (Packing::default(), None, None);
+            for reply in replies {
+                let Reply::Update(update) =
+                    last.insert(packing.unpack(reply.clone()).ok()?).clone()
+                else {
+                    return None;
+                };
+                let now = Now::on_one_clock(0);
+                seen =
+                    Some(Seen::verify(update, 0, now, seen.as_ref(), follow, founding, None).ok()?);
+            }
+            last
+        };
+        let (mut packing, mut sent, mut updates) = (Packing::default(), Vec::new(), Vec::new());
+        for (at, state) in self.states.iter().enumerate() {
+            let update = state.update(&self.committee, self.states[..at].last());
+            sent.push(packing.pack(Reply::Update(update)));
+            let unpacked = receive(&sent).unwrap();
+            // The first has no base, and two are thinned.
+            assert_eq!(unpacked == sent[at], [0, 4, 5].contains(&at));
+            let unpacked = (unpacked != sent[at]).then(|| hex(&unpacked));
+            updates.push(json!({ "frame": hex(&sent[at]), "unpacked": unpacked }));
+        }
+
+        let Reply::Packed(second) = &sent[1] else { panic!("it has a base") };
+        let with = |end: &[u8]| Reply::Packed([second, end].concat().into());
+        let [one, two, ..] = &self.states;
+        packing.pack(sent[0].clone());
+        let endless = with(&[&[59, 0, 0, 0, 0], &[27; 140_000][..], &[65]].concat());
+        assert!(packing.unpack(endless).is_err());
+        let hiding = Update { receipts: None, ..two.update(&self.committee, Some(one)) };
+        let lies = [
+            ("no base", 0, sent[1].clone()),
+            ("the same again", 2, sent[1].clone()),
+            ("a tick is skipped", 1, sent[2].clone()),
+            ("a receipt is hidden, but the record changed", 1, packing.pack(Reply::Update(hiding))),
+            ("an entry after the last scene", 1, with(&[0, 1, 2, 3, 4])),
+            ("an entry is cut short", 1, with(&[64])),
+            ("an unknown item", 1, with(&[28])),
+            ("one scene too many", 1, with(&[65])),
+        ];
+        let lies = lies.map(|(name, after, reply)| {
+            let frame = hex(&reply);
+            assert_eq!(receive(&[&sent[..after], &[reply]].concat()), None, "{name}");
+            json!({ "name": name, "after": after, "frame": frame })
+        });
+        json!({ "updates": updates, "lies": lies })
+    }
+
     fn messages(&self) -> Value {
         let (version, world) = (api::VERSION, self.committee.founding.id());
         let hello = |follow, resume, skip_from| {
@@ -698,6 +752,7 @@ fn the_committed_vectors_are_what_this_build_makes() {
         "pages_of_actions": story.pages_of_actions(),
         "lookups": story.lookups(),
         "stream": story.stream(),
+        "packed": story.packed(),
         "messages": story.messages(),
     });
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/protocol.json");

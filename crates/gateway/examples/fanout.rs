@@ -61,6 +61,7 @@ fn serve(players: usize, crowd: u32, threads: usize) {
         connections_per_address,
         player_mb_per_address_per_s,
         messages_per_address_per_s: u32::MAX,
+        link_mbit_s: u32::MAX,
         ..Limits::default()
     };
     let (backstage, serving) = Backstage::serve(stage, limits, threads);

@@ -1,12 +1,15 @@
-//! All streams that said hello, and the task that wakes them.
+//! All streams that said hello, and the tasks that serve them.
 //!
-//! One task wakes them all, so that none needs a timer, and so that it can pick the order. A *round*
-//! begins with each saved tick, or when a heartbeat is due, and every stream then sends something.
-//! Between rounds those who wait for a receipt are woken once more, to prepare their updates of the upcoming tick.
+//! A *round* begins with each saved tick, or when a heartbeat is due. It goes through all [`Seat`]s in a fair order,
+//! at the pace of the link, and writes each usual update itself. Any other stream is woken, so none needs a timer.
+//! Between rounds, the updates of the upcoming tick are prepared for those who wait for a receipt.
 
-use crate::{Gateway, broadcast::Broadcast, clock::now_us};
+use crate::{Gateway, broadcast::Broadcast, clock::now_us, seat::Seat};
 use hollowmere_host::watch;
-use hollowmere_protocol::api::{Follow, HEARTBEAT_MS};
+use hollowmere_protocol::{
+    EntityId,
+    api::{Follow, HEARTBEAT_MS},
+};
 use hollowmere_state::Executed;
 use parking_lot::{Mutex, RwLock};
 use slab::Slab;
@@ -20,21 +23,23 @@ use std::{
 };
 use tokio::{
     runtime::Handle,
-    sync::Notify,
     task::{JoinSet, yield_now},
     time::{Instant, sleep_until},
 };
 
-/// About a millisecond's work.
-const WAKE_AT_ONCE: usize = 32;
+/// About half a millisecond's work.
+const SEATS_AT_ONCE: usize = 32;
+/// About a millisecond of a link.
+const BYTES_AT_ONCE: u64 = 64 << 10;
 /// The head start over idle citizens: more than 200 players of one address have receipts at one witness.
 const IDLE_TURNS: u32 = 64;
 
 #[derive(Default)]
 pub(crate) struct Audience {
     members: Mutex<Members>,
-    broadcast: RwLock<Option<Arc<Broadcast>>>,
-    round: AtomicU64,
+    newest: RwLock<Option<Arc<Broadcast>>>,
+    /// Gives each task of each round its own place in the queue for bytes.
+    senders: AtomicU64,
     round_began_us: AtomicU64,
     delivery_us: AtomicU64,
 }
@@ -43,36 +48,32 @@ pub(crate) struct Audience {
 struct Members {
     all: Slab<Member>,
     /// The order of the next round, if that was worked out ahead. Whoever joins since comes last.
-    next_order: Option<Vec<Arc<Notify>>>,
+    next_order: Option<Vec<Arc<Seat>>>,
 }
 
 struct Member {
     follow: Follow,
     network: u64,
-    wake: Arc<Notify>,
+    seat: Arc<Seat>,
 }
 
 impl Audience {
     /// Returns the key to leave with.
-    pub fn join(&self, follow: Follow, network: u64, wake: Arc<Notify>) -> usize {
+    pub fn join(&self, follow: Follow, network: u64, seat: Arc<Seat>) -> usize {
         let mut members = self.members.lock();
         if let Some(order) = &mut members.next_order {
-            order.push(wake.clone());
+            order.push(seat.clone());
         }
-        members.all.insert(Member { follow, network, wake })
+        members.all.insert(Member { follow, network, seat })
     }
 
     pub fn leave(&self, key: usize) {
         self.members.lock().all.remove(key);
     }
 
-    pub fn round(&self) -> u64 {
-        self.round.load(SeqCst)
-    }
-
-    /// The tick that streams are being woken for, to send or to prepare.
-    pub fn broadcast(&self) -> Option<Arc<Broadcast>> {
-        self.broadcast.read().clone()
+    /// The tick of the last round.
+    pub fn newest(&self) -> Option<Arc<Broadcast>> {
+        self.newest.read().clone()
     }
 
     /// A stream has written what this round asked of it.
@@ -81,27 +82,26 @@ impl Audience {
         self.delivery_us.fetch_max(delay_us, SeqCst);
     }
 
-    fn begin_round(&self, newest: Option<Arc<Broadcast>>, wakers: &mut JoinSet<()>) {
+    /// Returns the round's order.
+    fn begin_round(&self, newest: Option<Arc<Broadcast>>) -> Vec<Arc<Seat>> {
         let mut members = self.members.lock();
         let order = members.next_order.take().unwrap_or_else(|| {
             let ranked = members.rank(newest.as_ref().map(|it| &*it.executed));
-            ranked.into_iter().map(|(_, wake)| wake.clone()).collect()
+            ranked.into_iter().map(|(_, seat)| seat.clone()).collect()
         });
-        *self.broadcast.write() = newest;
+        *self.newest.write() = newest;
         self.round_began_us.store(now_us(), SeqCst);
-        self.round.fetch_add(1, SeqCst);
-        wake(order, wakers);
+        order
     }
 
-    /// Idle citizens are left out. Nobody waits for their updates, which would cost a second waking.
-    fn begin_preparing(&self, upcoming: Arc<Broadcast>, wakers: &mut JoinSet<()>) {
+    /// Returns whom to prepare for. Idle citizens are left out, since nobody waits for their updates.
+    fn begin_preparing(&self, upcoming: &Executed) -> Vec<Arc<Seat>> {
         let mut members = self.members.lock();
-        let ranked = members.rank(Some(&upcoming.executed));
+        let ranked = members.rank(Some(upcoming));
         let waiting = ranked.iter().filter(|(is_idle, _)| !is_idle);
-        let waiting = waiting.map(|&(_, wake)| wake.clone()).collect();
-        members.next_order = Some(ranked.into_iter().map(|(_, wake)| wake.clone()).collect());
-        *self.broadcast.write() = Some(upcoming);
-        wake(waiting, wakers);
+        let waiting = waiting.map(|&(_, seat)| seat.clone()).collect();
+        members.next_order = Some(ranked.into_iter().map(|(_, seat)| seat.clone()).collect());
+        waiting
     }
 }
 
@@ -109,54 +109,96 @@ impl Members {
     /// All streams in the order of their turns, each with whether its citizen has no receipt.
     ///
     /// Networks take turns, so that one network's thousands of streams delay only its own. Those who
-    /// wait for a receipt start before those who do not. Within a turn, neighbours in the trees follow
-    /// each other, so that their proofs are in the processor's cache. Which come first changes with the tick.
-    fn rank(&self, tick: Option<&Executed>) -> Vec<(bool, &Arc<Notify>)> {
+    /// wait for a receipt start before those who do not, and all come before their own network's idle ones.
+    /// Within a turn, neighbours in the trees follow each other,
+    /// so that their proofs are in the processor's cache. Which come first changes with the tick.
+    fn rank(&self, tick: Option<&Executed>) -> Vec<(bool, &Arc<Seat>)> {
         let salt = tick.map_or([0; 32], |tick| tick.header.previous.0);
         let salt = u32::from_le_bytes([salt[0], salt[1], salt[2], salt[3]]);
+        self.rank_by(salt, |citizen| tick.is_some_and(|tick| tick.receipts.of(citizen).is_empty()))
+    }
+
+    fn rank_by(&self, salt: u32, is_idle: impl Fn(EntityId) -> bool) -> Vec<(bool, &Arc<Seat>)> {
         let mut members = Vec::from_iter(self.all.iter().map(|(_, member)| member));
         members.sort_by_cached_key(|member| member.follow.viewer() ^ salt);
-        let mut turns = HashMap::<_, u32>::with_capacity(members.len());
-        let mut ranked = Vec::with_capacity(members.len());
-        for member in members {
-            let is_idle = match (member.follow, tick) {
-                (Follow::Citizen(id), Some(tick)) => tick.receipts.of(id).is_empty(),
-                _ => false,
-            };
-            let turn = turns.entry((is_idle, member.network)).or_default();
-            *turn += 1;
-            ranked.push((*turn + if is_idle { IDLE_TURNS } else { 0 }, (is_idle, &member.wake)));
+        let (idle, waiting): (Vec<_>, _) = members
+            .into_iter()
+            .partition(|it| matches!(it.follow, Follow::Citizen(id) if is_idle(id)));
+        let (mut turns, mut ranked) =
+            (HashMap::<_, u32>::new(), Vec::with_capacity(self.all.len()));
+        for (is_idle, first_turn, members) in [(false, 0, waiting), (true, IDLE_TURNS, idle)] {
+            for member in members {
+                let turn = turns.entry(member.network).or_default();
+                *turn = first_turn.max(*turn) + 1;
+                ranked.push((*turn, (is_idle, &member.seat)));
+            }
         }
         ranked.sort_by_key(|&(rank, _)| rank);
         ranked.into_iter().map(|(_, member)| member).collect()
     }
 }
 
-/// Wakes a few at a time. A task that waits in the runtime's queue reads nothing, so waking all at
-/// once would hold up the very actions that are in a hurry for the next boundary.
-fn wake(order: Vec<Arc<Notify>>, wakers: &mut JoinSet<()>) {
-    let shared = Arc::new((order, AtomicUsize::new(0)));
-    for _ in 0..Handle::current().metrics().num_workers() {
-        let shared = shared.clone();
-        wakers.spawn(async move {
-            let (order, next) = &*shared;
-            while let Some(few) = order.chunks(WAKE_AT_ONCE).nth(next.fetch_add(1, SeqCst)) {
-                for wake in few {
-                    wake.notify_one();
-                }
-                // Comes back once this thread has served them, and has looked at its sockets.
-                yield_now().await;
+/// Seats that the runtime's threads go through together.
+struct Queue {
+    seats: Vec<Arc<Seat>>,
+    next: AtomicUsize,
+}
+
+impl Queue {
+    fn spawn<F>(seats: Vec<Arc<Seat>>, tasks: &mut JoinSet<()>, work: impl Fn(Arc<Self>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let count =
+            Handle::current().metrics().num_workers().min(seats.len().div_ceil(SEATS_AT_ONCE));
+        let queue = Arc::new(Self { seats, next: AtomicUsize::new(0) });
+        for _ in 0..count {
+            tasks.spawn(work(queue.clone()));
+        }
+    }
+
+    fn take_few(&self) -> Option<&[Arc<Seat>]> {
+        self.seats.chunks(SEATS_AT_ONCE).nth(self.next.fetch_add(1, SeqCst))
+    }
+}
+
+async fn deliver(gateway: Arc<Gateway>, queue: Arc<Queue>) {
+    let (sender, mut owed_bytes) = (gateway.audience.senders.fetch_add(1, SeqCst), 0);
+    while let Some(few) = queue.take_few() {
+        let mut few = few.iter();
+        while few.len() > 0 {
+            // Each payment is for the writes before it, and returns when the link has room for more.
+            gateway.player_bytes.pay_for_round(sender, std::mem::take(&mut owed_bytes)).await;
+            let (newest, recent) = (gateway.audience.newest(), gateway.recent());
+            while owed_bytes < BYTES_AT_ONCE
+                && let Some(seat) = few.next()
+            {
+                owed_bytes += seat.deliver(&gateway, newest.as_deref(), &recent);
             }
-        });
+        }
+        gateway.audience.note_delivery();
+        // Lets this thread look at its sockets: actions are in a hurry for the next boundary.
+        yield_now().await;
+    }
+    gateway.player_bytes.pay_for_round(sender, owed_bytes).await;
+}
+
+async fn prepare(gateway: Arc<Gateway>, upcoming: Arc<Broadcast>, queue: Arc<Queue>) {
+    while let Some(few) = queue.take_few() {
+        for seat in few {
+            seat.prepare(&gateway, &upcoming);
+        }
+        yield_now().await;
     }
 }
 
 pub(crate) async fn announce(gateway: Arc<Gateway>) {
     let audience = &gateway.audience;
     let areas_per_side = gateway.source.founding().world.areas_per_side;
-    let broadcast = |executed: &Arc<Executed>| match audience.broadcast() {
-        Some(begun) if Arc::ptr_eq(&begun.executed, executed) => begun,
-        _ => Arc::new(Broadcast::new(executed.clone(), areas_per_side)),
+    let mut begun = None::<Arc<Broadcast>>;
+    let mut broadcast = |executed: &Arc<Executed>| {
+        begun.take_if(|begun| !Arc::ptr_eq(&begun.executed, executed));
+        begun.get_or_insert_with(|| Broadcast::new(executed.clone(), areas_per_side).into()).clone()
     };
     let mut recents = gateway.source.watch();
     let mut upcomings = gateway.source.watch_upcoming();
@@ -184,7 +226,8 @@ pub(crate) async fn announce(gateway: Arc<Gateway>) {
             prepared = None;
             gateway.counters.delivery_us.store(audience.delivery_us.swap(0, SeqCst), SeqCst);
             let executed = recent.newest().and_then(|newest| newest.executed.as_ref());
-            audience.begin_round(executed.map(broadcast), &mut sending);
+            let order = audience.begin_round(executed.map(&mut broadcast));
+            Queue::spawn(order, &mut sending, |queue| deliver(gateway.clone(), queue));
             for shaper in gateway.shapers() {
                 shaper.forget_idle();
             }
@@ -199,7 +242,11 @@ pub(crate) async fn announce(gateway: Arc<Gateway>) {
             && sending.is_empty()
         {
             prepared = Some(upcoming.executed.header);
-            audience.begin_preparing(broadcast(&upcoming.executed), &mut preparing);
+            let waiting = audience.begin_preparing(&upcoming.executed);
+            let upcoming = broadcast(&upcoming.executed);
+            Queue::spawn(waiting, &mut preparing, |queue| {
+                prepare(gateway.clone(), upcoming.clone(), queue)
+            });
         }
     }
 }
@@ -208,5 +255,26 @@ pub(crate) async fn announce(gateway: Arc<Gateway>) {
 async fn changed<T>(watch: &mut watch::Receiver<T>) {
     if watch.changed().await.is_err() {
         std::future::pending().await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_of_a_network_who_have_a_receipt_come_before_its_idle_ones_and_delay_no_other_network() {
+        let audience = Audience::default();
+        for citizen in 0..3_000 {
+            audience.join(Follow::Citizen(citizen), 0, Seat::new(0).into());
+        }
+        let elsewhere = Arc::new(Seat::new(1));
+        audience.join(Follow::Citizen(1), 1, elsewhere.clone());
+        let members = audience.members.lock();
+        let mut ranked = members.rank_by(7, |citizen| citizen % 3 != 0);
+        let place = ranked.iter().position(|it| Arc::ptr_eq(it.1, &elsewhere)).unwrap();
+        assert!(place <= IDLE_TURNS as usize + 1);
+        ranked.remove(place);
+        assert!(ranked.is_sorted_by_key(|&(is_idle, _)| is_idle));
     }
 }

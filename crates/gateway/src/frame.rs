@@ -2,10 +2,7 @@
 
 use crate::occupancy::{Held, Visitor};
 use bytes::Bytes;
-use hollowmere_protocol::{
-    Certified, EntityProof, Header, ReceiptsProof,
-    api::{Reply, SceneUpdate},
-};
+use hollowmere_protocol::{Certified, Header, api::Reply, packed};
 use std::io::{self, IoSlice, Write};
 
 /// A smaller scene is quicker to copy than to share.
@@ -14,6 +11,8 @@ const SHARED_BYTES_MIN: usize = 2 << 10;
 const HEAD_BYTES: usize = 320;
 /// The first byte of an encoded [`Reply::Update`].
 const UPDATE_TAG: u8 = 1;
+/// That of a [`Reply::Packed`], which the length of the rest follows.
+const PACKED_TAG: u8 = 7;
 
 /// An encoded reply, whose longer scenes stay in the buffers that all players share.
 pub(crate) struct Frame {
@@ -27,21 +26,20 @@ pub(crate) struct Frame {
 /// from here to one is [`Self::open`].
 pub(crate) struct Sealed {
     header: Header,
+    is_packed: bool,
     proofs: Vec<u8>,
     surroundings: Bytes,
 }
 
 impl Sealed {
     /// All must be of the tick that `header` commits to. `surroundings` is the update's last field, encoded.
-    pub fn new(
-        header: Header,
-        proofs: &(Option<ReceiptsProof>, Option<EntityProof>),
-        surroundings: Bytes,
-    ) -> Self {
-        let length = borsh::object_length(proofs).expect("a proof can be encoded");
-        let mut encoded = Vec::with_capacity(length);
-        borsh::to_writer(&mut encoded, proofs).expect("writing to memory cannot fail");
-        Self { header, proofs: encoded, surroundings }
+    pub fn plain(header: Header, proofs: Vec<u8>, surroundings: Bytes) -> Self {
+        Self { header, is_packed: false, proofs, surroundings }
+    }
+
+    /// The same with the second and the third part of a packed update.
+    pub fn packed(header: Header, proofs: Vec<u8>, surroundings: Bytes) -> Self {
+        Self { header, is_packed: true, proofs, surroundings }
     }
 
     pub fn is_opened_by(&self, certified: &Certified) -> bool {
@@ -51,8 +49,15 @@ impl Sealed {
     pub fn open(self, certified: &Certified) -> Frame {
         assert!(self.is_opened_by(certified), "nothing uncertified leaves");
         let mut own = Vec::with_capacity(HEAD_BYTES + self.proofs.len());
-        let head = (UPDATE_TAG, certified.certificate());
-        borsh::to_writer(&mut own, &head).expect("writing to memory cannot fail");
+        if self.is_packed {
+            own.extend([PACKED_TAG, 0, 0, 0, 0]);
+            packed::write_certificate(&mut own, certified);
+            let length = own[5..].len() + self.proofs.len() + self.surroundings.len();
+            own[1..5].copy_from_slice(&(length as u32).to_le_bytes());
+        } else {
+            let head = (UPDATE_TAG, certified.certificate());
+            borsh::to_writer(&mut own, &head).expect("writing to memory cannot fail");
+        }
         own.extend_from_slice(&self.proofs);
         Frame { gaps: vec![own.len()], own, shared: vec![self.surroundings] }
     }
@@ -63,7 +68,7 @@ impl Frame {
         let mut shared = Vec::new();
         if let Reply::Update(update) = reply {
             for scene in update.surroundings.iter().flat_map(|around| &around.scenes) {
-                let (SceneUpdate::Delta(scene) | SceneUpdate::Whole(scene)) = scene;
+                let scene = scene.entries();
                 if scene.0.len() >= SHARED_BYTES_MIN {
                     shared.push(scene.0.clone());
                 }

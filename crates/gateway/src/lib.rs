@@ -19,6 +19,7 @@ mod joins;
 mod limits;
 mod occupancy;
 mod origin;
+mod seat;
 mod server;
 mod session;
 mod shaper;
@@ -26,6 +27,7 @@ mod socket;
 mod source;
 mod stream;
 mod turns;
+mod uplink;
 
 pub use door::{Door, Refusals, Sender};
 pub use fair::Fair;

@@ -10,6 +10,7 @@ use crate::{
     shaper::Shaper,
     socket::UNSENT_BYTES_MAX,
     turns::Turns,
+    uplink::Uplink,
 };
 use axum::{Router, extract::Request};
 use hollowmere_history::SWEPT_TICKS;
@@ -59,6 +60,8 @@ pub struct Config {
     pub index: Option<Arc<hollowmere_index::Index>>,
     /// URLs of other nodes that keep an index.
     pub indexes: Vec<String>,
+    /// Counts all that this process sends to other witnesses. Players get what that leaves of the link.
+    pub link_bytes: Arc<AtomicU64>,
 }
 
 /// For metrics. All but the first two only rise.
@@ -136,7 +139,8 @@ impl Gateway {
         Arc::new(Self {
             audience: Audience::default(),
             messages: shaper(limits.messages_per_s, limits.messages_per_address_per_s, 1),
-            player_bytes: shaper(limits.player_mb_per_s, limits.player_mb_per_address_per_s, MB),
+            player_bytes: shaper(limits.player_mb_per_s, limits.player_mb_per_address_per_s, MB)
+                .sharing(Uplink::new(limits.link_mbit_s, config.link_bytes.clone())),
             old_ticks: Shaper::new(OLD_TICKS_PER_S, OLD_TICKS_PER_ADDRESS_PER_S),
             follower_bytes: shaper(
                 limits.follower_mb_per_s,

@@ -5,11 +5,15 @@
 //!
 //! Each rate is first split between running streams and all else. Anybody can ask for a crowd and
 //! hang up, at no cost, but to take from the streams' half it has to stay and read.
+//! The usual updates of a round are paid for together, and are a third class.
 
-use crate::{Fair, clock::now, occupancy::Visitor};
+use crate::{Fair, clock::now, occupancy::Visitor, uplink::Uplink};
 use hollowmere_host::{Budget, time::Instant};
 use parking_lot::Mutex;
-use std::collections::{BTreeSet, HashMap};
+use std::{
+    collections::{BTreeSet, HashMap},
+    time::Duration,
+};
 use tokio::{
     sync::{Notify, oneshot},
     time::timeout,
@@ -20,6 +24,7 @@ type Path = [u64; 4];
 
 const STREAM: u64 = 0;
 const REQUEST: u64 = 1;
+const ROUND: u64 = 2;
 
 struct Schedule<T> {
     per_address_per_s: u64,
@@ -32,6 +37,7 @@ struct Schedule<T> {
 /// One rate, and those who wait for it.
 struct Line<T> {
     budget: Budget,
+    uplink: Option<Box<Uplink>>,
     waiting: Fair<Piece<T>>,
 }
 
@@ -56,11 +62,9 @@ impl<T> Schedule<T> {
         if !self.all.is_free(now) {
             return false;
         }
-        let address = self.address(path[2]);
-        let is_free = address.is_free(now);
+        let is_free = self.address(path[2]).try_pay(cost, now);
         if is_free {
-            address.budget.spend(cost, now);
-            self.all.budget.spend(cost, now);
+            self.all.spend(cost, now);
         }
         is_free
     }
@@ -104,11 +108,31 @@ impl<T> Schedule<T> {
 impl<T> Line<T> {
     /// A second's worth may go at once, as when a tick is delivered.
     fn new(per_s: u64) -> Self {
-        Self { budget: Budget::per_second(per_s, per_s), waiting: Fair::default() }
+        Self { budget: Budget::per_second(per_s, per_s), uplink: None, waiting: Fair::default() }
     }
 
-    fn is_free(&self, now: Instant) -> bool {
-        self.waiting.is_empty() && self.budget.debt(now).is_zero()
+    fn debt(&mut self, now: Instant) -> Duration {
+        let of_the_link = self.uplink.as_mut().map(|uplink| uplink.debt(now));
+        self.budget.debt(now).max(of_the_link.unwrap_or_default())
+    }
+
+    fn spend(&mut self, cost: u64, now: Instant) {
+        self.budget.spend(cost, now);
+        if let Some(uplink) = &mut self.uplink {
+            uplink.spend(cost, now);
+        }
+    }
+
+    fn is_free(&mut self, now: Instant) -> bool {
+        self.waiting.is_empty() && self.debt(now).is_zero()
+    }
+
+    fn try_pay(&mut self, cost: u64, now: Instant) -> bool {
+        let is_free = self.is_free(now);
+        if is_free {
+            self.spend(cost, now);
+        }
+        is_free
     }
 
     fn push(&mut self, piece: Piece<T>) {
@@ -117,14 +141,14 @@ impl<T> Line<T> {
     }
 
     fn pop(&mut self, now: Instant) -> Option<Piece<T>> {
-        if !self.budget.debt(now).is_zero() {
+        if !self.debt(now).is_zero() {
             return None;
         }
-        self.waiting.pop().inspect(|piece| self.budget.spend(piece.cost, now))
+        self.waiting.pop().inspect(|piece| self.spend(piece.cost, now))
     }
 
-    fn due(&self, now: Instant) -> Option<Instant> {
-        (!self.waiting.is_empty()).then(|| now + self.budget.debt(now))
+    fn due(&mut self, now: Instant) -> Option<Instant> {
+        (!self.waiting.is_empty()).then(|| now + self.debt(now))
     }
 }
 
@@ -139,6 +163,27 @@ struct Queued<'a>(&'a Shaper, Path);
 impl Shaper {
     pub fn new(per_s: u64, per_address_per_s: u64) -> Self {
         Self { schedule: Schedule::new(per_s, per_address_per_s).into(), pushed: Notify::new() }
+    }
+
+    /// Holds the rate in all to what the link has to spare, too.
+    pub fn sharing(mut self, uplink: Uplink) -> Self {
+        self.schedule.get_mut().all.uplink = Some(uplink.into());
+        self
+    }
+
+    /// For an update of a round, which then pays the rate in all with [`Self::pay_for_round`].
+    pub fn try_pay_at_address(&self, address: u64, cost: u64) -> bool {
+        self.schedule.lock().address(address).try_pay(cost, now())
+    }
+
+    /// Each `sender` pays one sum at a time.
+    pub async fn pay_for_round(&self, sender: u64, cost: u64) {
+        let path = [ROUND, 0, 0, sender];
+        if !self.schedule.lock().all.try_pay(cost, now()) {
+            let (item, paid) = oneshot::channel();
+            self.schedule.lock().all.push(Piece { path, cost: cost.max(1), item });
+            self.wait(path, paid).await;
+        }
     }
 
     /// Returns once a request, its answer or a whole scene is paid for. [`Self::run`] must be running.
@@ -163,6 +208,10 @@ impl Shaper {
         }
         let (call, paid) = oneshot::channel();
         self.schedule.lock().push(path, cost, call, now);
+        self.wait(path, paid).await;
+    }
+
+    async fn wait(&self, path: Path, paid: oneshot::Receiver<()>) {
         let queued = Queued(self, path);
         self.pushed.notify_one();
         let _ = paid.await;

@@ -14,10 +14,13 @@ use hollowmere_protocol::{
 use socket2::SockRef;
 use std::{
     io::{self, IoSlice},
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
     time::Duration,
 };
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, Join, Take},
+    io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, Join, Take},
     net::{
         TcpStream,
         tcp::{OwnedReadHalf, OwnedWriteHalf},
@@ -49,10 +52,22 @@ pub(crate) const UNSENT_BYTES_MAX: u32 = 32 << 10;
 const STALLED_BYTES: u64 = UNSENT_BYTES_MAX as u64 + (64 << 10);
 
 pub(crate) struct Socket {
-    stream: WebSocketStream<Join<Take<OwnedReadHalf>, OwnedWriteHalf>>,
+    stream: WebSocketStream<Join<Take<OwnedReadHalf>, Writer>>,
+    /// The library answers a ping by itself, and may have written only half of the pong.
+    may_owe_pong: bool,
     /// A frame was begun and not finished, so nothing more can be said.
     is_torn: bool,
     is_corked: bool,
+}
+
+/// The sending half, which a stream can lend to its [`crate::seat::Seat`].
+#[derive(Clone)]
+pub(crate) struct Writer(Arc<OwnedWriteHalf>);
+
+/// A frame of which the kernel took only the first `written` bytes, its header included.
+pub(crate) struct Unsent {
+    pub frame: Frame,
+    pub written: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -84,9 +99,9 @@ impl Socket {
             .max_frame_size(Some(MESSAGE_BYTES_MAX))
             .max_message_size(Some(MESSAGE_BYTES_MAX));
         let (reader, writer) = socket.into_split();
-        let io = tokio::io::join(reader.take(WIRE_BYTES_MAX), writer);
+        let io = tokio::io::join(reader.take(WIRE_BYTES_MAX), Writer(writer.into()));
         let stream = WebSocketStream::from_partially_read(io, unread, Role::Server, Some(config));
-        Self { stream: stream.await, is_torn: false, is_corked: false }
+        Self { stream: stream.await, may_owe_pong: false, is_torn: false, is_corked: false }
     }
 
     /// Loses nothing if dropped while it waits.
@@ -102,25 +117,46 @@ impl Socket {
                 let _ = self.stream.flush().now_or_never();
                 return Err(Ended::Closed);
             }
-            Ok(_) => None,
+            Ok(_) => {
+                self.may_owe_pong = true;
+                None
+            }
             Err(_) if wire_bytes == WIRE_BYTES_MAX => return Err(Ended::With(Goodbye::Oversized)),
             Err(error) => return Err(error.into()),
         };
         Ok(Received { payload, wire_bytes })
     }
 
+    /// `None` while nobody else may write.
+    pub fn writer(&self) -> Option<Writer> {
+        (!self.may_owe_pong).then(|| self.stream.get_ref().writer().clone())
+    }
+
+    /// Says that a frame was begun through a [`Writer`], and will not be finished.
+    pub fn tear(&mut self) {
+        self.is_torn = true;
+    }
+
+    /// Sends all of the frame but its first `written` bytes.
     /// A slow line may take as long as it needs, since what waits for it is counted.
-    pub async fn send(&mut self, frame: &Frame, visitor: &Visitor) -> Result<(), Ended> {
+    pub async fn send(
+        &mut self,
+        frame: &Frame,
+        written: usize,
+        visitor: &Visitor,
+    ) -> Result<(), Ended> {
         let header = header(OpCode::Data(Data::Binary), frame.len());
         let mut slices = frame.slices(&header);
         let mut slices = &mut slices[..];
+        IoSlice::advance_slices(&mut slices, written);
         let mut stalled = None;
         self.is_torn = true;
-        // The library may have written half of a pong.
-        timeout(PATIENCE, self.stream.flush()).await.map_err(|_| Ended::TimedOut)??;
+        if written == 0 && std::mem::take(&mut self.may_owe_pong) {
+            timeout(PATIENCE, self.stream.flush()).await.map_err(|_| Ended::TimedOut)??;
+        }
         let writer = self.stream.get_mut().writer_mut();
         while !slices.is_empty() {
-            let written = match writer.try_write_vectored(slices) {
+            let written = match writer.socket().try_write_vectored(slices) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     stalled.get_or_insert_with(|| visitor.hold(STALLED_BYTES, &[]));
                     let written = timeout(PATIENCE, writer.write_vectored(slices)).await;
@@ -138,7 +174,7 @@ impl Socket {
     pub fn set_corked(&mut self, is_corked: bool) {
         if std::mem::replace(&mut self.is_corked, is_corked) != is_corked {
             #[cfg(target_os = "linux")]
-            let _ = SockRef::from(self.stream.get_ref().writer().as_ref()).set_tcp_cork(is_corked);
+            let _ = SockRef::from(self.stream.get_ref().writer().socket()).set_tcp_cork(is_corked);
         }
     }
 
@@ -151,7 +187,7 @@ impl Socket {
         }
         // The player is not reading. A reset frees what the kernel holds for it.
         if self.is_torn {
-            let socket = SockRef::from(self.stream.get_ref().writer().as_ref());
+            let socket = SockRef::from(self.stream.get_ref().writer().socket());
             let _ = socket.set_linger(Some(Duration::ZERO));
         }
     }
@@ -169,6 +205,51 @@ impl Socket {
         // Closing with unread bytes resets the connection, which can take the goodbye with it.
         io.reader_mut().set_limit(8 * WIRE_BYTES_MAX);
         tokio::io::copy(io, &mut tokio::io::sink()).await.map(drop)
+    }
+}
+
+impl Writer {
+    fn socket(&self) -> &TcpStream {
+        (*self.0).as_ref()
+    }
+
+    /// One write, which never waits. Whoever sends the rest meets any error again.
+    pub fn try_send(&self, frame: Frame) -> Option<Unsent> {
+        let header = header(OpCode::Data(Data::Binary), frame.len());
+        let written = self.socket().try_write_vectored(&frame.slices(&header)).unwrap_or(0);
+        (written < header.len() + frame.len()).then_some(Unsent { frame, written })
+    }
+}
+
+impl AsyncWrite for Writer {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        loop {
+            ready!(self.socket().poll_write_ready(context))?;
+            match self.socket().try_write_vectored(slices) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                written => return Poll::Ready(written),
+            }
+        }
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(SockRef::from(self.socket()).shutdown(std::net::Shutdown::Write))
     }
 }
 

@@ -116,6 +116,8 @@ pub enum Reply {
     Pong(u64),
     /// The next that the player lacks. It comes before any tick of its epoch.
     Handover(Handover),
+    /// An update in fewer bytes, from version 2 on: see [`crate::packed`].
+    Packed(bytes::Bytes),
     /// A full gateway's answer to a hello, and the last message of its connection.
     Wait(Wait) = 8,
     /// The witness has more than its share of the players, and asks this one to move. The stream goes on.
@@ -163,7 +165,7 @@ pub fn is_record_due(version: u16, citizen: EntityId, tick: Tick) -> bool {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Update {
     pub certificate: Certificate,
-    /// In every update of a citizen.
+    /// In every update of a citizen, unless its record is proved to be that of the tick before.
     pub receipts: Option<ReceiptsProof>,
     /// The citizen's record: in every tick that is not from history. In version 1, only if it changed or [is due](is_record_due).
     pub record: Option<EntityProof>,
@@ -190,6 +192,13 @@ pub enum SceneUpdate {
     /// Against the same area's scene in the tick before, thinned as it is now. Empty if nothing changed.
     Delta(SceneDelta),
     Whole(SceneDelta),
+}
+
+impl SceneUpdate {
+    pub fn entries(&self) -> &SceneDelta {
+        let (Self::Delta(entries) | Self::Whole(entries)) = self;
+        entries
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]

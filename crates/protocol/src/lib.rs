@@ -18,6 +18,7 @@ pub mod keys;
 mod listing;
 pub mod merkle;
 mod ordinal;
+pub mod packed;
 pub mod present;
 mod receipt;
 mod scene;

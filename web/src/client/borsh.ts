@@ -17,7 +17,7 @@ export function check(holds: unknown, otherwise: string): asserts holds {
   if (!holds) throw new Lie(otherwise);
 }
 
-class Reader {
+export class Reader {
   #at = 0;
   constructor(readonly bytes: Uint8Array) {}
 

@@ -13,6 +13,7 @@ use hollowmere_protocol::{
     Action, CheckedAction, Founding, Tick,
     api::{self, Follow, Hello, Reason, Reply, Request, Resume},
     decode, encode,
+    packed::Packing,
 };
 use parking_lot::Mutex;
 use std::{sync::Arc, time::SystemTime};
@@ -141,11 +142,14 @@ impl Source for Backstage {
 }
 
 /// A stream with no client behind it.
-pub struct Raw(pub Socket);
+pub struct Raw(pub Socket, Packing);
 
 impl Raw {
     pub async fn open(serving: &Serving) -> Self {
-        Self(hollowmere_client::connect(&serving.address.to_string()).await.unwrap())
+        Self(
+            hollowmere_client::connect(&serving.address.to_string()).await.unwrap(),
+            Packing::default(),
+        )
     }
 
     /// Through a proxy, or the HTTP status with which it is refused.
@@ -154,7 +158,7 @@ impl Raw {
         let mut request = url.into_client_request().unwrap();
         request.headers_mut().insert("x-forwarded-for", address.parse().unwrap());
         match tokio_tungstenite::connect_async(request).await {
-            Ok((socket, _)) => Ok(Self(socket)),
+            Ok((socket, _)) => Ok(Self(socket, Packing::default())),
             Err(Error::Http(response)) => Err(response.status().as_u16()),
             Err(error) => panic!("{error}"),
         }
@@ -168,7 +172,7 @@ impl Raw {
     pub async fn reply(&mut self) -> Option<Reply> {
         loop {
             let Message::Binary(frame) = self.0.next().await?.ok()? else { continue };
-            match decode(&frame).unwrap() {
+            match self.1.unpack(decode(&frame).unwrap()).unwrap() {
                 Reply::Status(_) => {}
                 reply => return Some(reply),
             }

@@ -251,6 +251,7 @@ impl Town {
                         if let (Mood::Reminiscing(_), Reply::Update(update)) = (mood, &mut reply) {
                             (update.record, update.surroundings) = (None, None);
                         }
+                        let reply = wire.session.as_mut().unwrap().pack(reply);
                         person.client.handle_frame(wire.link, &encode(&reply), clocks);
                     }
                 }

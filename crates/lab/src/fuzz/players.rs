@@ -126,7 +126,7 @@ pub fn client(mut script: Script) {
         }
         for (link, session) in &mut sessions {
             while let Next::Send(reply @ Reply::Update(_)) = session.poll(&recent) {
-                replies.push((*link, reply));
+                replies.push((*link, session.pack(reply)));
             }
         }
         for (link, reply) in replies {

@@ -142,7 +142,7 @@ async fn serve(
             (tick, past) = reading.done() => {
                 let (recent, now) = (watch.borrow().clone(), now_ms(clock));
                 if let Some(reply) = session.handle_past(tick, past.as_deref(), &recent, now) {
-                    socket.send(&reply, costs).await?;
+                    socket.send(&session.pack(reply), costs).await?;
                 }
             },
             frame = or_never(next_frame) => {
@@ -192,7 +192,7 @@ async fn serve(
                 }
             };
             let is_corked = session.is_behind(&watch.borrow());
-            socket.write(&reply, is_corked, costs).await?;
+            socket.write(&session.pack(reply), is_corked, costs).await?;
             silence = heartbeat();
             // As on a real stream, neither actions nor a close wait for a long catch-up.
             let is_busy = count > 1 || session.is_behind(&watch.borrow());

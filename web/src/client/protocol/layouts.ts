@@ -178,6 +178,7 @@ export const Reply = b.union({
   recalled: { certificate: Certificate, receipts: ReceiptsProof },
   pong: { number: b.bigU64 },
   handover: { handover: Handover },
+  packed: { bytes: b.bytes },
 });
 export type Reply = b.Of<typeof Reply>;
 export type Update = Extract<Reply, { type: "update" }>;

@@ -1,5 +1,6 @@
 // Checks a stream of updates (docs/protocol.md, section 7). A verifier has no socket, and outlives any one witness.
 
+import { equalBytes } from "@noble/curves/utils.js";
 import { check, Lie } from "../borsh.ts";
 import type { Certified, Founding } from "./founding.ts";
 import type { Area, Follow, Header, Recalled, Receipt, Request, Update } from "./layouts.ts";
@@ -78,9 +79,13 @@ export class Verifier {
     let receipts: Receipt[] = [];
     let record: Uint8Array | null = null;
     if (follow.type === "citizen") {
-      check(update.receipts, "the receipts were left out");
-      receipts = verifyReceipts(header, follow.citizen, update.receipts);
+      if (update.receipts) receipts = verifyReceipts(header, follow.citizen, update.receipts);
       record = update.record && verifyEntity(header, follow.citizen, update.record);
+      // Every receipt uses a number, so a record that has not changed proves that there is none.
+      check(
+        update.receipts || (record && last?.record && equalBytes(record, last.record)),
+        "the receipts were left out",
+      );
       if (surroundings) {
         // Another citizen can change the record, and that leaves no receipt.
         check(record, "the citizen's record was left out");

@@ -1,0 +1,33 @@
+"""What an update costs this client, plain and packed, in microseconds of processor time.
+
+python/run python bench/updates.py FILE, with the FILE of `cargo run --release --example update_bytes`
+"""
+
+import json
+import sys
+import time
+from itertools import pairwise
+from pathlib import Path
+from statistics import mean
+
+from hollowmere.borsh import decode
+from hollowmere.founding import Founding
+from hollowmere.layouts import FollowCitizen, Reply, Update
+from hollowmere.packed import Unpacker
+from hollowmere.verifier import Verifier
+
+record, streams = json.loads(Path(sys.argv[1]).read_text())
+for form, name in enumerate(("plain", "packed")):
+    founding, rows = Founding(record), []
+    for citizen, frames in streams:
+        unpacker, verifier = Unpacker(), Verifier(founding, FollowCitizen(citizen))
+        for at, forms in enumerate(frames):
+            frame, times = bytes.fromhex(forms[form]), [time.process_time()]
+            update = unpacker.unpack(decode(Reply, frame))
+            times.append(time.process_time())
+            assert isinstance(update, Update)
+            verifier.verify(update, 0, 0)
+            if at > 0:
+                rows.append([end - start for start, end in pairwise([*times, time.process_time()])])
+    reading, verifying = (1e6 * mean(column) for column in zip(*rows, strict=True))
+    print(f"{name}: reading {reading:.0f}, verifying {verifying:.0f}")
