@@ -1,9 +1,11 @@
 """What is visible in an area, and the proof that nothing is left out (docs/protocol.md, section 5)."""
 
+from bisect import bisect_left
 from dataclasses import dataclass, field
+from operator import attrgetter
 from typing import NamedTuple
 
-from .borsh import Lie, Reader, check
+from .borsh import Lie, check
 from .layouts import EMPTY, Area, Header, Node, Proof, SceneProof, Size, Unseen, digest, digest_or_empty
 from .proofs import verify_leaves
 
@@ -12,6 +14,7 @@ LEAF_BYTES_MAX = 4096
 FIXTURE_PART = 128
 BYTES_PER_TICK = 150_000
 THINNING_TICKS = 200
+_REVERSED_BITS = bytes(int(f"{byte:08b}"[::-1], 2) for byte in range(256))
 
 
 class Doubt(Lie):
@@ -25,23 +28,63 @@ class Entry(NamedTuple):
     raw: bytes
 
 
-# A scene's entries, by their keys.
-Scene = dict[int, Entry]
+class _Trie(NamedTuple):
+    node: Node
+    # A leaf has its entries' keys, and a split its children.
+    keys: list[int]
+    children: tuple["_Trie", "_Trie"] | None
 
 
-def apply(scene: Scene, delta: bytes) -> Scene:
+_NO_TRIE = _Trie(Node(EMPTY, Size(0, 0)), [], None)
+
+
+class Scene(dict[int, Entry]):
+    """A scene's entries, by their keys. It keeps their tries, so that a delta rehashes only the leaves it touches."""
+
+    # Of the citizens' trie, which is the thinning.
+    depth = 0
+    citizens = fixtures = _NO_TRIE
+
+
+def apply(old: Scene, delta: bytes, viewer: int = 0) -> Scene:
     """A whole scene is a delta against the empty one."""
-    scene, reader, last_key = scene.copy(), Reader(delta), -1
-    while reader.left:
-        head = reader.take(5)
-        key, sight = int.from_bytes(head[:4], "little"), reader.take(head[4])
-        check(key > last_key, "a scene's entries are out of order")
-        old, last_key = scene.pop(key, None), key
-        check(sight != (old.sight if old else b""), "a change changes nothing")
-        if sight:
-            entity = int(f"{key >> 7 & 0xFFFFFF:024b}"[::-1], 2)
-            scene[key] = Entry(entity, (key >> 31) * FIXTURE_PART + key % 128, sight, head + sight)
+    if not delta:
+        return old
+    scene, changes = Scene(old), _read_entries(delta)
+    for key, entry in changes.items():
+        before = scene.pop(key, None)
+        check(entry.sight != (before.sight if before else b""), "a change changes nothing")
+        check(not old.depth or is_shown(entry, viewer, old.depth), "one who is unseen is shown")
+        if entry.sight:
+            scene[key] = entry
+    keys, scene.depth = list(changes), old.depth
+    first_fixture = bisect_left(keys, 1 << 31)
+    scene.citizens = _changed(old.citizens, scene.depth, keys[:first_fixture], scene)
+    scene.fixtures = _changed(old.fixtures, 0, keys[first_fixture:], scene)
     return scene
+
+
+def thinned(old: Scene, viewer: int, thinning: int) -> Scene:
+    """What is left of a scene when its crowd is thinned further."""
+    if thinning == old.depth:
+        return old
+    check(thinning <= ID_BITS, "the thinning is malformed")
+    scene = Scene((key, entry) for key, entry in old.items() if is_shown(entry, viewer, thinning))
+    scene.depth, scene.citizens, scene.fixtures = thinning, _citizens(scene, thinning), old.fixtures
+    return scene
+
+
+def _read_entries(data: bytes) -> dict[int, Entry]:
+    entries, at, last_key = {}, 0, -1
+    while at + 5 <= len(data):
+        start, at = at, at + 5 + data[at + 4]
+        raw = data[start:at]
+        key = int.from_bytes(raw[:4], "little")
+        check(key > last_key, "a scene's entries are out of order")
+        entity = int.from_bytes(raw[:4].translate(_REVERSED_BITS)) >> 1 & 0xFFFFFF
+        entries[last_key := key] = Entry(entity, (key >> 31) * FIXTURE_PART + key % 128, raw[5:], raw)
+    check(at == len(data), "the bytes end too soon")
+    return entries
 
 
 def is_shown(entry: Entry, viewer: int, thinning: int) -> bool:
@@ -86,22 +129,21 @@ def verify_scenes(
     check(thinning <= ID_BITS and len(unseen) == (len(scenes) if thinning else 0), "the thinning is malformed")
     leaves, shown, wider = {}, Size(0, 0), Size(0, 0)
     for (area, scene), hidden in zip(scenes.items(), unseen or [Unseen([], b"")] * len(scenes), strict=True):
-        check(all(is_shown(entry, viewer, thinning) for entry in scene.values()), "one who is unseen is shown")
-        rest, depth = apply({}, hidden.rest), len(hidden.siblings)
+        rest, depth, node = _read_entries(hidden.rest), len(hidden.siblings), scene.citizens.node
         check(depth <= thinning, "the way to the unseen is too long")
         for entry in rest.values():
             check(is_shown(entry, viewer, depth) and not is_shown(entry, viewer, thinning), "a neighbour is hidden")
-        entries = [entry for _, entry in sorted((scene | rest).items())]
-        citizens = [entry for entry in entries if entry.part < FIXTURE_PART]
-        node = _trie(citizens, depth)
+        shown += node.size
+        if depth < thinning:
+            node = _citizens(scene | rest, depth).node
+            citizens = [entry for entry in (scene | rest).values() if entry.part < FIXTURE_PART]
+            wider += _size([entry for entry in citizens if is_shown(entry, viewer, thinning - 1)])
+        elif thinning:
+            wider += node.size + hidden.siblings[-1].size
         for bit, sibling in reversed(list(enumerate(hidden.siblings))):
             node = _split(sibling, node) if viewer >> bit & 1 else _split(node, sibling)
-        both = node.hash + _trie(entries[len(citizens) :], 0).hash
+        both = node.hash + scene.fixtures.node.hash
         leaves[_leaf_index(area)] = digest("scene", both) if any(both) else EMPTY
-        shown += _size([entry for entry in citizens if is_shown(entry, viewer, thinning)])
-        if thinning:
-            wider += _size([entry for entry in citizens if is_shown(entry, viewer, thinning - 1)])
-            wider += hidden.siblings[-1].size if depth == thinning else Size(0, 0)
     verify_leaves(proof, 8, leaves, header.scenes, "a scene")
     check(not _is_too_large(shown), "the crowd is too large to be shown")
     if not meter.allows(header.tick, thinning, wider):
@@ -110,13 +152,15 @@ def verify_scenes(
 
 
 def verify_scene(header: Header, area: Area, proof: SceneProof, viewer: int = 0) -> Scene:
-    scene, unseen = apply({}, proof.scene), [proof.unseen] if proof.unseen else []
+    scene = apply(thinned(Scene(), viewer, proof.thinning), proof.scene, viewer)
+    unseen = [proof.unseen] if proof.unseen else []
     verify_scenes(header, {area: scene}, viewer, proof.thinning, unseen, proof.proof, Meter())
     return scene
 
 
 def _leaf_index(area: Area) -> int:
-    return sum((area.x >> bit & 1) << 2 * bit | (area.y >> bit & 1) << 2 * bit + 1 for bit in range(8))
+    # Binary digits that are read in base 4 move to every other bit.
+    return int(f"{area.x:b}", 4) | int(f"{area.y:b}", 4) << 1
 
 
 def _is_too_large(size: Size) -> bool:
@@ -124,15 +168,40 @@ def _is_too_large(size: Size) -> bool:
 
 
 def _size(entries: list[Entry]) -> Size:
-    return Size(sum(entry.part == 0 for entry in entries), sum(len(entry.raw) for entry in entries))
+    return Size(list(map(attrgetter("part"), entries)).count(0), sum(map(len, map(attrgetter("raw"), entries))))
 
 
-def _trie(entries: list[Entry], depth: int) -> Node:
+def _citizens(entries: dict[int, Entry], depth: int) -> _Trie:
+    return _changed(_NO_TRIE, depth, sorted(key for key in entries if key < 1 << 31), entries)
+
+
+def _changed(old: _Trie, depth: int, changed: list[int], scene: dict[int, Entry]) -> _Trie:
+    """`changed` are the rising keys under this node that `scene` has added, replaced or removed."""
+    if not changed:
+        return old
+    if not old.children:
+        keys = sorted(filter(scene.__contains__, {*old.keys, *changed}))
+        return _trie(keys, list(map(scene.__getitem__, keys)), depth)
+    middle = _middle(changed, depth)
+    left = _changed(old.children[0], depth + 1, changed[:middle], scene)
+    right = _changed(old.children[1], depth + 1, changed[middle:], scene)
+    if left.node.size.length + right.node.size.length > LEAF_BYTES_MAX:
+        return _Trie(_split(left.node, right.node), [], (left, right))
+    return _changed(_NO_TRIE, depth, left.keys + right.keys, scene)
+
+
+def _trie(keys: list[int], entries: list[Entry], depth: int) -> _Trie:
     size = _size(entries)
     if size.length <= LEAF_BYTES_MAX or depth == ID_BITS:
-        return Node(digest_or_empty("sights", b"".join(entry.raw for entry in entries)), size)
-    left, right = ([entry for entry in entries if entry.entity >> depth & 1 == bit] for bit in (0, 1))
-    return _split(_trie(left, depth + 1), _trie(right, depth + 1))
+        return _Trie(Node(digest_or_empty("sights", b"".join(map(attrgetter("raw"), entries))), size), keys, None)
+    middle = _middle(keys, depth)
+    left, right = _trie(keys[:middle], entries[:middle], depth + 1), _trie(keys[middle:], entries[middle:], depth + 1)
+    return _Trie(_split(left.node, right.node), [], (left, right))
+
+
+def _middle(keys: list[int], depth: int) -> int:
+    """Where the keys of a node's right child begin."""
+    return bisect_left(keys, 1, key=lambda key: key >> 30 - depth & 1)
 
 
 def _split(left: Node, right: Node) -> Node:
