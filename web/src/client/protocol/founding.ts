@@ -57,10 +57,29 @@ export const attestation = (header: Header) =>
     fromHex(stateHash(header)),
   );
 
+const { calcPairingPrecomputes: linesOf } = bls12_381.utils;
+let generatorLines: ReturnType<typeof linesOf> | undefined;
+
+/**
+ * `key` must be in the subgroup, as a sum of checked keys is. The library's own `verify` would check that again,
+ * and work out the generator's lines anew, in every tick.
+ */
 function signs(key: PublicKey, signature: Hex, message: Uint8Array, tag: string): boolean {
-  const bls = bls12_381.shortSignatures;
+  const [bls, { Fp12 }] = [bls12_381.shortSignatures, bls12_381.fields];
   try {
-    return bls.verify(fromHex(signature), bls.hash(message, tag), key);
+    const point = bls.Signature.fromBytes(fromHex(signature));
+    point.assertValidity();
+    if (key.is0() || point.is0()) return false;
+    const [signed, hashed] = [point.toAffine(), bls.hash(message, tag).negate().toAffine()];
+    generatorLines ??= linesOf(bls12_381.G2.Point.BASE);
+    const product = bls12_381.millerLoopBatch(
+      [
+        [generatorLines, signed.x, signed.y],
+        [linesOf(key), hashed.x, hashed.y],
+      ],
+      true,
+    );
+    return Fp12.eql(product, Fp12.ONE);
   } catch {
     return false;
   }
