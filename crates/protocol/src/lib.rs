@@ -6,6 +6,7 @@
 pub mod account;
 mod action;
 pub mod api;
+mod capacity;
 mod certificate;
 mod committee;
 mod encoding;
@@ -26,6 +27,7 @@ mod tick;
 pub mod time;
 
 pub use action::{Action, ActionBody, ActionError, ActionId, CheckedAction};
+pub use capacity::Capacity;
 pub use certificate::{Attestation, Certificate, CertificateError, Certified, Conflict, Signers};
 pub use committee::{Committee, Committees, Generation};
 pub use encoding::{DecodeError, decode, decode_first, encode};
