@@ -215,6 +215,12 @@ impl Handle {
         self.door.submit(action)
     }
 
+    /// How long an action can still wait, and be in the lane's next batch. `None` if no batch is due.
+    pub fn until_seal(&self) -> Option<Duration> {
+        let now = (self.clock)().instant;
+        self.door.next_seal().filter(|&at| at >= now).map(|at| at - now)
+    }
+
     /// A follower has no lane: whoever runs it takes the waiting actions and forwards them.
     pub fn door(&self) -> &Door {
         &self.door

@@ -1,6 +1,7 @@
 //! Where admitted actions wait for the next batch, and how much room the lane has for more.
 //! Nothing is decided here: `gateway::Door` reads the room, and chooses who gets it.
 
+use hollowmere_host::time::Instant;
 use hollowmere_protocol::{Action, CheckedAction};
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -13,6 +14,16 @@ pub struct Door(Arc<Mutex<Waiting>>);
 struct Waiting {
     actions: Vec<Action>,
     room: DoorRoom,
+    next_seal: Option<Instant>,
+    load: LaneLoad,
+}
+
+/// What lanes demanded in the newest final cut, in units of work for a tick.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LaneLoad {
+    pub own: u32,
+    /// Lies between the demands of two honest lanes.
+    pub median: u32,
 }
 
 /// What a lane can still take.
@@ -52,6 +63,25 @@ impl Door {
     /// In units of work.
     pub fn room(&self) -> usize {
         self.0.lock().room.sure_work()
+    }
+
+    /// When the lane will next take what waits here. A follower has no lane.
+    pub fn next_seal(&self) -> Option<Instant> {
+        self.0.lock().next_seal
+    }
+
+    /// Around a hand-over two sealers share the door, and the earlier seal counts.
+    pub(crate) fn expect_seal(&self, at: Instant, now: Instant) {
+        let next = &mut self.0.lock().next_seal;
+        *next = Some(next.filter(|&other| other > now).map_or(at, |other| other.min(at)));
+    }
+
+    pub fn load(&self) -> LaneLoad {
+        self.0.lock().load
+    }
+
+    pub(crate) fn set_load(&self, load: LaneLoad) {
+        self.0.lock().load = load;
     }
 
     pub fn is_full(&self) -> bool {
