@@ -58,6 +58,7 @@ fn serve(players: usize, crowd: u32, threads: usize) {
     // All players come from one address.
     let (connections_per_address, player_mb_per_address_per_s) = (u32::MAX, u32::MAX);
     let limits = Limits {
+        link_mbit_s: 10_000,
         connections_per_address,
         player_mb_per_address_per_s,
         messages_per_address_per_s: u32::MAX,

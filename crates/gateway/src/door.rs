@@ -1,18 +1,20 @@
 //! Decides which actions are worth sending to all witnesses. Only a tick decides what applies.
 //!
 //! Whatever a door admits costs every witness bandwidth, a signature check and history for ever, so
-//! [`Door::offer`] turns away all that it can tell would get no receipt. The rest waits in a
-//! [`Fair`] queue, and [`Door::serve`] takes from that while the lane has room. Usually that is at
-//! once. When it is not, those who wait share the lane's next room max-min fairly by network,
-//! address, connection and citizen, whoever came first.
+//! [`Door::offer`] turns away all that it can tell would get no receipt. The rest waits, and
+//! [`Door::serve`] takes from that while the lane has room. Usually there is room for all. When there
+//! is not, those who wait share the lane's next room max-min fairly by network, address, connection
+//! and citizen, whoever came first: see [`Backlog`].
 //!
 //! A signature is checked only when its action's turn has come. So a refusal costs no check, a
 //! forgery costs its sender a turn, and an unchecked action spends nothing that is a citizen's.
 
 use crate::{
-    Fair, Limits, Origin, Recent,
+    Limits, Origin, Recent,
+    backlog::{Backlog, Waiting},
     joins::{Join, Joins},
 };
+use foldhash::HashMap;
 use hollowmere_host::{Budget, time::Instant};
 use hollowmere_protocol::{
     Action, ActionError, ActionId, CheckedAction, EntityId, Founding,
@@ -27,18 +29,18 @@ use hollowmere_state::{
 };
 use parking_lot::Mutex;
 use rand::CryptoRng;
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::mpsc::UnboundedSender;
 
 /// Until about when the first copy has its receipt, after which the citizen's record turns copies away.
 const COPY: Duration = Duration::from_secs(1);
-const SWEEP: Duration = Duration::from_secs(3);
-/// In units of work. This bounds the queue's memory, and is more than a door can check in a tick.
-const WAITING_MAX: u64 = 32_768;
+const SWEEP: Duration = Duration::from_secs(1);
+/// One forgery spoils a pool, whose actions are then checked one by one. So for this long after a
+/// forgery, pools are small.
+const WARINESS: Duration = Duration::from_secs(10);
+const WARY_POOL_MAX: usize = 64;
+/// Readers wait for the door's lock, so it is given up after so many admissions.
+const ADMITTED_AT_ONCE: usize = 32;
 /// An honest client forges nothing, but one that is being written should get to read its refusals.
 const FORGERIES_MAX: u64 = 16;
 
@@ -48,11 +50,13 @@ pub struct Door {
 }
 
 struct State {
-    waiting: Fair<Box<Unchecked>>,
-    /// When each action that was queued must have left, in that order.
-    deadlines: VecDeque<(Instant, [u64; 4])>,
+    backlog: Backlog<Unchecked>,
     checks: Budget,
-    callers: BTreeMap<CallerId, Caller>,
+    wary_until: Instant,
+    was_pool_full: bool,
+    allowances: HashMap<CallerId, Budget>,
+    /// When each action was admitted, by the first bytes of its id and its citizen.
+    admitted: HashMap<(u64, EntityId), Instant>,
     swept_at: Instant,
     /// Anybody can sign a join, so no allowance of a citizen bounds them.
     joins: Joins,
@@ -62,12 +66,7 @@ struct State {
 }
 
 /// A key that revokes another has its own allowance, which the thief of that other cannot use up.
-type CallerId = (EntityId, Option<PublicKey>);
-
-struct Caller {
-    allowance: Budget,
-    admitted: Vec<(ActionId, Instant)>,
-}
+type CallerId = (EntityId, Option<Box<PublicKey>>);
 
 /// One connection, as a door knows it.
 #[derive(Clone)]
@@ -89,27 +88,32 @@ struct Unchecked {
 struct Ticket {
     id: ActionId,
     caller: CallerId,
-    join: Option<Join>,
-    /// Its entry in [`State::promised`], if it is a join for a slot that is not common.
-    promise: Option<(PublicKey, Instant)>,
-    deadline: Instant,
+    joining: Option<Box<Joining>>,
     sender: Sender,
     refusals: Refusals,
+}
+
+struct Joining {
+    join: Join,
+    /// Its entry in [`State::promised`], if its slot is not common.
+    promise: Option<(PublicKey, Instant)>,
 }
 
 impl Door {
     /// How often to call [`Self::serve`] while actions wait.
     pub const RETRY: Duration = Duration::from_millis(5);
-    /// Larger batches are hardly cheaper to check, and one forgery spoils a whole batch.
-    pub const BATCH_MAX: u64 = 64;
+    /// The most actions that are checked together. A larger pool is hardly cheaper.
+    pub const POOL_MAX: usize = 1_024;
 
     pub fn new(founding: Arc<Founding>, limits: &Limits) -> Self {
-        let checks = limits.signature_checks_per_s.into();
+        let checks = limits.bounds(&founding).signature_checks_per_s;
         let state = State {
-            waiting: Fair::default(),
-            deadlines: VecDeque::new(),
+            backlog: Backlog::new(founding.tick_length()),
             checks: Budget::per_second(checks, checks),
-            callers: BTreeMap::new(),
+            wary_until: Instant::default(),
+            was_pool_full: false,
+            allowances: HashMap::default(),
+            admitted: HashMap::default(),
             swept_at: Instant::default(),
             joins: Joins::new(&founding, limits.joins_per_site),
             promised: BTreeMap::new(),
@@ -143,31 +147,25 @@ impl Door {
         let revokes =
             matches!(AccountVerb::decode(&action.verb), Some(AccountVerb::RevokeKey { .. }));
         let (id, origin) = (action.id(), sender.origin);
-        let life = self.founding.tick_length() * (Action::LIFE_TICKS as u32 + 1);
+        let joining = action.is_join().then(|| {
+            let life = self.founding.tick_length() * (Action::LIFE_TICKS as u32 + 1);
+            let promise = self.founding.lane_of_join(&action).map(|_| (action.key, now + life));
+            Box::new(Joining { join: Join { id, expiry: action.expiry, origin }, promise })
+        });
         let ticket = Ticket {
             id,
-            caller: (action.citizen, revokes.then_some(action.key)),
-            join: action.is_join().then_some(Join { id, expiry: action.expiry, origin }),
-            promise: self.founding.lane_of_join(&action).map(|_| (action.key, now + life)),
-            // A lane gets new room in every tick. This leaves time to share that out.
-            deadline: now + self.founding.tick_length() * 3 / 2,
+            caller: (action.citizen, revokes.then(|| action.key.into())),
+            joining,
             sender: sender.clone(),
             refusals: refusals.clone(),
         };
-        let [network, address, connection] = sender.path();
-        let path = [network, address, connection, action.citizen.into()];
         let mut state = self.state.lock();
         state.may_enter(&ticket, now)?;
-        state.deadlines.push_back((ticket.deadline, path));
-        state.waiting.push(&path, action.work() as u64, Box::new(Unchecked { action, ticket }));
-        while state.waiting.weight(&[]) > WAITING_MAX {
-            let unchecked = state.waiting.pop_heaviest().expect("something has that weight");
-            unchecked.ticket.refuse(Reason::Busy);
-        }
+        state.backlog.push(Unchecked { action, ticket }, now);
         Ok(())
     }
 
-    /// Checks one batch of the actions whose turn it is, up to `room` units of work, and hands those
+    /// Checks one pool of the actions whose turn it is, up to `room` units of work, and hands those
     /// that pass to `submit`. Returns whether there were any to check. One caller at a time.
     pub fn serve(
         &self,
@@ -176,32 +174,41 @@ impl Door {
         rng: &mut impl CryptoRng,
         mut submit: impl FnMut(CheckedAction) -> Result<(), Reason>,
     ) -> bool {
-        let (actions, tickets) = self.state.lock().take_batch(room as u64, now);
+        let (actions, tickets) = self.state.lock().take_pool(room as u64, now);
         if actions.is_empty() {
             return false;
         }
         let checked = Action::check_each(actions, &self.founding, rng);
         let (per_tick, burst) = (ALLOWANCE_PER_TICK.into(), ALLOWANCE_BURST.into());
         let allowance = Budget::new(per_tick, self.founding.tick_length(), burst);
-        let mut state = self.state.lock();
-        for (action, ticket) in checked.into_iter().zip(tickets) {
-            let admitted = match action {
-                Ok(action) => state.admit(&ticket, allowance, now, || submit(action)),
-                Err(error) => {
-                    ticket.sender.forgeries.lock().spend(1, now);
-                    Err(flaw(error))
+        let mut pool = checked.into_iter().zip(&tickets);
+        while pool.len() > 0 {
+            let mut state = self.state.lock();
+            for (action, ticket) in pool.by_ref().take(ADMITTED_AT_ONCE) {
+                let admitted = match action {
+                    Ok(action) => state.admit(ticket, allowance, now, || submit(action)),
+                    Err(error) => {
+                        state.wary_until = now + WARINESS;
+                        ticket.sender.forgeries.lock().spend(1, now);
+                        Err(flaw(error))
+                    }
+                };
+                if let Err(reason) = admitted {
+                    ticket.refuse(reason);
                 }
-            };
-            if let Err(reason) = admitted {
-                ticket.refuse(reason);
             }
         }
         true
     }
 
+    /// Whether the last [`Self::serve`] stopped only for the size of its pool.
+    pub fn was_pool_full(&self) -> bool {
+        self.state.lock().was_pool_full
+    }
+
     /// The units of work that wait.
     pub fn backlog(&self) -> u64 {
-        self.state.lock().waiting.weight(&[])
+        self.state.lock().backlog.work()
     }
 }
 
@@ -217,44 +224,58 @@ pub(crate) fn refusal_given(is_current: bool, reason: Reason) -> Reason {
 }
 
 impl State {
-    fn take_batch(&mut self, mut room: u64, now: Instant) -> (Vec<Action>, Vec<Ticket>) {
+    fn take_pool(&mut self, mut room: u64, now: Instant) -> (Vec<Action>, Vec<Ticket>) {
         self.sweep(now);
-        let (mut actions, mut tickets) = (Vec::new(), Vec::new());
-        let count = self.checks.left(now).min(Door::BATCH_MAX);
-        while (actions.len() as u64) < count
-            && let Some(work) = self.waiting.next_cost().filter(|&work| work <= room)
+        let (checks, is_wary) = (self.checks.left(now) as usize, now < self.wary_until);
+        let pool_max = if is_wary { WARY_POOL_MAX } else { Door::POOL_MAX };
+        let count = checks.min(pool_max);
+        // While forgers are about, the door's time is short too.
+        let is_contended = self.backlog.open(room, if is_wary { count } else { checks }, now);
+        let capacity = count.min(self.backlog.work().min(room) as usize);
+        let (mut actions, mut tickets) =
+            (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
+        while actions.len() < count
+            && let Some(Unchecked { action, ticket }) = self.backlog.pop(room)
         {
-            let Unchecked { action, ticket } = *self.waiting.pop().expect("it has a cost");
             // Its citizen's or its sender's earlier actions may have been decided since it came.
-            match self.may_enter(&ticket, now) {
-                Ok(()) => {
-                    room -= work;
-                    actions.push(action);
-                    tickets.push(ticket);
-                }
-                Err(reason) => ticket.refuse(reason),
+            if is_contended && let Err(reason) = self.may_enter(&ticket, now) {
+                ticket.refuse(reason);
+                continue;
             }
+            room -= action.work() as u64;
+            actions.push(action);
+            tickets.push(ticket);
         }
+        self.was_pool_full = actions.len() == pool_max;
         self.checks.spend(actions.len() as u64, now);
         (actions, tickets)
     }
 
     /// Changes nothing, since the action may be forged.
     fn may_enter(&self, ticket: &Ticket, now: Instant) -> Result<(), Reason> {
-        if ticket.sender.is_forger(now) {
+        if now < self.wary_until && ticket.sender.is_forger(now) {
             return Err(Reason::Busy);
         }
         self.may_join(ticket, now)?;
-        self.callers.get(&ticket.caller).map_or(Ok(()), |caller| caller.may_send(ticket.id, now))
+        self.may_send(ticket, now)
     }
 
     fn may_join(&self, ticket: &Ticket, now: Instant) -> Result<(), Reason> {
-        if let Some((key, _)) = ticket.promise
+        let Some(joining) = &ticket.joining else { return Ok(()) };
+        if let Some((key, _)) = joining.promise
             && self.promised.get(&ticket.caller.0).is_some_and(|(first, _)| *first != key)
         {
             return Err(Reason::JoinElsewhere);
         }
-        ticket.join.map_or(Ok(()), |join| self.joins.may_enter(join, now))
+        self.joins.may_enter(joining.join, now)
+    }
+
+    fn may_send(&self, ticket: &Ticket, now: Instant) -> Result<(), Reason> {
+        if self.admitted.get(&ticket.name()).is_some_and(|&at| now < at + COPY) {
+            return Err(Reason::Duplicate);
+        }
+        let is_spent = self.allowances.get(&ticket.caller).is_some_and(|it| it.left(now) == 0);
+        if is_spent { Err(Reason::OverAllowance) } else { Ok(()) }
     }
 
     fn admit(
@@ -264,51 +285,49 @@ impl State {
         now: Instant,
         submit: impl FnOnce() -> Result<(), Reason>,
     ) -> Result<(), Reason> {
-        let may_join = self.may_join(ticket, now);
-        let new = Caller { allowance, admitted: Vec::new() };
-        let caller = self.callers.entry(ticket.caller).or_insert(new);
-        caller.may_send(ticket.id, now)?;
-        may_join?;
+        self.may_send(ticket, now)?;
+        self.may_join(ticket, now)?;
         submit()?;
-        self.promised.extend(ticket.promise.map(|promise| (ticket.caller.0, promise)));
-        if let Some(join) = ticket.join {
-            self.joins.count(join, now);
+        if let Some(joining) = &ticket.joining {
+            self.promised.extend(joining.promise.map(|promise| (ticket.caller.0, promise)));
+            self.joins.count(joining.join, now);
         }
-        caller.allowance.spend(1, now);
-        caller.admitted.retain(|&(_, at)| now < at + COPY);
-        caller.admitted.push((ticket.id, now));
+        self.allowances.entry(ticket.caller.clone()).or_insert(allowance).spend(1, now);
+        self.admitted.insert(ticket.name(), now);
         Ok(())
     }
 
     fn sweep(&mut self, now: Instant) {
-        while let Some((_, path)) = self.deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
-            if let Some(unchecked) =
-                self.waiting.pop_if(&path, |unchecked| unchecked.ticket.deadline <= now)
-            {
-                unchecked.ticket.refuse(Reason::Busy);
-            }
-        }
         if now >= self.swept_at + SWEEP {
             self.swept_at = now;
             self.promised.retain(|_, (_, until)| now < *until);
-            self.callers.retain(|_, caller| {
-                let remembers = caller.admitted.last().is_some_and(|&(_, at)| now < at + COPY);
-                remembers || !caller.allowance.is_full(now)
-            });
+            self.allowances.retain(|_, allowance| !allowance.is_full(now));
+            self.admitted.retain(|_, &mut at| now < at + COPY);
         }
     }
 }
 
-impl Caller {
-    fn may_send(&self, id: ActionId, now: Instant) -> Result<(), Reason> {
-        if self.admitted.iter().any(|&(admitted, at)| admitted == id && now < at + COPY) {
-            return Err(Reason::Duplicate);
-        }
-        if self.allowance.left(now) == 0 { Err(Reason::OverAllowance) } else { Ok(()) }
+impl Waiting for Unchecked {
+    fn path(&self) -> [u64; 4] {
+        let [network, address, connection] = self.ticket.sender.path();
+        [network, address, connection, self.action.citizen.into()]
+    }
+
+    fn work(&self) -> u64 {
+        self.action.work() as u64
+    }
+
+    fn turn_away(self) {
+        self.ticket.refuse(Reason::Busy);
     }
 }
 
 impl Ticket {
+    /// Only the citizen itself could make two admitted actions share this.
+    fn name(&self) -> (u64, EntityId) {
+        (u64::from_le_bytes(*self.id.0.first_chunk().expect("a hash is longer")), self.caller.0)
+    }
+
     fn refuse(&self, reason: Reason) {
         // Nobody listens if the connection has been closed.
         let _ = self.refusals.send((self.id, reason));

@@ -14,7 +14,7 @@ pub struct Fair<T> {
     arrivals: u64,
 }
 
-/// A node has either children or items.
+/// A node has either children, or items, or one lone item.
 struct Node<T> {
     /// The cost of all items in and below this node.
     weight: u64,
@@ -34,7 +34,20 @@ struct Node<T> {
     /// The empty children that were served beyond the clock: how far, and their keys.
     ahead: BTreeSet<(Service, u64)>,
     items: VecDeque<(u64, T)>,
+    lone: Option<Lone<T>>,
 }
+
+/// The only item in and below a node. Most senders are alone in their network, and this saves
+/// them the nodes of the rest of their path.
+struct Lone<T> {
+    keys: [u64; PATH_MAX],
+    key_count: usize,
+    arrival: u64,
+    cost: u64,
+    item: T,
+}
+
+const PATH_MAX: usize = 4;
 
 /// A figure, then the child's arrival and its key.
 type Rank<Figure> = (Figure, u64, u64);
@@ -54,7 +67,7 @@ impl<T> Default for Fair<T> {
 }
 
 impl<T> Fair<T> {
-    /// All paths in one queue must be equally long.
+    /// All paths in one queue must be equally long, and have four keys at most.
     pub fn push(&mut self, path: &[u64], cost: u64, item: T) {
         self.arrivals += 1;
         self.root.push(path, cost, item, self.arrivals);
@@ -77,7 +90,9 @@ impl<T> Fair<T> {
 
     /// A sender's oldest item, out of turn, if it meets the condition.
     pub fn pop_if(&mut self, path: &[u64], condition: impl FnOnce(&T) -> bool) -> Option<T> {
-        let (_, oldest) = self.node(path)?.items.front()?;
+        let node = self.node(path)?;
+        let oldest = node.items.front().map(|(_, item)| item);
+        let oldest = oldest.or(node.lone.as_ref().map(|lone| &lone.item))?;
         if condition(oldest) {
             self.root.at(path, Node::pop_oldest).map(|(_, item)| item)
         } else {
@@ -102,15 +117,29 @@ impl<T> Fair<T> {
 
     /// The most that any sender at the top level holds.
     pub fn weight_max(&self) -> u64 {
-        self.root.by_weight.last().map_or(0, |&(weight, ..)| weight)
+        self.root.by_weight.last().map_or(self.root.weight, |&(weight, ..)| weight)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.root.items.is_empty() && self.root.by_turn.is_empty()
+        self.root.lone.is_none() && self.root.items.is_empty() && self.root.by_turn.is_empty()
     }
 
-    fn node(&self, path: &[u64]) -> Option<&Node<T>> {
-        path.iter().try_fold(&self.root, |node, key| Some(&**node.children.get(key)?))
+    /// The sender's node, or one above it that holds nothing else.
+    fn node(&self, mut path: &[u64]) -> Option<&Node<T>> {
+        let mut node = &self.root;
+        while let Some((key, rest)) = path.split_first() {
+            if let Some(lone) = &node.lone {
+                return lone.path().starts_with(path).then_some(node);
+            }
+            (node, path) = (node.children.get(key)?, rest);
+        }
+        Some(node)
+    }
+}
+
+impl<T> Lone<T> {
+    fn path(&self) -> &[u64] {
+        &self.keys[..self.key_count]
     }
 }
 
@@ -127,10 +156,25 @@ impl<T> Node<T> {
             by_weight: BTreeSet::new(),
             ahead: BTreeSet::new(),
             items: VecDeque::new(),
+            lone: None,
         }
     }
 
     fn push(&mut self, path: &[u64], cost: u64, item: T, arrival: u64) {
+        if let Some(lone) = self.lone.take() {
+            self.weight = 0;
+            self.push_down(&lone.keys[..lone.key_count], lone.cost, lone.item, lone.arrival);
+        } else if self.children.is_empty() && self.items.is_empty() {
+            let mut keys = [0; PATH_MAX];
+            keys[..path.len()].copy_from_slice(path);
+            self.weight = cost;
+            self.lone = Some(Lone { keys, key_count: path.len(), arrival, cost, item });
+            return;
+        }
+        self.push_down(path, cost, item, arrival);
+    }
+
+    fn push_down(&mut self, path: &[u64], cost: u64, item: T, arrival: u64) {
         let Some((&key, path)) = path.split_first() else {
             assert!(self.children.is_empty(), "all paths are equally long");
             self.weight += cost;
@@ -146,6 +190,7 @@ impl<T> Node<T> {
             Some(&(turn, _, key)) => {
                 Some(((turn - self.children[&key].served) >> FRACTION_BITS) as u64)
             }
+            None if self.lone.is_some() => Some(self.weight),
             None => self.items.front().map(|&(cost, _)| cost),
         }
     }
@@ -167,16 +212,18 @@ impl<T> Node<T> {
     fn pop_heaviest(&mut self) -> Option<(u64, T)> {
         match self.by_weight.last() {
             Some(&(_, _, key)) => self.change(key, Self::pop_heaviest),
+            None if self.lone.is_some() => self.pop_oldest(),
             None => self.items.pop_back().inspect(|(cost, _)| self.weight -= cost),
         }
     }
 
     fn pop_oldest(&mut self) -> Option<(u64, T)> {
-        self.items.pop_front().inspect(|(cost, _)| self.weight -= cost)
+        let lone = self.lone.take().map(|lone| (lone.cost, lone.item));
+        lone.or_else(|| self.items.pop_front()).inspect(|(cost, _)| self.weight -= cost)
     }
 
     fn at<R>(&mut self, path: &[u64], change: impl FnOnce(&mut Self) -> R) -> R {
-        match path.split_first() {
+        match path.split_first().filter(|_| self.lone.is_none()) {
             Some((&key, path)) => self.change(key, |child| child.at(path, change)),
             None => change(self),
         }
@@ -297,7 +344,10 @@ mod tests {
             }
             assert_eq!(fair.weight(&[]), inside.values().sum::<u64>());
             assert_eq!(fair.is_empty(), inside.is_empty());
-            assert_eq!(fair.root.children.is_empty(), inside.is_empty());
+            assert_eq!(
+                fair.root.children.is_empty() && fair.root.lone.is_none(),
+                inside.is_empty()
+            );
         }
     }
 

@@ -6,19 +6,25 @@
 //! players cannot hold up a vote.
 //!
 //! Whatever players can use up has a bound in [`Limits`], and is shared out by one structure, [`Fair`]:
-//! the lane's room and signature checks in `door`, rates in `shaper`, connections and memory in `occupancy`.
+//! the lane's room and signature checks in `door`, rates in `shaper`, connections and memory in `occupancy`,
+//! and the right to a stream in `places`.
 
 mod audience;
+mod backlog;
 mod broadcast;
 mod clock;
+mod crowding;
 mod door;
+mod doorkeeper;
 mod fair;
 mod frame;
 mod http;
 mod joins;
 mod limits;
+mod line;
 mod occupancy;
 mod origin;
+mod places;
 mod server;
 mod session;
 mod shaper;
@@ -30,8 +36,9 @@ mod turns;
 pub use door::{Door, Refusals, Sender};
 pub use fair::Fair;
 pub use http::{FORWARDED_ACTIONS_MAX, json, refuse_query};
-pub use limits::Limits;
+pub use limits::{Bounds, Limits};
 pub use origin::Origin;
+pub use places::{Attendance, Place, Places};
 pub use server::{Config, Counters, Gateway, Load, Serving};
 pub use session::{Next, Session};
 pub use source::*;

@@ -3,8 +3,11 @@
 //! The limits in all protect the witness. Below them, whatever is scarce is shared fairly among
 //! networks, then addresses, then connections, and that protects players from each other. So an
 //! address that is over a rate is slowed down and never refused: it may be 200 people's.
+//!
+//! [`Limits`] is what an operator says, and [`Bounds`] what follows from that and the founding record.
 
 use hollowmere_host::Budget;
+use hollowmere_protocol::{Capacity, FoundingRecord};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -17,63 +20,135 @@ pub(crate) const MB: u64 = 1_000_000;
 /// Most are cached, and history itself paces those that it must rebuild.
 pub(crate) const OLD_TICKS_PER_S: u64 = 20_000;
 pub(crate) const OLD_TICKS_PER_ADDRESS_PER_S: u64 = 1_000;
+/// What a player takes of the link in a tick: an update in a busy world, and the player's actions, which
+/// go to every other witness. A player sends 0.45 actions of 132 bytes.
+const UPDATE_BYTES: u64 = 3_750;
+const ACTION_BYTES: u64 = 60;
+/// So many take about half of a core.
+const STREAMS_PER_CORE: u64 = 8_000;
+/// So many forgeries take a fifth of a core.
+const CHECKS_PER_CORE_PER_S: u64 = 7_500;
+/// In a full world one network is sure to keep so many places at all witnesses together. That is room
+/// for 200 phones that chance has spread unevenly.
+const NETWORK_PLACES: u64 = 320;
 
+/// A limit that is `None` follows from the link, the cores and the founding record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// What the machine can send in all: to witnesses, players and followers.
     pub link_mbit_s: u32,
+    pub cores: u32,
+    /// Beyond so many streams, newcomers wait in line.
+    pub players: Option<u32>,
     /// In all. Each is an open file.
     pub connections: u32,
     pub connections_per_address: u32,
     /// For requests and replies that are on their way. Each connection may use 24 kB besides.
     pub memory_mb: u32,
     /// Frames and forwarded actions. An HTTP request counts as ten.
-    pub messages_per_s: u32,
+    pub messages_per_s: Option<u32>,
     pub messages_per_address_per_s: u32,
     /// Five seconds' worth may come at once.
     pub frames_per_connection_per_s: u32,
     /// Of players' actions, forged or not.
-    pub signature_checks_per_s: u32,
+    pub signature_checks_per_s: Option<u32>,
     /// The most newcomers from one IPv4 address or IPv6 /48 at once. Its weekly share follows from it.
     pub joins_per_site: u32,
-    /// Sent to players. Keep it and `follower_mb_per_s` below the uplink, which votes need.
-    pub player_mb_per_s: u32,
+    /// Sent to players.
+    pub player_mb_per_s: Option<u32>,
     pub player_mb_per_address_per_s: u32,
     /// History and snapshots, for followers and replays. Following the peak takes 8 MB a second.
-    pub follower_mb_per_s: u32,
-    pub follower_mb_per_address_per_s: u32,
+    pub follower_mb_per_s: Option<u32>,
+    pub follower_mb_per_address_per_s: Option<u32>,
     /// Take the last address in `X-Forwarded-For`. Only for a port that nobody but a proxy can reach.
     pub trust_forwarded_for: bool,
+}
+
+/// The limits in all, with nothing left open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bounds {
+    /// The places for newcomers.
+    pub players: u64,
+    /// With the reserve for players whose witness has failed.
+    pub streams: u64,
+    /// With no more than these, nobody is asked to move.
+    pub players_at_ease: u64,
+    /// How many more places than another a network may keep at a full gateway.
+    pub network_places: u64,
+    pub messages_per_s: u64,
+    pub signature_checks_per_s: u64,
+    pub player_bytes_per_s: u64,
+    pub follower_bytes_per_s: u64,
+    pub follower_bytes_per_address_per_s: u64,
 }
 
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            link_mbit_s: 1_000,
+            link_mbit_s: Capacity::LINK_MBIT_S_USUAL,
+            cores: FoundingRecord::CORES_USUAL,
+            players: None,
             connections: 18_000,
             // 200 phones, each with a second stream and a browser's few requests.
             connections_per_address: 1_000,
             memory_mb: 256,
-            messages_per_s: 60_000,
+            messages_per_s: None,
             // A follower forwards all its players' actions from one address.
             messages_per_address_per_s: 10_000,
             frames_per_connection_per_s: 200,
-            signature_checks_per_s: 30_000,
+            signature_checks_per_s: None,
             // 200 phones, some of which try twice.
             joins_per_site: 256,
-            // Running streams are sure of half of this, and 18,000 at the peak take 131 MB a second.
-            player_mb_per_s: 300,
+            player_mb_per_s: None,
             // 200 phones in a crowd, at 2 Mbit/s each.
             player_mb_per_address_per_s: 50,
-            follower_mb_per_s: 48,
-            follower_mb_per_address_per_s: 24,
+            follower_mb_per_s: None,
+            follower_mb_per_address_per_s: None,
             trust_forwarded_for: false,
         }
     }
 }
 
 impl Limits {
+    pub fn bounds(&self, founding: &FoundingRecord) -> Bounds {
+        let capacity = founding.capacity().on_link(self.link_mbit_s);
+        let (link, cores) = (capacity.link_bytes_per_s() as u64, u64::from(self.cores));
+        let (witnesses, quorum) = (founding.witnesses.len() as u64, u64::from(founding.quorum));
+        let per_s = |per_tick: u64| per_tick * 1000 / u64::from(founding.tick_ms);
+        let set = |limit: Option<u32>, unit: u64| limit.map(|limit| u64::from(limit) * unit);
+
+        let player_bytes_per_s = set(self.player_mb_per_s, MB).unwrap_or(link / 2);
+        // A quarter of the link is left for votes, packets' headers and followers.
+        let borne = (link * 3 / 4 / per_s(UPDATE_BYTES + ACTION_BYTES * (witnesses - 1)))
+            .min(player_bytes_per_s / per_s(UPDATE_BYTES))
+            .min(STREAMS_PER_CORE * cores);
+        // A bare quorum must have room for everybody. If files are what is short, most go to newcomers.
+        let players = set(self.players, 1).unwrap_or(borne * quorum / witnesses);
+        let files = u64::from(self.connections - self.connections.div_ceil(32)).max(1);
+        let streams = (players * witnesses).div_ceil(quorum).clamp(1, files);
+        let players = players.clamp(1, files - files / 10);
+
+        let share_per_s = per_s(u64::from(founding.tick_work) / quorum);
+        let signature_checks_per_s = set(self.signature_checks_per_s, 1)
+            .unwrap_or(share_per_s.max(CHECKS_PER_CORE_PER_S * cores));
+        // At twice the pace of full ticks, a follower catches up too.
+        let follower = 2 * capacity.history_bytes_per_s();
+        Bounds {
+            players,
+            streams,
+            players_at_ease: players / 16,
+            network_places: (NETWORK_PLACES / witnesses).max(8).min(players.div_ceil(4)),
+            messages_per_s: set(self.messages_per_s, 1).unwrap_or(2 * signature_checks_per_s),
+            signature_checks_per_s,
+            player_bytes_per_s,
+            follower_bytes_per_s: set(self.follower_mb_per_s, MB)
+                .unwrap_or((2 * follower).min(link / 3)),
+            follower_bytes_per_address_per_s: set(self.follower_mb_per_address_per_s, MB)
+                .unwrap_or(follower),
+        }
+    }
+
     pub(crate) fn frames(&self) -> Budget {
         let per_s = u64::from(self.frames_per_connection_per_s);
         Budget::per_second(per_s, 5 * per_s)

@@ -1,16 +1,22 @@
 //! Who holds the gateway's connections and its memory, and who has to leave when either runs out.
 //!
-//! That is always the newest holder in the address that holds the most, in the network that holds
-//! the most. So whoever stays within an equal share is never displaced, and always gets in.
+//! That is the newest holder in the address that holds the most, in the network that holds the most.
+//!
+//! A connection begins in the **lobby**, and leaves it when its stream gets a [place](crate::Places).
+//! Only those in the lobby make room for a new connection, so no request or login costs a player
+//! its stream. If no network has many there, the one that has been quiet for longest leaves.
 
 use crate::{Fair, Limits, Origin, Sender, limits::MB};
 use bytes::Bytes;
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, net::IpAddr, sync::Arc};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 /// Connections that were displaced and are not closed yet. Each still has a file descriptor.
 const LEAVING_MAX: usize = 128;
+/// A network with more connections in a full lobby is the first to lose one. A follower needs no more.
+const LOBBY_SHARE: u64 = 32;
 
 pub(crate) struct Occupancy {
     limits: Limits,
@@ -21,13 +27,24 @@ pub(crate) struct Occupancy {
 #[derive(Default)]
 struct State {
     last_id: u64,
-    /// Each connection's call to leave.
-    connections: Fair<Arc<Notify>>,
+    /// By their numbers.
+    connections: HashMap<u64, Connection>,
+    by_address: HashMap<u64, u32>,
+    /// The calls to leave of those in the lobby, with their numbers.
+    lobby: Fair<(u64, Arc<Notify>)>,
+    /// Their numbers, by [`Connection::heard`].
+    by_silence: BTreeMap<u64, u64>,
     memory: Fair<Holding>,
     /// How many holdings have each shared buffer, by its place in memory. Every holder answers for
     /// the whole buffer when room is made, but in `bytes` it counts once.
     sharers: BTreeMap<Span, usize>,
     bytes: u64,
+}
+
+struct Connection {
+    path: [u64; 3],
+    /// An id that was new at its last request. `None` outside the lobby.
+    heard: Option<u64>,
 }
 
 /// The address and the length of a buffer.
@@ -39,16 +56,16 @@ struct Holding {
     shared: Vec<Span>,
 }
 
-/// Who is at the other end. Goes with each request, and keeps the connection's place.
+/// Who is at the other end. Goes with each request, and keeps the connection counted.
 #[derive(Clone)]
 pub(crate) struct Visitor {
     pub sender: Sender,
-    place: Arc<Place>,
+    stay: Arc<Stay>,
 }
 
-struct Place {
+struct Stay {
     occupancy: Arc<Occupancy>,
-    path: Mutex<[u64; 3]>,
+    number: u64,
     leave: Arc<Notify>,
     _descriptor: OwnedSemaphorePermit,
 }
@@ -83,25 +100,18 @@ impl Occupancy {
         if !self.limits.trust_forwarded_for && self.is_full_at(&state, sender.origin) {
             return None;
         }
-        state.connections.push(&sender.path(), 1, Arc::clone(&leave));
-        if state.connections.weight(&[]) > u64::from(self.limits.connections) {
-            let loser = state.connections.pop_heaviest().expect("there is the newcomer");
-            if Arc::ptr_eq(&loser, &leave) {
-                return None;
-            }
-            loser.notify_one();
+        let [.., number] = sender.path();
+        state.insert(sender.path(), Some(Arc::clone(&leave)));
+        if state.connections.len() > self.limits.connections as usize && state.displace() == number
+        {
+            return None;
         }
-        let place = Place {
-            occupancy: self.clone(),
-            path: sender.path().into(),
-            leave,
-            _descriptor: descriptor,
-        };
-        Some(Visitor { sender, place: Arc::new(place) })
+        let stay = Stay { occupancy: self.clone(), number, leave, _descriptor: descriptor };
+        Some(Visitor { sender, stay: Arc::new(stay) })
     }
 
     pub fn connections(&self) -> u64 {
-        self.state.lock().connections.weight(&[])
+        self.state.lock().connections.len() as u64
     }
 
     pub fn bytes(&self) -> u64 {
@@ -109,41 +119,50 @@ impl Occupancy {
     }
 
     fn is_full_at(&self, state: &State, origin: Origin) -> bool {
-        let held = state.connections.weight(&[origin.network(), origin.address()]);
-        held >= u64::from(self.limits.connections_per_address)
+        let held = state.by_address.get(&origin.address());
+        held.is_some_and(|&held| held >= self.limits.connections_per_address)
     }
 }
 
 impl Visitor {
-    /// Counts the connection under the address that a proxy named. Fails if that has too many.
-    pub fn move_to(&mut self, origin: Origin) -> bool {
-        self.sender.origin = origin;
-        let (occupancy, mut path) = (&self.place.occupancy, self.place.path.lock());
-        if *path == self.sender.path() {
-            return true;
-        }
+    /// Notes a request, and the address that a proxy named in it. Fails if that address has too many connections.
+    pub fn handle_request(&mut self, named: Option<Origin>) -> bool {
+        self.sender.origin = named.unwrap_or(self.sender.origin);
+        let (Stay { occupancy, number, leave, .. }, path) = (&*self.stay, self.sender.path());
         let mut state = occupancy.state.lock();
-        if occupancy.is_full_at(&state, origin) {
+        let moves = state.connections.get(number).is_none_or(|known| known.path != path);
+        if named.is_some_and(|origin| moves && occupancy.is_full_at(&state, origin)) {
             return false;
         }
-        // If there is nothing to move, the connection has been told to leave.
-        for leave in state.connections.remove(&*path) {
-            state.connections.push(&self.sender.path(), 1, leave);
+        if state.remove(*number) {
+            state.insert(path, Some(leave.clone()));
         }
-        *path = self.sender.path();
         true
+    }
+
+    /// For a stream that has got a place.
+    pub fn leave_lobby(&self) {
+        let mut state = self.stay.occupancy.state.lock();
+        if state.remove(self.stay.number) {
+            state.insert(self.sender.path(), None);
+        }
+    }
+
+    /// Whoever notifies this ends [`Self::displaced`].
+    pub fn call_to_leave(&self) -> Arc<Notify> {
+        self.stay.leave.clone()
     }
 
     /// Counts memory that waits for this visitor. If that is too much in all, somebody is displaced.
     /// The caller keeps the `shared` buffers alive for as long as the result.
     pub fn hold(&self, own_bytes: u64, shared: &[Bytes]) -> Held {
-        let occupancy = self.place.occupancy.clone();
+        let occupancy = self.stay.occupancy.clone();
         let shared = Vec::from_iter(shared.iter().map(|part| (part.as_ptr().addr(), part.len())));
         let weight = own_bytes + shared.iter().map(|&(_, length)| length as u64).sum::<u64>();
         let mut state = occupancy.state.lock();
         let origin = self.sender.origin;
         let path = [origin.network(), origin.address(), state.new_id()];
-        let holding = Holding { leave: self.place.leave.clone(), own_bytes, shared };
+        let holding = Holding { leave: self.stay.leave.clone(), own_bytes, shared };
         state.count(&holding);
         state.memory.push(&path, weight, holding);
         while state.bytes > u64::from(occupancy.limits.memory_mb) * MB {
@@ -157,7 +176,7 @@ impl Visitor {
 
     /// Returns when the connection has to be closed, at once, to make room.
     pub async fn displaced(&self) {
-        self.place.leave.notified().await;
+        self.stay.leave.notified().await;
     }
 }
 
@@ -165,6 +184,50 @@ impl State {
     fn new_id(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id
+    }
+
+    /// With a call to leave, the connection is in the lobby.
+    fn insert(&mut self, path: [u64; 3], leave: Option<Arc<Notify>>) {
+        let [_, address, number] = path;
+        let heard = leave.map(|leave| {
+            let heard = self.new_id();
+            self.lobby.push(&path, 1, (number, leave));
+            self.by_silence.insert(heard, number);
+            heard
+        });
+        *self.by_address.entry(address).or_default() += 1;
+        self.connections.insert(number, Connection { path, heard });
+    }
+
+    /// Returns whether the connection was counted, which one that was told to leave is not.
+    fn remove(&mut self, number: u64) -> bool {
+        let Some(Connection { path, heard }) = self.connections.remove(&number) else {
+            return false;
+        };
+        if let Some(heard) = heard {
+            self.lobby.remove(&path);
+            self.by_silence.remove(&heard);
+        }
+        let held = self.by_address.get_mut(&path[1]).expect("the connection was counted");
+        *held -= 1;
+        if *held == 0 {
+            self.by_address.remove(&path[1]);
+        }
+        true
+    }
+
+    /// Tells one connection of the lobby to leave, and returns its number.
+    fn displace(&mut self) -> u64 {
+        let loser = if self.lobby.weight_max() > LOBBY_SHARE {
+            self.lobby.pop_heaviest()
+        } else {
+            let quietest = self.by_silence.values().next();
+            quietest.and_then(|number| self.lobby.remove(&self.connections[number].path).pop())
+        };
+        let (number, leave) = loser.expect("the newcomer is in the lobby");
+        self.remove(number);
+        leave.notify_one();
+        number
     }
 
     fn count(&mut self, holding: &Holding) {
@@ -191,9 +254,9 @@ impl State {
     }
 }
 
-impl Drop for Place {
+impl Drop for Stay {
     fn drop(&mut self) {
-        self.occupancy.state.lock().connections.remove(self.path.get_mut());
+        self.occupancy.state.lock().remove(self.number);
     }
 }
 
@@ -251,11 +314,22 @@ mod tests {
     }
 
     #[test]
-    fn among_equals_a_full_gateway_keeps_those_who_are_playing() {
-        let occupancy = Occupancy::new(Limits { connections: 9, ..Limits::default() });
-        let all = (0..20).filter_map(|index| enter(&occupancy, &format!("10.0.{index}.1")));
-        let inside = Vec::from_iter(all);
-        assert_eq!((inside.len(), count_displaced(&inside)), (9, 0));
+    fn a_full_gateway_keeps_those_who_are_playing_even_if_they_share_an_address() {
+        let occupancy = Occupancy::new(Limits { connections: 99, ..Limits::default() });
+        let inside = Vec::from_iter((0..99).map(|_| enter(&occupancy, "192.0.2.1").unwrap()));
+        inside.iter().for_each(Visitor::leave_lobby);
+        assert!((0..20).all(|index| enter(&occupancy, &format!("10.0.{index}.1")).is_none()));
+        assert_eq!(count_displaced(&inside), 0);
+    }
+
+    #[test]
+    fn among_equals_in_a_full_lobby_the_quietest_leaves() {
+        let occupancy = Occupancy::new(Limits { connections: 3, ..Limits::default() });
+        let enter = |index| enter(&occupancy, &format!("10.0.{index}.1")).unwrap();
+        let mut lobby = Vec::from_iter((0..3).map(enter));
+        assert!(lobby[0].handle_request(None));
+        lobby.push(enter(3));
+        assert_eq!(Vec::from_iter(lobby.chunks(1).map(count_displaced)), [0, 1, 0, 0]);
     }
 
     #[test]

@@ -1,9 +1,10 @@
 //! The listening socket, and what all connections share.
 
 use crate::{
-    Door, Fair, Limits, Origin, Recent, Refusals, Sender, Source, TickReceipts,
+    Attendance, Bounds, Door, Fair, Limits, Origin, Places, Recent, Source, TickReceipts,
     audience::{self, Audience},
     clock::now,
+    doorkeeper::Doorkeeper,
     http,
     limits::{MB, OLD_TICKS_PER_ADDRESS_PER_S, OLD_TICKS_PER_S, PATIENCE},
     occupancy::{Occupancy, Visitor},
@@ -13,9 +14,9 @@ use crate::{
 };
 use axum::{Router, extract::Request};
 use hollowmere_history::SWEPT_TICKS;
-use hollowmere_host::{Budget, time::Instant, watch};
+use hollowmere_host::{time::Instant, watch};
 use hollowmere_protocol::{
-    Action, Tick,
+    Tick,
     api::{Goodbye, Reason},
 };
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
@@ -27,10 +28,10 @@ use std::{
     io,
     net::SocketAddr,
     sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
-    thread::{self, Thread},
+    thread,
     time::{Duration, UNIX_EPOCH},
 };
 use tokio::{
@@ -40,9 +41,6 @@ use tokio::{
 };
 use tower::ServiceExt;
 
-/// Up to this rate, whoever brings an action to an empty door checks it too, which takes a
-/// twentieth of a core and wakes no thread. Beyond it, the door's thread checks them in batches.
-const INLINE_CHECKS_PER_S: u64 = 1_000;
 /// Behind execution, or in an overload the refusals would starve the ticks. But not far behind, or
 /// players would take a busy witness for a dead one.
 const NICENESS: i32 = 4;
@@ -78,6 +76,9 @@ pub struct Counters {
     pub goodbyes: Mutex<BTreeMap<Goodbye, u64>>,
     /// HTTP connections and requests that were refused or displaced, for the [`Limits`].
     pub turned_away: AtomicU64,
+    /// Hellos that found no place, and players who were asked to move to another witness.
+    pub told_to_wait: AtomicU64,
+    pub asked_to_move: AtomicU64,
     /// Streams that were cut off for not reading.
     pub slow_readers: AtomicU64,
     /// Requests that counted as the proxy's own, since their `X-Forwarded-For` could not be read.
@@ -87,6 +88,7 @@ pub struct Counters {
 /// What is held and what waits, at one moment.
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
+    pub attendance: Attendance,
     pub connections: u64,
     pub memory_bytes: u64,
     /// At the door, in units of work.
@@ -100,6 +102,8 @@ pub struct Load {
 pub struct Gateway {
     pub(crate) source: Arc<dyn Source>,
     pub(crate) config: Config,
+    pub bounds: Bounds,
+    pub(crate) places: Arc<Places>,
     pub(crate) audience: Audience,
     pub(crate) messages: Shaper,
     pub(crate) player_bytes: Shaper,
@@ -111,13 +115,10 @@ pub struct Gateway {
     pub counters: Counters,
     occupancy: Arc<Occupancy>,
     recent: watch::Receiver<Arc<Recent>>,
-    door: Door,
+    pub(crate) door: Door,
     /// A Unix time in milliseconds that had passed by this instant.
     passed: Mutex<Option<(u64, Instant)>>,
-    /// Held by whoever serves the door.
-    inline_checks: Mutex<Budget>,
-    door_thread: OnceLock<Thread>,
-    is_closed: AtomicBool,
+    pub(crate) doorkeeper: Doorkeeper,
 }
 
 /// A gateway that is listening. Dropping it closes the port and every connection.
@@ -130,18 +131,18 @@ pub struct Serving {
 impl Gateway {
     pub fn new(source: Arc<dyn Source>, config: Config) -> Arc<Self> {
         let limits = config.limits;
-        let shaper = |all: u32, address: u32, unit| {
-            Shaper::new(u64::from(all) * unit, u64::from(address) * unit)
-        };
+        let bounds = limits.bounds(source.founding());
+        let per_address = u64::from(limits.player_mb_per_address_per_s) * MB;
         Arc::new(Self {
+            bounds,
+            places: Places::new(bounds, source.founding().tick_length()),
             audience: Audience::default(),
-            messages: shaper(limits.messages_per_s, limits.messages_per_address_per_s, 1),
-            player_bytes: shaper(limits.player_mb_per_s, limits.player_mb_per_address_per_s, MB),
+            messages: Shaper::new(bounds.messages_per_s, limits.messages_per_address_per_s.into()),
+            player_bytes: Shaper::new(bounds.player_bytes_per_s, per_address),
             old_ticks: Shaper::new(OLD_TICKS_PER_S, OLD_TICKS_PER_ADDRESS_PER_S),
-            follower_bytes: shaper(
-                limits.follower_mb_per_s,
-                limits.follower_mb_per_address_per_s,
-                MB,
+            follower_bytes: Shaper::new(
+                bounds.follower_bytes_per_s,
+                bounds.follower_bytes_per_address_per_s,
             ),
             turns: Turns::default(),
             asks: Mutex::default(),
@@ -149,10 +150,8 @@ impl Gateway {
             occupancy: Occupancy::new(limits),
             recent: source.watch(),
             door: Door::new(source.founding().clone(), &limits),
-            inline_checks: Budget::per_second(INLINE_CHECKS_PER_S, 32).into(),
             passed: Mutex::default(),
-            door_thread: OnceLock::new(),
-            is_closed: AtomicBool::new(false),
+            doorkeeper: Doorkeeper::new(),
             source,
             config,
         })
@@ -183,7 +182,7 @@ impl Gateway {
             hollowmere_host::yield_to_voting(NICENESS);
             gateway.keep_door();
         })?;
-        self.door_thread.set(door.thread().clone()).expect("a gateway is served once");
+        self.doorkeeper.thread.set(door.thread().clone()).expect("a gateway is served once");
         let handle = serving.runtime.as_ref().expect("it was just set").handle().clone();
         let _entered = handle.enter();
         let listener = TcpListener::from_std(listener)?;
@@ -214,12 +213,22 @@ impl Gateway {
         let [waiting_messages, waiting_bytes, ..] = self.shapers().map(Shaper::backlog);
         let (connections, waiting_work) = (self.occupancy.connections(), self.door.backlog());
         let delivery = Duration::from_micros(self.counters.delivery_us.load(Relaxed));
+        let attendance = self.places.attendance(now());
         let is_busy = waiting_messages + waiting_bytes > 0
+            || self.counters.players.load(Relaxed) >= attendance.places
             || waiting_work > self.source.room() as u64
             || connections >= u64::from(self.config.limits.connections)
             || delivery > self.source.founding().tick_length();
         let memory_bytes = self.occupancy.bytes();
-        Load { connections, memory_bytes, waiting_work, waiting_messages, waiting_bytes, is_busy }
+        Load {
+            attendance,
+            connections,
+            memory_bytes,
+            waiting_work,
+            waiting_messages,
+            waiting_bytes,
+            is_busy,
+        }
     }
 
     pub(crate) fn shapers(&self) -> [&Shaper; 4] {
@@ -246,61 +255,6 @@ impl Gateway {
         let is_old = newest.since(tick) > SWEPT_TICKS;
         let _turn = if is_old { Some(self.turns.take(origin).await) } else { None };
         self.source.past(tick).await
-    }
-
-    /// As [`Door::offer`], and sees to it that the door is served.
-    pub(crate) fn offer(
-        &self,
-        action: Action,
-        sender: &Sender,
-        refusals: &Refusals,
-        recent: &Recent,
-    ) -> Result<(), Reason> {
-        let now = now();
-        let was_empty = self.door.backlog() == 0;
-        self.door.offer(action, sender, refusals, recent, now)?;
-        if was_empty
-            && let Some(mut inline_checks) = self.inline_checks.try_lock()
-            && inline_checks.try_spend(1, now)
-            && self.serve_door()
-            && self.door.backlog() == 0
-        {
-            return Ok(());
-        }
-        self.wake_door();
-        Ok(())
-    }
-
-    fn keep_door(&self) {
-        while !self.is_closed.load(Relaxed) {
-            let serving = self.inline_checks.lock();
-            // The pause lets actions gather: a check costs 22 µs alone, and 6 µs among dozens.
-            while self.serve_door() {
-                if self.door.backlog() < Door::BATCH_MAX {
-                    thread::sleep(Door::RETRY);
-                }
-            }
-            drop(serving);
-            if self.door.backlog() == 0 {
-                thread::park()
-            } else {
-                thread::park_timeout(Door::RETRY)
-            }
-        }
-    }
-
-    fn serve_door(&self) -> bool {
-        self.door.serve(self.source.room(), now(), &mut rand::rng(), |action| {
-            self.source.submit(action)?;
-            self.counters.admitted.fetch_add(1, Relaxed);
-            Ok(())
-        })
-    }
-
-    fn wake_door(&self) {
-        if let Some(thread) = self.door_thread.get() {
-            thread.unpark();
-        }
     }
 
     pub(crate) fn count_refusal(&self, reason: Reason) {
@@ -362,8 +316,7 @@ impl Gateway {
 
 impl Drop for Serving {
     fn drop(&mut self) {
-        self.gateway.is_closed.store(true, Relaxed);
-        self.gateway.wake_door();
+        self.gateway.doorkeeper.close();
         // A plain drop would block, which is not allowed inside another runtime.
         if let Some(runtime) = self.runtime.take() {
             runtime.shutdown_background();

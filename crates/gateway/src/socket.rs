@@ -8,7 +8,7 @@ use crate::{frame::Frame, limits::PATIENCE, occupancy::Visitor};
 use bytes::Bytes;
 use futures::{FutureExt, SinkExt, StreamExt};
 use hollowmere_protocol::{
-    api::{self, Goodbye, Reply},
+    api::{self, Goodbye, Reply, Wait},
     encode,
 };
 use socket2::SockRef;
@@ -61,6 +61,7 @@ pub(crate) enum Ended {
     /// The player stopped reading, and our patience or the kernel's ran out.
     TimedOut,
     With(Goodbye),
+    InLine(Wait),
 }
 
 pub(crate) struct Received {
@@ -144,10 +145,13 @@ impl Socket {
 
     /// Sends the goodbye, if there is one and the player reads it within `patience`.
     pub async fn close(&mut self, ended: Ended, patience: Duration) {
-        if let Ended::With(goodbye) = ended
-            && !self.is_torn
-        {
-            let _ = timeout(patience, self.say(goodbye)).await;
+        let last = match ended {
+            Ended::With(goodbye) => Some(Reply::Goodbye(goodbye)),
+            Ended::InLine(wait) => Some(Reply::Wait(wait)),
+            Ended::Closed | Ended::TimedOut => None,
+        };
+        if let Some(last) = last.filter(|_| !self.is_torn) {
+            let _ = timeout(patience, self.say(encode(&last))).await;
         }
         // The player is not reading. A reset frees what the kernel holds for it.
         if self.is_torn {
@@ -156,8 +160,7 @@ impl Socket {
         }
     }
 
-    async fn say(&mut self, goodbye: Goodbye) -> io::Result<()> {
-        let frame = encode(&Reply::Goodbye(goodbye));
+    async fn say(&mut self, frame: Vec<u8>) -> io::Result<()> {
         let mut bytes = header(OpCode::Data(Data::Binary), frame.len());
         bytes.extend(frame.into_iter().chain(header(OpCode::Control(Control::Close), 0)));
         self.is_torn = true;

@@ -205,7 +205,8 @@ fn a_flood_pushes_out_only_its_own_actions() {
 
 #[test]
 fn forgers_get_their_share_of_the_checks_and_keep_out_neither_neighbours_nor_victims() {
-    let mut porch = Porch::new(200, Limits { signature_checks_per_s: 500, ..Limits::default() });
+    let mut porch =
+        Porch::new(200, Limits { signature_checks_per_s: Some(500), ..Limits::default() });
     for connection in 200..450 {
         let forger = sender("192.0.2.1", connection);
         (0..8).for_each(|victim| porch.offer(porch.forge(victim, 1), &forger, 0));
@@ -221,7 +222,7 @@ fn forgers_get_their_share_of_the_checks_and_keep_out_neither_neighbours_nor_vic
 #[ignore = "a measurement"]
 fn measure_what_a_door_spends_on_an_action() {
     const COUNT: u32 = 4_096;
-    let limits = Limits { signature_checks_per_s: u32::MAX, ..Limits::default() };
+    let limits = Limits { signature_checks_per_s: Some(u32::MAX), ..Limits::default() };
     let mut porch = Porch::new(COUNT, limits);
     let actions = Vec::from_iter((0..COUNT).map(|citizen| porch.sign(citizen, 0)));
     let address = |index| format!("11.{}.{}.1", index / 256, index % 256);

@@ -120,6 +120,11 @@ pub struct Status {
     pub newest: Option<u64>,
     pub age_ms: Option<u64>,
     pub players: u64,
+    /// Beyond so many players, newcomers wait in line.
+    #[serde(default)]
+    pub places: u64,
+    #[serde(default)]
+    pub in_line: u64,
     /// Whether it is at one of its limits. Those who take less than an equal share are served all the same.
     pub busy: bool,
     /// Others to try.

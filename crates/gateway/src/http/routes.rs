@@ -118,6 +118,7 @@ async fn status(State(gateway): Shared) -> Json<json::Status> {
             gateways.push(change.url.clone());
         }
     }
+    let load = gateway.load();
     Json(json::Status {
         world: founding.id(),
         witness: status.witness,
@@ -127,7 +128,9 @@ async fn status(State(gateway): Shared) -> Json<json::Status> {
         newest: newest.map(|tick| tick.0),
         age_ms: newest.map(|tick| age(tick).as_millis() as u64),
         players: gateway.counters.players.load(Relaxed),
-        busy: gateway.load().is_busy,
+        places: load.attendance.places,
+        in_line: load.attendance.in_line,
+        busy: load.is_busy,
         gateways,
     })
 }

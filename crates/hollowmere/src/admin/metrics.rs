@@ -224,6 +224,8 @@ impl Admin {
             ("actions_admitted", "Actions put into this witness's lane", &counters.admitted),
             ("player_sent_bytes", "Bytes of streams", &counters.bytes_sent),
             ("turned_away", "Connections and requests beyond the limits", &counters.turned_away),
+            ("told_to_wait", "Hellos that found no place", &counters.told_to_wait),
+            ("asked_to_move", "Players asked to use another witness", &counters.asked_to_move),
             ("slow_readers", "Streams cut off for not reading", &counters.slow_readers),
             (
                 "bad_forwarded_for",
@@ -240,12 +242,23 @@ impl Admin {
         scrape.by_reason("goodbyes", "Streams that the gateway ended", &counters.goodbyes.lock());
 
         let load = self.gateway.load();
+        let attendance = load.attendance;
+        if let Some(line_s) = attendance.line_s {
+            scrape.gauge(
+                "gateway_line_seconds",
+                "How long a newcomer would wait",
+                u64::from(line_s),
+            );
+        }
         for (name, help, value) in [
             (
                 "gateway_busy",
                 "Whether the public port is at one of its limits",
                 load.is_busy.into(),
             ),
+            ("gateway_places", "Players beyond which newcomers wait", attendance.places),
+            ("gateway_in_line", "Newcomers who wait for a place", attendance.in_line),
+            ("gateway_excess_players", "Players beyond this witness's share", attendance.excess),
             ("gateway_connections", "Connections on the public port", load.connections),
             ("gateway_memory_bytes", "Requests and replies on their way", load.memory_bytes),
             ("gateway_waiting_work", "Units of work that wait at the door", load.waiting_work),

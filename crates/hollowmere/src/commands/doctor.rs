@@ -275,7 +275,7 @@ fn judge_room(state_mb: u64, log_mb: u64, first_state_mb: u64) -> Finding {
 fn judge_open_files(limit: u64, connections: u32) -> Finding {
     let needed = u64::from(connections) + u64::from(crate::node::OWN_FILES);
     match limit >= needed {
-        true => Finding::Good(format!("{limit}, enough for {connections} players")),
+        true => Finding::Good(format!("{limit}, enough for {connections} connections")),
         false => Finding::Doubt(format!(
             "{limit} allowed; raise LimitNOFILE to {needed}, or lower `connections`"
         )),

@@ -3,6 +3,7 @@
 use std::fmt::Write;
 
 use anyhow::Context;
+use hollowmere_gateway::Attendance;
 use hollowmere_protocol::WitnessId;
 use hollowmere_witness::{Names, Status, Work};
 
@@ -53,6 +54,16 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         "tick     {} saved, {} due; {} players here",
         status.saved, report.due, report.players
     )?;
+    let Attendance { places, places_with_reserve, in_line, line_s, excess } = report.attendance;
+    write!(out, "places   {places}, or {places_with_reserve} if other witnesses fail")?;
+    if in_line > 0 {
+        let wait = line_s.map_or("which has not moved".into(), |s| format!("for about {s} s"));
+        write!(out, "; {in_line} wait in line, {wait}")?;
+    }
+    if excess > 0 {
+        write!(out, "; {excess} players beyond its share are asked to move")?;
+    }
+    writeln!(out)?;
     if let Some(missing @ 1..) = report.missing_ticks {
         writeln!(out, "history  {missing} ticks are missing here, and are asked of the others")?;
     }

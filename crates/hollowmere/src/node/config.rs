@@ -102,6 +102,9 @@ pub struct Settings {
     /// What this machine can send in all, players included, in Mbit/s.
     #[arg(long, env = "HOLLOWMERE_LINK_MBIT_S", value_name = "MBIT")]
     pub link_mbit_s: Option<u32>,
+    /// Beyond so many players, newcomers wait in line [default: what the link and the cores bear].
+    #[arg(long, env = "HOLLOWMERE_PLAYERS", value_name = "COUNT")]
+    pub players: Option<u32>,
     /// The most connections on the public port.
     #[arg(long, env = "HOLLOWMERE_CONNECTIONS", value_name = "COUNT")]
     pub connections: Option<u32>,
@@ -228,9 +231,14 @@ impl Config {
             folder => home.join(folder).display().to_string(),
         };
         let cores = std::thread::available_parallelism().ok();
+        let threads = flags.threads.or(file.threads).or(cores).map_or(2, NonZeroUsize::get);
         macro_rules! limits {
-            ($($key:ident),*) => {
-                Limits { $($key: flags.$key.or(file.$key).unwrap_or(Limits::default().$key)),* }
+            ($($key:ident),*; $($derived:ident),*) => {
+                Limits {
+                    cores: threads.try_into().unwrap_or(u32::MAX),
+                    $($key: flags.$key.or(file.$key).unwrap_or(Limits::default().$key),)*
+                    $($derived: flags.$derived.or(file.$derived),)*
+                }
             };
         }
         Self {
@@ -239,16 +247,17 @@ impl Config {
                 connections,
                 connections_per_address,
                 memory_mb,
-                messages_per_s,
                 messages_per_address_per_s,
                 frames_per_connection_per_s,
-                signature_checks_per_s,
                 joins_per_site,
-                player_mb_per_s,
                 player_mb_per_address_per_s,
+                trust_forwarded_for;
+                players,
+                messages_per_s,
+                signature_checks_per_s,
+                player_mb_per_s,
                 follower_mb_per_address_per_s,
-                follower_mb_per_s,
-                trust_forwarded_for
+                follower_mb_per_s
             ),
             home: home.to_owned(),
             founding: path(flags.founding, file.founding, "founding.json"),
@@ -268,7 +277,7 @@ impl Config {
             listen_witnesses: listen(flags.listen_witnesses, file.listen_witnesses, "0.0.0.0:7600"),
             listen_public: listen(flags.listen_public, file.listen_public, "0.0.0.0:7601"),
             listen_admin: listen(flags.listen_admin, file.listen_admin, "127.0.0.1:7602"),
-            threads: flags.threads.or(file.threads).or(cores).map_or(2, NonZeroUsize::get),
+            threads,
         }
     }
 }

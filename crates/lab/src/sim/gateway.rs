@@ -15,7 +15,9 @@ use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::{Clock, Spawner, Supervisor, reschedule};
 use futures::future::OptionFuture;
-use hollowmere_gateway::{Door, Doubted, Limits, Next, Reading, Sender, Session, Source};
+use hollowmere_gateway::{
+    Door, Doubted, Limits, Next, Place, Places, Reading, Sender, Session, Source,
+};
 use hollowmere_host::{or_never, time::instant};
 use hollowmere_protocol::{
     api::{Goodbye, HEARTBEAT_MS, Refusal, Reply},
@@ -40,6 +42,7 @@ pub struct Gateway {
     process: Process,
     source: Arc<dyn Source>,
     door: Arc<Door>,
+    places: Arc<Places>,
     /// Each connection holds a copy, to wake the task that serves the door.
     knocker: Arc<Notify>,
     accepted: AtomicU64,
@@ -62,14 +65,21 @@ struct Socket {
 }
 
 impl Gateway {
-    pub fn new(process: Process, source: Arc<dyn Source>, costs: Arc<Costs>) -> Self {
-        let door = Arc::new(Door::new(source.founding().clone(), &Limits::default()));
+    pub fn new(
+        process: Process,
+        source: Arc<dyn Source>,
+        costs: Arc<Costs>,
+        players: Option<u32>,
+    ) -> Self {
+        let (founding, limits) = (source.founding(), Limits { players, ..Limits::default() });
+        let door = Arc::new(Door::new(founding.clone(), &limits));
+        let places = Places::new(limits.bounds(founding), founding.tick_length());
         let knocker = Arc::new(Notify::new());
         let parts = (source.clone(), door.clone(), knocker.clone());
         process.child("door").spawn(move |clock| async move {
             keep_door(&clock, &*parts.0, &parts.1, &parts.2).await;
         });
-        Self { process, source, door, knocker, accepted: AtomicU64::new(0), costs }
+        Self { process, source, door, places, knocker, accepted: AtomicU64::new(0), costs }
     }
 
     pub fn source(&self) -> &dyn Source {
@@ -83,10 +93,10 @@ impl Gateway {
     fn accept(&self, socket: Socket) {
         let (source, door, costs) = (self.source.clone(), self.door.clone(), self.costs.clone());
         let sender = Sender::new(socket.address.into(), self.accepted.fetch_add(1, Relaxed));
-        let knocker = self.knocker.clone();
+        let (knocker, places) = (self.knocker.clone(), self.places.clone());
         self.process.child("player").spawn(move |clock| async move {
             costs.accept().await;
-            serve(&clock, socket, &*source, (&door, &knocker), sender, &costs).await;
+            serve(&clock, socket, &*source, (&door, &knocker, &places), sender, &costs).await;
         });
     }
 }
@@ -104,7 +114,7 @@ async fn serve(
     clock: &Process,
     mut socket: Socket,
     source: &dyn Source,
-    (door, knocker): (&Door, &Notify),
+    (door, knocker, places): (&Door, &Notify, &Arc<Places>),
     sender: Sender,
     costs: &Costs,
 ) -> Option<()> {
@@ -114,6 +124,7 @@ async fn serve(
     let heartbeat = || Box::pin(clock.sleep(Duration::from_millis(HEARTBEAT_MS)));
     let (mut silence, mut reading) = (heartbeat(), <Reading>::default());
     let mut doubted = Doubted::default();
+    let (mut place, leave) = (None::<Place>, Arc::new(Notify::new()));
     let reply_to = |session: &mut Session, frame: &[u8], is_current| {
         let (recent, now) = (source.watch().borrow().clone(), instant(clock));
         let offer = |action| door.offer(action, &sender, &refusals, &recent, now);
@@ -129,6 +140,10 @@ async fn serve(
         select! {
             changed = watch.changed() => {
                 changed.ok()?;
+                let (load, now) = (|| source.lane_load(), instant(clock));
+                if let Some(advice) = place.as_mut().and_then(|it| it.poll(load, now)) {
+                    socket.send(&advice, costs).await?;
+                }
                 let herald = session.herald(&watch.borrow());
                 if let Some(heartbeat) = herald {
                     socket.send(&heartbeat, costs).await?;
@@ -150,6 +165,16 @@ async fn serve(
                 let frame = frame?;
                 let opens = session.asks_for_the_newest(&frame);
                 let reply = reply_to(&mut session, &frame, !opens || source.has_lease());
+                if let Some(hello) = session.take_hello() {
+                    let advice;
+                    (place, advice) = match places.enter(&sender, &hello, leave.clone(), instant(clock)) {
+                        Ok((place, advice)) => (Some(place), advice),
+                        Err(last) => return socket.send(&last, costs).await,
+                    };
+                    if let Some(advice) = advice {
+                        socket.send(&advice, costs).await?;
+                    }
+                }
                 if let Some(reply) = reply.and_then(|it| doubted.sift(&frame, it, source)) {
                     socket.send(&reply, costs).await?;
                 }
@@ -168,6 +193,7 @@ async fn serve(
                     socket.send(&Reply::Goodbye(Goodbye::Forged), costs).await?;
                 }
             },
+            () = leave.notified() => return socket.send(&Reply::Goodbye(Goodbye::Busy), costs).await,
             () = &mut silence => {
                 silence = heartbeat();
                 let heartbeat = session.heartbeat(&watch.borrow());

@@ -122,8 +122,8 @@ pub(super) fn add_settings(command: &mut Command, layout: &Layout, place: Place)
 pub fn run(args: Args) -> Result<()> {
     let workload = Workload::read(&args.run.join(run::WORKLOAD))?;
     let mut config = args.node.load()?;
-    // Loopback carries at least this much.
-    config.limits = Limits { link_mbit_s: 10_000, trust_forwarded_for: true, ..Limits::default() };
+    // No link limits a trial that names none.
+    config.limits = Limits { link_mbit_s: 100_000, trust_forwarded_for: true, ..config.limits };
     let node = &Node::open(hollowmere::Program::HOLLOWMERE, config)?;
     let key = node.key.as_ref().context("a trial's witness needs a key")?;
     let Place { seat, machine } = args.place;

@@ -1,0 +1,54 @@
+//! How many players are a gateway's share.
+//!
+//! Every witness knows from the final cuts what each lane demands. A gateway's share is as many players
+//! as would bring its lane to [`SLACK`] times the median lane. So half of the witnesses always have room,
+//! and neither the dead nor a third that lies can make the honest ones send their players away.
+
+use hollowmere_witness::LaneLoad;
+
+/// Demands include headroom, so the lane's actions may be about 1.45 times the median's.
+const SLACK: f64 = 1.4;
+/// The weight of the newest tick in each average.
+const NEWEST: f64 = 0.25;
+/// A backlog after a halt is gone sooner.
+const PATIENCE_TICKS: u32 = 6;
+/// Moving takes a player about three ticks, so asking this part of the excess in each hardly overshoots.
+const ASKED_DIVISOR: u64 = 8;
+
+#[derive(Default)]
+pub struct Crowding {
+    /// So few players are no burden, however few the others have. They stay with the witness that is near.
+    floor: u64,
+    players: f64,
+    own: f64,
+    median: f64,
+    share: u64,
+    /// Rises with each tick over the share, and falls with each within it.
+    strain: u32,
+}
+
+impl Crowding {
+    pub fn new(floor: u64) -> Self {
+        Self { floor, ..Self::default() }
+    }
+
+    /// Call it once a tick. Returns how many players to ask to move.
+    pub fn review(&mut self, players: u64, load: LaneLoad) -> u64 {
+        self.players += NEWEST * (players as f64 - self.players);
+        self.own += NEWEST * (f64::from(load.own) - self.own);
+        self.median += NEWEST * (f64::from(load.median) - self.median);
+        self.share = match load.own {
+            0 => u64::MAX,
+            _ => self.floor.max((self.players * SLACK * self.median / self.own) as u64),
+        };
+        self.strain = match players >= self.share {
+            true => (self.strain + 1).min(2 * PATIENCE_TICKS),
+            false => self.strain.saturating_sub(1),
+        };
+        self.excess(players) / ASKED_DIVISOR
+    }
+
+    pub fn excess(&self, players: u64) -> u64 {
+        if self.strain >= PATIENCE_TICKS { players.saturating_sub(self.share) } else { 0 }
+    }
+}

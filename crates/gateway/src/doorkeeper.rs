@@ -1,0 +1,111 @@
+//! When the door is served, and by which thread.
+//!
+//! A signature costs a quarter as much in a large pool as alone. A lane takes what was admitted only when
+//! it seals a batch, three times a tick, so until then an action may as well wait unchecked. The door's
+//! thread sleeps for half of the time that is left, again and again: the first pools are large, and the
+//! last is small and ends just before the seal. `journal/door-costs.md` has the measurements.
+
+use crate::{Door, Gateway, Recent, Refusals, Sender, clock::now};
+use hollowmere_host::Budget;
+use hollowmere_protocol::{Action, api::Reason};
+use parking_lot::Mutex;
+use std::{
+    sync::{
+        OnceLock,
+        atomic::{
+            AtomicBool,
+            Ordering::{Relaxed, SeqCst},
+        },
+    },
+    thread::{self, Thread},
+    time::Duration,
+};
+
+/// Up to this rate, whoever brings an action to an idle door checks it too, which wakes no thread.
+const INLINE_CHECKS_PER_S: u64 = 50;
+const PAUSE_MIN: Duration = Duration::from_micros(1_500);
+
+pub(crate) struct Doorkeeper {
+    /// Held by whoever serves the door.
+    inline_checks: Mutex<Budget>,
+    pub thread: OnceLock<Thread>,
+    /// The thread sleeps until it is woken.
+    is_idle: AtomicBool,
+    is_closed: AtomicBool,
+}
+
+impl Doorkeeper {
+    pub fn new() -> Self {
+        Self {
+            inline_checks: Budget::per_second(INLINE_CHECKS_PER_S, 32).into(),
+            thread: OnceLock::new(),
+            is_idle: AtomicBool::new(true),
+            is_closed: AtomicBool::new(false),
+        }
+    }
+
+    /// Has the door served now, for a caller that waits for its verdict.
+    pub fn wake(&self) {
+        if let Some(thread) = self.thread.get() {
+            thread.unpark();
+        }
+    }
+
+    pub fn close(&self) {
+        self.is_closed.store(true, Relaxed);
+        self.wake();
+    }
+}
+
+impl Gateway {
+    /// As [`Door::offer`], and sees to it that the door is served before the lane's next seal.
+    pub(crate) fn offer(
+        &self,
+        action: Action,
+        sender: &Sender,
+        refusals: &Refusals,
+        recent: &Recent,
+    ) -> Result<(), Reason> {
+        let (keeper, now) = (&self.doorkeeper, now());
+        self.door.offer(action, sender, refusals, recent, now)?;
+        if keeper.is_idle.load(SeqCst) {
+            let serving = keeper.inline_checks.try_lock();
+            let is_served = serving.is_some_and(|mut it| it.try_spend(1, now) && self.serve_door());
+            if !is_served || self.door.backlog() > 0 {
+                keeper.wake();
+            }
+        }
+        Ok(())
+    }
+
+    /// The door's thread.
+    pub(crate) fn keep_door(&self) {
+        let keeper = &self.doorkeeper;
+        while !keeper.is_closed.load(Relaxed) {
+            // In this order, an action either is seen here or finds the flag set.
+            keeper.is_idle.store(true, SeqCst);
+            if self.door.backlog() == 0 {
+                thread::park();
+                continue;
+            }
+            keeper.is_idle.store(false, SeqCst);
+            let serving = keeper.inline_checks.lock();
+            // What comes in meanwhile is left for the next pool, unless pools are full.
+            while self.serve_door() && self.door.was_pool_full() {}
+            drop(serving);
+            let half = self.source.until_seal().map(|left| (left / 2).max(PAUSE_MIN));
+            if !keeper.is_closed.load(Relaxed) {
+                thread::park_timeout(half.unwrap_or(Door::RETRY));
+            }
+        }
+    }
+
+    fn serve_door(&self) -> bool {
+        let mut count = 0;
+        let any = self.door.serve(self.source.room(), now(), &mut rand::rng(), |action| {
+            self.source.submit(action).map(|()| count += 1)
+        });
+        self.counters.admitted.fetch_add(count, Relaxed);
+        any
+    }
+}

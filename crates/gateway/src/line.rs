@@ -1,0 +1,136 @@
+//! Those who wait for a place at a full gateway.
+//!
+//! A waiter holds no connection. It is told when to ask again, and keeps its turn for as long as it does.
+//! Turns go by arrival, but one network gets only every [`SPACING`]th, so none can put a crowd
+//! ahead of the next newcomer.
+
+use crate::Origin;
+use foldhash::HashMap;
+use hollowmere_host::time::Instant;
+use hollowmere_protocol::{EntityId, api::Wait};
+use std::{collections::VecDeque, time::Duration};
+
+/// About 10 MB.
+const LENGTH_MAX: usize = 1 << 16;
+const SPACING: u64 = 8;
+const SWEEP: Duration = Duration::from_secs(1);
+/// An estimate goes by about so many of the last seconds.
+const MEMORY_S: f64 = 60.0;
+
+/// An address, and the citizen whom it wants to follow.
+pub type Waiter = (Origin, Option<EntityId>);
+
+/// A stamp of [`Line::clock`], then the number of the arrival.
+type Turn = (u64, u64);
+
+#[derive(Default)]
+pub struct Line {
+    /// Sorted.
+    order: VecDeque<(Turn, Waiter)>,
+    /// Each waiter's turn, and when that lapses.
+    turns: HashMap<Waiter, (Turn, Instant)>,
+    /// Counts the arrivals that were not put back for their network.
+    clock: u64,
+    arrivals: u64,
+    /// The latest stamp of each network that is in line.
+    stamps: HashMap<u64, u64>,
+    swept_at: Instant,
+    /// How many have got in, and in how many seconds. Both fade.
+    served: f64,
+    served_in_s: f64,
+}
+
+impl Line {
+    pub fn len(&self) -> usize {
+        self.order.len()
+    }
+
+    /// How many are before this waiter, or would be if it came now.
+    pub fn ahead_of(&self, waiter: Waiter) -> usize {
+        self.rank(self.turn_of(waiter, false))
+    }
+
+    /// Gives the waiter a turn, or renews it. `free` places are there for those before it, and
+    /// a negative number says how many must leave before one is.
+    pub fn wait(&mut self, waiter: Waiter, goes_first: bool, free: i64, now: Instant) -> Wait {
+        let turn = self.turn_of(waiter, goes_first);
+        let ahead = self.rank(turn);
+        let return_ms = return_ms(ahead as u32);
+        let lapses_at = now + Duration::from_millis((return_ms + Wait::GRACE_MS).into());
+        if self.turns.insert(waiter, (turn, lapses_at)).is_none() {
+            self.order.insert(ahead, (turn, waiter));
+            self.arrivals += 1;
+            self.clock += u64::from(turn.0 == self.clock + 1);
+            note_stamp(&mut self.stamps, waiter, turn);
+            if self.order.len() > LENGTH_MAX {
+                let (_, last) = self.order.pop_back().expect("the line is long");
+                self.turns.remove(&last);
+            }
+        }
+        Wait { ahead: ahead as u32, estimate_s: self.estimate_s(ahead, free), return_ms }
+    }
+
+    /// The waiter has a place, whether or not it stood in line.
+    pub fn admit(&mut self, waiter: Waiter) {
+        if let Some((turn, _)) = self.turns.remove(&waiter) {
+            let rank = self.rank(turn);
+            self.order.remove(rank);
+            if rank == 0 {
+                self.clock = self.clock.max(turn.0);
+            }
+            self.served += 1.0;
+        }
+    }
+
+    pub fn estimate_s(&self, ahead: usize, free: i64) -> Option<u32> {
+        let needed = (ahead as i64 + 1 - free).max(0) as f64;
+        let has_moved = self.served >= 0.5 && self.served_in_s > 0.0;
+        has_moved.then(|| (needed * self.served_in_s / self.served).ceil() as u32)
+    }
+
+    /// Drops those who did not come back.
+    pub fn sweep(&mut self, now: Instant) {
+        if self.order.is_empty() {
+            self.stamps.clear();
+            (self.served, self.served_in_s, self.swept_at) = (0.0, 0.0, now);
+        }
+        if now < self.swept_at + SWEEP {
+            return;
+        }
+        let elapsed_s = (now - std::mem::replace(&mut self.swept_at, now)).as_secs_f64();
+        let kept = MEMORY_S / (MEMORY_S + elapsed_s);
+        self.served *= kept;
+        self.served_in_s = (self.served_in_s + elapsed_s) * kept;
+        self.turns.retain(|_, (_, lapses_at)| now < *lapses_at);
+        self.order.retain(|(_, waiter)| self.turns.contains_key(waiter));
+        self.stamps.clear();
+        for &(turn, waiter) in &self.order {
+            note_stamp(&mut self.stamps, waiter, turn);
+        }
+    }
+
+    fn turn_of(&self, waiter: Waiter, goes_first: bool) -> Turn {
+        if let Some(&(turn, _)) = self.turns.get(&waiter) {
+            return turn;
+        }
+        let earliest = if goes_first { 0 } else { self.clock + 1 };
+        // Only one of a network goes first, since anybody can claim the right to.
+        let spaced = self.stamps.get(&waiter.0.network()).map(|last| last + SPACING);
+        (spaced.map_or(earliest, |stamp| stamp.max(self.clock + 1)), self.arrivals)
+    }
+
+    fn rank(&self, turn: Turn) -> usize {
+        self.order.partition_point(|&(other, _)| other < turn)
+    }
+}
+
+fn note_stamp(stamps: &mut HashMap<u64, u64>, (origin, _): Waiter, (stamp, _): Turn) {
+    let latest = stamps.entry(origin.network()).or_default();
+    *latest = stamp.max(*latest);
+}
+
+/// The front asks often, so that no place stays empty for long. A line of 5,000 opens 700 connections
+/// a second, and the longest 3,200.
+fn return_ms(ahead: u32) -> u32 {
+    (Wait::RETURN_MS_MIN + 5 * ahead).min(8_000).max(ahead).min(Wait::RETURN_MS_MAX)
+}
