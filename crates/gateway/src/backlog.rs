@@ -4,7 +4,7 @@
 //! Once there is not, all move into a [`Fair`] one before any is served, so coming first wins nothing.
 //!
 //! An action waits for a tick and a half at most. Once one has had to be turned away, the door is
-//! **overloaded**, and holds little more than its lane takes in a tick. The rest is turned away at once,
+//! **overloaded**, and holds no more than its lane takes in a tick. The rest is turned away at once,
 //! and does not add a standing queue to the wait of those that get in.
 
 use crate::Fair;
@@ -103,8 +103,7 @@ impl<T: Waiting> Backlog<T> {
     }
 
     fn work_max(&self, now: Instant) -> u64 {
-        // A lane whose door was full asks for a quarter more.
-        let next_room = self.rooms[0].max(self.rooms[1]) * 5 / 4;
+        let next_room = self.rooms[0].max(self.rooms[1]);
         if now < self.overloaded_until { next_room.clamp(WORK_MIN, WORK_MAX) } else { WORK_MAX }
     }
 

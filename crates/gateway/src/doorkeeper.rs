@@ -2,7 +2,7 @@
 //!
 //! A signature costs a quarter as much in a large pool as alone. A lane takes what was admitted only when
 //! it seals a batch, three times a tick, so until then an action may as well wait unchecked. The door's
-//! thread sleeps for half of the time that is left, again and again: the first pools are large, and the
+//! thread sleeps for most of the time that is left, again and again: the first pools are large, and the
 //! last is small and ends just before the seal. `journal/door-costs.md` has the measurements.
 
 use crate::{Door, Gateway, Recent, Refusals, Sender, clock::now};
@@ -23,7 +23,8 @@ use std::{
 
 /// Up to this rate, whoever brings an action to an idle door checks it too, which wakes no thread.
 const INLINE_CHECKS_PER_S: u64 = 50;
-const PAUSE_MIN: Duration = Duration::from_micros(1_500);
+/// So near to a seal, one more pool would gain too little.
+const LAST_CALL: Duration = Duration::from_millis(4);
 
 pub(crate) struct Doorkeeper {
     /// Held by whoever serves the door.
@@ -93,10 +94,18 @@ impl Gateway {
             // What comes in meanwhile is left for the next pool, unless pools are full.
             while self.serve_door() && self.door.was_pool_full() {}
             drop(serving);
-            let half = self.source.until_seal().map(|left| (left / 2).max(PAUSE_MIN));
             if !keeper.is_closed.load(Relaxed) {
-                thread::park_timeout(half.unwrap_or(Door::RETRY));
+                thread::park_timeout(self.pause());
             }
+        }
+    }
+
+    fn pause(&self) -> Duration {
+        match self.source.until_seal() {
+            Some(left) if left > LAST_CALL => left * 3 / 4,
+            // The shortest time between two seals is a fifth of a tick.
+            Some(left) => left + self.source.founding().tick_length() / 8,
+            None => Door::RETRY,
         }
     }
 

@@ -35,9 +35,11 @@ pub struct Line {
     /// The latest stamp of each network that is in line.
     stamps: HashMap<u64, u64>,
     swept_at: Instant,
-    /// How many have got in, and in how many seconds. Both fade.
-    served: f64,
-    served_in_s: f64,
+    /// The places that would be free if nobody had left since then.
+    free_before: i64,
+    /// How many places have come free, and in how many seconds. Both fade.
+    freed: f64,
+    freed_in_s: f64,
 }
 
 impl Line {
@@ -78,29 +80,30 @@ impl Line {
             if rank == 0 {
                 self.clock = self.clock.max(turn.0);
             }
-            self.served += 1.0;
+            self.free_before -= 1;
         }
     }
 
     pub fn estimate_s(&self, ahead: usize, free: i64) -> Option<u32> {
         let needed = (ahead as i64 + 1 - free).max(0) as f64;
-        let has_moved = self.served >= 0.5 && self.served_in_s > 0.0;
-        has_moved.then(|| (needed * self.served_in_s / self.served).ceil() as u32)
+        let has_moved = self.freed >= 0.5;
+        has_moved.then(|| (needed * self.freed_in_s / self.freed).ceil() as u32)
     }
 
-    /// Drops those who did not come back.
-    pub fn sweep(&mut self, now: Instant) {
+    /// Drops those who did not come back, and measures the line's pace.
+    pub fn sweep(&mut self, free: i64, now: Instant) {
         if self.order.is_empty() {
             self.stamps.clear();
-            (self.served, self.served_in_s, self.swept_at) = (0.0, 0.0, now);
+            (self.freed, self.freed_in_s, self.free_before, self.swept_at) = (0.0, 0.0, free, now);
         }
         if now < self.swept_at + SWEEP {
             return;
         }
         let elapsed_s = (now - std::mem::replace(&mut self.swept_at, now)).as_secs_f64();
         let kept = MEMORY_S / (MEMORY_S + elapsed_s);
-        self.served *= kept;
-        self.served_in_s = (self.served_in_s + elapsed_s) * kept;
+        let freed = free - std::mem::replace(&mut self.free_before, free);
+        self.freed = (self.freed + freed as f64).max(0.0) * kept;
+        self.freed_in_s = (self.freed_in_s + elapsed_s) * kept;
         self.turns.retain(|_, (_, lapses_at)| now < *lapses_at);
         self.order.retain(|(_, waiter)| self.turns.contains_key(waiter));
         self.stamps.clear();

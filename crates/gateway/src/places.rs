@@ -30,7 +30,7 @@ pub struct Places {
     bounds: Bounds,
     tick_ms: u64,
     state: Mutex<State>,
-    /// Every stream reads these two in every tick, so they are outside the lock.
+    /// Every stream reads these two with every message, so they are outside the lock.
     review_at_ms: AtomicU64,
     to_ask: AtomicU64,
 }
@@ -88,11 +88,11 @@ impl Places {
     ) -> Result<(Place, Option<Reply>), Reply> {
         let Bounds { players, streams, network_places, .. } = self.bounds;
         let State { inside, line, crowding } = &mut *self.state.lock();
-        line.sweep(now);
         let citizen = if let Follow::Citizen(id) = hello.follow { Some(id) } else { None };
         let (path, waiter) = (sender.path(), (sender.origin, citizen));
         let (count, neighbours) = (inside.weight(&[]), inside.weight(&path[..1]));
         let free = players as i64 - count as i64;
+        line.sweep(free, now);
         // Anybody can claim to resume, so one network gets only so much by that.
         let goes_first = hello.resume.is_some() && neighbours < network_places;
         let has_room = goes_first && count < streams || (line.ahead_of(waiter) as i64) < free;
@@ -120,20 +120,20 @@ impl Places {
 
     pub fn attendance(&self, now: Instant) -> Attendance {
         let State { inside, line, crowding } = &mut *self.state.lock();
-        line.sweep(now);
         let count = inside.weight(&[]);
+        let free = self.bounds.players as i64 - count as i64;
+        line.sweep(free, now);
         Attendance {
             places: self.bounds.players,
             places_with_reserve: self.bounds.streams,
             in_line: line.len() as u64,
-            line_s: line.estimate_s(line.len(), self.bounds.players as i64 - count as i64),
+            line_s: line.estimate_s(line.len(), free),
             excess: crowding.excess(count),
         }
     }
 
     fn review(&self, load: impl FnOnce() -> LaneLoad, now: Instant) {
-        // A little under a tick, so that one which comes early is not passed over.
-        let next = |at_ms| (now.as_ms() >= at_ms).then_some(now.as_ms() + self.tick_ms * 7 / 8);
+        let next = |at_ms| (now.as_ms() >= at_ms).then_some(now.as_ms() + self.tick_ms);
         if self.review_at_ms.fetch_update(Relaxed, Relaxed, next).is_ok() {
             let load = load();
             let State { inside, crowding, .. } = &mut *self.state.lock();
@@ -143,7 +143,8 @@ impl Places {
 }
 
 impl Place {
-    /// Call it with each tick, and send what it returns.
+    /// Call it with each of the player's messages, and send what it returns. A player who sends
+    /// nothing adds nothing to the lane, and is not asked.
     pub fn poll(&mut self, load: impl FnOnce() -> LaneLoad, now: Instant) -> Option<Reply> {
         self.places.review(load, now);
         let one_less = |count: u64| count.checked_sub(1);

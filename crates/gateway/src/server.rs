@@ -112,6 +112,7 @@ pub struct Gateway {
     pub(crate) turns: Turns,
     /// Followers' requests in progress. Each answer may take megabytes.
     pub(crate) asks: Mutex<Fair<oneshot::Sender<()>>>,
+    pub(crate) written_scenes: http::WrittenScenes,
     pub counters: Counters,
     occupancy: Arc<Occupancy>,
     recent: watch::Receiver<Arc<Recent>>,
@@ -146,6 +147,7 @@ impl Gateway {
             ),
             turns: Turns::default(),
             asks: Mutex::default(),
+            written_scenes: http::WrittenScenes::default(),
             counters: Counters::default(),
             occupancy: Occupancy::new(limits),
             recent: source.watch(),

@@ -218,6 +218,38 @@ fn forgers_get_their_share_of_the_checks_and_keep_out_neither_neighbours_nor_vic
     assert!(porch.refused() == [Reason::Forged; 300]);
 }
 
+/// The lane takes 1,000 actions at the start of each tick, and 2,400 come in each.
+#[test]
+fn an_overloaded_door_fills_its_lane_and_turns_the_rest_away_at_once() {
+    let mut porch = Porch::new(2_400, Limits::default());
+    let from = |id: u32| sender(&format!("11.{}.{}.1", id / 256, id % 256), id.into());
+    for tick in 0..8 {
+        let (admitted, refused_late) = (porch.open(1_000, tick * 600).len(), porch.refused().len());
+        for citizen in 0..2_400 {
+            let now_ms = tick * 600 + u64::from(citizen) / 4;
+            porch.offer(porch.sign(citizen, tick), &from(citizen), now_ms);
+        }
+        let refused_at_once = porch.refused().len();
+        if tick >= 6 {
+            assert_eq!((admitted, refused_at_once, refused_late), (1_000, 1_400, 0));
+        }
+    }
+    assert_eq!([4_800, 5_000].map(|now_ms| porch.open(1_000, now_ms).len()), [1_000, 0]);
+}
+
+#[test]
+fn one_large_pool_is_all_that_a_forger_can_spoil() {
+    let mut porch = Porch::new(4, Limits::default());
+    let forged = porch.forge(0, 0);
+    let checked = [0, 1].map(|connection| {
+        let forger = sender("198.51.100.1", connection);
+        (0..1_000).for_each(|_| porch.offer(forged.clone(), &forger, 0));
+        porch.open(10_000, 0);
+        porch.refused().into_iter().filter(|&reason| reason == Reason::Forged).count()
+    });
+    assert_eq!(checked, [1_000, 64]);
+}
+
 #[test]
 #[ignore = "a measurement"]
 fn measure_what_a_door_spends_on_an_action() {
@@ -230,6 +262,7 @@ fn measure_what_a_door_spends_on_an_action() {
     let (recent, now, rng) = (porch.stage.recent(Tick(0)), Instant::default(), &mut rand::rng());
     for (name, at_once, room) in [
         ("admitted alone", 1, usize::MAX),
+        ("admitted 24 at a time", 24, usize::MAX),
         ("admitted in batches", 4_096, usize::MAX),
         ("refused", 4_096, 0),
     ] {

@@ -1,7 +1,7 @@
 //! One handler for each route. The OpenAPI description is made from them.
 
-use super::{Problem, explorer, json};
-use crate::{Gateway, SavedTick, limits::REQUEST_MESSAGES, occupancy::Visitor};
+use super::{Problem, explorer, json, scenes::scene_for};
+use crate::{Gateway, SavedTick, occupancy::Visitor};
 use axum::{
     Extension, Json,
     extract::{
@@ -9,11 +9,11 @@ use axum::{
         rejection::{JsonRejection, PathRejection},
     },
     http::StatusCode,
+    response::Response,
 };
 use hollowmere_protocol::{
-    Action, ActionError, Area, CROWD_MAX, Certified, ENTITY_DEPTH, EntityId, Fate, FateProof,
-    FoundingRecord, Hash, PageProof, Receipts, ReceiptsProof, SceneProof, Tick, api::Reason,
-    decode, encode,
+    Action, ActionError, Area, Certified, ENTITY_DEPTH, EntityId, Fate, FateProof, FoundingRecord,
+    Hash, PageProof, Receipts, ReceiptsProof, Tick, api::Reason, decode, encode,
 };
 use hollowmere_state::Describer;
 use hollowmere_witness::PhaseLabel;
@@ -298,7 +298,7 @@ async fn scene(
     State(gateway): Shared,
     Extension(visitor): Extension<Visitor>,
     parts: Parts<(u8, u8)>,
-) -> Answer<json::Scene> {
+) -> Result<Response, Problem> {
     let (x, y) = parts?.0;
     scene_for(&gateway, &visitor, Area { x, y }, 0).await
 }
@@ -313,30 +313,9 @@ async fn viewed_scene(
     State(gateway): Shared,
     Extension(visitor): Extension<Visitor>,
     parts: Parts<(u8, u8, u32)>,
-) -> Answer<json::Scene> {
+) -> Result<Response, Problem> {
     let (x, y, viewer) = parts?.0;
     scene_for(&gateway, &visitor, Area { x, y }, viewer).await
-}
-
-async fn scene_for(
-    gateway: &Gateway,
-    visitor: &Visitor,
-    area: Area,
-    viewer: EntityId,
-) -> Answer<json::Scene> {
-    // A crowd takes as long to write out as dozens of other answers. Nothing is held during the wait.
-    let length = gateway.newest().await?.world.scene(area).length().min(CROWD_MAX.bytes as usize);
-    gateway.messages.pay(visitor, (length as u64 >> 13) * REQUEST_MESSAGES).await;
-    let saved = gateway.newest_held()?;
-    let (describer, scene) = (gateway.describer()?, saved.world.scene(area));
-    let proof = SceneProof::new(scene, viewer, saved.world.prove_scenes(&[area]));
-    Ok(Json(json::Scene {
-        certificate: saved.certified.certificate().clone(),
-        citizens: scene.citizen_count(),
-        thinning: proof.thinning,
-        sights: proof.scene.changes().map(|it| json::Sight::new(describer, it)).collect(),
-        proof: encode(&proof),
-    }))
 }
 
 pub(super) fn in_tree(id: EntityId) -> Result<EntityId, Problem> {
@@ -351,13 +330,13 @@ impl Gateway {
     }
 
     /// The world's newest tick.
-    async fn newest(&self) -> Result<Arc<SavedTick>, Reason> {
+    pub(super) async fn newest(&self) -> Result<Arc<SavedTick>, Reason> {
         self.confirm().await?;
         self.newest_held()
     }
 
     /// This node's newest tick, which is enough for questions about the past.
-    fn newest_held(&self) -> Result<Arc<SavedTick>, Reason> {
+    pub(super) fn newest_held(&self) -> Result<Arc<SavedTick>, Reason> {
         self.recent().newest_if_current().cloned().ok_or(Reason::NotReady)
     }
 

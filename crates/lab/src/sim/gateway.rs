@@ -140,10 +140,6 @@ async fn serve(
         select! {
             changed = watch.changed() => {
                 changed.ok()?;
-                let (load, now) = (|| source.lane_load(), instant(clock));
-                if let Some(advice) = place.as_mut().and_then(|it| it.poll(load, now)) {
-                    socket.send(&advice, costs).await?;
-                }
                 let herald = session.herald(&watch.borrow());
                 if let Some(heartbeat) = herald {
                     socket.send(&heartbeat, costs).await?;
@@ -177,6 +173,10 @@ async fn serve(
                 }
                 if let Some(reply) = reply.and_then(|it| doubted.sift(&frame, it, source)) {
                     socket.send(&reply, costs).await?;
+                }
+                let (load, now) = (|| source.lane_load(), instant(clock));
+                if let Some(advice) = place.as_mut().and_then(|it| it.poll(load, now)) {
+                    socket.send(&advice, costs).await?;
                 }
                 if opens {
                     let is_current = source.confirm().await;
