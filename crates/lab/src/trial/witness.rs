@@ -124,7 +124,8 @@ pub fn run(args: Args) -> Result<()> {
     workload.network.cards = Some(Cards::open(&args.run.join(run::CARDS))?);
     let mut config = args.node.load()?;
     // No link limits a trial that names none.
-    config.limits = Limits { link_mbit_s: 100_000, trust_forwarded_for: true, ..config.limits };
+    let link_mbit_s = workload.network.link_mbit_s.map_or(100_000, |cap| cap as u32);
+    config.limits = Limits { link_mbit_s, trust_forwarded_for: true, ..config.limits };
     let node = &Node::open(hollowmere::Program::HOLLOWMERE, config)?;
     let key = node.key.as_ref().context("a trial's witness needs a key")?;
     let Place { seat, machine } = args.place;

@@ -1,0 +1,72 @@
+//! `box-full-house` at a small size, in simulated time: more players come than there are places.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hollowmere_lab::{
+    bots::record::What,
+    sim::{self, Judged, Played},
+    workload::Workload,
+};
+
+const RUSH_MS: std::ops::Range<u64> = 6_000..22_000;
+
+fn rush(fault: &str) -> Played {
+    let workload = format!(
+        "name = 'full house'
+        seed = 1
+        world = {{ witnesses = 4, citizens = 1000, entities = 4000, state_mb = 1 }}
+        network = {{ round_trip_ms = 200, jitter_ms = 10 }}
+        simulator = {{ players = 60, sharing_nothing = 0, ends_in_blackout = false }}
+        phase = [
+            {{ for_s = 6, online = 160, actions_per_s = 60, citizen_skew = 0.6 }},
+            {{ for_s = 16, online = 300 }},
+            {{ for_s = 4, online = 160 }},
+        ]
+        fault = [{fault}]"
+    );
+    let workload: Workload = workload.parse().unwrap();
+    let played = sim::play(&workload, workload.simulator).unwrap();
+    let Judged { report, failures, .. } = sim::judge(&played).unwrap();
+    assert!(failures.is_empty(), "{failures:?}\n{report}");
+    played
+}
+
+/// Of those who were playing when the rush began: their longest wait, and how many left a witness.
+/// Also how many have played at all.
+fn fates_of_those_inside(played: &Played) -> (u64, usize, usize) {
+    let (mut inside, mut all, mut left) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    let (mut sent, mut wait_ms) = (BTreeMap::new(), 0);
+    for record in &played.bots {
+        let at_ms = record.at_ms.saturating_sub(played.plan.start_ms);
+        let counts = RUSH_MS.contains(&at_ms) && inside.contains(&record.citizen);
+        match &record.what {
+            What::Saw { .. } => {
+                all.insert(record.citizen);
+                inside.extend((at_ms < RUSH_MS.start).then_some(record.citizen));
+            }
+            What::Sent(action) if counts => _ = sent.insert(action.action, at_ms),
+            What::Applied { action, .. } => {
+                wait_ms = wait_ms.max(sent.remove(action).map_or(0, |sent_ms| at_ms - sent_ms));
+            }
+            What::Left { .. } if counts => _ = left.insert(record.citizen),
+            _ => {}
+        }
+    }
+    assert_eq!((inside.len(), sent.len()), (160, 0), "every action has its receipt");
+    (wait_ms, left.len(), all.len())
+}
+
+#[test]
+fn those_who_are_playing_notice_nothing_of_a_rush() {
+    let (wait_ms, left, all) = fates_of_those_inside(&rush(""));
+    assert!(wait_ms <= 1_400, "one waited {wait_ms} ms");
+    assert!(left == 0 && (220..300).contains(&all), "{left} left, and {all} played");
+}
+
+#[test]
+fn the_players_of_a_witness_that_dies_in_a_full_world_play_on_at_the_others() {
+    let played = rush("{ at_s = 13, do = 'kill', who = { count = 1 }, for_s = 10 }");
+    let (wait_ms, left, _) = fates_of_those_inside(&played);
+    assert!(wait_ms <= 2_600, "one waited {wait_ms} ms");
+    assert!((20..=60).contains(&left), "{left} left");
+}
