@@ -18,7 +18,7 @@ pub(crate) const REQUEST_MESSAGES: u64 = 10;
 pub(crate) const MB: u64 = 1_000_000;
 /// Ticks looked up in history have a budget of their own, so that the past never holds up the present.
 /// Most are cached, and history itself paces those that it must rebuild.
-pub(crate) const OLD_TICKS_PER_S: u64 = 20_000;
+const OLD_TICKS_PER_S_MIN: u64 = 20_000;
 pub(crate) const OLD_TICKS_PER_ADDRESS_PER_S: u64 = 1_000;
 /// What a player takes of the link in a tick: an update in a busy world, and the player's actions, which
 /// go to every other witness. A player sends 0.45 actions of 132 bytes.
@@ -26,6 +26,8 @@ const UPDATE_BYTES: u64 = 3_750;
 const ACTION_BYTES: u64 = 60;
 /// So many take about half of a core.
 const STREAMS_PER_CORE: u64 = 8_000;
+/// Every stream can have a large update waiting, and none is cut off for that.
+const MEMORY_PER_STREAM: u64 = 32_000;
 /// So many forgeries take a fifth of a core.
 const CHECKS_PER_CORE_PER_S: u64 = 7_500;
 /// In a full world one network is sure to keep so many places at all witnesses together. That is room
@@ -39,13 +41,15 @@ pub struct Limits {
     /// What the machine can send in all: to witnesses, players and followers.
     pub link_mbit_s: u32,
     pub cores: u32,
+    /// A follower has no lane to feed, and keeps no reserve.
+    pub is_follower: bool,
     /// Beyond so many streams, newcomers wait in line.
     pub players: Option<u32>,
     /// In all. Each is an open file.
     pub connections: u32,
     pub connections_per_address: u32,
     /// For requests and replies that are on their way. Each connection may use 24 kB besides.
-    pub memory_mb: u32,
+    pub memory_mb: Option<u32>,
     /// Frames and forwarded actions. An HTTP request counts as ten.
     pub messages_per_s: Option<u32>,
     pub messages_per_address_per_s: u32,
@@ -76,6 +80,8 @@ pub struct Bounds {
     pub players_at_ease: u64,
     /// How many more places than another a network may keep at a full gateway.
     pub network_places: u64,
+    pub memory_bytes: u64,
+    pub old_ticks_per_s: u64,
     pub messages_per_s: u64,
     pub signature_checks_per_s: u64,
     pub player_bytes_per_s: u64,
@@ -88,11 +94,12 @@ impl Default for Limits {
         Self {
             link_mbit_s: Capacity::LINK_MBIT_S_USUAL,
             cores: FoundingRecord::CORES_USUAL,
+            is_follower: false,
             players: None,
             connections: 18_000,
             // 200 phones, each with a second stream and a browser's few requests.
             connections_per_address: 1_000,
-            memory_mb: 256,
+            memory_mb: None,
             messages_per_s: None,
             // A follower forwards all its players' actions from one address.
             messages_per_address_per_s: 10_000,
@@ -119,15 +126,17 @@ impl Limits {
         let set = |limit: Option<u32>, unit: u64| limit.map(|limit| u64::from(limit) * unit);
 
         let player_bytes_per_s = set(self.player_mb_per_s, MB).unwrap_or(link / 2);
+        let copies = if self.is_follower { 1 } else { witnesses - 1 };
         // A quarter of the link is left for votes, packets' headers and followers.
-        let borne = (link * 3 / 4 / per_s(UPDATE_BYTES + ACTION_BYTES * (witnesses - 1)))
+        let borne = (link * 3 / 4 / per_s(UPDATE_BYTES + ACTION_BYTES * copies))
             .min(player_bytes_per_s / per_s(UPDATE_BYTES))
             .min(STREAMS_PER_CORE * cores);
         // A bare quorum must have room for everybody. If files are what is short, most go to newcomers.
-        let players = set(self.players, 1).unwrap_or(borne * quorum / witnesses);
+        let survivors = if self.is_follower { witnesses } else { quorum };
+        let players = set(self.players, 1).unwrap_or(borne * survivors / witnesses);
         let files = u64::from(self.connections - self.connections.div_ceil(32)).max(1);
-        let streams = (players * witnesses).div_ceil(quorum).clamp(1, files);
-        let players = players.clamp(1, files - files / 10);
+        let streams = (players * witnesses).div_ceil(survivors).clamp(1, files);
+        let players = players.clamp(1, if self.is_follower { files } else { files - files / 10 });
 
         let share_per_s = per_s(u64::from(founding.tick_work) / quorum);
         let signature_checks_per_s = set(self.signature_checks_per_s, 1)
@@ -139,6 +148,10 @@ impl Limits {
             streams,
             players_at_ease: players / 16,
             network_places: (NETWORK_PLACES / witnesses).max(8).min(players.div_ceil(4)),
+            memory_bytes: set(self.memory_mb, MB)
+                .unwrap_or((streams * MEMORY_PER_STREAM).max(256 * MB)),
+            // If all streams fall behind at once, they must get ticks faster than the world makes them.
+            old_ticks_per_s: per_s(3 * streams).max(OLD_TICKS_PER_S_MIN),
             messages_per_s: set(self.messages_per_s, 1).unwrap_or(2 * signature_checks_per_s),
             signature_checks_per_s,
             player_bytes_per_s,

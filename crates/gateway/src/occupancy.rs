@@ -6,7 +6,7 @@
 //! Only those in the lobby make room for a new connection, so no request or login costs a player
 //! its stream. If no network has many there, the one that has been quiet for longest leaves.
 
-use crate::{Fair, Limits, Origin, Sender, limits::MB};
+use crate::{Fair, Limits, Origin, Sender};
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -20,6 +20,7 @@ const LOBBY_SHARE: u64 = 32;
 
 pub(crate) struct Occupancy {
     limits: Limits,
+    memory_bytes: u64,
     descriptors: Arc<Semaphore>,
     state: Mutex<State>,
 }
@@ -77,9 +78,9 @@ pub(crate) struct Held {
 }
 
 impl Occupancy {
-    pub fn new(limits: Limits) -> Arc<Self> {
+    pub fn new(limits: Limits, memory_bytes: u64) -> Arc<Self> {
         let descriptors = Arc::new(Semaphore::new(limits.connections as usize + LEAVING_MAX));
-        Arc::new(Self { limits, descriptors, state: Mutex::default() })
+        Arc::new(Self { limits, memory_bytes, descriptors, state: Mutex::default() })
     }
 
     /// Leave to accept one connection. Without this wait, a flood of newcomers could displace
@@ -165,7 +166,7 @@ impl Visitor {
         let holding = Holding { leave: self.stay.leave.clone(), own_bytes, shared };
         state.count(&holding);
         state.memory.push(&path, weight, holding);
-        while state.bytes > u64::from(occupancy.limits.memory_mb) * MB {
+        while state.bytes > occupancy.memory_bytes {
             let loser = state.memory.pop_heaviest().expect("all bytes have a holder");
             state.release(&loser);
             loser.leave.notify_one();
@@ -288,7 +289,7 @@ mod tests {
     fn newcomers_get_into_a_full_gateway_at_the_cost_of_those_who_filled_it() {
         let ipv4: fn(u32) -> String = |index| format!("10.0.{}.1", index % 72);
         for attacker in [ipv4, |index| format!("2001:db8:0:{index:x}::1")] {
-            let occupancy = Occupancy::new(Limits::default());
+            let occupancy = Occupancy::new(Limits::default(), 0);
             let flood = || (0..18_000).filter_map(|index| enter(&occupancy, &attacker(index)));
             let idle = Vec::from_iter(flood());
             let alone = (0..1_000).map(|index| format!("11.{}.{}.1", index / 256, index % 256));
@@ -302,7 +303,7 @@ mod tests {
 
     #[test]
     fn nobody_is_accepted_while_too_many_who_were_displaced_are_still_open() {
-        let occupancy = Occupancy::new(Limits { connections: 500, ..Limits::default() });
+        let occupancy = Occupancy::new(Limits { connections: 500, ..Limits::default() }, 0);
         let accept = |index: usize| {
             let address = [10, (index / 500) as u8, 0, 1].into();
             occupancy.enter(address, occupancy.descriptor().now_or_never()?)
@@ -315,7 +316,7 @@ mod tests {
 
     #[test]
     fn a_full_gateway_keeps_those_who_are_playing_even_if_they_share_an_address() {
-        let occupancy = Occupancy::new(Limits { connections: 99, ..Limits::default() });
+        let occupancy = Occupancy::new(Limits { connections: 99, ..Limits::default() }, 0);
         let inside = Vec::from_iter((0..99).map(|_| enter(&occupancy, "192.0.2.1").unwrap()));
         inside.iter().for_each(Visitor::leave_lobby);
         assert!((0..20).all(|index| enter(&occupancy, &format!("10.0.{index}.1")).is_none()));
@@ -324,7 +325,7 @@ mod tests {
 
     #[test]
     fn among_equals_in_a_full_lobby_the_quietest_leaves() {
-        let occupancy = Occupancy::new(Limits { connections: 3, ..Limits::default() });
+        let occupancy = Occupancy::new(Limits { connections: 3, ..Limits::default() }, 0);
         let enter = |index| enter(&occupancy, &format!("10.0.{index}.1")).unwrap();
         let mut lobby = Vec::from_iter((0..3).map(enter));
         assert!(lobby[0].handle_request(None));
@@ -334,7 +335,7 @@ mod tests {
 
     #[test]
     fn a_shared_buffer_counts_once_and_whoever_holds_the_most_memory_makes_room() {
-        let occupancy = Occupancy::new(Limits { memory_mb: 10, ..Limits::default() });
+        let occupancy = Occupancy::new(Limits::default(), 10_000_000);
         let visitors = |count, address| {
             Vec::from_iter((0..count).map(|_| enter(&occupancy, address).unwrap()))
         };

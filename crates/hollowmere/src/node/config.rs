@@ -235,6 +235,7 @@ impl Config {
         macro_rules! limits {
             ($($key:ident),*; $($derived:ident),*) => {
                 Limits {
+                    is_follower: false,
                     cores: threads.try_into().unwrap_or(u32::MAX),
                     $($key: flags.$key.or(file.$key).unwrap_or(Limits::default().$key),)*
                     $($derived: flags.$derived.or(file.$derived),)*
@@ -246,13 +247,13 @@ impl Config {
                 link_mbit_s,
                 connections,
                 connections_per_address,
-                memory_mb,
                 messages_per_address_per_s,
                 frames_per_connection_per_s,
                 joins_per_site,
                 player_mb_per_address_per_s,
                 trust_forwarded_for;
                 players,
+                memory_mb,
                 messages_per_s,
                 signature_checks_per_s,
                 player_mb_per_s,

@@ -57,7 +57,7 @@ impl Follower {
         command.args(["witness", "--config=/dev/null", "--listen-admin=127.0.0.1:0"]);
         command.args(["--trust-forwarded-for=true", "--listen-public", &self.address]);
         // A player who reconnects has two connections for a moment.
-        command.arg("--connections=19000");
+        command.args(["--connections=19000", "--link-mbit-s=100000"]);
         command.args(layout.gateways.iter().map(|gateway| format!("--follow=http://{gateway}")));
         command.arg("--founding").arg(layout.run.join(run::FOUNDING));
         command.arg("--log-folder").arg(&self.folders.log);
