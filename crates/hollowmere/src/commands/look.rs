@@ -173,13 +173,14 @@ async fn present<P: BorshDeserializeBounded>(
             answer => answer,
         })
     };
+    visit.prove_present().await;
     let (tick, proof) = visit.ask(path, check).await?;
     visit.remember(tick);
     visit.warn_if_old(tick);
     Ok((tick, proof))
 }
 
-async fn entity(
+pub(super) async fn entity(
     visit: &Visit,
     id: EntityId,
     is_expected: impl Fn(&EntityProof) -> bool,
@@ -226,6 +227,9 @@ async fn tick(visit: &Visit, wanted: Option<Tick>) -> anyhow::Result<Value> {
             None => visit.as_of(certified.tick(), certified),
         }
     };
+    if wanted.is_none() {
+        visit.prove_present().await;
+    }
     let certified = visit.ask(&path, check).await?;
     visit.remember(certified.tick());
     if wanted.is_none() {
