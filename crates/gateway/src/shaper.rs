@@ -233,9 +233,10 @@ impl Shaper {
         }
     }
 
-    /// The cost of all that waits for the rate in all.
+    /// The cost of all that waits for the rate in all. A round always waits for the link, and does not count.
     pub fn backlog(&self) -> u64 {
-        self.schedule.lock().all.waiting.weight(&[])
+        let waiting = &self.schedule.lock().all.waiting;
+        waiting.weight(&[]) - waiting.weight(&[ROUND])
     }
 
     pub fn forget_idle(&self) {

@@ -179,6 +179,8 @@ export const Reply = b.union({
   pong: { number: b.bigU64 },
   handover: { handover: Handover },
   packed: { bytes: b.bytes },
+  wait: { ahead: b.u32, estimate_s: b.option(b.u32), return_ms: b.u32 },
+  crowded: {},
 });
 export type Reply = b.Of<typeof Reply>;
 export type Update = Extract<Reply, { type: "update" }>;
