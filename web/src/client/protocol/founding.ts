@@ -77,9 +77,8 @@ function signs(key: PublicKey, signature: Hex, message: Uint8Array, tag: string)
         [generatorLines, signed.x, signed.y],
         [linesOf(key), hashed.x, hashed.y],
       ],
-      true,
     );
-    return Fp12.eql(product, Fp12.ONE);
+    return Fp12.eql(Fp12.finalExponentiate(product), Fp12.ONE);
   } catch {
     return false;
   }
