@@ -72,12 +72,10 @@ function signs(key: PublicKey, signature: Hex, message: Uint8Array, tag: string)
     if (key.is0() || point.is0()) return false;
     const [signed, hashed] = [point.toAffine(), bls.hash(message, tag).negate().toAffine()];
     generatorLines ??= linesOf(bls12_381.G2.Point.BASE);
-    const product = bls12_381.millerLoopBatch(
-      [
-        [generatorLines, signed.x, signed.y],
-        [linesOf(key), hashed.x, hashed.y],
-      ],
-    );
+    const product = bls12_381.millerLoopBatch([
+      [generatorLines, signed.x, signed.y],
+      [linesOf(key), hashed.x, hashed.y],
+    ]);
     return Fp12.eql(Fp12.finalExponentiate(product), Fp12.ONE);
   } catch {
     return false;
