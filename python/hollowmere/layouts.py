@@ -374,6 +374,10 @@ class Pong(Struct, tag=5):
     number: U64
 
 
+class Packed(Struct, tag=7):
+    data: bytes
+
+
 class Wait(Struct, tag=8):
     """A place in a full witness's line, by its word. `estimate_s` is None while the line has not moved."""
 
@@ -387,4 +391,4 @@ class Crowded(Struct, tag=9):
 
 
 # This client does not recall, so the answer to that is no reply to it.
-Reply = Status | Update | Refusal | Goodbye | HandoverReply | Pong | Wait | Crowded
+Reply = Status | Update | Refusal | Goodbye | HandoverReply | Pong | Packed | Wait | Crowded

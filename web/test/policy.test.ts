@@ -16,8 +16,11 @@ test("the policy repeats every recorded trace", () => {
     }
     const [[now, input], outputs] = [step, [] as unknown[]];
     policy.handle(input, now);
-    for (let output; (output = policy.pollOutput()); ) outputs.push(output);
-    expect([now, input, outputs, policy.wakeAt(now), policy.hasAskedAround, policy.bestLine], `line ${index + 1}`).toEqual(step);
+    for (let output; (output = policy.pollOutput());) outputs.push(output);
+    expect(
+      [now, input, outputs, policy.wakeAt(now), policy.hasAskedAround, policy.bestLine],
+      `line ${index + 1}`,
+    ).toEqual(step);
   }
   expect(lines.length).toBeGreaterThan(1_000);
 });

@@ -131,7 +131,8 @@ export function presentProof(challenge: string, signed: number, seats = [0, 1, 2
 
 export interface Witness {
   url: string;
-  is: "honest" | "dead" | "silent" | "censoring" | "bare" | "busy" | "hiding" | "quiet" | "forgetful" | "unsure" | "full";
+  is:
+    "honest" | "dead" | "silent" | "censoring" | "bare" | "busy" | "hiding" | "quiet" | "forgetful" | "unsure" | "full";
   /** It says so before it answers a hello. */
   isCrowded?: boolean;
   /** It changes the header of this tick. */

@@ -49,7 +49,8 @@ impl Client {
     fn read(&mut self, link: LinkId, frame: &[u8], now: Now) -> Result<(), Trouble> {
         let Some(wire) = self.wire(link) else { return Ok(()) };
         let gateway = wire.gateway;
-        let input = match decode(frame).map_err(|_| Trouble::Lied(Lie::Malformed))? {
+        let reply = decode(frame).and_then(|reply| wire.packing.unpack(reply));
+        let input = match reply.map_err(|_| Trouble::Lied(Lie::Malformed))? {
             Reply::Pong(number) => match wire.ping.take_if(|open| *open == number) {
                 Some(_) => Input::Pong { link },
                 None => Input::Heard { link },
@@ -57,6 +58,7 @@ impl Client {
             Reply::Refusal(_) if wire.skip_from.is_none() => Input::Heard { link },
             _ if wire.skip_from.is_none() => return Err(Trouble::Closed),
             Reply::Update(update) => self.handle_update(link, update, frame.len(), now)?,
+            Reply::Packed(_) => unreachable!("it was unpacked"),
             Reply::Status(status) => {
                 wire.has_answered = true;
                 if self.last_tick().is_some_and(|last| status.newest <= last) {

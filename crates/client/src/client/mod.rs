@@ -20,6 +20,7 @@ use hollowmere_protocol::{
     Action, ActionId, Founding, Tick,
     api::{Follow, Goodbye, Request, Wait},
     encode,
+    packed::Packing,
 };
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -30,6 +31,7 @@ use std::{
 /// One connection.
 struct Wire {
     id: LinkId,
+    packing: Packing,
     gateway: Gateway,
     /// What its hello said. `None` if it has said none.
     skip_from: Option<Tick>,
@@ -269,7 +271,15 @@ impl Client {
         match output {
             Output::Dial { link: id, gateway } => {
                 let (skip_from, next, ping) = (None, None, None);
-                self.wires.push(Wire { id, gateway, skip_from, has_answered: false, next, ping });
+                self.wires.push(Wire {
+                    id,
+                    packing: Packing::default(),
+                    gateway,
+                    skip_from,
+                    has_answered: false,
+                    next,
+                    ping,
+                });
                 self.commands.push_back(Command::Connect { link: id, gateway });
             }
             Output::Hello { link, spare_ticks } => self.say_hello(link, spare_ticks),

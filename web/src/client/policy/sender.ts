@@ -145,7 +145,8 @@ export class Sender {
     [it.sentAt, it.misses, it.refusals] = [null, it.misses + REFUSAL_MISSES, it.refusals + 1];
     this.patience.handleMiss(it.misses);
     this.#refusedAt = now;
-    if (reason === "busy" || reason === "over_allowance") [this.#credit, this.#isPaused] = [Math.min(this.#credit, 0), true];
+    if (reason === "busy" || reason === "over_allowance")
+      [this.#credit, this.#isPaused] = [Math.min(this.#credit, 0), true];
     // A spent allowance says nothing of the door, and comes back at the highest rate.
     if (reason !== "busy") return;
     if (sentAt > this.#halvedAt) [this.#rate, this.#halvedAt] = [Math.max(this.#rate >> 1, RATE_MIN), now];

@@ -40,5 +40,7 @@ export function verifyPresent(
 
 /** The newest tick that more witnesses name in a verified proof than can be cheats. The world has come that far. */
 export function reachedBy({ record }: Founding, { answers }: Of<typeof PresentProof>): number {
-  return answers.map(({ signed }) => signed).sort((one, other) => other - one)[record.witnesses.length - record.quorum]!;
+  return answers.map(({ signed }) => signed).sort((one, other) => other - one)[
+    record.witnesses.length - record.quorum
+  ]!;
 }
