@@ -246,8 +246,9 @@ class Links:
         elif last_at is not None and now >= last_at + HALT_MS:
             self._scouts_due, self._scout_at = SCOUTS, now + 2 * TRIAL_MS - self._settings.luck
             self._rest(now)
-        # Whoever logs in just after a stall can tell only by the age of its first tick.
-        return event.age_ms if last_at is None else now - last_at
+        # Whoever logs in just after a stall can tell only by a slow greeting and an old first tick.
+        greeting_ms = (self.own.greeting_ms or 0) if self.own else 0
+        return greeting_ms + event.age_ms if last_at is None else now - last_at
 
     def handle_age(self, age_ms: int, now: int) -> None:
         """The wall clock may bring the next tick forward, since the monotonic one stands still in a sleep."""

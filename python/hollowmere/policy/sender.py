@@ -1,4 +1,4 @@
-"""Actions that have no fate yet, and when to send each. Every copy spends credit, and credit comes only with ticks."""
+"""Actions that have no fate yet, and when to send each. Every copy spends credit, which ticks and receipts bring."""
 
 from dataclasses import dataclass
 
@@ -10,6 +10,8 @@ COPY = 100
 ALLOWANCE_PER_TICK, ALLOWANCE_BURST = 4, 16
 # Credit for each tick.
 RATE_MAX, RATE_MIN = ALLOWANCE_PER_TICK * COPY, COPY // 4
+# A receipt gives this much back.
+REFUND = 3 * COPY // 4
 OVERDRAFT = 4 * COPY
 # With a quorum no tick takes longer than LATE_MS, so a gap that is STALL_MS longer than usual was a stall.
 LATE_MS, STALL_MS = 2000, 1600
@@ -148,6 +150,7 @@ class Sender:
         else:
             self.patience.handle_receipt(-1 if it.is_shared else max(it.misses, it.is_delayed))
             self._barren_ticks = self._ignored_ticks = 0
+            self._credit += REFUND
 
     def handle_tick(self, since_last_ms: int, age_ms: int, receipts: int, now: int) -> Blame | None:
         """Adds credit, and judges the own witness. `receipts` counts the citizen's in this tick."""
@@ -157,13 +160,13 @@ class Sender:
         # The ticks that fell due in a stall say nothing about a witness. They are old, and come in quick succession.
         counts = age_ms < LATE_MS or (since_last_ms >= self._tick_ms and not is_stall)
         # The way from a player into a tick is about a third of the way from its boundary back to the player.
-        missed_before, has_missed = now - clamp(age_ms, 500, 5000) * 4 // 3, False
+        missed_before = now - clamp(age_ms, 500, 5000) * 4 // 3
         self._spent = min(max(0, self._spent - ALLOWANCE_PER_TICK) + receipts, ALLOWANCE_BURST)
         alive = [it for it in self._waiting if now < it.give_up_at]
         for it in alive:
             it.is_delayed |= age_ms >= 2 * self._tick_ms
             if counts and it.sent_at is not None and it.sent_at <= missed_before:
-                it.misses, has_missed = it.misses + 1, True
+                it.misses += 1
                 self.patience.handle_miss(it.misses)
                 if now >= it.dropped_at + DUPLICATE_MS:
                     it.sent_at = None
@@ -172,7 +175,7 @@ class Sender:
         # After a stall every door has a backlog, and no other would do better.
         is_clearing = now < self._stalled_at + 2 * MEMORY_TICKS * self._tick_ms
         if now >= self._credited_at + self._tick_ms // 2:
-            self._add_credit(has_missed and self._is_refused(now), now)
+            self._add_credit(now)
             is_ignored = alive and not is_clearing and not self._is_refused(now)
             self._ignored_ticks = self._ignored_ticks + 1 if is_ignored else 0
 
@@ -205,13 +208,12 @@ class Sender:
     def _is_refused(self, now: int) -> bool:
         return now < self._refused_at + MEMORY_TICKS * self._tick_ms
 
-    def _add_credit(self, is_long: bool, now: int) -> None:
-        """The rate does not grow while the door's queue `is_long`."""
+    def _add_credit(self, now: int) -> None:
         self._credited_at, self._barren_ticks = now, self._barren_ticks + 1
-        if not self._is_paused and not is_long and self._rate < RATE_MAX:
+        if not self._is_paused and self._rate < RATE_MAX:
             self._quiet_ticks += 1
             self._rate = min(self._rate + 2 * self._quiet_ticks**2, RATE_MAX)
-        self._is_paused, self._credit = False, min(self._credit + self._rate, max(3 * self._rate, COPY))
+        self._is_paused, self._credit = False, min(self._credit + self._rate, max(3 * self._rate, RATE_MAX))
         has_room = now >= self._refused_at + LULL_TICKS * self._tick_ms
         if count := sum(it.is_held(now) and (has_room or self._is_stuck(it)) for it in self._last_calls(now)):
             self._credit = max(self._credit, min(RATE_MAX, count * COPY))

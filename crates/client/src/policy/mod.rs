@@ -28,13 +28,6 @@ const LONG_AGO: Ms = -NEVER;
 /// A tick that is younger than this when it comes is *timely*.
 const TIMELY_MS: Ms = 1300;
 
-pub fn knob(at: usize, default: i64) -> i64 {
-    static KNOBS: std::sync::LazyLock<Vec<Option<i64>>> = std::sync::LazyLock::new(|| {
-        (0..20).map(|at| std::env::var(format!("K{at}")).ok()?.parse().ok()).collect()
-    });
-    KNOBS[at].unwrap_or(default)
-}
-
 #[derive(Clone, Debug)]
 #[cfg_attr(test, derive(serde::Serialize))]
 pub struct Settings {

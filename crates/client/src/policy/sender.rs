@@ -1,7 +1,7 @@
 //! Actions that have no fate yet, and when to send each.
 //!
-//! Every copy that is sent spends credit, and credit comes only with ticks, so a halt is sent little. A `busy` refusal
-//! halves the credit that a tick brings, which then grows back slowly at first and soon fast, as in TCP's CUBIC.
+//! Every copy that is sent spends credit, and credit comes only with ticks and receipts, so a halt is sent little.
+//! A `busy` refusal halves the credit that a tick brings, which then grows back slowly at first and soon fast, as in TCP's CUBIC.
 //! A new action may overdraw, and one that was held back may not: old actions get only what new ones leave. Nothing is
 //! sent after its life, so no backlog outlasts its cause by more than that.
 //!
@@ -13,7 +13,7 @@
 //! receipt takes a miss back, or a witness could keep out just the one action that it dislikes.
 
 use super::{
-    ActionNumber, LONG_AGO, Ms, NEVER, knob,
+    ActionNumber, LONG_AGO, Ms, NEVER,
     patience::{Blame, Patience},
 };
 use hollowmere_protocol::{
@@ -26,6 +26,8 @@ const COPY: i64 = 100;
 /// Credit for each tick.
 const RATE_MAX: i64 = ALLOWANCE_PER_TICK as i64 * COPY;
 const RATE_MIN: i64 = COPY / 4;
+/// A receipt gives this much back, so that a player whose actions get through is not held below its own pace.
+const REFUND: i64 = 3 * COPY / 4;
 const OVERDRAFT: i64 = 4 * COPY;
 /// With a quorum no tick takes longer than `LATE_MS`, so a gap that is `STALL_MS` longer than usual was a stall.
 const LATE_MS: Ms = 2000;
@@ -136,10 +138,7 @@ impl Sender {
         let urgent = self.waiting.partition_point(|waiting| waiting.is_urgent);
         // Nothing overtakes an urgent action, or a revocation could come before the key that it names.
         let is_blocked = self.waiting[..urgent].iter().any(|waiting| waiting.is_held(now));
-        let is_sent = may_send
-            && !is_blocked
-            && (!self.is_paused || knob(3, 0) == 1)
-            && self.credit >= COPY - OVERDRAFT;
+        let is_sent = may_send && !is_blocked && !self.is_paused && self.credit >= COPY - OVERDRAFT;
         self.credit -= COPY * i64::from(is_sent);
         let waiting = Waiting {
             action,
@@ -221,7 +220,7 @@ impl Sender {
         // A spent allowance says nothing of the door, and comes back at the highest rate.
         if reason == Reason::Busy {
             if sent_at > self.halved_at {
-                self.rate = (self.rate * knob(4, 50) / 100).max(RATE_MIN);
+                self.rate = (self.rate / 2).max(RATE_MIN);
                 self.halved_at = now;
             }
             self.quiet_ticks = 0;
@@ -237,7 +236,7 @@ impl Sender {
             let misses = waiting.misses.max(waiting.is_delayed.into());
             self.patience.handle_receipt((!waiting.is_shared).then_some(misses));
             (self.barren_ticks, self.ignored_ticks) = (0, 0);
-            self.credit += knob(5, 0);
+            self.credit += REFUND;
         }
     }
 
@@ -261,13 +260,11 @@ impl Sender {
         let missed_before = now - age_ms.clamp(500, 5000) * 4 / 3;
         let burst = i64::from(ALLOWANCE_BURST);
         self.spent = ((self.spent - i64::from(ALLOWANCE_PER_TICK)).max(0) + receipts).min(burst);
-        let mut has_missed = false;
         for waiting in self.waiting.iter_mut().filter(|waiting| now < waiting.give_up_at) {
             waiting.is_delayed |= age_ms >= 2 * self.tick_ms;
             if counts && waiting.sent_at.is_some_and(|sent_at| sent_at <= missed_before) {
                 waiting.misses += 1;
                 self.patience.handle_miss(waiting.misses);
-                has_missed = true;
                 if now >= waiting.dropped_at + DUPLICATE_MS {
                     waiting.sent_at = None;
                 }
@@ -279,7 +276,7 @@ impl Sender {
         // After a stall every door has a backlog, and no other would do better.
         let is_clearing = now < self.stalled_at + 2 * MEMORY_TICKS * self.tick_ms;
         if now >= self.credited_at + self.tick_ms / 2 {
-            self.add_credit(has_missed && self.is_refused(now) && knob(6, 1) == 1, now);
+            self.add_credit(now);
             let is_waiting = self.waiting.iter().any(|waiting| now < waiting.give_up_at);
             let is_ignored = is_waiting && !is_clearing && !self.is_refused(now);
             self.ignored_ticks = if is_ignored { self.ignored_ticks + 1 } else { 0 };
@@ -293,11 +290,7 @@ impl Sender {
         self.waiting.iter_mut().filter(|it| it.misses > 1).for_each(Waiting::take_back);
         match blame {
             Blame::Swallowing if !self.is_refused(now) => Some(blame),
-            _ if is_clearing
-                && (LULL_TICKS..=knob(8, CLEARING_TICKS)).contains(&self.barren_ticks) =>
-            {
-                None
-            }
+            _ if is_clearing && (LULL_TICKS..=CLEARING_TICKS).contains(&self.barren_ticks) => None,
             _ if self.barren_ticks >= LULL_TICKS => Some(Blame::Blocking),
             _ => Some(Blame::Slow),
         }
@@ -317,15 +310,14 @@ impl Sender {
         now < self.refused_at + MEMORY_TICKS * self.tick_ms
     }
 
-    /// The rate does not grow while the door's queue `is_long`.
-    fn add_credit(&mut self, is_long: bool, now: Ms) {
+    fn add_credit(&mut self, now: Ms) {
         self.credited_at = now;
         self.barren_ticks += 1;
-        if !std::mem::take(&mut self.is_paused) && !is_long && self.rate < RATE_MAX {
+        if !std::mem::take(&mut self.is_paused) && self.rate < RATE_MAX {
             self.quiet_ticks += 1;
             self.rate = (self.rate + 2 * self.quiet_ticks * self.quiet_ticks).min(RATE_MAX);
         }
-        self.credit = (self.credit + self.rate).min((3 * self.rate).max(knob(9, COPY)));
+        self.credit = (self.credit + self.rate).min((3 * self.rate).max(RATE_MAX));
         let has_room = now >= self.refused_at + LULL_TICKS * self.tick_ms;
         let held = self.last_calls(now).filter(|waiting| waiting.is_held(now));
         let count = held.filter(|waiting| has_room || self.is_stuck(waiting)).count() as i64;

@@ -174,7 +174,7 @@ export class Links {
     if (!link) return;
     if (input.type === "opened") return this.#handleOpened(link, now);
     if (input.type === "lost") return this.#handleLost(link, input.has_lied, now);
-    if (input.type === "not_ready") return this.#stalled.add(link.gateway), this.#handleLost(link, false, now);
+    if (input.type === "not_ready") return (this.#stalled.add(link.gateway), this.#handleLost(link, false, now));
     if (input.type === "wait") {
       this.#handleLost(link, false, now);
       if (!this.own) this.line.handleWait(link.gateway, input.ahead, input.return_ms, now);
@@ -265,8 +265,8 @@ export class Links {
       [this.#scoutsDue, this.#scoutAt] = [SCOUTS, now + 2 * TRIAL_MS - luck];
       this.#rest(now);
     }
-    // Whoever logs in just after a stall can tell only by the age of its first tick.
-    return lastAt === null ? ageMs : now - lastAt;
+    // Whoever logs in just after a stall can tell only by a slow greeting and an old first tick.
+    return lastAt === null ? (this.own?.greetingMs ?? 0) + ageMs : now - lastAt;
   }
 
   /** The wall clock may bring the next tick forward, since the monotonic one stands still while a device sleeps. */
@@ -276,7 +276,8 @@ export class Links {
 
   handleTimely(): void {
     for (const it of [this.#redials, this.#silences, this.#doubts, this.#favours]) it.handleGoodTick();
-    if (this.sender.patience.isCalm) for (const it of [this.#escapes, this.#complaints, this.#couriers]) it.handleGoodTick();
+    if (this.sender.patience.isCalm)
+      for (const it of [this.#escapes, this.#complaints, this.#couriers]) it.handleGoodTick();
     this.#couriersDue = this.sender.isIgnored ? 2 : 0;
   }
 
@@ -364,7 +365,8 @@ export class Links {
     [this.#blame, this.opinions] = [null, this.opinions + 1];
     if (greetingMs !== null) {
       this.outputs.push({ type: "left", gateway, why });
-      if (why === "far" || why === "crowded") this.choice.roundTripsMs.set(gateway, why === "far" ? roundTripMs : NEVER);
+      if (why === "far" || why === "crowded")
+        this.choice.roundTripsMs.set(gateway, why === "far" ? roundTripMs : NEVER);
       else this.choice.handleDeparture(gateway);
     }
     this.#join(now);
@@ -445,7 +447,10 @@ export class Links {
   #heldUntil(rival: Link): number {
     const isMute = !this.own || this.own.heardAt >= rival.heardAt + SILENCE_MS;
     const doublings = clamp(this.#tries + Math.max(this.#doubts.level, 0) - (this.own ? 3 : 1), 0, 4);
-    return Math.max(rival.verdictAt, rival.trialAt + Math.min(TRIAL_MS << doublings, isMute ? TRIAL_MS_MAX : HOLD_MS_MAX));
+    return Math.max(
+      rival.verdictAt,
+      rival.trialAt + Math.min(TRIAL_MS << doublings, isMute ? TRIAL_MS_MAX : HOLD_MS_MAX),
+    );
   }
 
   /** A slow line needs longer for any witness. */

@@ -1,4 +1,4 @@
-// Actions that have no fate yet, and when to send each. Every copy spends credit, and credit comes only with ticks.
+// Actions that have no fate yet, and when to send each. Every copy spends credit, which ticks and receipts bring.
 
 import type { Reason } from "../protocol/layouts.ts";
 import { Patience, type Blame } from "./patience.ts";
@@ -9,6 +9,8 @@ const COPY = 100;
 const [ALLOWANCE_PER_TICK, ALLOWANCE_BURST] = [4, 16];
 /** Credit for each tick. */
 const [RATE_MAX, RATE_MIN] = [ALLOWANCE_PER_TICK * COPY, COPY / 4];
+/** A receipt gives this much back. */
+const REFUND = (3 * COPY) / 4;
 const OVERDRAFT = 4 * COPY;
 /** With a quorum no tick takes longer than `LATE_MS`, so a gap that is `STALL_MS` longer than usual was a stall. */
 const [LATE_MS, STALL_MS] = [2_000, 1_600];
@@ -160,6 +162,7 @@ export class Sender {
     if (isExpired) return void (this.#isShedding = true);
     this.patience.handleReceipt(it.isShared ? -1 : Math.max(it.misses, Number(it.isDelayed)));
     this.#barrenTicks = this.#ignoredTicks = 0;
+    this.#credit += REFUND;
   }
 
   /** Adds credit, and judges the own witness. `receipts` counts the citizen's in this tick. */
@@ -176,12 +179,10 @@ export class Sender {
     const missedBefore = now - Math.floor((clamp(ageMs, 500, 5_000) * 4) / 3);
     this.#spent = Math.min(Math.max(0, this.#spent - ALLOWANCE_PER_TICK) + receipts, ALLOWANCE_BURST);
     const alive = this.#waiting.filter((it) => now < it.giveUpAt);
-    let hasMissed = false;
     for (const it of alive) {
       it.isDelayed ||= ageMs >= 2 * tickMs;
       if (counts && it.sentAt !== null && it.sentAt <= missedBefore) {
         this.patience.handleMiss(++it.misses);
-        hasMissed = true;
         if (now >= it.droppedAt + DUPLICATE_MS) it.sentAt = null;
       }
       if (this.#spent === ALLOWANCE_BURST) it.droppedAt = Math.min(it.droppedAt, now);
@@ -189,7 +190,7 @@ export class Sender {
     // After a stall every door has a backlog, and no other would do better.
     const isClearing = now < this.#stalledAt + 2 * MEMORY_TICKS * tickMs;
     if (now >= this.#creditedAt + (tickMs >> 1)) {
-      this.#addCredit(hasMissed && this.#isRefused(now), now);
+      this.#addCredit(now);
       const isIgnored = alive.length > 0 && !isClearing && !this.#isRefused(now);
       this.#ignoredTicks = isIgnored ? this.#ignoredTicks + 1 : 0;
     }
@@ -218,13 +219,12 @@ export class Sender {
     return now < this.#refusedAt + MEMORY_TICKS * this.tickMs;
   }
 
-  /** The rate does not grow while the door's queue `isLong`. */
-  #addCredit(isLong: boolean, now: number): void {
+  #addCredit(now: number): void {
     [this.#creditedAt, this.#barrenTicks] = [now, this.#barrenTicks + 1];
-    if (!this.#isPaused && !isLong && this.#rate < RATE_MAX)
+    if (!this.#isPaused && this.#rate < RATE_MAX)
       this.#rate = Math.min(this.#rate + 2 * (++this.#quietTicks) ** 2, RATE_MAX);
     this.#isPaused = false;
-    this.#credit = Math.min(this.#credit + this.#rate, Math.max(3 * this.#rate, COPY));
+    this.#credit = Math.min(this.#credit + this.#rate, Math.max(3 * this.#rate, RATE_MAX));
     const hasRoom = now >= this.#refusedAt + LULL_TICKS * this.tickMs;
     const { length } = this.#lastCalls(now).filter((it) => it.isHeld(now) && (hasRoom || this.#isStuck(it)));
     if (length > 0) this.#credit = Math.max(this.#credit, Math.min(RATE_MAX, length * COPY));

@@ -18,7 +18,7 @@ impl Links {
             return self.open(now);
         }
         let role = if now >= self.next_scout_at() {
-            (self.scouts_due, self.scout_at) = (self.scouts_due - 1, now + knob(13, TRIAL_MS_MAX));
+            (self.scouts_due, self.scout_at) = (self.scouts_due - 1, now + TRIAL_MS_MAX);
             Role::Scout
         } else if self.couriers_due > 0 && self.has_room() && now >= self.couriers.ready_at() {
             self.couriers_due -= 1;
@@ -63,7 +63,7 @@ impl Links {
 
     fn doubt_at(&self, own: &Link) -> Ms {
         // One late tick must not bring every player at once. But no witness may keep all ticks just short of that.
-        let spread_ms = self.luck >> (self.late_ticks / knob(2, 2)).min(10);
+        let spread_ms = self.luck >> (self.late_ticks / 2).min(10);
         let overdue_at = (self.due_at + TIMELY_MS + spread_ms).max(self.grace_until);
         let rested_at = match self.tries {
             0 => self.doubts.ready_at().min(self.due_at + self.late_ms_least + SLIDE_MS),

@@ -11,7 +11,6 @@ use super::{
     ActionNumber, LONG_AGO, Ms, NEVER, Output, Settings, TIMELY_MS, Why,
     backoff::Backoff,
     choice::{Choice, MARGIN_MS, NEAR_MS},
-    knob,
     line::Line,
     patience::Blame,
     sender::Sender,
@@ -305,7 +304,7 @@ impl Links {
             ..=NEAR_MS => LONG_AGO,
             own_ms => own_ms - MARGIN_MS - 1,
         });
-        let (newest, prompt_ms) = (self.newest, self.greeting_ms_least + knob(11, NEAR_MS));
+        let (newest, prompt_ms) = (self.newest, self.greeting_ms_least + NEAR_MS);
         let Some(link) = self.get(id) else { return };
         link.round_trip_ms = link.round_trip_ms.min(now - link.pinged_at);
         let (gateway, round_trip_ms) = (link.gateway, link.round_trip_ms);
@@ -347,12 +346,12 @@ impl Links {
         if age_ms < TIMELY_MS {
             self.scouts_due = 0;
         } else if last_at.is_some_and(|at| now >= at + HALT_MS) {
-            (self.scouts_due, self.scout_at) =
-                (knob(12, SCOUTS), now + knob(0, 2 * TRIAL_MS) - self.luck);
+            (self.scouts_due, self.scout_at) = (SCOUTS, now + 2 * TRIAL_MS - self.luck);
             self.rest(now);
         }
-        // Whoever logs in just after a stall can tell only by the age of its first tick.
-        last_at.map_or(age_ms, |at| now - at)
+        // Whoever logs in just after a stall can tell only by a slow greeting and an old first tick.
+        let greeting_ms = self.own().and_then(|own| own.greeting_ms).unwrap_or(0);
+        last_at.map_or(greeting_ms + age_ms, |at| now - at)
     }
 
     /// The wall clock may bring the next tick forward, since the monotonic one stands still while a device sleeps.
@@ -540,8 +539,7 @@ impl Links {
         let Some(gateway) = self.own().map(|own| own.gateway) else { return };
         self.outputs.push_back(Output::Joined { gateway });
         (self.has_joined, self.tries, self.line) = (true, 0, Line::default());
-        self.grace_until =
-            now + if self.newest_at.is_some() { TRIAL_MS } else { knob(1, 2 * TRIAL_MS) };
+        self.grace_until = now + if self.newest_at.is_some() { TRIAL_MS } else { 2 * TRIAL_MS };
     }
 
     fn close_second(&mut self) {

@@ -270,11 +270,6 @@ fn the_recorded_traces_are_this_policys() {
     }
     if std::env::var_os("UPDATE_VECTORS").is_some() {
         std::fs::write(path, &traces).unwrap();
-        std::fs::write(
-            "/tmp/policy/many.jsonl",
-            Vec::from_iter((0..800).flat_map(trace)).join("\n") + "\n",
-        )
-        .unwrap(); // TEMP
     }
     let committed = std::fs::read_to_string(path).unwrap();
     assert!(committed == traces, "the policy changed: every other client must change with it");
