@@ -236,10 +236,11 @@ class Links:
         self._late_ms_least = min(self._late_ms_least, now - self._due_at)
         # While the client gains on the world, another witness would be no help.
         is_gaining = event.age_ms + tick_ms // 4 < self._age_ms_least
-        if last_at is not None:
+        if last_at is not None or is_timely:
             self._age_ms_least = min(self._age_ms_least, event.age_ms) if self._late_ticks else event.age_ms
         self._late_ticks = 0 if is_timely else self._late_ticks + 1
-        self._grace_until = max(self._grace_until, now + (TIMELY_MS if is_gaining else tick_ms // 2))
+        granted = now if is_timely else self._grace_until
+        self._grace_until = max(granted, now + (TIMELY_MS if is_gaining else tick_ms // 2))
         self._stalled.clear()
         if is_timely:
             self._scouts_due = 0

@@ -257,9 +257,10 @@ export class Links {
     this.#lateMsLeast = Math.min(this.#lateMsLeast, now - this.#dueAt);
     // While we gain on the world, another witness would be no help. Being younger than the tick before is no gain.
     const isGaining = ageMs + (tick_ms >> 2) < this.#ageMsLeast;
-    if (lastAt !== null) this.#ageMsLeast = this.#lateTicks === 0 ? ageMs : Math.min(this.#ageMsLeast, ageMs);
+    if (lastAt !== null || isTimely)
+      this.#ageMsLeast = this.#lateTicks === 0 ? ageMs : Math.min(this.#ageMsLeast, ageMs);
     this.#lateTicks = isTimely ? 0 : this.#lateTicks + 1;
-    this.#graceUntil = Math.max(this.#graceUntil, now + (isGaining ? TIMELY_MS : tick_ms >> 1));
+    this.#graceUntil = Math.max(isTimely ? now : this.#graceUntil, now + (isGaining ? TIMELY_MS : tick_ms >> 1));
     if (isTimely) this.#scoutsDue = 0;
     else if (lastAt !== null && now >= lastAt + HALT_MS) {
       [this.#scoutsDue, this.#scoutAt] = [SCOUTS, now + 2 * TRIAL_MS - luck];

@@ -336,13 +336,15 @@ impl Links {
         // no gain: a witness could send ticks in pairs, and fall behind for ever.
         let is_gaining = age_ms + self.tick_ms / 4 < self.age_ms_least;
         self.age_ms_least = match self.late_ticks {
-            _ if last_at.is_none() => NEVER,
+            // A late first tick may have been the newest for a while.
+            _ if last_at.is_none() && age_ms >= TIMELY_MS => NEVER,
             0 => age_ms,
             _ => self.age_ms_least.min(age_ms),
         };
         self.late_ticks = if age_ms < TIMELY_MS { 0 } else { self.late_ticks + 1 };
         let grace_ms = if is_gaining { TIMELY_MS } else { self.tick_ms / 2 };
-        self.grace_until = self.grace_until.max(now + grace_ms);
+        let granted = if age_ms < TIMELY_MS { now } else { self.grace_until };
+        self.grace_until = granted.max(now + grace_ms);
         if age_ms < TIMELY_MS {
             self.scouts_due = 0;
         } else if last_at.is_some_and(|at| now >= at + HALT_MS) {
