@@ -24,7 +24,7 @@ With the seed 20 one door is held to an even share for 7 s, while the other lane
 **The seed 13 misses again.** The new rules for restarts changed the witnesses' messages, and so every seed's course. With 13, a door now refuses three busy players 8 s after the pause, their rate falls below their own pace, and the slowest 1% wait 3.2 s where 1.5 are allowed.
 Of the seeds 1 to 72, `93ed34e` misses that limit with one (58), and the present program with two (13 and 15). A player opens a second connection with one and with five. Two changes to the door were tried, and neither lowered the rate:
 a full door that doubles its demand missed with 15 and 52, and one that keeps its demand for eight ticks with 13 and 58. The first would have passed the test by luck, so neither was kept. The cause is the clients' backoff.
-`no_backoff_outlasts_a_pause` plays the seed 13, and is expected to fail.
+[A receipt now gives credit back](../client-policy.md), and `no_backoff_outlasts_a_pause` passes with the seed 13 and its original limits.
 
 **Verdicts** of a second reader, who made none of these changes:
 

@@ -12,7 +12,7 @@ import pytest
 from aiohttp import web
 from conftest import Dev
 
-from hollowmere import CannotEnter, Client, Closed, Key, Tick, Unreachable, World, layouts, link
+from hollowmere import CannotEnter, Client, Closed, Key, Tick, Unreachable, World, layouts
 from hollowmere.borsh import decode
 from hollowmere.layouts import AccountOutcome, Reply, Update, read_record
 from hollowmere.packed import Unpacker
@@ -167,7 +167,7 @@ async def test_a_lookup_goes_on_from_a_liar_to_an_honest_witness(dev: Dev) -> No
 
 @story
 async def test_an_action_that_applied_in_a_skipped_tick_is_proved_applied(dev: Dev, monkeypatch: Any) -> None:
-    monkeypatch.setattr(link, "SPARE_TICKS", 0)
+    monkeypatch.setattr("hollowmere.policy.links.SPARE_TICKS", 0)
     async with (
         cheat_before(dev.url.rstrip("/")) as cheat,
         World.open(dev.url) as outside,
