@@ -1,14 +1,14 @@
 //! Turns a witness's update into a [`Seen`] tick, or names the lie in it.
 
-use crate::{Instant, Now};
+use crate::{CertificateCache, Instant, Now};
 use bytes::Bytes;
 use hollowmere_protocol::{
     Area, Certificate, CertificateError, Certified, CrowdFilter, CrowdMeter, EntityId, Founding,
     HandoverError, Hash, Header, Receipt, SCENE_DEPTH, Scene, SightKey, Tick,
-    api::{Follow, SceneUpdate, SurroundingsUpdate, Update, YOUNG_TICKS, is_record_due},
-    area_of, for_each_sight,
+    api::{Follow, SceneUpdate, SurroundingsUpdate, Update, YOUNG_TICKS},
+    area_of,
 };
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::Arc;
 
 /// One tick, with everything in it checked against the founding record.
 #[derive(Debug)]
@@ -66,7 +66,7 @@ pub enum Lie {
     #[error("its scenes are of another place")]
     Elsewhere,
     /// Unlike the others this convicts nobody. It goes by the local clock, or by how another witness
-    /// thinned a crowd. It also stands for a change of the record that the scene gives away.
+    /// thinned a crowd.
     #[error("it held back some or all of the surroundings of a young tick")]
     Withheld,
 }
@@ -100,38 +100,37 @@ impl Seen {
         let held = before.and_then(|before| before.surroundings.as_ref());
         let surroundings = update
             .surroundings
-            .map(|update| Surroundings::verify(update, held, follow.viewer(), header, founding))
+            .map(|update| {
+                Surroundings::verify(update, held, follow.viewer(), header, founding, cache)
+            })
             .transpose()?;
 
         let mut receipts = Vec::new();
         let mut record = before.and_then(|before| before.record.clone());
         match (follow, &surroundings) {
             (Follow::Citizen(citizen), _) => {
-                let proof = update.receipts.ok_or(Lie::Receipts)?;
-                proof.verify(citizen, header).map_err(|_| Lie::Receipts)?;
-                receipts = proof.receipts;
+                if let Some(proof) = update.receipts {
+                    proof.verify(citizen, header).map_err(|_| Lie::Receipts)?;
+                    receipts = proof.receipts;
+                } else {
+                    // Every receipt uses a number, so a record that has not changed proves that there is none.
+                    let both = record.as_ref().zip(update.record.as_ref());
+                    let ((proved_in, old), new) = both.ok_or(Lie::Receipts)?;
+                    if header.tick.since(*proved_in) != 1 || *old != new.record {
+                        return Err(Lie::Receipts);
+                    }
+                }
                 if let Some(entity) = update.record {
                     entity.verify(citizen, header).map_err(|_| Lie::Record)?;
                     record = Some((header.tick, entity.record));
-                } else if surroundings.is_some()
-                    && (held.is_none()
-                        || !receipts.is_empty()
-                        || is_record_due(citizen, header.tick))
-                {
+                } else if surroundings.is_some() {
+                    // Another citizen can change the record, which leaves no receipt.
                     return Err(Lie::Record);
                 }
-                // A resting citizen is in no scene, so its record says where it is. Only its own
-                // actions move it, and they come with the record.
+                // A resting citizen is in no scene, so its record says where it is.
                 let here = record.as_ref().and_then(|(_, record)| area_of(record));
                 if surroundings.as_ref().is_some_and(|around| Some(around.centre) != here) {
                     return Err(Lie::Elsewhere);
-                }
-                // Another citizen can change the record, which leaves no receipt. The scene shows it if a sight changed.
-                if let (Some(around), Some((proved_in, record))) = (&surroundings, &record)
-                    && *proved_in < header.tick
-                    && !around.agrees_with(citizen, record, header.tick)
-                {
-                    return Err(Lie::Withheld);
                 }
             }
             (Follow::Area(area), Some(around)) if around.centre == area => {}
@@ -192,21 +191,13 @@ impl Surroundings {
         self.leaves.iter().map(|&(_, hash)| hash)
     }
 
-    fn agrees_with(&self, citizen: EntityId, record: &[u8], tick: Tick) -> bool {
-        let mut agrees = true;
-        for_each_sight(record, tick, |area, part, sight| {
-            let shown = self.scene(area).and_then(|scene| scene.get(SightKey::new(citizen, part)));
-            agrees &= shown == Some(sight);
-        });
-        agrees
-    }
-
     fn verify(
         update: SurroundingsUpdate,
         held: Option<&Self>,
         viewer: EntityId,
         header: &Header,
         founding: &Founding,
+        cache: Option<&CertificateCache>,
     ) -> Result<Self, Lie> {
         let areas = update.centre.surroundings(founding.world.areas_per_side);
         let filter = CrowdFilter::new(viewer, update.thinning).ok_or(Lie::Scenes)?;
@@ -223,7 +214,10 @@ impl Surroundings {
                 }
             });
         }
-        let scenes = Scene::apply_each(changed.iter().map(|(old, delta)| (old, *delta)));
+        let scenes = match cache {
+            Some(cache) => cache.apply_each(header.tick, &areas, changed),
+            None => Scene::apply_each(changed.iter().map(|(old, delta)| (old, *delta))),
+        };
         let scenes = scenes.map_err(|_| Lie::Scenes)?;
         let census = filter.census(&scenes, &update.unseen).map_err(|_| Lie::Scenes)?;
         let leaves: Vec<_> = areas.iter().map(|area| area.leaf()).zip(census.hashes).collect();
@@ -247,37 +241,5 @@ pub fn verify_certificate(
     match cache {
         Some(cache) => cache.verify(certificate, founding),
         None => Ok(Arc::new(certificate.verify(founding)?)),
-    }
-}
-
-/// Lets the clients of one process share the costly part of a tick, its BLS check.
-///
-/// The cache goes by header: witnesses add up different signers, and any one valid sum will do.
-pub struct CertificateCache([RwLock<Option<Arc<Certified>>>; 128]);
-
-impl Default for CertificateCache {
-    fn default() -> Self {
-        Self(std::array::from_fn(|_| RwLock::default()))
-    }
-}
-
-impl CertificateCache {
-    pub fn verify(
-        &self,
-        certificate: Certificate,
-        founding: &Founding,
-    ) -> Result<Arc<Certified>, CertificateError> {
-        let header = certificate.header;
-        let slot = &self.0[header.tick.0 as usize % self.0.len()];
-        let known = slot.read().unwrap_or_else(PoisonError::into_inner).clone();
-        let is_ours = header.world == founding.id()
-            && header.epoch == founding.committees.at(header.tick).epoch();
-        if let Some(known) = known.filter(|known| is_ours && known.header == header) {
-            return Ok(known);
-        }
-        // No lock is held meanwhile, or forged certificates would hold up every thread.
-        let certified = Arc::new(certificate.verify(founding)?);
-        *slot.write().unwrap_or_else(PoisonError::into_inner) = Some(certified.clone());
-        Ok(certified)
     }
 }

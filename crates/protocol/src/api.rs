@@ -9,7 +9,10 @@ use crate::{
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-pub const VERSION: u16 = 1;
+/// What a player says in its hello that it understands.
+pub const VERSION: u16 = 2;
+/// The oldest that a gateway still serves.
+pub const VERSION_MIN: u16 = 1;
 pub const STREAM_PATH: &str = "/v1/stream";
 /// In the answer that opens a stream, a witness names its seat under this HTTP header.
 pub const WITNESS_HEADER: &str = "hollowmere-witness";
@@ -100,6 +103,8 @@ pub struct Resume {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 #[allow(clippy::large_enum_variant, reason = "nearly every reply is an update")]
+#[repr(u8)]
+#[borsh(use_discriminant = true)]
 pub enum Reply {
     /// The answer to a hello, and the heartbeat.
     Status(Status),
@@ -111,6 +116,29 @@ pub enum Reply {
     Pong(u64),
     /// The next that the player lacks. It comes before any tick of its epoch.
     Handover(Handover),
+    /// An update in fewer bytes, from version 2 on: see [`crate::packed`].
+    Packed(bytes::Bytes),
+    /// A full gateway's answer to a hello, and the last message of its connection.
+    Wait(Wait) = 8,
+    /// The witness has more than its share of the players, and asks this one to move. The stream goes on.
+    Crowded = 9,
+}
+
+/// A place in a gateway's line. The gateway keeps it for the same address and the same [`Follow`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Wait {
+    /// How many are before this player.
+    pub ahead: u32,
+    /// At the pace at which the line has moved lately. `None` while it has not moved.
+    pub estimate_s: Option<u32>,
+    /// When to say hello again. The place is lost [`Self::GRACE_MS`] after that.
+    pub return_ms: u32,
+}
+
+impl Wait {
+    pub const RETURN_MS_MIN: u32 = 2_000;
+    pub const RETURN_MS_MAX: u32 = 60_000;
+    pub const GRACE_MS: u32 = 5_000;
 }
 
 /// The answer to a recall: a tick of its range, before which the witness saw no receipt of the citizen.
@@ -128,18 +156,18 @@ pub struct Status {
 }
 
 /// Whether an update with surroundings must prove the citizen's record even if it is unchanged. Another citizen can
-/// change it without a receipt or a sight, so a witness can keep quiet about that for 15 ticks at most.
-pub fn is_record_due(citizen: EntityId, tick: Tick) -> bool {
-    tick.0 % 16 == u64::from(citizen) % 16
+/// change it without a receipt or a sight, so it always must. A player of version 1 asks for every 16th tick only.
+pub fn is_record_due(version: u16, citizen: EntityId, tick: Tick) -> bool {
+    version > 1 || tick.0 % 16 == u64::from(citizen) % 16
 }
 
 /// One tick. An old one, read from history, has neither `record` nor `surroundings`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Update {
     pub certificate: Certificate,
-    /// In every update of a citizen.
+    /// In every update of a citizen, unless its record is proved to be that of the tick before.
     pub receipts: Option<ReceiptsProof>,
-    /// The citizen's record: at first, whenever it changed or [is due](is_record_due), and for as long as its id is vacant.
+    /// The citizen's record: in every tick that is not from history. In version 1, only if it changed or [is due](is_record_due).
     pub record: Option<EntityProof>,
     /// Last, so that the same bytes can end the updates of all who stand in one area.
     pub surroundings: Option<SurroundingsUpdate>,
@@ -164,6 +192,13 @@ pub enum SceneUpdate {
     /// Against the same area's scene in the tick before, thinned as it is now. Empty if nothing changed.
     Delta(SceneDelta),
     Whole(SceneDelta),
+}
+
+impl SceneUpdate {
+    pub fn entries(&self) -> &SceneDelta {
+        let (Self::Delta(entries) | Self::Whole(entries)) = self;
+        entries
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -261,7 +296,7 @@ pub enum Goodbye {
     Oversized,
     #[error("it is starting or catching up")]
     NotReady,
-    #[error("it is full, and this address held more than its share")]
+    #[error("it is full")]
     Busy,
     #[error("it lacks the next tick's history")]
     NoHistory,

@@ -6,6 +6,7 @@
 pub mod account;
 mod action;
 pub mod api;
+mod capacity;
 mod certificate;
 mod committee;
 mod encoding;
@@ -18,6 +19,7 @@ pub mod keys;
 mod listing;
 pub mod merkle;
 mod ordinal;
+pub mod packed;
 pub mod present;
 mod receipt;
 mod scene;
@@ -28,6 +30,7 @@ mod tick;
 pub mod time;
 
 pub use action::{Action, ActionBody, ActionError, ActionId, CheckedAction};
+pub use capacity::Capacity;
 pub use certificate::{Attestation, Certificate, CertificateError, Certified, Conflict, Signers};
 pub use committee::{Committee, Committees, Generation};
 pub use encoding::{DecodeError, decode, decode_first, encode};

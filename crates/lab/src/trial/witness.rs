@@ -123,7 +123,9 @@ pub fn run(args: Args) -> Result<()> {
     let mut workload = Workload::read(&args.run.join(run::WORKLOAD))?;
     workload.network.cards = Some(Cards::open(&args.run.join(run::CARDS))?);
     let mut config = args.node.load()?;
-    config.limits = Limits { trust_forwarded_for: true, ..Limits::default() };
+    // No link limits a trial that names none.
+    let link_mbit_s = workload.network.link_mbit_s.map_or(100_000, |cap| cap as u32);
+    config.limits = Limits { link_mbit_s, trust_forwarded_for: true, ..config.limits };
     let node = &Node::open(hollowmere::Program::HOLLOWMERE, config)?;
     let key = node.key.as_ref().context("a trial's witness needs a key")?;
     let Place { seat, machine } = args.place;

@@ -178,6 +178,9 @@ export const Reply = b.union({
   recalled: { certificate: Certificate, receipts: ReceiptsProof },
   pong: { number: b.bigU64 },
   handover: { handover: Handover },
+  packed: { bytes: b.bytes },
+  wait: { ahead: b.u32, estimate_s: b.option(b.u32), return_ms: b.u32 },
+  crowded: {},
 });
 export type Reply = b.Of<typeof Reply>;
 export type Update = Extract<Reply, { type: "update" }>;
