@@ -20,7 +20,6 @@ mod kept;
 mod player;
 mod policy;
 mod present;
-mod shared;
 mod transport;
 mod verify;
 
@@ -37,6 +36,5 @@ pub use hollowmere_protocol::{
 pub use join::{JoinError, Newcomer, join, join_in_line, made_citizen};
 pub use kept::KeptChainError;
 pub use player::{Player, now_ms};
-pub use shared::CertificateCache;
 pub use transport::{Socket, connect, prove_present};
-pub use verify::{Lie, Seen, Surroundings};
+pub use verify::{CertificateCache, Lie, Seen, Surroundings};

@@ -1,6 +1,6 @@
 //! Turns a witness's update into a [`Seen`] tick, or names the lie in it.
 
-use crate::{CertificateCache, Instant, Now};
+use crate::{Instant, Now};
 use bytes::Bytes;
 use hollowmere_protocol::{
     Area, Certificate, CertificateError, Certified, CrowdFilter, CrowdMeter, EntityId, Founding,
@@ -8,7 +8,7 @@ use hollowmere_protocol::{
     api::{Follow, SceneUpdate, SurroundingsUpdate, Update, YOUNG_TICKS},
     area_of,
 };
-use std::sync::Arc;
+use std::sync::{Arc, PoisonError, RwLock};
 
 /// One tick, with everything in it checked against the founding record.
 #[derive(Debug)]
@@ -100,9 +100,7 @@ impl Seen {
         let held = before.and_then(|before| before.surroundings.as_ref());
         let surroundings = update
             .surroundings
-            .map(|update| {
-                Surroundings::verify(update, held, follow.viewer(), header, founding, cache)
-            })
+            .map(|update| Surroundings::verify(update, held, follow.viewer(), header, founding))
             .transpose()?;
 
         let mut receipts = Vec::new();
@@ -191,34 +189,44 @@ impl Surroundings {
         self.leaves.iter().map(|&(_, hash)| hash)
     }
 
+    /// Reads the start of all tries at once, so that the waits for memory overlap. Cloning waits for each in turn,
+    /// and a process with thousands of clients has none of them in the processor's cache.
+    fn touch(&self) {
+        let keys = [SightKey::new(0, 0), SightKey::new(0, 128)];
+        let leaves = self.scenes.iter().flat_map(|(_, scene)| keys.map(|key| scene.leaf_for(key)));
+        std::hint::black_box(leaves.filter_map(<[u8]>::first).fold(0, |sum, byte| sum ^ byte));
+    }
+
     fn verify(
         update: SurroundingsUpdate,
         held: Option<&Self>,
         viewer: EntityId,
         header: &Header,
         founding: &Founding,
-        cache: Option<&CertificateCache>,
     ) -> Result<Self, Lie> {
         let areas = update.centre.surroundings(founding.world.areas_per_side);
         let filter = CrowdFilter::new(viewer, update.thinning).ok_or(Lie::Scenes)?;
         if areas.len() != update.scenes.len() {
             return Err(Lie::Scenes);
         }
-        let mut changed = Vec::with_capacity(areas.len());
+        held.inspect(|held| held.touch());
+        let mut scenes = Vec::with_capacity(areas.len());
         for (&area, change) in areas.iter().zip(&update.scenes) {
-            changed.push(match change {
-                SceneUpdate::Whole(sights) => (Scene::empty(filter), sights),
-                SceneUpdate::Delta(delta) => {
+            scenes.push(match change {
+                SceneUpdate::Whole(_) => Scene::empty(filter),
+                SceneUpdate::Delta(_) => {
                     let old = held.and_then(|held| held.scene(area)).ok_or(Lie::Scenes)?;
-                    (old.thinned(filter).ok_or(Lie::Withheld)?, delta)
+                    old.thinned(filter).ok_or(Lie::Withheld)?
                 }
             });
         }
-        let scenes = match cache {
-            Some(cache) => cache.apply_each(header.tick, &areas, changed),
-            None => Scene::apply_each(changed.iter().map(|(old, delta)| (old, *delta))),
-        };
-        let scenes = scenes.map_err(|_| Lie::Scenes)?;
+        // Outside a crowd, most of the nine have not changed.
+        let entries = |at: usize| update.scenes[at].entries();
+        let changed = (0..scenes.len()).filter(|&at| !entries(at).0.is_empty());
+        let made = Scene::apply_each(changed.clone().map(|at| (&scenes[at], entries(at))));
+        for (at, scene) in changed.zip(made.map_err(|_| Lie::Scenes)?) {
+            scenes[at] = scene;
+        }
         let census = filter.census(&scenes, &update.unseen).map_err(|_| Lie::Scenes)?;
         let leaves: Vec<_> = areas.iter().map(|area| area.leaf()).zip(census.hashes).collect();
         update.proof.verify(SCENE_DEPTH, &leaves, &header.scenes).map_err(|_| Lie::Scenes)?;
@@ -241,5 +249,37 @@ pub fn verify_certificate(
     match cache {
         Some(cache) => cache.verify(certificate, founding),
         None => Ok(Arc::new(certificate.verify(founding)?)),
+    }
+}
+
+/// Lets the clients of one process share the costly part of a tick, its BLS check.
+///
+/// The cache goes by header: witnesses add up different signers, and any one valid sum will do.
+pub struct CertificateCache([RwLock<Option<Arc<Certified>>>; 128]);
+
+impl Default for CertificateCache {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| RwLock::default()))
+    }
+}
+
+impl CertificateCache {
+    pub fn verify(
+        &self,
+        certificate: Certificate,
+        founding: &Founding,
+    ) -> Result<Arc<Certified>, CertificateError> {
+        let header = certificate.header;
+        let slot = &self.0[header.tick.0 as usize % self.0.len()];
+        let known = slot.read().unwrap_or_else(PoisonError::into_inner).clone();
+        let is_ours = header.world == founding.id()
+            && header.epoch == founding.committees.at(header.tick).epoch();
+        if let Some(known) = known.filter(|known| is_ours && known.header == header) {
+            return Ok(known);
+        }
+        // No lock is held meanwhile, or forged certificates would hold up every thread.
+        let certified = Arc::new(certificate.verify(founding)?);
+        *slot.write().unwrap_or_else(PoisonError::into_inner) = Some(certified.clone());
+        Ok(certified)
     }
 }

@@ -2,7 +2,6 @@
 //!
 //! `update_bytes ONLINE CITIZENS ENTITIES CROWD [FILE]`, where CROWD of those online stand in one area. Each acts 0.75
 //! times a second. FILE gets some players' streams, for `web/bench/updates.ts` and `python/bench/updates.py`.
-//! With `SHARE_SCENES=1` the clients share the scenes that deltas lead to.
 
 use hollowmere_client::{CertificateCache, Now, Seen};
 use hollowmere_gateway::{Next, Recent, SavedTick, Session};
@@ -46,11 +45,6 @@ fn main() {
     let mut world = World::first(&Hollowmere, hollowmere_game::Context::new(&params), &threads);
     let committee = TestCommittee::new(64, 0, params, world.roots());
     let (founding, cache) = (&committee.founding, CertificateCache::default());
-    let cache = if std::env::var_os("SHARE_SCENES").is_some() {
-        CertificateCache::with_scenes()
-    } else {
-        cache
-    };
     let executor = Executor::new(founding.clone(), &Hollowmere, threads);
     let load =
         Load { crowd, churn_per_tick: 0, ..Load::uneven(online, online as usize * 45 / 100) };

@@ -7,8 +7,9 @@
 use crate::{Gateway, broadcast::Broadcast, clock::now_us, seat::Seat};
 use hollowmere_host::watch;
 use hollowmere_protocol::{
-    EntityId,
+    Area, EntityId,
     api::{Follow, HEARTBEAT_MS},
+    merkle::Proof,
 };
 use hollowmere_state::Executed;
 use parking_lot::{Mutex, RwLock};
@@ -29,6 +30,8 @@ use tokio::{
 
 /// About half a millisecond's work.
 const SEATS_AT_ONCE: usize = 32;
+/// Waking another thread for fewer would cost more than it saves.
+const SEATS_PER_THREAD_MIN: usize = 512;
 /// About a millisecond of a link.
 const BYTES_AT_ONCE: u64 = 64 << 10;
 /// The head start over idle citizens: more than 200 players of one address have receipts at one witness.
@@ -74,6 +77,12 @@ impl Audience {
     /// The tick of the last round.
     pub fn newest(&self) -> Option<Arc<Broadcast>> {
         self.newest.read().clone()
+    }
+
+    /// The centres that `next` should encode first, unless it has begun with them.
+    fn centres_for(&self, next: Option<&Broadcast>) -> Vec<(Area, Arc<Proof>)> {
+        let both = self.newest().zip(next.filter(|next| !next.has_begun()));
+        both.map_or_else(Vec::new, |(last, next)| last.centres_for(next))
     }
 
     /// A stream has written what this round asked of it.
@@ -138,33 +147,51 @@ impl Members {
     }
 }
 
-/// Seats that the runtime's threads go through together.
-struct Queue {
-    seats: Vec<Arc<Seat>>,
-    next: AtomicUsize,
+/// What the runtime's threads go through together: first the centres, and then the seats.
+struct Work {
+    centres: Queue<(Area, Arc<Proof>)>,
+    seats: Queue<Arc<Seat>>,
 }
 
-impl Queue {
-    fn spawn<F>(seats: Vec<Arc<Seat>>, tasks: &mut JoinSet<()>, work: impl Fn(Arc<Self>) -> F)
-    where
-        F: Future<Output = ()> + Send + 'static,
-    {
-        let count =
-            Handle::current().metrics().num_workers().min(seats.len().div_ceil(SEATS_AT_ONCE));
-        let queue = Arc::new(Self { seats, next: AtomicUsize::new(0) });
-        for _ in 0..count {
-            tasks.spawn(work(queue.clone()));
+struct Queue<T>(Vec<T>, AtomicUsize);
+
+impl<T> Queue<T> {
+    fn take_few(&self) -> Option<&[T]> {
+        self.0.chunks(SEATS_AT_ONCE).nth(self.1.fetch_add(1, SeqCst))
+    }
+}
+
+impl Work {
+    fn spawn<F: Future<Output = ()> + Send + 'static>(
+        centres: Vec<(Area, Arc<Proof>)>,
+        seats: Vec<Arc<Seat>>,
+        tasks: &mut JoinSet<()>,
+        task: impl Fn(Arc<Self>) -> F,
+    ) {
+        let count = seats.len().div_ceil(SEATS_PER_THREAD_MIN);
+        let work =
+            Arc::new(Self { centres: Queue(centres, 0.into()), seats: Queue(seats, 0.into()) });
+        for _ in 0..count.min(Handle::current().metrics().num_workers()) {
+            tasks.spawn(task(work.clone()));
         }
     }
 
-    fn take_few(&self) -> Option<&[Arc<Seat>]> {
-        self.seats.chunks(SEATS_AT_ONCE).nth(self.next.fetch_add(1, SeqCst))
+    async fn encode_centres(&self, broadcast: &Broadcast) {
+        while let Some(few) = self.centres.take_few() {
+            for (centre, base) in few {
+                broadcast.encode(*centre, Some(base));
+            }
+            yield_now().await;
+        }
     }
 }
 
-async fn deliver(gateway: Arc<Gateway>, queue: Arc<Queue>) {
+async fn deliver(gateway: Arc<Gateway>, newest: Option<Arc<Broadcast>>, work: Arc<Work>) {
+    if let Some(newest) = newest {
+        work.encode_centres(&newest).await;
+    }
     let (sender, mut owed_bytes) = (gateway.audience.senders.fetch_add(1, SeqCst), 0);
-    while let Some(few) = queue.take_few() {
+    while let Some(few) = work.seats.take_few() {
         let mut few = few.iter();
         while few.len() > 0 {
             // Each payment is for the writes before it, and returns when the link has room for more.
@@ -183,8 +210,9 @@ async fn deliver(gateway: Arc<Gateway>, queue: Arc<Queue>) {
     gateway.player_bytes.pay_for_round(sender, owed_bytes).await;
 }
 
-async fn prepare(gateway: Arc<Gateway>, upcoming: Arc<Broadcast>, queue: Arc<Queue>) {
-    while let Some(few) = queue.take_few() {
+async fn prepare(gateway: Arc<Gateway>, upcoming: Arc<Broadcast>, work: Arc<Work>) {
+    work.encode_centres(&upcoming).await;
+    while let Some(few) = work.seats.take_few() {
         for seat in few {
             seat.prepare(&gateway, &upcoming);
         }
@@ -226,8 +254,12 @@ pub(crate) async fn announce(gateway: Arc<Gateway>) {
             prepared = None;
             gateway.counters.delivery_us.store(audience.delivery_us.swap(0, SeqCst), SeqCst);
             let executed = recent.newest().and_then(|newest| newest.executed.as_ref());
-            let order = audience.begin_round(executed.map(&mut broadcast));
-            Queue::spawn(order, &mut sending, |queue| deliver(gateway.clone(), queue));
+            let newest = executed.map(&mut broadcast);
+            let centres = audience.centres_for(newest.as_deref());
+            let seats = audience.begin_round(newest.clone());
+            Work::spawn(centres, seats, &mut sending, |work| {
+                deliver(gateway.clone(), newest.clone(), work)
+            });
             for shaper in gateway.shapers() {
                 shaper.forget_idle();
             }
@@ -244,8 +276,9 @@ pub(crate) async fn announce(gateway: Arc<Gateway>) {
             prepared = Some(upcoming.executed.header);
             let waiting = audience.begin_preparing(&upcoming.executed);
             let upcoming = broadcast(&upcoming.executed);
-            Queue::spawn(waiting, &mut preparing, |queue| {
-                prepare(gateway.clone(), upcoming.clone(), queue)
+            let centres = audience.centres_for(Some(&upcoming));
+            Work::spawn(centres, waiting, &mut preparing, |work| {
+                prepare(gateway.clone(), upcoming.clone(), work)
             });
         }
     }

@@ -51,14 +51,14 @@ impl Session {
         if area_of(&record.record) != Some(centre) || !base.leads_to(header, &record) {
             return None;
         }
-        let around = broadcast.surroundings(centre, Some(base))?;
+        let around = broadcast.surroundings(centre, Some(&base.scenes_proof))?;
         let receipts = (record.record != base.record.record).then(|| receipts.prove(citizen));
         let mut own = Vec::with_capacity(OWN_BYTES);
         base.write_own(&mut own, receipts.as_ref(), &record);
         Some(Prepared {
-            sealed: Sealed::packed(*header, own, around.encoded),
+            sealed: Sealed::packed(*header, own, around.encoded.clone()),
             delta_bytes: around.delta_bytes,
-            base: Some(Base { header: *header, record, scenes_proof: around.proof }),
+            base: Some(Base { header: *header, record, scenes_proof: around.proof.clone() }),
         })
     }
 
@@ -74,7 +74,7 @@ impl Session {
             .filter(|&citizen| api::is_record_due(self.version, citizen, header.tick));
         let record = changed.or(due).map(|citizen| world.prove_entity(citizen));
         let sealed =
-            Sealed::plain(*header, encode(&(self.prove(receipts), record)), around.encoded);
+            Sealed::plain(*header, encode(&(self.prove(receipts), record)), around.encoded.clone());
         Some(Prepared { sealed, delta_bytes: around.delta_bytes, base: None })
     }
 
@@ -95,7 +95,9 @@ impl Session {
         }
         let frame = Some(prepared.sealed.open(certified)).filter(|frame| pay(frame.len()))?;
         self.meter.record_bytes(self.next, 0, CrowdSize::default(), prepared.delta_bytes);
-        self.packing.base = prepared.base;
+        if let Some((base, next)) = self.packing.base.as_mut().zip(prepared.base) {
+            base.advance(next);
+        }
         self.next += 1;
         Some(frame)
     }

@@ -60,6 +60,13 @@ pub fn write_certificate(out: &mut Vec<u8>, certificate: &Certificate) {
     write(out, &(inputs, receipts, entities, scenes, signers, signature));
 }
 
+/// The third part, which is the same for all who stay in one area. `base` is [`Base::scenes_proof`].
+pub fn write_surroundings(out: &mut Vec<u8>, base: &Proof, around: &SurroundingsUpdate) {
+    write(out, &around.centre);
+    write_proof(out, base, &around.proof);
+    entries::pack(out, &around.scenes);
+}
+
 impl Base {
     fn of(update: &Update) -> Option<Self> {
         let scenes_proof = update.surroundings.as_ref()?.proof.clone().into();
@@ -95,11 +102,15 @@ impl Base {
         write_proof(out, &self.record.proof, &record.proof);
     }
 
-    /// The third part, which is the same for all who stay in one area.
-    pub fn write_surroundings(&self, out: &mut Vec<u8>, around: &SurroundingsUpdate) {
-        write(out, &around.centre);
-        write_proof(out, &self.scenes_proof, &around.proof);
-        entries::pack(out, &around.scenes);
+    /// Becomes the base of the update after this one. It keeps its memory, which the processor has just read.
+    pub fn advance(&mut self, next: Self) {
+        let (old, new) = (&mut self.record, next.record);
+        old.proof.present.clone_from(&new.proof.present);
+        old.proof.hashes.clone_from(&new.proof.hashes);
+        if old.record != new.record {
+            old.record = new.record;
+        }
+        (old.pages, self.header, self.scenes_proof) = (new.pages, next.header, next.scenes_proof);
     }
 
     fn pack(&self, update: &Update) -> Option<Bytes> {
@@ -119,7 +130,7 @@ impl Base {
         let mut out = Vec::with_capacity(3_000 + length);
         write_certificate(&mut out, &update.certificate);
         self.write_own(&mut out, update.receipts.as_ref().filter(is_news), record);
-        self.write_surroundings(&mut out, around);
+        write_surroundings(&mut out, &self.scenes_proof, around);
         Some(out.into())
     }
 
