@@ -189,14 +189,6 @@ impl Surroundings {
         self.leaves.iter().map(|&(_, hash)| hash)
     }
 
-    /// Reads the start of all tries at once, so that the waits for memory overlap. Cloning waits for each in turn,
-    /// and a process with thousands of clients has none of them in the processor's cache.
-    fn touch(&self) {
-        let keys = [SightKey::new(0, 0), SightKey::new(0, 128)];
-        let leaves = self.scenes.iter().flat_map(|(_, scene)| keys.map(|key| scene.leaf_for(key)));
-        std::hint::black_box(leaves.filter_map(<[u8]>::first).fold(0, |sum, byte| sum ^ byte));
-    }
-
     fn verify(
         update: SurroundingsUpdate,
         held: Option<&Self>,
@@ -209,7 +201,6 @@ impl Surroundings {
         if areas.len() != update.scenes.len() {
             return Err(Lie::Scenes);
         }
-        held.inspect(|held| held.touch());
         let mut scenes = Vec::with_capacity(areas.len());
         for (&area, change) in areas.iter().zip(&update.scenes) {
             scenes.push(match change {

@@ -27,7 +27,7 @@ use std::{
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Time to make the world and execute its ticks; then to log in; then the measured ticks.
-const LEAD: Duration = Duration::from_secs(30);
+const LEAD: Duration = Duration::from_secs(50);
 const WALKING: u64 = 20;
 const LOGIN: u64 = WALKING + 10;
 const LAST: u64 = LOGIN + 25;
