@@ -1,4 +1,4 @@
-//! `box-full-house` at a small size, in simulated time: more players come than there are places.
+//! More players come than a witness should have, or than the world has places for. In simulated time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,6 +24,10 @@ fn rush(fault: &str) -> Played {
         ]
         fault = [{fault}]"
     );
+    play(&workload)
+}
+
+fn play(workload: &str) -> Played {
     let workload: Workload = workload.parse().unwrap();
     let played = sim::play(&workload, workload.simulator).unwrap();
     let Judged { report, failures, .. } = sim::judge(&played).unwrap();
@@ -69,4 +73,32 @@ fn the_players_of_a_witness_that_dies_in_a_full_world_play_on_at_the_others() {
     let (wait_ms, left, _) = fates_of_those_inside(&played);
     assert!(wait_ms <= 2_600, "one waited {wait_ms} ms");
     assert!((20..=60).contains(&left), "{left} left");
+}
+
+/// A third of the players log in at the first witness, which is 3.4 times its share.
+#[test]
+fn a_crowded_witness_sheds_players_and_none_of_them_misses_a_tick() {
+    let played = play(
+        "name = 'crowded'
+        seed = 1
+        world = { witnesses = 10, citizens = 2000, entities = 4000, state_mb = 1 }
+        network = { round_trip_ms = 200, jitter_ms = 10 }
+        simulator = { players = 1000, sharing_nothing = 0, ends_in_blackout = false }
+        phase = [{ for_s = 30, online = 800, actions_per_s = 600, gateway_skew = 1.0 }]",
+    );
+    let (mut homes, mut seen_ms) = (BTreeMap::new(), BTreeMap::new());
+    for record in &played.bots {
+        match record.what {
+            What::Chose => _ = homes.insert(record.citizen, record.witness),
+            What::Saw { .. } if record.at_ms > played.plan.start_ms => {
+                let before_ms = seen_ms.insert(record.citizen, record.at_ms);
+                assert!(before_ms.is_none_or(|ms| record.at_ms - ms < 900), "{record:?}");
+            }
+            _ => {}
+        }
+    }
+    let players =
+        Vec::from_iter((0..10).map(|it| homes.values().filter(|&&home| home == it).count()));
+    println!("{players:?}");
+    assert!(players.iter().all(|&count| count <= 80 * 7 / 4), "{players:?}");
 }
