@@ -36,7 +36,7 @@ fn play(workload: &str) -> Played {
 }
 
 /// Of those who were playing when the rush began: their longest wait, and how many left a witness.
-/// Also how many have played at all.
+/// Also how many have played by its end.
 fn fates_of_those_inside(played: &Played) -> (u64, usize, usize) {
     let (mut inside, mut all, mut left) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
     let (mut sent, mut wait_ms) = (BTreeMap::new(), 0);
@@ -45,7 +45,7 @@ fn fates_of_those_inside(played: &Played) -> (u64, usize, usize) {
         let counts = RUSH_MS.contains(&at_ms) && inside.contains(&record.citizen);
         match &record.what {
             What::Saw { .. } => {
-                all.insert(record.citizen);
+                all.extend((at_ms < RUSH_MS.end).then_some(record.citizen));
                 inside.extend((at_ms < RUSH_MS.start).then_some(record.citizen));
             }
             What::Sent(action) if counts => _ = sent.insert(action.action, at_ms),
@@ -64,7 +64,7 @@ fn fates_of_those_inside(played: &Played) -> (u64, usize, usize) {
 fn those_who_are_playing_notice_nothing_of_a_rush() {
     let (wait_ms, left, all) = fates_of_those_inside(&rush(""));
     assert!(wait_ms <= 1_400, "one waited {wait_ms} ms");
-    assert!(left == 0 && (220..300).contains(&all), "{left} left, and {all} played");
+    assert!(left == 0 && (220..=240).contains(&all), "{left} left, and {all} played");
 }
 
 #[test]
