@@ -65,7 +65,7 @@ impl Capacity {
     }
 
     /// The work of the batches that are kept for peers that are just behind. That is 16 ticks at a
-    /// little over half of the cap.
+    /// little over half of the cap. A unit takes at most 160 bytes, and as many again decoded.
     pub fn spare_work(self) -> usize {
         9 * self.tick_work()
     }

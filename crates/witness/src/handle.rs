@@ -14,7 +14,7 @@ use hollowmere_host::{time::Now, watch};
 use hollowmere_network::Topic;
 use hollowmere_ordering::{Busy, Door, Word};
 use hollowmere_protocol::{
-    Certified, CheckedAction, Founding, Inputs, Receipts, Tick, decode, encode, keys::PublicKey,
+    Capacity, Certified, CheckedAction, Founding, Inputs, Receipts, Tick, decode, encode, keys::PublicKey,
 };
 use hollowmere_state::{Executed, World};
 use parking_lot::Mutex;
@@ -58,9 +58,6 @@ impl Recent {
     const KEPT_BYTES_PER_WORK: usize = 7_000;
     /// A busy tick rewrites nearly every scene's leaves, which take up to 140 bytes for each citizen.
     const VISIBLE_MAX: usize = 1_000_000;
-    /// Of the batches that are kept beyond need: 16 ticks of the peak, or 4 full ones.
-    /// A unit takes at most 160 bytes as it came, and about as many again decoded.
-    const SPARE_WORK_MAX: usize = 450_000;
 
     /// Adds the next tick, and returns those that no longer fit.
     pub(crate) fn push(&mut self, saved: Arc<SavedTick>) -> Vec<Arc<SavedTick>> {
@@ -77,8 +74,8 @@ impl Recent {
     }
 
     /// For how many ticks batches are kept, for peers that are just behind. Others ask history.
-    pub(crate) fn spare_ticks(&self) -> u64 {
-        fitting(self.work(), Self::SPARE_WORK_MAX).max(2) as u64
+    pub(crate) fn spare_ticks(&self, capacity: Capacity) -> u64 {
+        fitting(self.work(), capacity.spare_work()).max(2) as u64
     }
 
     /// Newest first.
@@ -307,6 +304,7 @@ mod tests {
         let kept =
             |max| [0, 27_000, 54_000, 96_000].map(|work| fitting(std::iter::repeat(work), max));
         assert_eq!(kept(Recent::WORK_MAX), [16, 16, 12, 7]);
-        assert_eq!(kept(Recent::SPARE_WORK_MAX), [16, 16, 8, 4]);
+        let capacity = hollowmere_testing::TestCommittee::of(4).founding.capacity();
+        assert_eq!(kept(capacity.spare_work()), [16, 16, 16, 9]);
     }
 }

@@ -6,15 +6,13 @@
 use crate::{Stages, replica::Case};
 use hollowmere_host::time::Instant;
 use hollowmere_ordering::{Agenda, ClosedCut, TICKS_AHEAD_MAX};
-use hollowmere_protocol::{Certified, Hash, Header, Inputs, Tick};
+use hollowmere_protocol::{Capacity, Certified, Hash, Header, Inputs, Tick};
 use hollowmere_state::{Execute, ExecuteError, Executed, World};
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
 };
 
-/// Each executed tick holds its changes in memory, so fewer busy ticks may wait than empty ones.
-const ACTIONS_AHEAD_MAX: usize = 150_000;
 /// A job runs several ticks only while they are this light, so that a busy tick's preview never waits.
 const JOB_ACTIONS_MAX: usize = 256;
 const JOB_TICKS_MAX: usize = 32;
@@ -117,6 +115,7 @@ pub enum Settled {
 }
 
 pub struct Pipeline {
+    capacity: Capacity,
     world: World,
     certified: Certified,
     ahead: VecDeque<Run>,
@@ -129,9 +128,9 @@ pub struct Pipeline {
 }
 
 impl Pipeline {
-    pub fn new(world: World, certified: Certified) -> Self {
+    pub fn new(capacity: Capacity, world: World, certified: Certified) -> Self {
         let (ahead, certificates, records, undone) = Default::default();
-        Self { world, certified, ahead, certificates, records, guess: None, undone }
+        Self { capacity, world, certified, ahead, certificates, records, guess: None, undone }
     }
 
     /// The newest state that is both executed and certified.
@@ -180,7 +179,7 @@ impl Pipeline {
 
     pub fn wants_records(&self) -> bool {
         let action_count: usize = self.records.values().map(|inputs| inputs.len()).sum();
-        self.records.len() < 2 * JOB_TICKS_MAX && action_count < ACTIONS_AHEAD_MAX / 2
+        self.records.len() < 2 * JOB_TICKS_MAX && action_count < 2 * self.capacity.tick_work()
     }
 
     pub fn handle_record(&mut self, inputs: Arc<Inputs>, certified: Certified) {
@@ -227,7 +226,8 @@ impl Pipeline {
     /// `saved` is the newest tick that history has synced.
     pub fn next_job(&self, agenda: &Agenda, saved: Tick) -> Option<Job> {
         let action_count: usize = self.ahead.iter().map(|run| run.inputs.len()).sum();
-        if self.ahead.len() >= 4 && action_count >= ACTIONS_AHEAD_MAX {
+        // Each executed tick holds its changes in memory, so fewer busy ticks may wait than empty ones.
+        if self.ahead.len() >= 4 && action_count >= self.capacity.actions_ahead() {
             return None;
         }
         let ticks = self.executed_tick().next().through(saved + TICKS_AHEAD_MAX);

@@ -15,6 +15,7 @@ use hollowmere_network::{
     Channel, Deliver, Inbox, Outbox, To,
     envelope::{self, InEpoch},
 };
+use hollowmere_ordering::lanes::Unpacker;
 use hollowmere_protocol::{Committee, Epoch, Founding, keys::WitnessKey};
 use hollowmere_witness::{Config, Handle, Role};
 use parking_lot::Mutex;
@@ -133,6 +134,7 @@ impl Cheaters {
                 inbox: self.inbox.clone(),
                 handle: self.handle.clone(),
                 memory: Mutex::default(),
+                unpacker: Mutex::new(Unpacker::new(&self.founding)),
                 claims: Mutex::default(),
                 best_bid: Mutex::default(),
                 postponed: OnceLock::new(),

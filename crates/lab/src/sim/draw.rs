@@ -169,7 +169,8 @@ fn draw_without_succession(seed: u64) -> Draw {
         if is_at_peak { (4_000, entities.max(7_500)) } else { (60, entities) };
     draw.line(format!("citizens = {citizens}\nentities = {entities}\nstate_mb = {state_mb}"));
     if is_at_peak {
-        let cap = FoundingRecord::tick_work_for(FoundingRecord::CORES_USUAL);
+        // Not the default, so that a seed keeps its world when that changes.
+        let cap = 104_000;
         draw.line(format!("tick_work = {}", cap / PEAK_SCALE));
     }
     // Each full lane costs every witness thousands of signatures and 4 MB in each tick.

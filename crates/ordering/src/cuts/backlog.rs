@@ -54,7 +54,7 @@ fn late_count(witness_count: usize, batch_bytes: usize) -> usize {
     };
 
     let rng = &mut Xoshiro256PlusPlus::seed_from_u64(1);
-    let mut servings = Vec::from_iter(claimers.iter().map(|_| Serving::new(witness_count)));
+    let mut servings = Vec::from_iter(claimers.iter().map(|_| Serving::new(&founding)));
     let (mut wants, mut answers) =
         (Wants::default(), VecDeque::<(Instant, WitnessId, Arc<Batch>)>::new());
     let mut late_count = chains.len() * BATCHES_MAX;

@@ -3,6 +3,9 @@
 //! To wait until all claim a batch would cost every action a hop. So a leader also names batches
 //! that some voters may lack, but only as many as it can pass on to them in time, whichever third
 //! of the owners have withheld theirs. Beyond that it names only what they have had time to fetch.
+//!
+//! In a busy world no link could pass the honest lanes' last batches on to everybody. The leader
+//! then owes each to a few voters drawn by lot, its *relays*, where the others' next sweep finds it.
 
 use super::{Cut, Room, TICKS_AHEAD_MAX, assured_bytes, fits, heavy_bytes, heavy_bytes_max};
 use crate::{
@@ -15,8 +18,11 @@ use hollowmere_network::{Offence, PeerTable};
 use hollowmere_protocol::{Founding, Tick, WitnessId};
 use std::sync::Arc;
 
-/// What a leader may have to pass on for one cut: 200 ms of the link of 1 Gbit/s that it must have.
-const PASS_ON_BYTES_MAX: usize = 25_000_000;
+/// Of 63 voters, so many are all cheats in one draw of 19,000.
+const RELAYS_MIN: usize = 8;
+/// Relays cost a sweep. So with them the dearest lanes may on average be only so many times as dear
+/// as some honest one, and cheats cannot bring them into use in a quiet world.
+const RELAYED_SKEW_MAX: usize = 3;
 
 pub struct Proposer<'a> {
     pub founding: &'a Founding,
@@ -38,8 +44,10 @@ pub struct Proposer<'a> {
 
 pub struct Proposed {
     pub cut: Cut,
-    /// By lane, the batches that the leader must pass on, and to whom if they ask.
+    /// By lane, the named batches, and the voters who may lack each.
     pub owed: Vec<Vec<(Head, WitnessSet)>>,
+    /// By lane, to how many of those voters the leader must pass them on, if not to all.
+    pub relay_counts: Vec<Option<usize>>,
 }
 
 struct Candidate {
@@ -47,6 +55,23 @@ struct Candidate {
     owed_to: WitnessSet,
     /// The bytes that passing it on could take.
     cost: usize,
+}
+
+impl Candidate {
+    /// The bytes that passing it on to one voter could take.
+    fn copy_bytes(&self) -> usize {
+        self.cost.min(self.batch.bytes.len())
+    }
+}
+
+/// How many of the candidates, from the first, stay within the budget.
+fn affordable(branch: &[Candidate], budget: usize, cost: impl Fn(&Candidate) -> usize) -> usize {
+    let mut spent = 0;
+    let within = branch.iter().take_while(|candidate| {
+        spent += cost(candidate);
+        spent <= budget
+    });
+    within.count()
 }
 
 impl Proposer<'_> {
@@ -77,18 +102,26 @@ impl Proposer<'_> {
         let mut costs: Vec<usize> =
             branches.iter().map(|branch| branch.iter().map(|it| it.cost).sum()).collect();
         costs.sort_unstable();
-        let budget = PASS_ON_BYTES_MAX / if self.is_bid || self.is_late { 4 } else { 1 };
-        let cost_max = fair_level(costs.split_off(self.founding.quorum()), budget);
+        let dearest = costs.split_off(self.founding.quorum());
+        let honest_cost = if self.is_bid { 0 } else { costs[costs.len() - 1] };
+        let relayed_budget = RELAYED_SKEW_MAX * dearest.len() * honest_cost;
+        let relayed_cost_max = fair_level(dearest.clone(), relayed_budget);
+        let budget = self.founding.capacity().pass_on_bytes() / if self.is_bid || self.is_late { 4 } else { 1 };
+        let cost_max = fair_level(dearest, budget);
 
         let mut named = vec![Vec::new(); branches.len()];
         let mut owed = vec![Vec::new(); branches.len()];
-        for (lane, branch) in branches.into_iter().enumerate() {
-            let mut spent = 0;
-            for Candidate { batch, owed_to, cost } in branch {
-                spent += cost;
-                if spent > cost_max {
-                    break;
-                }
+        let mut relay_counts = vec![None; branches.len()];
+        for (lane, mut branch) in branches.into_iter().enumerate() {
+            let direct_count = affordable(&branch, cost_max, |it| it.cost);
+            let relayed_count = affordable(&branch, relayed_cost_max, |it| it.cost)
+                .min(affordable(&branch, cost_max / RELAYS_MIN, Candidate::copy_bytes));
+            branch.truncate(direct_count.max(relayed_count));
+            if relayed_count > direct_count {
+                let copy_bytes: usize = branch.iter().map(Candidate::copy_bytes).sum();
+                relay_counts[lane] = Some(cost_max / copy_bytes);
+            }
+            for Candidate { batch, owed_to, .. } in branch {
                 owed[lane].push((batch.head, owed_to));
                 named[lane].push(batch);
             }
@@ -105,7 +138,7 @@ impl Proposer<'_> {
             });
             owed.truncate(named.len());
         }
-        Some(Proposed { cut: parent.next(closed, &named), owed })
+        Some(Proposed { cut: parent.next(closed, &named), owed, relay_counts })
     }
 
     /// The batches that may follow `base`. At a fork it takes the cheapest.

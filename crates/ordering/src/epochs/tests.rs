@@ -185,6 +185,7 @@ fn a_log_outlives_its_instance_until_its_last_tick_is_no_longer_needed() {
             inbox: Inbox::new(4),
             peers: PeerTable::default(),
             door: Door::default(),
+            capacity: scene.founding.capacity(),
             threads: 1,
             lost_attestations: false,
             mark: Default::default(),

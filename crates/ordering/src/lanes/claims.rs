@@ -94,7 +94,7 @@ impl Claims {
         Self {
             rations: vec![ration; by_witness.len()],
             ration_kib,
-            window_bytes: Serving::tick_bytes(founding).max(2 * Batch::BYTES_MAX),
+            window_bytes: founding.capacity().served_bytes().max(2 * Batch::BYTES_MAX),
             quorum: founding.quorum(),
             faults_max: founding.faults_max(),
             final_height: 0,

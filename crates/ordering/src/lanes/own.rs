@@ -12,10 +12,6 @@ use hollowmere_protocol::{
 };
 use std::{collections::VecDeque, sync::Arc};
 
-/// What a lane may send to all peers together in a second: half of the link that a witness must have.
-/// A share can be far more than that, and a witness that sent it all would be late with its votes.
-const SENT_BYTES_PER_S_MAX: usize = 62_500_000;
-
 pub struct OwnLane {
     founding: Arc<Founding>,
     lane: WitnessId,
@@ -38,6 +34,8 @@ pub struct OwnLane {
     admitted: (Tick, usize),
     /// The most that the lane needed in a recent tick.
     peak: usize,
+    /// Of the batches for one tick.
+    pub bytes_max: usize,
 }
 
 /// The occasion of a seal.
@@ -75,6 +73,7 @@ impl OwnLane {
             unsealed: Vec::new(),
             admitted: (Tick(0), 0),
             peak: 0,
+            bytes_max: founding.capacity().lane_bytes(),
             founding,
         }
     }
@@ -90,10 +89,8 @@ impl OwnLane {
         let in_all = (BACKLOG_SHARES * self.share).saturating_sub(self.waiting(|_| true));
         let sent = self.in_flight.iter().filter(|(_, meant)| *meant >= tick);
         let sent_bytes: usize = sent.map(|(batch, _)| batch.bytes.len()).sum();
-        let peer_count = self.founding.witnesses.len() - 1;
-        let bytes_max = SENT_BYTES_PER_S_MAX * self.founding.tick_ms as usize / 1000 / peer_count;
         let work = self.share.saturating_sub(competing).min(in_all);
-        DoorRoom { work, bytes: bytes_max.saturating_sub(sent_bytes) }
+        DoorRoom { work, bytes: self.bytes_max.saturating_sub(sent_bytes) }
     }
 
     /// Whether a batch in flight was left out for want of room. A leader may also name every batch

@@ -26,7 +26,10 @@ struct Doors {
 
 impl Doors {
     fn new(count: usize) -> Self {
-        let cap = FoundingRecord::tick_work_for(FoundingRecord::CORES_USUAL);
+        Self::with_cap(count, 104_000)
+    }
+
+    fn with_cap(count: usize, cap: u32) -> Self {
         let scene = Scene::with_share(count, cap / count as u32);
         let priced = |price: u8| {
             let mut action = scene.actions(1).remove(0);
@@ -141,6 +144,20 @@ fn three_times_the_peak_fits_thirteen_uneven_lanes() {
 fn three_times_the_peak_fits_the_shares_and_links_of_64_uneven_lanes() {
     let refused = Doors::new(64).play(3 * PEAK_ACTIONS, (64, 0.5), false);
     assert!(refused[10..].iter().sum::<usize>() < 20 * 3 * PEAK_ACTIONS / 1_000, "{refused:?}");
+}
+
+/// By cores, Mbit/s, actions a second, living lanes and their skew.
+#[test]
+fn a_world_that_is_founded_for_its_machines_refuses_next_to_nothing_of_their_load() {
+    for (cores, mbit_s, per_s, lanes) in
+        [(2, 500, 75_000, (64, 0.5)), (8, 1_000, 200_000, (64, 0.4)), (8, 1_000, 300_000, (43, 0.1))]
+    {
+        let mut doors = Doors::with_cap(64, FoundingRecord::tick_work_for(cores));
+        let packed_bytes = doors.scene.founding.capacity().on_link(mbit_s).lane_bytes();
+        doors.lanes.iter_mut().for_each(|lane| lane.bytes_max = packed_bytes * 125 / 79);
+        let refused = doors.play(per_s * 6 / 10, lanes, false);
+        assert!(refused[10..].iter().sum::<usize>() < 12 * per_s / 1_000, "{per_s}: {refused:?}");
+    }
 }
 
 #[test]

@@ -119,6 +119,7 @@ impl<E: Runtime> Driver<E> {
             inbox: inbox.clone(),
             peers: table.clone(),
             door: self.shared.door.clone(),
+            capacity: self.config.capacity,
             threads: threads.count(),
             lost_attestations: is_first && log.is_known_to_be_lost(),
             is_disk_old: self.reopened.record.is_old && is_first

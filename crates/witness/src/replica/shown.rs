@@ -50,8 +50,8 @@ impl Shown {
         (self.has_regained_tip() && tick >= self.first_recorded).then_some(tick)
     }
 
-    pub fn spare_ticks(&self) -> u64 {
-        self.recent.spare_ticks()
+    pub fn spare_ticks(&self, capacity: hollowmere_protocol::Capacity) -> u64 {
+        self.recent.spare_ticks(capacity)
     }
 
     pub fn handle_state(
