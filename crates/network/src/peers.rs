@@ -84,6 +84,12 @@ struct Peer {
     forgotten_at: [Instant; Offence::COUNT],
 }
 
+impl Peer {
+    fn silence(&self, now: Instant) -> Duration {
+        self.heard_at.map_or(Duration::MAX, |heard_at| now - heard_at)
+    }
+}
+
 type Rows = BTreeMap<WitnessId, Peer>;
 
 /// One table for each node and epoch, so that no newcomer answers for its seat's last holder. All
@@ -112,7 +118,7 @@ impl PeerTable {
 
     /// How long ago the peer was last heard, or [`Duration::MAX`].
     pub fn silence(&self, peer: WitnessId, now: Instant) -> Duration {
-        self.get(peer).heard_at.map_or(Duration::MAX, |heard_at| now - heard_at)
+        self.get(peer).silence(now)
     }
 
     pub fn is_live(&self, peer: WitnessId, now: Instant) -> bool {
@@ -121,9 +127,8 @@ impl PeerTable {
 
     /// The live peers, in order.
     pub fn live(&self, now: Instant) -> Vec<WitnessId> {
-        let mut peers: Vec<_> = self.with_rows(|rows| rows.keys().copied().collect());
-        peers.retain(|&peer| self.is_live(peer, now));
-        peers
+        let is_live = |peer: &Peer| peer.silence(now) < Self::SILENCE_MAX;
+        self.with_rows(|rows| rows.iter().filter(|row| is_live(row.1)).map(|row| *row.0).collect())
     }
 
     /// Returns the peer's previous pong.

@@ -30,6 +30,10 @@ const CUT_PEERS: usize = 25;
 /// Every lane of a third of the witnesses fits, and the copies of small batches stay few.
 const SWEEP_WANTS_MAX: usize = 32;
 
+/// If batches of most lanes are missing, no cheats are the cause, but this witness's own link or
+/// machine, and more copies would only slow those further. So each is then asked of about so many peers.
+const BEHIND_COPIES: usize = 4;
+
 #[derive(Clone, Copy)]
 pub struct Want {
     pub wanted: Wanted,
@@ -59,8 +63,8 @@ impl Want {
     }
 }
 
-#[derive(Default)]
 pub struct Wants {
+    lane_count: usize,
     wants: BTreeMap<Name, Want>,
     /// No sweep begins before the answers to the last are due, or it would bring only copies.
     sweep_at: Instant,
@@ -78,6 +82,11 @@ pub enum Name {
 }
 
 impl Wants {
+    pub fn new(lane_count: usize) -> Self {
+        let (wants, sweep_at, is_hurried, helped_at) = Default::default();
+        Self { lane_count, wants, sweep_at, is_hurried, helped_at }
+    }
+
     pub fn want(&mut self, wanted: Wanted, needed: bool, holder: Option<WitnessId>, now: Instant) {
         self.want_for(None, wanted, needed, holder, now);
     }
@@ -219,7 +228,7 @@ impl Wants {
             // An honest peer that has sent a large batch has no budget for the next sweep.
             let is_helper =
                 |peer| self.helped_at.get(&peer).is_some_and(|&at| now < at + 2 * retry);
-            Self::sweep(swept, is_helper, rng, &mut asks);
+            Self::sweep(swept, self.lane_count, is_helper, rng, &mut asks);
         }
         asks
     }
@@ -228,6 +237,7 @@ impl Wants {
     /// peer is asked for its own hand, and then for its neighbours'.
     fn sweep(
         mut swept: Vec<(Instant, Wanted, WitnessSet)>,
+        lane_count: usize,
         is_helper: impl Fn(WitnessId) -> bool,
         rng: &mut impl Rng,
         asks: &mut BTreeMap<WitnessId, Vec<Wanted>>,
@@ -238,6 +248,12 @@ impl Wants {
         });
         let holders = swept.iter().fold(WitnessSet::default(), |all, (.., some)| all | *some);
         let mut peers = Vec::from_iter(holders.iter());
+        let lanes = swept.iter().filter_map(|(_, wanted, _)| match wanted {
+            Wanted::Batches { lane, .. } => Some(*lane),
+            Wanted::Cut(_) => None,
+        });
+        let is_behind = WitnessSet::from_iter(lanes).count() > lane_count / 2;
+        let mut copies_left = vec![if is_behind { BEHIND_COPIES } else { usize::MAX }; swept.len()];
         peers.shuffle(rng);
         peers.sort_by_key(|&peer| !is_helper(peer));
         let helper_count = peers.partition_point(|&peer| is_helper(peer));
@@ -246,10 +262,14 @@ impl Wants {
             let hand_count =
                 swept.len().min(if place < helper_count { helper_count } else { peers.len() });
             let hands = (place..place + hand_count).map(|hand| hand % hand_count);
-            let dealt = hands.flat_map(|hand| swept.iter().skip(hand).step_by(hand_count));
-            let held = dealt.filter(|(.., holders)| holders.contains(peer));
-            let count = SWEEP_WANTS_MAX.max(swept.len().div_ceil(hand_count));
-            asks.entry(peer).or_default().extend(held.take(count).map(|(_, wanted, _)| wanted));
+            let dealt = hands.flat_map(|hand| (hand..swept.len()).step_by(hand_count));
+            let held = dealt.filter(|&at| swept[at].2.contains(peer) && copies_left[at] > 0);
+            let even_count = (BEHIND_COPIES * swept.len()).div_ceil(peers.len());
+            let count = if is_behind { even_count.min(SWEEP_WANTS_MAX) } else { SWEEP_WANTS_MAX };
+            for at in Vec::from_iter(held.take(count.max(swept.len().div_ceil(hand_count)))) {
+                copies_left[at] -= 1;
+                asks.entry(peer).or_default().push(swept[at].1);
+            }
         }
     }
 }
@@ -268,7 +288,7 @@ mod tests {
     #[test]
     fn a_batch_is_asked_of_one_holder_and_then_of_all_and_a_cut_of_more_than_may_cheat() {
         for (wanted, counts) in [(batch(1), [1, 43, 43]), (Wanted::Cut(Hash::EMPTY), [25; 3])] {
-            let (mut wants, rng) = (Wants::default(), &mut StdRng::seed_from_u64(1));
+            let (mut wants, rng) = (Wants::new(64), &mut StdRng::seed_from_u64(1));
             wants.want(wanted, true, None, Instant::default());
             let tries = [0, 1, 2].map(|count| {
                 let now = Instant::default() + GRACE + RETRY * count;
@@ -281,7 +301,7 @@ mod tests {
 
     #[test]
     fn a_sweep_asks_everybody_for_everything_and_each_starts_elsewhere() {
-        let (mut wants, rng) = (Wants::default(), &mut StdRng::seed_from_u64(1));
+        let (mut wants, rng) = (Wants::new(64), &mut StdRng::seed_from_u64(1));
         for lane in 0..21 {
             wants.want(batch(lane), true, Some(0), Instant::default());
         }
@@ -294,8 +314,20 @@ mod tests {
     }
 
     #[test]
+    fn a_witness_that_lacks_most_lanes_asks_for_few_copies_of_each() {
+        let (mut wants, rng) = (Wants::new(64), &mut StdRng::seed_from_u64(1));
+        (0..50).for_each(|lane| wants.want(batch(lane), true, Some(0), Instant::default()));
+        wants.hurry();
+        let asks = wants.poll(Instant::default(), RETRY, rng, |_| (0..63).collect());
+        for wanted in (0..50).map(batch) {
+            let count = asks.values().filter(|asked| asked.contains(&wanted)).count();
+            assert_eq!(count, BEHIND_COPIES);
+        }
+    }
+
+    #[test]
     fn no_hurry_starts_a_sweep_before_the_answers_to_the_last_are_due() {
-        let (mut wants, rng) = (Wants::default(), &mut StdRng::seed_from_u64(1));
+        let (mut wants, rng) = (Wants::new(64), &mut StdRng::seed_from_u64(1));
         wants.want(batch(0), true, None, Instant::default());
         let asked_counts = [0, 150, 280].map(|ms| {
             wants.hurry();
@@ -307,7 +339,7 @@ mod tests {
     #[test]
     fn the_owner_of_a_missing_batch_is_asked_only_beside_others() {
         for seed in 0..20 {
-            let (mut wants, rng) = (Wants::default(), &mut StdRng::seed_from_u64(seed));
+            let (mut wants, rng) = (Wants::new(64), &mut StdRng::seed_from_u64(seed));
             let batch = Wanted::Batches { lane: 1, head: Head::default(), above: 0 };
             wants.want(batch, true, None, Instant::default());
             let tries = [0, 1].map(|count| {
@@ -320,7 +352,7 @@ mod tests {
 
     #[test]
     fn a_wanted_digest_lets_in_no_batch_of_another_lane_or_height() {
-        let (mut wants, head) = (Wants::default(), Head { height: 5, digest: Hash([7; 32]) });
+        let (mut wants, head) = (Wants::new(64), Head { height: 5, digest: Hash([7; 32]) });
         wants.want(Wanted::Batches { lane: 1, head, above: 4 }, true, None, Instant::default());
         assert!(wants.take(Name::Batch(2, head), 0, Instant::default()).is_none());
         assert!(
@@ -333,7 +365,7 @@ mod tests {
 
     #[test]
     fn a_leader_that_names_a_batch_is_asked_at_once_though_another_just_was() {
-        let (mut wants, head) = (Wants::default(), Head { height: 5, digest: Hash([7; 32]) });
+        let (mut wants, head) = (Wants::new(64), Head { height: 5, digest: Hash([7; 32]) });
         let rng = &mut StdRng::seed_from_u64(1);
         let mut asked = |holder, ms| {
             let now = Instant::from_ms(ms);

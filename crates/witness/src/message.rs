@@ -4,7 +4,7 @@ use crate::proof::SignedAnswer;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_network::{Channel, Outbox, To};
 use hollowmere_ordering::Standing;
-use hollowmere_protocol::{Attestation, Certificate, Founding, Hash, Tick, encode};
+use hollowmere_protocol::{Attestation, Certificate, Founding, Hash, Tick, WitnessId, encode};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub enum Message {
@@ -48,6 +48,17 @@ pub struct Report {
     pub nonce: u64,
     pub previews: Vec<Preview>,
     pub attestations: Vec<Attestation>,
+    pub probing: Probing,
+}
+
+/// A [`Message::Probe`] and answers to such probes, which need no packets of their own in a report.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserializeBounded)]
+pub struct Probing {
+    pub nonce: Option<u64>,
+    /// The newest nonce in each peer's reports, of those that have not been answered yet.
+    pub answered: Vec<(WitnessId, u64)>,
+    /// As in [`Message::ProbeAnswer`].
+    pub signed: Tick,
 }
 
 impl Message {
@@ -60,6 +71,7 @@ impl Message {
             nonce: 0,
             previews: Vec::new(),
             attestations: Vec::new(),
+            probing: Probing::default(),
         })
     }
 

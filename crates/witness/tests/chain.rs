@@ -132,6 +132,7 @@ fn a_cheat_that_shows_old_certificates_one_by_one_cannot_hide_a_hand_over() {
                 nonce: 0,
                 previews: Vec::new(),
                 attestations: Vec::new(),
+                probing: Default::default(),
             });
             inbox.deliver(2, Channel::Attestations, encode(&report).into());
             context.sleep(Duration::from_millis(500)).await;

@@ -53,6 +53,7 @@ fn conduct_with(claimant_count: WitnessId) -> Conduct {
             nonce: 0,
             previews: Vec::new(),
             attestations: Vec::new(),
+            probing: Default::default(),
         });
         let no_claim = Message::empty_report(&founding);
 

@@ -181,6 +181,7 @@ impl Cheater {
                 nonce: round,
                 previews: Vec::new(),
                 attestations: Vec::new(),
+                probing: Default::default(),
             });
             add(Channel::Attestations, encode(&report));
         }

@@ -56,7 +56,7 @@ fn late_count(witness_count: usize, batch_bytes: usize) -> usize {
     let rng = &mut Xoshiro256PlusPlus::seed_from_u64(1);
     let mut servings = Vec::from_iter(claimers.iter().map(|_| Serving::new(&founding)));
     let (mut wants, mut answers) =
-        (Wants::default(), VecDeque::<(Instant, WitnessId, Arc<Batch>)>::new());
+        (Wants::new(witness_count), VecDeque::<(Instant, WitnessId, Arc<Batch>)>::new());
     let mut late_count = chains.len() * BATCHES_MAX;
     for now in (0..25_000).step_by(10).map(Instant::from_ms) {
         while let Some((_, peer, batch)) = answers.pop_front_if(|(at, ..)| *at <= now) {

@@ -207,11 +207,13 @@ impl Lanes {
         now: Instant,
     ) {
         // A whole report also replaces the claims in the lanes that it leaves out: a restart forgets them.
-        let mut listed = BTreeMap::from_iter(report.into_iter().take(self.lanes.len()));
-        let report =
-            self.founding.witness_ids().map(|id| (id, listed.remove(&id).unwrap_or_default()));
-        let report = report.collect();
-        self.read_report(from, report, now, |it, claims| it.handle_report(from, claims, now));
+        let mut whole = Vec::from_iter(self.founding.witness_ids().map(|id| (id, Vec::new())));
+        for (id, claims) in report.into_iter().take(self.lanes.len()) {
+            if let Some(listed) = whole.get_mut(usize::from(id)) {
+                listed.1 = claims;
+            }
+        }
+        self.read_report(from, whole, now, |it, claims| it.handle_report(from, claims, now));
     }
 
     pub fn handle_more_claims(
@@ -294,8 +296,9 @@ impl Lanes {
             changed = changed | rationed;
         }
         for id in self.founding.witness_ids().filter(|&id| changed.contains(id)) {
-            for head in self.lanes[usize::from(id)].to_fetch(now) {
-                wants.want_ahead(id, head, now);
+            let lane = &mut self.lanes[usize::from(id)];
+            if lane.lacks_claimed() {
+                lane.to_fetch(now).into_iter().for_each(|head| wants.want_ahead(id, head, now));
             }
         }
         if rationed.count() > 0 { self.next_ration_at } else { Instant::MAX }

@@ -12,6 +12,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 const POOL_ACTIONS_MAX: usize = 3072;
 /// A smaller one is not worth a thread of its own.
 const POOL_ACTIONS_MIN: usize = 256;
+/// The same while nothing waits for the verdicts, and only the price of each signature counts.
+const POOL_ACTIONS_MIN_AT_LEISURE: usize = 2048;
 /// Lanes take turns of so much work, which is more than most send in a tick. Otherwise cheats could
 /// send the leader a burst, keep every honest batch waiting behind it, and so make the leader resign.
 const TURN_WORK: usize = 1024;
@@ -88,7 +90,8 @@ impl<E: Runtime> Checker<E> {
                 return Some(due);
             }
             let share = waiting.div_ceil(self.threads - self.running.len());
-            let pool_size = share.clamp(POOL_ACTIONS_MIN, POOL_ACTIONS_MAX);
+            let least = if hurry { POOL_ACTIONS_MIN } else { POOL_ACTIONS_MIN_AT_LEISURE };
+            let pool_size = share.clamp(least, POOL_ACTIONS_MAX);
             let mut action_count = 0;
             let fitting = self.waiting.iter().take_while(|(_, arrival)| {
                 let fits = action_count <= pool_size;

@@ -79,6 +79,8 @@ pub struct Claims {
     by_batch: BTreeMap<Head, Holders>,
     /// Those of them that more witnesses claim than may cheat.
     wide: BTreeSet<Head>,
+    /// Whether one of those may be missing here. Most reports only repeat what is held.
+    pub(super) may_be_lacking: bool,
     /// By witness.
     rations: Vec<Ration>,
     ration_kib: usize,
@@ -101,6 +103,7 @@ impl Claims {
             by_witness,
             by_batch: BTreeMap::new(),
             wide: BTreeSet::new(),
+            may_be_lacking: false,
         }
     }
 
@@ -115,7 +118,8 @@ impl Claims {
         if claims == self.by_witness[usize::from(from)] {
             return false;
         }
-        let old = std::mem::replace(&mut self.by_witness[usize::from(from)], claims);
+        let mut old = std::mem::replace(&mut self.by_witness[usize::from(from)], claims);
+        old.retain(|claim| claim.head.height > self.final_height);
         let new = &self.by_witness[usize::from(from)];
         for claim in &old {
             if let Some(holders) = self.by_batch.get_mut(&claim.head) {
@@ -130,7 +134,7 @@ impl Claims {
             let Some(holders) = self.by_batch.get_mut(&claim.head) else { continue };
             holders.date_quorums(self.quorum, now);
             if holders.all.count() > self.faults_max {
-                self.wide.insert(claim.head);
+                self.may_be_lacking |= self.wide.insert(claim.head);
             } else {
                 self.wide.remove(&claim.head);
             }
@@ -162,7 +166,7 @@ impl Claims {
             let holders = self.by_batch.entry(claim.head).or_default();
             holders.insert(from, claim.is_first_hand);
             holders.date_quorums(self.quorum, now);
-            self.wide.extend((holders.all.count() > self.faults_max).then_some(claim.head));
+            self.may_be_lacking |= holders.all.count() > self.faults_max && self.wide.insert(claim.head);
             true
         });
         claims

@@ -29,7 +29,7 @@ pub(crate) use own::{OwnLane, Seal};
 pub use packing::{Packer, Received, Unpacker};
 pub(crate) use sealer::{Sealer, Sealing};
 pub use shares::Demand;
-pub(crate) use timing::{Lags, next_seal, tick_sealed_for};
+pub(crate) use timing::{Lags, Occasion, next_seal, tick_sealed_for};
 
 /// The most batches of one lane in one cut, and the most that an owner has in flight.
 pub(crate) const BATCHES_MAX: usize = 32;

@@ -48,6 +48,8 @@ pub struct Seal {
     pub at: UnixMs,
     pub tick: Tick,
     pub closing: bool,
+    /// Fewer wait for the next seal.
+    pub actions_min: usize,
     /// The cap that this witness asks for. `None` while it is too far behind to have a view.
     pub cap: Option<u32>,
 }
@@ -148,7 +150,7 @@ impl OwnLane {
     pub fn seal(&mut self, mut actions: Vec<Action>, seal: Seal) -> Vec<Arc<Batch>> {
         // One such join would stop the lane.
         actions.retain(|action| self.founding.may_carry(self.lane, action));
-        let Seal { start, announce, at: sealed_at, tick, closing, cap } = seal;
+        let Seal { start, announce, at: sealed_at, tick, closing, cap, .. } = seal;
         if self.admitted.0 != tick {
             self.admitted = (tick, 0);
             self.peak = self.peak * 7 / 8;
@@ -163,6 +165,9 @@ impl OwnLane {
         let mut has_news = closing && demand.cap != told_cap
             || announce && self.batches().all(|batch| batch.start != start);
         let mut sealed = Vec::new();
+        if !has_news && self.unsealed.len() < seal.actions_min {
+            return sealed;
+        }
         while self.in_flight.len() < BATCHES_MAX && (has_news || !self.unsealed.is_empty()) {
             has_news = false;
             let count = Batch::fitting(&self.unsealed, &self.founding);
@@ -217,7 +222,7 @@ mod tests {
     use crate::testing::Scene;
 
     const ANNOUNCING: Seal =
-        Seal { start: 7, announce: true, at: UnixMs(0), tick: Tick(1), closing: true, cap: None };
+        Seal { start: 7, announce: true, at: UnixMs(0), tick: Tick(1), closing: true, actions_min: 0, cap: None };
 
     fn cut_at(scene: &Scene, head: Head) -> Cut {
         Cut { heads: vec![head; 4], ..Cut::first(scene.founding.committees.founders()) }

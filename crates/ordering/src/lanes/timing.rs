@@ -31,16 +31,37 @@ impl Lags {
     }
 }
 
-/// The next time to seal, later than `after`, and whether that batch closes a tick.
+/// Which of a tick's three seals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Occasion {
+    First,
+    Second,
+    Closing,
+}
+
+impl Occasion {
+    /// A batch costs a packet and a wake-up for each peer, so an early one must be worth that.
+    pub fn actions_min(self, founding: &Founding) -> usize {
+        match self {
+            Self::First => founding.witnesses.len() - 1,
+            Self::Second => (founding.witnesses.len() - 1) / 4,
+            Self::Closing => 0,
+        }
+    }
+}
+
+/// The next time to seal, later than `after`.
 ///
 /// Two earlier batches take most of the signature checks out of the closing one's way.
-pub fn next_seal(founding: &Founding, after: Instant, lead_ms: i64, now: Now) -> (Instant, bool) {
+pub fn next_seal(founding: &Founding, after: Instant, lead_ms: i64, now: Now) -> (Instant, Occasion) {
     let tick = i64::from(founding.tick_ms);
     let wall_ms = now.wall.0 as i64 + (after.as_ms() as i64 - now.instant.as_ms() as i64);
     let into_tick =
         (wall_ms + lead_ms).wrapping_sub(founding.founded_at_ms as i64).rem_euclid(tick);
-    let early = [tick * 2 / 5, tick * 4 / 5].into_iter().find(|&at| at > into_tick && tick >= 300);
-    (after + Duration::from_millis((early.unwrap_or(tick) - into_tick) as u64), early.is_none())
+    let early = [(tick * 2 / 5, Occasion::First), (tick * 4 / 5, Occasion::Second)];
+    let early = early.into_iter().find(|&(at, _)| at > into_tick && tick >= 300);
+    let (at, occasion) = early.unwrap_or((tick, Occasion::Closing));
+    (after + Duration::from_millis((at - into_tick) as u64), occasion)
 }
 
 /// The tick that a batch is meant for, if it is sealed at one of those times or a little later.
@@ -64,8 +85,8 @@ mod tests {
         let founding = TestCommittee::of(4).founding;
         let at = Instant::from_ms;
         let now = Now { instant: at(1_000), wall: UnixMs(7_000) };
-        assert_eq!(next_seal(&founding, at(1_000), lead, now), (at(1_090), true));
-        assert_eq!(next_seal(&founding, at(1_090), lead, now), (at(1_330), false));
+        assert_eq!(next_seal(&founding, at(1_000), lead, now), (at(1_090), Occasion::Closing));
+        assert_eq!(next_seal(&founding, at(1_090), lead, now), (at(1_330), Occasion::First));
         let ticks =
             [7_090, 7_200, 7_330, 7_690].map(|ms| tick_sealed_for(&founding, lead, UnixMs(ms)));
         assert_eq!(ticks, [12, 12, 13, 13].map(Tick));

@@ -9,7 +9,7 @@
 //! a lease whose question left after the request came. A follower earns its own with a [`Proof`].
 
 use crate::{
-    message::Message,
+    message::{Message, Probing},
     proof::{Proof, Proven, SignedAnswer},
 };
 use hollowmere_host::{
@@ -24,6 +24,12 @@ use std::{
 
 /// Each probe can renew the lease, which outlasts two that are lost.
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+/// Reports carry probes too, and in a healthy world those keep this much of a lease left. Separate
+/// probes are sent for [`WARINESS`] after less was left.
+const LEFT_USUAL: Duration = Duration::from_secs(1);
+const WARINESS: Duration = Duration::from_secs(5);
+/// Between two reports that carry a probe. A backlog of empty ticks brings far more reports.
+const REPORTED_PROBE_GAP: Duration = Duration::from_millis(100);
 /// Of one peer's questions, so many are kept, and so many may be answered at once.
 const QUESTIONS_MAX: usize = 4;
 
@@ -116,7 +122,13 @@ pub struct Probes {
     unanswered: BTreeMap<WitnessId, VecDeque<Question>>,
     budgets: BTreeMap<WitnessId, Budget>,
     budget: Budget,
-    pub grants: Grants,
+    grants: Grants,
+    /// The unanswered probe in each peer's reports.
+    reported: BTreeMap<WitnessId, u64>,
+    next_reported_at: Instant,
+    lease_until: Instant,
+    wary_until: Instant,
+    is_round_wanted: bool,
 }
 
 /// A nonce, and the root to sign if followers wait for the answer.
@@ -141,28 +153,68 @@ impl Probes {
             budgets: BTreeMap::new(),
             budget: Budget::new(3, 2 * gap, QUESTIONS_MAX as u64),
             grants: Grants::default(),
+            reported: BTreeMap::new(),
+            next_reported_at: Instant::default(),
+            lease_until: Instant::default(),
+            wary_until: Instant::default(),
+            is_round_wanted: false,
         }
     }
 
     /// Makes a probe due at once.
     pub fn handle_round(&mut self, root: Option<Hash>) {
-        (self.next_at, self.root) = (Instant::default(), root);
+        (self.is_round_wanted, self.root) = (true, root);
     }
 
     /// A probe to send to all, if one is due.
     pub fn poll_probe(&mut self, now: Now) -> Option<Question> {
-        if now.instant < self.next_at {
+        if self.lease_until < now.instant + LEFT_USUAL {
+            self.wary_until = now.instant + WARINESS;
+        }
+        let is_due = (self.next_at..self.wary_until).contains(&now.instant);
+        if !std::mem::take(&mut self.is_round_wanted) && !is_due {
             return None;
         }
         self.next_at = now.instant + PROBE_INTERVAL;
+        let nonce = self.ask(now);
+        if let Some(root) = self.root {
+            self.challenges.insert(nonce, Challenge { root, answers: BTreeMap::new() });
+        }
+        Some((nonce, self.root.take()))
+    }
+
+    /// Returns the nonce of a question that leaves now.
+    fn ask(&mut self, now: Now) -> u64 {
         self.next_nonce = self.next_nonce.wrapping_add(1);
         self.asked_at.retain(|_, at| now.instant < at.instant + Lease::LENGTH);
         self.challenges.retain(|nonce, _| self.asked_at.contains_key(nonce));
         self.asked_at.insert(self.next_nonce, now);
-        if let Some(root) = self.root {
-            self.challenges.insert(self.next_nonce, Challenge { root, answers: BTreeMap::new() });
+        self.next_nonce
+    }
+
+    /// For a report that leaves now. `signed` is `None` unless this witness may answer probes.
+    pub fn for_report(&mut self, me: WitnessId, signed: Option<Tick>, now: Now) -> Probing {
+        let nonce = (now.instant >= self.next_reported_at).then(|| {
+            self.next_reported_at = now.instant + REPORTED_PROBE_GAP;
+            self.ask(now)
+        });
+        let Some(signed) = signed else { return Probing { nonce, ..Probing::default() } };
+        nonce.inspect(|&nonce| self.handle_answer(me, nonce, signed, now.instant));
+        Probing { nonce, answered: std::mem::take(&mut self.reported).into_iter().collect(), signed }
+    }
+
+    pub fn handle_report(&mut self, from: WitnessId, probing: &Probing, me: WitnessId, now: Instant) {
+        self.reported.extend(probing.nonce.map(|nonce| (from, nonce)));
+        if let Some(&(_, nonce)) = probing.answered.iter().find(|(asker, _)| *asker == me) {
+            self.handle_answer(from, nonce, probing.signed, now);
         }
-        Some((self.next_nonce, self.root.take()))
+    }
+
+    /// The longest lease that a quorum grants to a witness that has `tick`.
+    pub fn poll_lease(&mut self, tick: Tick, of: &Committee) -> Option<Lease> {
+        let lease = self.grants.lease(tick, of.quorum());
+        self.lease_until = self.lease_until.max(lease.unwrap_or_default().until);
+        lease
     }
 
     /// Takes a probe or an answer, also this witness's own answer.
@@ -244,6 +296,37 @@ mod tests {
         assert_eq!(left_ms(100_500, 100_500), 1_500);
         assert_eq!(left_ms(102_000, 40_000), 0);
         assert_eq!(left_ms(100_500, 160_000), 0);
+    }
+
+    /// Four witnesses report 110 and 310 ms after each boundary, until `reports_end_ms`. Returns when
+    /// the first sent separate probes, which nobody answers.
+    fn separate_probes_ms(reports_end_ms: u64, signed: Option<Tick>) -> Vec<u64> {
+        let founding = TestCommittee::of(4).founding;
+        let mut all = [0, 1, 2, 3].map(|id| Probes::new(id << 32, PROBE_INTERVAL));
+        let (mut on_the_way, mut sent_ms) = (Vec::<(u64, WitnessId, Probing)>::new(), Vec::new());
+        for ms in (0..20_000).step_by(10) {
+            for (me, probes) in (0..).zip(&mut all) {
+                for (_, from, probing) in on_the_way.iter().filter(|it| it.0 == ms && it.1 != me) {
+                    probes.handle_report(*from, probing, me, at(ms).instant);
+                }
+                if ms < reports_end_ms && [110, 310].contains(&(ms % 600)) {
+                    on_the_way.push((ms + 100, me, probes.for_report(me, signed, at(ms))));
+                }
+            }
+            all[0].poll_lease(Tick(0), founding.committees.founders());
+            sent_ms.extend(all[0].poll_probe(at(ms)).map(|_| ms));
+        }
+        sent_ms
+    }
+
+    #[test]
+    fn reports_alone_keep_a_lease_and_probes_are_back_while_half_of_it_is_left() {
+        let first_after = |sent_ms: Vec<u64>| sent_ms.into_iter().find(|&ms| ms >= 6_000);
+        assert_eq!(first_after(separate_probes_ms(20_000, Some(Tick(0)))), None);
+        assert_eq!(first_after(separate_probes_ms(12_000, Some(Tick(0)))), Some(12_520));
+        for signed in [None, Some(Tick(1))] {
+            assert_eq!(first_after(separate_probes_ms(20_000, signed)), Some(6_000));
+        }
     }
 
     #[test]
