@@ -8,6 +8,7 @@ mod actor;
 mod admission;
 mod bearing;
 pub mod cuts;
+mod echoes;
 mod effects;
 pub mod engine;
 mod epochs;

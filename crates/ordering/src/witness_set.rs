@@ -20,7 +20,8 @@ impl WitnessSet {
     }
 
     pub fn iter(self) -> impl Iterator<Item = WitnessId> {
-        (0..FoundingRecord::WITNESSES_MAX as WitnessId).filter(move |&id| self.contains(id))
+        let word_count = self.0.iter().rposition(|&word| word != 0).map_or(0, |last| last + 1);
+        (0..64 * word_count as WitnessId).filter(move |&id| self.contains(id))
     }
 
     pub fn count(&self) -> usize {

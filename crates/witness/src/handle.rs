@@ -14,7 +14,8 @@ use hollowmere_host::{time::Now, watch};
 use hollowmere_network::Topic;
 use hollowmere_ordering::{Busy, Door, Word};
 use hollowmere_protocol::{
-    Capacity, Certified, CheckedAction, Founding, Inputs, Receipts, Tick, decode, encode, keys::PublicKey,
+    Capacity, Certified, CheckedAction, Founding, Inputs, Receipts, Tick, decode, encode,
+    keys::PublicKey,
 };
 use hollowmere_state::{Executed, World};
 use parking_lot::Mutex;

@@ -106,7 +106,8 @@ impl Proposer<'_> {
         let honest_cost = if self.is_bid { 0 } else { costs[costs.len() - 1] };
         let relayed_budget = RELAYED_SKEW_MAX * dearest.len() * honest_cost;
         let relayed_cost_max = fair_level(dearest.clone(), relayed_budget);
-        let budget = self.founding.capacity().pass_on_bytes() / if self.is_bid || self.is_late { 4 } else { 1 };
+        let budget = self.founding.capacity().pass_on_bytes()
+            / if self.is_bid || self.is_late { 4 } else { 1 };
         let cost_max = fair_level(dearest, budget);
 
         let mut named = vec![Vec::new(); branches.len()];

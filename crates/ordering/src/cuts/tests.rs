@@ -193,10 +193,12 @@ fn a_leader_names_no_more_than_it_can_pass_on_and_a_hoarder_crowds_out_no_small_
 #[test]
 fn a_busy_world_s_last_batches_make_their_cut_and_the_leader_owes_no_more_for_that() {
     let mut scene = Scene::with_share(64, 5_000);
-    let hold = |lane: WitnessId| scene.hold_chain(lane, 2, 560 / usize::from(lane / 2 + 1).isqrt())[1];
+    let hold =
+        |lane: WitnessId| scene.hold_chain(lane, 2, 560 / usize::from(lane / 2 + 1).isqrt())[1];
     let heads = Vec::from_iter((0..64).map(hold));
     let first = Cut::first(scene.founding.committees.founders());
-    let Proposed { cut, relay_counts, .. } = scene.proposer().propose(&first, Tick(0), at(600)).unwrap();
+    let Proposed { cut, relay_counts, .. } =
+        scene.proposer().propose(&first, Tick(0), at(600)).unwrap();
     assert_eq!(cut.heads, heads);
     let closed = scene.closed(&cut);
     let mut owed = Vec::from_iter(closed.lanes.iter().zip(relay_counts).map(|(batches, count)| {

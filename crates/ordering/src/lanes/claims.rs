@@ -166,7 +166,8 @@ impl Claims {
             let holders = self.by_batch.entry(claim.head).or_default();
             holders.insert(from, claim.is_first_hand);
             holders.date_quorums(self.quorum, now);
-            self.may_be_lacking |= holders.all.count() > self.faults_max && self.wide.insert(claim.head);
+            self.may_be_lacking |=
+                holders.all.count() > self.faults_max && self.wide.insert(claim.head);
             true
         });
         claims

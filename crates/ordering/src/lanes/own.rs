@@ -95,6 +95,11 @@ impl OwnLane {
         DoorRoom { work, bytes: self.bytes_max.saturating_sub(sent_bytes) }
     }
 
+    /// The work that the door has admitted for `tick` so far.
+    pub fn admitted(&self, tick: Tick) -> usize {
+        if self.admitted.0 == tick { self.admitted.1 } else { 0 }
+    }
+
     /// Whether a batch in flight was left out for want of room. A leader may also name every batch
     /// three ticks late, and a door that counted those would shrink to a quarter of its share.
     fn overflowed(&self, meant: Tick) -> bool {
@@ -221,8 +226,15 @@ mod tests {
     use super::*;
     use crate::testing::Scene;
 
-    const ANNOUNCING: Seal =
-        Seal { start: 7, announce: true, at: UnixMs(0), tick: Tick(1), closing: true, actions_min: 0, cap: None };
+    const ANNOUNCING: Seal = Seal {
+        start: 7,
+        announce: true,
+        at: UnixMs(0),
+        tick: Tick(1),
+        closing: true,
+        actions_min: 0,
+        cap: None,
+    };
 
     fn cut_at(scene: &Scene, head: Head) -> Cut {
         Cut { heads: vec![head; 4], ..Cut::first(scene.founding.committees.founders()) }

@@ -50,6 +50,8 @@ enum Header {
     WantKeys,
     /// Then comes a list of slots and their signers.
     Keys(Version),
+    /// See [`crate::echoes`].
+    Marker(u64),
 }
 
 impl Header {
@@ -83,7 +85,10 @@ impl Packer {
             version: Version { start, ..Version::default() },
             entries: BTreeMap::new(),
             free_slots: (1..=slots_max(founding) as u16).rev().collect(),
-            budgets: vec![Budget::per_second(bytes_per_s, 4 * bytes_per_s); founding.witnesses.len()],
+            budgets: vec![
+                Budget::per_second(bytes_per_s, 4 * bytes_per_s);
+                founding.witnesses.len()
+            ],
             recent_bytes: [1; 2],
         }
     }
@@ -129,6 +134,10 @@ impl Packer {
         Some(packed)
     }
 
+    pub fn marker(number: u64) -> Bytes {
+        Header::Marker(number).begin().into()
+    }
+
     /// Also returns whether peers have yet to learn it.
     fn slot_of(&mut self, signer: &Signer) -> (u16, bool) {
         if let Some((slot, used_in)) = self.entries.get_mut(signer) {
@@ -165,6 +174,7 @@ pub enum Received {
     /// Send this request back.
     LacksKeys(Bytes),
     WantsKeys,
+    Marker(u64),
 }
 
 /// For all that one peer sends.
@@ -203,6 +213,7 @@ impl Unpacker {
         let rest = message.slice_ref(rest);
         let batches = match header {
             Header::WantKeys => return Received::WantsKeys,
+            Header::Marker(number) => return Received::Marker(number),
             Header::Keys(version) => self.handle_keys(version, &rest),
             Header::Batch(_) if rest.len() > PACKED_BYTES_MAX => None,
             Header::Batch(version) => {
@@ -319,7 +330,8 @@ mod tests {
     impl Link {
         fn new() -> Self {
             let scene = Scene::of(64);
-            let (packer, unpacker) = (Packer::new(&scene.founding, 7), Unpacker::new(&scene.founding));
+            let (packer, unpacker) =
+                (Packer::new(&scene.founding, 7), Unpacker::new(&scene.founding));
             Self { scene, packer, unpacker, now: Instant::default() }
         }
 
@@ -346,6 +358,7 @@ mod tests {
             self.now = self.now + ASK_GAP;
             match self.unpacker.handle(message, self.now) {
                 Received::Batches(batches) => (batches, false),
+                Received::Marker(_) => unreachable!("none is sent"),
                 Received::LacksKeys(request) => self.deliver(request),
                 Received::WantsKeys => {
                     let keys = self.packer.keys_for(1, self.now).unwrap();

@@ -10,7 +10,7 @@
 //! - each share holds the largest batch, so no lane can be stuck behind one.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use hollowmere_protocol::Founding;
+use hollowmere_protocol::{Action, Founding};
 
 /// Both figures are units of work in a tick.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -74,6 +74,16 @@ pub fn fair_level(mut amounts: Vec<usize>, mut budget: usize) -> usize {
 /// applied to itself would only hand the honest lanes' work to the cheats.
 pub fn braked(cap: u32, uncertified_work: usize) -> u32 {
     (cap as usize * 5 / 2).saturating_sub(uncertified_work).min(cap as usize) as u32
+}
+
+/// What a door admits in a tick, if the cap is as low as it can be and this witness wants it lower still.
+///
+/// All doors then hold back alike, as if the cap went down to a quarter of its least. Cheats gain
+/// nothing by that: at the least cap every lane's share is one batch, whatever it demands.
+pub fn below_least_cap(founding: &Founding, demands: &[Demand], wanted: u32) -> Option<usize> {
+    let least = *founding.tick_work_range().start();
+    (wanted < least && cap(founding, demands) == least as usize)
+        .then(|| even_share(founding, wanted.max(least / 4)).max(2 * Action::WORK_MAX))
 }
 
 #[cfg(test)]

@@ -149,9 +149,11 @@ fn three_times_the_peak_fits_the_shares_and_links_of_64_uneven_lanes() {
 /// By cores, Mbit/s, actions a second, living lanes and their skew.
 #[test]
 fn a_world_that_is_founded_for_its_machines_refuses_next_to_nothing_of_their_load() {
-    for (cores, mbit_s, per_s, lanes) in
-        [(2, 500, 75_000, (64, 0.5)), (8, 1_000, 200_000, (64, 0.4)), (8, 1_000, 300_000, (43, 0.1))]
-    {
+    for (cores, mbit_s, per_s, lanes) in [
+        (2, 500, 75_000, (64, 0.5)),
+        (8, 1_000, 200_000, (64, 0.4)),
+        (8, 1_000, 300_000, (43, 0.1)),
+    ] {
         let mut doors = Doors::with_cap(64, FoundingRecord::tick_work_for(cores));
         let packed_bytes = doors.scene.founding.capacity().on_link(mbit_s).lane_bytes();
         doors.lanes.iter_mut().for_each(|lane| lane.bytes_max = packed_bytes * 125 / 79);

@@ -53,7 +53,12 @@ impl Occasion {
 /// The next time to seal, later than `after`.
 ///
 /// Two earlier batches take most of the signature checks out of the closing one's way.
-pub fn next_seal(founding: &Founding, after: Instant, lead_ms: i64, now: Now) -> (Instant, Occasion) {
+pub fn next_seal(
+    founding: &Founding,
+    after: Instant,
+    lead_ms: i64,
+    now: Now,
+) -> (Instant, Occasion) {
     let tick = i64::from(founding.tick_ms);
     let wall_ms = now.wall.0 as i64 + (after.as_ms() as i64 - now.instant.as_ms() as i64);
     let into_tick =

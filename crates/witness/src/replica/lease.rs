@@ -200,10 +200,20 @@ impl Probes {
         });
         let Some(signed) = signed else { return Probing { nonce, ..Probing::default() } };
         nonce.inspect(|&nonce| self.handle_answer(me, nonce, signed, now.instant));
-        Probing { nonce, answered: std::mem::take(&mut self.reported).into_iter().collect(), signed }
+        Probing {
+            nonce,
+            answered: std::mem::take(&mut self.reported).into_iter().collect(),
+            signed,
+        }
     }
 
-    pub fn handle_report(&mut self, from: WitnessId, probing: &Probing, me: WitnessId, now: Instant) {
+    pub fn handle_report(
+        &mut self,
+        from: WitnessId,
+        probing: &Probing,
+        me: WitnessId,
+        now: Instant,
+    ) {
         self.reported.extend(probing.nonce.map(|nonce| (from, nonce)));
         if let Some(&(_, nonce)) = probing.answered.iter().find(|(asker, _)| *asker == me) {
             self.handle_answer(from, nonce, probing.signed, now);
