@@ -23,6 +23,8 @@ pub mod present;
 mod receipt;
 mod scene;
 mod seed;
+mod sort;
+mod spread;
 mod tick;
 pub mod time;
 
@@ -48,6 +50,7 @@ pub use scene::{
     SceneError, SceneProof, SightKey, Unseen,
 };
 pub use seed::Seed;
+pub use spread::{Serial, Spread};
 pub use tick::{Header, Inputs, RecordError, TickRecord};
 
 /// A witness's seat: its place in its committee.

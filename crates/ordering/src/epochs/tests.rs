@@ -44,7 +44,8 @@ fn a_batch_of_one_epoch_cannot_fork_its_owners_lane_in_the_next() {
     let (founding, batch) = (&scene.founding, scene.batch(0, Head::default(), 0));
     let is_signed = founding.committees.iter().map(|committee| {
         let namespace = Batch::namespace(committee);
-        let signed = batch.signatures(&namespace, founding, committee).unwrap();
+        let mut signed = Vec::new();
+        batch.add_signatures(&mut signed, &namespace, founding, committee).unwrap();
         keys::verify_all(&signed, &mut rand::rng())
     });
     assert_eq!(Vec::from_iter(is_signed), [true, false]);

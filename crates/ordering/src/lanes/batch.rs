@@ -5,7 +5,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_host::time::UnixMs;
 use hollowmere_protocol::{
-    Action, Committee, Domain, Founding, Hash, WitnessId, decode, encode,
+    Action, ActionError, Committee, Domain, Founding, Hash, WitnessId, decode_first, encode,
     keys::{Namespace, SecretKey, Signature, Signed},
 };
 use std::ops::Deref;
@@ -124,8 +124,13 @@ impl Batch {
         if bytes.len() > Self::BYTES_MAX {
             return None;
         }
-        let body: BatchBody = decode(encoded).ok()?;
-        if !founding.witness_ids().contains(&body.lane) {
+        let mut rest = encoded;
+        let (lane, parent, start, sealed_at, closing, demand) = decode_first(&mut rest).ok()?;
+        // The verbs stay where they are, so no action needs an allocation.
+        let mut rest = bytes.slice_ref(rest);
+        let actions = Action::take_list(&mut rest).ok()?;
+        let body = BatchBody { lane, parent, start, sealed_at, closing, demand, actions };
+        if !rest.is_empty() || !founding.witness_ids().contains(&body.lane) {
             return None;
         }
         let batch = Self::new(body, BODY.hash(encoded), Signature(signature), bytes.clone())?;
@@ -141,17 +146,22 @@ impl Batch {
         Some(Self { body, body_hash, signature, link, head, bytes, work, joins })
     }
 
-    /// The batch's own signature and those of its actions. `None` if an action is malformed.
-    pub(crate) fn signatures<'a>(
+    /// Adds the batch's own signature and those of its actions. Fails if an action is malformed.
+    pub(crate) fn add_signatures<'a>(
         &self,
+        pool: &mut Vec<Signed<'a>>,
         namespace: &'a Namespace,
         founding: &'a Founding,
         committee: &Committee,
-    ) -> Option<Vec<Signed<'a>>> {
+    ) -> Result<(), ActionError> {
         let key = committee.cards()[usize::from(self.lane)].ed25519;
         let own =
             Signed { namespace, message: self.body_hash.0.into(), key, signature: self.signature };
-        self.actions.iter().map(|action| action.signed(founding).ok()).chain([Some(own)]).collect()
+        for action in &self.actions {
+            pool.push(action.signed(founding)?);
+        }
+        pool.push(own);
+        Ok(())
     }
 }
 
