@@ -159,12 +159,12 @@ fn a_lane_that_voters_had_to_fetch_needs_a_quorum_of_claims_and_so_does_a_bid() 
         .unwrap();
     assert_eq!(bid.cut.heads[3], Head::default());
 
-    scene.lanes[3].owe(&head, (1..3).collect());
-    let passed_on = [1, 1, 3].map(|voter| scene.lanes[3].pass_on(&head, voter));
+    scene.lanes[3].owe(&head, (1..3).collect(), (1..2).collect());
+    let passed_on = [1, 1, 3].map(|voter| scene.lanes[3].handle_asked(&head, voter));
     assert_eq!(passed_on, [true, false, false]);
     assert!(!scene.lanes[3].was_withheld(&head), "one asker may be lying");
     assert_eq!(scene.proposal(600).heads[3], head);
-    scene.lanes[3].pass_on(&head, 2);
+    scene.lanes[3].handle_asked(&head, 2);
     assert!(scene.lanes[3].was_withheld(&head));
     scene.peers.blame(3, hollowmere_network::Offence::WithheldBatch, at(0).instant);
     assert_eq!(scene.proposal(600).heads[3], Head::default());

@@ -55,6 +55,8 @@ fn a_batch_of_one_epoch_cannot_fork_its_owners_lane_in_the_next() {
 fn seal_for(tick: Tick, sealer: &mut Sealer, scene: &Scene) -> usize {
     let mut lanes = Lanes::new(scene.founding.clone(), scene.peers.clone(), Tick(0));
     let sealing = Sealing {
+        work_max: None,
+        claimed_within: None,
         is_leader: false,
         nonce: 7,
         announce: false,
@@ -186,7 +188,7 @@ fn a_log_outlives_its_instance_until_its_last_tick_is_no_longer_needed() {
             inbox: Inbox::new(4),
             peers: PeerTable::default(),
             door: Door::default(),
-            capacity: scene.founding.capacity(),
+            capacity: scene().founding.capacity(),
             threads: 1,
             lost_attestations: false,
             mark: Default::default(),
