@@ -8,7 +8,6 @@ mod actor;
 mod admission;
 mod bearing;
 pub mod cuts;
-mod echoes;
 mod effects;
 pub mod engine;
 mod epochs;

@@ -50,8 +50,6 @@ enum Header {
     WantKeys,
     /// Then comes a list of slots and their signers.
     Keys(Version),
-    /// See [`crate::echoes`].
-    Marker(u64),
 }
 
 impl Header {
@@ -134,10 +132,6 @@ impl Packer {
         Some(packed)
     }
 
-    pub fn marker(number: u64) -> Bytes {
-        Header::Marker(number).begin().into()
-    }
-
     /// Also returns whether peers have yet to learn it.
     fn slot_of(&mut self, signer: &Signer) -> (u16, bool) {
         if let Some((slot, used_in)) = self.entries.get_mut(signer) {
@@ -174,7 +168,6 @@ pub enum Received {
     /// Send this request back.
     LacksKeys(Bytes),
     WantsKeys,
-    Marker(u64),
 }
 
 /// For all that one peer sends.
@@ -213,7 +206,6 @@ impl Unpacker {
         let rest = message.slice_ref(rest);
         let batches = match header {
             Header::WantKeys => return Received::WantsKeys,
-            Header::Marker(number) => return Received::Marker(number),
             Header::Keys(version) => self.handle_keys(version, &rest),
             Header::Batch(_) if rest.len() > PACKED_BYTES_MAX => None,
             Header::Batch(version) => {
@@ -358,7 +350,6 @@ mod tests {
             self.now = self.now + ASK_GAP;
             match self.unpacker.handle(message, self.now) {
                 Received::Batches(batches) => (batches, false),
-                Received::Marker(_) => unreachable!("none is sent"),
                 Received::LacksKeys(request) => self.deliver(request),
                 Received::WantsKeys => {
                     let keys = self.packer.keys_for(1, self.now).unwrap();

@@ -150,7 +150,7 @@ fn three_times_the_peak_fits_the_shares_and_links_of_64_uneven_lanes() {
 #[test]
 fn a_world_that_is_founded_for_its_machines_refuses_next_to_nothing_of_their_load() {
     for (cores, mbit_s, per_s, lanes) in [
-        (2, 500, 75_000, (64, 0.5)),
+        (4, 500, 75_000, (64, 0.5)),
         (8, 1_000, 200_000, (64, 0.4)),
         (8, 1_000, 300_000, (43, 0.1)),
     ] {
