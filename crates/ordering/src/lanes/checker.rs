@@ -1,4 +1,4 @@
-//! Checks the signatures of arriving batches, pooled: one costs 22 µs alone, and 6 among hundreds.
+//! Checks the signatures of arriving batches, pooled: one costs 15 µs alone, and 4 among thousands.
 
 use super::Batch;
 use commonware_runtime::Handle;
@@ -12,6 +12,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 const POOL_ACTIONS_MAX: usize = 3072;
 /// A smaller one is not worth a thread of its own.
 const POOL_ACTIONS_MIN: usize = 256;
+/// The same while nothing waits for the verdicts, and only the price of each signature counts.
+const POOL_ACTIONS_MIN_AT_LEISURE: usize = 2048;
 /// Lanes take turns of so much work, which is more than most send in a tick. Otherwise cheats could
 /// send the leader a burst, keep every honest batch waiting behind it, and so make the leader resign.
 const TURN_WORK: usize = 1024;
@@ -88,7 +90,8 @@ impl<E: Runtime> Checker<E> {
                 return Some(due);
             }
             let share = waiting.div_ceil(self.threads - self.running.len());
-            let pool_size = share.clamp(POOL_ACTIONS_MIN, POOL_ACTIONS_MAX);
+            let least = if hurry { POOL_ACTIONS_MIN } else { POOL_ACTIONS_MIN_AT_LEISURE };
+            let pool_size = share.clamp(least, POOL_ACTIONS_MAX);
             let mut action_count = 0;
             let fitting = self.waiting.iter().take_while(|(_, arrival)| {
                 let fits = action_count <= pool_size;
@@ -123,13 +126,11 @@ fn check(
 ) -> Vec<(Arrival, bool)> {
     let namespace = Batch::namespace(committee);
     let mut all_valid = |arrivals: &[&Arrival]| {
-        let signed: Option<Vec<_>> = arrivals
-            .iter()
-            .map(|one| one.batch.signatures(&namespace, founding, committee))
-            .collect();
-        signed.is_some_and(|signed| {
-            keys::verify_all(&signed.into_iter().flatten().collect::<Vec<_>>(), rng)
-        })
+        let mut signed =
+            Vec::with_capacity(arrivals.iter().map(|one| one.batch.actions.len() + 1).sum());
+        let add =
+            |one: &&Arrival| one.batch.add_signatures(&mut signed, &namespace, founding, committee);
+        arrivals.iter().try_for_each(add).is_ok() && keys::verify_all(&signed, rng)
     };
     let trusted: Vec<_> = pool.iter().filter(|one| !one.suspect).collect();
     let is_clean = all_valid(&trusted);
