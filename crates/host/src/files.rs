@@ -2,7 +2,7 @@
 //! type parameter.
 
 use bytes::Bytes;
-use commonware_runtime::{Blob, Error, ReadOptions, Storage, WriteOptions};
+use commonware_runtime::{Blob, Error, IoBuf, ReadOptions, Storage, WriteOptions};
 use futures::future::BoxFuture;
 use std::sync::Arc;
 
@@ -19,6 +19,12 @@ pub trait Folder: Send + Sync {
 pub trait File: Send + Sync {
     fn read(&self, offset: u64, length: usize) -> BoxFuture<'_, Result<Bytes, Error>>;
     fn write_and_sync(&self, offset: u64, bytes: Vec<u8>) -> BoxFuture<'_, Result<(), Error>>;
+    /// The same for bytes that lie in several places, which are not copied together.
+    fn write_parts_and_sync(
+        &self,
+        offset: u64,
+        parts: Vec<Bytes>,
+    ) -> BoxFuture<'_, Result<(), Error>>;
 }
 
 /// A [`Folder`], by the runtime's name for one.
@@ -70,6 +76,18 @@ impl<B: Blob> File for B {
     fn write_and_sync(&self, offset: u64, bytes: Vec<u8>) -> BoxFuture<'_, Result<(), Error>> {
         Box::pin(async move {
             self.write_at(offset, bytes, WriteOptions::default()).await?;
+            self.sync().await
+        })
+    }
+
+    fn write_parts_and_sync(
+        &self,
+        offset: u64,
+        parts: Vec<Bytes>,
+    ) -> BoxFuture<'_, Result<(), Error>> {
+        Box::pin(async move {
+            let parts = Vec::from_iter(parts.into_iter().map(IoBuf::from));
+            self.write_at(offset, parts, WriteOptions::default()).await?;
             self.sync().await
         })
     }
