@@ -128,7 +128,7 @@ impl Domain {
 
     /// The chaining value of one of an input's several pieces. All but the last must be equally long,
     /// and that length a power of two of at least 1 KiB.
-    pub(crate) fn hash_piece(&self, piece: &[u8], offset: usize) -> Hash {
+    pub fn hash_piece(&self, piece: &[u8], offset: usize) -> Hash {
         Hash(self.hasher().set_input_offset(offset as u64).update(piece).finalize_non_root())
     }
 
