@@ -26,6 +26,9 @@ use std::{
 
 /// Longer than a tick.
 const ASK_INTERVAL: Duration = Duration::from_secs(1);
+/// While a reopening is under way, peers are asked so often in each interval, since each of its steps
+/// waits for their answers.
+const ASKS_UNDER_WAY: u32 = 4;
 const ASK_PATIENCE: Duration = Duration::from_secs(4);
 /// So many peers are asked in turn while ordering stands still, unless a reopening is under way.
 const ASKED_AT_ONCE: usize = 3;
@@ -185,14 +188,16 @@ async fn listen(
     status: watch::Receiver<Status>,
 ) {
     let mut turns = peers.ids().iter().copied().cycle();
-    loop {
-        let ordered = status.borrow().ordered;
-        context.sleep(ASK_INTERVAL).await;
-        let stands_still = status.borrow().ordered == ordered;
-        let count = match (ceremony.lock().is_under_way(stands_still), stands_still) {
-            (true, _) => usize::MAX,
-            (false, true) => ASKED_AT_ONCE,
-            (false, false) => 0,
+    let (mut ordered, mut stands_still) = (status.borrow().ordered, false);
+    for is_interval_over in (1..=ASKS_UNDER_WAY).cycle().map(|step| step == ASKS_UNDER_WAY) {
+        context.sleep(ASK_INTERVAL / ASKS_UNDER_WAY).await;
+        if is_interval_over {
+            stands_still = std::mem::replace(&mut ordered, status.borrow().ordered) == ordered;
+        }
+        let count = match ceremony.lock().is_under_way(stands_still) {
+            true => usize::MAX,
+            false if stands_still && is_interval_over => ASKED_AT_ONCE,
+            false => 0,
         };
         for peer in turns.by_ref().take(count.min(peers.ids().len())) {
             let answer = peers.ask(peer, Topic::Reopening, Bytes::new());
