@@ -1,7 +1,7 @@
 //! What keeping history costs on a real disk: `measure FOLDER TICKS ACTIONS_PER_TICK IN_FLIGHT`.
 
 use bytes::Bytes;
-use commonware_runtime::{Runner, Supervisor, tokio as runtime};
+use commonware_runtime::{Clock, Runner, Supervisor, tokio as runtime};
 use futures::{StreamExt, stream};
 use hollowmere_history::{Archive, Config, History};
 use hollowmere_host::time::Monotonic;
@@ -15,6 +15,16 @@ use rayon::prelude::*;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+
+/// As in a witness, which also sets `MIMALLOC_PURGE_DELAY=30000`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The process's own time and the kernel's time for it, in nanoseconds.
+fn processor_ns() -> [u64; 2] {
+    let stat = std::fs::read_to_string("/proc/self/stat").unwrap();
+    [13, 14].map(|at| stat.split(' ').nth(at).unwrap().parse::<u64>().unwrap() * 10_000_000)
+}
 
 fn record(committee: &TestCommittee, tick: Tick, action_count: u64) -> Arc<TickRecord> {
     let mut rng = rand::rng();
@@ -52,6 +62,7 @@ fn main() {
         let history =
             &History::open(Monotonic::new(context.child("history")), config).await.unwrap();
         let (start, mut log_bytes_max) = (Instant::now(), 0);
+        let before = processor_ns();
         let appends = stream::iter(&records).map(async |record| {
             let start = Instant::now();
             history.append(record.clone()).await.unwrap();
@@ -64,9 +75,16 @@ fn main() {
                 log_bytes_max = history.status().log_bytes.max(log_bytes_max);
             }
             times.push(time);
+            // A witness's log stays short too.
+            while history.status().unarchived_bytes > 48 << 20 {
+                context.sleep(Duration::from_millis(50)).await;
+            }
         }
         println!("appended in {:.1?}; the log held up to {log_bytes_max} bytes", start.elapsed());
         report("append", times);
+        let [own, kernel] =
+            [0, 1].map(|at| (processor_ns()[at] - before[at]) / (ticks * actions).max(1));
+        println!("processor time for an action: {own} ns, and {kernel} ns in the kernel");
 
         let (mut first, mut again) = (Vec::new(), Vec::new());
         for record in records.iter().step_by(records.len().div_ceil(100)) {

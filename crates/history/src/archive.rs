@@ -1,7 +1,8 @@
 //! Sealed segments in an object store. Segments may overlap, and any of them may be damaged.
 
+use crate::direct::DirectFolder;
 use crate::pool::Pool;
-use crate::segment::{self, CHAPTER_TICKS, Frame, SEGMENT_BYTES_MAX, Span};
+use crate::segment::{self, CHAPTER_TICKS, Frame, SEGMENT_BYTES_MAX, Span, Stretch};
 use crate::{bucket, folder};
 use bytes::Bytes;
 use futures::{TryStreamExt, future::ready};
@@ -9,7 +10,8 @@ use hollowmere_protocol::{
     Domain, Epoch, Founding, Handover, HandoverError, Hash, Inputs, Tick, decode, encode,
 };
 use object_store::{
-    ObjectMeta, ObjectStore, ObjectStoreExt, local::LocalFileSystem, memory::InMemory, path::Path,
+    ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload, local::LocalFileSystem, memory::InMemory,
+    path::Path,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -76,8 +78,10 @@ impl Archive {
         let (root, pool) = fs::create_dir_all(path)
             .and_then(|()| Ok((path.canonicalize()?, Pool::with_threads()?)))
             .map_err(|error| ArchiveError::Folder(path.display().to_string(), error))?;
-        let store = LocalFileSystem::new_with_prefix(path)?.with_fsync(true);
-        Ok(Self { pool: pool.into(), root: Some(root.into()), ..Self::new(store) })
+        let (folder, pool) =
+            (LocalFileSystem::new_with_prefix(path)?.with_fsync(true), Arc::new(pool));
+        let store = DirectFolder { folder, pool: pool.clone() };
+        Ok(Self { pool, root: Some(root.into()), ..Self::new(store) })
     }
 
     /// For the simulator. Clones share their contents.
@@ -107,7 +111,7 @@ impl Archive {
             spans.sort_by_key(|span| span.last);
             for span in spans.into_iter().rev().take_while(|span| span.last > after) {
                 for tick in [span.last, span.first.max(after.next())] {
-                    let bytes = archive.read_part(span, tick, 1, 0).await?;
+                    let bytes = archive.read_part(span, Stretch::of_frames(tick, 1, 0)).await?;
                     let frame = Frame::at(&bytes, 0, &founding.id()).filter(|it| it.tick == tick);
                     let Some(certificate) = frame.and_then(|it| it.certificate()) else { continue };
                     if certificate.header.epoch > founding.committees.newest().epoch() {
@@ -243,7 +247,7 @@ impl WorldArchive {
         stamp: Stamp,
         bytes: Bytes,
     ) -> Result<Stamp, ArchiveError> {
-        if self.is_folder() { self.put(span, bytes).await } else { Ok(stamp) }
+        if self.is_folder() { self.put(span, bytes.into()).await } else { Ok(stamp) }
     }
 
     pub async fn chapters(&self) -> Result<BTreeSet<u64>, ArchiveError> {
@@ -318,14 +322,8 @@ impl WorldArchive {
         }
     }
 
-    /// The bytes of at most `count` frames: as many as fit in `bytes_max`, and at least one.
-    pub async fn read_part(
-        &self,
-        span: Span,
-        from: Tick,
-        count: u64,
-        bytes_max: usize,
-    ) -> Result<Bytes, ArchiveError> {
+    pub async fn read_part(&self, span: Span, stretch: Stretch) -> Result<Bytes, ArchiveError> {
+        let Stretch { from, count, bytes_max, .. } = stretch;
         let path = self.path(span);
         let end = from.saturating_add(count).min(span.last + 1);
         let table = span.table_entry(from)..span.table_entry(end + 1);
@@ -335,6 +333,7 @@ impl WorldArchive {
             return Ok(Bytes::new());
         };
         let end = offsets.take_while(|&at| at <= start + bytes_max as u64).fold(second, u64::max);
+        let Range { start, end } = stretch.narrow(start..end);
         if start >= end || end > SEGMENT_BYTES_MAX {
             return Ok(Bytes::new());
         }
@@ -358,13 +357,13 @@ impl WorldArchive {
     async fn put_object(
         &self,
         path: Path,
-        bytes: Bytes,
+        parts: PutPayload,
         is_sound: impl FnOnce(&Bytes) -> bool,
     ) -> Result<Stamp, ArchiveError> {
         let is_synced = self.sync(&path).await;
         match self.read_back(&path).await {
-            Ok(Some((stamp, old))) if old == bytes && is_synced => return Ok(stamp),
-            Ok(Some((stamp, old))) if old != bytes && is_sound(&old) => {
+            Ok(Some((stamp, old))) if is_made_of(&old, &parts) && is_synced => return Ok(stamp),
+            Ok(Some((stamp, old))) if !is_made_of(&old, &parts) && is_sound(&old) => {
                 self.set_aside(&path, stamp, "replaced").await?;
             }
             Ok(_) => {}
@@ -381,14 +380,14 @@ impl WorldArchive {
                 }
             }
         }
-        let put = self.pool.run(self.uploads.put(&path, bytes.clone().into())).await;
+        let put = self.pool.run(self.uploads.put(&path, parts.clone())).await;
         if put.is_ok() {
             self.unsynced.lock().remove(&path);
         } else if self.is_folder() {
             self.unsynced.lock().insert(path.clone());
         }
         put?;
-        let equal = self.read_back(&path).await?.filter(|(_, read)| *read == bytes);
+        let equal = self.read_back(&path).await?.filter(|(_, read)| is_made_of(read, &parts));
         equal.map(|(stamp, _)| stamp).ok_or_else(|| ArchiveError::ReadBack(path.into()))
     }
 
@@ -425,12 +424,12 @@ impl WorldArchive {
     }
 
     pub async fn put_inputs(&self, tick: Tick, inputs: Bytes) -> Result<(), ArchiveError> {
-        self.put_object(self.inputs_path(tick), inputs, |_| true).await.map(drop)
+        self.put_object(self.inputs_path(tick), inputs.into(), |_| true).await.map(drop)
     }
 
-    pub async fn put(&self, span: Span, bytes: Bytes) -> Result<Stamp, ArchiveError> {
+    pub async fn put(&self, span: Span, parts: PutPayload) -> Result<Stamp, ArchiveError> {
         let is_intact = |old: &Bytes| segment::open(span, old, &self.world).is_some();
-        let stamp = self.put_object(self.path(span), bytes, is_intact).await?;
+        let stamp = self.put_object(self.path(span), parts, is_intact).await?;
         let mut chapters = self.chapters.lock().await;
         if let Some((_, spans)) = chapters.iter_mut().find(|(it, _)| *it == span.chapter()) {
             spans.insert(span);
@@ -457,6 +456,10 @@ impl WorldArchive {
             Err(error) => Err(error.into()),
         }
     }
+}
+
+fn is_made_of(bytes: &[u8], parts: &PutPayload) -> bool {
+    parts.iter().try_fold(bytes, |rest, part| rest.strip_prefix(&part[..])) == Some(&[])
 }
 
 /// An object never changes under its tag. Its time stands in where a store gives no tags.

@@ -2,16 +2,18 @@
 //!
 //! A checksum only finds accidents, cheaply. Whoever relies on a record checks its certificate.
 
+use borsh::BorshSerialize;
 use bytes::Bytes;
 use hollowmere_protocol::{
-    Certificate, Domain, Epoch, Founding, FoundingRecord, Hash, Header, Inputs, Tick, TickRecord,
-    decode, decode_first, encode,
+    Action, Certificate, Domain, Epoch, Founding, FoundingRecord, Hash, Header, Inputs, Seed, Tick,
+    TickRecord, decode, decode_first, encode, keys::Signature,
 };
+use object_store::PutPayload;
 use std::ops::Range;
 
 const FRAME: Domain = Domain::named("hollowmere/frame");
 /// The record's length, then its checksum.
-const FRAME_HEAD_BYTES: usize = 4 + 16;
+pub(crate) const FRAME_HEAD_BYTES: usize = 4 + 16;
 const MAGIC: &[u8; 8] = b"HMTICKS1";
 
 /// No segment crosses a multiple of this, so finding a tick lists one small folder.
@@ -34,7 +36,17 @@ pub struct Draft(pub(crate) Bytes);
 
 impl Draft {
     pub fn new(inputs: &Inputs, outcomes: &[Option<Bytes>]) -> Self {
-        Self(encode(&(inputs, outcomes)).into())
+        // A buffer that grew as it filled would be copied again and again, each time to fresh pages.
+        let actions = inputs.iter().map(Action::encoded_len);
+        let results = outcomes.iter().map(|it| it.as_ref().map_or(1, |outcome| 5 + outcome.len()));
+        let rest = encode(&(0u32, inputs.seed(), 0u32)).len();
+        let mut bytes = Vec::with_capacity(actions.chain(results).sum::<usize>() + rest);
+        (inputs, outcomes).serialize(&mut bytes).expect("writing to memory cannot fail");
+        Self(bytes.into())
+    }
+
+    pub(crate) fn is_same_as(&self, other: &Self) -> bool {
+        std::ptr::eq(&self.0[..], &other.0[..]) || self.0 == other.0
     }
 
     /// What comes before it in its frame.
@@ -95,6 +107,20 @@ pub(crate) fn decode_record(mut bytes: &[u8]) -> Option<TickRecord> {
         return None;
     }
     Some(TickRecord { certificate, inputs, outcomes: decode(bytes).ok()? })
+}
+
+/// A record's encoded certificate, inputs and outcomes. Of each action only its verb's length is read.
+pub(crate) fn split_record(record: &[u8]) -> Option<[&[u8]; 3]> {
+    const LENGTH_AT: usize = Action::HEAD_BYTES - size_of::<Signature>() - size_of::<u32>();
+    let mut rest = record;
+    decode_first::<Certificate>(&mut rest).ok()?;
+    let (certificate, body) = record.split_at(record.len() - rest.len());
+    for _ in 0..decode_first::<u32>(&mut rest).ok()? {
+        let verb_bytes = u32::from_le_bytes(*rest.get(LENGTH_AT..)?.first_chunk()?);
+        rest = rest.get(Action::HEAD_BYTES..)?.get(verb_bytes as usize..)?;
+    }
+    decode_first::<Option<Seed>>(&mut rest).ok()?;
+    Some([certificate, &body[..body.len() - rest.len()], rest])
 }
 
 /// Every whole frame from `offset` on, with its offset. Damage loses only the frames it touches.
@@ -160,6 +186,29 @@ pub(crate) fn run(bytes: &Bytes, first: Tick, world: &Hash) -> Vec<Frame> {
     frames.collect()
 }
 
+/// What one read covers: at most `count` frames, as many as fit in `bytes_max`, and at least one.
+#[derive(Clone, Copy)]
+pub(crate) struct Stretch {
+    pub from: Tick,
+    pub count: u64,
+    pub bytes_max: usize,
+    /// Of those frames' bytes, only so many from this offset on.
+    pub window: Option<(usize, usize)>,
+}
+
+impl Stretch {
+    pub fn of_frames(from: Tick, count: u64, bytes_max: usize) -> Self {
+        Self { from, count, bytes_max, window: None }
+    }
+
+    /// What to read, if the frames lie there.
+    pub fn narrow(&self, frames: Range<u64>) -> Range<u64> {
+        let Some((offset, length)) = self.window else { return frames };
+        let start = frames.end.min(frames.start + offset as u64);
+        start..frames.end.min(start + length as u64)
+    }
+}
+
 /// Names a segment by the ticks in it, which all lie in one chapter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Span {
@@ -201,7 +250,7 @@ impl Span {
 }
 
 /// `frames` are of consecutive ticks in one chapter.
-pub(crate) fn seal(frames: &[Frame]) -> (Span, Bytes) {
+fn table_of(frames: &[Frame]) -> (Span, Bytes) {
     let span = Span { first: frames[0].tick, last: frames[frames.len() - 1].tick };
     let mut table = MAGIC.to_vec();
     let mut offset = span.frames_start();
@@ -209,15 +258,16 @@ pub(crate) fn seal(frames: &[Frame]) -> (Span, Bytes) {
         table.extend((offset as u32).to_le_bytes());
         offset += length;
     }
-    let parts: Vec<&[u8]> =
-        [&table[..]].into_iter().chain(frames.iter().map(|frame| &frame.bytes[..])).collect();
-    (span, parts.concat().into())
+    (span, table.into())
 }
 
 /// A segment's frames, if every byte is as it was sealed.
 pub(crate) fn open(span: Span, bytes: &Bytes, world: &Hash) -> Option<Vec<Frame>> {
-    let frames = run(&bytes.slice(span.frames_start().min(bytes.len())..), span.first, world);
-    (!frames.is_empty() && seal(&frames) == (span, bytes.clone())).then_some(frames)
+    let start = span.frames_start().min(bytes.len());
+    let frames = run(&bytes.slice(start..), span.first, world);
+    let end = start + frames.iter().map(|frame| frame.bytes.len()).sum::<usize>();
+    let is_whole = !frames.is_empty() && end == bytes.len();
+    (is_whole && table_of(&frames) == (span, bytes.slice(..start))).then_some(frames)
 }
 
 pub(crate) fn headers(frames: Vec<Frame>) -> Vec<Header> {
@@ -237,7 +287,7 @@ impl SegmentBuilder {
     }
 
     /// Gives the segment that this frame could not join.
-    pub fn push(&mut self, frame: Frame) -> Option<(Span, Bytes)> {
+    pub fn push(&mut self, frame: Frame) -> Option<(Span, PutPayload)> {
         let joins = self.frames.last().is_some_and(|last| last.tick + 1 == frame.tick)
             && !frame.tick.is_multiple_of(CHAPTER_TICKS)
             && self.bytes < self.segment_bytes;
@@ -247,11 +297,11 @@ impl SegmentBuilder {
         sealed
     }
 
-    pub fn finish(&mut self) -> Option<(Span, Bytes)> {
+    pub fn finish(&mut self) -> Option<(Span, PutPayload)> {
         self.bytes = 0;
         let frames = std::mem::take(&mut self.frames);
-        let (span, bytes) = (!frames.is_empty()).then(|| seal(&frames))?;
+        let (span, table) = (!frames.is_empty()).then(|| table_of(&frames))?;
         assert_eq!(span.last - span.first + 1, frames.len() as u64, "a segment has no gap");
-        Some((span, bytes))
+        Some((span, [table].into_iter().chain(frames.into_iter().map(|it| it.bytes)).collect()))
     }
 }

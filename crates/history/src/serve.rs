@@ -1,10 +1,14 @@
-//! What peers ask and are told. One answer costs a few MB of reading at most, and no signature check.
+//! What peers ask and are told. One answer costs the reading of a few MB or of one record, and no signature check.
 
+use crate::pieces::{self, Outline, PIECE_BYTES};
+use crate::segment::{self, Draft, FRAME_HEAD_BYTES};
 use crate::{NoFrame, Shared};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_network::{Peers, Topic};
-use hollowmere_protocol::{Tick, WitnessId, decode, encode};
+use hollowmere_protocol::{Inputs, Tick, WitnessId, decode, decode_first, encode};
+use parking_lot::Mutex;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 /// A tick at peak fits in one answer. A larger record comes in pieces of this size.
@@ -23,6 +27,29 @@ pub(crate) struct Request {
     pub piece: u16,
     /// Hold the answer if `from` is about to be certified.
     pub wait: bool,
+}
+
+/// What is wanted of the ticks. It follows the [`Request`], and one without it asks for whole records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub(crate) enum Form {
+    Record,
+    /// Each tick's certificate and [`Outline`].
+    Outline,
+    OutlineAndOutcomes,
+    /// One packed piece of the inputs of `from`, but not the last.
+    Piece,
+    /// That of `from`.
+    Certificate,
+}
+
+/// The inputs that followers last asked for before their certificate.
+pub(crate) type Upcoming = Mutex<Option<Encoded>>;
+
+#[derive(Clone)]
+pub(crate) struct Encoded {
+    inputs: Weak<Inputs>,
+    encoded: Bytes,
+    outline: Bytes,
 }
 
 #[derive(Debug, Default, BorshSerialize, BorshDeserializeBounded)]
@@ -55,9 +82,11 @@ pub(crate) async fn first_held(peers: &Peers, peer: WitnessId, from: Tick) -> Op
 }
 
 impl Shared {
-    pub(crate) async fn answer(&self, request: &[u8]) -> (Bytes, usize) {
+    pub(crate) async fn answer(&self, mut bytes: &[u8]) -> (Bytes, usize) {
         let (mut answer, mut read_bytes) = (Answer::default(), 0);
-        if let Ok(request) = decode::<Request>(request) {
+        if let Ok(request) = decode_first::<Request>(&mut bytes)
+            && let Ok(form) = if bytes.is_empty() { Ok(Form::Record) } else { decode(bytes) }
+        {
             let mut newest = self.newest.subscribe();
             if request.wait && request.from <= newest.borrow().saturating_add(2) {
                 let arrived = async { newest.wait_for(|&it| it >= request.from).await };
@@ -71,7 +100,7 @@ impl Shared {
                     (answer, read_bytes) = self.first_held(request.from).await;
                 }
             } else if request.from <= *newest.borrow() {
-                (answer, read_bytes) = self.read_for(request).await;
+                (answer, read_bytes) = self.read_for(request, form).await;
             }
         }
         answer.newest = *self.newest.borrow();
@@ -124,19 +153,43 @@ impl Shared {
         (records, byte_count)
     }
 
-    async fn read_for(&self, request: Request) -> (Answer, usize) {
+    async fn read_for(&self, request: Request, form: Form) -> (Answer, usize) {
         let _turn = self.serving.acquire().await;
+        let inputs_at = Draft::head_bytes(&self.config.founding) - FRAME_HEAD_BYTES;
+        let (offset, length) = match form {
+            Form::Certificate => (0, inputs_at),
+            Form::Piece => (inputs_at + usize::from(request.piece) * PIECE_BYTES, PIECE_BYTES),
+            _ => return self.read_records(request, form).await,
+        };
+        let read = match self.read_within(request.from, offset, length).await {
+            Some(piece) if form == Form::Piece => {
+                Some(self.tasks.compute(move || pieces::pack(&piece)).await)
+            }
+            read => read,
+        };
+        (Answer { newest: Tick(0), pieces: 1, records: Vec::from_iter(read) }, length)
+    }
+
+    async fn read_records(&self, request: Request, form: Form) -> (Answer, usize) {
         let cached = self.large_records.lock().get(request.from);
-        let (records, read_bytes) = match cached {
-            Some(record) => (vec![record], 0),
+        let (mut records, read_bytes) = match cached {
+            // An outline is made by hashing all of the record.
+            Some(record) => {
+                (vec![record.clone()], record.len() * usize::from(form != Form::Record))
+            }
             None => {
                 let count = u64::from(request.count).min(ANSWER_TICKS_MAX);
                 self.read_across_files(request.from, count).await
             }
         };
+        let first = records.first().cloned().unwrap_or_default();
+        if form != Form::Record {
+            let outline = move || records.iter().map_while(|it| outline_of(it, form)).collect();
+            records = self.tasks.compute(outline).await;
+        }
         let answer = match &records[..] {
             [record] if record.len() > ANSWER_BYTES_MAX => {
-                self.large_records.lock().insert(request.from, record.clone(), record.len());
+                self.large_records.lock().insert(request.from, first.clone(), first.len());
                 let mut pieces = record.chunks(ANSWER_BYTES_MAX);
                 let count = pieces.len() as u16;
                 let piece = pieces.nth(request.piece.into()).map(|it| record.slice_ref(it));
@@ -146,4 +199,42 @@ impl Shared {
         };
         (answer, read_bytes)
     }
+
+    pub(crate) async fn answer_ahead(
+        &self,
+        bytes: &[u8],
+        inputs: Option<Arc<Inputs>>,
+    ) -> Option<Bytes> {
+        let (request, form): (Request, Form) = decode(bytes).ok()?;
+        let Some(inputs) = inputs else {
+            let is_piece = form == Form::Piece && request.count > 0;
+            return if is_piece { Some(self.answer(bytes).await.0) } else { None };
+        };
+        let (_turn, upcoming) = (self.serving.acquire().await, self.upcoming.clone());
+        let make = move || {
+            let mut upcoming = upcoming.lock();
+            if upcoming.as_ref().is_none_or(|it| it.inputs.as_ptr() != Arc::as_ptr(&inputs)) {
+                let encoded = Bytes::from(encode(&*inputs));
+                let outline = encode(&Outline::of(&encoded)).into();
+                *upcoming = Some(Encoded { inputs: Arc::downgrade(&inputs), encoded, outline });
+            }
+            let Encoded { encoded, outline, .. } = upcoming.clone()?;
+            drop(upcoming);
+            match form {
+                Form::Outline => Some(outline),
+                Form::Piece => {
+                    encoded.chunks(PIECE_BYTES).nth(request.piece.into()).map(pieces::pack)
+                }
+                _ => None,
+            }
+        };
+        let records = vec![self.tasks.compute(make).await?];
+        Some(encode(&Answer { newest: *self.newest.borrow(), pieces: 1, records }).into())
+    }
+}
+
+fn outline_of(record: &[u8], form: Form) -> Option<Bytes> {
+    let [certificate, inputs, outcomes] = segment::split_record(record)?;
+    let outcomes = if form == Form::OutlineAndOutcomes { outcomes } else { &[] };
+    Some([certificate, &encode(&Outline::of(inputs)), outcomes].concat().into())
 }

@@ -97,9 +97,7 @@ fn so_does_one_that_must_fetch_that_minute_through_a_link_of_the_same_scale() {
     assert!(failures.is_empty(), "{failures:?}\n{report}");
 }
 
-/// A witness that has just started replays, however slow that is. Known issue T8.
 #[test]
-#[should_panic(expected = "was not signing 10.002 s after its power_loss")]
 fn so_does_one_that_starts_after_a_long_outage_at_the_peak() {
     play("a-long-outage-at-the-peak");
 }
@@ -254,16 +252,14 @@ fn players_whom_a_leaver_sends_away_soon_after_a_halt_do_not_wait_long() {
     }
 }
 
-/// Not every seed misses, so the next ones are tried too. Known issue N77.
+/// Not every seed missed, so the next ones are tried too.
 #[test]
-#[should_panic(expected = "the newcomer does not take its seat")]
 fn a_newcomer_on_far_links_takes_its_seat() {
-    let mut workload = read("a-newcomer-on-far-links");
-    for _ in 0..30 {
-        let Judged { report, .. } = judge(&workload);
+    let workload = read("a-newcomer-on-far-links");
+    (workload.seed..workload.seed + 30).into_par_iter().for_each(|seed| {
+        let Judged { report, .. } = judge(&Workload { seed, ..workload.clone() });
         assert!(!report.successions[0].overdue, "the newcomer does not take its seat\n{report}");
-        workload.seed += 1;
-    }
+    });
 }
 
 /// Not every seed misses, so the next ones are tried too. Known issue N79.

@@ -12,7 +12,7 @@ use hollowmere_protocol::{Committees, Epoch, WitnessId};
 use parking_lot::Mutex;
 use std::{
     cmp,
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -23,6 +23,7 @@ use tokio::sync::oneshot;
 
 const ANSWER: u8 = 0;
 const HEAD_BYTES: usize = 9;
+const WAITING_BYTES_MAX: usize = 64 << 10;
 /// What the rest of a quorum sends to one asker between them: more than its link of 1 Gbit/s takes.
 /// Cheats are half as many, so all of them together cannot fill one witness's link with answers.
 const QUORUM_BYTES_PER_S: u64 = 180_000_000;
@@ -59,8 +60,10 @@ pub struct Peers {
 impl Peers {
     /// The longest request or answer.
     pub const BODY_BYTES_MAX: usize = MESSAGE_BYTES_MAX - HEAD_BYTES;
-    /// A witness ignores a peer's requests beyond this many unanswered ones.
+    /// A witness works on so many of a peer's requests at once.
     pub const IN_FLIGHT_MAX: usize = 16;
+    /// So many more wait for their turn, if they are short. It ignores any others.
+    pub const WAITING_MAX: usize = 32;
 
     pub fn new<F: Future<Output = Option<Bytes>> + Send + 'static>(
         ids: impl IntoIterator<Item = WitnessId>,
@@ -93,6 +96,7 @@ impl Peers {
 /// What one peer has been asking for.
 struct Account {
     in_flight: usize,
+    waiting: VecDeque<(Epoch, u64, Topic, Bytes)>,
     bytes: Budget,
 }
 
@@ -192,7 +196,11 @@ impl Asker {
         let mut accounts = BTreeMap::<(WitnessId, bool), Account>::new();
         // A second's worth may be taken at once, so a short fetch is not slowed at all.
         let share = QUORUM_BYTES_PER_S / (quorum as u64 - 1).max(1);
-        let new_account = || Account { in_flight: 0, bytes: Budget::per_second(share, share) };
+        let new_account = || Account {
+            in_flight: 0,
+            waiting: VecDeque::new(),
+            bytes: Budget::per_second(share, share),
+        };
         let starts = Mutex::new(Budget::new(1, GAP, 1));
         // The batches of a witness that has missed a reopening seem false, and it must hear why.
         let is_refused = |(peer, is_newcomer): (WitnessId, bool), topic| {
@@ -208,13 +216,14 @@ impl Asker {
         };
         let mut answering = FuturesUnordered::new();
         loop {
-            select! {
+            let asker = select! {
                 answered = or_never(answering.next()) => {
                     let (epoch, asker, number, body): (_, (WitnessId, bool), _, Bytes) = answered;
                     let account = accounts.entry(asker).or_insert_with(new_account);
                     account.in_flight -= 1;
                     account.bytes.spend((body.len() as u64).saturating_sub(LEAST_BYTES), tasks.now());
                     self.send((epoch, asker.0), ANSWER, number, &body);
+                    asker
                 },
                 (peer, message) = inbox.recv(Channel::Asks) => {
                     let (epoch, mut body) = envelope::open(message);
@@ -222,18 +231,24 @@ impl Asker {
                     let turn = self.turn_of(peer, epoch);
                     let asker = (peer, turn.is_gt());
                     let account = accounts.entry(asker).or_insert_with(new_account);
+                    let has_room = account.in_flight < Peers::IN_FLIGHT_MAX
+                        || account.waiting.len() < Peers::WAITING_MAX && body.len() <= WAITING_BYTES_MAX;
                     match topic {
-                        Some(_) if turn.is_lt() => {}
-                        Some(topic) if account.in_flight == Peers::IN_FLIGHT_MAX || is_refused(asker, topic) => {}
-                        Some(topic) => {
-                            account.in_flight += 1;
-                            let debt = account.bytes.charge(LEAST_BYTES, tasks.now());
-                            let answer = in_turn(asker, debt, topic, body);
-                            answering.push(answer.map(move |body| (epoch, asker, number, body)));
-                        }
+                        Some(topic) if turn.is_lt() || !has_room || is_refused(asker, topic) => {}
+                        Some(topic) => account.waiting.push_back((epoch, number, topic, body)),
                         None => self.handle_answer((epoch, peer, number), body),
                     }
+                    asker
                 },
+            };
+            let account = accounts.entry(asker).or_insert_with(new_account);
+            if account.in_flight < Peers::IN_FLIGHT_MAX
+                && let Some((epoch, number, topic, body)) = account.waiting.pop_front()
+            {
+                account.in_flight += 1;
+                let debt = account.bytes.charge(LEAST_BYTES, tasks.now());
+                let answer = in_turn(asker, debt, topic, body);
+                answering.push(answer.map(move |body| (epoch, asker, number, body)));
             }
         }
     }

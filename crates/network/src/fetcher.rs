@@ -2,8 +2,8 @@
 //!
 //! The caller checks every answer, so all that a cheat can take is time. Four rules bound that:
 //!
-//! 1. **A request goes to the peer that would answer it soonest**, judged by its last answer and by
-//!    what it still owes. A useless answer counts as a slow one, and so does being dead or a liar.
+//! 1. **A request goes to the peer that would answer it soonest**, judged by its last answer, its
+//!    silence and its debts. A useless answer counts as a slow one, and so does being dead or a liar.
 //!    A cheat therefore keeps getting requests only by serving as well as the honest peers.
 //! 2. **Every two seconds one request goes by lot**, which no peer can steer. So honest peers that
 //!    look bad because our own link was down are found again.
@@ -37,7 +37,7 @@ const LOT_EVERY: Duration = Duration::from_secs(2);
 /// The round trip to a far peer. A peer that fails rests for so long, which prevents a busy loop.
 const ROUND_TRIP: Duration = Duration::from_millis(200);
 const DELAYS_KEPT: usize = 31;
-/// Half of what a peer accepts, which leaves room for overdue requests.
+/// Half of what a peer works on at once, which leaves room for overdue requests.
 const ASKS_PER_PEER_MAX: usize = Peers::IN_FLIGHT_MAX / 2;
 /// Longer than for the table's own [`PeerTable::is_live`]: a follower hears a peer only when it polls
 /// all of them, and a download fills the link on which heartbeats come.
@@ -117,6 +117,7 @@ pub struct Fetcher<W> {
     next_id: u64,
     window: usize,
     window_max: usize,
+    asks_per_peer_max: usize,
     /// The delays of the latest useful answers, newest first.
     delays: VecDeque<Duration>,
     /// When the newest request was sent that has had a useful answer, and how long that took.
@@ -139,6 +140,7 @@ impl<W> Fetcher<W> {
             next_id: 0,
             window: (window_max / 4).max(4).min(window_max),
             window_max,
+            asks_per_peer_max: ASKS_PER_PEER_MAX,
             delays: VecDeque::new(),
             answered: (now, Duration::ZERO),
             silent_since: now,
@@ -147,6 +149,12 @@ impl<W> Fetcher<W> {
             lots: Xoshiro256PlusPlus::seed_from_u64(now.as_ms()),
             lot_at: now + LOT_EVERY,
         }
+    }
+
+    /// For small answers, of which a peer must owe more to keep its link busy.
+    pub fn with_asks_per_peer(self, asks_per_peer_max: usize) -> Self {
+        assert!(asks_per_peer_max <= Peers::WAITING_MAX, "a peer would ignore some");
+        Self { asks_per_peer_max, ..self }
     }
 
     /// Oldest first.
@@ -199,7 +207,7 @@ impl<W> Fetcher<W> {
         let (mut offers, mut claimants, mut trusted_count) = (Vec::new(), Vec::new(), 0);
         for (&peer, score) in &self.scores {
             let (age, count, awaited) = owed.get(&peer).copied().unwrap_or_default();
-            let (holds, is_full) = (holds(peer), awaited >= ASKS_PER_PEER_MAX);
+            let (holds, is_full) = (holds(peer), awaited >= self.asks_per_peer_max);
             // A full peer is worth waiting for, unless its requests were lost.
             if holds == Holds::No || score.is_resting(now) || is_full && age > patience {
                 continue;
@@ -212,7 +220,9 @@ impl<W> Fetcher<W> {
                 claimants.push(peer);
             }
             let delay = if is_trusted { score.delay.unwrap_or(untried) } else { ASK_TIME_MAX };
-            let cost = delay.max(age) * (count + 1);
+            // A peer that has been silent for so long may well stay so for as long again.
+            let silence = self.table.silence(peer, now).saturating_sub(PeerTable::SILENCE_MAX);
+            let cost = delay.max(age).max(silence.min(ASK_TIME_MAX)) * (count + 1);
             offers.push((is_doubtful, cost, holds, self.lots.random::<u32>(), peer, is_full));
         }
         // If only a third claim it, the lot would fall on a cheat every time.
@@ -326,9 +336,7 @@ mod tests {
         }
     }
 
-    /// Known issue N76.
     #[test]
-    #[should_panic(expected = "a dead peer is asked")]
     fn no_other_request_goes_to_a_peer_that_has_just_died() {
         let (peers, at) = (Peers::new(1..=2, |_, _, _| async { None }), Instant::from_ms);
         let mut fetcher = Fetcher::new(&peers, 4, at(0));

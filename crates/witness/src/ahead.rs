@@ -1,38 +1,43 @@
 //! Lets a follower execute a tick while the witnesses still vote on it.
 //!
-//! The follower asks one source for the next tick's inputs, and for its certificate alone. The inputs
-//! are a guess, and are treated like a proposal: the result is shown only if a certificate names it.
+//! The follower asks one source for the outline of the next tick's inputs, and for its certificate alone.
+//! The inputs are a guess, and are treated like a proposal: the result needs a certificate to be shown.
 //! History is fetched all the while, so a source that lies or is silent needs no timeout and no
 //! penalty. The most that it can cost is one execution within the cap, and then another is asked.
 
 use crate::{Config, Recent, SavedTick, Upcoming, replica::Event};
 use bytes::Bytes;
 use commonware_macros::select;
-use hollowmere_history::CertifiedInputs;
+use hollowmere_history::{CertifiedInputs, Guesser, History};
 use hollowmere_host::{Runtime, blocking, watch};
 use hollowmere_network::{Peers, Topic};
-use hollowmere_protocol::{Action, Certificate, Founding, Inputs, Tick, WitnessId, decode, encode};
+use hollowmere_protocol::{
+    Action, Certificate, Founding, Inputs, Tick, WitnessId, decode, decode_first, encode,
+};
 use hollowmere_state::amendment::{SCHEDULE_ID, Schedule};
 use std::sync::Arc;
 
-/// More would seldom fit in one answer.
+/// More would seldom fit in one answer, and must be asked for in pieces.
 const ACTIONS_MAX: usize = Peers::BODY_BYTES_MAX / Action::BYTES_PER_WORK;
 
 /// Waits until this node has executed the tick. The caller sets a time limit.
 pub async fn serve_inputs(
     mut upcoming: watch::Receiver<Option<Arc<Upcoming>>>,
-    request: &[u8],
+    history: &History,
+    request: Bytes,
 ) -> Option<Bytes> {
-    let tick: Tick = decode(request).ok()?;
-    loop {
+    let tick: Tick = decode_first(&mut &request[..]).ok()?;
+    let inputs = loop {
         let newest = upcoming.borrow_and_update().clone();
         if let Some(newest) = newest.filter(|it| it.executed.header.tick >= tick) {
-            let is_wanted =
-                newest.executed.header.tick == tick && newest.inputs.len() <= ACTIONS_MAX;
-            return is_wanted.then(|| encode(&*newest.inputs).into());
+            break (newest.executed.header.tick == tick).then(|| newest.inputs.clone());
         }
         upcoming.changed().await.ok()?;
+    };
+    if request == encode(&tick) {
+        return inputs.filter(|it| it.len() <= ACTIONS_MAX).map(|it| encode(&*it).into());
     }
+    history.answer_ahead(&request, inputs).await
 }
 
 /// Waits until this node has saved the tick. The caller sets a time limit.
@@ -49,14 +54,14 @@ pub async fn serve_certificate(
 pub async fn follow(
     mut context: impl Runtime,
     config: Config,
-    peers: Peers,
+    (history, peers): (History, Peers),
     mut recent: watch::Receiver<Arc<Recent>>,
     out: impl Fn(Event) + Sync,
 ) -> Option<()> {
     let first = context.next_u32() as usize % peers.ids().len().max(1);
     let mut sources = peers.ids().iter().copied().cycle().skip(first);
     let mut source = sources.next()?;
-    let mut next = Tick(0);
+    let (mut next, guesser) = (Tick(0), history.guesser(&peers));
     loop {
         let shown = reach(&mut recent, next).await?;
         let (base, is_current) = (shown.newest()?.clone(), shown.current);
@@ -66,7 +71,7 @@ pub async fn follow(
             continue;
         }
         let was_first = select! {
-            asked = ask(&context, &config, (&peers, source), base, &out) => asked.is_some(),
+            asked = ask(&context, &config, (&peers, &guesser, source), base, &out) => asked.is_some(),
             _ = reach(&mut recent, next) => false,
         };
         if !was_first {
@@ -79,18 +84,18 @@ pub async fn follow(
 async fn ask(
     context: &impl Runtime,
     Config { founding, executor, .. }: &Config,
-    (peers, source): (&Peers, WitnessId),
+    (peers, guesser, source): (&Peers, &Guesser, WitnessId),
     base: Arc<SavedTick>,
     out: &impl Fn(Event),
 ) -> Option<()> {
     let tick = base.certified.tick() + 1;
-    let ask = |topic| peers.ask(source, topic, encode(&tick).into());
+    let schedule = Schedule::from_record(base.world.record(SCHEDULE_ID), founding);
+    let work_max = schedule.tick_work_at(tick);
     let guess = async {
-        let answer = ask(Topic::Inputs).await?;
+        let pieces = guesser.ask(source, tick, work_max as usize * Action::BYTES_PER_WORK).await?;
         let (founding, executor) = (founding.clone(), executor.clone());
         let read = move || {
-            let schedule = Schedule::from_record(base.world.record(SCHEDULE_ID), &founding);
-            let inputs = check_guess(&answer, schedule.tick_work_at(tick), &founding)?;
+            let inputs = check_guess(&pieces.concat(), work_max, &founding)?;
             executor.prefetch(&base.world, &inputs);
             Some(Arc::new(inputs))
         };
@@ -98,7 +103,8 @@ async fn ask(
         out(Event::Guess(tick, inputs.clone()));
         blocking(context, move || (inputs.root(), inputs)).await.ok()
     };
-    let (guess, certificate) = futures::join!(guess, ask(Topic::Certificate));
+    let certificate = peers.ask(source, Topic::Certificate, encode(&tick).into());
+    let (guess, certificate) = futures::join!(guess, certificate);
     let (root, inputs) = guess?;
     let certificate: Bytes = certificate?;
     let certified = decode::<Certificate>(&certificate).ok()?.verify(founding).ok()?;

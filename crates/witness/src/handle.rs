@@ -264,7 +264,9 @@ impl Handle {
                 _ if stores.snapshots.is_none() => None,
                 Topic::Snapshot => Some(stores.snapshots?.answer(request).await),
                 Topic::Handovers | Topic::Lease | Topic::Reopening => None,
-                Topic::Inputs => ahead::serve_inputs(self.watch_upcoming(), &request).await,
+                Topic::Inputs => {
+                    ahead::serve_inputs(self.watch_upcoming(), &stores.history, request).await
+                }
                 Topic::Certificate => ahead::serve_certificate(self.watch(), &request).await,
             }
         };

@@ -39,6 +39,9 @@ pub struct Proven {
 }
 
 impl Proof {
+    /// A proof takes two round trips. A late one earns no lease, but shows that a follower has caught up.
+    pub const WAIT_MAX: Duration = Duration::from_secs(4);
+
     /// How long a follower waits for a better one. It relays the first that it takes, and a source
     /// could pad a path until it is too long for the followers further down.
     pub fn handicap(&self) -> Duration {

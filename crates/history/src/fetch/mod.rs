@@ -1,31 +1,44 @@
 //! Certified ticks from peers, in order. No peer is trusted, and one honest holder is enough.
+//!
+//! A tick comes in three steps, each of which works on later ticks than the next: one peer gives its
+//! certificate and [outline](crate::pieces), many give its pieces, and the whole is decoded.
 
 mod check;
+mod gather;
+mod guess;
+mod outlines;
 mod plan;
+mod stall;
 
 pub use check::{CertifiedInputs, Checked};
+pub use guess::Guesser;
+pub(crate) use guess::LastGuess;
 
-use crate::segment::RECORD_BYTES_MAX;
-use crate::serve::{ANSWER_BYTES_MAX, Answer, Request};
-use bytes::Bytes;
-use futures::future::{OptionFuture, abortable};
-use futures::stream::{self, FuturesUnordered, StreamExt};
+use crate::serve::{Answer, Form, Request};
+use check::{Outlined, Part};
+use commonware_macros::select;
+use futures::future::OptionFuture;
+use futures::stream::{FuturesOrdered, StreamExt};
+use gather::{Gather, Hashes, Order};
 use hollowmere_host::{Tasks, or_never};
-use hollowmere_network::{Offence, Peers, Topic, fetcher::ASK_TIME_MAX};
+use hollowmere_network::{Offence, Peers, Topic};
 use hollowmere_protocol::{
-    Certificate, Certified, Founding, Tick, TickRecord, WitnessId, decode, decode_first, encode,
+    Certificate, Certified, Founding, Tick, TickRecord, WitnessId, decode, encode,
 };
-use plan::{Ask, Outcome, Plan};
-use std::collections::BTreeMap;
+use outlines::Driver;
+use plan::Plan;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
-/// Answers that may be held or awaited: at peak, ten times the world's pace even if each takes 2 s.
+/// Answers with outlines that may be held or awaited: ten times the world's pace even if each takes 2 s.
 pub(crate) const AHEAD_MAX: usize = 32;
-/// Only the tick that the reader waits for may be larger.
-const EARLY_RECORD_BYTES_MAX: usize = 16 << 20;
+/// For each of those, so many pieces may be awaited. In all that is 1 Gbit/s for half a second.
+const PIECES_PER_ANSWER: usize = 8;
+/// And records of so many bytes may be unfinished, so that a late piece leaves the link busy.
+const BYTES_PER_ANSWER: usize = 6 << 20;
+const LOOK_AGAIN: Duration = Duration::from_millis(100);
 
 /// Fetches ahead in a task of its own, by a bounded amount, until it is dropped.
 pub struct Fetch<T = Arc<TickRecord>> {
@@ -41,7 +54,7 @@ impl Fetch {
         peers: &Peers,
         ticks: Range<Tick>,
     ) -> Self {
-        Self::spawn(tasks, founding, peers, ticks, AHEAD_MAX)
+        Self::spawn(tasks, founding, peers, ticks, AHEAD_MAX, Arc::default())
     }
 }
 
@@ -52,13 +65,25 @@ impl<T: Checked> Fetch<T> {
         peers: &Peers,
         ticks: Range<Tick>,
         ahead_max: usize,
+        guess: Arc<LastGuess>,
     ) -> Self {
         let ticks = ticks.start.max(Tick(1))..ticks.end;
-        let plan = Plan::new(ticks, peers, ahead_max, tasks.now());
         let (sender, batches) = mpsc::channel(1);
-        let fetcher =
-            Driver { tasks: tasks.clone(), founding: founding.clone(), peers: peers.clone() };
-        tasks.spawn("fetch", fetcher.run(plan, sender));
+        let (orders, receiver) = mpsc::unbounded_channel();
+        let gather =
+            Gather::new(peers, Hashes::Certified, ahead_max * PIECES_PER_ANSWER, tasks.now());
+        let gather = gather.run(tasks.clone(), receiver);
+        let form = if T::HAS_OUTCOMES { Form::OutlineAndOutcomes } else { Form::Outline };
+        let driver =
+            Driver { tasks: tasks.clone(), founding: founding.clone(), peers: peers.clone(), form };
+        let assembly = Assembly { driver, orders, guess, ahead_max };
+        tasks.spawn("fetch", async move {
+            select! {
+                () = sender.closed() => {},
+                () = assembly.run(ticks, &sender) => {},
+                () = gather => {},
+            }
+        });
         Self { batches, batch: Vec::new().into_iter() }
     }
 
@@ -77,192 +102,120 @@ impl<T: Checked> Fetch<T> {
 }
 
 /// The newest tick that this peer can show a certificate for. The caller sets a time limit.
-/// Up to `known` the peer is taken at its word, since the proof is a whole record.
+/// Up to `known` the peer is taken at its word.
 pub async fn newest_of(
     founding: &Founding,
     peers: &Peers,
     peer: WitnessId,
     known: Tick,
 ) -> Option<Tick> {
-    let ask = async |from| {
-        let request = encode(&Request { from, count: 1, piece: 0, wait: false });
-        decode::<Answer>(&peers.ask(peer, Topic::History, request.into()).await?).ok()
-    };
-    match ask(Tick::MAX).await?.newest {
+    match ask_certificate(peers, peer, Tick::MAX).await?.newest {
         claimed if claimed <= known => Some(claimed),
-        claimed => {
-            let record = ask(claimed).await?.records.pop()?;
-            let certificate: Certificate = decode_first(&mut &record[..]).ok()?;
-            Some(certificate.verify(founding).ok()?.tick())
-        }
+        claimed => Some(certificate_of(founding, peers, peer, claimed).await?.tick()),
     }
 }
 
-/// This peer's own certificate of the tick, which comes with the whole record. The caller sets a time limit.
+/// This peer's own certificate of the tick. The caller sets a time limit.
 pub async fn certificate_of(
     founding: &Founding,
     peers: &Peers,
     peer: WitnessId,
     tick: Tick,
 ) -> Option<Certified> {
-    let request = encode(&Request { from: tick, count: 1, piece: 0, wait: false });
-    let answer = peers.ask(peer, Topic::History, request.into()).await?;
-    let record = decode::<Answer>(&answer).ok()?.records.pop()?;
-    let certificate: Certificate = decode_first(&mut &record[..]).ok()?;
+    let certificate = ask_certificate(peers, peer, tick).await?.records.pop()?;
+    let certificate: Certificate = decode(&certificate).ok()?;
     certificate.verify(founding).ok().filter(|it| it.tick() == tick)
 }
 
-struct Driver {
-    tasks: Tasks,
-    founding: Arc<Founding>,
-    peers: Peers,
+async fn ask_certificate(peers: &Peers, peer: WitnessId, from: Tick) -> Option<Answer> {
+    let request = encode(&(Request { from, count: 1, piece: 0, wait: false }, Form::Certificate));
+    decode(&peers.ask(peer, Topic::History, request.into()).await?).ok()
 }
 
-impl Driver {
-    async fn run<T: Checked>(self, mut plan: Plan<T>, batches: mpsc::Sender<Vec<T>>) {
-        const LOOK_AGAIN: Duration = Duration::from_millis(100);
-        let mut asking = FuturesUnordered::new();
-        let mut aborts = BTreeMap::new();
-        let mut timer = self.tasks.sleep(LOOK_AGAIN);
-        let mut tip_polls = FuturesUnordered::new();
-        let mut finished = None;
-        while !batches.is_closed() {
-            let now = self.tasks.now();
-            if let Some((id, outcome)) = finished.take() {
-                plan.handle_outcome(id, outcome, now);
-            }
-            // Before asking, so that the tick that the reader now waits for gets the first free place.
-            if plan.is_ready()
-                && let Ok(permit) = batches.try_reserve()
-            {
-                permit.send(plan.take_ready());
-            }
-            while let Some((id, ask)) = plan.poll_ask(now) {
-                let outcome = self.tasks.timeout(ASK_TIME_MAX, self.ask(ask));
-                let (future, abort) =
-                    abortable(async move { (id, outcome.await.unwrap_or(Outcome::Silent)) });
-                asking.push(future);
-                aborts.insert(id, abort);
-            }
-            for (_, abort) in aborts.extract_if(.., |&id, _| !plan.is_in_flight(id)) {
-                abort.abort();
-            }
-            if plan.poll_tips_due(now) {
-                let peers = self.peers.ids().iter();
-                let peers = peers.filter(|&&peer| {
-                    !self.peers.table().is_penalized(peer, Offence::FalsePiece, now)
-                });
-                tip_polls.extend(
-                    peers.map(|&peer| self.tasks.timeout(ASK_TIME_MAX, self.ask_tip(peer))),
-                );
-            }
-            let room = OptionFuture::from(plan.is_ready().then(|| batches.reserve()));
-            commonware_macros::select! {
-                permit = or_never(room) => match permit {
-                    Ok(permit) => permit.send(plan.take_ready()),
-                    Err(_) => return,
+/// Makes records of outlines.
+struct Assembly {
+    driver: Driver,
+    orders: mpsc::UnboundedSender<Order>,
+    guess: Arc<LastGuess>,
+    ahead_max: usize,
+}
+
+impl Assembly {
+    async fn run<T: Checked>(&self, mut ticks: Range<Tick>, out: &mpsc::Sender<Vec<T>>) {
+        let Driver { tasks, peers, .. } = &self.driver;
+        loop {
+            let (sender, outlines) = mpsc::channel(1);
+            let plan = Plan::new(ticks.clone(), peers, self.ahead_max, tasks.now());
+            let liar = select! {
+                () = self.driver.run(plan, sender) => return,
+                liar = self.until_a_lie(outlines, &mut ticks.start, out) => liar,
+            };
+            // Its later outlines are no better, so all begins anew.
+            peers.table().blame(liar, Offence::FalsePiece, tasks.now());
+            tasks.sleep(LOOK_AGAIN).await;
+        }
+    }
+
+    /// Returns the peer that gave false outcomes for `next` or a tick soon after it.
+    async fn until_a_lie<T: Checked>(
+        &self,
+        mut outlines: mpsc::Receiver<Vec<Outlined<T>>>,
+        next: &mut Tick,
+        out: &mpsc::Sender<Vec<T>>,
+    ) -> WitnessId {
+        let (mut begun, mut begun_bytes) = (FuturesOrdered::new(), 0);
+        loop {
+            let has_room =
+                begun.len() < self.ahead_max && begun_bytes < self.ahead_max * BYTES_PER_ANSWER;
+            select! {
+                finished = or_never(begun.next()) => {
+                    let (bytes, records): (usize, Result<Vec<T>, _>) = finished;
+                    let records = match records {
+                        Ok(records) => records,
+                        Err(liar) => return liar,
+                    };
+                    *next += records.len() as u64;
+                    let _ = out.send(records).await;
+                    begun_bytes -= bytes;
                 },
-                result = or_never(asking.next()) => finished = result.ok(),
-                _ = or_never(tip_polls.next()) => {},
-                _ = &mut timer => timer = self.tasks.sleep(LOOK_AGAIN),
+                batch = or_never(OptionFuture::from(has_room.then(|| or_never(outlines.recv())))) => {
+                    let bytes: usize = batch.iter().map(|outlined| outlined.bytes).sum();
+                    begun_bytes += bytes;
+                    begun.push_back(async move { (bytes, self.finish(batch).await) });
+                },
             }
         }
     }
 
-    /// Nobody has this tick, so a true answer holds only the peer's newest.
-    async fn ask_tip(&self, peer: WitnessId) {
-        let ask = Ask { peer, from: Tick::MAX, count: 0, urgent: false };
-        let (outcome, now) = (self.exchange::<()>(ask, 0).await, self.tasks.now());
-        match outcome {
-            Err(Outcome::Lacks { newest }) => self.peers.table().handle_tip(peer, newest, now),
-            Err(Outcome::Silent) => {}
-            _ => self.peers.table().blame(peer, Offence::FalsePiece, now),
+    async fn finish<T: Checked>(&self, batch: Vec<Outlined<T>>) -> Result<Vec<T>, WitnessId> {
+        let mut records = Vec::new();
+        for Outlined { part, .. } in batch {
+            records.push(match part {
+                Part::Whole(record) => record,
+                Part::Rim(rim) => {
+                    let (tick, author) = (rim.tick, rim.author);
+                    let pieces = match self.guess.pieces(&rim.hashes).await {
+                        Some(pieces) => pieces,
+                        None => {
+                            let (done, pieces) = oneshot::channel();
+                            let _ = self.orders.send(Order {
+                                tick,
+                                author,
+                                hashes: rim.hashes.clone(),
+                                done,
+                            });
+                            or_never(async { pieces.await.ok() }).await
+                        }
+                    };
+                    let founding = self.driver.founding.clone();
+                    self.driver
+                        .tasks
+                        .compute(move || rim.fill(&pieces, &founding))
+                        .await
+                        .ok_or(author)?
+                }
+            });
         }
-    }
-
-    async fn ask<T: Checked>(&self, ask: Ask) -> Outcome<T> {
-        match self.download(ask).await {
-            Ok(answer) => {
-                let founding = self.founding.clone();
-                self.tasks.compute(move || verify(&founding, ask.from, answer)).await
-            }
-            Err(outcome) => outcome,
-        }
-    }
-
-    async fn download<T>(&self, ask: Ask) -> Result<Answer, Outcome<T>> {
-        let mut answer = self.exchange(ask, 0).await?;
-        if answer.pieces > 1 {
-            let bytes_max = if ask.urgent { RECORD_BYTES_MAX } else { EARLY_RECORD_BYTES_MAX };
-            if usize::from(answer.pieces) * ANSWER_BYTES_MAX > bytes_max {
-                return Err(Outcome::Large);
-            }
-            // All from one peer: two honest ones may hold different certificates for the tick.
-            let rest = (1..answer.pieces).map(|piece| self.exchange(ask, piece));
-            let mut rest = stream::iter(Vec::from_iter(rest)).buffered(3);
-            let mut record = answer.records.concat();
-            while let Some(piece) = rest.next().await {
-                record.extend_from_slice(&piece?.records[0]);
-            }
-            answer.records = vec![record.into()];
-        }
-        Ok(answer)
-    }
-
-    /// An answer with at least one record, and no more than were asked for.
-    async fn exchange<T>(&self, ask: Ask, piece: u16) -> Result<Answer, Outcome<T>> {
-        let request = Request { from: ask.from, count: ask.count, piece, wait: ask.urgent };
-        let request = Bytes::from(encode(&request));
-        let answer = self.peers.ask(ask.peer, Topic::History, request).await;
-        // A peer that is not ready answers with nothing at all.
-        let answer = answer.filter(|bytes| !bytes.is_empty()).ok_or(Outcome::Silent)?;
-        match decode::<Answer>(&answer) {
-            Ok(answer) if answer.records.is_empty() => {
-                Err(Outcome::Lacks { newest: answer.newest })
-            }
-            Ok(answer) if answer.records.iter().any(|it| it.len() > ANSWER_BYTES_MAX) => {
-                Err(Outcome::Lied)
-            }
-            Ok(answer) if answer.records.len() <= ask.count.into() => Ok(answer),
-            _ => Err(Outcome::Lied),
-        }
-    }
-}
-
-fn verify<T: Checked>(founding: &Founding, from: Tick, answer: Answer) -> Outcome<T> {
-    let records = answer.records.iter().zip(from.through(Tick::MAX));
-    let records = records.map(|(bytes, tick)| T::check(bytes, tick, founding));
-    // Asked first, since the chain may grow during the check.
-    let may_be_true = answer.records.last().is_some_and(|last| {
-        decode_first::<Certificate>(&mut &last[..]).is_ok_and(|it| it.is_beyond_the_chain(founding))
-    });
-    let Some(records) = records.collect() else {
-        return if may_be_true { Outcome::Silent } else { Outcome::Lied };
-    };
-    let bytes = answer.records.iter().map(Bytes::len).sum();
-    Outcome::Records { records, bytes, newest: answer.newest }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use hollowmere_protocol::{Epoch, Header, Inputs};
-    use hollowmere_testing::TestCommittee;
-
-    #[test]
-    fn a_tick_from_beyond_the_known_hand_overs_is_not_a_lie() {
-        let mut committee = TestCommittee::of(4);
-        let (ignorant, inputs) = (committee.founding.fresh(), Inputs::of([]));
-        committee.hand_over(3, Tick(300));
-        let first = ignorant.first_header();
-        let header = Header { tick: Tick(400), epoch: Epoch(1), inputs: inputs.root(), ..first };
-        let judge = |founding, signers| {
-            let record = encode(&(committee.certificate(header, signers), &inputs));
-            let answer = Answer { records: vec![record.into()], newest: Tick(400), pieces: 1 };
-            verify::<CertifiedInputs>(founding, Tick(400), answer)
-        };
-        assert!(matches!(judge(&ignorant, 0..3), Outcome::Silent));
-        assert!(matches!(judge(&committee.founding, 0..3), Outcome::Records { .. }));
-        assert!(matches!(judge(&committee.founding, 0..2), Outcome::Lied));
+        Ok(records)
     }
 }

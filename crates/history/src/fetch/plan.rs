@@ -4,14 +4,12 @@
 //!
 //! A cheat could hand out true ticks one by one and claim that there are no more yet. So all peers
 //! are asked now and then how far the world is. That poll also shows who is dead.
-//!
-//! If few claim a tick, all but one of them may be dead or silent, and to wait for each in turn would
-//! take too long. So once nothing has come for a while, all those who are alive are asked at once.
 
+use super::stall::Stall;
 use crate::serve::ANSWER_TICKS_MAX;
 use hollowmere_host::time::Instant;
 use hollowmere_network::{
-    Offence, Peers,
+    Peers,
     fetcher::{AskId, Fetcher, Holds, Verdict, common_tip},
 };
 use hollowmere_protocol::{Tick, WitnessId};
@@ -25,8 +23,6 @@ const ASKS_PER_TICK_MAX: usize = 3;
 /// A fetch that is over by then troubles nobody else.
 const TIP_POLL_FIRST: Duration = Duration::from_millis(500);
 const TIP_POLL_EVERY: Duration = Duration::from_secs(10);
-/// How long nothing must have come before all of a tick's few claimants are asked, on a quick link.
-const STALL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Ask {
@@ -66,11 +62,7 @@ pub(super) struct Plan<T> {
     large: BTreeSet<Tick>,
     ticks_per_ask: u64,
     tip_poll_at: Instant,
-    /// When a tick last came or was taken, or its claimants were last asked all at once.
-    stalled_since: Instant,
-    /// Those requests, and the claimants who have yet to get theirs.
-    extras: Vec<AskId>,
-    extras_due: Vec<WitnessId>,
+    stall: Stall,
 }
 
 impl<T> Plan<T> {
@@ -87,9 +79,7 @@ impl<T> Plan<T> {
             large: BTreeSet::new(),
             ticks_per_ask,
             tip_poll_at: now + TIP_POLL_FIRST,
-            stalled_since: now,
-            extras: Vec::new(),
-            extras_due: Vec::new(),
+            stall: Stall::new(now),
         }
     }
 
@@ -124,30 +114,14 @@ impl<T> Plan<T> {
         self.poll_gap(now).or_else(|| self.poll_extra(now))
     }
 
-    /// One tick, of no more than an early one's size, from at most half of the peers: among more
-    /// claimants an honest one is soon found. A link that is merely full keeps peers from seeming alive.
+    /// One tick, of no more than an early one's size.
     fn poll_extra(&mut self, now: Instant) -> Option<(AskId, Ask)> {
-        let (from, table) = (self.wanted.start, self.peers.table());
         if self.is_ready() || self.wanted.is_empty() {
-            self.stalled_since = now;
+            self.stall.handle_progress(now);
         }
-        if now >= self.stalled_since + STALL.max(3 * self.fetcher.usual_delay().unwrap_or_default())
-        {
-            self.stalled_since = now;
-            for id in self.extras.drain(..) {
-                self.fetcher.take(id);
-            }
-            let mut claimants = self.peers.ids().to_vec();
-            claimants.retain(|&peer| table.is_live(peer, now) && table.tip(peer) >= from);
-            if claimants.len() <= self.peers.ids().len().div_ceil(2) {
-                claimants.retain(|&peer| !table.is_penalized(peer, Offence::FalsePiece, now));
-                self.extras_due = claimants;
-            }
-        }
-        let ask = Ask { peer: self.extras_due.pop()?, from, count: 1, urgent: false };
-        let id = self.fetcher.handle_extra(ask.peer, ask, now);
-        self.extras.push(id);
-        Some((id, ask))
+        let from = self.wanted.start;
+        let ask = |peer| Ask { peer, from, count: 1, urgent: false };
+        self.stall.poll_ask((&self.peers, from), &mut self.fetcher, ask, now)
     }
 
     fn poll_gap(&mut self, now: Instant) -> Option<(AskId, Ask)> {
@@ -165,7 +139,7 @@ impl<T> Plan<T> {
         };
         let peer = self.fetcher.choose(holds, now)?;
         let mut earlier = self.asks_for(from..from + 1);
-        earlier.retain(|id| !self.extras.contains(id));
+        earlier.retain(|id| !self.stall.has_asked(*id));
         if earlier.len() == ASKS_PER_TICK_MAX {
             // The oldest stays, or no answer that takes long would ever arrive.
             self.fetcher.take(earlier[1]);
@@ -214,7 +188,7 @@ impl<T> Plan<T> {
                     self.fetcher.take(beaten);
                 }
                 self.ready.insert(ask.from, records);
-                self.stalled_since = now;
+                self.stall.handle_progress(now);
                 if is_last { Verdict::Awaited } else { Verdict::Useful }
             }
             Outcome::Lacks { newest } => {

@@ -12,10 +12,20 @@ const TICK: Duration = Duration::from_millis(600);
 const PEAK_ACTIONS: u32 = 18_000;
 
 #[derive(Clone, Copy)]
-enum Peer {
+pub(super) enum Peer {
     Honest,
     /// Honest, but over a new TCP connection, and at the pace that one of 64 witnesses grants.
     Cold,
+    /// Honest, over a link that is up, and at the pace that one of 64 witnesses grants to each request.
+    Paced,
+    /// Honest, and each answer has a TCP connection that loses 0.3% of its packets, with CUBIC.
+    Lossy,
+    /// Gives true outlines, and answers no request for a piece.
+    Withholds,
+    /// Gives true outlines, and another piece than was asked for.
+    Swaps,
+    /// Changes the last outcome, and nothing else.
+    Misreports,
     Dead,
     Slow,
     FlipsABit,
@@ -51,6 +61,13 @@ struct Connection {
 impl Connection {
     const NEW: Self = Self { window: 16 << 10, free_at: SystemTime::UNIX_EPOCH };
 
+    /// When the answer leaves. A second's worth may leave at once.
+    fn grant(&mut self, bytes: usize, now: SystemTime) -> SystemTime {
+        let cost = Duration::from_secs_f64(bytes.max(540_000) as f64 / 4.3e6);
+        self.free_at = self.free_at.max(now) + cost;
+        now + self.free_at.duration_since(now).unwrap().saturating_sub(Duration::from_secs(1))
+    }
+
     /// When the last byte leaves. The window doubles with each round trip that fills it.
     fn send(&mut self, bytes: usize, now: SystemTime) -> SystemTime {
         let mut sent_at = now.max(self.free_at);
@@ -63,7 +80,7 @@ impl Connection {
 }
 
 /// Peers a hop away, whose answers share the asker's link. Also counts the bytes on that link.
-fn network(
+pub(super) fn network(
     context: &Context,
     history: &History,
     kinds: Vec<Peer>,
@@ -100,10 +117,22 @@ fn network(
             if kind.drips() {
                 request[8..10].copy_from_slice(&1u16.to_le_bytes());
             }
+            let (is_piece, has_outcomes) = (request[13] == 3, request[13] == 2 && !is_roll_call);
+            request[10] ^= u8::from(is_piece && matches!(kind, Peer::Swaps));
             let mut answer = history.answer(request.into()).await.to_vec();
             let middle = answer.len() / 2;
             match kind {
-                Peer::Honest => {}
+                Peer::Withholds if is_piece => return None,
+                Peer::Misreports if has_outcomes => *answer.last_mut().unwrap() ^= 1,
+                Peer::Honest | Peer::Withholds | Peer::Swaps | Peer::Misreports => {}
+                Peer::Paced => {
+                    let connection = &connections[usize::from(peer)];
+                    let sent_at = connection.lock().unwrap().grant(answer.len(), context.current());
+                    context.sleep_until(sent_at).await;
+                }
+                Peer::Lossy => {
+                    context.sleep(Duration::from_secs_f64(answer.len() as f64 / 160e3)).await
+                }
                 Peer::Returns(after_s) if age.as_secs() < after_s => return Some(None),
                 Peer::Cold | Peer::Returns(_) => {
                     let connection = &connections[usize::from(peer)];
@@ -152,7 +181,7 @@ fn network(
 }
 
 /// Says how many times faster than the world it fetched, and how many bytes for each one needed.
-fn race(chain: &Arc<Chain>, kinds: Vec<Peer>, mbit_s: u64) -> (f64, f64) {
+pub(super) fn race(chain: &Arc<Chain>, kinds: Vec<Peer>, mbit_s: u64) -> (f64, f64) {
     let chain = chain.clone();
     deterministic::Runner::timed(Duration::from_secs(600)).start(|context| async move {
         let (founding, ticks) = (&chain.committee.founding, chain.records.len() as u64);
@@ -442,12 +471,18 @@ fn no_flipped_bit_changes_the_inputs_that_a_witness_replays() {
     let chain = Chain::new(2, |_| 2);
     let (founding, record) = (&chain.committee.founding, chain.at(1));
     let bytes = encode(&*record);
-    assert_eq!(*CertifiedInputs::check(&bytes, Tick(1), founding).unwrap().inputs, record.inputs);
-    assert!(CertifiedInputs::check(&bytes, Tick(2), founding).is_none());
+    assert_eq!(
+        *CertifiedInputs::check(bytes.clone().into(), Tick(1), founding).unwrap().inputs,
+        record.inputs
+    );
+    assert!(CertifiedInputs::check(bytes.clone().into(), Tick(2), founding).is_none());
     for at in 0..bytes.len() - encode(&record.outcomes).len() {
         let mut bytes = bytes.clone();
         bytes[at] ^= 1;
-        assert!(CertifiedInputs::check(&bytes, Tick(1), founding).is_none(), "byte {at}");
+        assert!(
+            CertifiedInputs::check(bytes.clone().into(), Tick(1), founding).is_none(),
+            "byte {at}"
+        );
     }
 }
 
@@ -478,6 +513,7 @@ fn no_request_gets_more_than_one_message() {
         for from in [0, 1, 2, 3, 7, u64::MAX] {
             for (count, piece) in [(0, 0), (u16::MAX, 0), (1, 1), (1, u16::MAX)] {
                 requests.push(encode(&(from, count, piece, true)));
+                requests.extend((1..=5u8).map(|form| encode(&(from, count, piece, true, form))));
             }
         }
         for request in requests {

@@ -5,6 +5,7 @@ mod cold;
 mod errors;
 mod fetch;
 mod log;
+mod pieces;
 mod seams;
 
 use bytes::Bytes;
@@ -18,6 +19,7 @@ use hollowmere_protocol::{
     Action, ActionBody, Header, Inputs, Receipt, Receipts, Tick, TickRecord,
 };
 use hollowmere_testing::TestCommittee;
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,11 +45,13 @@ impl Chain {
         let first = self.committee.founding.first_header();
         let parent = self.records.last().map_or(first, |last| last.certificate.header);
         let tick = parent.tick + 1;
+        // Pieces are packed on their way, and these pack no better than real keys and signatures.
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(tick.0);
         let actions = (0..action_count).map(|citizen| {
-            let (key, verb) = (PublicKey([7; 32]), verb.clone());
+            let (key, verb) = (PublicKey(random.random()), verb.clone());
             let body =
                 ActionBody { world: [0; 4], citizen, key, sequence: tick.0, expiry: tick, verb };
-            Action { body, signature: Signature([9; 64]) }
+            Action { body, signature: Signature(random.random()) }
         });
         let inputs = Inputs::new(actions.collect());
         let receipt = |it: &Action| (it.citizen, Receipt::new(it, Bytes::from_static(b"ok")));

@@ -87,7 +87,7 @@ pub struct Proofs(Vec<Proven>);
 
 impl Proofs {
     pub fn add(&mut self, proven: Proven, now: Instant) {
-        self.0.retain(|it| it.lease.until > now);
+        self.0.retain(|it| it.lease.until + Proof::WAIT_MAX > now);
         self.0.push(proven);
     }
 

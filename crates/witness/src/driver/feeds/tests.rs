@@ -1,5 +1,5 @@
 use super::*;
-use crate::proof;
+use crate::{Lease, proof};
 use commonware_runtime::{
     Clock, Runner, Spawner, Supervisor,
     deterministic::{self, Context},

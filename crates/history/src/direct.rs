@@ -1,0 +1,189 @@
+//! A folder as an object store whose whole files are written and read past the page cache.
+//!
+//! A segment is written once and seldom read again. Through the cache, the kernel would find and clear
+//! a page for every 4 KiB, twice with the read back, and would push out the state's pages for them.
+
+use crate::pool::Pool;
+use crate::segment::SEGMENT_BYTES_MAX;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt};
+use object_store::{
+    CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, RenameOptions, Result,
+    local::LocalFileSystem, path::Path,
+};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Write};
+use std::path::PathBuf;
+use std::{fmt, sync::Arc};
+
+/// Buffers, offsets and lengths are multiples of this.
+const BLOCK_BYTES: usize = 4096;
+/// Fits in a core's cache.
+const WRITE_BYTES: usize = 1 << 20;
+
+#[derive(Debug)]
+pub(crate) struct DirectFolder {
+    pub folder: LocalFileSystem,
+    pub pool: Arc<Pool>,
+}
+
+#[async_trait::async_trait]
+impl ObjectStore for DirectFolder {
+    async fn put_opts(&self, at: &Path, parts: PutPayload, how: PutOptions) -> Result<PutResult> {
+        if how != PutOptions::default() {
+            return self.folder.put_opts(at, parts, how).await;
+        }
+        let path = self.folder.path_to_filesystem(at)?;
+        self.pool.blocking(move || put(&path, &parts)).await.map_err(|error| failure(at, error))?;
+        Ok(PutResult { e_tag: None, version: None, extensions: Default::default() })
+    }
+
+    async fn get_opts(&self, at: &Path, how: GetOptions) -> Result<GetResult> {
+        let is_whole = !how.head && how.range.is_none();
+        let object = self.folder.get_opts(at, how).await?;
+        let length = object.meta.size;
+        let payload = match object.payload {
+            GetResultPayload::File(file, _) if is_whole && length <= SEGMENT_BYTES_MAX => {
+                let read = self.pool.blocking(move || read(file, length as usize)).await;
+                let bytes = read.map_err(|error| failure(at, error))?;
+                GetResultPayload::Stream(stream::iter([Ok(bytes)]).boxed())
+            }
+            payload => payload,
+        };
+        Ok(GetResult { payload, ..object })
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        at: &Path,
+        how: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.folder.put_multipart_opts(at, how).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {
+        self.folder.copy_opts(from, to, how).await
+    }
+
+    async fn rename_opts(&self, from: &Path, to: &Path, how: RenameOptions) -> Result<()> {
+        self.folder.rename_opts(from, to, how).await
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        self.folder.delete_stream(paths)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.folder.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.folder.list_with_delimiter(prefix).await
+    }
+}
+
+impl fmt::Display for DirectFolder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.folder.fmt(f)
+    }
+}
+
+fn failure(at: &Path, error: io::Error) -> object_store::Error {
+    object_store::Error::Generic { store: "folder", source: format!("{at}: {error}").into() }
+}
+
+/// The file appears whole or not at all, and is durable with its name once this succeeds.
+fn put(path: &std::path::Path, parts: &PutPayload) -> io::Result<()> {
+    fs::create_dir_all(path.parent().expect("an object lies in a folder"))?;
+    let (file, draft) = new_draft(path)?;
+    let renamed = write(file, parts).and_then(|()| fs::rename(&draft, path));
+    renamed.inspect_err(|_| drop(fs::remove_file(&draft)))?;
+    path.ancestors().skip(1).take(2).try_for_each(|folder| File::open(folder)?.sync_all())
+}
+
+/// `NAME#1`, or the next free number. The store lists no such name.
+fn new_draft(path: &std::path::Path) -> io::Result<(File, PathBuf)> {
+    let mut number = 1;
+    loop {
+        let mut draft = path.as_os_str().to_owned();
+        draft.push(format!("#{number}"));
+        match File::create_new(&draft) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => number += 1,
+            file => return Ok((file?, draft.into())),
+        }
+    }
+}
+
+fn write(mut file: File, parts: &PutPayload) -> io::Result<()> {
+    bypass_cache(&file);
+    let length = parts.content_length();
+    let room = length.next_multiple_of(BLOCK_BYTES).min(WRITE_BYTES);
+    let (mut memory, start) = aligned(room);
+    let (buffer, mut filled) = (&mut memory[start..start + room], 0);
+    for mut part in parts.iter().map(|part| &part[..]) {
+        while !part.is_empty() {
+            filled += part.read(&mut buffer[filled..])?;
+            if filled == room {
+                file.write_all(buffer)?;
+                filled = 0;
+            }
+        }
+    }
+    file.write_all(&buffer[..filled.next_multiple_of(BLOCK_BYTES)])?;
+    file.set_len(length as u64)?;
+    file.sync_all()
+}
+
+/// Short if the file has shrunk.
+fn read(mut file: File, length: usize) -> io::Result<Bytes> {
+    bypass_cache(&file);
+    let room = length.next_multiple_of(BLOCK_BYTES);
+    let ((mut memory, start), mut filled) = (aligned(room), 0);
+    while filled < length {
+        match file.read(&mut memory[start + filled..start + room]) {
+            Ok(0) => break,
+            Ok(count) => filled += count,
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(Bytes::from(memory).slice(start..start + filled.min(length)))
+}
+
+/// Memory, and the place in it where `length` bytes start on a block's boundary.
+fn aligned(length: usize) -> (Vec<u8>, usize) {
+    let memory = vec![0; length + BLOCK_BYTES];
+    let start = memory.as_ptr().align_offset(BLOCK_BYTES);
+    (memory, start)
+}
+
+/// Only advice: where the file system refuses it, the same calls go through the cache.
+fn bypass_cache(_file: &File) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fcntl_setfl(_file, rustix::fs::OFlags::DIRECT);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_of_any_length_has_just_its_bytes_however_they_are_cut_into_parts() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("chapter/segment");
+        for length in [0, 1, BLOCK_BYTES, BLOCK_BYTES + 1, WRITE_BYTES, 2 * WRITE_BYTES + 5, 7] {
+            let bytes = Bytes::from_iter((0..length).map(|at| (at % 251) as u8));
+            for part_bytes in [1_000, WRITE_BYTES + 1] {
+                let parts = bytes.chunks(part_bytes).map(|part| bytes.slice_ref(part));
+                put(&path, &parts.collect()).unwrap();
+                assert!(fs::read(&path).unwrap() == bytes);
+                assert!(read(File::open(&path).unwrap(), length).unwrap() == bytes);
+            }
+        }
+        assert_eq!(fs::read_dir(path.parent().unwrap()).unwrap().count(), 1);
+    }
+}

@@ -1,0 +1,206 @@
+//! Gets the pieces that outlines name, oldest first, each from whichever peer would give it soonest.
+
+use super::{LOOK_AGAIN, stall::Stall};
+use crate::pieces;
+use crate::serve::{Answer, Form, Request};
+use bytes::Bytes;
+use futures::stream::{FuturesUnordered, StreamExt};
+use hollowmere_host::{Tasks, or_never, time::Instant};
+use hollowmere_network::{
+    Peers, Topic,
+    fetcher::{ASK_TIME_MAX, AskId, Fetcher, Holds, Verdict},
+};
+use hollowmere_protocol::{Hash, Tick, WitnessId, decode, encode};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tokio::sync::{mpsc, oneshot};
+
+/// 30 MB/s from one peer at round trips of 200 ms. For a follower each is a TCP connection of its own,
+/// so that a lost packet slows only that one.
+const ASKS_PER_PEER_MAX: usize = 24;
+/// A peer that was no further behind when it last spoke has probably got the tick since.
+const LIKELY_TICKS: u64 = 20;
+/// Nobody may have the pieces that a guess names.
+const GUESS_TIME_MAX: Duration = Duration::from_secs(5);
+
+/// The pieces of one tick. It ends when `done` is closed.
+pub(super) struct Order {
+    pub tick: Tick,
+    /// Who gave the outline, and so should have the pieces.
+    pub author: WitnessId,
+    pub hashes: Vec<Hash>,
+    pub done: oneshot::Sender<Vec<Bytes>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Hashes {
+    Certified,
+    /// Only the author's word, so a piece that does not fit them proves no lie.
+    Guessed,
+}
+
+/// An order's number, and that of one of its pieces.
+type Piece = (u64, usize);
+
+#[derive(Clone, Copy)]
+struct Ask {
+    peer: WitnessId,
+    piece: Piece,
+    tick: Tick,
+    hash: Hash,
+}
+
+struct Job {
+    order: Order,
+    pieces: Vec<Option<Bytes>>,
+    began_at: Instant,
+}
+
+impl Job {
+    fn ask(&self, peer: WitnessId, piece: Piece) -> Ask {
+        Ask { peer, piece, tick: self.order.tick, hash: self.order.hashes[piece.1] }
+    }
+}
+
+pub(super) struct Gather {
+    peers: Peers,
+    hashes: Hashes,
+    fetcher: Fetcher<Ask>,
+    jobs: BTreeMap<u64, Job>,
+    job_count: u64,
+    /// The missing pieces that are not awaited.
+    queue: BTreeSet<Piece>,
+    stall: Stall,
+}
+
+impl Gather {
+    pub fn new(peers: &Peers, hashes: Hashes, window_max: usize, now: Instant) -> Self {
+        Self {
+            peers: peers.clone(),
+            hashes,
+            fetcher: Fetcher::new(peers, window_max, now).with_asks_per_peer(ASKS_PER_PEER_MAX),
+            jobs: BTreeMap::new(),
+            job_count: 0,
+            queue: BTreeSet::new(),
+            stall: Stall::new(now),
+        }
+    }
+
+    /// Runs until no more orders can come. Whoever sends them bounds their bytes.
+    pub async fn run(mut self, tasks: Tasks, mut orders: mpsc::UnboundedReceiver<Order>) {
+        let (peers, hashes) = (self.peers.clone(), self.hashes);
+        let exchange = async |(id, ask)| (id, exchange(&tasks, &peers, hashes, ask).await);
+        let (mut asking, mut timer) = (FuturesUnordered::new(), None);
+        loop {
+            while let Some(ask) = self.poll_ask(tasks.now()) {
+                asking.push(exchange(ask));
+            }
+            if timer.is_none() && !self.jobs.is_empty() {
+                timer = Some(tasks.sleep(LOOK_AGAIN));
+            }
+            commonware_macros::select! {
+                order = orders.recv() => match order {
+                    Some(order) => self.handle_order(order, tasks.now()),
+                    None => return,
+                },
+                (id, piece) = or_never(asking.next()) => self.handle_piece(id, piece, tasks.now()),
+                () = or_never(futures::future::OptionFuture::from(timer.as_mut())) => timer = None,
+            }
+        }
+    }
+
+    fn handle_order(&mut self, order: Order, now: Instant) {
+        if self.jobs.is_empty() {
+            self.stall.handle_progress(now);
+        }
+        self.job_count += 1;
+        self.queue.extend((0..order.hashes.len()).map(|number| (self.job_count, number)));
+        let pieces = vec![None; order.hashes.len()];
+        self.jobs.insert(self.job_count, Job { order, pieces, began_at: now });
+    }
+
+    fn poll_ask(&mut self, now: Instant) -> Option<(AskId, Ask)> {
+        self.finish_jobs(now);
+        while let Some(&ask) = self.fetcher.poll_overdue(now) {
+            self.requeue(ask.piece);
+        }
+        self.poll_queue(now).or_else(|| {
+            let (&number, job) = self.jobs.first_key_value()?;
+            let piece = (number, job.pieces.iter().position(Option::is_none)?);
+            let ask = |peer| job.ask(peer, piece);
+            self.stall.poll_ask((&self.peers, job.order.tick), &mut self.fetcher, ask, now)
+        })
+    }
+
+    fn finish_jobs(&mut self, now: Instant) {
+        let is_over = |_: &u64, job: &mut Job| {
+            job.pieces.iter().all(Option::is_some)
+                || job.order.done.is_closed()
+                || self.hashes == Hashes::Guessed && now - job.began_at > GUESS_TIME_MAX
+        };
+        for (number, Job { order, pieces, .. }) in self.jobs.extract_if(.., is_over) {
+            self.queue.retain(|piece| piece.0 != number);
+            if let Some(pieces) = pieces.into_iter().collect() {
+                let _ = order.done.send(pieces);
+            }
+        }
+    }
+
+    fn poll_queue(&mut self, now: Instant) -> Option<(AskId, Ask)> {
+        let &piece = self.queue.first()?;
+        let (job, table) = (&self.jobs[&piece.0], self.peers.table());
+        // A follower hears of its sources' newest ticks only when it asks them for something.
+        let is_urgent = self.jobs.keys().next() == Some(&piece.0);
+        let holds = |peer| match job.order.tick.since(table.tip(peer)) {
+            0 => Holds::Claims,
+            _ if peer == job.order.author => Holds::Claims,
+            behind if is_urgent || behind <= LIKELY_TICKS => Holds::Maybe,
+            _ => Holds::No,
+        };
+        let ask = job.ask(self.fetcher.choose(holds, now)?, piece);
+        self.queue.remove(&piece);
+        Some((self.fetcher.handle_sent(ask.peer, ask, now), ask))
+    }
+
+    fn requeue(&mut self, piece: Piece) {
+        if self.jobs.get(&piece.0).is_some_and(|job| job.pieces[piece.1].is_none()) {
+            self.queue.insert(piece);
+        }
+    }
+
+    fn handle_piece(&mut self, id: AskId, piece: Result<Bytes, Verdict>, now: Instant) {
+        let Some(flight) = self.fetcher.take(id) else { return };
+        self.fetcher.judge(&flight, piece.as_ref().map_or_else(|it| *it, |_| Verdict::Useful), now);
+        let name = flight.work.piece;
+        match (piece, self.jobs.get_mut(&name.0)) {
+            (Ok(bytes), Some(job)) => {
+                job.pieces[name.1] = Some(bytes);
+                self.queue.remove(&name);
+                self.stall.handle_progress(now);
+            }
+            (Err(_), _) if !flight.is_overdue => self.requeue(name),
+            _ => {}
+        }
+    }
+}
+
+async fn exchange(
+    tasks: &Tasks,
+    peers: &Peers,
+    hashes: Hashes,
+    ask: Ask,
+) -> Result<Bytes, Verdict> {
+    let (topic, misfit) = match hashes {
+        Hashes::Certified => (Topic::History, Verdict::False),
+        Hashes::Guessed => (Topic::Inputs, Verdict::Useless),
+    };
+    let request = Request { from: ask.tick, count: 1, piece: ask.piece.1 as u16, wait: false };
+    let answer = peers.ask(ask.peer, topic, encode(&(request, Form::Piece)).into());
+    let answer = tasks.timeout(ASK_TIME_MAX, answer).await.flatten();
+    // A peer that is not ready answers with nothing at all.
+    let answer = answer.filter(|bytes| !bytes.is_empty()).ok_or(Verdict::Useless)?;
+    let Answer { newest, mut records, .. } = decode(&answer).or(Err(Verdict::False))?;
+    peers.table().handle_tip(ask.peer, newest, tasks.now());
+    let packed = records.pop().ok_or(Verdict::Useless)?;
+    tasks.compute(move || pieces::check(&packed, ask.piece.1, ask.hash)).await.ok_or(misfit)
+}

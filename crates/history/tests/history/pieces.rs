@@ -1,0 +1,137 @@
+//! Heavy ticks come in pieces from many peers.
+
+use super::fetch::{Peer, network, race};
+use super::*;
+use hollowmere_history::{CertifiedInputs, Fetch, certificate_of};
+use hollowmere_host::time::instant;
+use hollowmere_network::{Offence, Topic};
+use hollowmere_protocol::encode;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// At 75,000 and at 200,000 actions a second.
+const TARGET_ACTIONS: u32 = 45_000;
+const RECORD_ACTIONS: u32 = 120_000;
+
+fn a_third(of: Peer) -> Vec<Peer> {
+    (0..63).map(|id| if id % 3 == 0 { of } else { Peer::Paced }).collect()
+}
+
+/// The links are what the live lanes and votes leave of 500 Mbit/s and of 1 Gbit/s.
+#[test]
+fn the_heaviest_loads_come_faster_than_the_world_makes_them_whatever_a_third_does() {
+    for (ticks, actions, mbit_s) in [(60, TARGET_ACTIONS, 420), (40, RECORD_ACTIONS, 830)] {
+        let chain = Chain::new(ticks, |_| actions);
+        for (third, pace) in [(Peer::Paced, 3.0), (Peer::Swaps, 2.0), (Peer::Withholds, 1.5)] {
+            let (speed, cost) = race(&chain, a_third(third), mbit_s);
+            assert!(speed > pace && cost < 1.0);
+        }
+    }
+}
+
+#[test]
+fn a_follower_on_lossy_connections_gains_on_the_target_with_four_sources() {
+    assert!(race(&Chain::new(40, |_| TARGET_ACTIONS), vec![Peer::Lossy; 4], 1_000).0 > 1.0);
+}
+
+#[test]
+fn only_those_who_gave_a_false_piece_or_false_outcomes_are_blamed() {
+    let chain = Chain::new(40, |_| 9_000);
+    for cheat in [Peer::Swaps, Peer::Misreports] {
+        let chain = &chain;
+        simulate(|context| async move {
+            let history = chain.open(&context, "a", &Archive::memory()).await;
+            chain.append(&history, 1..=40).await;
+            let (peers, _) =
+                network(&context, &history, vec![Peer::Honest, cheat, Peer::Honest], 1_000);
+            (0..3).for_each(|peer| peers.table().handle_tip(peer, Tick(40), instant(&context)));
+            let mut fetch: Fetch = history.fetch(&peers, Tick(1));
+            for tick in 1..=40 {
+                assert!(fetch.next().await == chain.at(tick));
+            }
+            let is_blamed =
+                |peer| peers.table().is_penalized(peer, Offence::FalsePiece, instant(&context));
+            assert_eq!([0, 1, 2].map(is_blamed), [false, true, false]);
+        });
+    }
+}
+
+#[test]
+fn the_one_holder_of_a_few_pieces_is_found_among_a_third_that_withholds_them() {
+    let chain = Chain::new(1, |_| 5_000);
+    for holder in [0, 7, 21] {
+        let chain = &chain;
+        simulate(|context| async move {
+            let history = chain.open(&context, "a", &Archive::memory()).await;
+            chain.append(&history, 1..=1).await;
+            let mut kinds = [vec![Peer::Withholds; 22], vec![Peer::Dead; 41]].concat();
+            kinds[holder] = Peer::Honest;
+            let (peers, _) = network(&context, &history, kinds, 1_000);
+            let report = async {
+                for _ in 0..4 {
+                    (0..22)
+                        .for_each(|it| peers.table().handle_report(it, Tick(1), instant(&context)));
+                    seconds(&context, 1).await;
+                }
+            };
+            let mut fetch: Fetch = history.fetch(&peers, Tick(1));
+            commonware_macros::select! {
+                () = report => panic!("the holder was not found in 4 s"),
+                record = fetch.next() => assert!(record == chain.at(1)),
+            }
+        });
+    }
+}
+
+#[test]
+fn a_fetch_that_nobody_reads_stops_and_a_certificate_comes_without_its_record() {
+    let chain = Chain::new(30, |_| RECORD_ACTIONS);
+    simulate(|context| async move {
+        let history = chain.open(&context, "a", &Archive::memory()).await;
+        chain.append(&history, 1..=30).await;
+        let (peers, carried) = network(&context, &history, vec![Peer::Honest; 7], 1_000);
+        assert!(certificate_of(&chain.committee.founding, &peers, 0, Tick(3)).await.is_some());
+        assert!(carried.load(Relaxed) < 1_000);
+        let _fetch: Fetch<CertifiedInputs> = history.fetch(&peers, Tick(1));
+        seconds(&context, 30).await;
+        assert!((100 << 20..200 << 20).contains(&carried.load(Relaxed)), "{carried:?}");
+    });
+}
+
+#[test]
+fn a_guess_that_comes_true_is_not_fetched_again_and_a_false_one_gets_nobody_blamed() {
+    let (chain, other) = (Chain::new(1, |_| TARGET_ACTIONS), Chain::new(1, |_| TARGET_ACTIONS + 1));
+    for is_true in [true, false] {
+        let (chain, guessed) = (chain.clone(), if is_true { chain.at(1) } else { other.at(1) });
+        simulate(|context| async move {
+            let source = chain.open(&context, "source", &Archive::memory()).await;
+            let follower = chain.open(&context, "follower", &Archive::memory()).await;
+            let executed = [guessed.clone(), chain.at(1)].map(|it| Arc::new(it.inputs.clone()));
+            let carried = Arc::new(AtomicUsize::new(0));
+            let (served, counter) = (source.clone(), carried.clone());
+            let peers = Peers::new(0..3, move |peer, topic, request| {
+                let (source, counter) = (served.clone(), counter.clone());
+                let inputs = executed[usize::from(peer > 0)].clone();
+                async move {
+                    let answer = match topic {
+                        Topic::Inputs => source.answer_ahead(&request, Some(inputs)).await?,
+                        _ => source.answer(request).await,
+                    };
+                    counter.fetch_add(answer.len(), Relaxed);
+                    Some(answer)
+                }
+            });
+            let guesser = follower.guesser(&peers);
+            assert!(guesser.ask(0, Tick(1), 1 << 20).await.is_none(), "it is over the cap");
+            let guess = guesser.ask(0, Tick(1), 10 << 20).await.unwrap().concat();
+            assert!(guess == encode(&guessed.inputs));
+
+            chain.append(&source, 1..=1).await;
+            let fetched: CertifiedInputs = follower.fetch(&peers, Tick(1)).next().await;
+            assert!(*fetched.inputs == chain.at(1).inputs);
+            assert_eq!(carried.load(Relaxed) < guess.len(), is_true, "{carried:?}");
+            let is_blamed =
+                |peer| peers.table().is_penalized(peer, Offence::FalsePiece, instant(&context));
+            assert_eq!([0, 1, 2].map(is_blamed), [false; 3]);
+        });
+    }
+}
