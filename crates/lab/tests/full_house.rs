@@ -102,3 +102,24 @@ fn a_crowded_witness_sheds_players_and_none_of_them_misses_a_tick() {
     println!("{players:?}");
     assert!(players.iter().all(|&count| count <= 80 * 7 / 4), "{players:?}");
 }
+
+#[test]
+fn players_wait_for_each_other_s_updates_only_under_the_cap_that_counts_them() {
+    let [apart, shared] = ["witness_mbit_s", "link_mbit_s"].map(|cap| {
+        let played = play(&format!(
+            "name = 'narrow link'
+            seed = 1
+            world = {{ witnesses = 4, citizens = 1000, entities = 4000, state_mb = 1 }}
+            network = {{ round_trip_ms = 200, {cap} = 3 }}
+            simulator = {{ sharing_nothing = 0, ends_in_blackout = false }}
+            phase = [{{ for_s = 12, online = 160, actions_per_s = 60 }}, {{ for_s = 6 }}]"
+        ));
+        let last = played.plan.tick_at(played.plan.end_ms()) - 2;
+        let seen = played.bots.iter().filter_map(|record| match record.what {
+            What::Saw { tick, .. } if tick == last => Some(record.at_ms),
+            _ => None,
+        });
+        seen.clone().max().unwrap() - seen.min().unwrap()
+    });
+    assert!(shared > apart + 20, "a tick's updates came over {apart} and {shared} ms");
+}

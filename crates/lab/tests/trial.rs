@@ -97,6 +97,14 @@ fn the_smoke_world_keeps_its_promises_through_its_leaders_death() {
 }
 
 #[test]
+fn a_world_plays_on_links_that_its_players_share() {
+    let small = SMALL.replace("witness_mbit_s", "link_mbit_s");
+    let home = home_with(&format!("{small}phase = [{{ for_s = 10, {LOAD} }}]"));
+    trial(home.path()).finish();
+    kept_its_promises(&home.path().join("out"));
+}
+
+#[test]
 fn every_fault_of_a_machine_costs_only_time() {
     let home = home_with(&format!(
         "{SMALL}phase = [{{ for_s = 60, {LOAD} }}]\nfault = [
