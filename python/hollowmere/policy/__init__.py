@@ -58,7 +58,7 @@ class Policy:
         if event.type == "timeout":
             links.handle_age(event.age_ms, now)
         if event.type == "unhelpful":
-            links.set_blame("blocking")
+            links.complain()
         if is_news := event.type == "tick" and event.tick > links.newest:
             has_receipt = sender.has_receipt
             blame = sender.handle_tick(links.handle_news(event, now), event.age_ms, event.receipts, now)

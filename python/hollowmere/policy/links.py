@@ -142,6 +142,10 @@ class Links:
         links = [it for it in (self._own, self._second) if it and (it is self._own or it.is_carrying)]
         self.outputs += [Output("submit", it.id, action=action) for it in links]
 
+    def complain(self) -> None:
+        """An overload delays recalls at every witness, and each move would begin the search anew."""
+        self.set_blame(self._blame or "slow")
+
     def set_blame(self, blame: Blame | None) -> None:
         self._blame = blame if len(self.choice.order) > 1 else None
 

@@ -195,7 +195,7 @@ impl Policy {
                 links.handle_stalled(link);
                 links.handle_lost(link, false, now);
             }
-            Input::Unhelpful => links.set_blame(Some(Blame::Blocking)),
+            Input::Unhelpful => links.complain(),
             // These come whether or not frames lie unread, so they must judge no witness.
             Input::Act { action, is_urgent, life_ms, first_tick } => {
                 let may_send = links.own().is_some() && first_tick <= links.newest + 1;

@@ -31,7 +31,7 @@ export class Policy {
     if ("gateway" in input) return links.choice[input.type](input.gateway);
 
     if (input.type === "timeout") links.handleAge(input.age_ms, now);
-    if (input.type === "unhelpful") links.setBlame("blocking");
+    if (input.type === "unhelpful") links.complain();
     if (isNews) {
       const { hasReceipt } = sender;
       const sinceLastMs = links.handleNews(input.tick, input.age_ms, input.is_bare, now);

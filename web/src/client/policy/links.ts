@@ -165,6 +165,11 @@ export class Links {
     if (this.#second?.isCarrying) this.outputs.push({ type: "submit", link: this.#second.id, action });
   }
 
+  /** An overload delays recalls at every witness, and each move would begin the search anew. */
+  complain(): void {
+    this.setBlame(this.#blame ?? "slow");
+  }
+
   setBlame(blame: Blame | null): void {
     this.#blame = this.choice.count > 1 ? blame : null;
   }

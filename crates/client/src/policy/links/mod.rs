@@ -226,6 +226,11 @@ impl Links {
         self.outputs.extend(links.map(|link| Output::Submit { link: link.id, action }));
     }
 
+    /// An overload delays recalls at every witness, and each move would begin the search anew.
+    pub fn complain(&mut self) {
+        self.set_blame(self.blame.or(Some(Blame::Slow)));
+    }
+
     pub fn set_blame(&mut self, blame: Option<Blame>) {
         self.blame = blame.filter(|_| self.choice.count() > 1);
     }
