@@ -35,7 +35,7 @@ The witnesses' own players waited 1,266 to 1,281 ms at the 99th percentile in th
 - **Streams are woken in the order of their citizens' ids**, changed by a mask in each tick, so that neighbouring proofs find their nodes in the cache. Networks still take turns. This was not measured alone.
 - **Only the usual update is prepared.** One with whole or thinned scenes has copies of its own, which must be [paid for first](gateway-budgets.md). So a prepared update holds its two proofs and nothing else,
   and the shared part is at most nine times the tick's deltas, and a proof for each area.
-- **Not built: one loop that writes to all sockets**, without waking their tasks. Every write would then need a lock against the stream's own replies, and a second path for a socket that is full.
+- **One loop that writes to all sockets**, without waking their tasks, [came later](rounds.md).
 
 ## Wrong guesses
 
