@@ -10,14 +10,12 @@ use hollowmere_protocol::{
     decode,
 };
 
-/// A new link sends this many more ticks before it may skip, so a run of bad witnesses costs the player no tick.
-const SPARE_TICKS: u64 = 24;
 /// After this many ticks without surroundings that look too young for that, with no complete one between them, it is
 /// more likely that the local clock is slow than that so many witnesses cheat.
 const WITHHELD_MAX: u32 = 12;
 
 impl Client {
-    pub(super) fn say_hello(&mut self, link: LinkId) {
+    pub(super) fn say_hello(&mut self, link: LinkId, spare_ticks: u64) {
         let centre = self.seen.as_ref().and_then(|seen| seen.centre());
         // By a slow clock, ticks from history are always too young, so the client would never catch up through them.
         let starts_anew = self.withheld >= WITHHELD_MAX;
@@ -27,7 +25,7 @@ impl Client {
         let resume =
             self.last_tick().filter(|_| !starts_anew).map(|after| Resume { after, centre });
         let next = resume.map(|resume| resume.after.saturating_add(1));
-        let spared = next.map_or(Tick(0), |next| next.saturating_add(SPARE_TICKS));
+        let spared = next.map_or(Tick(0), |next| next.saturating_add(spare_ticks));
         let skip_from = if self.config.every_tick { Tick::MAX } else { spared };
         let wire = self.wire(link).expect("the link is open");
         (wire.next, wire.skip_from) = (next, Some(skip_from));

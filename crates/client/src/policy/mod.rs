@@ -28,13 +28,6 @@ const LONG_AGO: Ms = -NEVER;
 /// A tick that is younger than this when it comes is *timely*.
 const TIMELY_MS: Ms = 1300;
 
-pub fn knob(at: usize, default: i64) -> i64 {
-    static KNOBS: std::sync::LazyLock<Vec<Option<i64>>> = std::sync::LazyLock::new(|| {
-        (0..20).map(|at| std::env::var(format!("K{at}")).ok()?.parse().ok()).collect()
-    });
-    KNOBS[at].unwrap_or(default)
-}
-
 #[derive(Clone, Debug)]
 #[cfg_attr(test, derive(serde::Serialize))]
 pub struct Settings {
@@ -91,6 +84,10 @@ pub enum Input {
     Crowded {
         link: LinkId,
     },
+    /// The goodbye of that name.
+    NotReady {
+        link: LinkId,
+    },
     /// The connection ended, or the witness said goodbye, or it sent what the client cannot take.
     Lost {
         link: LinkId,
@@ -125,7 +122,7 @@ pub enum Input {
 #[cfg_attr(test, derive(serde::Serialize), serde(tag = "type", rename_all = "snake_case"))]
 pub enum Output {
     Dial { link: LinkId, gateway: Gateway },
-    Hello { link: LinkId },
+    Hello { link: LinkId, spare_ticks: u64 },
     Ping { link: LinkId },
     Submit { link: LinkId, action: ActionNumber },
     Close { link: LinkId },
@@ -194,6 +191,10 @@ impl Policy {
             }
             Input::Crowded { link } => links.handle_crowded(link, now),
             Input::Lost { link, has_lied } => links.handle_lost(link, has_lied, now),
+            Input::NotReady { link } => {
+                links.handle_stalled(link);
+                links.handle_lost(link, false, now);
+            }
             Input::Unhelpful => links.set_blame(Some(Blame::Blocking)),
             // These come whether or not frames lie unread, so they must judge no witness.
             Input::Act { action, is_urgent, life_ms, first_tick } => {

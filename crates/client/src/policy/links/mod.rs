@@ -11,14 +11,13 @@ use super::{
     ActionNumber, LONG_AGO, Ms, NEVER, Output, Settings, TIMELY_MS, Why,
     backoff::Backoff,
     choice::{Choice, MARGIN_MS, NEAR_MS},
-    knob,
     line::Line,
     patience::Blame,
     sender::Sender,
 };
 use crate::{Gateway, LinkId};
 use hollowmere_protocol::api::HEARTBEAT_MS;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 const SILENCE_MS: Ms = HEARTBEAT_MS as Ms + 500;
 /// How long a rival has at least to answer, then again to bring a tick, and how long it must stay ahead to win.
@@ -30,6 +29,10 @@ const TIES_MAX: i64 = 2;
 const TIES_KEPT_MS: Ms = 120_000;
 /// So long without a tick is a halt, which gathers the players at the few witnesses that stayed up.
 const HALT_MS: Ms = 6000;
+/// A new link sends this many more ticks before it may skip.
+const SPARE_TICKS: u64 = 24;
+/// How many witnesses a client pings while it is behind after a halt.
+const SCOUTS: i64 = 2;
 /// How many other witnesses are tried when the own one says that it is crowded.
 const CROWDED_TRIES: i64 = 3;
 
@@ -41,6 +44,8 @@ enum Role {
     Probe,
     /// A probe that was near enough, and has said hello. It wins by keeping up.
     Candidate,
+    /// A probe after a halt. Only a witness that answers promptly has room for a backlog, and becomes a rival.
+    Scout,
     /// Says no hello, and delivers actions. Its pong says that the witness has read them.
     Courier,
 }
@@ -115,6 +120,8 @@ pub struct Links {
     age_ms_least: Ms,
     /// The links that were given up since the newest tick.
     pub opinions: i64,
+    /// The gateways that have said since then that they have no newer tick, or are not ready.
+    stalled: BTreeSet<Gateway>,
 
     /// For a connection after a lost one, for a silence, for a late tick, for a witness that delivers nothing, for one
     /// that delivers badly, for a courier, and for a witness that is crowded.
@@ -132,8 +139,11 @@ pub struct Links {
     grace_until: Ms,
     /// The least by which the next tick has been late since the last rival.
     late_ms_least: Ms,
-    /// After a halt: when one more witness is asked, unless a tick is timely by then.
-    catch_up_by: Ms,
+    /// The shortest time in which any witness has answered a hello.
+    greeting_ms_least: Ms,
+    /// How many more scouts may go, and when the next.
+    scouts_due: i64,
+    scout_at: Ms,
     couriers_due: i64,
 }
 
@@ -160,6 +170,7 @@ impl Links {
             late_ticks: 0,
             age_ms_least: NEVER,
             opinions: 0,
+            stalled: BTreeSet::new(),
             redials: Backoff::new(count.clamp(4, 8), share(2200), 0, 3),
             silences: Backoff::new(1, share(6500), 3, 30),
             doubts: Backoff::new(3, share(6500), 3, 30),
@@ -171,7 +182,9 @@ impl Links {
             tries: 0,
             grace_until: now,
             late_ms_least: 0,
-            catch_up_by: NEVER,
+            greeting_ms_least: NEVER,
+            scouts_due: 0,
+            scout_at: now,
             couriers_due: 0,
         }
     }
@@ -217,11 +230,23 @@ impl Links {
         self.blame = blame.filter(|_| self.choice.count() > 1);
     }
 
+    /// A run of bad witnesses must cost the player no tick. But if more have stalled than can well be bad, the world has
+    /// halted, and no gateway could replay that to all its players at once.
+    fn hello(&self, link: LinkId) -> Output {
+        let is_halted = self.stalled.len() as i64 >= (self.choice.count() / 3 + 1).clamp(2, 8);
+        Output::Hello { link, spare_ticks: if is_halted { 0 } else { SPARE_TICKS } }
+    }
+
+    pub fn handle_stalled(&mut self, id: LinkId) {
+        let gateway = self.get(id).map(|link| link.gateway);
+        self.stalled.extend(gateway);
+    }
+
     pub fn handle_opened(&mut self, id: LinkId, sender: &mut Sender, now: Ms) {
-        let newest = self.newest;
+        let (newest, hello) = (self.newest, self.hello(id));
         let Some(link) = self.get(id) else { return };
         link.brought = newest;
-        let last = if link.has_stream() { Output::Hello { link: id } } else { link.ping(now) };
+        let last = if link.has_stream() { hello } else { link.ping(now) };
         if link.role == Role::Courier {
             self.send_copies(id, sender, now);
         }
@@ -247,9 +272,12 @@ impl Links {
         let Some(link) = self.get(id).filter(|link| link.has_stream()) else { return };
         let is_answer = link.greeting_ms.is_none();
         if is_answer {
-            link.greeting_ms = Some(now - link.heard_at);
-            (link.heard_at, link.trial_at) = (now, now);
-            self.catch_up_by = NEVER;
+            let greeting_ms = now - link.heard_at;
+            (link.greeting_ms, link.heard_at, link.trial_at) = (Some(greeting_ms), now, now);
+            self.greeting_ms_least = self.greeting_ms_least.min(greeting_ms);
+        }
+        if newest <= self.newest {
+            self.handle_stalled(id);
         }
         let is_level = newest + 1 >= self.newest;
         if self.is_own(id) {
@@ -276,15 +304,20 @@ impl Links {
             ..=NEAR_MS => LONG_AGO,
             own_ms => own_ms - MARGIN_MS - 1,
         });
-        let newest = self.newest;
+        let (newest, prompt_ms) = (self.newest, self.greeting_ms_least + NEAR_MS);
         let Some(link) = self.get(id) else { return };
         link.round_trip_ms = link.round_trip_ms.min(now - link.pinged_at);
         let (gateway, round_trip_ms) = (link.gateway, link.round_trip_ms);
-        if link.role == Role::Probe && round_trip_ms <= wanted_ms {
-            (link.role, link.brought) = (Role::Candidate, newest);
+        let promotion = match link.role {
+            Role::Probe if round_trip_ms <= wanted_ms => Some(Role::Candidate),
+            Role::Scout if round_trip_ms <= prompt_ms => Some(Role::Rival),
+            _ => None,
+        };
+        if let Some(role) = promotion {
+            (link.role, link.brought) = (role, newest);
             (link.heard_at, link.trial_at) = (now, now);
             self.choice.send_back(gateway);
-            self.outputs.push_back(Output::Hello { link: id });
+            self.outputs.push_back(self.hello(id));
         } else if !link.has_stream() {
             self.choice.round_trips_ms.insert(gateway, round_trip_ms);
             self.close_second();
@@ -296,24 +329,31 @@ impl Links {
         let last_at = self.newest_at.replace(now);
         (self.newest, self.is_newest_bare) = (tick, is_bare);
         (self.tries, self.opinions, self.couriers_due) = (0, 0, 0);
+        self.stalled.clear();
         self.due_at = now - age_ms + self.tick_ms;
         self.late_ms_least = self.late_ms_least.min(now - self.due_at);
         // While the client gains on the world, another witness would be no help. Being younger than the tick before is
         // no gain: a witness could send ticks in pairs, and fall behind for ever.
         let is_gaining = age_ms + self.tick_ms / 4 < self.age_ms_least;
-        self.age_ms_least =
-            if self.late_ticks == 0 { age_ms } else { self.age_ms_least.min(age_ms) };
+        self.age_ms_least = match self.late_ticks {
+            // A late first tick may have been the newest for a while.
+            _ if last_at.is_none() && age_ms >= TIMELY_MS => NEVER,
+            0 => age_ms,
+            _ => self.age_ms_least.min(age_ms),
+        };
         self.late_ticks = if age_ms < TIMELY_MS { 0 } else { self.late_ticks + 1 };
         let grace_ms = if is_gaining { TIMELY_MS } else { self.tick_ms / 2 };
-        self.grace_until = self.grace_until.max(now + grace_ms);
-        if age_ms < TIMELY_MS || now >= self.catch_up_by + TRIAL_MS_MAX {
-            self.catch_up_by = NEVER;
+        let granted = if age_ms < TIMELY_MS { now } else { self.grace_until };
+        self.grace_until = granted.max(now + grace_ms);
+        if age_ms < TIMELY_MS {
+            self.scouts_due = 0;
+        } else if last_at.is_some_and(|at| now >= at + HALT_MS) {
+            (self.scouts_due, self.scout_at) = (SCOUTS, now + 2 * TRIAL_MS - self.luck);
+            self.rest(now);
         }
-        if age_ms >= TIMELY_MS && last_at.is_some_and(|at| now >= at + HALT_MS) {
-            self.catch_up_by = now + knob(0, TIMELY_MS) - self.luck / 3;
-        }
-        // Whoever logs in just after a stall can tell only by the age of its first tick.
-        last_at.map_or(age_ms, |at| now - at)
+        // Whoever logs in just after a stall can tell only by a slow greeting and an old first tick.
+        let greeting_ms = self.own().and_then(|own| own.greeting_ms).unwrap_or(0);
+        last_at.map_or(greeting_ms + age_ms, |at| now - at)
     }
 
     /// The wall clock may bring the next tick forward, since the monotonic one stands still while a device sleeps.
@@ -450,6 +490,10 @@ impl Links {
 
     /// A tie on a timely tick earns no rest, or a cheat would deliver whenever a rival is due, and be late in between.
     fn tie(&mut self, is_late: bool, now: Ms) {
+        // If a witness that has room does no better, the world itself is behind.
+        if self.rival().is_some_and(|rival| rival.pings > 0) {
+            self.scouts_due = 0;
+        }
         self.close_second();
         let ties = self.ties(now) + 1;
         if let Some(own) = &mut self.own {
@@ -474,8 +518,11 @@ impl Links {
 
     /// Closes the own link. The rival takes its place, if there is one.
     fn leave(&mut self, why: Why, now: Ms) {
-        let rival = self.second.take_if(|second| second.has_stream());
-        let old = std::mem::replace(&mut self.own, rival).expect("a rival needs an own link");
+        if self.rival().is_none() {
+            self.close_second();
+        }
+        let old = std::mem::replace(&mut self.own, self.second.take())
+            .expect("a rival needs an own link");
         self.outputs.push_back(Output::Close { link: old.id });
         self.blame = None;
         self.opinions += 1;
@@ -494,8 +541,7 @@ impl Links {
         let Some(gateway) = self.own().map(|own| own.gateway) else { return };
         self.outputs.push_back(Output::Joined { gateway });
         (self.has_joined, self.tries, self.line) = (true, 0, Line::default());
-        self.grace_until =
-            now + if self.newest_at.is_some() { TRIAL_MS } else { knob(1, 2 * TRIAL_MS) };
+        self.grace_until = now + if self.newest_at.is_some() { TRIAL_MS } else { 2 * TRIAL_MS };
     }
 
     fn close_second(&mut self) {

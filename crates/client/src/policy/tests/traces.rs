@@ -96,9 +96,9 @@ impl World {
                     assert!(self.wires.len() <= 2, "a third connection");
                     link
                 }
-                Output::Hello { link } | Output::Ping { link } | Output::Submit { link, .. } => {
-                    link
-                }
+                Output::Hello { link, .. }
+                | Output::Ping { link }
+                | Output::Submit { link, .. } => link,
                 Output::Close { link } => {
                     self.wires.remove(&link).expect("only an open link is closed");
                     continue;
@@ -128,6 +128,7 @@ impl World {
         let is_due = wire.requests.first().is_some_and(|it| it.0 <= now) && mood != Mood::Paused;
         let input = match (is_due.then(|| wire.requests.remove(0).1), mood) {
             (_, Mood::Paused) => return,
+            (_, Mood::Dead) if luck < 300 => Input::NotReady { link },
             (_, Mood::Dead) => Input::Lost { link, has_lied: false },
             (Some(Output::Dial { .. }), _) => Input::Opened { link },
             (Some(Output::Ping { .. }), _) => Input::Pong { link },
@@ -269,11 +270,6 @@ fn the_recorded_traces_are_this_policys() {
     }
     if std::env::var_os("UPDATE_VECTORS").is_some() {
         std::fs::write(path, &traces).unwrap();
-        std::fs::write(
-            "/tmp/policy/many.jsonl",
-            Vec::from_iter((0..800).flat_map(trace)).join("\n") + "\n",
-        )
-        .unwrap(); // TEMP
     }
     let committed = std::fs::read_to_string(path).unwrap();
     assert!(committed == traces, "the policy changed: every other client must change with it");
