@@ -173,11 +173,6 @@ impl Gateway {
         let listener = listen(address)?;
         let address = listener.local_addr()?;
         let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let knob = |name| std::env::var(name).ok().and_then(|it| it.parse::<u64>().ok());
-        if let Some(rest_us) = knob("DOOR_REST_US") {
-            builder.on_thread_park(move || thread::sleep(Duration::from_micros(rest_us)));
-        }
-        let threads = knob("DOOR_THREADS").map_or(threads, |it| it as usize);
         builder
             .worker_threads(threads.max(1))
             .max_blocking_threads(4)
