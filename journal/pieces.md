@@ -55,6 +55,9 @@ The first column is from [the fetcher's entry](fetcher.md). With its model of ne
 The links allow 6.3 and 4.7 in the two heavy rows. Three peers got slower, since 24 pieces are fewer bytes in flight than 8 records were. A piece of 512 KiB would mend that,
 but would take 2.5 s on a far and lossy TCP connection.
 
+With four real witnesses on 7 busy cores, real packets, 200 ms and 0.3% loss, one was paused for 40 s of 6,000 actions a second. It signed again after 9.4 and 7.6 s, against 7.6 s in one run before.
+So there is no gain at that load: the first tick came after 2.5 to 5.2 s (2.7 before), and execution took the rest. That first wait was not traced. Nothing heavier ran on real sockets.
+
 ## Bytes that nobody needed
 
 - A witness that was 350 ms behind fetched whole records, although it had their inputs and certificates, and was only short of processor time. It now waits 3 s then.
