@@ -1,5 +1,7 @@
 # How the state lies on disk
 
+Since this was written, a changed page usually gets a [patch](page-patches.md) and keeps its slot. That entry also measures the scattered writes of an old world.
+
 **Problem.** 20 GB must fit a disk of 24 GiB, also while a snapshot is pinned for five minutes. A peak tick rewrites 2,000 pages of 1 to 4 KB
 and 18,000 small records. Power may fail at any write, and bits may flip. Nobody ever looks anything up on disk by key: records and
 page locations are in memory. The design said "start on fjall", and an earlier spike preferred a slot file for pages with fjall for the rest.

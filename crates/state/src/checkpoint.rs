@@ -66,7 +66,7 @@ pub(crate) struct Frame {
     pub block: u32,
     kind: Kind,
     offset: u64,
-    length: u32,
+    pub length: u32,
 }
 
 /// Only 93ed34e wrote plain frames.
@@ -101,7 +101,8 @@ impl<'a> Writer<'a> {
         self.written + self.buffer.len() as u64
     }
 
-    pub fn add(&mut self, block: u32, whole: bool, frame: &[u8]) -> io::Result<()> {
+    /// Returns the length that the frame takes.
+    pub fn add(&mut self, block: u32, whole: bool, frame: &[u8]) -> io::Result<u32> {
         let offset = self.length();
         let length = self.append(frame);
         let kind = if whole { Kind::Whole } else { Kind::Changes };
@@ -112,7 +113,7 @@ impl<'a> Writer<'a> {
             self.pacer.sync_if_due(length)?;
             self.pacer.rest_if_due();
         }
-        Ok(())
+        Ok(length)
     }
 
     /// Once this returns, the file is there after any loss of power; before, it may not be.

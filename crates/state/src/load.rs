@@ -92,7 +92,10 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
         tick: None,
         kept: None,
         files,
-        whole_in: frames.iter().map(|(&block, frames)| (block, frames[0].0)).collect(),
+        whole_in: frames
+            .iter()
+            .map(|(&block, frames)| (block, (frames[0].0, frames[0].1.length)))
+            .collect(),
     };
     Ok(Loaded { saved, claim, damaged_blocks, read_error: reader.error.into_inner() })
 }

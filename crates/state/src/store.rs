@@ -28,8 +28,8 @@ use std::{
     },
 };
 
-/// Each checkpoint rewrites at least this share of the blocks, which bounds the number of files.
-const FILES_MAX: usize = 64;
+/// Each checkpoint rewrites at least this share of the whole frames' bytes, so about as many files are kept.
+const FILES_KEPT: u64 = 64;
 /// Pages moved to disk at a time, so that a download or a repair waits for no more than these.
 const PAGES_AT_ONCE: usize = 128;
 /// What the pace counts for a page, since a disk writes whole blocks.
@@ -69,8 +69,8 @@ pub(crate) struct Saved {
     pub kept: Option<Header>,
     /// Their numbers and lengths.
     pub files: BTreeMap<u64, u64>,
-    /// For each block, the file with its newest whole frame.
-    pub whole_in: BTreeMap<u32, u64>,
+    /// For each block, the file with its newest whole frame, and that frame's length.
+    pub whole_in: BTreeMap<u32, (u64, u32)>,
 }
 
 /// What a disk held.
@@ -319,8 +319,10 @@ impl Store {
             saved.tick = claim.tick();
             saved.kept = None;
             saved.files.insert(number, length);
-            saved.whole_in.extend(whole.into_iter().map(|block| (block, number)));
-            let oldest_needed = saved.whole_in.values().copied().min().unwrap_or(number);
+            saved
+                .whole_in
+                .extend(whole.into_iter().map(|(block, length)| (block, (number, length))));
+            let oldest_needed = saved.whole_in.values().map(|it| it.0).min().unwrap_or(number);
             while let Some(&oldest) =
                 saved.files.keys().next().filter(|&&first| first < oldest_needed)
             {
@@ -411,14 +413,14 @@ impl Store {
     /// Writes what changed, and then as many bytes again of the blocks that were written whole the
     /// longest ago. So old files fall out of use at a steady cost, and all of them together stay
     /// near twice the records' size. While they are small beside the pages, half as many bytes will do,
-    /// and they grow to three times that size. Returns the blocks that it wrote whole.
+    /// and they grow to three times that size. Returns the lengths of the whole frames.
     fn write_frames(
         &self,
         (writer, pacer): (&mut Writer, &mut Pacer),
         saved: &mut Saved,
         entities: &Entities,
         mut whole: BTreeSet<u32>,
-    ) -> io::Result<BTreeSet<u32>> {
+    ) -> io::Result<BTreeMap<u32, u32>> {
         let nothing = Entities::default();
         let frame = |old, block| frame::encode(old, entities, block, &self.pages);
         let mut add_whole = |writer: &mut Writer, block| {
@@ -438,19 +440,20 @@ impl Store {
         }
         let are_small = saved.files.values().sum::<u64>() < self.pages.end() / 8;
         let budget = writer.length() + writer.length() / if are_small { 2 } else { 1 };
-        others.sort_by_key(|block| saved.whole_in[block]);
-        let count_min = others.len().div_ceil(FILES_MAX);
-        for &block in &whole {
-            add_whole(writer, block)?;
+        others.sort_by_key(|block| saved.whole_in[block].0);
+        let mut due = saved.whole_in.values().map(|it| u64::from(it.1)).sum::<u64>() / FILES_KEPT;
+        let mut lengths = BTreeMap::new();
+        for block in whole {
+            lengths.insert(block, add_whole(writer, block)?);
         }
-        for (count, block) in others.into_iter().enumerate() {
-            if count >= count_min && writer.length() >= budget {
+        for block in others {
+            if due == 0 && writer.length() >= budget {
                 break;
             }
-            add_whole(writer, block)?;
-            whole.insert(block);
+            due = due.saturating_sub(saved.whole_in[&block].1.into());
+            lengths.insert(block, add_whole(writer, block)?);
         }
-        Ok(whole)
+        Ok(lengths)
     }
 }
 
