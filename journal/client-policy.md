@@ -23,6 +23,12 @@ All figures are simulated, on pretend clocks.
 | Every action is 1.5 s late: the same | the same bound | 6, and 4 |
 | Six times the doors' load for 25 s, 15,635 actions: refusals; moves | 1,998; 173, as recorded in [T4](bugs/T4-expiry-after-a-pause.md) | **2,614; 179** |
 | An action at 21 censors in a row | expires | applies |
+| The pause of `players.rs`: seeds with a second connection; with a wait over 1.5 s | 5; 2, of the seeds 1 to 72, as recorded in [T11](bugs/T11-eased-tests.md) | 0; 0, of 37 between 1001 and 1060 |
+| Four gateways at 1:250, whose 200 players double for 40 s; seeds 1 and 2: connections, with 400 logins | 1,001 and 1,256 | 448 and 528 |
+| The same: wait p99 in the rush, ms | 7,457 and 10,355 | 2,404 and 3,610 |
+
+In the last three rows, "after" also has packed updates, which lighten the gateways' links. The policy's own share of those gains was not measured.
+Without packed updates, an earlier form of the policy missed the pause's limit on connections with 6 of the seeds 1 to 80, and that on the wait with none. The rules for the first ticks were changed after that.
 
 ## What failed
 
