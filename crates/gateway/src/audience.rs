@@ -30,6 +30,8 @@ use tokio::{
 
 /// About half a millisecond's work.
 const SEATS_AT_ONCE: usize = 32;
+/// About two milliseconds' work. Every player waits for these, and on a busy runtime each pause is long.
+const CENTRES_AT_ONCE: usize = 512;
 /// Waking another thread for fewer would cost more than it saves.
 const SEATS_PER_THREAD_MIN: usize = 512;
 /// About a millisecond of a link.
@@ -156,8 +158,8 @@ struct Work {
 struct Queue<T>(Vec<T>, AtomicUsize);
 
 impl<T> Queue<T> {
-    fn take_few(&self) -> Option<&[T]> {
-        self.0.chunks(SEATS_AT_ONCE).nth(self.1.fetch_add(1, SeqCst))
+    fn take(&self, count: usize) -> Option<&[T]> {
+        self.0.chunks(count).nth(self.1.fetch_add(1, SeqCst))
     }
 }
 
@@ -177,7 +179,7 @@ impl Work {
     }
 
     async fn encode_centres(&self, broadcast: &Broadcast) {
-        while let Some(few) = self.centres.take_few() {
+        while let Some(few) = self.centres.take(CENTRES_AT_ONCE) {
             for (centre, base) in few {
                 broadcast.encode(*centre, Some(base));
             }
@@ -191,7 +193,7 @@ async fn deliver(gateway: Arc<Gateway>, newest: Option<Arc<Broadcast>>, work: Ar
         work.encode_centres(&newest).await;
     }
     let (sender, mut owed_bytes) = (gateway.audience.senders.fetch_add(1, SeqCst), 0);
-    while let Some(few) = work.seats.take_few() {
+    while let Some(few) = work.seats.take(SEATS_AT_ONCE) {
         let mut few = few.iter();
         while few.len() > 0 {
             // Each payment is for the writes before it, and returns when the link has room for more.
@@ -212,7 +214,7 @@ async fn deliver(gateway: Arc<Gateway>, newest: Option<Arc<Broadcast>>, work: Ar
 
 async fn prepare(gateway: Arc<Gateway>, upcoming: Arc<Broadcast>, work: Arc<Work>) {
     work.encode_centres(&upcoming).await;
-    while let Some(few) = work.seats.take_few() {
+    while let Some(few) = work.seats.take(SEATS_AT_ONCE) {
         for seat in few {
             seat.prepare(&gateway, &upcoming);
         }
