@@ -13,7 +13,7 @@ use crate::{
 use parking_lot::Mutex;
 use std::{
     ops::{Deref, DerefMut},
-    sync::atomic::Ordering::Relaxed,
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
 };
 use tokio::sync::Notify;
 
@@ -27,6 +27,8 @@ pub(crate) struct Seat {
 #[derive(Default)]
 struct State {
     lent: Option<(Box<Session>, Writer)>,
+    /// To be prepared as soon as the session is lent.
+    upcoming: Weak<Broadcast>,
     prepared: Option<Prepared>,
     unsent: Option<Unsent>,
 }
@@ -39,8 +41,10 @@ impl Seat {
         Self { wake: Notify::new(), address, state: Mutex::default() }
     }
 
-    pub fn lend(&self, session: &mut Lendable, writer: Writer) {
-        self.state.lock().lent = session.0.take().map(|session| (session, writer));
+    pub fn lend(&self, gateway: &Gateway, session: &mut Lendable, writer: Writer) {
+        let state = &mut *self.state.lock();
+        state.lent = session.0.take().map(|session| (session, writer));
+        state.prepare(gateway);
     }
 
     /// Returns what the socket did not take of an update. That must be sent before anything else.
@@ -51,10 +55,15 @@ impl Seat {
     }
 
     /// Makes the update of a tick that is not certified yet.
-    pub fn prepare(&self, gateway: &Gateway, upcoming: &Broadcast) {
+    pub fn prepare(&self, gateway: &Gateway, upcoming: &Arc<Broadcast>) {
         let state = &mut *self.state.lock();
-        state.prepared = state.lent.as_ref().and_then(|(session, _)| session.prepare(upcoming));
-        gateway.counters.updates_prepared.fetch_add(state.prepared.is_some().into(), Relaxed);
+        state.upcoming = Arc::downgrade(upcoming);
+        state.prepare(gateway);
+    }
+
+    /// For a stream that was at work when its turn came.
+    pub fn take_prepared(&self, recent: &Recent) -> Option<Prepared> {
+        self.state.lock().prepared.take_if(|it| it.is_of_the_newest(recent))
     }
 
     /// Sends the usual update, or else wakes the stream. Returns the bytes that the caller has to pay for.
@@ -74,6 +83,15 @@ impl Seat {
 }
 
 impl State {
+    fn prepare(&mut self, gateway: &Gateway) {
+        if let Some((session, _)) = &self.lent
+            && let Some(upcoming) = std::mem::take(&mut self.upcoming).upgrade()
+        {
+            self.prepared = session.prepare(&upcoming);
+            gateway.counters.updates_prepared.fetch_add(self.prepared.is_some().into(), Relaxed);
+        }
+    }
+
     fn release(
         &mut self,
         address: u64,
@@ -81,8 +99,8 @@ impl State {
         newest: Option<&Broadcast>,
         recent: &Recent,
     ) -> Option<(Frame, &Writer)> {
-        let ready = self.prepared.take().filter(|it| it.is_of_the_newest(recent));
         let (session, writer) = self.lent.as_mut().filter(|_| self.unsent.is_none())?;
+        let ready = self.prepared.take().filter(|it| it.is_of_the_newest(recent));
         let was_ready = ready.is_some();
         let prepared = ready.or_else(|| session.prepare(newest?))?;
         let pay = |length| gateway.player_bytes.try_pay_at_address(address, length as u64);
