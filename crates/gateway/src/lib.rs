@@ -12,6 +12,7 @@
 mod audience;
 mod backlog;
 mod broadcast;
+mod certificates;
 mod clock;
 mod crowding;
 mod door;

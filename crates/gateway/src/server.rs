@@ -3,6 +3,7 @@
 use crate::{
     Attendance, Bounds, Door, Fair, Limits, Origin, Places, Recent, Source, TickReceipts,
     audience::{self, Audience},
+    certificates::{self, Certificates},
     clock::now,
     doorkeeper::Doorkeeper,
     http,
@@ -112,6 +113,8 @@ pub struct Gateway {
     pub(crate) player_bytes: Shaper,
     pub(crate) follower_bytes: Shaper,
     pub(crate) old_ticks: Shaper,
+    pub(crate) old_certificates: Shaper,
+    pub(crate) certificates: Certificates,
     pub(crate) turns: Turns,
     /// Followers' requests in progress. Each answer may take megabytes.
     pub(crate) asks: Mutex<Fair<oneshot::Sender<()>>>,
@@ -144,11 +147,13 @@ impl Gateway {
             messages: Shaper::new(bounds.messages_per_s, limits.messages_per_address_per_s.into()),
             player_bytes: Shaper::new(bounds.player_bytes_per_s, per_address)
                 .sharing(Uplink::new(limits.link_mbit_s, config.link_bytes.clone())),
+            old_certificates: Shaper::new(bounds.old_ticks_per_s, OLD_TICKS_PER_ADDRESS_PER_S),
             old_ticks: Shaper::new(bounds.old_ticks_per_s, OLD_TICKS_PER_ADDRESS_PER_S),
             follower_bytes: Shaper::new(
                 bounds.follower_bytes_per_s,
                 bounds.follower_bytes_per_address_per_s,
             ),
+            certificates: Certificates::default(),
             turns: Turns::default(),
             asks: Mutex::default(),
             written_scenes: http::WrittenScenes::default(),
@@ -193,6 +198,7 @@ impl Gateway {
         let _entered = handle.enter();
         let listener = TcpListener::from_std(listener)?;
         handle.spawn(self.clone().accept(listener, http::router(self, routes)));
+        handle.spawn(certificates::collect(self.clone()));
         handle.spawn(audience::announce(self.clone()));
         let gateway = self.clone();
         handle.spawn(
@@ -237,8 +243,14 @@ impl Gateway {
         }
     }
 
-    pub(crate) fn shapers(&self) -> [&Shaper; 4] {
-        [&self.messages, &self.player_bytes, &self.follower_bytes, &self.old_ticks]
+    pub(crate) fn shapers(&self) -> [&Shaper; 5] {
+        [
+            &self.messages,
+            &self.player_bytes,
+            &self.follower_bytes,
+            &self.old_ticks,
+            &self.old_certificates,
+        ]
     }
 
     /// A tick from history, once the visitor's turn has come.

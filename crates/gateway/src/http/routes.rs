@@ -157,8 +157,9 @@ async fn tick(
         return Ok(Json(json::Tick::new(&past.certified, gateway.source.founding())));
     }
     gateway.newest_held()?;
-    let certified = match gateway.recent().get(tick) {
-        Some(saved) => saved.certified.clone(),
+    let held = gateway.recent().get(tick).map(|saved| saved.certified.clone());
+    let certified = match held.or_else(|| gateway.certificates.get(tick)) {
+        Some(certified) => certified,
         None => gateway.receipts(tick, 0, &visitor).await?.0,
     };
     Ok(Json(json::Tick::new(&certified, gateway.source.founding())))
