@@ -47,8 +47,10 @@ async fn order(stream: &mut Raw, count: usize) -> String {
 #[tokio::test]
 async fn a_tick_from_history_does_not_wait_until_its_player_has_no_more_messages() {
     let limits = Limits { messages_per_address_per_s: 20, ..Limits::default() };
-    let (backstage, serving) = Backstage::serve(Stage::new(4, 4, 0), limits, 1);
-    (0..30).for_each(|_| backstage.advance());
+    // A gateway keeps the certificates that come while it runs, so these ticks come before it.
+    let mut stage = Stage::new(4, 4, 0);
+    (0..30).for_each(|_| stage.advance(Vec::new()));
+    let (backstage, serving) = Backstage::serve(stage, limits, 1);
     let mut stream = Raw::open(&serving).await;
     resume_with_pings(&backstage, &mut stream, 60).await;
     let order = order(&mut stream, 60).await;
