@@ -8,6 +8,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | **An action's way** | |
 | [signatures](signatures.md) | Which signatures, certificates and hashes? |
 | [lanes](lanes.md) | How do 2 MB a tick reach 64 witnesses in one hop? |
+| [packed-batches](packed-batches.md) | How few bytes does an action need between witnesses? |
 | [transport](transport.md) | How do witnesses talk, so that lost packets cost no time? |
 | [ordering-engine](ordering-engine.md) | Whose consensus, and what had to be built around it? |
 | [leaders](leaders.md) | Who leads, so that failed leaders do not add up? |
@@ -17,16 +18,21 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [orderer](orderer.md) | How is ordering tested without a runtime, a log or an engine? |
 | [cometbft](cometbft.md) | Would an engine off the shelf have done? |
 | [execution](execution.md) | How do 18,000 actions run in 100 ms? |
+| [hashing-in-lanes](hashing-in-lanes.md) | How are thousands of short inputs hashed side by side? |
+| [an-actions-own-cost](an-actions-own-cost.md) | What do sorting, receipts, the rules and a signature cost for one action? |
 | [compare-before-signing](compare-before-signing.md) | How does the world survive a split vote? |
 | [luck](luck.md) | What keeps nondeterministic rules from being certified by trying again? |
 | [witness-core](witness-core.md) | How is the running witness built, so that it can be tested directly, and what does a failed assertion do? |
 | [delivery](delivery.md) | What is left to do for a player when the certificate comes? |
+| [packed-updates](packed-updates.md) | What can an update leave out, if every proof stays? |
+| [rounds](rounds.md) | Who writes the updates, and at what pace? |
 | [showing](showing.md) | What must be on the disk before a player sees a tick? |
 | [receipts](receipts.md) | How is it proved that an action never applied? |
 | [the-present](the-present.md) | How does a client know that a tick is current? |
 | [crowds](crowds.md) | How does a tick reach 15,000 players, or 7,000 in one place? |
 | [scenes](scenes.md) | How does a scene cost only what changed in it, and what is shown of 215,000 in one place? |
 | [failover](failover.md) | When should a client leave its witness? |
+| [client-policy](client-policy.md) | How do three clients retry and change witness alike, without feeding an overload? |
 | [recovery](recovery.md) | How are players back as soon as the world is? |
 | [control-loop](control-loop.md) | What bounds the connections and copies that players add to any trouble? |
 | [patience](patience.md) | How late may an action be, when a late world and a censor look alike? |
@@ -49,7 +55,10 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [game-interface](game-interface.md) | What is the engine's, and what may a game touch? |
 | [state-tree](state-tree.md) | How is one state undone, read and saved all at once? |
 | [storage-layout](storage-layout.md) | How do 20 GB lie on a disk? |
+| [page-patches](page-patches.md) | How is a changed page saved without writing it? |
+| [page-reads](page-reads.md) | How are cold pages read cheaply? |
 | [history](history.md) | How is every tick kept, though any disk may be lost? |
+| [writing-history](writing-history.md) | What does it cost to keep an action? |
 | [founding](founding.md) | How do strangers start a world? |
 | [committee](committee.md) | Whose keys count for a tick, so that seats can change hands later? |
 | [succession](succession.md) | How does a running witness change committees, with no fork, no halt and no late tick? |
@@ -70,16 +79,23 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [peers](peers.md) | What does a witness remember of each peer, and what does a cheat suffer? |
 | [fetcher](fetcher.md) | Whom does it ask for ticks and state, so that cheats cost little time? |
 | [replay](replay.md) | How does a witness that slept gain on the world? |
+| [pieces](pieces.md) | How does one tick come from many peers at once? |
+| [replay-speed](replay-speed.md) | How fast can all signatures of history be checked? |
 | [signing-again](signing-again.md) | Where do the seconds go after a restart or a pause, and when is a checkpoint due? |
 | [followers](followers.md) | How are more players served without more votes? |
 | [explorer](explorer.md) | How does a stranger check a tick, an action or a citizen's past, through an index that may lie? |
 | [floods](floods.md) | What can 21 cheats make the rest do? |
 | [gateway-budgets](gateway-budgets.md) | What can one script make a gateway hold or send, and who yields when it is full? |
 | [fair-door](fair-door.md) | Whose actions get in when a lane is full? |
+| [door-costs](door-costs.md) | What does a door spend on an action? |
+| [full-house](full-house.md) | Who waits when the world is full? |
+| [spreading](spreading.md) | How are players spread, with no gain for a cheat? |
 | [overload](overload.md) | What happens when players ask for more than it can do? |
 | [work](work.md) | How much may one tick hold, and who gets to fill it? |
 | [memory](memory.md) | What do full ticks leave in memory, and what bounds it? |
 | [capacity](capacity.md) | What kept four cores from three times the peak? |
+| [budgets](budgets.md) | Which bounds follow from the cap and the link, and what does each peer cost? |
+| [release-profile](release-profile.md) | Does link-time optimization help? |
 | [slow-machines](slow-machines.md) | What if the leader, or over a third of the machines, is slow? |
 | [half-a-core](half-a-core.md) | How do 64 witnesses fit on one machine? |
 | [full-size](full-size.md) | What holds on 64 machines, and what gives way first? |
@@ -213,7 +229,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [N49](bugs/N49-python-kept-cancelled-actions.md) | the Python client kept some cancelled actions for ever | fixed |
 | [N50](bugs/N50-stays-with-a-cut-off-witness.md) | a client that had spent its connections stayed with a witness that was cut off | fixed |
 | [N51](bugs/N51-a-short-skip.md) | a client skipped ticks although it was fewer than 16 behind | fixed |
-| [N52](bugs/N52-signed-too-far-behind.md) | an action that is signed while its client is over 96 ticks behind expires | partly fixed |
+| [N52](bugs/N52-signed-too-far-behind.md) | an action that is signed while its client is over 96 ticks behind expires | fixed |
 | [N53](bugs/N53-a-cheat-shakes-off-rivals.md) | a cheat kept a client behind the world with well-timed ticks from history | fixed |
 | [N54](bugs/N54-spent-allowance-slows-a-client.md) | a spent allowance slowed a client for seconds after a halt | fixed |
 | [N55](bugs/N55-slow-download-after-a-storm.md) | after lost messages, a download took up to 22 s to go on | fixed |
@@ -236,13 +252,13 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [N72](bugs/N72-a-clock-that-is-ahead.md) | a client whose clock is ahead never says that it is live | fixed |
 | [N73](bugs/N73-late-after-a-long-halt.md) | after a long halt, new ticks are late until the overdue ones are certified | open |
 | [N74](bugs/N74-short-split-on-far-links.md) | on far links, a bare quorum can miss its allowance after a short split | open |
-| [N75](bugs/N75-sent-away-with-a-spent-budget.md) | soon after a halt, players whom a leaver sends away can wait for seconds | open |
-| [N76](bugs/N76-held-up-answers-slow-a-download.md) | after answers that were held up, a download can wait twice for 6 s | open |
-| [N77](bugs/N77-newcomer-on-far-links.md) | on far links, a newcomer does not take its seat while the world moves | open |
+| [N75](bugs/N75-sent-away-with-a-spent-budget.md) | soon after a halt, players whom a leaver sends away can wait for seconds | fixed |
+| [N76](bugs/N76-held-up-answers-slow-a-download.md) | after answers that were held up, a download can wait twice for 6 s | fixed |
+| [N77](bugs/N77-newcomer-on-far-links.md) | on far links, a newcomer does not take its seat while the world moves | fixed |
 | [N78](bugs/N78-a-tick-after-logging-out.md) | a tick that came between logging out and the reload broke the page | fixed |
 | [N79](bugs/N79-behind-after-a-halt-beside-the-dead.md) | beside dead witnesses, a few players stay behind for over 10 s after a halt | open |
 | [N80](bugs/N80-retire-tripped-over-a-pruned-file.md) | `retire` failed when its running witness removed a file | fixed |
-| [N81](bugs/N81-every-tick-after-a-long-halt.md) | after a long halt, a TypeScript client that wants every tick lags behind | open |
+| [N81](bugs/N81-every-tick-after-a-long-halt.md) | after a long halt, a TypeScript client that wants every tick lags behind | fixed |
 | [N82](bugs/N82-an-early-enter-was-lost.md) | an Enter that came just as the chat appeared was lost | fixed |
 | [N83](bugs/N83-logged-out-and-playing-on.md) | after logging out, another tab played on until its reload, and a late sign-in undid it | fixed |
 | [N84](bugs/N84-a-firewall-unpinned-the-page.md) | cookies could still unpin the page, at a host that refuses them with 403 | fixed |
