@@ -1,5 +1,7 @@
 # Executing a tick
 
+This engine has been replaced: see [entities in place, and turns in groups](flat-state.md).
+
 **Problem.** Execution hides behind the second round of votes for 100 ms. Beyond that, every millisecond is added to every player's wait. The first version ran
 the actions one by one and only hashed in parallel. On the first run on real machines (4 cores, 20 GB, 30,000 actions a second) it took 130 to 200 ms, rising to 450, and was the bottleneck.
 
