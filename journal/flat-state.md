@@ -3,7 +3,7 @@
 **Decision.** Entities lie in flat shards that change in place, and an older world is an undo log on a newer one, so `World` is still an immutable value.
 Turns run in groups that share no entity, and only groups that touched each other run again. Scenes stay persistent. No hash changed.
 **Why.** Managing memory and waiting for it took 47% of a tick, and one thread had to go through every turn.
-**Result.** With hashing in lanes and the new page store, a tick with its chores takes 0.54 to 0.58 of the old processor time at 18,000 and 45,000 actions, and took 0.78 in one run at 120,000.
+**Result.** With hashing in lanes and the new page store, a tick with its chores takes 0.54 to 0.58 of the old processor time at 18,000 and 45,000 actions, and took 0.50 and 0.78 in two runs at 120,000.
 **The aim of 0.4 is missed**, and the worst inputs can still take longer than a tick.
 
 ## How it was measured
@@ -17,6 +17,7 @@ On tmpfs a write costs little, so these runs pay for finding pages' patches and 
 | --- | --- | --- | --- |
 | 18,000; 3M; 2; 50 | 259 → 151; 268 → 155; 246 → 133 | 104 → 61; 114 → 63; 101 → 53 | 1,900 → 1,550 |
 | 45,000; 3M; 2; 10 | 540 → 312 | 232 → 132 | 2,800 → 2,160 |
+| 120,000; 3M; 2; 10 | 1,288 → 647; an earlier new run took 748, and its old twin was cut off by our time limit | 633 → 380 | 5,100 → 3,820 |
 | 120,000; 10M; 4; 8, in turn, while the load rose from 72 to 91 | 1,029 → 804 | **238 → 262** | 7,640 → 6,560 |
 | 60,000 chained targets; 3M; 2; 4 (`7d2dd9b3`) | 438 → 222 | 199 → 166 | 1,960 → 1,720 |
 | 60,000 trades of one good; 3M; 2; 4 (`7d2dd9b3`) | 504 → 331 | 279 → 247; the slowest **303 → 318** | 2,010 → 1,780 |
