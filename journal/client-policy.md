@@ -47,6 +47,10 @@ The real load was the backlog itself: a hello in the halt asked for 24 spare tic
 
 Two scouts stayed, since a player whom a halt left at a slow witness must still leave it. Spare ticks are dropped only on the word of over a third of the gateways, or of eight, because a run of bad witnesses must cost no tick.
 
+**Timeouts that were free.** The first form paced only connections that were lost. After a loss of power on slow machines (the regression `slow-machines-replay-a-long-interval`), unanswered ones, silences and scouts then added up:
+668 to 775 connections where the old policy had 339 to 475, late ticks with 8 seeds of 8, and up to 1,048 expired actions where it had 100. No pretend-clock story showed it, since those charge nothing for a connection.
+Now an unanswered connection counts as lost, a halt's end pauses the backoff for silence, and only a client that waited the halt out at one witness sends scouts. That gives 395 to 429 connections, no late tick in 6 seeds, and 23 to 182 expired actions. The three were not measured apart.
+
 **The rate after a refusal** ([T11](bugs/T11-eased-tests.md)). Each change alone, on the pause's seed 13 and in six times the load:
 
 | | Wait p99, ms (limit 1,500) | Refusals (limit 3,127) |

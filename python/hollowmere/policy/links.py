@@ -249,7 +249,10 @@ class Links:
         if is_timely:
             self._scouts_due = 0
         elif last_at is not None and now >= last_at + HALT_MS:
-            self._scouts_due, self._scout_at = SCOUTS, now + 2 * TRIAL_MS - self._settings.luck
+            # Only those who waited the halt out at one witness were gathered there.
+            self._scouts_due = SCOUTS if self.own and now >= self.own.trial_at + HALT_MS else 0
+            self._scout_at = now + 2 * TRIAL_MS - self._settings.luck
+            self._silences.rest(now)
             self._rest(now)
         # Whoever logs in just after a stall can tell only by a slow greeting and an old first tick.
         greeting_ms = (self.own.greeting_ms or 0) if self.own else 0
@@ -415,7 +418,11 @@ class Links:
         if (due_at := self.line.due_at) is not None:
             return max(due_at, held_until, unanswered_at)
         wanted_at = min(self._doubt_at(self.own), self._blame_at()) if self.own else unanswered_at
-        return max(wanted_at, held_until, self._redials.ready_at if self._has_lost_one else LONG_AGO)
+        return max(wanted_at, held_until, self._redials.ready_at if self._is_redial() else LONG_AGO)
+
+    def _is_redial(self) -> bool:
+        """A connection that goes unanswered counts as lost, though it is kept: it may lie in a gateway's queue."""
+        return self._has_lost_one or (self._own is not None and not self.own)
 
     def _doubt_at(self, own: Link) -> int:
         # One late tick must not bring every player at once. But no witness may keep all ticks just short of that.
@@ -447,7 +454,7 @@ class Links:
         if is_first_rival := not self._tries and self.own is not None:
             (self._blame_backoff() if now >= self._blame_at() else self._doubts).spend(now)
             self._late_ms_least = now - self._due_at
-        if self._has_lost_one:
+        if self._is_redial():
             self._redials.spend(now)
         self._has_lost_one = False
         self._tries += not self._tries or self._rival is not None

@@ -268,7 +268,10 @@ export class Links {
     this.#graceUntil = Math.max(isTimely ? now : this.#graceUntil, now + (isGaining ? TIMELY_MS : tick_ms >> 1));
     if (isTimely) this.#scoutsDue = 0;
     else if (lastAt !== null && now >= lastAt + HALT_MS) {
-      [this.#scoutsDue, this.#scoutAt] = [SCOUTS, now + 2 * TRIAL_MS - luck];
+      // Only those who waited the halt out at one witness were gathered there.
+      this.#scoutsDue = this.own && now >= this.own.trialAt + HALT_MS ? SCOUTS : 0;
+      this.#scoutAt = now + 2 * TRIAL_MS - luck;
+      this.#silences.rest(now);
       this.#rest(now);
     }
     // Whoever logs in just after a stall can tell only by a slow greeting and an old first tick.
@@ -427,7 +430,12 @@ export class Links {
     const [{ dueAt }, unansweredAt] = [this.line, this.#own ? this.#own.heardAt + SILENCE_MS : LONG_AGO];
     if (dueAt !== null) return Math.max(dueAt, heldUntil, unansweredAt);
     const wantedAt = this.own ? Math.min(this.#doubtAt(this.own), this.#blameAt()) : unansweredAt;
-    return Math.max(wantedAt, heldUntil, this.#hasLostOne ? this.#redials.readyAt : LONG_AGO);
+    return Math.max(wantedAt, heldUntil, this.#isRedial ? this.#redials.readyAt : LONG_AGO);
+  }
+
+  /** A connection that goes unanswered counts as lost, though it is kept: it may lie in a busy gateway's queue. */
+  get #isRedial(): boolean {
+    return this.#hasLostOne || (this.#own !== null && !this.own);
   }
 
   #doubtAt(own: Link): number {
@@ -470,7 +478,7 @@ export class Links {
       (now >= this.#blameAt() ? this.#blameBackoff : this.#doubts).spend(now);
       this.#lateMsLeast = now - this.#dueAt;
     }
-    if (this.#hasLostOne) this.#redials.spend(now);
+    if (this.#isRedial) this.#redials.spend(now);
     this.#hasLostOne = false;
     if (this.#tries === 0 || this.#rival) this.#tries++;
     // An overdue tick can open the rival just before the silence would.

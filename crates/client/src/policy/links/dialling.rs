@@ -53,8 +53,13 @@ impl Links {
             (None, _) => self.unanswered_at(),
             (Some(own), _) => self.doubt_at(own).min(self.blame_at()),
         };
-        let redial_at = if self.has_lost_one { self.redials.ready_at() } else { LONG_AGO };
+        let redial_at = if self.is_redial() { self.redials.ready_at() } else { LONG_AGO };
         wanted_at.max(held_until).max(redial_at)
+    }
+
+    /// A connection that goes unanswered counts as lost, though it is kept: it may lie in a busy gateway's queue.
+    fn is_redial(&self) -> bool {
+        self.has_lost_one || (self.own.is_some() && self.own().is_none())
     }
 
     fn unanswered_at(&self) -> Ms {
@@ -108,9 +113,10 @@ impl Links {
             }
             self.late_ms_least = now - self.due_at;
         }
-        if std::mem::take(&mut self.has_lost_one) {
+        if self.is_redial() {
             self.redials.spend(now);
         }
+        self.has_lost_one = false;
         self.tries += i64::from(self.tries == 0 || self.rival().is_some());
         // An overdue tick can open the rival just before the silence would.
         let follows_silence = is_first_rival && self.is_silent(now + SILENCE_MS / 2);

@@ -353,7 +353,11 @@ impl Links {
         if age_ms < TIMELY_MS {
             self.scouts_due = 0;
         } else if last_at.is_some_and(|at| now >= at + HALT_MS) {
-            (self.scouts_due, self.scout_at) = (SCOUTS, now + 2 * TRIAL_MS - self.luck);
+            // Only those who waited the halt out at one witness were gathered there.
+            let has_waited = self.own().is_some_and(|own| now >= own.trial_at + HALT_MS);
+            self.scouts_due = if has_waited { SCOUTS } else { 0 };
+            self.scout_at = now + 2 * TRIAL_MS - self.luck;
+            self.silences.rest(now);
             self.rest(now);
         }
         // Whoever logs in just after a stall can tell only by a slow greeting and an old first tick.
