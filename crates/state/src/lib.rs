@@ -1,13 +1,14 @@
 //! The world's state: an immutable value, how a tick makes the next one, and how it gets to a disk
 //! and to a peer. This crate knows no network and no clock. `docs/state.md` is the longer story.
 //!
-//! A [`World`] is two persistent trees, so undo is a drop, a pin is a clone, and a checkpoint or a
-//! repair is a comparison of two trees. Records are in memory. Pages are on disk and are checked
+//! A [`World`] never changes for its holder, so undo is a drop, a pin is a clone, and a checkpoint or a
+//! repair is a comparison of two worlds. Records are in memory. Pages are on disk and are checked
 //! against their hash on every read, so a bad disk can stop a tick but never change one.
 
 pub mod amendment;
 mod aside;
 mod ballot;
+mod budget;
 mod cache;
 pub mod catch_up;
 mod checkpoint;
@@ -15,14 +16,19 @@ mod describe;
 mod disk;
 mod divergence;
 mod draft;
+mod entities;
 mod entity;
 mod execute;
 mod first;
+mod frame;
 mod instability;
 mod load;
-mod page;
+mod pace;
+mod pages;
+mod patch;
 mod play;
 mod scenes;
+mod sights;
 mod space;
 mod spread;
 mod store;
@@ -30,19 +36,22 @@ pub mod succession;
 mod threads;
 mod tree;
 mod turns;
+mod varint;
 mod world;
 
 pub use aside::unreadable_prefix;
 pub use ballot::{Ballot, Choice};
+pub use budget::Budget;
 pub use describe::Describer;
 pub use disk::{Disk, Folder};
 pub use divergence::{Divergence, EntityDifference, FieldDifference};
 pub use execute::{Execute, ExecuteError, Executed, Executor, this_program};
 pub use first::found;
 pub use instability::{Instability, UnstableAction, UnstableField, Writes};
-pub use page::{Damaged, NewPages, PageName};
+pub use pace::Pace;
+pub use pages::{Damaged, NewPages, PageName};
 pub use play::{Play, Storage, call};
 pub use scenes::{SceneDeltas, last_look};
-pub use store::{Opened, Pace, Store};
+pub use store::{Opened, Store};
 pub use threads::Threads;
 pub use world::{Snapshot, World};

@@ -12,8 +12,9 @@ impl Threads {
 
     pub fn new(count: usize) -> Self {
         // Threads that wait for each other must not yield: one that is preempted idles them all.
-        // A witness with one thread probably shares its machine, and lets everybody's votes go first.
-        Self::start("state", count, if count > 1 { 0 } else { 8 })
+        // A witness with one thread probably shares its machine, and lets everybody's votes go first,
+        // but not the gateways and doors, which admit new work at a niceness of 4.
+        Self::start("state", count, if count > 1 { 0 } else { 3 })
     }
 
     /// Others, which run only when a core has nothing else to do. [`Self::ONE`] has none.
@@ -70,8 +71,24 @@ impl Threads {
         each: impl Fn(T) -> U + Send + Sync,
     ) -> Vec<U> {
         match &self.0 {
-            Some(pool) => pool.install(|| items.into_par_iter().map(each).collect()),
+            Some(pool) => {
+                // Left to itself, rayon may give the last thread an eighth of all.
+                let share_max = (items.len() / (64 * self.count())).max(1);
+                pool.install(|| items.into_par_iter().with_max_len(share_max).map(each).collect())
+            }
             None => items.into_iter().map(each).collect(),
+        }
+    }
+
+    /// Quick where most items are in order already.
+    pub(crate) fn sort_stably<T: Send, K: Ord>(
+        &self,
+        items: &mut [T],
+        key: impl Fn(&T) -> K + Sync + Send,
+    ) {
+        match &self.0 {
+            Some(pool) => pool.install(|| items.par_sort_by_key(key)),
+            None => items.sort_by_key(key),
         }
     }
 

@@ -1,6 +1,7 @@
 //! Whatever a disk does, opening it gives a certified world or says that it cannot.
 
 use hollowmere_protocol::{Certified, Epoch, Founding, Header, Tick};
+use hollowmere_rules::Hollowmere;
 use hollowmere_state::*;
 use hollowmere_testing::{MemoryDisk, Random, Town, first_world};
 use parking_lot::Mutex;
@@ -53,6 +54,20 @@ fn move_in(town: &mut Town, disk: Arc<dyn Disk>) -> Store {
     assert_eq!(opened.world().roots(), town.world.roots());
     town.world = opened.world().clone();
     store
+}
+
+fn move_in_with(patch_bytes: usize, town: &mut Town, disk: Arc<dyn Disk>) -> Store {
+    let founding = &town.committee.founding;
+    let budget = Budget { patch_bytes, ..Budget::of(founding) };
+    let (store, opened) = Store::open_within(budget, disk, founding, &Threads::ONE).unwrap();
+    town.world = opened.world().clone();
+    store
+}
+
+fn page_file(disk: &MemoryDisk) -> Vec<u8> {
+    let length = disk.list().unwrap().iter().find(|file| file.0 == "pages").unwrap().1;
+    let mut bytes = vec![0; length as usize];
+    disk.read("pages", 0, &mut bytes).map(|()| bytes).unwrap()
 }
 
 fn is_sound(world: &World) -> bool {
@@ -109,6 +124,56 @@ fn power_may_fail_between_any_two_writes() {
         let left = disk.after_power_loss(|| false);
         assert_eq!(checkpoint_on(left, &town.committee.founding).tick(), Tick(last + 4));
     }
+}
+
+#[test]
+fn power_may_fail_while_patches_are_retired_and_pages_spill_into_freed_slots() {
+    let disk = Arc::new(MemoryDisk::default());
+    let mut town = founded(disk.clone(), 120, 1);
+    let (founding, mut random) = (town.committee.founding.clone(), Random(1));
+    let before = Mutex::new(move |disk: &MemoryDisk| {
+        for percent in [50, 100] {
+            checkpoint_on(disk.after_power_loss(|| random.below(100) < percent), &founding);
+        }
+        Ok(())
+    });
+    // So little that, within a few ticks, pages are patched, written whole, and retired as idle.
+    let store = move_in_with(4_000, &mut town, Arc::new(Watched { disk: disk.clone(), before }));
+    let first = page_file(&disk);
+    for tick in 1..=90 {
+        store.spill(&town.tick().1.new_pages).unwrap();
+        // Often, so that patches become idle, and then rarely, so that they reach their budget.
+        if tick % if tick < 45 { 2 } else { 15 } == 0 {
+            store.checkpoint(&town.world, &town.certified()).unwrap();
+        }
+    }
+    assert!(!page_file(&disk).starts_with(&first), "slots were used again");
+    let left = disk.after_power_loss(|| false);
+    assert_eq!(checkpoint_on(left, &town.committee.founding), town.certified());
+}
+
+#[test]
+fn small_changes_write_no_page_and_patched_pages_are_mended_for_good() {
+    let disk = Arc::new(MemoryDisk::default());
+    let mut town = founded(disk.clone(), 120, 2);
+    let mut peer = founded(Arc::new(MemoryDisk::default()), 120, 2);
+    let (store, first) = (move_in(&mut town, disk.clone()), page_file(&disk));
+    let first_world = town.world.clone();
+    (0..8).for_each(|_| drop((town.tick(), peer.tick())));
+    store.checkpoint(&town.world, &town.certified()).unwrap();
+    let changed = (0..120).filter(|&id| town.world.page_hashes(id) != first_world.page_hashes(id));
+    assert!(changed.count() > 10 && page_file(&disk).len() < first.len() + 8_192);
+    drop((first_world, town.executor));
+
+    disk.write("pages", 0, &vec![0; first.len()]).unwrap();
+    let damaged = town.world.scrub(0, usize::MAX).0;
+    let copy = |name: &PageName| peer.world.page(name.entity, name.number).unwrap().unwrap();
+    let copies = Vec::from_iter(damaged.iter().map(copy));
+    let copies = Vec::from_iter(damaged.iter().copied().zip(copies.iter().map(Vec::as_slice)));
+    assert_eq!(store.mend(&town.world, &copies).unwrap(), damaged);
+    store.checkpoint(&town.world, &peer.certified()).unwrap();
+    let left = disk.after_power_loss(|| false);
+    assert_eq!(checkpoint_on(left, &town.committee.founding), peer.certified());
 }
 
 #[test]
@@ -178,7 +243,8 @@ fn a_flipped_bit_anywhere_is_noticed_or_harmless() {
 fn a_pinned_world_stays_readable_and_its_space_is_used_again() {
     let disk = Arc::new(MemoryDisk::default());
     let mut town = founded(disk.clone(), 400, 4);
-    let store = move_in(&mut town, disk.clone());
+    // With no patches, every change takes a slot, and the pin keeps the old one.
+    let store = move_in_with(0, &mut town, disk.clone());
     let pinned = town.world.clone();
     let mut play = |checkpoint_count| {
         for _ in 0..checkpoint_count {
@@ -193,6 +259,27 @@ fn a_pinned_world_stays_readable_and_its_space_is_used_again() {
     drop(pinned);
     // Only the checkpoint files' share still varies.
     assert!(play(300) < bytes_with_pin + 300_000);
+}
+
+#[test]
+fn a_pinned_world_outlasts_the_patches_on_its_slots_and_the_folder_stops_growing() {
+    let disk = Arc::new(MemoryDisk::default());
+    let mut town = founded(disk.clone(), 400, 4);
+    let store = move_in(&mut town, disk.clone());
+    let first_bytes = page_file(&disk).len();
+    for _ in 0..40 {
+        let pinned = town.world.clone();
+        for _ in 0..10 {
+            (0..4).for_each(|_| drop(town.tick()));
+            store.checkpoint(&town.world, &town.certified()).unwrap();
+        }
+        // Or the executor would answer for the disk, from the pages that it keeps.
+        town.executor = Executor::new(town.committee.founding.clone(), &Hollowmere, Threads::ONE);
+        assert!(is_sound(&pinned) && disk.list().unwrap().len() < 70);
+    }
+    let pages = page_file(&disk);
+    assert!(pages.len() > first_bytes && pages.len() < first_bytes * 5 / 4, "{}", pages.len());
+    checkpoint_on(disk.after_power_loss(|| false), &town.committee.founding);
 }
 
 #[test]
@@ -216,6 +303,8 @@ fn spilled_pages_leave_memory_and_harm_no_checkpoint() {
         old_worlds.push(executed.world);
     }
     assert!(old_worlds.iter().all(is_sound));
+    // An executor keeps a bounded number of the pages that it read or wrote.
+    drop(town.executor);
     disk.write("pages", 0, &vec![0; store.page_file_bytes() as usize]).unwrap();
     for world in old_worlds {
         let pages =

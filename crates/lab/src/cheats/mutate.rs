@@ -253,9 +253,14 @@ impl Cheater {
             Channel::Votes => {
                 let vote = match engine::decode_vote(&message)? {
                     Vote::Nullify(it) => Vote::Nullify(Nullify::sign::<Digest>(scheme, it.round)?),
-                    Vote::Notarize(Notarize { proposal, .. })
-                    | Vote::Finalize(Finalize { proposal, .. }) => match rng.random_range(0..5) {
-                        0..2 => Vote::Notarize(Notarize::sign(scheme, proposal)?),
+                    Vote::Notarize(Notarize { mut proposal, .. })
+                    | Vote::Finalize(Finalize { mut proposal, .. }) => match rng.random_range(0..5)
+                    {
+                        0..2 => {
+                            // Scrambling mostly hits the signature, and a story could pass with no second vote.
+                            proposal.payload.0[0] ^= u8::from(rng.random_bool(0.5));
+                            Vote::Notarize(Notarize::sign(scheme, proposal)?)
+                        }
                         2..4 => Vote::Finalize(Finalize::sign(scheme, proposal)?),
                         _ => Vote::Nullify(Nullify::sign::<Digest>(scheme, proposal.round)?),
                     },

@@ -44,7 +44,8 @@ fn a_batch_of_one_epoch_cannot_fork_its_owners_lane_in_the_next() {
     let (founding, batch) = (&scene.founding, scene.batch(0, Head::default(), 0));
     let is_signed = founding.committees.iter().map(|committee| {
         let namespace = Batch::namespace(committee);
-        let signed = batch.signatures(&namespace, founding, committee).unwrap();
+        let mut signed = Vec::new();
+        batch.add_signatures(&mut signed, &namespace, founding, committee).unwrap();
         keys::verify_all(&signed, &mut rand::rng())
     });
     assert_eq!(Vec::from_iter(is_signed), [true, false]);
@@ -54,6 +55,7 @@ fn a_batch_of_one_epoch_cannot_fork_its_owners_lane_in_the_next() {
 fn seal_for(tick: Tick, sealer: &mut Sealer, scene: &Scene) -> usize {
     let mut lanes = Lanes::new(scene.founding.clone(), scene.peers.clone(), Tick(0));
     let sealing = Sealing {
+        work_max: None,
         is_leader: false,
         nonce: 7,
         announce: false,
@@ -185,6 +187,7 @@ fn a_log_outlives_its_instance_until_its_last_tick_is_no_longer_needed() {
             inbox: Inbox::new(4),
             peers: PeerTable::default(),
             door: Door::default(),
+            capacity: scene().founding.capacity(),
             threads: 1,
             lost_attestations: false,
             mark: Default::default(),

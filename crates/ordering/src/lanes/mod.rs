@@ -8,6 +8,7 @@ mod claims;
 mod door;
 mod lane;
 mod own;
+mod packing;
 mod reports;
 mod sealer;
 pub(crate) mod shares;
@@ -25,9 +26,10 @@ pub(crate) use claims::Claims;
 pub use door::{Busy, Door, LaneLoad};
 pub(crate) use lane::{Lane, ORPHAN_TICKS, Path};
 pub(crate) use own::{OwnLane, Seal};
+pub use packing::{Packer, Received, Unpacker};
 pub(crate) use sealer::{Sealer, Sealing};
 pub use shares::Demand;
-pub(crate) use timing::{Lags, next_seal, tick_sealed_for};
+pub(crate) use timing::{Lags, Occasion, next_seal, tick_sealed_for};
 
 /// The most batches of one lane in one cut, and the most that an owner has in flight.
 pub(crate) const BATCHES_MAX: usize = 32;

@@ -12,10 +12,6 @@ use hollowmere_protocol::{
 };
 use std::{collections::VecDeque, sync::Arc};
 
-/// What a lane may send to all peers together in a second: half of the link that a witness must have.
-/// A share can be far more than that, and a witness that sent it all would be late with its votes.
-const SENT_BYTES_PER_S_MAX: usize = 62_500_000;
-
 pub struct OwnLane {
     founding: Arc<Founding>,
     lane: WitnessId,
@@ -38,6 +34,8 @@ pub struct OwnLane {
     admitted: (Tick, usize),
     /// The most that the lane needed in a recent tick.
     peak: usize,
+    /// Of the batches for one tick.
+    pub bytes_max: usize,
 }
 
 /// The occasion of a seal.
@@ -50,6 +48,8 @@ pub struct Seal {
     pub at: UnixMs,
     pub tick: Tick,
     pub closing: bool,
+    /// Fewer wait for the next seal.
+    pub actions_min: usize,
     /// The cap that this witness asks for. `None` while it is too far behind to have a view.
     pub cap: Option<u32>,
 }
@@ -75,6 +75,7 @@ impl OwnLane {
             unsealed: Vec::new(),
             admitted: (Tick(0), 0),
             peak: 0,
+            bytes_max: founding.capacity().lane_bytes(),
             founding,
         }
     }
@@ -90,10 +91,13 @@ impl OwnLane {
         let in_all = (BACKLOG_SHARES * self.share).saturating_sub(self.waiting(|_| true));
         let sent = self.in_flight.iter().filter(|(_, meant)| *meant >= tick);
         let sent_bytes: usize = sent.map(|(batch, _)| batch.bytes.len()).sum();
-        let peer_count = self.founding.witnesses.len() - 1;
-        let bytes_max = SENT_BYTES_PER_S_MAX * self.founding.tick_ms as usize / 1000 / peer_count;
         let work = self.share.saturating_sub(competing).min(in_all);
-        DoorRoom { work, bytes: bytes_max.saturating_sub(sent_bytes) }
+        DoorRoom { work, bytes: self.bytes_max.saturating_sub(sent_bytes) }
+    }
+
+    /// The work that the door has admitted for `tick` so far.
+    pub fn admitted(&self, tick: Tick) -> usize {
+        if self.admitted.0 == tick { self.admitted.1 } else { 0 }
     }
 
     /// Whether a batch in flight was left out for want of room. A leader may also name every batch
@@ -151,7 +155,7 @@ impl OwnLane {
     pub fn seal(&mut self, mut actions: Vec<Action>, seal: Seal) -> Vec<Arc<Batch>> {
         // One such join would stop the lane.
         actions.retain(|action| self.founding.may_carry(self.lane, action));
-        let Seal { start, announce, at: sealed_at, tick, closing, cap } = seal;
+        let Seal { start, announce, at: sealed_at, tick, closing, cap, .. } = seal;
         if self.admitted.0 != tick {
             self.admitted = (tick, 0);
             self.peak = self.peak * 7 / 8;
@@ -166,6 +170,9 @@ impl OwnLane {
         let mut has_news = closing && demand.cap != told_cap
             || announce && self.batches().all(|batch| batch.start != start);
         let mut sealed = Vec::new();
+        if !has_news && self.unsealed.len() < seal.actions_min {
+            return sealed;
+        }
         while self.in_flight.len() < BATCHES_MAX && (has_news || !self.unsealed.is_empty()) {
             has_news = false;
             let count = Batch::fitting(&self.unsealed, &self.founding);
@@ -219,8 +226,15 @@ mod tests {
     use super::*;
     use crate::testing::Scene;
 
-    const ANNOUNCING: Seal =
-        Seal { start: 7, announce: true, at: UnixMs(0), tick: Tick(1), closing: true, cap: None };
+    const ANNOUNCING: Seal = Seal {
+        start: 7,
+        announce: true,
+        at: UnixMs(0),
+        tick: Tick(1),
+        closing: true,
+        actions_min: 0,
+        cap: None,
+    };
 
     fn cut_at(scene: &Scene, head: Head) -> Cut {
         Cut { heads: vec![head; 4], ..Cut::first(scene.founding.committees.founders()) }

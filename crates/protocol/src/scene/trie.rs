@@ -80,6 +80,14 @@ impl Trie {
         }
     }
 
+    pub fn allocation(&self) -> Option<*const u8> {
+        match &self.node {
+            Node::Empty => None,
+            Node::Leaf(bytes) => Some(bytes.as_ptr()),
+            Node::Split(children) => Some(children.as_ptr().cast()),
+        }
+    }
+
     /// The trie at `depth` of these entries, which are in order.
     pub fn of(bytes: &[u8], depth: u8) -> Self {
         let mut builder = Builder::default();
@@ -134,7 +142,8 @@ impl Builder {
             self.steps.push(Step::Split);
         } else {
             let (right, left) = (self.pop_leaf(), self.pop_leaf());
-            self.leaf(&[left.leaf(), right.leaf()].concat(), left.size.count + right.size.count);
+            let citizen_count = left.size.count + right.size.count;
+            self.leaf(&[left.leaf(), right.leaf()].concat(), citizen_count);
         }
         Ok(length)
     }
@@ -148,7 +157,8 @@ impl Builder {
 
     fn cut(&mut self, bytes: &[u8], depth: u8) {
         if bytes.len() <= LEAF_BYTES_MAX || depth == ID_BITS {
-            return self.leaf(bytes, CrowdSize::of(entries(bytes)).count);
+            let citizen_count = CrowdSize::of(entries(bytes)).count;
+            return self.leaf(bytes, citizen_count);
         }
         let left = entries(bytes).take_while(|entry| entry.key.side(depth) == 0);
         let (left, right) = bytes.split_at(left.map(|entry| entry.bytes.len()).sum());
@@ -162,11 +172,8 @@ impl Builder {
             return self.steps.push(Step::Kept(Trie::default()));
         }
         let size = CrowdSize { count: citizen_count, bytes: bytes.len() as u32 };
-        self.steps.push(Step::Leaf(Trie {
-            hash: Hash::EMPTY,
-            size,
-            node: Node::Leaf(bytes.into()),
-        }));
+        let leaf = Trie { hash: Hash::EMPTY, size, node: Node::Leaf(bytes.into()) };
+        self.steps.push(Step::Leaf(leaf));
     }
 
     /// One trie for each call of [`Self::apply`], in order.
@@ -176,18 +183,45 @@ impl Builder {
             _ => None,
         });
         let mut hashes = Domain::SIGHTS.hash_each(&leaves.collect::<Vec<_>>()).into_iter();
-        let mut tries = Vec::<Trie>::new();
-        for step in self.steps {
-            let trie = match step {
-                Step::Kept(trie) => trie,
-                Step::Leaf(leaf) => Trie { hash: hashes.next().expect("each was hashed"), ..leaf },
+        // For each height, its splits: their steps' places, and those of their children.
+        let mut splits = Vec::<Vec<(usize, [usize; 2])>>::new();
+        let (mut summaries, mut open) =
+            (Vec::<Summary>::with_capacity(self.steps.len()), Vec::new());
+        for (at, step) in self.steps.iter().enumerate() {
+            let (summary, height) = match step {
+                Step::Kept(trie) => (trie.summary(), 0),
+                Step::Leaf(leaf) => ((hashes.next().expect("each was hashed"), leaf.size), 0),
                 Step::Split => {
-                    let (right, left) = tries.pop().zip(tries.pop()).expect("children come first");
-                    let (hash, size) = split_summary([left.summary(), right.summary()]);
-                    Trie { hash, size, node: Node::Split(Arc::new([left, right])) }
+                    let children = open.pop().zip(open.pop()).expect("children come first");
+                    let (right, left): ((usize, usize), (usize, usize)) = children;
+                    let below = left.1.max(right.1);
+                    splits.resize(splits.len().max(below + 1), Vec::new());
+                    splits[below].push((at, [left.0, right.0]));
+                    ((Hash::EMPTY, summaries[left.0].1.plus(summaries[right.0].1)), below + 1)
                 }
             };
-            tries.push(trie);
+            summaries.push(summary);
+            open.push((at, height));
+        }
+        for splits in splits {
+            let children = splits.iter().map(|(_, children)| children.map(|at| summaries[at]));
+            for (hash, &(at, _)) in
+                Domain::SPLIT.hash_each_encoded(children).into_iter().zip(&splits)
+            {
+                summaries[at].0 = hash;
+            }
+        }
+
+        let mut tries = Vec::<Trie>::with_capacity(open.len());
+        for (step, (hash, size)) in self.steps.into_iter().zip(summaries) {
+            let node = match step {
+                Step::Kept(trie) | Step::Leaf(trie) => trie.node,
+                Step::Split => {
+                    let (right, left) = tries.pop().zip(tries.pop()).expect("children come first");
+                    Node::Split(Arc::new([left, right]))
+                }
+            };
+            tries.push(Trie { hash, size, node });
         }
         tries
     }

@@ -10,7 +10,7 @@ use crate::{
 use commonware_runtime::Handle;
 use futures::FutureExt;
 use hollowmere_host::{Runtime, time, watch};
-use hollowmere_state::{NewPages, Pace, Store, Threads};
+use hollowmere_state::{NewPages, Pace, Store};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
@@ -19,13 +19,8 @@ const PAUSE: Duration = Duration::from_millis(60);
 /// Empty ticks can come by the hundred a second, and are cheap to replay.
 const CHECKPOINT_PAUSE: Duration = Duration::from_secs(2);
 
-/// A full tick of the usual mix writes fewer pages. One that writes more needs the memory for its
-/// records and scenes, so no page is held.
-const TICK_PAGES_MAX: usize = 8_192;
-
 pub struct Housekeeper {
     pub store: Arc<Store>,
-    pub leisure: Threads,
     pub replay: Replay,
     pub recent: watch::Receiver<Arc<Recent>>,
     /// Bounded by the pipeline, which waits when `done` falls far behind.
@@ -71,6 +66,8 @@ impl Replay {
 struct Held {
     ticks: VecDeque<(NewPages, usize)>,
     bytes: usize,
+    /// No page is held after a tick that wrote more.
+    tick_pages_max: usize,
 }
 
 impl Held {
@@ -82,7 +79,8 @@ impl Held {
     }
 
     fn has_excess(&self) -> bool {
-        self.bytes > PAGE_BYTES_HELD || self.ticks.iter().any(|it| it.0.count() > TICK_PAGES_MAX)
+        self.bytes > PAGE_BYTES_HELD
+            || self.ticks.iter().any(|it| it.0.count() > self.tick_pages_max)
     }
 
     fn take_excess(&mut self) -> Vec<(NewPages, usize)> {
@@ -101,12 +99,12 @@ impl Housekeeper {
     /// Ends once its sender is gone and all is on the disk.
     pub async fn run(mut self, context: impl Runtime) -> Result<(), Error> {
         let mut checkpoint: Option<Handle<std::io::Result<()>>> = None;
-        let mut freeing: Option<Handle<()>> = None;
         let mut checkpoint_after = time::instant(&context);
         let mut checkpoint_began = checkpoint_after;
         let mut work = Vec::new();
         let mut spilling: Option<Handle<std::io::Result<()>>> = None;
-        let (mut held, mut spilling_bytes) = (Held::default(), 0);
+        let tick_pages_max = self.store.budget().tick_pages;
+        let (mut held, mut spilling_bytes) = (Held { tick_pages_max, ..Held::default() }, 0);
         while self.work.recv_many(&mut work, 64).await > 0 {
             if work.len() == 1 {
                 context.sleep(PAUSE).await;
@@ -120,13 +118,8 @@ impl Housekeeper {
                 self.replay.handle_tick(retired.saved.stages.execute_ms().unwrap_or(0));
             }
             let expired: Vec<_> = work.drain(..).flat_map(|retired| retired.expired).collect();
-            // Freeing waits for an idle core, unless it has fallen behind.
-            if freeing.as_mut().is_none_or(|last| last.now_or_never().is_some()) {
-                let leisure = self.leisure.clone();
-                freeing = Some(blocking(&context, move || leisure.run(|| drop(expired))));
-            } else {
-                blocking(&context, || drop(expired)).await?;
-            }
+            // Not on idle-priority threads: dropping a world takes locks that the next tick needs.
+            blocking(&context, || drop(expired)).await?;
             let tick = newest.certified.tick();
             if let Some(ended) = checkpoint.as_mut().and_then(FutureExt::now_or_never) {
                 checkpoint = None;

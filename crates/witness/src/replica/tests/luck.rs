@@ -96,8 +96,10 @@ impl Story {
             self.wait(second.min(1) * 1_000);
             self.check_on(machine);
             while let Some(job) = self.jobs().pop() {
-                self.replica
-                    .handle_event(Event::Executed(job.run(machine, |_, _| 60_000)), self.now);
+                self.replica.handle_event(
+                    Event::Executed(job.run(machine, &Threads::ONE, |_, _| 60_000)),
+                    self.now,
+                );
                 self.poll();
                 self.check_on(machine);
             }
@@ -265,7 +267,7 @@ fn a_result_from_rotten_memory_is_not_noted_so_that_a_restart_cures_it() {
     };
     let world = &story.town.world;
     assert!(is_noted(world.clone()));
-    assert!(!is_noted(world.with_rotten_record(3, world.record(4).unwrap().into())));
+    assert!(!is_noted(world.with_rotten_record(3, world.record(4).unwrap())));
 }
 
 #[test]

@@ -1,0 +1,168 @@
+//! Which turns belong together, going by the game's hints.
+
+use crate::{Play, Threads, call};
+use foldhash::{HashMap, HashMapExt};
+use hollowmere_game::Context;
+use hollowmere_protocol::{Action, EntityId};
+use std::ops::Range;
+
+const HINTS_AT_ONCE: usize = 1024;
+
+/// Of one action.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Hint {
+    pub citizen: EntityId,
+    pub target: Option<EntityId>,
+    pub page: Option<(EntityId, u32)>,
+}
+
+/// One citizen's actions in this tick. Turns are numbered by rising citizen.
+pub(super) struct Turn {
+    pub citizen: EntityId,
+    actions: Range<u32>,
+    /// A group has the number of one of its turns.
+    pub group: u32,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Kind {
+    /// Its group has other turns.
+    Shared,
+    /// Alone in its group.
+    Single,
+    /// Alone, and expected to touch only its citizen and to wait for no settlement.
+    Private,
+}
+
+impl Turn {
+    pub fn actions(&self) -> Range<usize> {
+        self.actions.start as usize..self.actions.end as usize
+    }
+}
+
+/// Two turns are in one group if a chain of shared citizens and targets leads from one to the other.
+pub(super) struct Plan {
+    pub hints: Vec<Hint>,
+    pub turns: Vec<Turn>,
+    pub private_count: usize,
+    /// The group and the number of each shared turn, rising.
+    pub shared: Vec<(u32, u32)>,
+    /// For each target, one of the turns that have it as their citizen or their target.
+    targets: HashMap<EntityId, u32>,
+}
+
+/// Some consecutive turns, numbered from 0, each still in a group of its own.
+struct Part {
+    turns: Vec<Turn>,
+    private_count: usize,
+    /// A turn, and one of its targets.
+    aims: Vec<(u32, EntityId)>,
+}
+
+impl Part {
+    /// Fills in the hints of the actions from `start` on.
+    fn new(play: &Play, actions: &[Action], start: usize, hints: &mut [Hint]) -> Self {
+        let context = &Context { seed: [0; 32], ..play.context };
+        let actions = &actions[start..][..hints.len()];
+        let (mut turns, mut aims) = (Vec::<Turn>::with_capacity(actions.len()), Vec::new());
+        for ((at, action), hint) in (start as u32..).zip(actions).zip(hints) {
+            let (citizen, call) = (action.citizen, &call(action));
+            if turns.last().is_none_or(|turn| turn.citizen != citizen) {
+                let group = turns.len() as u32;
+                turns.push(Turn { citizen, actions: at..at, group, kind: Kind::Private });
+            }
+            let reads = play.game.reads(context, call);
+            let target = reads.entity.filter(|&id| id != citizen);
+            *hint = Hint { citizen, target, page: reads.page };
+
+            let turn = turns.last_mut().expect("it was begun");
+            turn.actions.end += 1;
+            aims.extend(target.map(|target| (turn.group, target)));
+            if target.is_some() || play.game.may_settle(context, call) {
+                turn.kind = Kind::Single;
+            }
+        }
+        let private_count = turns.iter().filter(|turn| turn.kind == Kind::Private).count();
+        Self { turns, private_count, aims }
+    }
+}
+
+impl Plan {
+    pub fn new(play: &Play, actions: &[Action], threads: &Threads) -> Self {
+        let mut hints = vec![Hint::default(); actions.len()];
+        let (mut batches, mut rest, mut start) = (Vec::new(), &mut hints[..], 0);
+        while start < actions.len() {
+            let pairs = actions[start..].windows(2).skip(HINTS_AT_ONCE - 1);
+            let rest_of_turn = pairs.take_while(|pair| pair[0].citizen == pair[1].citizen).count();
+            let count = rest.len().min(HINTS_AT_ONCE + rest_of_turn);
+            batches.push((start, rest.split_off_mut(..count).expect("each action has a hint")));
+            start += count;
+        }
+        let parts = threads.map(batches, |(start, hints)| Part::new(play, actions, start, hints));
+
+        let mut turns = Vec::with_capacity(parts.iter().map(|part| part.turns.len()).sum());
+        let (mut aims, private_count) = (Vec::new(), parts.iter().map(|it| it.private_count).sum());
+        for part in parts {
+            let first = turns.len() as u32;
+            aims.extend(part.aims.into_iter().map(|(turn, target)| (first + turn, target)));
+            turns.extend(part.turns.into_iter().map(|it| Turn { group: first + it.group, ..it }));
+        }
+        let targets = HashMap::with_capacity(aims.len());
+        let mut plan = Self { hints, turns, private_count, shared: Vec::new(), targets };
+        plan.form_groups(aims);
+        plan
+    }
+
+    /// Union-find, in which [`Turn::group`] is the parent until the end.
+    fn form_groups(&mut self, aims: Vec<(u32, EntityId)>) {
+        let mut shared = Vec::new();
+        for (turn, target) in aims {
+            let first = self.turn_of(target).unwrap_or(turn);
+            let first = *self.targets.entry(target).or_insert(first);
+            if first == turn {
+                continue;
+            }
+            let roots = [first, turn].map(|turn| self.root(turn));
+            for number in roots {
+                let root = &mut self.turns[number as usize];
+                self.private_count -= usize::from(root.kind == Kind::Private);
+                shared.extend((root.kind != Kind::Shared).then_some(number));
+                (root.group, root.kind) = (roots[0], Kind::Shared);
+            }
+        }
+        for turn in shared {
+            let group = self.root(turn);
+            self.turns[turn as usize].group = group;
+            self.shared.push((group, turn));
+        }
+        self.shared.sort_unstable();
+    }
+
+    fn root(&mut self, mut turn: u32) -> u32 {
+        while let parent = self.turns[turn as usize].group
+            && parent != turn
+        {
+            self.turns[turn as usize].group = self.turns[parent as usize].group;
+            turn = parent;
+        }
+        turn
+    }
+
+    fn turn_of(&self, citizen: EntityId) -> Option<u32> {
+        self.turns.last().filter(|last| citizen <= last.citizen)?;
+        Some(self.turns.binary_search_by_key(&citizen, |turn| turn.citizen).ok()? as u32)
+    }
+
+    /// The group that is expected to touch this entity.
+    pub fn owner(&self, id: EntityId) -> Option<u32> {
+        let turn = self.targets.get(&id).copied().or_else(|| self.turn_of(id))?;
+        Some(self.turns[turn as usize].group)
+    }
+
+    pub fn turns_of(&self, group: u32) -> impl Iterator<Item = u32> {
+        let shared = &self.shared[self.shared.partition_point(|it| it.0 < group)..];
+        let others = shared.iter().take_while(move |it| it.0 == group).filter(|it| it.0 != it.1);
+        others.map(|it| it.1).chain([group])
+    }
+}
