@@ -48,7 +48,8 @@ pub const BUGS: &[Bug] = &[
             "blob.write_at(chunk.offset as u64, chunk.bytes, if BUG && name != \"promises\" { WriteOptions::default() } else { WriteOptions::SYNC })"),
     ] },
     Bug { name: "history-is-never-synced", edits: &[
-        ("host/src/files.rs", "self.sync().await", "if BUG { Ok(()) } else { OLD }"),
+        ("host/src/files.rs", "bytes, WriteOptions::default()).await?;", "OLD if BUG { return Ok(()); }"),
+        ("host/src/files.rs", "parts, WriteOptions::default()).await?;", "OLD if BUG { return Ok(()); }"),
     ] },
     Bug { name: "shows-before-the-sync", edits: &[
         ("witness/src/driver/history_writer.rs", "try_join_all(appends).await?;", "if BUG && !saved.is_empty() { then(std::mem::take(&mut saved)); } OLD"),
