@@ -33,6 +33,7 @@ fn a_full_door_halves_the_rate_once_however_many_it_refuses() {
     let mut sender = Sender::new(TICK_MS);
     assert!((0..10).all(|action| act(&mut sender, action, 0)));
     (0..10).for_each(|action| sender.handle_refusal(action, Reason::Busy, 0));
+    assert!(!act(&mut sender, 10, 0));
     tick(&mut sender, 1);
     assert_eq!(sender.release(1, TICK_MS), [0, 1]);
 }
@@ -104,6 +105,23 @@ fn a_late_receipt_counts_as_a_late_tick() {
         patience.handle_tick(false).is_some()
     });
     assert_eq!(blamed, Some(32));
+}
+
+#[test]
+fn a_late_receipt_excuses_one_more_miss() {
+    let blamed = [0, 1].map(|receipt_misses| {
+        let mut patience = Patience::new();
+        while !patience.is_calm() {
+            patience.handle_tick(false);
+        }
+        patience.handle_receipt(Some(receipt_misses));
+        patience.handle_tick(false);
+        (0..20).find(|&misses| {
+            patience.handle_miss(misses);
+            patience.handle_tick(false).is_some()
+        })
+    });
+    assert_eq!(blamed, [Some(2), Some(3)]);
 }
 
 #[test]
