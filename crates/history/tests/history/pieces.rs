@@ -6,6 +6,7 @@ use hollowmere_history::{CertifiedInputs, Fetch, certificate_of};
 use hollowmere_host::time::instant;
 use hollowmere_network::{Offence, Topic};
 use hollowmere_protocol::encode;
+use object_store::ObjectStoreExt;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// At 75,000 and at 200,000 actions a second.
@@ -134,4 +135,42 @@ fn a_guess_that_comes_true_is_not_fetched_again_and_a_false_one_gets_nobody_blam
             assert_eq!([0, 1, 2].map(is_blamed), [false; 3]);
         });
     }
+}
+
+/// About one bit of each tick has rotted in one of three honest archives. A known issue: see
+/// `journal/bugs/testcheck-rotten-pieces.md`.
+#[test]
+#[should_panic(expected = "an honest holder is blamed")]
+fn an_honest_holder_of_a_rotten_copy_is_not_blamed() {
+    let chain = Chain::new(20, |_| 9_000);
+    simulate(|context| async move {
+        let mut holders = Vec::new();
+        for name in ["rotten", "b", "c"] {
+            let archive = Archive::memory();
+            let mut writer = archive.write(&chain.committee.founding);
+            for tick in 1..=20 {
+                writer.push(&chain.at(tick)).await.unwrap();
+            }
+            writer.finish().await.unwrap();
+            for path in super::archive::segments(&archive).await {
+                let store = archive.store();
+                let mut bytes = store.get(&path).await.unwrap().bytes().await.unwrap().to_vec();
+                for byte in bytes.iter_mut().skip(300_000).step_by(1_100_000) {
+                    *byte ^= u8::from(name == "rotten");
+                }
+                store.put(&path, bytes.into()).await.unwrap();
+            }
+            let history = chain.open(&context, name, &archive).await;
+            chain.append(&history, 20..=20).await;
+            holders.push(history);
+        }
+        let peers = peers_of(&holders);
+        (0..3).for_each(|peer| peers.table().handle_tip(peer, Tick(20), instant(&context)));
+        let mut fetch: Fetch = holders[1].fetch(&peers, Tick(1));
+        for tick in 1..=20 {
+            assert!(fetch.next().await == chain.at(tick));
+        }
+        let is_blamed = peers.table().is_penalized(0, Offence::FalsePiece, instant(&context));
+        assert!(!is_blamed, "an honest holder is blamed");
+    });
 }
