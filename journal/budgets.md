@@ -1,6 +1,6 @@
 # Budgets for a large world, and the cost of each peer
 
-**Decision.** Budgets and buffers follow from the founded cap and the witness's link, in `crates/protocol/src/capacity.rs`. New worlds get 40,000 units a core.
+**Decision.** Budgets and buffers follow from the founded cap and the witness's link, in `crates/protocol/src/capacity.rs`. The default cap stays at 26,000 units a core.
 A leader names a busy world's closing batches although it can pass them on only to a few relays, since otherwise they would all wait a tick.
 Probes ride in reports, light lanes seal less often, and doors hold back when even the least cap is too much.
 The constants had been chosen for 30,000 actions a second, and refused or delayed several times that.
@@ -44,3 +44,8 @@ Doors now go down to a sixteenth. On simulated machines that cannot bear the lea
 But 405 actions a second were certified where 458 had been, and 1,647 were refused as expired where 577 had been. Players waited for a minute in both.
 
 A rule for full links lost: see [its bug](bugs/batches-full-links.md).
+
+## The default cap went back
+
+The 40,000 units a core above lasted until the first whole test run. Three tests of [a flood's memory](bugs/H14-costs-beyond-their-bounds.md) then kept 928 to 1,115 MB, where 900 are promised, and [a serial tick](flat-state.md) at that cap took 639 ms.
+We had raised the cap for what the load needs, and not for what a machine bears. So the default is 26,000 again. A world that wants more names its cap at the founding.

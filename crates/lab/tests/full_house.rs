@@ -106,14 +106,17 @@ fn a_crowded_witness_sheds_players_and_none_of_them_misses_a_tick() {
 #[test]
 fn players_wait_for_each_other_s_updates_only_under_the_cap_that_counts_them() {
     let [apart, shared] = ["witness_mbit_s", "link_mbit_s"].map(|cap| {
-        let played = play(&format!(
+        let workload = format!(
             "name = 'narrow link'
             seed = 1
             world = {{ witnesses = 4, citizens = 1000, entities = 4000, state_mb = 1 }}
             network = {{ round_trip_ms = 200, {cap} = 3 }}
             simulator = {{ sharing_nothing = 0, ends_in_blackout = false }}
             phase = [{{ for_s = 12, online = 160, actions_per_s = 60 }}, {{ for_s = 6 }}]"
-        ));
+        );
+        // So narrow a link slows the logins, which is not what is judged here.
+        let workload: Workload = workload.parse().unwrap();
+        let played = sim::play(&workload, workload.simulator).unwrap();
         let last = played.plan.tick_at(played.plan.end_ms()) - 2;
         let seen = played.bots.iter().filter_map(|record| match record.what {
             What::Saw { tick, .. } if tick == last => Some(record.at_ms),

@@ -71,8 +71,8 @@ impl FoundingRecord {
     pub const TICK_WORK_MAX: u32 = 1 << 20;
     /// The cores of the recommended machine.
     pub const CORES_USUAL: u32 = 4;
-    /// What one core of it can do in every tick. `journal/budgets.md` has the measurements.
-    const TICK_WORK_PER_CORE: u32 = 40_000;
+    /// What one core of it can do in every tick. `journal/work.md` has the measurements.
+    const TICK_WORK_PER_CORE: u32 = 26_000;
     pub const TICK_MS_USUAL: u32 = 600;
     /// Three days, so that operators who are away for a weekend can still upgrade or object.
     pub const NOTICE_TICKS_USUAL: u32 = 3 * 86_400_000 / Self::TICK_MS_USUAL;

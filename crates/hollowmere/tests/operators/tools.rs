@@ -46,7 +46,7 @@ async fn amend_refuses_a_vote_that_could_never_be_adopted() {
     let vote = |change| format!("hollowmere amend {change} --first-tick 1000000");
     let void = "could never be adopted";
     ada.is_refused(&vote("--rules-version 1 --tick-work 50000"), void).await;
-    ada.is_refused(&vote("--tick-work 160000"), void).await;
+    ada.is_refused(&vote("--tick-work 104000"), void).await;
     everyone(&operators[..3], &vote("--rules-version 2")).await;
     until("the adoption", async || ada.run("hollowmere status").await.find("is adopted")).await;
     assert!(ada.run(&vote("--tick-work 50000")).await.contains("takes the place of version 2"));

@@ -169,8 +169,7 @@ fn draw_without_succession(seed: u64) -> Draw {
         if is_at_peak { (4_000, entities.max(7_500)) } else { (60, entities) };
     draw.line(format!("citizens = {citizens}\nentities = {entities}\nstate_mb = {state_mb}"));
     if is_at_peak {
-        // Not the default, so that a seed keeps its world when that changes.
-        let cap = 104_000;
+        let cap = FoundingRecord::tick_work_for(FoundingRecord::CORES_USUAL);
         draw.line(format!("tick_work = {}", cap / PEAK_SCALE));
     }
     // Each full lane costs every witness thousands of signatures and 4 MB in each tick.

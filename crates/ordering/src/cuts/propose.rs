@@ -21,7 +21,7 @@ use std::sync::Arc;
 /// Of 63 voters, so many are all cheats in one draw of 19,000.
 const RELAYS_MIN: usize = 8;
 /// Relays cost a sweep. So with them the dearest lanes may on average be only so many times as dear
-/// as some honest one, and cheats cannot bring them into use in a quiet world.
+/// as some honest one. That may be the busiest.
 const RELAYED_SKEW_MAX: usize = 3;
 
 pub struct Proposer<'a> {

@@ -26,7 +26,7 @@ struct Doors {
 
 impl Doors {
     fn new(count: usize) -> Self {
-        Self::with_cap(count, 104_000)
+        Self::with_cap(count, FoundingRecord::tick_work_for(FoundingRecord::CORES_USUAL))
     }
 
     fn with_cap(count: usize, cap: u32) -> Self {
@@ -146,15 +146,15 @@ fn three_times_the_peak_fits_the_shares_and_links_of_64_uneven_lanes() {
     assert!(refused[10..].iter().sum::<usize>() < 20 * 3 * PEAK_ACTIONS / 1_000, "{refused:?}");
 }
 
-/// By cores, Mbit/s, actions a second, living lanes and their skew.
+/// By the cap, Mbit/s, actions a second, living lanes and their skew.
 #[test]
-fn a_world_that_is_founded_for_its_machines_refuses_next_to_nothing_of_their_load() {
-    for (cores, mbit_s, per_s, lanes) in [
-        (4, 500, 75_000, (64, 0.5)),
-        (8, 1_000, 200_000, (64, 0.4)),
-        (8, 1_000, 300_000, (43, 0.1)),
+fn a_world_that_is_founded_for_its_load_refuses_next_to_nothing_of_it() {
+    for (cap, mbit_s, per_s, lanes) in [
+        (160_000, 500, 75_000, (64, 0.5)),
+        (320_000, 1_000, 200_000, (64, 0.4)),
+        (320_000, 1_000, 300_000, (43, 0.1)),
     ] {
-        let mut doors = Doors::with_cap(64, FoundingRecord::tick_work_for(cores));
+        let mut doors = Doors::with_cap(64, cap);
         let packed_bytes = doors.scene.founding.capacity().on_link(mbit_s).lane_bytes();
         doors.lanes.iter_mut().for_each(|lane| lane.bytes_max = packed_bytes * 125 / 79);
         let refused = doors.play(per_s * 6 / 10, lanes, false);
