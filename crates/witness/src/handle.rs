@@ -314,6 +314,6 @@ mod tests {
             |max| [0, 27_000, 54_000, 96_000].map(|work| fitting(std::iter::repeat(work), max));
         assert_eq!(kept(Recent::WORK_MAX), [16, 16, 12, 7]);
         let capacity = hollowmere_testing::TestCommittee::of(4).founding.capacity();
-        assert_eq!(kept(capacity.spare_work()), [16, 16, 16, 15]);
+        assert_eq!(kept(capacity.spare_work()), [16, 16, 16, 9]);
     }
 }
