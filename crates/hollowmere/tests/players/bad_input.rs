@@ -183,7 +183,7 @@ async fn bad_hellos_get_a_goodbye(ada: &Ada) {
         skip_from: Tick(0),
     };
     for (hellos, goodbye) in [
-        (vec![Hello { version: 2, ..good }], Goodbye::Version),
+        (vec![Hello { version: api::VERSION + 1, ..good }], Goodbye::Version),
         (vec![Hello { world: Hash::EMPTY, ..good }], Goodbye::OtherWorld),
         (vec![Hello { follow: Follow::Area(Area { x: 255, y: 0 }), ..good }], Goodbye::BadHello),
         (vec![Hello { follow: Follow::Citizen(u32::MAX), ..good }], Goodbye::BadHello),
