@@ -18,7 +18,7 @@ pub struct Budget {
 
 impl Budget {
     pub fn of(founding: &Founding) -> Self {
-        Self::for_work((founding.tick_work as usize).max(96_000))
+        Self::for_work(founding.capacity().tick_work().max(96_000))
     }
 
     pub(crate) fn for_work(tick_work: usize) -> Self {
