@@ -24,6 +24,8 @@ const STRAYS: u8 = 4;
 const SETTLES: u8 = 8;
 const HINTS_SETTLEMENT: u8 = 16;
 const SETTLEMENT_STRAYS: u8 = 32;
+/// Waits for its citizen, its target or any entity, in place of one of three things.
+const SETTLES_ELSEWHERE: u8 = 64;
 
 fn entity_id(context: &Context, number: u64) -> EntityId {
     let number = (number % u64::from(CITIZENS + THINGS)) as u32;
@@ -72,7 +74,12 @@ impl Game for Tangle {
         if has(call, STRAYS) {
             sum = stir(ledger, entity_id(context, sum), sum);
         }
-        let settle = has(call, SETTLES).then(|| context.world.citizen_slots + sum as u32 % 3);
+        let settle = has(call, SETTLES).then(|| match has(call, SETTLES_ELSEWHERE) {
+            true => {
+                [call.citizen, target(context, call), entity_id(context, sum)][(sum % 3) as usize]
+            }
+            false => context.world.citizen_slots + sum as u32 % 3,
+        });
         Applied { outcome: sum.to_le_bytes().into(), has_earned: true, settle }
     }
 
@@ -102,8 +109,8 @@ fn verbs(random: &mut Random) -> impl FnMut() -> Vec<u8> + use<> {
     let mut random = Random(random.below(u32::MAX).into());
     let mut pick = |choices: [u32; 4]| choices[random.below(4) as usize];
     let [targets, settles] = [[0, 200, 400, 1000], [0, 20, 100, 900]].map(&mut pick);
-    let [strays, settlement_strays, bad_target, bad_settlement] =
-        [[0, 0, 5, 200]; 4].map(&mut pick);
+    let [strays, settlement_strays, bad_target, bad_settlement, elsewhere] =
+        [[0, 0, 5, 200]; 5].map(&mut pick);
     let (target_count, only_hinted_stray) =
         (pick([3, 300, CITIZENS, CITIZENS + THINGS]), pick([0, 0, 1, 1]));
     move || {
@@ -112,8 +119,10 @@ fn verbs(random: &mut Random) -> impl FnMut() -> Vec<u8> + use<> {
             | flag(settles, SETTLES | HINTS_SETTLEMENT);
         let lies = flag(bad_target, HINTS_TARGET) | flag(bad_settlement, HINTS_SETTLEMENT);
         let strays = if honest == 0 && only_hinted_stray == 1 { 0 } else { strays };
-        let flags =
-            honest ^ lies | flag(strays, STRAYS) | flag(settlement_strays, SETTLEMENT_STRAYS);
+        let flags = honest ^ lies
+            | flag(strays, STRAYS)
+            | flag(settlement_strays, SETTLEMENT_STRAYS)
+            | flag(elsewhere, SETTLES_ELSEWHERE);
         [[0, flags], (random.below(target_count) as u16).to_le_bytes()].concat()
     }
 }

@@ -64,6 +64,11 @@ fn move_in_with(patch_bytes: usize, town: &mut Town, disk: Arc<dyn Disk>) -> Sto
     store
 }
 
+/// Or the executor would answer for the disk, from the pages that it keeps.
+fn cool(town: &mut Town) {
+    town.executor = Executor::new(town.committee.founding.clone(), &Hollowmere, Threads::ONE);
+}
+
 fn page_file(disk: &MemoryDisk) -> Vec<u8> {
     let length = disk.list().unwrap().iter().find(|file| file.0 == "pages").unwrap().1;
     let mut bytes = vec![0; length as usize];
@@ -177,6 +182,25 @@ fn small_changes_write_no_page_and_patched_pages_are_mended_for_good() {
 }
 
 #[test]
+fn a_store_that_began_empty_patches_pages_and_keeps_its_checkpoint_through_a_small_download() {
+    let (params, disk) = (Town::params(120, 2), Arc::new(MemoryDisk::default()));
+    let mut town = Town::new(4, &params, first_world(&params));
+    let founding = town.committee.founding.clone();
+    let store = Arc::new(Store::open(disk.clone(), &founding, &Threads::ONE).unwrap().0);
+    town.world = store.first_world(&Hollowmere, founding.first_context(), &Threads::ONE).unwrap();
+    store.checkpoint(&town.world, &town.certified()).unwrap();
+    let copy = catch_up::LocalCopy::new(store.clone(), town.world.clone());
+    assert!(copy.unsaved(4_096).is_none(), "an unfinished state would replace a certified one");
+    assert_eq!(store.page_file_bytes(), page_file(&disk).len() as u64);
+
+    let mut restarted = Town::new(4, &params, first_world(&params));
+    let _store = move_in(&mut restarted, Arc::new(disk.after_power_loss(|| false)));
+    for _ in 0..8 {
+        assert_eq!(town.tick().1.new_pages.count(), restarted.tick().1.new_pages.count());
+    }
+}
+
+#[test]
 fn a_failed_write_or_sync_costs_one_checkpoint_and_no_more() {
     for failing in 0.. {
         let disk = Arc::new(MemoryDisk::default());
@@ -243,22 +267,25 @@ fn a_flipped_bit_anywhere_is_noticed_or_harmless() {
 fn a_pinned_world_stays_readable_and_its_space_is_used_again() {
     let disk = Arc::new(MemoryDisk::default());
     let mut town = founded(disk.clone(), 400, 4);
-    // With no patches, every change takes a slot, and the pin keeps the old one.
-    let store = move_in_with(0, &mut town, disk.clone());
-    let pinned = town.world.clone();
-    let mut play = |checkpoint_count| {
+    let store = move_in(&mut town, disk.clone());
+    let mut play = |checkpoint_count, is_pinned: bool| {
+        let pinned = is_pinned.then(|| town.world.clone());
         for _ in 0..checkpoint_count {
-            (0..2).for_each(|_| drop(town.tick()));
+            (0..8).for_each(|_| drop(town.tick()));
             store.checkpoint(&town.world, &town.certified()).unwrap();
         }
-        assert!(is_sound(&town.world) && disk.list().unwrap().len() < 70);
+        cool(&mut town);
+        assert!(
+            pinned.iter().chain([&town.world]).all(is_sound) && disk.list().unwrap().len() < 70
+        );
         disk.list().unwrap().iter().map(|file| file.1).sum::<u64>()
     };
-    let bytes_with_pin = play(100);
-    assert!(is_sound(&pinned));
-    drop(pinned);
-    // Only the checkpoint files' share still varies.
-    assert!(play(300) < bytes_with_pin + 300_000);
+    // In a young world, few pages have outgrown their patches, so a pin would keep few slots.
+    let (bytes_without, bytes_with_pin) = (play(100, false), play(100, true));
+    assert!(bytes_with_pin > bytes_without + 2_000_000, "the pin kept slots");
+    // A shorter pin fits into those. Only the checkpoint files' share still varies.
+    assert!(play(40, true) < bytes_with_pin + 300_000);
+    assert!(play(300, false) < bytes_with_pin + 300_000);
 }
 
 #[test]
@@ -273,8 +300,7 @@ fn a_pinned_world_outlasts_the_patches_on_its_slots_and_the_folder_stops_growing
             (0..4).for_each(|_| drop(town.tick()));
             store.checkpoint(&town.world, &town.certified()).unwrap();
         }
-        // Or the executor would answer for the disk, from the pages that it keeps.
-        town.executor = Executor::new(town.committee.founding.clone(), &Hollowmere, Threads::ONE);
+        cool(&mut town);
         assert!(is_sound(&pinned) && disk.list().unwrap().len() < 70);
     }
     let pages = page_file(&disk);
@@ -284,9 +310,16 @@ fn a_pinned_world_outlasts_the_patches_on_its_slots_and_the_folder_stops_growing
 
 #[test]
 fn spilled_pages_leave_memory_and_harm_no_checkpoint() {
+    // Patches leave only a few pages to spill.
+    for patch_bytes in [0, usize::MAX] {
+        spill_beside_checkpoints(patch_bytes);
+    }
+}
+
+fn spill_beside_checkpoints(patch_bytes: usize) {
     let disk = Arc::new(MemoryDisk::default());
     let mut town = founded(disk.clone(), 120, 1);
-    let store = move_in(&mut town, disk.clone());
+    let store = move_in_with(patch_bytes, &mut town, disk.clone());
     let (mut old_worlds, mut random) = (Vec::new(), Random(1));
     for tick in 1..=22 {
         let executed = town.tick().1;
@@ -302,16 +335,14 @@ fn spilled_pages_leave_memory_and_harm_no_checkpoint() {
         assert_eq!(checkpoint_on(left, &town.committee.founding).tick(), Tick(saved));
         old_worlds.push(executed.world);
     }
+    cool(&mut town);
     assert!(old_worlds.iter().all(is_sound));
-    // An executor keeps a bounded number of the pages that it read or wrote.
-    drop(town.executor);
     disk.write("pages", 0, &vec![0; store.page_file_bytes() as usize]).unwrap();
     for world in old_worlds {
-        let pages =
-            (0..town.committee.founding.world.entities).flat_map(|id| (0..8).map(move |n| (id, n)));
-        assert!(
-            pages.into_iter().all(|(id, number)| !matches!(world.page(id, number), Ok(Some(_))))
-        );
+        for id in town.committee.founding.world.first_ids().into_iter().flatten() {
+            let mut numbers = 0..world.page_hashes(id).len() as u32;
+            assert!(numbers.all(|number| world.page(id, number).is_err()), "entity {id}");
+        }
     }
 }
 

@@ -168,6 +168,7 @@ impl PageFile {
             (location.expect("a page is short, and the file is under 128 TiB"), page, bytes)
         });
         let mut slots: Vec<_> = slots.collect();
+        self.end.store(space.end(), Relaxed);
         drop(space);
 
         slots.sort_unstable_by_key(|slot| slot.0);

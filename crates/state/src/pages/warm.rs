@@ -221,3 +221,25 @@ impl Writer {
         Pages::edition(&old.book, &mut book, indexes, Hash::EMPTY)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Folder, pages::PageFile};
+
+    #[test]
+    fn only_the_newest_pages_that_were_read_or_patched_stay_in_memory() {
+        let home = tempfile::tempdir().unwrap();
+        let file = PageFile::new(Arc::new(Folder::open(home.path()).unwrap()), usize::MAX);
+        let lists = Vec::from_iter((0..100).map(|at| Pages::in_memory(vec![vec![at; 4_000]])));
+        file.settle(&lists).unwrap();
+        let warm = Warm { queue: Mutex::default(), count_max: 10 };
+        let is_warm = |pages: &&Pages| pages.open(0).is_some_and(|it| it.0.bytes(it.1).is_some());
+
+        warm.prefetch(&Vec::from_iter(lists.iter().map(|pages| (pages, 0))));
+        assert_eq!(lists.iter().filter(is_warm).count(), 10);
+        let shorten = |(at, pages)| warm.write_each(vec![(pages, vec![(0, vec![at; 3_999])])]).0;
+        let patched = Vec::from_iter((0..).zip(&lists).flat_map(shorten));
+        assert!((1..=10).contains(&lists.iter().chain(&patched).filter(is_warm).count()));
+    }
+}
