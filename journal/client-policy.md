@@ -2,7 +2,7 @@
 
 **Decision.** Retrying and changing witness is one state machine in whole numbers, with traces that all three clients must repeat. Each reason for a connection has its own exponential backoff.
 **Reason.** Three hand-kept copies had drifted apart. Their one budget of connections was too small after a halt, and was bypassed in an overload.
-**Cost.** It is no shorter: the fault stories pin nearly every old rule, and the line, spreading and couriers are new. A halt beside dead witnesses costs about 20 attempts where it cost 13.
+**Cost.** It is no shorter: the fault stories pin nearly every old rule, and the line, spreading and couriers are new. A halt beside dead witnesses costs a player up to 18 attempts where it cost 13.
 [client-policy.md](../docs/client-policy.md) has the rules. They replace the budget of [control-loop.md](control-loop.md).
 
 ## The problem
@@ -23,12 +23,13 @@ All figures are simulated, on pretend clocks.
 | Every action is 1.5 s late: the same | the same bound | 6, and 4 |
 | Six times the doors' load for 25 s, 15,635 actions: refusals; moves | 1,998; 173, as recorded in [T4](bugs/T4-expiry-after-a-pause.md) | **2,614; 179** |
 | An action at 21 censors in a row | expires | applies |
-| The pause of `players.rs`: seeds with a second connection; with a wait over 1.5 s | 5; 2, of the seeds 1 to 72, as recorded in [T11](bugs/T11-eased-tests.md) | 0; 0, of 37 between 1001 and 1060 |
+| The pause of `players.rs`: seeds with a second connection; with a wait over 1.5 s | 5; 2, of the seeds 1 to 72, as recorded in [T11](bugs/T11-eased-tests.md) | 8; 6, of the seeds 1 to 300 |
 | Four gateways at 1:250, whose 200 players double for 40 s; seeds 1 and 2: connections, with 400 logins | 1,001 and 1,256 | 448 and 528 |
 | The same: wait p99 in the rush, ms | 7,457 and 10,355 | 2,404 and 3,610 |
 
 In the last three rows, "after" also has packed updates, which lighten the gateways' links. The policy's own share of those gains was not measured.
 Without packed updates, an earlier form of the policy missed the pause's limit on connections with 6 of the seeds 1 to 80, and that on the wait with none. The rules for the first ticks were changed after that.
+A sample of 37 other seeds then had no miss at all, which was luck. On the wait, 2% against 2.8% shows no gain.
 
 ## What failed
 
@@ -50,6 +51,8 @@ Two scouts stayed, since a player whom a halt left at a slow witness must still 
 **Timeouts that were free.** The first form paced only connections that were lost. After a loss of power on slow machines (the regression `slow-machines-replay-a-long-interval`), unanswered ones, silences and scouts then added up:
 668 to 775 connections where the old policy had 339 to 475, late ticks with 8 seeds of 8, and up to 1,048 expired actions where it had 100. No pretend-clock story showed it, since those charge nothing for a connection.
 Now an unanswered connection counts as lost, a halt's end pauses the backoff for silence, and only a client that waited the halt out at one witness sends scouts. That gives 395 to 429 connections, no late tick in 6 seeds, and 23 to 182 expired actions. The three were not measured apart.
+
+**An excuse for every door.** The patience after a stall was at first given to doors that neither deliver nor refuse too. Beside two censors of seven, the wait's p99 rose from 4.0 to 4.7 s to between 6.4 and 7.2 s. Only a door that refuses gets it now, and the wait is as before.
 
 **The rate after a refusal** ([T11](bugs/T11-eased-tests.md)). Each change alone, on the pause's seed 13 and in six times the load:
 

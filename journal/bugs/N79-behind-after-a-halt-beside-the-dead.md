@@ -11,6 +11,6 @@ That gateway stayed busy because the simulated one answers all that a player sen
 
 **What was tried.** With a simulated gateway that gives up a closed connection at its next write, this seed passes. But 2 of 10 seeds then still have players who are 10 and 15 ticks behind in the first second that counts.
 So the simulator makes the miss longer, and is not its only cause. It was left as it is.
-With [the new policy](../client-policy.md), streams skip the halt's backlog, and in the seeds that still fail no player is behind. What is left is a door that has more than its share of the players, and refuses them for 7 s.
+With [the new policy](../client-policy.md), streams skip the halt's backlog, and 2 seeds of 20 still fail, each for one second. In the one that we traced, a door had more than its share of the players, and refused them for 7 s.
 
 **Tests.** `players_are_back_within_ten_seconds_of_a_halt_beside_dead_witnesses` in `crates/lab/tests/known_issues.rs` is expected to fail.

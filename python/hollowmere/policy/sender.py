@@ -193,7 +193,7 @@ class Sender:
             return blame
         if self._barren_ticks < LULL_TICKS:
             return "slow"
-        return None if is_clearing and self._barren_ticks <= CLEARING_TICKS else "blocking"
+        return None if is_clearing and self._is_refused(now) and self._barren_ticks <= CLEARING_TICKS else "blocking"
 
     def _find(self, action: int) -> Waiting | None:
         return next((it for it in self._waiting if it.action == action), None)

@@ -290,7 +290,12 @@ impl Sender {
         self.waiting.iter_mut().filter(|it| it.misses > 1).for_each(Waiting::take_back);
         match blame {
             Blame::Swallowing if !self.is_refused(now) => Some(blame),
-            _ if is_clearing && (LULL_TICKS..=CLEARING_TICKS).contains(&self.barren_ticks) => None,
+            _ if is_clearing
+                && self.is_refused(now)
+                && (LULL_TICKS..=CLEARING_TICKS).contains(&self.barren_ticks) =>
+            {
+                None
+            }
             _ if self.barren_ticks >= LULL_TICKS => Some(Blame::Blocking),
             _ => Some(Blame::Slow),
         }

@@ -203,7 +203,7 @@ export class Sender {
     for (const it of this.#waiting) if (it.misses > 1) it.takeBack();
     if (blame === "swallowing" && !this.#isRefused(now)) return blame;
     if (this.#barrenTicks < LULL_TICKS) return "slow";
-    return isClearing && this.#barrenTicks <= CLEARING_TICKS ? null : "blocking";
+    return isClearing && this.#isRefused(now) && this.#barrenTicks <= CLEARING_TICKS ? null : "blocking";
   }
 
   #lastCalls(now: number): Waiting[] {
