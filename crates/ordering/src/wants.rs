@@ -30,7 +30,7 @@ const CUT_PEERS: usize = 25;
 /// Every lane of a third of the witnesses fits, and the copies of small batches stay few.
 const SWEEP_WANTS_MAX: usize = 32;
 
-/// If batches of most lanes are missing, no cheats are the cause, but this witness's own link or
+/// If real batches of most lanes are missing, no cheats are the cause, but this witness's own link or
 /// machine, and more copies would only slow those further. So each is then asked of about so many peers.
 const BEHIND_COPIES: usize = 4;
 
@@ -41,6 +41,8 @@ pub struct Want {
     pub needed: bool,
     /// Whether it is needed only because of claims, and no cut is known to name it.
     pub is_ahead: bool,
+    /// Whether a final cut or an honest claim shows that it exists. A leader can make names up.
+    is_real: bool,
     /// The view whose proposal names it, if that is why it is needed. That cut may be invalid.
     pub proposed_in: Option<View>,
     /// Somebody who should have it.
@@ -110,6 +112,7 @@ impl Wants {
             wanted,
             needed,
             is_ahead: false,
+            is_real: false,
             proposed_in: None,
             holder,
             since: now,
@@ -129,6 +132,7 @@ impl Wants {
                 want.wanted = wanted;
             }
             (want.needed, want.is_ahead, want.proposed_in) = (true, false, proposed_in);
+            want.is_real |= proposed_in.is_none();
             want.holder = holder.or(want.holder);
         }
         want.lapse_at = now + LAPSE;
@@ -140,7 +144,9 @@ impl Wants {
         let is_ahead = want.is_none_or(|want| !want.needed || want.is_ahead);
         let wanted = Wanted::Batches { lane, head, above: head.height - 1 };
         self.want_for(want.and_then(|want| want.proposed_in), wanted, true, None, now);
-        self.wants.entry(Name::Batch(lane, head)).and_modify(|want| want.is_ahead = is_ahead);
+        self.wants
+            .entry(Name::Batch(lane, head))
+            .and_modify(|want| (want.is_ahead, want.is_real) = (is_ahead, true));
     }
 
     /// Wants a batch that an honest witness holds, and keeps that want from growing into one for a chain.
@@ -197,13 +203,18 @@ impl Wants {
         self.wants.retain(|_, want| now < want.lapse_at);
         let is_hurried = now >= self.sweep_at && std::mem::take(&mut self.is_hurried);
         let mut asks = BTreeMap::<_, Vec<_>>::new();
-        let mut swept = Vec::new();
+        let (mut swept, mut lacking_lanes) = (Vec::new(), WitnessSet::default());
         for want in self.wants.values_mut() {
             let is_due = now >= want.ask_at && (!want.awaits_sweep() || now >= self.sweep_at);
             let mut peers = BTreeSet::from_iter(want.holder);
             if is_hurried && want.is_needed_batch() || is_due && want.awaits_sweep() {
                 peers.extend(likely_holders(&want.wanted));
                 swept.push((want.since, want.wanted, WitnessSet::from_iter(peers)));
+                if let Wanted::Batches { lane, .. } = want.wanted
+                    && want.is_real
+                {
+                    lacking_lanes.insert(lane);
+                }
             } else if is_due {
                 if want.needed && (want.is_asked || want.holder.is_none()) {
                     let (mut likely, mut count) = (likely_holders(&want.wanted), CUT_PEERS);
@@ -228,7 +239,8 @@ impl Wants {
             // An honest peer that has sent a large batch has no budget for the next sweep.
             let is_helper =
                 |peer| self.helped_at.get(&peer).is_some_and(|&at| now < at + 2 * retry);
-            Self::sweep(swept, self.lane_count, is_helper, rng, &mut asks);
+            let is_behind = lacking_lanes.count() > self.lane_count / 2;
+            Self::sweep(swept, is_behind, is_helper, rng, &mut asks);
         }
         asks
     }
@@ -237,7 +249,7 @@ impl Wants {
     /// peer is asked for its own hand, and then for its neighbours'.
     fn sweep(
         mut swept: Vec<(Instant, Wanted, WitnessSet)>,
-        lane_count: usize,
+        is_behind: bool,
         is_helper: impl Fn(WitnessId) -> bool,
         rng: &mut impl Rng,
         asks: &mut BTreeMap<WitnessId, Vec<Wanted>>,
@@ -248,11 +260,6 @@ impl Wants {
         });
         let holders = swept.iter().fold(WitnessSet::default(), |all, (.., some)| all | *some);
         let mut peers = Vec::from_iter(holders.iter());
-        let lanes = swept.iter().filter_map(|(_, wanted, _)| match wanted {
-            Wanted::Batches { lane, .. } => Some(*lane),
-            Wanted::Cut(_) => None,
-        });
-        let is_behind = WitnessSet::from_iter(lanes).count() > lane_count / 2;
         let mut copies_left = vec![if is_behind { BEHIND_COPIES } else { usize::MAX }; swept.len()];
         peers.shuffle(rng);
         peers.sort_by_key(|&peer| !is_helper(peer));
@@ -323,6 +330,28 @@ mod tests {
             let count = asks.values().filter(|asked| asked.contains(&wanted)).count();
             assert_eq!(count, BEHIND_COPIES);
         }
+    }
+
+    #[test]
+    fn batches_that_a_leader_made_up_do_not_make_a_witness_seem_behind() {
+        let asked_counts = [false, true].map(|are_claimed| {
+            let (mut wants, rng) = (Wants::new(64), &mut StdRng::seed_from_u64(1));
+            let (now, head) = (Instant::default(), Head { height: 1, digest: Hash([7; 32]) });
+            for lane in 1..50 {
+                let named = Wanted::Batches { lane, head, above: 0 };
+                wants.want_for(Some(View::default()), named, true, Some(0), now);
+                if are_claimed {
+                    wants.want_ahead(lane, head, now);
+                }
+            }
+            wants.want(batch(0), true, None, now);
+            wants.hurry();
+            let asks = wants.poll(now, RETRY, rng, |_| (0..63).collect());
+            asks.values().filter(|asked| asked.contains(&batch(0))).count()
+        });
+        // Each peer is asked for at most so many of the 50.
+        assert!(asked_counts[0] >= SWEEP_WANTS_MAX, "{asked_counts:?}");
+        assert_eq!(asked_counts[1], BEHIND_COPIES);
     }
 
     #[test]
