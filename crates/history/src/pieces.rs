@@ -42,7 +42,7 @@ impl Outline {
     }
 }
 
-fn hash(number: usize, piece: &[u8]) -> Hash {
+pub(crate) fn hash(number: usize, piece: &[u8]) -> Hash {
     Domain::INPUTS.hash_piece(piece, number * PIECE_BYTES)
 }
 

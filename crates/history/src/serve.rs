@@ -6,7 +6,7 @@ use crate::{NoFrame, Shared};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_network::{Peers, Topic};
-use hollowmere_protocol::{Inputs, Tick, WitnessId, decode, decode_first, encode};
+use hollowmere_protocol::{Hash, Inputs, Tick, WitnessId, decode, decode_first, encode};
 use parking_lot::Mutex;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -36,8 +36,9 @@ pub(crate) enum Form {
     /// Each tick's certificate and [`Outline`].
     Outline,
     OutlineAndOutcomes,
-    /// One packed piece of the inputs of `from`, but not the last.
-    Piece,
+    /// One packed piece of the inputs of `from`, but not the last. It is given only if it has this hash, so
+    /// that rot gets no honest peer blamed.
+    Piece(Hash),
     /// That of `from`.
     Certificate,
 }
@@ -156,13 +157,15 @@ impl Shared {
     async fn read_for(&self, request: Request, form: Form) -> (Answer, usize) {
         let _turn = self.serving.acquire().await;
         let inputs_at = Draft::head_bytes(&self.config.founding) - FRAME_HEAD_BYTES;
-        let (offset, length) = match form {
-            Form::Certificate => (0, inputs_at),
-            Form::Piece => (inputs_at + usize::from(request.piece) * PIECE_BYTES, PIECE_BYTES),
+        let number = usize::from(request.piece);
+        let (offset, length, hash) = match form {
+            Form::Certificate => (0, inputs_at, None),
+            Form::Piece(hash) => (inputs_at + number * PIECE_BYTES, PIECE_BYTES, Some(hash)),
             _ => return self.read_records(request, form).await,
         };
-        let read = match self.read_within(request.from, offset, length).await {
-            Some(piece) if form == Form::Piece => {
+        let fits = move |bytes: &[u8]| hash.is_none_or(|hash| pieces::hash(number, bytes) == hash);
+        let read = match self.read_within(request.from, offset, length, fits).await {
+            Some(piece) if hash.is_some() => {
                 Some(self.tasks.compute(move || pieces::pack(&piece)).await)
             }
             read => read,
@@ -207,7 +210,7 @@ impl Shared {
     ) -> Option<Bytes> {
         let (request, form): (Request, Form) = decode(bytes).ok()?;
         let Some(inputs) = inputs else {
-            let is_piece = form == Form::Piece && request.count > 0;
+            let is_piece = matches!(form, Form::Piece(_)) && request.count > 0;
             return if is_piece { Some(self.answer(bytes).await.0) } else { None };
         };
         let (_turn, upcoming) = (self.serving.acquire().await, self.upcoming.clone());
@@ -222,8 +225,9 @@ impl Shared {
             drop(upcoming);
             match form {
                 Form::Outline => Some(outline),
-                Form::Piece => {
-                    encoded.chunks(PIECE_BYTES).nth(request.piece.into()).map(pieces::pack)
+                Form::Piece(hash) => {
+                    let piece = encoded.chunks(PIECE_BYTES).nth(request.piece.into())?;
+                    (pieces::hash(request.piece.into(), piece) == hash).then(|| pieces::pack(piece))
                 }
                 _ => None,
             }

@@ -3,7 +3,8 @@
 //! The follower asks one source for the outline of the next tick's inputs, and for its certificate alone.
 //! The inputs are a guess, and are treated like a proposal: the result needs a certificate to be shown.
 //! History is fetched all the while, so a source that lies or is silent needs no timeout and no
-//! penalty. The most that it can cost is one execution within the cap, and then another is asked.
+//! penalty. The most that it can cost is a few requests for each piece, and one execution within the
+//! cap. Then another is asked.
 
 use crate::{Config, Recent, SavedTick, Upcoming, replica::Event};
 use bytes::Bytes;

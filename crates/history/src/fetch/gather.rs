@@ -22,6 +22,8 @@ const ASKS_PER_PEER_MAX: usize = 24;
 const LIKELY_TICKS: u64 = 20;
 /// Nobody may have the pieces that a guess names.
 const GUESS_TIME_MAX: Duration = Duration::from_secs(5);
+/// So it is also given up once the requests that brought nothing outnumber its pieces by more than this.
+const GUESS_SPARE_MISSES: usize = 8;
 
 /// The pieces of one tick. It ends when `done` is closed.
 pub(super) struct Order {
@@ -54,9 +56,15 @@ struct Job {
     order: Order,
     pieces: Vec<Option<Bytes>>,
     began_at: Instant,
+    miss_count: usize,
 }
 
 impl Job {
+    fn is_hopeless_as_a_guess(&self, now: Instant) -> bool {
+        now - self.began_at > GUESS_TIME_MAX
+            || self.miss_count > self.pieces.len() + GUESS_SPARE_MISSES
+    }
+
     fn ask(&self, peer: WitnessId, piece: Piece) -> Ask {
         Ask { peer, piece, tick: self.order.tick, hash: self.order.hashes[piece.1] }
     }
@@ -116,7 +124,7 @@ impl Gather {
         self.job_count += 1;
         self.queue.extend((0..order.hashes.len()).map(|number| (self.job_count, number)));
         let pieces = vec![None; order.hashes.len()];
-        self.jobs.insert(self.job_count, Job { order, pieces, began_at: now });
+        self.jobs.insert(self.job_count, Job { order, pieces, began_at: now, miss_count: 0 });
     }
 
     fn poll_ask(&mut self, now: Instant) -> Option<(AskId, Ask)> {
@@ -136,7 +144,7 @@ impl Gather {
         let is_over = |_: &u64, job: &mut Job| {
             job.pieces.iter().all(Option::is_some)
                 || job.order.done.is_closed()
-                || self.hashes == Hashes::Guessed && now - job.began_at > GUESS_TIME_MAX
+                || self.hashes == Hashes::Guessed && job.is_hopeless_as_a_guess(now)
         };
         for (number, Job { order, pieces, .. }) in self.jobs.extract_if(.., is_over) {
             self.queue.retain(|piece| piece.0 != number);
@@ -178,7 +186,10 @@ impl Gather {
                 self.queue.remove(&name);
                 self.stall.handle_progress(now);
             }
-            (Err(_), _) if !flight.is_overdue => self.requeue(name),
+            (Err(_), Some(job)) if !flight.is_overdue => {
+                job.miss_count += 1;
+                self.requeue(name);
+            }
             _ => {}
         }
     }
@@ -195,7 +206,7 @@ async fn exchange(
         Hashes::Guessed => (Topic::Inputs, Verdict::Useless),
     };
     let request = Request { from: ask.tick, count: 1, piece: ask.piece.1 as u16, wait: false };
-    let answer = peers.ask(ask.peer, topic, encode(&(request, Form::Piece)).into());
+    let answer = peers.ask(ask.peer, topic, encode(&(request, Form::Piece(ask.hash))).into());
     let answer = tasks.timeout(ASK_TIME_MAX, answer).await.flatten();
     // A peer that is not ready answers with nothing at all.
     let answer = answer.filter(|bytes| !bytes.is_empty()).ok_or(Verdict::Useless)?;

@@ -22,7 +22,7 @@ pub(super) enum Peer {
     Lossy,
     /// Gives true outlines, and answers no request for a piece.
     Withholds,
-    /// Gives true outlines, and another piece than was asked for.
+    /// Gives true outlines, and well-packed pieces whose halves are swapped.
     Swaps,
     /// Changes the last outcome, and nothing else.
     Misreports,
@@ -118,11 +118,20 @@ pub(super) fn network(
                 request[8..10].copy_from_slice(&1u16.to_le_bytes());
             }
             let (is_piece, has_outcomes) = (request[13] == 3, request[13] == 2 && !is_roll_call);
-            request[10] ^= u8::from(is_piece && matches!(kind, Peer::Swaps));
             let mut answer = history.answer(request.into()).await.to_vec();
             let middle = answer.len() / 2;
             match kind {
                 Peer::Withholds if is_piece => return None,
+                Peer::Swaps if is_piece => {
+                    let (newest, count, mut records): (Tick, u16, Vec<Vec<u8>>) =
+                        hollowmere_protocol::decode(&answer).unwrap();
+                    for packed in &mut records {
+                        let mut piece = zstd::bulk::decompress(packed, 256 << 10).unwrap();
+                        piece.rotate_left(128 << 10);
+                        *packed = zstd::bulk::compress(&piece, 1).unwrap();
+                    }
+                    answer = encode(&(newest, count, records));
+                }
                 Peer::Misreports if has_outcomes => *answer.last_mut().unwrap() ^= 1,
                 Peer::Honest | Peer::Withholds | Peer::Swaps | Peer::Misreports => {}
                 Peer::Paced => {
@@ -514,6 +523,7 @@ fn no_request_gets_more_than_one_message() {
             for (count, piece) in [(0, 0), (u16::MAX, 0), (1, 1), (1, u16::MAX)] {
                 requests.push(encode(&(from, count, piece, true)));
                 requests.extend((1..=5u8).map(|form| encode(&(from, count, piece, true, form))));
+                requests.push(encode(&(from, count, piece, true, 3u8, [0u8; 32])));
             }
         }
         for request in requests {

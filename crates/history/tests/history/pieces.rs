@@ -137,10 +137,36 @@ fn a_guess_that_comes_true_is_not_fetched_again_and_a_false_one_gets_nobody_blam
     }
 }
 
-/// About one bit of each tick has rotted in one of three honest archives. A known issue: see
-/// `journal/bugs/testcheck-rotten-pieces.md`.
 #[test]
-#[should_panic(expected = "an honest holder is blamed")]
+fn a_guess_whose_pieces_nobody_has_costs_few_requests_and_no_bytes() {
+    let chain = Chain::new(2, |_| TARGET_ACTIONS);
+    simulate(|context| async move {
+        let source = chain.open(&context, "source", &Archive::memory()).await;
+        let follower = chain.open(&context, "follower", &Archive::memory()).await;
+        let [real, made_up] = [1, 2].map(|tick| Arc::new(chain.at(tick).inputs.clone()));
+        let answer_sizes = Arc::new(std::sync::Mutex::new(Vec::new()));
+        let sizes = answer_sizes.clone();
+        let peers = Peers::new(0..3, move |_, _, request: Bytes| {
+            let (source, sizes, is_piece) = (source.clone(), sizes.clone(), request[13] == 3);
+            let inputs = if is_piece { real.clone() } else { made_up.clone() };
+            async move {
+                let answer = source.answer_ahead(&request, Some(inputs)).await.unwrap_or_default();
+                sizes.lock().unwrap().extend(is_piece.then_some(answer.len()));
+                Some(answer)
+            }
+        });
+        let guesser = follower.guesser(&peers);
+        assert!(guesser.ask(0, Tick(1), 10 << 20).await.is_none());
+        seconds(&context, 10).await;
+        let sizes = answer_sizes.lock().unwrap();
+        // It names 21 pieces.
+        assert!((21..=63).contains(&sizes.len()), "{} requests", sizes.len());
+        assert_eq!(sizes.iter().sum::<usize>(), 0);
+    });
+}
+
+/// About one bit of each tick has rotted in one of three honest archives.
+#[test]
 fn an_honest_holder_of_a_rotten_copy_is_not_blamed() {
     let chain = Chain::new(20, |_| 9_000);
     simulate(|context| async move {
