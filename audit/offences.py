@@ -63,7 +63,7 @@ def offences(world, node, player, is_patient):
     yield "a request of 2,000 bytes", protocol.Refusal(None, "oversized", True), frame(b"\1" + bytes(1999))
     forgery = dict(actions)["forged"]
     for what, (reason, data) in {
-        "another version": ("version", frame(b"\0\2" + hello(world.id)[2:])),
+        "another version": ("version", frame(b"\0\3" + hello(world.id)[2:])),
         "another world": ("other_world", frame(hello(bytes(32)))),
         "two hellos": ("bad_hello", greeting * 2),
         "an area off the map": ("bad_hello", frame(hello(world.id, area=bytes([side, 0])))),
