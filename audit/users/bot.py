@@ -76,6 +76,14 @@ async def look(world, client, fates):
             note("lie", lie=repr(liars))
 
 
+async def show_line(world):
+    shown = None
+    while True:
+        if (place := world.place_in_line) and place != shown:
+            note("in line", ahead=(shown := place).ahead)
+        await asyncio.sleep(0.5)
+
+
 async def enter(world):
     saved = folder / f"{name}.saved"
     known = json.loads(saved.read_text()) if saved.exists() else {}
@@ -99,9 +107,10 @@ async def next_in_step(client):
 async def main():
     note("entering")
     async with World.open(urls, world_id) as world:
+        line = asyncio.create_task(show_line(world))
         client = await enter(world)
         fates, waiting = [], set()
-        tasks = [asyncio.create_task(show(client)), asyncio.create_task(look(world, client, fates))]
+        tasks = [line, asyncio.create_task(show(client)), asyncio.create_task(look(world, client, fates))]
         while not (folder / "stop").exists():
             for task in tasks:
                 if task.done():

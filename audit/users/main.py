@@ -13,19 +13,20 @@ from pathlib import Path
 
 import aftermath  # noqa: F401
 import attacks  # noqa: F401
+import crowds  # noqa: F401
 import doubles  # noqa: F401
 import freshness  # noqa: F401
 import handovers  # noqa: F401
 import images  # noqa: F401
 import losses  # noqa: F401
 import operators  # noqa: F401
+import releases  # noqa: F401
 import slips  # noqa: F401
 from plots import PLOTS
-from stage import Stage
 
 
 async def perform(plot, binary, folder, seed, minutes):
-    stage = Stage(binary, folder, plot.witnesses, seed)
+    stage = plot.stage(binary, folder, plot.witnesses, seed)
     stage.own_clocks = plot.own_clocks
     try:
         await stage.open(plot.tick_work, plot.newcomers, plot.age_s)

@@ -12,17 +12,17 @@ from asyncio import sleep
 
 import liar
 import world as audit
-from stage import ADMIN_PORT, HERE, Bot, Shell
+from stage import ADMIN_PORT, HERE, Bot, Shell, Stage
 
 PLOTS = {}
 NEED_AN_HONEST_ADDRESS = ["no_false_alarm", "commands_succeed", "nothing_hangs", "gets_through", "clients_keep_up", "every_call_ends"]
 
 
-def plot(witnesses=7, users=3, tick_work=None, own_clocks=False, newcomers=0, age_s=0):
+def plot(witnesses=7, users=3, tick_work=None, own_clocks=False, newcomers=0, age_s=0, stage=Stage):
     def add(function):
         PLOTS[function.__name__] = function
         function.witnesses, function.users, function.tick_work, function.own_clocks, function.newcomers = witnesses, users, tick_work, own_clocks, newcomers
-        function.age_s = age_s
+        function.age_s, function.stage = age_s, stage
         return function
     return add
 

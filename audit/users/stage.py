@@ -293,8 +293,8 @@ class Stage(audit.World):
     def gate(self, a, b, let_pass):
         super().gate(a, b, partial(asyncio.get_running_loop().call_later, self.delay_s, let_pass) if self.delay_s else let_pass)
 
-    async def relay(self, a, b, from_a, to_a):
-        """Between the follower and a witness's public port."""
+    async def relay(self, a, b, from_a, to_a, port=PUBLIC_PORT):
+        """Over TCP, as between the follower and a witness's public port."""
         async def carry(reader, writer, link):
             with suppress(OSError):
                 while data := await reader.read(65536):
@@ -311,7 +311,7 @@ class Stage(audit.World):
 
         self.relayed[a, b].add(to_a)
         with suppress(OSError, asyncio.CancelledError):
-            from_b, to_b = await asyncio.open_connection(self.host(b), PUBLIC_PORT)
+            from_b, to_b = await asyncio.open_connection(self.host(b), port)
             await asyncio.gather(carry(from_a, to_b, (a, b)), carry(from_b, to_a, (b, a)))
         self.relayed[a, b].discard(to_a)
         to_a.close()
@@ -427,7 +427,7 @@ class User:
 
     def __init__(self, stage, name, nodes=None, clock_error_s=0):
         self.stage, self.name, self.nodes, self.chance = stage, name, nodes, random.Random(stage.chance.random())
-        self.settings = os.environ | own_home(stage.folder / "homes" / name)
+        self.binary, self.settings = stage.binary, os.environ | own_home(stage.folder / "homes" / name)
         if clock_error_s:
             self.settings = self.settings | {"LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))), "FAKETIME": f"{clock_error_s:+}",
                                           "FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1", "CLOCK_ERROR_S": str(clock_error_s)}
@@ -443,7 +443,8 @@ class User:
                 self.stage.note("user fault", fault=fault, user=self.name, life=f"{self.name}.{self.process.pid}")
 
     async def run(self, *command, **options):
-        self.process = await asyncio.create_subprocess_exec(*map(str, command), env=self.settings, **options)
+        """In a session of its own, or the kernel would hang up on a paused user when the shell that began this run ends."""
+        self.process = await asyncio.create_subprocess_exec(*map(str, command), env=self.settings, start_new_session=True, **options)
         return self.process
 
     def urls(self):
@@ -478,7 +479,7 @@ class Shell(User):
         words = [call if word == "CALL" else str(word) for word in words]
         flags = [f"--at={url}" for url in at or []]
         asked = time.time()
-        process = await self.run(self.stage.binary, *words, "--json", "--as", file, *flags, cwd=self.stage.folder, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        process = await self.run(self.binary, *words, "--json", "--as", file, *flags, cwd=self.stage.folder, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         self.stage.note("command", user=self.name, life=f"{self.name}.{process.pid}", call=call, words=words, urls=at, file=file)
         if kill_after is not None:
             timer = asyncio.get_running_loop().call_later(kill_after, self.signal, "kill", by)
@@ -507,7 +508,7 @@ class Watch(User):
         while True:
             flags = [f"--at={url}" for url in self.urls()]
             with open(self.stage.folder / "watch.log", "a") as log:
-                process = await self.run(self.stage.binary, "watch", "--json", "--as=nobody", "--founding=w0/founding.json", *flags, cwd=self.stage.folder, stdout=subprocess.PIPE, stderr=log)
+                process = await self.run(self.binary, "watch", "--json", "--as=nobody", "--founding=w0/founding.json", *flags, cwd=self.stage.folder, stdout=subprocess.PIPE, stderr=log)
             life = f"{self.name}.{process.pid}"
             self.stage.note("entering", user=self.name, life=life)
             async for line in process.stdout:
