@@ -76,3 +76,8 @@ A gateway whose link or processor is full, or a full house that keeps a player o
 
 - After a halt in which every witness was down, a client tries one every 2 s. With a third dead, one player in three needs a second try, and so misses 3 s.
 - A second silence within 6.5 s of the first is noticed only after 6 s.
+
+## Newcomers bring free tries
+
+`a_world_outlives_all_its_founders` failed on the merged tree. When the last founder left, one player dialled all four founders' addresses, which used its four free tries, and then paused for 1.7 s with four living newcomers on its list.
+The free tries were counted from the gateways at the start. They now grow with each one that is added.

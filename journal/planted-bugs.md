@@ -70,3 +70,8 @@ At `3650234`, with a new bug: a tick is shown before its record is synced. Fifte
 At `40e2976` all eighteen are caught.
 
 Since the fix of [T5](bugs/T5-lost-packets.md), its waits for lost packets outlast any link that a seed draws, and none of 10,000 seeds caught `timeouts-never-grow`. That bug now takes those waits out too, and the seed 1691 catches it, as it did before.
+
+## A lie that another check gave away
+
+Once every update proved its citizen's record, no seed caught `client-trusts-scenes` any more. The lying gateway changed an entity to get its false scenes, so the record's proof failed first, and the planted client left in time.
+That cheat now serves the true entities beside the false scenes.

@@ -114,9 +114,11 @@ fn players_wait_for_each_other_s_updates_only_under_the_cap_that_counts_them() {
             simulator = {{ sharing_nothing = 0, ends_in_blackout = false }}
             phase = [{{ for_s = 12, online = 160, actions_per_s = 60 }}, {{ for_s = 6 }}]"
         );
-        // So narrow a link slows the logins, which is not what is judged here.
+        // So narrow a link slows the logins, so only the promises are judged.
         let workload: Workload = workload.parse().unwrap();
         let played = sim::play(&workload, workload.simulator).unwrap();
+        let report = sim::judge(&played).unwrap().report;
+        assert!(report.passed(), "{report}");
         let last = played.plan.tick_at(played.plan.end_ms()) - 2;
         let seen = played.bots.iter().filter_map(|record| match record.what {
             What::Saw { tick, .. } if tick == last => Some(record.at_ms),

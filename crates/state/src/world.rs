@@ -130,6 +130,11 @@ impl World {
         self.with_entities(entities, self.scenes.tick, &Threads::ONE).0
     }
 
+    /// For tests: the same entities, with another world's scenes.
+    pub fn with_scenes_of(&self, other: &Self) -> Self {
+        Self { entities: self.entities.clone(), scenes: other.scenes.clone() }
+    }
+
     /// For tests: one record is replaced as by bad memory, so no hash and no scene follows.
     pub fn with_rotten_record(&self, id: EntityId, record: Vec<u8>) -> Self {
         Self { entities: self.entities.with_rotten_record(id, &record), ..self.clone() }

@@ -26,7 +26,7 @@ class Policy:
             case "settled":
                 self._sender.settle(event.action, event.is_expired)
             case "add":
-                links.choice.add(event.gateway)
+                links.add(event.gateway)
             case "remove":
                 links.choice.remove(event.gateway)
             case _:

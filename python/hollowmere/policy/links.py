@@ -117,6 +117,11 @@ class Links:
         # The gateways that have said, since the newest tick, that they have no newer one or are not ready.
         self._stalled = set[int]()
 
+    def add(self, gateway: int) -> None:
+        """Leavers' addresses stay among those to try, so each newcomer brings one more free try."""
+        self.choice.add(gateway)
+        self._redials.free = clamp(len(self.choice.order), self._redials.free, 8)
+
     @property
     def own(self) -> Link | None:
         """The own link, once it has answered."""

@@ -4,7 +4,7 @@ use super::{LONG_AGO, Ms};
 
 pub struct Backoff {
     /// So many tries need no pause.
-    free: i64,
+    pub free: i64,
     first_pause_ms: Ms,
     doublings: i64,
     /// So many good ticks undo one try.

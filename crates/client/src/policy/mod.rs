@@ -205,7 +205,7 @@ impl Policy {
                 return;
             }
             Input::Settled { action, is_expired } => return sender.settle(action, is_expired),
-            Input::Add { gateway } => return links.choice.add(gateway),
+            Input::Add { gateway } => return links.add(gateway),
             Input::Remove { gateway } => return links.choice.remove(gateway),
         }
         links.steer(now);

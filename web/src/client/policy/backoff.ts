@@ -8,7 +8,7 @@ export class Backoff {
   #triedAt = LONG_AGO;
 
   constructor(
-    readonly free: number,
+    public free: number,
     readonly firstPauseMs: number,
     readonly doublings: number,
     readonly ticksPerTry: number,

@@ -28,7 +28,7 @@ export class Policy {
       return;
     }
     if (input.type === "settled") return sender.settle(input.action, input.is_expired);
-    if ("gateway" in input) return links.choice[input.type](input.gateway);
+    if ("gateway" in input) return input.type === "add" ? links.add(input.gateway) : links.choice.remove(input.gateway);
 
     if (input.type === "timeout") links.handleAge(input.age_ms, now);
     if (input.type === "unhelpful") links.complain();

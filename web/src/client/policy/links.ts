@@ -136,6 +136,12 @@ export class Links {
     this.#favours = new Backoff(CROWDED_TRIES, share(12_000), 3, 50);
   }
 
+  /** Leavers' addresses stay among those to try, so each newcomer brings one more free try. */
+  add(gateway: number): void {
+    this.choice.add(gateway);
+    this.#redials.free = clamp(this.choice.count, this.#redials.free, 8);
+  }
+
   /** The own link, once it has answered. */
   get own(): Link | null {
     return this.#own?.greetingMs === null ? null : this.#own;

@@ -189,6 +189,12 @@ impl Links {
         }
     }
 
+    /// Leavers' addresses stay among those to try, so each newcomer brings one more free try.
+    pub fn add(&mut self, gateway: Gateway) {
+        self.choice.add(gateway);
+        self.redials.free = self.choice.count().clamp(self.redials.free, 8);
+    }
+
     /// The own link, once it has answered.
     pub fn own(&self) -> Option<&Link> {
         self.own.as_ref().filter(|own| own.greeting_ms.is_some())
