@@ -122,7 +122,7 @@ class Proxy:
 
     async def fetch(self, request):
         async with self.stage.session.request(request.method, self.stage.url(0) + request.path, data=await request.read(), headers={"Content-Type": "application/json"}) as response:
-            return response.status, await response.text()
+            return response.status, await response.read()
 
     async def upwards(self, data, up, connection):
         await up.send_bytes(data)
@@ -132,9 +132,9 @@ class Proxy:
 
     async def handle(self, request):
         if request.path != "/v1/stream":
-            status, text = await self.fetch(request)
-            text = json.dumps(json.loads(text) | {"gateways": [self.url]}) if request.path == "/v1/status" else text
-            return web.Response(status=status, text=text, content_type="application/json")
+            status, body = await self.fetch(request)
+            body = json.dumps(json.loads(body) | {"gateways": [self.url]}).encode() if request.path == "/v1/status" else body
+            return web.Response(status=status, body=body, content_type="application/json")
 
         async def carry(source, target, how):
             with suppress(*UNREACHABLE):
