@@ -79,3 +79,16 @@ On 8 threads and 120,000 actions, planning took 7 ms and the settlement 21 ms of
 **Serial ticks remain.** At the cap for 4 cores, on 2 threads, 160,000 chained attacks took 550 ms (slowest 639) and 80,000 trades of one good 416 ms (476). The cap for 8 cores is twice that.
 A chain could run in parallel along its lots' dependencies, but actions that all write one entity cannot, and neither can one book's settlement. Only a bound in a new version of the rules would end it.
 Turns that only read one shared target are now serial too, where the old guesses kept them parallel. We did not time that case.
+
+## On a quiet machine
+
+The old engine (e726d9cf) and 50bbb9e3 ran in turn, three times with new seeds, on cores without AVX-512. The three sizes ran side by side on cores of their own, for 55 ticks each. Ratios are of the medians.
+
+| Actions; entities; threads | Processor ms, old | New | Ratio | Wall ms, old | New | Ratio | MB written a tick |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 18,000; 3 million; 2 | 168, 167, 217 | 111, 116, 111 | 0.66 | 68, 69, 91 | 42, 45, 42 | 0.62 | 3.9 to 0.7 |
+| 45,000; 10 million; 8 | 463, 476, 565 | 328, 317, 302 | 0.67 | 88, 88, 104 | 57, 54, 52 | 0.61 | 7.8 to 4.0 |
+| 120,000; 10 million; 8 | 1,108, 1,060, 1,186 | 764, 821, 759 | 0.69 | 178, 169, 191 | 99, 104, 100 | 0.56 | 19.6 to 10.3 |
+
+We wanted 0.4. Memory after the start was 0.65 to 0.72 of the old, and at its peak 0.81 to 0.88. The busy machine had shown 0.55 for the processor: it has AVX-512, and its load may have hurt the old engine more.
+An action costs 6.2 to 7 µs here. The prototype's 3.4 µs left out page reads and checkpoints.
