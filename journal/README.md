@@ -18,6 +18,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [orderer](orderer.md) | How is ordering tested without a runtime, a log or an engine? |
 | [cometbft](cometbft.md) | Would an engine off the shelf have done? |
 | [execution](execution.md) | How do 18,000 actions run in 100 ms? |
+| [flat-state](flat-state.md) | How do entities change in place, while a world stays a value? |
 | [hashing-in-lanes](hashing-in-lanes.md) | How are thousands of short inputs hashed side by side? |
 | [an-actions-own-cost](an-actions-own-cost.md) | What do sorting, receipts, the rules and a signature cost for one action? |
 | [compare-before-signing](compare-before-signing.md) | How does the world survive a split vote? |
@@ -97,6 +98,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [budgets](budgets.md) | Which bounds follow from the cap and the link, and what does each peer cost? |
 | [release-profile](release-profile.md) | Does link-time optimization help? |
 | [slow-machines](slow-machines.md) | What if the leader, or over a third of the machines, is slow? |
+| [whole-witness](whole-witness.md) | What did the quicker parts gain together, and what gives way now? |
 | [half-a-core](half-a-core.md) | How do 64 witnesses fit on one machine? |
 | [full-size](full-size.md) | What holds on 64 machines, and what gives way first? |
 | **How we know** | |
