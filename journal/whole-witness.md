@@ -48,3 +48,8 @@ Players opened 796,000 connections, at most 14 each, since those in line ask aga
 
 `link_mbit_s` is one queue each way, in memory that a trial's processes share. A relay would have tripled a gateway's open files, and a hook in the gateway would have put the lab into what ships.
 Its first version mixed a witness's monotonic clock with the bots' wall clock, and halted every trial that used it. No large run has used it yet, so the pacing of updates is unmeasured.
+
+## Real packets
+
+One run each at e61b0481, on 16 cores without IFMA, with CUBIC and new seeds. `wire-peak` waited 1,187 and 1,180 ms at the p99, and `wire-harsh` 1,196, 1,553 and 1,210. No tick was late.
+About half of the players moved in each, which is more than spreading should need. We did not trace that.
