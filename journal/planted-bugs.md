@@ -75,3 +75,8 @@ Since the fix of [T5](bugs/T5-lost-packets.md), its waits for lost packets outla
 
 Once every update proved its citizen's record, no seed caught `client-trusts-scenes` any more. The lying gateway changed an entity to get its false scenes, so the record's proof failed first, and the planted client left in time.
 That cheat now serves the true entities beside the false scenes.
+
+## A seed that never ended
+
+With `old-committee-signs-one-tick-too-many` planted, one of the seeds 1321 to 1324 was still checking signatures after ten minutes, and held up the hunt. It passes without that bug, which seed 1015 had long caught.
+The hunt now ends a run once a lower seed has caught its bug.

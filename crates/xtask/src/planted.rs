@@ -1,7 +1,16 @@
 //! Shows that the checks can fail. Every bug of [`BUGS`] goes into one copy of the source, each
 //! behind a switch, so that one build serves all and none comes near the build that ships.
 
-use std::{collections::BTreeMap, env, fs, path::Path, process::Command, sync::Mutex, thread};
+use std::{
+    collections::BTreeMap,
+    env, fs,
+    io::Read,
+    path::Path,
+    process::{Command, Stdio},
+    sync::Mutex,
+    thread,
+    time::Duration,
+};
 
 use crate::{
     Result,
@@ -123,13 +132,16 @@ fn hunt(bugs: &[&'static Bug]) -> BTreeMap<&'static str, (u64, String)> {
     let caught = Mutex::new(BTreeMap::<_, (u64, String)>::new());
     let work = || {
         while let Some((name, first)) = { jobs.lock().expect("no holder panics").next() } {
-            let is_caught =
-                caught.lock().expect("no holder panics").get(name).is_some_and(|it| it.0 < first);
-            if is_caught || first > seeds_max(name) {
+            let is_caught = || {
+                caught.lock().expect("no holder panics").get(name).is_some_and(|it| it.0 < first)
+            };
+            if is_caught() || first > seeds_max(name) {
                 continue;
             }
-            let is_the_bugs = |(seed, _): &(u64, String)| failures("", *seed, 1).is_empty();
-            if let Some(found) = failures(name, first, SEEDS_AT_ONCE).into_iter().find(is_the_bugs)
+            let is_the_bugs =
+                |(seed, _): &(u64, String)| failures("", *seed, 1, || false).is_empty();
+            if let Some(found) =
+                failures(name, first, SEEDS_AT_ONCE, is_caught).into_iter().find(is_the_bugs)
             {
                 eprintln!("{name}: seed {}: {:.150}", found.0, found.1);
                 let mut caught = caught.lock().expect("no holder panics");
@@ -144,13 +156,31 @@ fn hunt(bugs: &[&'static Bug]) -> BTreeMap<&'static str, (u64, String)> {
 }
 
 /// Of the seeds from `first` on. Large committees are left out: they cost most and show no more.
-fn failures(bug: &str, first: u64, count: u64) -> Vec<(u64, String)> {
+/// A planted bug can make a seed run for ever, so the run is ended once its result `is_needless`.
+fn failures(
+    bug: &str,
+    first: u64,
+    count: u64,
+    is_needless: impl Fn() -> bool,
+) -> Vec<(u64, String)> {
     let lab =
         env::current_dir().unwrap_or_default().join(COPY).join("target/release/hollowmere-lab");
     let seeds = format!("--seeds={first}..{}", first + count);
     let mut sim = Command::new(lab);
     sim.env("PLANTED_BUG", bug).args(["sim", &seeds, "--threads=1", "--witnesses-max=10"]);
-    let said = sim.args(narrowing(bug)).output().expect("it was just built").stdout;
+    sim.args(narrowing(bug)).stdout(Stdio::piped()).stderr(Stdio::null());
+    let mut sim = sim.spawn().expect("it was just built");
+    let (mut output, mut said) = (sim.stdout.take().expect("it is piped"), Vec::new());
+    thread::scope(|scope| {
+        let reader = scope.spawn(|| output.read_to_end(&mut said));
+        while !reader.is_finished() {
+            if is_needless() {
+                let _ = sim.kill();
+            }
+            thread::sleep(Duration::from_millis(5));
+        }
+    });
+    sim.wait().expect("it was started");
     let failure = |line: &str| {
         let (seed, reasons) = line.strip_prefix("seed ")?.split_once(" FAILED: ")?;
         let is_timing = |reason: &&str| ONLY_TIMING.iter().any(|word| reason.starts_with(word));
