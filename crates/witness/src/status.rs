@@ -1,7 +1,7 @@
 //! What a witness says about itself, for operators. None of it is evidence.
 
 use hollowmere_ordering::{Standing, StandingWord};
-use hollowmere_protocol::{Tick, WitnessId};
+use hollowmere_protocol::{Epoch, Tick, WitnessId};
 use serde::{Deserialize, Serialize};
 
 /// Timely ticks need clocks that agree about this well. `deploy/alerts.yml` has the same figure.
@@ -15,6 +15,7 @@ pub struct Status {
     pub witness: Option<WitnessId>,
     pub phase: PhaseLabel,
     pub leader: Option<WitnessId>,
+    pub failed_term: Option<FailedTerm>,
     pub ordered: Tick,
     pub executed: Tick,
     pub saved: Tick,
@@ -51,6 +52,14 @@ pub struct Status {
     /// How far its wall clock is at least ahead of most peers', or behind if negative. `None` for a
     /// follower, and while too few peers answer.
     pub clock_ahead_ms: Option<i64>,
+}
+
+/// The last term that a quorum gave up, and whose leader this witness saw fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailedTerm {
+    pub epoch: Epoch,
+    pub view: u64,
+    pub leader: WitnessId,
 }
 
 /// `forgetful` and `unsure` also have a newcomer or a leaver that waits in the other open epoch.

@@ -1,6 +1,6 @@
 //! What an operator is told of each link.
 
-use super::Links;
+use super::{Links, twins};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -11,6 +11,8 @@ pub struct LinkReport {
     pub down: Option<String>,
     /// As the peer itself says.
     pub build: String,
+    /// Whether two live processes show its key.
+    pub has_twin: bool,
     pub round_trip_ms: f64,
     /// The share of our recent datagrams that the path lost.
     pub loss: f64,
@@ -44,6 +46,9 @@ impl Links {
                 name,
                 down: None,
                 build: link.hello.iter().map(|hello| printable(&hello.build)).collect(),
+                has_twin: twins::are_twins(
+                    peer.contact.links.iter().filter_map(|&it| self.table[it].beacon),
+                ),
                 round_trip_ms: link.connection.rtt().as_secs_f64() * 1e3,
                 loss: link.loss.share(),
                 queued_bytes: link.queued_bytes() as u64,

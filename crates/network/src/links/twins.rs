@@ -31,6 +31,14 @@ pub struct Beacon {
     signature: Signature,
 }
 
+/// Whether two of these beacons, from the links to one key, answer each other. Only two processes that
+/// were alive at once can have made those, so a restart never looks like this.
+pub fn are_twins(beacons: impl Iterator<Item = Beacon> + Clone) -> bool {
+    let mut pairs = beacons.map(|it| (it.own.process, it.answers.process));
+    let all = pairs.clone();
+    pairs.any(|(own, other)| own != other && all.clone().any(|pair| pair == (other, own)))
+}
+
 pub struct Twins {
     process: u64,
     key: SecretKey,
@@ -78,6 +86,9 @@ mod tests {
             Beacon { own, answers, signature }
         };
         assert!(proves(answer, 2_000) && proves(signed_by(&second), 2_000));
+        let (reply, unanswered) = (first.handle(Some(answer), now).0, first.handle(None, now).0);
+        assert!(are_twins([answer, reply].into_iter()));
+        assert!(!are_twins([answer, unanswered].into_iter()), "a restart");
         assert!(!proves(answer, 7_000), "a replay");
         assert!(!proves(answer_to(&earlier), 2_000), "a predecessor");
         assert!(!proves(signed_by(&first), 2_000), "an echo");

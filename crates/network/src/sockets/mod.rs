@@ -52,6 +52,11 @@ impl Network {
         self.sent_bytes.clone()
     }
 
+    /// The names of the peers whose keys two processes use.
+    pub fn twins(&self) -> Vec<String> {
+        self.reports.lock().iter().filter(|it| it.has_twin).map(|it| it.name.clone()).collect()
+    }
+
     pub fn reports(&self) -> Vec<LinkReport> {
         self.reports.lock().clone()
     }
