@@ -41,6 +41,8 @@ pub(crate) enum Form {
     Piece(Hash),
     /// That of `from`.
     Certificate,
+    /// Of inputs that are not certified yet: every `count`th packed piece from `piece` on, but not the last.
+    Stripe,
 }
 
 /// The inputs that followers last asked for before their certificate.
@@ -224,15 +226,23 @@ impl Shared {
             let Encoded { encoded, outline, .. } = upcoming.clone()?;
             drop(upcoming);
             match form {
-                Form::Outline => Some(outline),
+                Form::Outline => Some(vec![outline]),
+                Form::Stripe => {
+                    let mut all = encoded.chunks(PIECE_BYTES);
+                    all.next_back();
+                    let stripe =
+                        all.skip(request.piece.into()).step_by(request.count.max(1).into());
+                    Some(stripe.take(ANSWER_BYTES_MAX / PIECE_BYTES).map(pieces::pack).collect())
+                }
                 Form::Piece(hash) => {
                     let piece = encoded.chunks(PIECE_BYTES).nth(request.piece.into())?;
-                    (pieces::hash(request.piece.into(), piece) == hash).then(|| pieces::pack(piece))
+                    (pieces::hash(request.piece.into(), piece) == hash)
+                        .then(|| vec![pieces::pack(piece)])
                 }
                 _ => None,
             }
         };
-        let records = vec![self.tasks.compute(make).await?];
+        let records = self.tasks.compute(make).await?;
         Some(encode(&Answer { newest: *self.newest.borrow(), pieces: 1, records }).into())
     }
 }

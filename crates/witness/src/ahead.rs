@@ -6,11 +6,12 @@
 //! penalty. The most that it can cost is a few requests for each piece, and one execution within the
 //! cap. Then another is asked.
 
-use crate::{Config, Recent, SavedTick, Upcoming, replica::Event};
+use crate::{Config, Recent, Upcoming, replica::Event};
 use bytes::Bytes;
 use commonware_macros::select;
+use futures::{StreamExt, stream::FuturesUnordered};
 use hollowmere_history::{CertifiedInputs, Guesser, History};
-use hollowmere_host::{Runtime, blocking, watch};
+use hollowmere_host::{Runtime, blocking, or_never, watch};
 use hollowmere_network::{Peers, Topic};
 use hollowmere_protocol::{
     Action, Certificate, Founding, Inputs, Tick, WitnessId, decode, decode_first, encode,
@@ -20,6 +21,9 @@ use std::sync::Arc;
 
 /// More would seldom fit in one answer, and must be asked for in pieces.
 const ACTIONS_MAX: usize = Peers::BODY_BYTES_MAX / Action::BYTES_PER_WORK;
+
+/// A far follower saves a tick only about when its source executes the next, too late to ask for that.
+const TICKS_ASKED: u64 = 2;
 
 /// Waits until this node has executed the tick. The caller sets a time limit.
 pub async fn serve_inputs(
@@ -62,21 +66,34 @@ pub async fn follow(
     let first = context.next_u32() as usize % peers.ids().len().max(1);
     let mut sources = peers.ids().iter().copied().cycle().skip(first);
     let mut source = sources.next()?;
-    let (mut next, guesser) = (Tick(0), history.guesser(&peers));
+    let (mut asked, guesser) = (Tick(0), history.guesser(&peers));
+    let (mut seen, mut asks) = (Tick(0), FuturesUnordered::new());
+    let (context, config, peers, guesser, out) = (&context, &config, &peers, &guesser, &out);
     loop {
-        let shown = reach(&mut recent, next).await?;
-        let (base, is_current) = (shown.newest()?.clone(), shown.current);
-        drop(shown);
-        next = base.certified.tick() + 1;
-        if !is_current {
-            continue;
-        }
-        let was_first = select! {
-            asked = ask(&context, &config, (&peers, &guesser, source), base, &out) => asked.is_some(),
-            _ = reach(&mut recent, next) => false,
+        let shown = select! {
+            (of, was_first) = or_never(asks.next()) => {
+                let was_first: bool = was_first;
+                if !was_first && of == source {
+                    source = sources.next()?;
+                }
+                continue;
+            },
+            shown = reach(&mut recent, seen) => shown?,
         };
-        if !was_first {
-            source = sources.next()?;
+        let base = shown.newest()?;
+        seen = base.certified.tick().next();
+        let schedule = base.world.record(SCHEDULE_ID);
+        let schedule = Schedule::from_record(schedule.as_deref(), &config.founding);
+        for tick in seen.max(asked.next()).until(seen + TICKS_ASKED).filter(|_| shown.current) {
+            asked = tick;
+            let (wanted, mut recent) = ((tick, schedule.tick_work_at(tick)), recent.clone());
+            let ask = ask(context, config, (peers, guesser, source), wanted, recent.clone(), out);
+            asks.push(async move {
+                select! {
+                    asked = ask => (source, asked.is_some()),
+                    _ = reach(&mut recent, tick) => (source, false),
+                }
+            });
         }
     }
 }
@@ -86,21 +103,21 @@ async fn ask(
     context: &impl Runtime,
     Config { founding, executor, .. }: &Config,
     (peers, guesser, source): (&Peers, &Guesser, WitnessId),
-    base: Arc<SavedTick>,
+    (tick, work_max): (Tick, u32),
+    mut recent: watch::Receiver<Arc<Recent>>,
     out: &impl Fn(Event),
 ) -> Option<()> {
-    let tick = base.certified.tick() + 1;
-    let schedule = Schedule::from_record(base.world.record(SCHEDULE_ID).as_deref(), founding);
-    let work_max = schedule.tick_work_at(tick);
     let guess = async {
         let pieces = guesser.ask(source, tick, work_max as usize * Action::BYTES_PER_WORK).await?;
         let (founding, executor) = (founding.clone(), executor.clone());
+        let base = recent.borrow().newest()?.clone();
         let read = move || {
             let inputs = check_guess(&pieces.concat(), work_max, &founding)?;
             executor.prefetch(&base.world, &inputs);
             Some(Arc::new(inputs))
         };
         let inputs = blocking(context, read).await.ok()??;
+        reach(&mut recent, tick - 1).await?;
         out(Event::Guess(tick, inputs.clone()));
         blocking(context, move || (inputs.root(), inputs)).await.ok()
     };

@@ -31,6 +31,8 @@ pub(super) struct Order {
     /// Who gave the outline, and so should have the pieces.
     pub author: WitnessId,
     pub hashes: Vec<Hash>,
+    /// Those that the caller has already, in their places.
+    pub known: Vec<Option<Bytes>>,
     pub done: oneshot::Sender<Vec<Bytes>>,
 }
 
@@ -117,13 +119,15 @@ impl Gather {
         }
     }
 
-    fn handle_order(&mut self, order: Order, now: Instant) {
+    fn handle_order(&mut self, mut order: Order, now: Instant) {
         if self.jobs.is_empty() {
             self.stall.handle_progress(now);
         }
         self.job_count += 1;
-        self.queue.extend((0..order.hashes.len()).map(|number| (self.job_count, number)));
-        let pieces = vec![None; order.hashes.len()];
+        let mut pieces = std::mem::take(&mut order.known);
+        pieces.resize(order.hashes.len(), None);
+        let missing = (0..pieces.len()).filter(|&number| pieces[number].is_none());
+        self.queue.extend(missing.map(|number| (self.job_count, number)));
         self.jobs.insert(self.job_count, Job { order, pieces, began_at: now, miss_count: 0 });
     }
 

@@ -9,6 +9,7 @@ mod guess;
 mod outlines;
 mod plan;
 mod stall;
+mod stripes;
 
 pub use check::{CertifiedInputs, Checked};
 pub use guess::Guesser;
@@ -202,6 +203,7 @@ impl Assembly {
                                 tick,
                                 author,
                                 hashes: rim.hashes.clone(),
+                                known: Vec::new(),
                                 done,
                             });
                             or_never(async { pieces.await.ok() }).await

@@ -99,6 +99,33 @@ fn a_fetch_that_nobody_reads_stops_and_a_certificate_comes_without_its_record() 
 }
 
 #[test]
+fn a_guess_takes_one_round_trip_once_the_size_of_ticks_is_known_and_soon_shuns_a_silent_source() {
+    let chain = Chain::new(1, |_| TARGET_ACTIONS);
+    simulate(|context| async move {
+        let history = chain.open(&context, "both", &Archive::memory()).await;
+        let (source, inputs) = (history.clone(), Arc::new(chain.at(1).inputs.clone()));
+        let tasks = hollowmere_host::Tasks::new(context.child("path"));
+        let peers = Peers::new(0..4, move |peer, _, request| {
+            let (source, inputs) = (source.clone(), inputs.clone());
+            let round_trip =
+                tasks.sleep(Duration::from_millis(if peer == 3 { 60_000 } else { 200 }));
+            async move {
+                round_trip.await;
+                source.answer_ahead(&request, Some(inputs)).await
+            }
+        });
+        let (guesser, mut took_ms) = (history.guesser(&peers), Vec::new());
+        for _ in 0..4 {
+            let began_at = instant(&context);
+            let guess = guesser.ask(0, Tick(1), 10 << 20).await.unwrap().concat();
+            assert!(guess == encode(&chain.at(1).inputs));
+            took_ms.push((instant(&context) - began_at).as_millis());
+        }
+        assert!(took_ms[2..].iter().all(|&ms| ms < 300), "{took_ms:?}");
+    });
+}
+
+#[test]
 fn a_guess_that_comes_true_is_not_fetched_again_and_a_false_one_gets_nobody_blamed() {
     let (chain, other) = (Chain::new(1, |_| TARGET_ACTIONS), Chain::new(1, |_| TARGET_ACTIONS + 1));
     for is_true in [true, false] {
