@@ -67,6 +67,10 @@ impl Gateway {
         refusals: &Refusals,
         recent: &Recent,
     ) -> Result<(), Reason> {
+        if let Some(sentry) = self.config.sentry.as_ref().filter(|_| action.is_join()) {
+            sentry.offer(action, sender, refusals);
+            return Ok(());
+        }
         let (keeper, now) = (&self.doorkeeper, now());
         self.door.offer(action, sender, refusals, recent, now)?;
         if keeper.is_idle.load(SeqCst) {

@@ -119,6 +119,11 @@ impl Occupancy {
         self.state.lock().bytes
     }
 
+    pub fn is_over_full(&self, origin: Origin) -> bool {
+        self.state.lock().by_address.get(&origin.address())
+            > Some(&self.limits.connections_per_address)
+    }
+
     fn is_full_at(&self, state: &State, origin: Origin) -> bool {
         let held = state.by_address.get(&origin.address());
         held.is_some_and(|&held| held >= self.limits.connections_per_address)

@@ -7,7 +7,18 @@ const IPV4: u64 = 0xff << 56;
 
 /// Whatever is scarce is shared among networks first, and then among the addresses of each.
 /// Keys are free and addresses are cheap, but each further network costs an attacker something.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    borsh::BorshSerialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub struct Origin {
     network: u64,
     address: u64,

@@ -1,7 +1,7 @@
 //! The listening socket, and what all connections share.
 
 use crate::{
-    Attendance, Bounds, Door, Fair, Limits, Origin, Places, Recent, Source, TickReceipts,
+    Attendance, Bounds, Door, Limits, Origin, Places, Recent, Source, TickReceipts,
     audience::{self, Audience},
     certificates::{self, Certificates},
     clock::now,
@@ -39,7 +39,6 @@ use std::{
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Runtime,
-    sync::oneshot,
 };
 use tower::ServiceExt;
 
@@ -59,6 +58,8 @@ pub struct Config {
     pub index: Option<Arc<hollowmere_index::Index>>,
     /// URLs of other nodes that keep an index.
     pub indexes: Vec<String>,
+    /// For a follower that stands in public for a private witness.
+    pub sentry: Option<Arc<crate::Sentry>>,
     /// Counts all that this process sends to other witnesses. Players get what that leaves of the link.
     pub link_bytes: Arc<AtomicU64>,
 }
@@ -117,10 +118,10 @@ pub struct Gateway {
     pub(crate) certificates: Certificates,
     pub(crate) turns: Turns,
     /// Followers' requests in progress. Each answer may take megabytes.
-    pub(crate) asks: Mutex<Fair<oneshot::Sender<()>>>,
+    pub(crate) asks: http::Asks,
     pub(crate) written_scenes: http::WrittenScenes,
     pub counters: Counters,
-    occupancy: Arc<Occupancy>,
+    pub(crate) occupancy: Arc<Occupancy>,
     recent: watch::Receiver<Arc<Recent>>,
     pub(crate) door: Door,
     /// A Unix time in milliseconds that had passed by this instant.
@@ -132,6 +133,7 @@ pub struct Gateway {
 pub struct Serving {
     pub gateway: Arc<Gateway>,
     pub address: SocketAddr,
+    pub(crate) router: Router,
     runtime: Option<Runtime>,
 }
 
@@ -155,7 +157,7 @@ impl Gateway {
             ),
             certificates: Certificates::default(),
             turns: Turns::default(),
-            asks: Mutex::default(),
+            asks: Arc::default(),
             written_scenes: http::WrittenScenes::default(),
             counters: Counters::default(),
             occupancy: Occupancy::new(limits, bounds.memory_bytes),
@@ -187,7 +189,8 @@ impl Gateway {
         // A build that is refused a thread drops what it has made, which panics inside another runtime.
         let building = thread::Builder::new().spawn(move || builder.build())?;
         let runtime = building.join().expect("building returns its errors")?;
-        let serving = Serving { gateway: self.clone(), address, runtime: Some(runtime) };
+        let router = http::router(self, routes);
+        let serving = Serving { gateway: self.clone(), address, router, runtime: Some(runtime) };
         let gateway = self.clone();
         let door = thread::Builder::new().name("door".into()).spawn(move || {
             hollowmere_host::yield_to_voting(NICENESS);
@@ -197,7 +200,7 @@ impl Gateway {
         let handle = serving.runtime.as_ref().expect("it was just set").handle().clone();
         let _entered = handle.enter();
         let listener = TcpListener::from_std(listener)?;
-        handle.spawn(self.clone().accept(listener, http::router(self, routes)));
+        handle.spawn(self.clone().accept(listener, serving.router.clone()));
         handle.spawn(certificates::collect(self.clone()));
         handle.spawn(audience::announce(self.clone()));
         let gateway = self.clone();
@@ -329,6 +332,12 @@ impl Gateway {
         if socket.send(http::TOO_MANY_CONNECTIONS).is_err() {
             let _ = socket.set_linger(Some(Duration::ZERO));
         }
+    }
+}
+
+impl Serving {
+    pub(crate) fn runtime(&self) -> &Runtime {
+        self.runtime.as_ref().expect("only a drop takes it")
     }
 }
 

@@ -1,7 +1,7 @@
 //! What witnesses do over their links, for followers, who have none.
 
 use super::{Paid, Problem, hold};
-use crate::{Gateway, occupancy::Visitor};
+use crate::{Fair, Gateway, Sender, occupancy::Visitor};
 use axum::{
     Extension,
     extract::{Path, State},
@@ -11,6 +11,7 @@ use axum::{
 use bytes::Bytes;
 use hollowmere_network::Topic;
 use hollowmere_protocol::{Action, api::Reason, decode, encode};
+use parking_lot::Mutex;
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -23,16 +24,19 @@ pub const FORWARDED_ACTIONS_MAX: usize = 256;
 const ASKS_MAX: u64 = 64;
 /// No network loses any of so many, which are enough to follow the world, however many others ask.
 /// The limits on connections and on memory bound those.
-const ASKS_SURE: u64 = 4;
+const ASKS_SURE: u64 = 6;
 /// Reading is cheaper than sending, but a short answer must not be a way to read for free.
 const READ_BYTES_PER_BYTE: usize = 4;
 
 /// How long a question about the next tick waits for that tick. History holds its own as long.
 const HOLD_MAX: Duration = Duration::from_secs(2);
 
+/// The places of requests in progress.
+pub(crate) type Asks = Arc<Mutex<Fair<oneshot::Sender<()>>>>;
+
 /// One request in progress, until it is dropped.
-struct Ask {
-    gateway: Arc<Gateway>,
+pub(super) struct Ask {
+    all: Asks,
     path: [u64; 3],
     /// Is closed when the request loses its place.
     place: oneshot::Receiver<()>,
@@ -68,7 +72,7 @@ pub(super) async fn answer(
             _ => (timeout(HOLD_MAX, answer).await.unwrap_or_default(), 0),
         }
     };
-    let mut ask = Ask::new(&gateway, &visitor);
+    let mut ask = Ask::new(&gateway.asks, &visitor.sender);
     if let Some((answer, read_bytes)) = ask.unless_displaced(answer).await {
         let cost = answer.len().max(read_bytes / READ_BYTES_PER_BYTE) as u64;
         let (answer, payer) = (hold(answer, &visitor), gateway.clone());
@@ -100,8 +104,8 @@ async fn admit_all(
 }
 
 impl Ask {
-    fn new(gateway: &Arc<Gateway>, visitor: &Visitor) -> Self {
-        let (mut asks, path) = (gateway.asks.lock(), visitor.sender.path());
+    pub fn new(all: &Asks, sender: &Sender) -> Self {
+        let (mut asks, path) = (all.lock(), sender.path());
         let (holder, place) = oneshot::channel();
         if asks.weight(&path[..1]) < ASKS_MAX / 2 {
             asks.push(&path, 1, holder);
@@ -109,10 +113,10 @@ impl Ask {
         if asks.weight(&[]) > ASKS_MAX && asks.weight_max() > ASKS_SURE {
             asks.pop_heaviest();
         }
-        Self { gateway: gateway.clone(), path, place }
+        Self { all: all.clone(), path, place }
     }
 
-    async fn unless_displaced<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
+    pub async fn unless_displaced<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             biased;
             _ = &mut self.place => None,
@@ -123,6 +127,6 @@ impl Ask {
 
 impl Drop for Ask {
     fn drop(&mut self) {
-        self.gateway.asks.lock().remove(&self.path);
+        self.all.lock().remove(&self.path);
     }
 }

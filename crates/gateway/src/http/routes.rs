@@ -121,7 +121,7 @@ async fn status(State(gateway): Shared) -> Json<json::Status> {
     let load = gateway.load();
     Json(json::Status {
         world: founding.id(),
-        witness: status.witness,
+        witness: gateway.seat(),
         leader: status.leader,
         ready: is_current && recent.newest_if_current().is_some(),
         phase: json!(status.phase).as_str().unwrap_or("stopped").to_owned(),

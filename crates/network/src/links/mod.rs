@@ -9,6 +9,7 @@ mod calls;
 #[cfg(test)]
 mod cheats;
 mod contact;
+pub mod followers;
 mod link;
 mod loss;
 mod parity;

@@ -76,7 +76,7 @@ pub fn lot_of(connection: &Connection) -> Option<u64> {
     Some(u64::from_le_bytes(lot))
 }
 
-fn parse(shown: &CertificateDer) -> Option<PublicKey> {
+pub fn parse(shown: &CertificateDer) -> Option<PublicKey> {
     decode(shown.strip_prefix(&KEY_PREFIX)?).ok()
 }
 

@@ -1,0 +1,234 @@
+//! A follower's link to one of its sources: requests and answers over QUIC.
+//!
+//! On a long path that loses packets, one TCP connection carries about 160 kB/s. This link has the
+//! [congestion window](super::window) of the witnesses' links, and a stream for each request.
+//! Either end may dial, so a private witness can serve its sentries without an open port.
+//!
+//! A request is `topic length (u8) || topic || body length (u32) || body`, and an answer is
+//! `length (u32) || body`. A stream is reset in place of an answer that is refused.
+
+use super::{tls, window::Windows};
+use crate::Peers;
+use bytes::Bytes;
+use hollowmere_protocol::{
+    Hash,
+    keys::{Namespace, PublicKey, SecretKey},
+};
+use parking_lot::Mutex;
+use quinn::{
+    ClientConfig, Connection, Endpoint, EndpointConfig, Incoming, RecvStream, SendStream,
+    ServerConfig, TokioRuntime, TransportConfig, VarInt,
+    crypto::rustls::{QuicClientConfig, QuicServerConfig},
+};
+use rustls::pki_types::CertificateDer;
+use std::{
+    io,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
+    sync::Arc,
+    time::Duration,
+};
+
+const VERSIONS: &[&str] = &["hollowmere-follower/1"];
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+const KEEP_ALIVE: Duration = Duration::from_millis(500);
+/// Asked for each socket, each way. The kernel gives what its settings allow.
+const BUFFER_BYTES: usize = 4 << 20;
+const ANSWERS_WINDOW_BYTES: u32 = 32 << 20;
+const REQUESTS_MAX: u32 = 256;
+/// An answer up to this long, such as a certificate, passes the longer ones.
+const SHORT_BYTES: usize = 16 << 10;
+
+/// One end of a link. It closes when its last clone is dropped. All calls need a Tokio runtime.
+#[derive(Clone)]
+pub struct Link(Connection);
+
+/// The link to one node, while there is one.
+#[derive(Clone, Default)]
+pub struct Slot(Arc<Mutex<Option<Link>>>);
+
+pub struct Listener(Endpoint);
+
+/// A caller that has shown that it receives at its address. Its handshake has cost nothing yet.
+pub struct Call(Incoming);
+
+/// One request. Dropping it refuses it, or gives up what is left of its answer.
+pub struct Request(SendStream, RecvStream);
+
+impl Link {
+    /// The most that a caller can make the answering end hold unread.
+    pub const UNREAD_BYTES_MAX: u32 = 256 << 10;
+
+    /// Fails unless the holder of `expected` answers. Each link has its own socket, and so its own buffer.
+    pub async fn dial(
+        (address, expected): (SocketAddr, PublicKey),
+        key: &SecretKey,
+        world: &Hash,
+    ) -> io::Result<Self> {
+        let any: IpAddr = if address.is_ipv4() {
+            Ipv4Addr::UNSPECIFIED.into()
+        } else {
+            Ipv6Addr::UNSPECIFIED.into()
+        };
+        let endpoint = endpoint(UdpSocket::bind((any, 0))?, None)?;
+        let client = QuicClientConfig::try_from(tls_configs(key, world).0);
+        let mut client = ClientConfig::new(Arc::new(client.expect("the cipher is QUIC's first")));
+        client.transport_config(transport());
+        let call =
+            endpoint.connect_with(client, address, "hollowmere").map_err(io::Error::other)?;
+        let link = Some(Self(call.await?)).filter(|link| link.key() == Some(expected));
+        link.ok_or_else(|| io::Error::other("another key answers there"))
+    }
+
+    /// The other end's key, which the handshake has proved.
+    pub fn key(&self) -> Option<PublicKey> {
+        tls::parse(self.0.peer_identity()?.downcast_ref::<Vec<CertificateDer>>()?.first()?)
+    }
+
+    pub fn address(&self) -> IpAddr {
+        self.0.remote_address().ip()
+    }
+
+    pub async fn closed(&self) {
+        self.0.closed().await;
+    }
+
+    pub fn close(&self) {
+        self.0.close(VarInt::default(), &[]);
+    }
+
+    /// `None` for any failure, and for an answer longer than any honest one. The caller sets a time limit.
+    pub async fn ask(&self, topic: &str, body: Bytes) -> Option<Bytes> {
+        self.0.set_receive_window(ANSWERS_WINDOW_BYTES.into());
+        let (mut send, mut receive) = self.0.open_bi().await.ok()?;
+        let head = [&[u8::try_from(topic.len()).ok()?], topic.as_bytes()].concat();
+        send.write_all_chunks(&mut [head.into(), length_of(&body)?, body]).await.ok()?;
+        send.finish().ok()?;
+        let length = read_length(&mut receive).await.filter(|&it| it <= Peers::BODY_BYTES_MAX)?;
+        read_body(&mut receive, length).await
+    }
+
+    /// The other end's next request. It can make none before the first call of this.
+    pub async fn next_request(&self) -> Option<Request> {
+        self.0.set_max_concurrent_bi_streams(REQUESTS_MAX.into());
+        self.0.accept_bi().await.ok().map(|(send, receive)| Request(send, receive))
+    }
+}
+
+impl Slot {
+    pub fn get(&self) -> Option<Link> {
+        self.0.lock().clone().filter(|link| link.0.close_reason().is_none())
+    }
+
+    /// Closes the link that it replaces.
+    pub fn set(&self, link: Option<Link>) {
+        if let Some(old) = std::mem::replace(&mut *self.0.lock(), link) {
+            old.close();
+        }
+    }
+}
+
+impl Listener {
+    pub fn new(socket: UdpSocket, key: &SecretKey, world: &Hash) -> io::Result<Self> {
+        let server = QuicServerConfig::try_from(tls_configs(key, world).1);
+        let mut server =
+            ServerConfig::with_crypto(Arc::new(server.expect("the cipher is QUIC's first")));
+        // A caller that could move its link could aim our answers at somebody else.
+        server.transport_config(transport()).migration(false);
+        server.incoming_buffer_size(8 << 10).incoming_buffer_size_total(4 << 20);
+        endpoint(socket, Some(server)).map(Self)
+    }
+
+    pub async fn next_call(&self) -> Option<Call> {
+        loop {
+            let incoming = self.0.accept().await?;
+            if incoming.remote_address_validated() {
+                return Some(Call(incoming));
+            }
+            let _ = incoming.retry();
+        }
+    }
+}
+
+impl Call {
+    pub fn address(&self) -> IpAddr {
+        self.0.remote_address().ip()
+    }
+
+    pub async fn accept(self) -> Option<Link> {
+        self.0.await.ok().map(Link)
+    }
+}
+
+impl Request {
+    /// The topic, and the length of the body.
+    pub async fn head(&mut self) -> Option<(String, usize)> {
+        let mut topic_length = [0];
+        self.1.read_exact(&mut topic_length).await.ok()?;
+        let mut topic = vec![0; topic_length[0].into()];
+        self.1.read_exact(&mut topic).await.ok()?;
+        let is_word = |topic: &String| topic.bytes().all(|byte| byte.is_ascii_lowercase());
+        Some((String::from_utf8(topic).ok().filter(is_word)?, read_length(&mut self.1).await?))
+    }
+
+    pub async fn body(&mut self, length: usize) -> Option<Bytes> {
+        read_body(&mut self.1, length).await
+    }
+
+    /// Ends once the other end has all of it. The caller sets a time limit.
+    pub async fn answer(mut self, body: Bytes) -> Option<()> {
+        self.0.set_priority((body.len() <= SHORT_BYTES).into()).ok()?;
+        self.0.write_all_chunks(&mut [length_of(&body)?, body]).await.ok()?;
+        self.0.finish().ok()?;
+        self.0.stopped().await.ok().map(drop)
+    }
+}
+
+impl Drop for Request {
+    fn drop(&mut self) {
+        let _ = self.0.reset(VarInt::default());
+    }
+}
+
+fn length_of(body: &[u8]) -> Option<Bytes> {
+    Some(Bytes::copy_from_slice(&u32::try_from(body.len()).ok()?.to_le_bytes()))
+}
+
+async fn read_length(stream: &mut RecvStream) -> Option<usize> {
+    let mut length = [0; 4];
+    stream.read_exact(&mut length).await.ok()?;
+    Some(u32::from_le_bytes(length) as usize)
+}
+
+async fn read_body(stream: &mut RecvStream, length: usize) -> Option<Bytes> {
+    stream.read_to_end(length).await.ok().filter(|body| body.len() == length).map(Bytes::from)
+}
+
+fn tls_configs(key: &SecretKey, world: &Hash) -> (rustls::ClientConfig, rustls::ServerConfig) {
+    tls::configs(key, Namespace::new("hollowmere/follower-link", world), VERSIONS)
+}
+
+fn endpoint(socket: UdpSocket, server: Option<ServerConfig>) -> io::Result<Endpoint> {
+    let options = socket2::SockRef::from(&socket);
+    options.set_recv_buffer_size(BUFFER_BYTES)?;
+    options.set_send_buffer_size(BUFFER_BYTES)?;
+    Endpoint::new(EndpointConfig::default(), server, socket, Arc::new(TokioRuntime))
+}
+
+fn transport() -> Arc<TransportConfig> {
+    let mut config = TransportConfig::default();
+    config
+        .max_concurrent_bidi_streams(0u32.into())
+        .max_concurrent_uni_streams(0u32.into())
+        .datagram_receive_buffer_size(None)
+        .stream_receive_window((crate::MESSAGE_BYTES_MAX as u32).into())
+        .receive_window(Link::UNREAD_BYTES_MAX.into())
+        .send_window(ANSWERS_WINDOW_BYTES.into())
+        // The older request is for the older tick.
+        .send_fairness(false)
+        .max_idle_timeout(Some(SILENCE_MAX.try_into().expect("it is a few seconds")))
+        .keep_alive_interval(Some(KEEP_ALIVE))
+        .initial_rtt(Duration::from_millis(100))
+        .mtu_discovery_config(None)
+        .congestion_controller_factory(Arc::new(Windows));
+    Arc::new(config)
+}
