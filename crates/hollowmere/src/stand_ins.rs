@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hollowmere_gateway::json;
-use hollowmere_protocol::Founding;
+use hollowmere_protocol::{Founding, keys::SecretKey};
 use hollowmere_witness::{PhaseLabel, Status};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -18,14 +18,20 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const PROBE_EVERY: Duration = Duration::from_secs(2);
 /// How long a source has to show that it serves.
 const TRIAL: Duration = Duration::from_secs(10);
+const DIAL_PAUSE: Duration = Duration::from_secs(3);
 const DOWNLOAD_BYTES_MIN: u64 = 1_000_000;
 /// For so long a named source is not believed, once it has failed a trial.
 const DISTRUST: Duration = Duration::from_secs(60);
 
-/// Runs for ever, on a Tokio runtime. `status` is the follower's own.
+/// Also keeps a link to each source. Runs for ever, on a Tokio runtime. `status` is the follower's own.
 pub async fn choose(remotes: Remotes, founding: &Founding, status: impl Fn() -> Status) {
     let tending = (0..remotes.urls().len()).map(|remote| tend(&remotes, remote, founding, &status));
-    join_all(tending).await;
+    // A source asks no follower who it is.
+    let key = SecretKey::from_seed(&rand::random());
+    tokio::select! {
+        _ = join_all(tending) => {}
+        never = remotes.keep_links((&key, founding.id()), DIAL_PAUSE, drop) => match never {},
+    }
 }
 
 async fn tend(remotes: &Remotes, remote: usize, founding: &Founding, status: impl Fn() -> Status) {

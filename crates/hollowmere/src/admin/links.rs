@@ -38,6 +38,30 @@ pub fn render(links: &[LinkReport], out: &mut String) -> std::fmt::Result {
     Ok(())
 }
 
+/// A follower's links to its sources, and a private witness's to its sentries.
+pub fn render_remotes(report: &super::Report, out: &mut String) -> std::fmt::Result {
+    for sentry in &report.sentries {
+        let state = if sentry.has_link { "linked" } else { "DOWN: check its URL and its UDP port" };
+        writeln!(out, "sentry   {} is {state}", sentry.url)?;
+    }
+    let linked_count = report.sources.iter().filter(|it| it.has_link).count();
+    match (&report.sources[..], linked_count) {
+        ([], _) => Ok(()),
+        ([witness], 0) if witness.url.is_empty() => {
+            writeln!(
+                out,
+                "sentry   ITS WITNESS HAS NOT CALLED: check its `sentries`, and this UDP port"
+            )
+        }
+        ([witness], _) if witness.url.is_empty() => writeln!(out, "sentry   its witness is linked"),
+        (all, _) => writeln!(
+            out,
+            "sources  {linked_count} of {} are linked over UDP; HTTP is too slow for far ones",
+            all.len()
+        ),
+    }
+}
+
 pub fn register(links: &[LinkReport], registry: &mut Registry) {
     let up = || links.iter().filter(|link| link.down.is_none());
     let label = |link: &LinkReport| [("witness", link.name.clone())];

@@ -6,12 +6,15 @@ mod metrics;
 mod orders;
 mod report;
 mod reserve;
+pub mod seats;
+mod turnout;
 
 use hollowmere_protocol::{Tick, keys::PublicKey};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::Arc,
+    sync::{Arc, LazyLock},
+    time::Instant,
 };
 
 use axum::{
@@ -23,24 +26,49 @@ use axum::{
 };
 use hollowmere_gateway::{Gateway, refuse_query};
 use hollowmere_network::Network;
-use hollowmere_witness::{Handle, PhaseLabel, Stages, Status, reopening::Step};
+use hollowmere_witness::{Handle, PhaseLabel, Recent, Stages, Status, reopening::Step};
 use serde_json::{Value, json};
 
-use crate::node::config::Config;
+use crate::{node::config::Config, remote::Remotes};
 use metrics::Timings;
 pub use metrics::stage_durations;
 pub use orders::{Reopen, Vouch};
 pub use report::{PHASES, Report, WitnessRow, explain, stands_still};
 use reserve::Reserve;
+use turnout::Turnout;
+pub use turnout::{Tap, Tapped};
 
 /// A minute's worth, for `hollowmere status`.
 const STAGES_KEPT: usize = 100;
 
+/// A tick that was saved later than promised says nothing about who signs in time.
+const TIMELY_MS: i64 = 2_000;
+
+/// This build, as its peers are told.
+pub static BUILD: LazyLock<String> = LazyLock::new(|| {
+    let program = hollowmere_state::this_program()
+        .map_or_else(|error| format!("({})", error.kind()), |hash| format!("{hash:.16}"));
+    format!("{} {program}", env!("CARGO_PKG_VERSION"))
+});
+
+/// A node's ties to others.
+pub struct Ties {
+    /// `None` for a follower.
+    pub network: Option<Arc<Network>>,
+    pub tap: Arc<Tap>,
+    /// `None` for a witness.
+    pub sources: Option<Remotes>,
+    pub sentries: Remotes,
+}
+
 pub struct Admin {
     handle: Handle,
     gateway: Arc<Gateway>,
-    /// `None` for a follower.
-    network: Option<Arc<Network>>,
+    ties: Ties,
+    /// `None` for a follower, which sees only certificates.
+    turnout: Option<Mutex<Turnout>>,
+    /// When two processes last showed a witness's key, by its name.
+    twins: Mutex<BTreeMap<String, Instant>>,
     config: Config,
     /// The newest version of the rules that this build has.
     version_built: u32,
@@ -55,15 +83,17 @@ impl Admin {
     pub fn new(
         handle: Handle,
         gateway: Arc<Gateway>,
-        network: Option<Arc<Network>>,
+        ties: Ties,
         config: Config,
         version_built: u32,
     ) -> Arc<Self> {
         Arc::new(Self {
             reserve: Mutex::new(Reserve::take(&config.log_folder)),
+            turnout: handle.key().map(|key| Turnout::new(handle.founding().clone(), key).into()),
+            twins: Mutex::default(),
             handle,
             gateway,
-            network,
+            ties,
             config,
             version_built,
             timings: Timings::new(),
@@ -98,6 +128,7 @@ impl Admin {
                 // Nobody was watched during a catch-up.
                 self.count_silences(newest, (newest - last).min(recent.ticks.len() as u64));
                 self.renew_reserve();
+                self.count_turnout(&recent, last);
             }
             let mut kept = self.stages.lock();
             // The ticks of a catch-up say nothing about how fast the world is.
@@ -111,6 +142,21 @@ impl Admin {
             kept.drain(..excess);
             last = recent.newest().map_or(last, |tick| tick.certified.tick());
         }
+    }
+
+    /// For the ticks after `last`.
+    fn count_turnout(&self, recent: &Recent, last: Tick) {
+        let (Some(turnout), Some(newest)) = (&self.turnout, recent.newest()) else { return };
+        let (mut turnout, now) = (turnout.lock(), Instant::now());
+        for saved in recent.ticks.iter().filter(|it| it.certified.tick() > last) {
+            // A tick that was fetched may be from before this witness had its links.
+            if saved.stages.ordered.is_some()
+                && saved.stages.saved.is_some_and(|ms| ms <= TIMELY_MS)
+            {
+                turnout.handle_saved(saved.certified.clone(), now);
+            }
+        }
+        turnout.poll(&self.ties.tap, newest.certified.tick(), now);
     }
 
     fn renew_reserve(&self) {

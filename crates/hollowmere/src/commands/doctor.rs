@@ -50,6 +50,7 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
     config.refuse_a_forgotten_key()?;
     let (peers, urls) = match config.key {
         Some(_) => check_peers(&config, &founding).await?,
+        None if config.sentry_for.is_some() => (own::check_witness_link(&config).await, Vec::new()),
         None => check_sources(&config, &founding).await?,
     };
     let offsets = join_all(urls.iter().map(|url| clock_offset_ms(url, &founding))).await;

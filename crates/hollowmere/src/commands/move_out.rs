@@ -19,7 +19,10 @@ pub fn run(args: config::Args) -> anyhow::Result<()> {
         "a move makes your `standing_word` false; take it out of the settings that stay here first"
     );
     let _stopped = DataFolder::lock(&config.log_folder)?;
-    mark::move_out(&config.mark_folder, path, &founding, key)?;
+    // The service may be handed the key that this command reads from a file.
+    for beside in [path, &config.home.join(config::FILE_NAME)] {
+        mark::move_out(&config.mark_folder, &config.seal_beside(beside), &founding, key)?;
+    }
     println!(
         "This key may now run elsewhere. If it ever starts here again, it is unsure of this log: \
          do not vouch for it."

@@ -57,6 +57,12 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
         }
         sleep(Duration::from_secs(1)).await;
     }
+    if key_file::is_handed_in(path) {
+        println!(
+            "The seat has changed hands. Erase the key where it is kept, and every backup of it."
+        );
+        return Ok(());
+    }
     key_file::erase(path)?;
     println!("The seat has changed hands, and {shown} is erased. Erase every backup of it too.");
     Ok(())

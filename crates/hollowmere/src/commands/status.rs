@@ -96,6 +96,8 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
     }
 
     crate::admin::links::render(&report.links, &mut out)?;
+    crate::admin::links::render_remotes(report, &mut out)?;
+    crate::admin::seats::render(report, &mut out)?;
     let mut times: Vec<_> = report.stages.iter().filter_map(|stages| stages.saved).collect();
     if let (Some(middle), Some(slowest)) = (median(&mut times), times.last()) {
         writeln!(

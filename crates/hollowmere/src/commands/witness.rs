@@ -72,7 +72,7 @@ fn start_follower(
     context: &Monotonic<Context>,
     node: &Node,
 ) -> anyhow::Result<(Handle, LocalBoxFuture<'static, ()>)> {
-    let remotes = node.sources()?;
+    let remotes = node.followed()?;
     let config = node.witness_config(Role::Follower { peers: remotes.peers() })?;
     let handle = witness::start(context.child("node"), config);
     let door = handle.door().clone();
@@ -82,7 +82,12 @@ fn start_follower(
         actions
     });
     let (founding, watched) = (node.founding.clone(), handle.clone());
-    let choosing = async move { stand_ins::choose(remotes, &founding, || watched.status()).await };
+    let is_sentry = node.config.sentry_for.is_some();
+    let choosing = async move {
+        if !is_sentry {
+            stand_ins::choose(remotes, &founding, || watched.status()).await;
+        }
+    };
     Ok((handle, join(forwarding, choosing).map(drop).boxed_local()))
 }
 

@@ -93,6 +93,21 @@ pub struct Settings {
     /// Where to listen for players.
     #[arg(long, env = "HOLLOWMERE_LISTEN_PUBLIC", value_name = "IP:PORT")]
     pub listen_public: Option<SocketAddr>,
+    /// Where to listen for followers' links, over UDP [default: as for players].
+    #[arg(long, env = "HOLLOWMERE_LISTEN_FOLLOWERS", value_name = "IP:PORT")]
+    pub listen_followers: Option<SocketAddr>,
+    /// The URL of a follower through which this witness takes players. Its own public port is then on loopback.
+    #[arg(
+        long,
+        env = "HOLLOWMERE_SENTRIES",
+        hide_env_values = true,
+        value_name = "URL",
+        value_delimiter = ','
+    )]
+    pub sentries: Option<Vec<String>>,
+    /// The card of the private witness whose sentry this follower is.
+    #[arg(long, env = "HOLLOWMERE_SENTRY_FOR", value_name = "FILE")]
+    pub sentry_for: Option<PathBuf>,
     /// Where to serve metrics and health.
     #[arg(long, env = "HOLLOWMERE_LISTEN_ADMIN", value_name = "IP:PORT")]
     pub listen_admin: Option<SocketAddr>,
@@ -165,6 +180,10 @@ pub struct Config {
     pub indexes: Vec<String>,
     pub listen_witnesses: SocketAddr,
     pub listen_public: SocketAddr,
+    /// `None` for the address of `listen_public`.
+    pub listen_followers: Option<SocketAddr>,
+    pub sentries: Vec<String>,
+    pub sentry_for: Option<PathBuf>,
     pub listen_admin: SocketAddr,
     pub threads: usize,
     pub limits: Limits,
@@ -201,6 +220,14 @@ impl Config {
         Ok(())
     }
 
+    /// The file beside which the key's seal lies. Nothing can be kept beside a key that is handed in.
+    pub fn seal_beside(&self, key_file: &Path) -> PathBuf {
+        match super::key_file::is_handed_in(key_file) {
+            true => self.home.join(FILE_NAME),
+            false => key_file.into(),
+        }
+    }
+
     /// For a command that writes into the data folders. The witness could not use what root left there.
     pub fn refuse_root_in_anothers_folder(&self) -> anyhow::Result<()> {
         // A new disk is root's, and says nothing of whose node this is.
@@ -232,6 +259,9 @@ impl Config {
         };
         let cores = std::thread::available_parallelism().ok();
         let threads = flags.threads.or(file.threads).or(cores).map_or(2, NonZeroUsize::get);
+        let sentries = flags.sentries.or(file.sentries).unwrap_or_default();
+        let is_private = sentries.iter().any(|url| !url.trim().is_empty());
+        let public = if is_private { "127.0.0.1:7601" } else { "0.0.0.0:7601" };
         macro_rules! limits {
             ($($key:ident),*; $($derived:ident),*) => {
                 Limits {
@@ -276,7 +306,10 @@ impl Config {
             index_folder: path(flags.index_folder, file.index_folder, "data/index"),
             indexes: flags.indexes.or(file.indexes).unwrap_or_default(),
             listen_witnesses: listen(flags.listen_witnesses, file.listen_witnesses, "0.0.0.0:7600"),
-            listen_public: listen(flags.listen_public, file.listen_public, "0.0.0.0:7601"),
+            listen_public: listen(flags.listen_public, file.listen_public, public),
+            listen_followers: flags.listen_followers.or(file.listen_followers),
+            sentries,
+            sentry_for: flags.sentry_for.or(file.sentry_for.map(|card| home.join(card))),
             listen_admin: listen(flags.listen_admin, file.listen_admin, "127.0.0.1:7602"),
             threads,
         }
@@ -328,6 +361,12 @@ mod tests {
         assert_eq!(config.log_folder, Path::new("flag"));
         assert_eq!(config.state_folder, Path::new("home/file"));
         assert_eq!(config.founding, Path::new("home/founding.json"));
+    }
+
+    #[test]
+    fn a_witness_with_sentries_keeps_its_public_port_on_loopback() {
+        let is_shut = |file| config(Settings::default(), file).listen_public.ip().is_loopback();
+        assert!(is_shut("sentries = ['https://ada.example']") && !is_shut("sentries = []"));
     }
 
     #[test]

@@ -1,14 +1,16 @@
 //! A witness's secret on disk: one seed, from which both of its keys follow.
 
 use std::{
+    collections::{BTreeMap, btree_map::Entry},
     fs,
     io::Write,
-    os::unix::fs::{MetadataExt, PermissionsExt},
-    path::Path,
+    os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt},
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, ensure};
 use hollowmere_protocol::keys::WitnessKey;
+use parking_lot::Mutex;
 
 const PREFIX: &str = "hollowmere-witness-secret-1:";
 
@@ -21,10 +23,37 @@ pub fn create(path: &Path, seed: &[u8; 32]) -> anyhow::Result<WitnessKey> {
 
 /// Its errors never quote the file.
 pub fn read(path: &Path) -> anyhow::Result<WitnessKey> {
+    // A pipe can be read only once.
+    static PIPED: Mutex<BTreeMap<PathBuf, WitnessKey>> = Mutex::new(BTreeMap::new());
+    if !is_pipe(path) {
+        return read_once(path);
+    }
+    Ok(match PIPED.lock().entry(path.into()) {
+        Entry::Occupied(known) => known.get().clone(),
+        Entry::Vacant(new) => new.insert(read_once(path)?).clone(),
+    })
+}
+
+pub fn is_pipe(path: &Path) -> bool {
+    fs::metadata(path).is_ok_and(|about| about.file_type().is_fifo())
+}
+
+/// Whether the key comes from a pipe, a systemd credential, or a secret that is mounted read-only in memory.
+pub fn is_handed_in(path: &Path) -> bool {
+    use rustix::fs::{StatVfsMountFlags, statfs, statvfs};
+    let credentials = std::env::var_os("CREDENTIALS_DIRECTORY").filter(|it| !it.is_empty());
+    is_pipe(path)
+        || credentials.is_some_and(|folder| path.starts_with(folder))
+        || statvfs(path).is_ok_and(|it| it.f_flag.contains(StatVfsMountFlags::RDONLY))
+            && statfs(path).is_ok_and(|it| it.f_type as u64 == super::mark::TMPFS_MAGIC)
+}
+
+fn read_once(path: &Path) -> anyhow::Result<WitnessKey> {
     let shown = path.display();
     let text = crate::files::read_text(path).with_context(|| {
         format!("cannot read the key file {shown}; point `key` at the one `hollowmere init` made")
     })?;
+    ensure!(!text.is_empty() || !is_pipe(path), "nothing came through the pipe {shown}");
     let mut seed = [0; 32];
     let digits = text.trim().strip_prefix(PREFIX);
     ensure!(

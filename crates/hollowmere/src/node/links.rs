@@ -10,6 +10,7 @@ use hollowmere_network::{
 use hollowmere_protocol::keys::WitnessKey;
 
 use super::{Node, cannot_listen};
+use crate::admin::{BUILD, Tapped};
 
 impl Node {
     /// What arrives goes to `inbox`.
@@ -32,19 +33,17 @@ impl Node {
         let sockets = Sockets::bind(listen, self.founding.witnesses.len())
             .with_context(|| cannot_listen(listen, "listen_witnesses"))?;
         let addresses = self.listed.iter().map(|(name, at)| (name.clone(), at.witness.clone()));
-        let program = hollowmere_state::this_program()
-            .map_or_else(|error| format!("({})", error.kind()), |hash| format!("{hash:.16}"));
         let setup = Setup {
             founding: self.founding.clone(),
             key: key.ed25519().clone(),
             addresses: addresses.collect(),
             versions: VERSIONS,
-            build: format!("{} {program}", env!("CARGO_PKG_VERSION")),
-            inbox,
+            build: BUILD.clone(),
+            inbox: Arc::new(Tapped(self.tap.clone(), inbox)),
         };
         let network = hollowmere_network::connect(setup, sockets.clone(), wrap(sockets))
             .context("cannot start the links to the other witnesses")?;
         let _ = self.network.set(network.clone());
-        Ok(network)
+        Ok(Arc::new(Tapped(self.tap.clone(), network)))
     }
 }

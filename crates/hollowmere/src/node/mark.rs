@@ -21,7 +21,7 @@ use rustix::{
 
 use super::seal::Seal;
 
-const TMPFS_MAGIC: u64 = 0x0102_1994;
+pub(super) const TMPFS_MAGIC: u64 = 0x0102_1994;
 const BYTES_MAX: u64 = 1 << 20;
 /// No seal reads like this.
 const UNSEALED: &str = "none";

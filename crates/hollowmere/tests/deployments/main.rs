@@ -6,8 +6,12 @@ mod files;
 #[path = "../operators/guide.rs"]
 mod guide;
 mod health;
+#[path = "../operators/players.rs"]
+mod players;
 mod process;
 mod proxies;
+mod seats;
+mod sentries;
 mod stored;
 
 use futures::future::join_all;
@@ -38,6 +42,15 @@ async fn signs_on(operator: &Person) {
     let attested = async || operator.admin("/status").await?.1["status"]["attested"].as_u64();
     let first = until("a signature", async || attested().await.filter(|&tick| tick > 0)).await;
     until("more signatures", async || attested().await.filter(|&tick| tick >= first + 3)).await;
+}
+
+fn founding_of(person: &Person) -> std::sync::Arc<hollowmere_protocol::Founding> {
+    hollowmere::files::read_founding(&person.folder.join("founding.json")).unwrap().into()
+}
+
+/// Until `hollowmere status` has these words.
+async fn says(person: &Person, words: &str) {
+    until(words, async || person.attempt("hollowmere status").await.ok()?.find(words)).await;
 }
 
 fn http() -> reqwest::Client {

@@ -29,6 +29,10 @@ pub(super) async fn check_node(config: &Config, founding: &Founding) -> Finding 
     if report.world != founding.id() {
         return Finding::Bad(format!("another world's node has {url}; change `listen_admin`"));
     }
+    if let Some(sentry) = report.sentries.iter().find(|it| !it.has_link) {
+        let advice = "start it, and open its `listen_followers` for UDP";
+        return Finding::Bad(format!("it has no link to the sentry {}; {advice}", sentry.url));
+    }
     let (phase, meaning) = explain(&report.status.phase);
     let text = format!("it is {phase}: {meaning}");
     match report.status.phase {
@@ -36,6 +40,20 @@ pub(super) async fn check_node(config: &Config, founding: &Founding) -> Finding 
         _ if stands_still(&report.status) => Finding::Bad(text),
         PhaseLabel::Signing | PhaseLabel::Following => Finding::Good(text),
         _ => Finding::Doubt(text),
+    }
+}
+
+/// For a sentry, which cannot call its witness.
+pub(super) async fn check_witness_link(config: &Config) -> Finding {
+    match status::fetch(&local_url(config.listen_admin)).await {
+        Ok(report) if report.sources.iter().all(|it| it.has_link) => {
+            Finding::Good("its witness is linked".into())
+        }
+        Ok(_) => Finding::Bad(
+            "its witness has not called; name this sentry's URL in the witness's `sentries`, and open \
+             `listen_followers` for UDP".into(),
+        ),
+        Err(_) => Finding::Doubt("its witness can call only once it runs".into()),
     }
 }
 

@@ -20,13 +20,25 @@ impl Config {
         if !self.archive.contains("://") {
             check_folder("archive", self.archive.as_ref(), &self.home)?;
         }
-        for (key, urls) in [("follow", &mut self.follow), ("indexes", &mut self.indexes)] {
+        for (key, urls) in [
+            ("follow", &mut self.follow),
+            ("indexes", &mut self.indexes),
+            ("sentries", &mut self.sentries),
+        ] {
             // A list in a variable may be empty, or have spaces after its commas.
             let given = urls.iter().map(|url| url.trim()).filter(|url| !url.is_empty());
             *urls = given.map(Into::into).collect();
             let checked = urls.iter().try_for_each(|url| remote::check_url(url));
             checked.with_context(|| format!("in `{key}`"))?;
         }
+        ensure!(
+            self.sentries.is_empty() || self.key.is_some(),
+            "only a witness has `sentries`; a follower becomes one with `sentry_for`"
+        );
+        ensure!(
+            self.sentry_for.is_none() || self.key.is_none() && self.follow.is_empty(),
+            "a sentry follows its witness alone, so leave out `key` and `follow`, or `sentry_for`"
+        );
         for (key, limit) in serde_json::json!(self.limits).as_object().into_iter().flatten() {
             ensure!(
                 *limit != 0 || key == "joins_per_site",

@@ -1,0 +1,91 @@
+//! Keeps a [follower's link](hollowmere_network::links::followers) to each remote that offers one.
+//!
+//! A node names its link's key at its URL, so a link is as authentic as that URL.
+
+use std::{convert::Infallible, time::Duration};
+
+use anyhow::Context;
+use axum::{Router, routing::post};
+use bytes::Bytes;
+use futures::future::{join_all, pending, select_ok};
+use hollowmere_network::links::followers::Link;
+use hollowmere_protocol::{
+    Hash, decode, encode,
+    keys::{PublicKey, SecretKey},
+};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::{Remotes, without_passwords};
+
+const PATIENCE: Duration = Duration::from_secs(10);
+/// Of one host's addresses.
+const DIALLED_MAX: usize = 4;
+
+/// The link's key, and its UDP port unless that has the number of the URL's.
+type Offer = (PublicKey, Option<u16>);
+
+/// For the operator.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RemoteReport {
+    pub url: String,
+    pub has_link: bool,
+}
+
+pub fn offer_link(offer: Offer) -> Router {
+    Router::new().route("/v1/peer/link", post(async move || encode(&offer)))
+}
+
+impl Remotes {
+    /// Dials every remote with `key`, again `pause` after each failure, and hands each new link to `serve`.
+    pub async fn keep_links(
+        &self,
+        (key, world): (&SecretKey, Hash),
+        pause: Duration,
+        serve: impl Fn(Link),
+    ) -> Infallible {
+        let keep = async |remote: usize| {
+            loop {
+                let url = self.url_of(remote, "");
+                match timeout(PATIENCE, self.dial(remote, key, &world)).await {
+                    // A stand-in may have taken its place meanwhile.
+                    Ok(Ok(link)) if url == self.url_of(remote, "") => {
+                        self.links[remote].set(Some(link.clone()));
+                        serve(link.clone());
+                        link.closed().await;
+                    }
+                    Ok(Err(error)) => tracing::debug!(remote, "no link: {error:#}"),
+                    _ => {}
+                }
+                sleep(pause).await;
+            }
+        };
+        let _: Vec<()> = join_all((0..self.urls.len()).map(keep)).await;
+        pending().await
+    }
+
+    pub fn close_links(&self) {
+        self.links.iter().for_each(|link| link.set(None));
+    }
+
+    pub fn reports(&self) -> Vec<RemoteReport> {
+        let report = |remote| RemoteReport {
+            url: without_passwords(&self.url_of(remote, "")),
+            has_link: self.links[remote].get().is_some(),
+        };
+        (0..self.urls.len()).map(report).collect()
+    }
+
+    async fn dial(&self, remote: usize, key: &SecretKey, world: &Hash) -> anyhow::Result<Link> {
+        let url = reqwest::Url::parse(&self.url_of(remote, ""))?;
+        let offer = self.post(remote, "link", Bytes::new()).await.context("it offers none")?;
+        let (expected, port): Offer = decode(&offer)?;
+        let found = tokio::task::spawn_blocking(move || url.socket_addrs(|| None)).await??;
+        anyhow::ensure!(!found.is_empty(), "its name has no address");
+        let calls = found.into_iter().take(DIALLED_MAX).map(|mut address| {
+            address.set_port(port.unwrap_or(address.port()));
+            Box::pin(Link::dial((address, expected), key, world))
+        });
+        Ok(select_ok(calls).await?.0)
+    }
+}

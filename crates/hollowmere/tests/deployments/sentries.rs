@@ -1,0 +1,89 @@
+//! A private witness behind its sentries, and followers' links.
+
+use std::sync::Arc;
+
+use hollowmere_protocol::{
+    Action, EntityId, Founding, Tick, account::AccountVerb, keys::SecretKey,
+};
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::{
+    founded, founding_of,
+    guide::{Person, get, patiently, step, until},
+    http, metric, players, says, start,
+};
+
+/// The status with which a join from `address` is answered.
+async fn join(door: &Person, founding: &Founding, address: &str, citizen: EntityId) -> u16 {
+    let (key, expiry) = (SecretKey::from_seed(&rand::random()), door.newest_tick().await + 90);
+    let verb = AccountVerb::Join { name: "tester".into() }.encode().into();
+    let join = Action::sign(founding, &key, citizen, 0, Tick(expiry), verb);
+    let body = json!({
+        "world": hex::encode(join.world), "citizen": citizen, "key": join.key, "sequence": 0,
+        "expiry": expiry, "verb": hex::encode(&join.verb), "signature": join.signature,
+    });
+    until("a door that is ready", async || {
+        let request = http().post(format!("{}/v1/actions", door.url)).json(&body);
+        let answer = request.header("x-forwarded-for", address).send().await.unwrap();
+        Some(answer.status().as_u16()).filter(|&status| status != 503)
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_private_witness_takes_players_and_joins_through_its_sentries() {
+    let (home, mut operators) = founded().await;
+    let mut sentries = ["east", "west"].map(|name| Person::new(home.path(), name));
+    for sentry in &mut sentries {
+        sentry.set("NAME", "ada");
+        sentry.set("HOLLOWMERE_TRUST_FORWARDED_FOR", true);
+        sentry.run("cp ../ada/founding.json ../ada/ada.card.json .").await;
+        sentry.start(step("sentry"));
+    }
+    let [east, west] = &sentries;
+    says(east, "ITS WITNESS HAS NOT CALLED").await;
+    east.is_refused("hollowmere doctor", "its witness has not called").await;
+    operators[0].set("SENTRY_URLS", format!("{},{}", east.url, west.url));
+    operators[0].set("HOLLOWMERE_JOINS_PER_SITE", 3);
+    start(&mut operators, step("private")).await;
+    for sentry in &sentries {
+        sentry.reaches_phase("following").await;
+        says(&operators[0], &format!("sentry   {} is linked", sentry.url)).await;
+    }
+
+    // Both sentries together give an address what the witness's one door gives.
+    let founding = founding_of(east);
+    let mut answers = Vec::new();
+    for citizen in 0..6 {
+        answers.push(join(&sentries[citizen as usize % 2], &founding, "127.1.0.1", citizen).await);
+    }
+    assert_eq!(answers, [202, 202, 202, 429, 429, 429]);
+    assert_eq!(join(east, &founding, "127.2.0.1", 6).await, 202);
+
+    // No other witness's lane can carry a join for this id.
+    let (_, status) = get(&format!("{}/v1/status", west.url)).await.unwrap();
+    let seat = status["witness"].as_u64().expect("a sentry names its witness's seat");
+    assert_eq!(founding.witnesses[seat as usize].name, "ada");
+    let citizen = founding.own_slots(seat as _).next().unwrap();
+    let (urls, key): (Arc<[_]>, _) = ([west.url.clone()].into(), SecretKey::from_seed(&[1; 32]));
+    let mut player = players::player(&founding, &urls, citizen, &key);
+    let verb = AccountVerb::Join { name: "tester".into() }.encode();
+    patiently("a join", players::outcome_of(&mut player, verb)).await;
+    assert_eq!(get(&format!("{}/v1/turnout", west.url)).await.unwrap().1[0]["name"], "ada");
+
+    operators[0].stop(Signal::KILL).await;
+    says(west, "ITS WITNESS HAS NOT CALLED").await;
+    assert_eq!(join(west, &founding, "127.3.0.1", 7).await, 429, "it is sent elsewhere");
+    operators[0].start(step("private"));
+    let mut follower = Person::new(home.path(), "eve");
+    follower.set("URL", &west.url);
+    west.reaches_phase("following").await;
+    follower.start(step("follow"));
+    follower.reaches_phase("following").await;
+    says(&follower, "sources  1 of 1 are linked").await;
+    assert_eq!(metric(&follower, &format!("source_linked{{source=\"{}\"}}", west.url)).await, 1.0);
+    let mut player = players::player(&founding, &[follower.url.clone()].into(), citizen, &key);
+    let verb = hollowmere_rules::Verb::Say { text: "hello".into() }.encode();
+    patiently("an action over two links", players::outcome_of(&mut player, verb)).await;
+}
