@@ -3,7 +3,7 @@
 **Decision.** Each epoch is a small founding, with its own engine, log, lanes, roll call and table of peers. Its first cut follows from the hand-over alone, so it starts 200 ticks early and runs beside the old one.
 **Reason.** Every argument that the protocol already has then holds unchanged within an epoch, and only three facts cross between two: whether the log is whole, that the last tick is final, and that it is saved.
 Nothing has to be set up at the switch, so no tick is late, and a bare quorum that includes the newcomer is enough.
-[witness-protocol.md](../docs/witness-protocol.md#hand-overs) has the rules and the argument, and [hand-over-chain](hand-over-chain.md) the side of clients.
+[witness-protocol.md](../docs/witnesses/hand-overs.md) has the rules and the argument, and [hand-over-chain](hand-over-chain.md) the side of clients.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 //! A model check of a hand-over: four seats, of which one cheats and another changes hands.
 //!
 //! The shipped [`Admission`] and [`Evidence`] decide in each epoch who votes freely. The rest is the
-//! rules of `docs/witness-protocol.md`, restated. Within an epoch the engine is taken on trust, so a
+//! rules of `docs/witnesses/hand-overs.md`, restated. Within an epoch the engine is taken on trust, so a
 //! tick has one cut there and a key that votes for it twice has forgotten. The cheat signs everything
 //! and shows any quorum to anybody at any time, so two honest signatures are enough to do harm. It
 //! may also fall silent for good, so all three honest ones are needed to go on.
