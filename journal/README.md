@@ -114,6 +114,8 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [model-checks](model-checks.md) | What can one cheat of four do to the rules of ordering, if every move is tried? |
 | [determinism](determinism.md) | Does every machine compute the same bits? |
 | [audit](audit.md) | What did a checker find that was written from the documents alone? |
+| [outside runs](outside-runs.md) | What did each check of the shipped clients under faults show? |
+| [past runs](past-runs.md) | What did earlier programs measure? |
 
 ## Bugs
 

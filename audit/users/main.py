@@ -47,7 +47,7 @@ async def perform(plot, binary, folder, seed, minutes):
 
 
 def main():
-    parser = argparse.ArgumentParser(prog="run", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter,
+    parser = argparse.ArgumentParser(prog="audit/run users", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter,
                                      epilog="plots:\n" + "\n".join(f"  {name:24} {plot.__doc__}" for name, plot in PLOTS.items()))
     parser.add_argument("plot", nargs="?", default="nemesis", choices=PLOTS, metavar="PLOT")
     parser.add_argument("--binary", type=Path, default=Path("target/release/hollowmere"), help="the program to check")
