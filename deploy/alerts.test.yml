@@ -292,6 +292,36 @@ tests:
           - exp_labels: { env: live, instance: a, job: hollowmere, severity: warn }
             exp_annotations: { summary: "Two thirds of the spare witnesses are gone." }
 
+  # One peer misses half of the ticks, one a tenth, and one is dead, which is another alert's matter.
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_witness_ticks_missed_total{witness="bram"}', values: 0+50x130 }
+      - { series: 'hollowmere_witness_ticks_signed_total{witness="bram"}', values: 0+50x130 }
+      - { series: 'hollowmere_witness_ticks_missed_total{witness="cleo"}', values: 0+10x130 }
+      - { series: 'hollowmere_witness_ticks_signed_total{witness="cleo"}', values: 0+90x130 }
+      - { series: 'hollowmere_witness_ticks_missed_total{witness="dag"}', values: 0+100x130 }
+      - { series: 'hollowmere_witness_ticks_signed_total{witness="dag"}', values: 0x130 }
+      - { series: 'hollowmere_witness_twin{witness="cleo"}', values: 0 1x9 }
+      - { series: hollowmere_sentries_down, values: 1 0 1x9 }
+    alert_rule_test:
+      - { alertname: HollowmerePeerKeyUsedTwice, eval_time: 0m }
+      - { alertname: HollowmereSentryDown, eval_time: 3m }
+      - alertname: HollowmerePeerKeyUsedTwice
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: warn, witness: cleo }
+            exp_annotations: { summary: "Two processes have used the key of cleo." }
+      - alertname: HollowmereSentryDown
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: warn }
+            exp_annotations: { summary: "This witness has no link to one of its sentries." }
+      - alertname: HollowmereSeatUnreliable
+        eval_time: 125m
+        exp_alerts:
+          - exp_labels: { severity: warn, witness: bram }
+            exp_annotations: { summary: "bram misses over a fifth of the ticks." }
+
   # One archive works now and then, and the other was never listed.
   - interval: 1m
     input_series:

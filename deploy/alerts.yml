@@ -1,4 +1,4 @@
-# What to do about each is under "Alerts" in docs/operating.md.
+# What to do about each is under "Alerts" in docs/watching.md.
 groups:
   - name: hollowmere
     rules:
@@ -46,6 +46,25 @@ groups:
         expr: hollowmere_phase{phase="twin"} == 1
         labels: { severity: page }
         annotations: { summary: "Another process uses this witness's key." }
+
+      - alert: HollowmerePeerKeyUsedTwice
+        expr: hollowmere_witness_twin == 1
+        labels: { severity: warn }
+        annotations: { summary: "Two processes have used the key of {{ $labels.witness }}." }
+
+      - alert: HollowmereSeatUnreliable
+        expr: >-
+          rate(hollowmere_witness_ticks_missed_total[1h]) > rate(hollowmere_witness_ticks_signed_total[1h]) / 4
+          and rate(hollowmere_witness_ticks_signed_total[10m]) > 0
+        for: 2h
+        labels: { severity: warn }
+        annotations: { summary: "{{ $labels.witness }} misses over a fifth of the ticks." }
+
+      - alert: HollowmereSentryDown
+        expr: hollowmere_sentries_down > 0
+        for: 2m
+        labels: { severity: warn }
+        annotations: { summary: "This witness has no link to one of its sentries." }
 
       - alert: HollowmereNotSigning
         expr: max without (phase) (hollowmere_phase{phase=~"signing|following"}) == 0

@@ -1,4 +1,4 @@
-"""A world of real processes, its users, and the faults. Operators type the marked blocks of docs/operating.md."""
+"""A world of real processes, its users, and the faults. Operators type the marked blocks of the guides in docs/."""
 
 import asyncio
 import itertools
@@ -24,7 +24,7 @@ import world as audit
 PEER_PORT, PUBLIC_PORT, ADMIN_PORT = audit.PEER_PORT, audit.PUBLIC_PORT, audit.ADMIN_PORT = 21600, 21601, 21602
 audit.FIRST_RELAY_PORT, audit.NOMINATED_PORT, FOLLOWED_PORT = 21700, 21604, 21603
 HERE = Path(__file__).resolve().parent
-GUIDE = Path("docs/operating.md").read_text()
+GUIDE = "".join(page.read_text() for page in Path("docs").glob("*.md"))
 UNREACHABLE = (aiohttp.ClientError, OSError, TimeoutError)
 
 

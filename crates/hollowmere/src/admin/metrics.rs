@@ -128,14 +128,9 @@ impl Admin {
         let (status, rows) = (&report.status, &report.witnesses);
         super::links::register(&report.links, &mut scrape.0);
         super::seats::register(&report, &mut scrape.0);
-        for (name, label, remotes) in [
-            ("source_linked", "source", &report.sources),
-            ("sentry_linked", "sentry", &report.sentries),
-        ] {
-            let urls =
-                Vec::from_iter(remotes.iter().map(|it| it.url.replace(['"', '\\', '\n'], "")));
-            let linked = urls.iter().zip(remotes).map(|(url, it)| (&**url, it.has_link.into()));
-            scrape.gauges(name, "Whether the link over UDP is up", label, linked);
+        for (name, remotes) in [("sources_unlinked", &report.sources), ("sentries_down", &report.sentries)] {
+            let count = remotes.iter().filter(|it| !it.has_link).count();
+            scrape.gauge(name, "Those with no link over UDP", count as u64);
         }
         let phases = PHASES.each_ref().map(|phase| explain(phase).0);
         let phases = phases.map(|name| (name, (name == explain(&status.phase).0).into()));

@@ -2,7 +2,6 @@
 //! log readers and limits, and with what an earlier release left there.
 
 mod files;
-#[expect(dead_code, reason = "the operators' tests use the rest")]
 #[path = "../operators/guide.rs"]
 mod guide;
 mod health;

@@ -43,7 +43,7 @@ async fn a_private_witness_takes_players_and_joins_through_its_sentries() {
     }
     let [east, west] = &sentries;
     says(east, "ITS WITNESS HAS NOT CALLED").await;
-    east.is_refused("hollowmere doctor", "its witness has not called").await;
+    east.is_refused("hollowmere doctor --sentry-for ada.card.json", "its witness has not called").await;
     operators[0].set("SENTRY_URLS", format!("{},{}", east.url, west.url));
     operators[0].set("HOLLOWMERE_JOINS_PER_SITE", 3);
     start(&mut operators, step("private")).await;
@@ -82,7 +82,7 @@ async fn a_private_witness_takes_players_and_joins_through_its_sentries() {
     follower.start(step("follow"));
     follower.reaches_phase("following").await;
     says(&follower, "sources  1 of 1 are linked").await;
-    assert_eq!(metric(&follower, &format!("source_linked{{source=\"{}\"}}", west.url)).await, 1.0);
+    assert_eq!(metric(&follower, "sources_unlinked").await, 0.0);
     let mut player = players::player(&founding, &[follower.url.clone()].into(), citizen, &key);
     let verb = hollowmere_rules::Verb::Say { text: "hello".into() }.encode();
     patiently("an action over two links", players::outcome_of(&mut player, verb)).await;

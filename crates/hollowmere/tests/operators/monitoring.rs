@@ -27,7 +27,7 @@ fn every_alert_fires_when_it_should_and_is_in_the_guide() {
             "{name:?} has no test"
         );
         assert!(
-            read("../docs/operating.md").contains(&format!("| `{}` |", name.1)),
+            read("../docs/watching.md").contains(&format!("| `{}` |", name.1)),
             "{name:?} has no advice"
         );
     }
