@@ -56,6 +56,7 @@ impl Follower {
         let mut command = machine::this_program("shipped");
         command.args(["witness", "--config=/dev/null", "--listen-admin=127.0.0.1:0"]);
         command.args(["--trust-forwarded-for=true", "--listen-public", &self.address]);
+        command.arg("--listen-followers=127.0.0.1:0");
         // A player who reconnects has two connections for a moment.
         command.args(["--connections=19000", "--link-mbit-s=100000"]);
         command.args(layout.gateways.iter().map(|gateway| format!("--follow=http://{gateway}")));

@@ -112,6 +112,7 @@ pub(super) fn add_settings(command: &mut Command, layout: &Layout, place: Place)
     command.args([
         "--config=/dev/null".into(),
         format!("--listen-public={ip}:{port}"),
+        format!("--listen-followers={ip}:0"),
         format!("--listen-witnesses={ip}:{}", port + 1),
         "--listen-admin=127.0.0.1:0".into(),
         format!("--threads={}", layout.threads),
