@@ -124,12 +124,11 @@ pub async fn join_in_line(
 
 /// One of the slots of the witness at this address. If it lies about its seat, the join expires.
 async fn draw_at(founding: &Founding, address: &str) -> Option<EntityId> {
-    if founding.common_slots().end == founding.world.citizen_slots {
-        return None;
-    }
+    let committee = founding.committees.at(founding.tick_at_ms(crate::now_ms()));
+    committee.slots().own(0).next()?;
     let seat = timeout(SEAT_PATIENCE, seat_at(address)).await.ok()??;
-    let seat = founding.witness_ids().contains(&seat).then_some(seat)?;
-    founding.own_slots(seat).choose(&mut rand::rng())
+    let seat = committee.witness_ids().contains(&seat).then_some(seat)?;
+    committee.slots().own(seat).choose(&mut rand::rng())
 }
 
 /// Whether the join with this fate made a citizen, whose only key is then the join's. No record can tell:

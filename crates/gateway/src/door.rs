@@ -115,7 +115,7 @@ impl Door {
             allowances: HashMap::default(),
             admitted: HashMap::default(),
             swept_at: Instant::default(),
-            joins: Joins::new(&founding, limits.joins_per_site),
+            joins: Joins::new(&founding.in_first_epoch(), limits.joins_per_site),
             promised: BTreeMap::new(),
         };
         Self { founding, state: state.into() }
@@ -137,7 +137,8 @@ impl Door {
         let tick = newest.certified.tick() + 1;
         if amendment::is_reserved(action.citizen) {
             let is_vote =
-                Ballot::<Amendment>::cast_by(&action, record, tick, &self.founding).is_some();
+                Ballot::<Amendment>::cast_by(&action, &newest.world, tick, &self.founding)
+                    .is_some();
             if !is_vote && !succession::admits(&action, &newest.world, tick, &self.founding) {
                 return Err(Reason::Unauthorised);
             }
@@ -150,7 +151,9 @@ impl Door {
         let (id, origin) = (action.id(), sender.origin);
         let joining = action.is_join().then(|| {
             let life = self.founding.tick_length() * (Action::LIFE_TICKS as u32 + 1);
-            let promise = self.founding.lane_of_join(&action).map(|_| (action.key, now + life));
+            self.state.lock().joins.follow(&self.founding.in_epoch_at(tick));
+            let lane = self.founding.committees.at(tick).slots().lane_of_join(&action);
+            let promise = lane.map(|_| (action.key, now + life));
             Box::new(Joining { join: Join { id, expiry: action.expiry, origin }, promise })
         });
         let ticket = Ticket {

@@ -6,12 +6,12 @@
 //! address needs more than its share of one door: up to `site_burst`, the rest comes out of the
 //! door's **reserve**, which bounds what any number of sites can gain that way.
 //!
-//! The door's **pace** is [`Founding::door_joins`], saved up for two ticks. A site must leave as
+//! The door's **pace** is [`EpochFounding::door_joins`], saved up for two ticks. A site must leave as
 //! much of it as the site has used lately, up to one tick's worth, so coming first wins nothing.
 
 use crate::Origin;
 use hollowmere_host::{Budget, time::Instant};
-use hollowmere_protocol::{Action, ActionId, Founding, Tick, api::Reason};
+use hollowmere_protocol::{Action, ActionId, EpochFounding, Tick, api::Reason};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -32,6 +32,7 @@ pub struct Join {
 }
 
 pub struct Joins {
+    doors: u64,
     site_burst: u64,
     share: u64,
     per_tick: u64,
@@ -45,13 +46,14 @@ pub struct Joins {
 
 impl Joins {
     /// With a `site_burst` of 0, every newcomer is sent elsewhere.
-    pub fn new(founding: &Founding, site_burst: u32) -> Self {
-        let (world, doors) = (founding.world, founding.witnesses.len() as u64);
+    pub fn new(founding: &EpochFounding, site_burst: u32) -> Self {
+        let (world, doors) = (founding.world, founding.size() as u64);
         let (site_burst, per_tick) = (u64::from(site_burst), founding.door_joins() as u64);
         let slots = u64::from(world.citizen_slots.saturating_sub(world.citizens));
         // Even in a small world, one greedy site must leave enough for a few honest ones.
         let reserve = (slots / RESERVE_DIVISOR / doors).max(4 * site_burst);
         Self {
+            doors,
             site_burst,
             share: (2 * site_burst).div_ceil(doors),
             per_tick,
@@ -59,6 +61,14 @@ impl Joins {
             reserve: Budget::new(reserve, MONTH, reserve),
             pace: Budget::new(per_tick, founding.tick_length(), 2 * per_tick),
             paid: BTreeSet::new(),
+        }
+    }
+
+    /// Takes up the shares of another number of doors. What each site has used stays used.
+    pub fn follow(&mut self, founding: &EpochFounding) {
+        if self.doors != founding.size() as u64 {
+            let old = std::mem::replace(self, Self::new(founding, self.site_burst as u32));
+            (self.sites, self.paid) = (old.sites, old.paid);
         }
     }
 
@@ -131,7 +141,7 @@ mod tests {
                 joins_per_tick: 500,
             };
             let founding = TestCommittee::new(count as _, 0, world, Default::default()).founding;
-            let doors = (0..count).map(|_| Joins::new(&founding, 256)).collect();
+            let doors = (0..count).map(|_| Joins::new(&founding.in_first_epoch(), 256)).collect();
             Self { doors, tick: Tick(1), signed: 0 }
         }
 

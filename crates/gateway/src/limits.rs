@@ -7,7 +7,7 @@
 //! [`Limits`] is what an operator says, and [`Bounds`] what follows from that and the founding record.
 
 use hollowmere_host::Budget;
-use hollowmere_protocol::{Capacity, FoundingRecord};
+use hollowmere_protocol::{Capacity, Founding, FoundingRecord};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -118,10 +118,16 @@ impl Default for Limits {
 }
 
 impl Limits {
-    pub fn bounds(&self, founding: &FoundingRecord) -> Bounds {
+    /// In the newest committee that is known.
+    pub fn bounds(&self, founding: &Founding) -> Bounds {
+        let committee = founding.committees.newest();
+        self.bounds_among(founding, committee.size(), committee.quorum())
+    }
+
+    pub fn bounds_among(&self, founding: &FoundingRecord, size: usize, quorum: usize) -> Bounds {
         let capacity = founding.capacity().on_link(self.link_mbit_s);
         let (link, cores) = (capacity.link_bytes_per_s() as u64, u64::from(self.cores));
-        let (witnesses, quorum) = (founding.witnesses.len() as u64, u64::from(founding.quorum));
+        let (witnesses, quorum) = (size as u64, quorum as u64);
         let per_s = |per_tick: u64| per_tick * 1000 / u64::from(founding.tick_ms);
         let set = |limit: Option<u32>, unit: u64| limit.map(|limit| u64::from(limit) * unit);
 

@@ -119,7 +119,10 @@ fn copies_of_joins_that_never_apply_stay_within_what_voters_let_a_lane_bring() {
     let (joins, tick_count) = (Vec::from_iter((4..260).map(join)), 20);
     let admitted = |tick| joins.iter().filter(|it| porch.knock(it, tick * 600).is_ok()).count();
     let admitted: usize = (0..tick_count).map(admitted).sum();
-    assert!(admitted <= tick_count as usize * founding.lane_joins_max(), "{admitted}");
+    assert!(
+        admitted <= tick_count as usize * founding.in_first_epoch().lane_joins_max(),
+        "{admitted}"
+    );
     assert_eq!(porch.knock(&joins[0], tick_count * 600), Err(Reason::Duplicate));
 }
 
@@ -128,7 +131,7 @@ fn copies_of_joins_that_never_apply_stay_within_what_voters_let_a_lane_bring() {
 fn a_slot_of_one_lane_is_kept_for_the_first_key_for_as_long_as_its_join_may_apply() {
     let porch = Porch::new(4, Limits::default());
     let (founding, verb) = (&porch.stage.founding, AccountVerb::Join { name: "x".into() }.encode());
-    let id = founding.own_slots(0).next().unwrap();
+    let id = founding.committees.founders().slots().own(0).next().unwrap();
     let join = |key, expiry| {
         let key = SecretKey::from_seed(&[key; 32]);
         Action::sign(founding, &key, id, 0, Tick(expiry), verb.clone().into())
@@ -149,7 +152,7 @@ fn joins_which_anyone_can_sign_cannot_fill_a_lane() {
     let join = |id: EntityId| Action::sign(founding, &key, id, 0, Tick(50), verb.clone().into());
     assert!(join(4).is_join());
     let answers = Vec::from_iter((4..1000).map(|id| porch.knock(&join(id), 0)));
-    let (admitted, refused) = answers.split_at(founding.door_joins());
+    let (admitted, refused) = answers.split_at(founding.in_first_epoch().door_joins());
     assert!(admitted.iter().all(Result::is_ok));
     assert!(refused.iter().all(|&answer| answer == Err(Reason::JoinElsewhere)));
     assert_eq!(porch.knock(&porch.stage.sign(0, 0, Tick(50), &say("hi")), 0), Ok(()));

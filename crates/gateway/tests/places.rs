@@ -25,12 +25,8 @@ const CARRIER: u32 = 1_000_000;
 fn bounds(witnesses: usize, limits: Limits) -> Bounds {
     static RECORD: LazyLock<FoundingRecord> =
         LazyLock::new(|| FoundingRecord::clone(&Stage::new(4, 4, 0).founding));
-    limits.bounds(&FoundingRecord {
-        witnesses: vec![RECORD.witnesses[0].clone(); witnesses],
-        quorum: (witnesses - (witnesses - 1) / 3) as u16,
-        tick_work: 320_000,
-        ..RECORD.clone()
-    })
+    let record = FoundingRecord { tick_work: 320_000, ..RECORD.clone() };
+    limits.bounds_among(&record, witnesses, witnesses - (witnesses - 1) / 3)
 }
 
 struct House {

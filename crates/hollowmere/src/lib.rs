@@ -23,6 +23,7 @@ mod process;
 mod program;
 pub mod remote;
 pub mod replay;
+mod seating;
 mod stand_ins;
 
 pub use program::{Program, SpawnBots, main};

@@ -353,7 +353,7 @@ fn by_founders(played: &Played, header: Header, seats: [u16; 3]) -> Certificate 
         Attestation::sign(founding, &key, header.tick, header.state_hash()).signature
     };
     let signature = BlsSignature::sum(&seats.map(sign)).unwrap();
-    Certificate { header, signers: Signers::new(founding, seats), signature }
+    Certificate { header, signers: Signers::new(founding.committees.founders(), seats), signature }
 }
 
 #[test]

@@ -8,13 +8,12 @@ use bytes::{Buf, Bytes};
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use hollowmere_host::{Budget, Tasks, or_never};
-use hollowmere_protocol::{Committees, Epoch, WitnessId};
+use hollowmere_protocol::{Committee, Committees, Epoch, WitnessId, keys::PublicKey};
 use parking_lot::Mutex;
 use std::{
-    cmp,
     collections::{BTreeMap, VecDeque},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
@@ -52,9 +51,17 @@ type Ask = dyn Fn(WitnessId, Topic, Bytes) -> BoxFuture<'static, Option<Bytes>> 
 /// Those who can be asked: other witnesses over their links, or anybody's public port.
 #[derive(Clone)]
 pub struct Peers {
-    ids: Arc<[WitnessId]>,
+    roll: Arc<Roll>,
     ask: Arc<Ask>,
     table: PeerTable,
+}
+
+/// Who can be asked, until the next roll takes this one's place.
+#[derive(Default)]
+struct Roll {
+    ids: Vec<WitnessId>,
+    committee: Option<Arc<Committee>>,
+    next: OnceLock<Box<Roll>>,
 }
 
 impl Peers {
@@ -70,11 +77,45 @@ impl Peers {
         ask: impl Fn(WitnessId, Topic, Bytes) -> F + Send + Sync + 'static,
     ) -> Self {
         let ask = Arc::new(move |peer, topic, request| ask(peer, topic, request).boxed());
-        Self { ids: ids.into_iter().collect(), ask, table: PeerTable::default() }
+        let roll = Arc::new(Roll { ids: ids.into_iter().collect(), ..Roll::default() });
+        Self { roll, ask, table: PeerTable::default() }
     }
 
+    /// A witness's peers change with the committee, so work that lasts must ask anew.
     pub fn ids(&self) -> &[WitnessId] {
-        &self.ids
+        &self.roll().ids
+    }
+
+    /// The peers in turn, for ever, whoever they are by then.
+    pub fn turns(&self) -> impl Iterator<Item = WitnessId> {
+        (0usize..).map_while(|turn| {
+            let ids = self.ids();
+            Some(ids[turn.checked_rem(ids.len())?])
+        })
+    }
+
+    /// From now on the peers of this and all its clones are that committee, but for the `own` key.
+    pub fn follow(&self, committee: &Arc<Committee>, own: &PublicKey) {
+        let roll = self.roll();
+        if roll.committee.as_ref().is_none_or(|it| it.epoch() != committee.epoch()) {
+            let own = committee.witness_with(own);
+            let ids = committee.witness_ids().filter(|&id| Some(id) != own).collect();
+            let next = Roll { ids, committee: Some(committee.clone()), ..Roll::default() };
+            let _ = roll.next.set(Box::new(next));
+        }
+    }
+
+    /// The committee whose quorum and bound on cheats apply to these peers' answers.
+    pub fn committee<'a>(&'a self, committees: &'a Committees) -> &'a Arc<Committee> {
+        self.roll().committee.as_ref().unwrap_or(committees.newest())
+    }
+
+    fn roll(&self) -> &Roll {
+        let mut roll = &*self.roll;
+        while let Some(next) = roll.next.get() {
+            roll = next;
+        }
+        roll
     }
 
     /// All clones share the table.
@@ -97,6 +138,7 @@ impl Peers {
 struct Account {
     in_flight: usize,
     waiting: VecDeque<(Epoch, u64, Topic, Bytes)>,
+    share: u64,
     bytes: Budget,
 }
 
@@ -118,8 +160,8 @@ struct Seats {
     epoch: Epoch,
     /// That of the newest tick that is known to be certified.
     certified: Epoch,
-    /// Each hand-over's seat and epoch, oldest first.
-    changes: Vec<(WitnessId, Epoch)>,
+    /// By epoch.
+    committees: Vec<Arc<Committee>>,
 }
 
 impl Seats {
@@ -128,10 +170,19 @@ impl Seats {
         self.epoch.max(self.certified)
     }
 
-    /// Since which epoch the key that has this seat in `epoch` has had it.
-    fn held_since(&self, seat: WitnessId, epoch: Epoch) -> Epoch {
-        let change = self.changes.iter().rfind(|&&(of, since)| of == seat && since <= epoch);
-        change.map_or(Epoch(0), |&(_, since)| since)
+    fn oldest_open(&self) -> Option<&Arc<Committee>> {
+        self.committees.get(self.epoch.0 as usize)
+    }
+
+    /// The one account of the key that has this seat in `epoch`: its seat in the oldest open epoch, or
+    /// else its later seat and that it is a newcomer. `None` for a key that has retired.
+    fn asker(&self, seat: WitnessId, epoch: Epoch) -> Option<(WitnessId, bool)> {
+        let own = self.committees.iter().rfind(|committee| committee.epoch() <= epoch);
+        let (Some(own), Some(open)) = (own, self.oldest_open()) else { return Some((seat, false)) };
+        match own.cards().get(usize::from(seat)).and_then(|card| open.witness_with(&card.ed25519)) {
+            Some(seat) => Some((seat, false)),
+            None => (epoch > self.epoch).then_some((seat, true)),
+        }
     }
 }
 
@@ -150,21 +201,15 @@ impl Asker {
     /// The epochs before this one are over. Whoever still has a seat is answered in any of them,
     /// since that is how a witness that was away learns of the hand-overs.
     pub fn handle_epoch(&self, committees: &Committees, epoch: Epoch) {
-        let changes = committees.changes().map(|change| (change.seat, change.epoch)).collect();
+        let committees = committees.iter().cloned().collect();
         let seats = &mut *self.seats.lock();
-        *seats = Seats { epoch, changes, ..*seats };
+        *seats = Seats { epoch, committees, ..*seats };
     }
 
     /// A tick of this epoch is certified, so its witnesses are asked from now on. After a loss of
     /// power its newcomer may be the only one who holds that tick.
     pub fn handle_certified(&self, epoch: Epoch) {
         self.seats.lock().certified = epoch;
-    }
-
-    /// Whether this asker had its seat before the present holder, is that holder, or comes after it.
-    fn turn_of(&self, peer: WitnessId, epoch: Epoch) -> cmp::Ordering {
-        let seats = self.seats.lock();
-        seats.held_since(peer, epoch).cmp(&seats.held_since(peer, seats.epoch))
     }
 
     /// Answers arrive only while [`Self::serve`] runs.
@@ -185,6 +230,7 @@ impl Asker {
     }
 
     /// Runs for ever. Requests are answered side by side, each peer's at its own pace.
+    /// `quorum` holds until an [epoch](Self::handle_epoch) is known.
     pub async fn serve<F: Future<Output = Bytes>>(
         &self,
         tasks: &Tasks,
@@ -195,11 +241,15 @@ impl Asker {
         // By seat, and whether it is the newcomer, whom the leaver must not be able to starve.
         let mut accounts = BTreeMap::<(WitnessId, bool), Account>::new();
         // A second's worth may be taken at once, so a short fetch is not slowed at all.
-        let share = QUORUM_BYTES_PER_S / (quorum as u64 - 1).max(1);
+        let share = || {
+            let quorum = self.seats.lock().oldest_open().map_or(quorum, |it| it.quorum());
+            QUORUM_BYTES_PER_S / (quorum as u64 - 1).max(1)
+        };
         let new_account = || Account {
             in_flight: 0,
             waiting: VecDeque::new(),
-            bytes: Budget::per_second(share, share),
+            share: share(),
+            bytes: Budget::per_second(share(), share()),
         };
         let starts = Mutex::new(Budget::new(1, GAP, 1));
         // The batches of a witness that has missed a reopening seem false, and it must hear why.
@@ -228,13 +278,13 @@ impl Asker {
                 (peer, message) = inbox.recv(Channel::Asks) => {
                     let (epoch, mut body) = envelope::open(message);
                     let Some((topic, number)) = take_head(&mut body) else { continue };
-                    let turn = self.turn_of(peer, epoch);
-                    let asker = (peer, turn.is_gt());
+                    let seated = self.seats.lock().asker(peer, epoch);
+                    let asker = seated.unwrap_or((peer, false));
                     let account = accounts.entry(asker).or_insert_with(new_account);
                     let has_room = account.in_flight < Peers::IN_FLIGHT_MAX
                         || account.waiting.len() < Peers::WAITING_MAX && body.len() <= WAITING_BYTES_MAX;
                     match topic {
-                        Some(topic) if turn.is_lt() || !has_room || is_refused(asker, topic) => {}
+                        Some(topic) if seated.is_none() || !has_room || is_refused(asker, topic) => {}
                         Some(topic) => account.waiting.push_back((epoch, number, topic, body)),
                         None => self.handle_answer((epoch, peer, number), body),
                     }
@@ -242,6 +292,9 @@ impl Asker {
                 },
             };
             let account = accounts.entry(asker).or_insert_with(new_account);
+            if std::mem::replace(&mut account.share, share()) != account.share {
+                account.bytes = Budget::per_second(account.share, account.share);
+            }
             if account.in_flight < Peers::IN_FLIGHT_MAX
                 && let Some((epoch, number, topic, body)) = account.waiting.pop_front()
             {

@@ -111,6 +111,7 @@ impl Score {
 }
 
 pub struct Fetcher<W> {
+    peers: Peers,
     table: PeerTable,
     scores: BTreeMap<WitnessId, Score>,
     flights: BTreeMap<AskId, Flight<W>>,
@@ -134,6 +135,7 @@ pub struct Fetcher<W> {
 impl<W> Fetcher<W> {
     pub fn new(peers: &Peers, window_max: usize, now: Instant) -> Self {
         Self {
+            peers: peers.clone(),
             table: peers.table().clone(),
             scores: peers.ids().iter().map(|&peer| (peer, Score::default())).collect(),
             flights: BTreeMap::new(),
@@ -176,7 +178,7 @@ impl<W> Fetcher<W> {
 
     /// Whether its last answer failed, and less than its delay ago. That doubles with each failure.
     pub fn has_failed_lately(&self, peer: WitnessId, now: Instant) -> bool {
-        let Score { delay, failed_at } = self.scores[&peer];
+        let Some(&Score { delay, failed_at }) = self.scores.get(&peer) else { return false };
         failed_at.zip(delay).is_some_and(|(at, delay)| now < at + delay)
     }
 
@@ -205,7 +207,8 @@ impl<W> Fetcher<W> {
         }
         let (patience, untried) = (self.patience(), self.untried_delay());
         let (mut offers, mut claimants, mut trusted_count) = (Vec::new(), Vec::new(), 0);
-        for (&peer, score) in &self.scores {
+        for &peer in self.peers.ids() {
+            let score = self.scores.entry(peer).or_default();
             let (age, count, awaited) = owed.get(&peer).copied().unwrap_or_default();
             let (holds, is_full) = (holds(peer), awaited >= self.asks_per_peer_max);
             // A full peer is worth waiting for, unless its requests were lost.

@@ -2,7 +2,7 @@
 
 use crate::{Channel, Deliver, MESSAGE_BYTES_MAX, URGENT_BYTES_MAX, envelope};
 use bytes::Bytes;
-use hollowmere_protocol::{Epoch, WitnessId};
+use hollowmere_protocol::{Epoch, FoundingRecord, WitnessId};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -127,10 +127,13 @@ impl Waiting {
 impl Queue {
     /// When a peer's share is full its oldest message goes, since the newest says the most.
     fn push(&mut self, from: WitnessId, message: Bytes) {
-        let Some(waiting) = self.peers.get_mut(usize::from(from)) else { return };
-        if message.len() > self.bytes_max {
+        let seat = usize::from(from);
+        if seat >= FoundingRecord::WITNESSES_MAX || message.len() > self.bytes_max {
             return;
         }
+        // A later committee may be larger.
+        self.peers.resize_with(self.peers.len().max(seat + 1), Waiting::default);
+        let waiting = &mut self.peers[seat];
         if waiting.messages.is_empty() {
             self.turns.push_back(from);
         }

@@ -8,7 +8,7 @@
 //!    brings on the penalty for another, and no penalty stops a peer from counting as alive.
 
 use hollowmere_host::time::{Instant, UnixMs};
-use hollowmere_protocol::{Tick, WitnessId};
+use hollowmere_protocol::{Committee, Epoch, Tick, WitnessId};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -92,10 +92,17 @@ impl Peer {
 
 type Rows = BTreeMap<WitnessId, Peer>;
 
+#[derive(Default)]
+struct Table {
+    rows: Rows,
+    /// The epoch and its number of seats. `None` for peers that are no committee.
+    owner: Option<(Epoch, usize)>,
+}
+
 /// One table for each node and epoch, so that no newcomer answers for its seat's last holder. All
 /// clones share it.
 #[derive(Clone, Default)]
-pub struct PeerTable(Arc<Mutex<Arc<Mutex<Rows>>>>);
+pub struct PeerTable(Arc<Mutex<Arc<Mutex<Table>>>>);
 
 impl PeerTable {
     /// A witness speaks to all in every tick, so this much silence is three messages lost in a row.
@@ -110,6 +117,16 @@ impl PeerTable {
     pub fn redirect(&self, other: &Self) {
         let rows = other.0.lock().clone();
         *self.0.lock() = rows;
+    }
+
+    /// Keeps no row of a higher seat, as a late answer from a larger committee would make one.
+    pub fn assign_to(&self, committee: &Committee) {
+        self.0.lock().lock().owner = Some((committee.epoch(), committee.size()));
+    }
+
+    /// Whether no other epoch has filled it, in which the seats had other holders.
+    pub fn may_be_of(&self, epoch: Epoch) -> bool {
+        self.0.lock().lock().owner.is_none_or(|(owner, _)| owner == epoch)
     }
 
     pub fn handle_heard(&self, peer: WitnessId, now: Instant) {
@@ -203,11 +220,16 @@ impl PeerTable {
     }
 
     fn update<T>(&self, peer: WitnessId, change: impl FnOnce(&mut Peer) -> T) -> T {
-        self.with_rows(|rows| change(rows.entry(peer).or_default()))
+        let shared = self.0.lock();
+        let Table { rows, owner } = &mut *shared.lock();
+        if owner.is_some_and(|(_, count)| usize::from(peer) >= count) {
+            return change(&mut Peer::default());
+        }
+        change(rows.entry(peer).or_default())
     }
 
     fn with_rows<T>(&self, work: impl FnOnce(&mut Rows) -> T) -> T {
-        work(&mut self.0.lock().lock())
+        work(&mut self.0.lock().lock().rows)
     }
 }
 

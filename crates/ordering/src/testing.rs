@@ -4,14 +4,14 @@ use crate::lanes::{Batch, BatchBody, Demand, Head, Lane, OwnLane};
 use hollowmere_host::time::UnixMs;
 use hollowmere_network::PeerTable;
 use hollowmere_protocol::{
-    Action, Founding, FoundingRecord, Seed, Tick, WitnessId,
+    Action, EpochFounding, FoundingRecord, Seed, Tick, WitnessId,
     keys::{SecretKey, WitnessKey},
 };
 use hollowmere_testing::TestCommittee;
 use std::{cell::Cell, sync::Arc};
 
 pub struct Scene {
-    pub founding: Arc<Founding>,
+    pub founding: Arc<EpochFounding>,
     pub keys: Vec<WitnessKey>,
     pub lanes: Vec<Lane>,
     pub peers: PeerTable,
@@ -32,15 +32,17 @@ impl Scene {
         let TestCommittee { founding, keys } = TestCommittee::of(witness_count);
         let tick_work = even_share * witness_count as u32;
         let record = FoundingRecord { tick_work, ..FoundingRecord::clone(&founding) };
-        let founding = Arc::new(record.check().unwrap());
+        let founding = Arc::new(record.check().unwrap()).in_first_epoch();
         let lanes = founding.witness_ids().map(|_| Lane::new(&founding, Tick(0))).collect();
         Self { founding, keys, lanes, peers: PeerTable::default(), sequence: Cell::new(0) }
     }
 
     /// Gives seat 3 to a new key.
     pub fn hand_over(&mut self, first_tick: Tick) {
-        let mut committee =
-            TestCommittee { founding: self.founding.clone(), keys: self.keys.clone() };
+        let mut committee = TestCommittee {
+            founding: self.founding.of_all_epochs().clone(),
+            keys: self.keys.clone(),
+        };
         committee.hand_over(3, first_tick);
         self.keys = committee.keys;
     }

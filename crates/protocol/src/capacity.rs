@@ -1,7 +1,7 @@
 //! How large a node's budgets and buffers must be. All follow from the cap on a tick's work, the
 //! number of witnesses and the node's link, so a world that is founded for more is refused nowhere.
 //!
-//! A budget that witnesses count on in each other follows from the founding record alone.
+//! A budget that witnesses count on in each other follows from the founding record and the epoch alone.
 
 use crate::{Action, FoundingRecord};
 
@@ -38,6 +38,11 @@ impl Capacity {
     /// For a node whose link carries so much each way, players included.
     pub fn on_link(self, mbit_s: u32) -> Self {
         Self { link_bytes_per_s: (mbit_s as usize).saturating_mul(125_000), ..self }
+    }
+
+    /// For an epoch with so many seats.
+    pub fn among(self, witness_count: usize) -> Self {
+        Self { peer_count: witness_count - 1, ..self }
     }
 
     pub fn link_bytes_per_s(self) -> usize {

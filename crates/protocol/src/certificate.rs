@@ -63,8 +63,8 @@ impl Conflict {
 pub struct Signers(#[serde(with = "hex")] pub Vec<u8>);
 
 impl Signers {
-    pub fn new(founding: &Founding, witnesses: impl IntoIterator<Item = WitnessId>) -> Self {
-        let mut bitmap = vec![0; founding.witnesses.len().div_ceil(8)];
+    pub fn new(committee: &Committee, witnesses: impl IntoIterator<Item = WitnessId>) -> Self {
+        let mut bitmap = vec![0; committee.size().div_ceil(8)];
         for witness in witnesses {
             bitmap[usize::from(witness / 8)] |= 1 << (witness % 8);
         }
@@ -98,7 +98,7 @@ pub struct Certificate {
 impl Certificate {
     /// Tick 0 has no signers, since the founding record vouches for it. Only this passes for it.
     pub fn of_founding(founding: &Founding) -> Self {
-        let signers = Signers::new(founding, []);
+        let signers = Signers::new(founding.committees.founders(), []);
         Self { header: founding.first_header(), signers, signature: BlsSignature([0; 48]) }
     }
 

@@ -1,10 +1,11 @@
 //! Who the witnesses are. Every tick has exactly one committee, and only its keys count for that tick.
 //!
-//! The number of seats, and so the quorum, is the same in every committee of a world.
+//! The number of seats, and so the quorum, is each committee's own. A seat's number means something only
+//! together with an epoch.
 
 use crate::{
-    Card, Domain, Epoch, FoundingError, FoundingRecord, Handover, HandoverError, Hash, SeatChange,
-    Signers, Tick, WitnessId,
+    Card, ChangeKind, CommitteeChange, Domain, Epoch, Founding, FoundingError, FoundingRecord,
+    Handover, HandoverError, Hash, Resize, SeatChange, Signers, Slots, Tick, WitnessId,
     keys::{BlsSignature, Namespace, ProvenKey, PublicKey},
 };
 use commonware_cryptography::ed25519;
@@ -23,7 +24,9 @@ pub struct Committee {
     bls_keys: Vec<ProvenKey>,
     leaders: Vec<WitnessId>,
     /// `None` for the founders.
-    origin: Option<(SeatChange, Handover)>,
+    origin: Option<(CommitteeChange, Handover)>,
+    newcomers: Vec<SeatChange>,
+    slots: Slots,
     /// Shared with this committee's [reopened](Self::reopened) copies.
     next: Arc<OnceLock<Arc<Committee>>>,
     generation: Option<Generation>,
@@ -44,6 +47,9 @@ fn proven_key(card: &Card) -> Result<ProvenKey, FoundingError> {
 }
 
 impl Committee {
+    /// A hand-over with more newcomers might be longer than a link takes from a stranger.
+    pub const GROUP_MAX: usize = 24;
+
     pub(crate) fn of_founders(world: Hash, record: &FoundingRecord) -> Result<Self, FoundingError> {
         let (cards, leaders) = (record.witnesses.clone(), record.leaders.clone());
         let named: BTreeSet<_> = leaders.iter().copied().collect();
@@ -66,6 +72,8 @@ impl Committee {
             bls_keys,
             leaders,
             origin: None,
+            newcomers: Vec::new(),
+            slots: Slots { world: record.world, added: 0, lane_count: record.witnesses.len() },
             next: Arc::default(),
             generation: None,
         })
@@ -78,6 +86,7 @@ impl Committee {
             bls_keys: self.bls_keys.clone(),
             leaders: self.leaders.clone(),
             origin: self.origin.clone(),
+            newcomers: self.newcomers.clone(),
             next: Arc::default(),
             ..*self
         }
@@ -86,23 +95,72 @@ impl Committee {
     /// For a hand-over that this committee has certified. Returns whether it is news.
     pub(crate) fn extend(
         &self,
-        change: SeatChange,
+        change: CommitteeChange,
         handover: Handover,
     ) -> Result<bool, HandoverError> {
-        let (mut next, seat) = (self.without_next(), usize::from(change.seat));
-        let is_twice = self.cards.iter().any(|card| card.ed25519 == change.card.ed25519);
-        if seat >= self.size() || is_twice {
-            return Err(HandoverError::Invalid);
+        let checked = self.check_size(&change.kind, FoundingRecord::WITNESSES_MAX);
+        let size = checked.map_err(|_| HandoverError::Invalid)?;
+        let mut next = self.without_next();
+        if size < self.size() {
+            let seat_after = |seat| change.seat_after(seat, self.size());
+            for (from, to) in self.witness_ids().filter_map(|it| Some((it, seat_after(it)?))) {
+                next.cards.swap(from.into(), to.into());
+                next.bls_keys.swap(from.into(), to.into());
+            }
+            next.cards.truncate(size);
+            next.bls_keys.truncate(size);
+            next.leaders = self.leaders.iter().copied().filter_map(seat_after).collect();
         }
-        next.bls_keys[seat] = proven_key(&change.card).map_err(|_| HandoverError::Invalid)?;
-        next.cards[seat] = change.card.clone();
-        next.id = Domain::named("hollowmere/committee").hash_encoded(&(self.id, &change));
+        next.newcomers = change.newcomers(self.size());
+        for SeatChange { seat, card, .. } in &next.newcomers {
+            let is_new = next.cards.iter().all(|seated| seated.ed25519 != card.ed25519);
+            let key = proven_key(card).ok().filter(|_| is_new).ok_or(HandoverError::Invalid)?;
+            if usize::from(*seat) < self.size() {
+                next.cards[usize::from(*seat)] = card.clone();
+                next.bls_keys[usize::from(*seat)] = key;
+            } else {
+                next.cards.push(card.clone());
+                next.bls_keys.push(key);
+                next.leaders.push(*seat);
+            }
+        }
+        if let ChangeKind::Resize(Resize::Slots(added)) = change.kind {
+            next.slots.added = added;
+        }
+        next.slots.lane_count = size;
+        let hashed = [&self.id.0[..], &change.record()[1..]].concat();
+        next.id = Domain::named("hollowmere/committee").hash(&hashed);
         next.epoch = change.epoch;
         next.tick_work = change.tick_work;
         next.origin = Some((change.clone(), handover));
         let is_news = self.next.set(Arc::new(next)).is_ok();
         let is_same = self.next().and_then(|next| next.change()) == Some(&change);
         if is_same { Ok(is_news) } else { Err(HandoverError::TwoChains(change.epoch)) }
+    }
+
+    /// The number of seats after the change, which may be `most` at most.
+    fn check_size(&self, kind: &ChangeKind, most: usize) -> Result<usize, FoundingError> {
+        let size = match kind {
+            ChangeKind::Replace(seat, _) if self.witness_ids().contains(seat) => {
+                return Ok(self.size());
+            }
+            ChangeKind::Replace(_, it) => return Err(FoundingError::Seat(it.card.name.clone())),
+            ChangeKind::Resize(Resize::Slots(added)) => {
+                let (least, most) = (self.slots.added + 1, self.slots.added_max());
+                let size = (least..=most).contains(added).then_some(self.size());
+                return size.ok_or(FoundingError::Slots { least, most });
+            }
+            ChangeKind::Resize(Resize::Add(arrivals)) => self.size() + arrivals.len(),
+            ChangeKind::Resize(Resize::Remove(seats)) => {
+                let do_exist = seats.iter().all(|seat| self.witness_ids().contains(seat));
+                if !do_exist || !seats.is_sorted_by(|one, next| one < next) {
+                    return Err(FoundingError::Removal);
+                }
+                self.size() - seats.len()
+            }
+        };
+        let is_sound = size != self.size() && (4..=most).contains(&size);
+        is_sound.then_some(size).ok_or(FoundingError::Size { size, most })
     }
 
     /// The world id for the founders. For a later committee, a hash of all that led to it.
@@ -158,12 +216,33 @@ impl Committee {
     }
 
     /// How it differs from the committee before. `None` for the founders, as is the next.
-    pub fn change(&self) -> Option<&SeatChange> {
+    pub fn change(&self) -> Option<&CommitteeChange> {
         self.origin.as_ref().map(|(change, _)| change)
     }
 
     pub fn handover(&self) -> Option<&Handover> {
         self.origin.as_ref().map(|(_, handover)| handover)
+    }
+
+    /// Those who had no seat in the committee before.
+    pub fn newcomers(&self) -> &[SeatChange] {
+        &self.newcomers
+    }
+
+    /// Whether a next committee is known that lacks this seat's key.
+    pub fn is_leaving(&self, seat: WitnessId) -> bool {
+        let change = self.next().and_then(|next| next.change());
+        change.is_some_and(|change| change.seat_after(seat, self.size()).is_none())
+    }
+
+    /// The most seats that one hand-over can add. Newcomers are unsure at first, and only second what
+    /// more than a third of the new committee have signed. A bare quorum of this one must be that many.
+    pub fn growth_max(&self) -> usize {
+        (3 * self.quorum() - self.size()).min(Self::GROUP_MAX)
+    }
+
+    pub fn slots(&self) -> &Slots {
+        &self.slots
     }
 
     /// The cap on the work of its first cut.
@@ -239,7 +318,7 @@ impl Committee {
     }
 }
 
-pub(crate) fn safe_quorum(witness_count: usize) -> usize {
+pub fn safe_quorum(witness_count: usize) -> usize {
     witness_count - (witness_count - 1) / 3
 }
 
@@ -290,39 +369,62 @@ impl Committees {
         later.filter_map(|committee| committee.handover().cloned()).collect()
     }
 
-    /// Every change of a seat, oldest first.
+    /// Every newcomer that there has been, oldest first.
     pub fn changes(&self) -> impl Iterator<Item = &SeatChange> {
-        self.iter().filter_map(|committee| committee.change())
+        self.iter().flat_map(|committee| committee.newcomers())
     }
 
-    /// For each seat that has changed hands, its newest change, which says where its holder lives.
+    /// The newcomers who still have their seats, and so where each of them lives.
     pub fn newcomers(&self) -> impl Iterator<Item = &SeatChange> {
         let newest = self.newest();
-        self.changes().filter(|change| newest.cards[usize::from(change.seat)] == change.card)
+        self.changes().filter(|change| newest.witness_with(&change.card.ed25519).is_some())
     }
 
-    /// The one seat that this key has, had or is about to take.
+    /// Whether a hand-over has changed the number of seats or of slots.
+    pub fn has_resized(&self) -> bool {
+        self.iter().filter_map(|it| it.change()).any(|it| matches!(it.kind, ChangeKind::Resize(_)))
+    }
+
+    /// This key's seat in the newest committee that it is in.
     pub fn seat_of(&self, key: &PublicKey) -> Option<WitnessId> {
-        self.iter().find_map(|committee| committee.witness_with(key))
+        self.iter().filter_map(|committee| committee.witness_with(key)).last()
     }
 
-    /// The founders' cards, and then each newcomer's. So epoch `e`'s newcomer is card `size + e - 1`.
+    /// The founders' cards, and then each newcomer's.
     pub fn cards(&self) -> impl Iterator<Item = &Card> {
         self.founders.cards.iter().chain(self.changes().map(|change| &change.card))
     }
+}
 
-    /// Whether the committee of `tick` may give this seat to this card. No key comes back, so each
-    /// has one seat and one unbroken run of epochs. No name does, so each names one card.
-    pub fn check_change(&self, tick: Tick, change: &SeatChange) -> Result<(), FoundingError> {
-        let (now, new) = (self.at(tick), &change.card);
-        for card in self.cards().take(now.size() + now.epoch.0 as usize) {
-            if card.ed25519 == new.ed25519 || card.bls == new.bls {
+impl Card {
+    /// Whether its keys are valid, and its owner has proved the second. This costs a pairing.
+    pub fn check(&self) -> Result<(), FoundingError> {
+        proven_key(self).map(drop)
+    }
+}
+
+impl Founding {
+    /// Whether the committee of `tick` may make this change, if its cards are [sound](Card::check). No
+    /// key comes back, so each has one unbroken run of epochs. No name does, so each names one card.
+    pub fn check_change(&self, tick: Tick, kind: &ChangeKind) -> Result<(), FoundingError> {
+        let now = self.committees.at(tick);
+        now.check_size(kind, self.seats_max().min(now.size() + now.growth_max()))?;
+        let arrivals = match kind {
+            ChangeKind::Replace(_, arrival) => std::slice::from_ref(arrival),
+            ChangeKind::Resize(Resize::Add(arrivals)) => arrivals,
+            ChangeKind::Resize(_) => &[],
+        };
+        let earlier = self.committees.changes().filter(|change| change.epoch <= now.epoch);
+        let mut cards = Vec::from_iter(self.witnesses.iter().chain(earlier.map(|it| &it.card)));
+        for new in arrivals.iter().map(|arrival| &arrival.card) {
+            if cards.iter().any(|card| card.ed25519 == new.ed25519 || card.bls == new.bls) {
                 return Err(FoundingError::DuplicateKey(new.name.clone()));
             }
-            if card.name == new.name || !now.witness_ids().contains(&change.seat) {
+            if cards.iter().any(|card| card.name == new.name) {
                 return Err(FoundingError::Seat(new.name.clone()));
             }
+            cards.push(new);
         }
-        proven_key(new).map(drop)
+        Ok(())
     }
 }

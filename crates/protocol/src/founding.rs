@@ -23,11 +23,13 @@ pub struct FoundingRecord {
     pub founded_at_ms: u64,
     pub tick_ms: u32,
     pub rules_version: u32,
+    /// Of the founders.
     pub quorum: u16,
     /// The cap: the most units of [work](Action::work) in one tick, until an amendment changes it.
     pub tick_work: u32,
     /// The fewest ticks that lie between an amendment's adoption and its first tick.
     pub notice_ticks: u32,
+    /// The founders. Only a tick's [`Committee`] says who the witnesses are, and how many.
     pub witnesses: Vec<Card>,
     /// Every witness once, in the order in which they lead.
     pub leaders: Vec<WitnessId>,
@@ -113,16 +115,16 @@ impl FoundingRecord {
         core_count.saturating_mul(Self::TICK_WORK_PER_CORE).min(Self::TICK_WORK_MAX)
     }
 
-    /// What the cap may become, by amendment or by the witnesses' brake. The size of a batch never
-    /// changes, so below this range a share might not hold one, and above it a cut could not name
+    /// What the cap may become, by amendment or by the witnesses' brake. The size of a batch does
+    /// not follow it, so below this range a share might not hold one, and above it a cut could not name
     /// enough of them.
     pub fn tick_work_range(&self) -> RangeInclusive<u32> {
         self.tick_work / 4..=self.tick_work.saturating_mul(8).min(Self::TICK_WORK_MAX)
     }
 
-    /// The most work in one batch, which is also the least share of a lane.
-    pub fn batch_work_max(&self) -> usize {
-        *self.tick_work_range().start() as usize / self.witnesses.len()
+    /// The most seats that this world can have. With more, a lane's least share might not hold an action.
+    pub fn seats_max(&self) -> usize {
+        (*self.tick_work_range().start() as usize / Action::WORK_MAX).min(Self::WITNESSES_MAX)
     }
 
     /// The usual line of leaders.
@@ -163,7 +165,7 @@ impl FoundingRecord {
             }
         }
         self.world.check().map_err(FoundingError::World)?;
-        if self.batch_work_max() < Action::WORK_MAX || self.tick_work > Self::TICK_WORK_MAX {
+        if count > self.seats_max() || self.tick_work > Self::TICK_WORK_MAX {
             return Err(FoundingError::TickWork { least: 4 * Action::WORK_MAX * count });
         }
         let id = self.world_id();
@@ -212,58 +214,9 @@ impl Founding {
         self.id
     }
 
-    /// The same in every committee, as are the next two.
-    pub fn quorum(&self) -> usize {
-        self.committees.founders().quorum()
-    }
-
-    pub fn faults_max(&self) -> usize {
-        self.committees.founders().faults_max()
-    }
-
-    pub fn witness_ids(&self) -> std::ops::Range<WitnessId> {
-        self.committees.founders().witness_ids()
-    }
-
-    /// The joins that one door lets in for each tick. Half of the doors can carry the world's
-    /// whole rate, and one can take a school class in a few seconds.
-    pub fn door_joins(&self) -> usize {
-        let all = self.world.joins_per_tick as usize;
-        all.min((2 * all).div_ceil(self.witnesses.len()).max(32))
-    }
-
-    /// The joins that voters let one lane bring for each tick, whatever its door does. A bound for
-    /// all lanes together could be used up by one cheat.
-    pub fn lane_joins_max(&self) -> usize {
-        2 * self.door_joins()
-    }
-
-    /// The slots that a newcomer can take through any door: the first quarter, and at least as many
-    /// as one address gets from a door anyway. Each later one belongs to [one lane](Self::lane_of_join).
+    /// [`Slots::common`](crate::Slots::common), which are the same in every epoch.
     pub fn common_slots(&self) -> Range<EntityId> {
-        let WorldParams { citizens, citizen_slots, .. } = self.world;
-        let count = citizen_slots - citizens;
-        citizens..citizens + (count / 4).max(256).min(count)
-    }
-
-    /// The slots that only this lane may carry joins for.
-    pub fn own_slots(&self, lane: WitnessId) -> impl Iterator<Item = EntityId> + use<> {
-        let first = self.common_slots().end + EntityId::from(lane);
-        (first..self.world.citizen_slots).step_by(self.witnesses.len())
-    }
-
-    /// The one lane that may carry this action, if it is a join for a slot that is not common. A
-    /// witness sees the joins in all lanes, and could otherwise take every newcomer's id first.
-    pub fn lane_of_join(&self, action: &Action) -> Option<WitnessId> {
-        if !action.is_join() || action.citizen >= self.world.citizen_slots {
-            return None;
-        }
-        let place = action.citizen.checked_sub(self.common_slots().end)?;
-        Some((place as usize % self.witnesses.len()) as WitnessId)
-    }
-
-    pub fn may_carry(&self, lane: WitnessId, action: &Action) -> bool {
-        self.lane_of_join(action).is_none_or(|only| only == lane)
+        self.committees.founders().slots().common()
     }
 
     pub fn tick_length(&self) -> Duration {
@@ -338,4 +291,12 @@ pub enum FoundingError {
     RogueKey(String),
     #[error("the card of {0:?} is for a seat that does not exist, or has an earlier card's name")]
     Seat(String),
+    #[error("this world can have 4 to {most} seats after one change, and that would make {size}")]
+    Size { size: usize, most: usize },
+    #[error("the seats to remove must exist, and be named once each in rising order")]
+    Removal,
+    #[error(
+        "the slots that are added to this world must come to between {least} and {most} in all"
+    )]
+    Slots { least: u32, most: u32 },
 }

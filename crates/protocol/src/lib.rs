@@ -11,6 +11,7 @@ mod certificate;
 mod committee;
 mod encoding;
 mod entity;
+mod epoch_founding;
 mod fate;
 mod founding;
 mod handover;
@@ -24,6 +25,7 @@ pub mod present;
 mod receipt;
 mod scene;
 mod seed;
+mod slots;
 mod sort;
 mod spread;
 mod tick;
@@ -32,15 +34,18 @@ pub mod time;
 pub use action::{Action, ActionBody, ActionError, ActionId, CheckedAction};
 pub use capacity::Capacity;
 pub use certificate::{Attestation, Certificate, CertificateError, Certified, Conflict, Signers};
-pub use committee::{Committee, Committees, Generation};
+pub use committee::{Committee, Committees, Generation, safe_quorum};
 pub use encoding::{DecodeError, decode, decode_first, encode};
 pub use entity::{
     ENTITY_DEPTH, EntityProof, PageProof, area_of, entity_leaf, entity_leaves, for_each_sight,
     page_hash, pages_hash,
 };
+pub use epoch_founding::EpochFounding;
 pub use fate::{Fate, FateError, FateProof};
 pub use founding::{Card, Founding, FoundingError, FoundingRecord, Roots};
-pub use handover::{HANDOVER_ID, Handover, HandoverError, SeatChange};
+pub use handover::{
+    Arrival, ChangeKind, CommitteeChange, HANDOVER_ID, Handover, HandoverError, Resize, SeatChange,
+};
 pub use hash::{Domain, Hash};
 pub use hollowmere_game::{Area, Entity, EntityId, IDS_MAX, WorldParams};
 pub use listing::{ActionsProof, Verbs};
@@ -51,6 +56,7 @@ pub use scene::{
     SceneError, SceneProof, SightKey, Unseen,
 };
 pub use seed::Seed;
+pub use slots::Slots;
 pub use spread::{Serial, Spread};
 pub use tick::{Header, Inputs, RecordError, TickRecord};
 

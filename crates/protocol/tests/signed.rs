@@ -31,7 +31,8 @@ fn only_a_quorum_on_this_very_header_certifies() {
     assert_eq!(too_few.clone().verify(founding), Err(error));
 
     let forged = Err(CertificateError::Forged { tick: Tick(7) });
-    let padded = Certificate { signers: Signers::new(founding, 21..64), ..too_few };
+    let padded =
+        Certificate { signers: Signers::new(founding.committees.founders(), 21..64), ..too_few };
     assert_eq!(padded.verify(founding), forged);
     let mut altered = committee.certificate(header, 0..64);
     altered.header.entities = Hash([1; 32]);

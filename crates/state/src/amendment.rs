@@ -11,7 +11,7 @@ use crate::{
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
-    Action, ENTITY_DEPTH, EntityId, Founding, FoundingRecord, IDS_MAX, Tick, WitnessId,
+    Action, Committee, ENTITY_DEPTH, EntityId, Founding, FoundingRecord, IDS_MAX, Tick, WitnessId,
 };
 use std::fmt;
 
@@ -156,7 +156,7 @@ pub(crate) fn count_votes(
     let outcomes = count_ballots::<Amendment>(storage, actions, tick, founding);
     let schedule = Schedule::from_record(storage.record(SCHEDULE_ID), founding);
     if outcomes.iter().any(Option::is_some)
-        && let Some(choice) = choice_of_quorum(storage, founding)
+        && let Some(choice) = choice_of_quorum(storage, founding.committees.at(tick))
         && let Some(schedule) = schedule.amended(choice, tick, founding)
     {
         storage.set_record(SCHEDULE_ID, tagged(&schedule));
@@ -164,11 +164,11 @@ pub(crate) fn count_votes(
     outcomes
 }
 
-fn choice_of_quorum(storage: &impl Storage, founding: &Founding) -> Option<Amendment> {
+fn choice_of_quorum(storage: &impl Storage, committee: &Committee) -> Option<Amendment> {
     let choice = |id| Some(Ballot::from_record(storage.record(voter_id(id)))?.choice);
-    let choices: Vec<Amendment> = founding.witness_ids().filter_map(choice).collect();
+    let choices: Vec<Amendment> = committee.witness_ids().filter_map(choice).collect();
     let support = |choice: &Amendment| choices.iter().filter(|&other| other == choice).count();
-    choices.iter().copied().find(|choice| support(choice) >= founding.quorum())
+    choices.iter().copied().find(|choice| support(choice) >= committee.quorum())
 }
 
 #[cfg(test)]

@@ -1,9 +1,12 @@
 //! How a witness votes in the world's state, for an [amendment](crate::amendment) or a
 //! [successor](crate::succession).
 
-use crate::Storage;
+use crate::{Storage, World};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use hollowmere_protocol::{Action, EntityId, Founding, Tick, decode, encode};
+use hollowmere_protocol::{
+    Action, Committee, EntityId, Founding, Tick, WitnessId, decode, encode, keys::PublicKey,
+};
+use std::borrow::Cow;
 
 /// Starts every verb, outcome and record under a reserved id, and none of the game's.
 pub(crate) const TAG: u8 = 0xff;
@@ -14,6 +17,53 @@ pub(crate) fn tagged(value: &impl BorshSerialize) -> Vec<u8> {
 
 pub(crate) fn untagged<T: BorshDeserializeBounded>(bytes: &[u8]) -> Option<T> {
     decode(bytes.strip_prefix(&[TAG])?).ok()
+}
+
+/// The records that a door or a tick judges a ballot by.
+pub trait Records {
+    fn read(&self, id: EntityId) -> Option<Cow<'_, [u8]>>;
+}
+
+impl Records for World {
+    fn read(&self, id: EntityId) -> Option<Cow<'_, [u8]>> {
+        self.record(id).map(Cow::Owned)
+    }
+}
+
+impl<S: Storage> Records for S {
+    fn read(&self, id: EntityId) -> Option<Cow<'_, [u8]>> {
+        self.record(id).map(Cow::Borrowed)
+    }
+}
+
+/// The key that casts this seat's ballots.
+pub fn voters_key(_: &impl Records, committee: &Committee, seat: WitnessId) -> Option<PublicKey> {
+    Some(committee.cards().get(usize::from(seat))?.ed25519)
+}
+
+/// Whether this seat's own ballot is enough to give it to another card.
+pub fn elects_alone(_: &impl Records, _seat: WitnessId) -> bool {
+    false
+}
+
+/// Whether `action` is a seat's ballot in `tick`, under the ids from `first_id` on, whatever its verb.
+pub(crate) fn is_cast(
+    action: &Action,
+    first_id: EntityId,
+    records: &impl Records,
+    tick: Tick,
+    founding: &Founding,
+) -> bool {
+    let seat = action.citizen.checked_sub(first_id).and_then(|seat| seat.try_into().ok());
+    let key = seat.and_then(|seat| voters_key(records, founding.committees.at(tick), seat));
+    key == Some(action.key)
+        && action.life().contains(&tick)
+        && records.read(action.citizen).as_deref().and_then(last_sequence) < Some(action.sequence)
+}
+
+/// The sequence number of the last ballot in a voter's record.
+pub fn last_sequence(record: &[u8]) -> Option<u64> {
+    Some(u64::from_le_bytes(*record.strip_prefix(&[TAG])?.first_chunk()?))
 }
 
 /// What witnesses can vote for.
@@ -34,18 +84,14 @@ impl<C: Choice> Ballot<C> {
         untagged(record?)
     }
 
-    /// The ballot that `action` casts in `tick`, if any. `record` is the voter's.
+    /// The ballot that `action` casts in `tick`, if any.
     pub fn cast_by(
         action: &Action,
-        record: Option<&[u8]>,
+        records: &impl Records,
         tick: Tick,
         founding: &Founding,
     ) -> Option<Self> {
-        let seat = action.citizen.checked_sub(C::FIRST_ID)?;
-        let card = founding.committees.at(tick).cards().get(seat as usize)?;
-        let is_cast = card.ed25519 == action.key
-            && action.life().contains(&tick)
-            && Self::from_record(record).is_none_or(|last| last.sequence < action.sequence);
+        let is_cast = is_cast(action, C::FIRST_ID, records, tick, founding);
         is_cast.then_some(Self { sequence: action.sequence, choice: untagged(&action.verb)? })
     }
 }
@@ -58,7 +104,7 @@ pub(crate) fn count_ballots<C: Choice>(
     founding: &Founding,
 ) -> Vec<Option<Vec<u8>>> {
     let outcomes = actions.iter().map(|action| {
-        let ballot = Ballot::<C>::cast_by(action, storage.record(action.citizen), tick, founding)?;
+        let ballot = Ballot::<C>::cast_by(action, storage, tick, founding)?;
         storage.set_record(action.citizen, tagged(&ballot));
         Some(vec![TAG])
     });

@@ -145,7 +145,7 @@ impl Executor {
 
         // Votes touch only the reserved ids, and the game none of those.
         let (mut draft, mut counted) = (Draft::new(&parent.entities), Written::default());
-        let epoch = succession::begin_tick(&mut draft, parent_header);
+        let epoch = succession::begin_tick(&mut draft, parent_header, &self.founding);
         assert_eq!(
             self.founding.committees.at(tick).epoch(),
             epoch,

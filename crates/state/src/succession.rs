@@ -1,23 +1,27 @@
-//! How a seat changes hands without a referee: a quorum nominates a card, and its owner accepts.
+//! How the committee changes without a referee. Its inputs are ordinary actions under reserved ids, like
+//! an amendment's votes, and they write a [`CommitteeChange`], which then cannot be called off.
 //!
-//! Nominations and acceptances are ordinary actions under reserved ids, like an amendment's votes.
-//! A newcomer accepts only once it is ready to vote, so one who never turns up changes nothing.
-//! The acceptance writes the [`SeatChange`], which then cannot be called off. `docs/succession.md`
-//! has the bytes.
+//! An [`election`] makes any change. A [`Nomination`] and its [`Acceptance`] replace one seat: worlds
+//! have those in their histories, so they count for ever. `docs/succession.md` has the bytes.
 
 use crate::{
     Ballot, Storage, World,
-    amendment::{SCHEDULE_ID, Schedule, voter_id},
+    amendment::{Amendment, SCHEDULE_ID, Schedule},
     ballot::{Choice, TAG, count_ballots, tagged, untagged},
+    election,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
-    Action, Card, Certified, EntityId, Epoch, Founding, FoundingRecord, HANDOVER_ID, Handover,
-    Hash, Header, IDS_MAX, SeatChange, Tick, WitnessId,
+    Action, Arrival, Card, Certified, ChangeKind, Committee, CommitteeChange, EntityId, Epoch,
+    Founding, FoundingRecord, HANDOVER_ID, Handover, Hash, Header, IDS_MAX, SeatChange, Tick,
+    WitnessId,
     keys::{BlsPublicKey, BlsSignature},
 };
 
 const _: () = assert!(IDS_MAX <= Nomination::FIRST_ID);
+
+/// The first id of each kind of record of which every seat has one. They belong to the seat's holder.
+const SEAT_RECORDS: &[EntityId] = &[Amendment::FIRST_ID, Nomination::FIRST_ID];
 
 /// The citizen id under which a witness nominates.
 pub fn nominator_id(witness: WitnessId) -> EntityId {
@@ -90,28 +94,29 @@ impl Acceptance {
     }
 }
 
-/// The newest change of a seat, whether or not it is in force yet.
-pub fn newest_change(world: &World) -> Option<SeatChange> {
-    SeatChange::of_record(&world.record(HANDOVER_ID)?)
+/// The newest change of the committee, whether or not it is in force yet.
+pub fn newest_change(world: &World) -> Option<CommitteeChange> {
+    CommitteeChange::of_record(&world.record(HANDOVER_ID)?)
 }
 
 /// The nomination that a quorum has made for the next epoch, and that nobody has accepted yet.
 pub fn elected(world: &World, founding: &Founding) -> Option<Nomination> {
-    elected_in(|id| world.record(id), founding)
+    elected_in(|id| world.record(id), founding.committees.at(world.scenes.tick))
 }
 
 fn elected_in<R: std::ops::Deref<Target = [u8]>>(
     record: impl Fn(EntityId) -> Option<R>,
-    founding: &Founding,
+    committee: &Committee,
 ) -> Option<Nomination> {
     // A stranger can make the door do this, so the nominations are compared as bytes.
-    let ballots = Vec::from_iter(founding.witness_ids().filter_map(|id| record(nominator_id(id))));
+    let ballots = Vec::from_iter(committee.witness_ids().filter_map(|id| record(nominator_id(id))));
     let undecoded = ballots.iter().filter_map(|it| it.get(size_of::<u8>() + size_of::<u64>()..));
     let mut choices = Vec::from_iter(undecoded);
     choices.sort_unstable();
-    let choice = choices.chunk_by(|a, b| a == b).find(|equal| equal.len() >= founding.quorum())?[0];
+    let choice =
+        choices.chunk_by(|a, b| a == b).find(|equal| equal.len() >= committee.quorum())?[0];
     let nomination: Nomination = hollowmere_protocol::decode(choice).ok()?;
-    let newest = record(HANDOVER_ID).as_deref().and_then(SeatChange::of_record);
+    let newest = record(HANDOVER_ID).as_deref().and_then(CommitteeChange::of_record);
     let epoch = newest.map_or(Epoch(0), |change| change.epoch);
     (nomination.epoch == epoch.next()).then_some(nomination)
 }
@@ -127,23 +132,60 @@ pub fn handover(world: &World, certified: &Certified) -> Option<Handover> {
 
 /// Whether a door should let `action` in for `tick`, which follows `world`.
 pub fn admits(action: &Action, world: &World, tick: Tick, founding: &Founding) -> bool {
+    if election::admits(action, world, tick, founding) {
+        return true;
+    }
     if action.citizen != HANDOVER_ID {
-        let record = world.record(action.citizen);
-        return Ballot::<Nomination>::cast_by(action, record.as_deref(), tick, founding).is_some();
+        return Ballot::<Nomination>::cast_by(action, world, tick, founding).is_some();
     }
     elected(world, founding).is_some_and(|it| Acceptance::card_of(action, &it, tick).is_some())
 }
 
-/// Begins the tick after `parent`, and returns its epoch. A newcomer inherits no vote: the leaver
-/// could have left a sequence number that nothing exceeds.
-pub(crate) fn begin_tick(storage: &mut impl Storage, parent: &Header) -> Epoch {
-    let change = storage.record(HANDOVER_ID).and_then(SeatChange::of_record);
-    let Some(change) = change.filter(|change| change.first_tick == parent.tick.next()) else {
+/// Begins the tick after `parent`, and returns its epoch. Votes move with their voters, and a newcomer
+/// inherits none: the leaver could have left a sequence number that nothing exceeds.
+pub(crate) fn begin_tick(
+    storage: &mut impl Storage,
+    parent: &Header,
+    founding: &Founding,
+) -> Epoch {
+    let tick = parent.tick.next();
+    let change = storage.record(HANDOVER_ID).and_then(CommitteeChange::of_record);
+    let Some(change) = change.filter(|change| change.first_tick == tick) else {
         return parent.epoch;
     };
-    storage.set_record(voter_id(change.seat), Vec::new());
-    storage.set_record(nominator_id(change.seat), Vec::new());
+    let before = founding.committees.at(parent.tick);
+    let is_rotation = election::is_rotation(storage, change.epoch);
+    let heir = |seat: WitnessId| {
+        let heir = if is_rotation { Some(seat) } else { change.seat_after(seat, before.size()) };
+        heir.filter(|_| before.witness_ids().contains(&seat))
+    };
+    // Holders move only down, into seats that are cleared by then.
+    for seat in before.witness_ids().filter(|&seat| heir(seat) != Some(seat)) {
+        for first_id in SEAT_RECORDS {
+            let id = first_id + EntityId::from(seat);
+            if let (Some(heir), Some(record)) = (heir(seat), storage.record(id)) {
+                storage.set_record(first_id + EntityId::from(heir), record.to_vec());
+            }
+            storage.set_record(id, Vec::new());
+        }
+    }
+    let next = founding.committees.at(tick);
+    election::carry_over(storage, next, heir);
+    if next.size() < before.size() {
+        withdraw_nominations(storage, next);
+    }
     change.epoch
+}
+
+/// Nothing says by which epoch's numbers a [`Nomination`] from the notice of a removal names its seat.
+fn withdraw_nominations(storage: &mut impl Storage, committee: &Committee) {
+    for id in committee.witness_ids().map(nominator_id) {
+        if let Some(ballot) = Ballot::<Nomination>::from_record(storage.record(id))
+            && ballot.choice.epoch > committee.epoch()
+        {
+            storage.set_record(id, tagged(&Ballot { choice: Nomination::NONE, ..ballot }));
+        }
+    }
 }
 
 /// Counts a tick's inputs under the reserved ids up to [`HANDOVER_ID`], and gives each one's outcome.
@@ -154,33 +196,44 @@ pub(crate) fn count(
     founding: &Founding,
 ) -> Vec<Option<Vec<u8>>> {
     let mut outcomes = count_ballots::<Nomination>(storage, actions, tick, founding);
-    if let Some((place, change)) = accepted(storage, actions, tick, founding) {
-        storage.set_record(HANDOVER_ID, change.record());
-        outcomes[place] = Some(vec![TAG]);
+    let newest = storage.record(HANDOVER_ID).and_then(CommitteeChange::of_record);
+    let is_free = newest.is_none_or(|change| change.first_tick <= tick);
+    let mut kind = None;
+    if is_free
+        && !actions.is_empty()
+        && let Some((place, accepted)) = accepted(storage, actions, tick, founding)
+    {
+        (outcomes[place], kind) = (Some(vec![TAG]), Some(accepted));
+    }
+    let may_change = is_free && kind.is_none();
+    let elected = election::count(storage, (actions, &mut outcomes), may_change, tick, founding);
+    if let Some(kind) = kind.or(elected) {
+        let (epoch, first_tick) =
+            (founding.committees.at(tick).epoch().next(), tick + SeatChange::NOTICE_TICKS);
+        let tick_work =
+            Schedule::from_record(storage.record(SCHEDULE_ID), founding).tick_work_at(first_tick);
+        storage.set_record(
+            HANDOVER_ID,
+            CommitteeChange { epoch, first_tick, tick_work, kind }.record(),
+        );
     }
     outcomes
 }
 
-/// The change that one of these actions makes, and that action's place.
+/// The change that an [`Acceptance`] among these actions makes, and that action's place.
 fn accepted(
     storage: &impl Storage,
     actions: &[Action],
     tick: Tick,
     founding: &Founding,
-) -> Option<(usize, SeatChange)> {
-    let newest = storage.record(HANDOVER_ID).and_then(SeatChange::of_record);
-    if actions.is_empty() || newest.is_some_and(|pending| pending.first_tick > tick) {
-        return None;
-    }
-    let nomination = elected_in(|id| storage.record(id), founding)?;
+) -> Option<(usize, ChangeKind)> {
+    let nomination = elected_in(|id| storage.record(id), founding.committees.at(tick))?;
     let (place, card) = actions.iter().enumerate().find_map(|(place, action)| {
         Some((place, Acceptance::card_of(action, &nomination, tick)?))
     })?;
-    let first_tick = tick + SeatChange::NOTICE_TICKS;
-    let schedule = Schedule::from_record(storage.record(SCHEDULE_ID), founding);
-    let tick_work = schedule.tick_work_at(first_tick);
-    let Nomination { epoch, seat, address, url, .. } = nomination;
-    let change = SeatChange { epoch, first_tick, seat, card, tick_work, address, url };
     // This costs a pairing. All acceptances of one nomination have the same card, so one check will do.
-    founding.committees.check_change(tick, &change).is_ok().then_some((place, change))
+    card.check().ok()?;
+    let Nomination { seat, address, url, .. } = nomination;
+    let kind = ChangeKind::Replace(seat, Arrival { card, address, url });
+    founding.check_change(tick, &kind).is_ok().then_some((place, kind))
 }

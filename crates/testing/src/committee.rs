@@ -1,8 +1,9 @@
 //! A committee whose keys anyone can derive, for tests and trials.
 
 use hollowmere_protocol::{
-    Attestation, Certificate, Certified, Domain, Founding, FoundingRecord, HANDOVER_ID, Handover,
-    Header, Roots, SeatChange, Seed, Signers, Tick, WitnessId, WorldParams,
+    Arrival, Attestation, Certificate, Certified, ChangeKind, CommitteeChange, Domain, Founding,
+    FoundingRecord, HANDOVER_ID, Handover, Header, Resize, Roots, Seed, Signers, Tick, WitnessId,
+    WorldParams,
     keys::{BlsSignature, WitnessKey},
 };
 use std::sync::Arc;
@@ -53,7 +54,7 @@ impl TestCommittee {
         header: Header,
         signers: impl IntoIterator<Item = WitnessId>,
     ) -> Certificate {
-        let signers = Signers::new(&self.founding, signers);
+        let signers = Signers::new(self.founding.committees.at(header.tick), signers);
         let attest = |key| Attestation::sign(&self.founding, key, header.tick, header.state_hash());
         let shares: Vec<_> =
             signers.iter().map(|id| attest(&self.keys[usize::from(id)]).signature).collect();
@@ -64,18 +65,41 @@ impl TestCommittee {
     /// Gives a seat to a new key from `first_tick` on, and returns the old key. From then on
     /// [`Self::certificate`] signs with the new one.
     pub fn hand_over(&mut self, seat: WitnessId, first_tick: Tick) -> WitnessKey {
-        let before = self.founding.committees.newest();
-        let epoch = before.epoch().next();
+        let epoch = self.founding.committees.newest().epoch().next();
+        let (key, arrival) = self.newcomer(seat, &format!("newcomer-{epoch}"));
+        self.change(ChangeKind::Replace(seat, arrival), first_tick);
+        std::mem::replace(&mut self.keys[usize::from(seat)], key)
+    }
+
+    pub fn add_seats(&mut self, count: usize, first_tick: Tick) {
+        let epoch = self.founding.committees.newest().epoch().next();
+        let newcomer = |seat| self.newcomer(seat as WitnessId, &format!("newcomer-{epoch}-{seat}"));
+        let (keys, arrivals): (Vec<_>, _) = (self.keys.len()..).take(count).map(newcomer).unzip();
+        self.change(ChangeKind::Resize(Resize::Add(arrivals)), first_tick);
+        self.keys.extend(keys);
+    }
+
+    pub fn remove_seats(&mut self, seats: &[WitnessId], first_tick: Tick) {
+        self.change(ChangeKind::Resize(Resize::Remove(seats.to_vec())), first_tick);
+        let newest = self.founding.committees.newest();
+        let seat = |key: &WitnessKey| newest.witness_with(&key.ed25519().public());
+        self.keys.retain(|key| seat(key).is_some());
+        self.keys.sort_by_key(seat);
+    }
+
+    fn newcomer(&self, seat: WitnessId, name: &str) -> (WitnessKey, Arrival) {
+        let epoch = self.founding.committees.newest().epoch().next();
         let key = WitnessKey::from_seed(&Self::seed(u64::MAX - epoch.0, seat));
-        let change = SeatChange {
-            epoch,
-            first_tick,
-            seat,
-            card: key.card(&format!("newcomer-{epoch}")),
-            tick_work: before.tick_work(),
-            address: format!("newcomer-{epoch}:7600"),
-            url: String::new(),
-        };
+        let arrival =
+            Arrival { card: key.card(name), address: format!("{name}:7600"), url: String::new() };
+        (key, arrival)
+    }
+
+    /// Makes the newest committee certify a change. The caller keeps `keys` in the order of the seats.
+    pub fn change(&self, kind: ChangeKind, first_tick: Tick) {
+        let before = self.founding.committees.newest();
+        let (epoch, tick_work) = (before.epoch().next(), before.tick_work());
+        let change = CommitteeChange { epoch, first_tick, tick_work, kind };
         let world = crate::first_world(&WorldParams::derive(1, 1, 200, 0));
         let world = world.with_record(HANDOVER_ID, change.record());
         let header = Header {
@@ -84,10 +108,9 @@ impl TestCommittee {
             entities: world.roots().entities,
             ..self.founding.first_header()
         };
-        let certificate = self.certificate(header, 0..self.founding.quorum);
+        let certificate = self.certificate(header, 0..before.quorum() as WitnessId);
         let handover = Handover { certificate, entity: world.prove_entity(HANDOVER_ID) };
         self.founding.learn(handover).expect("a quorum signed");
-        std::mem::replace(&mut self.keys[usize::from(seat)], key)
     }
 
     /// The seed that this witness gives the tick if it leads.
@@ -96,7 +119,8 @@ impl TestCommittee {
     }
 
     pub fn certify(&self, header: Header) -> Certified {
-        let certificate = self.certificate(header, 0..self.founding.quorum);
+        let quorum = self.founding.committees.at(header.tick).quorum();
+        let certificate = self.certificate(header, 0..quorum as WitnessId);
         certificate.verify(&self.founding).expect("a quorum signed")
     }
 }

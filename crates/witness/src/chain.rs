@@ -137,7 +137,7 @@ pub(crate) async fn fetch(
     peers: Peers,
     certified: watch::Receiver<Tick>,
 ) {
-    let mut turns = peers.ids().iter().copied().cycle();
+    let mut turns = peers.turns();
     loop {
         let before = *certified.borrow();
         context.sleep(ASK_INTERVAL).await;

@@ -5,7 +5,7 @@
 //! none, only a [reopening](crate::reopening) can give the record up.
 
 use hollowmere_host::time::Instant;
-use hollowmere_protocol::{Founding, Tick, WitnessId};
+use hollowmere_protocol::{Committee, Tick, WitnessId};
 use std::{collections::BTreeSet, time::Duration};
 
 /// The copy gets so long to bring a record before peers are asked about it, and between two questions.
@@ -76,7 +76,7 @@ impl Inquiry {
     /// `answers` has an entry for every peer, which is `None` if the peer was silent.
     pub fn handle_answers(
         &mut self,
-        founding: &Founding,
+        committee: &Committee,
         answers: &[Option<Answer>],
         asked_at: Instant,
     ) -> Option<GivenUp> {
@@ -90,13 +90,13 @@ impl Inquiry {
             Grounds::Reports => lacking.len(),
             Grounds::OwnState => lacking.iter().filter(|it| !it.states.is_empty()).count(),
         };
-        let (known_count, is_quorum) = (self.claims.len(), agreeing >= founding.quorum());
+        let (known_count, is_quorum) = (self.claims.len(), agreeing >= committee.quorum());
         self.claims.extend(claiming.iter().map(|it| (tick, it.peer)));
         self.lacked_since.take_if(|_| !is_quorum || self.claims.len() > known_count);
         let has_waited =
             is_quorum && asked_at >= *self.lacked_since.get_or_insert(asked_at) + ABSENT_PEERS_WAIT;
         let is_given_up =
-            has_waited || lacking.len() == answers.len() && agreeing > founding.faults_max();
+            has_waited || lacking.len() == answers.len() && agreeing > committee.faults_max();
 
         let is_asking_all = is_given_up && answers.iter().all(Option::is_some);
         self.all_since.take_if(|(first, _)| !is_asking_all || tick >= *first + BATCHES_TICKS);

@@ -3,11 +3,15 @@
 use crate::Recent;
 use hollowmere_host::{Runtime, watch};
 use hollowmere_network::Peers;
-use hollowmere_protocol::{Action, Epoch, Founding, HANDOVER_ID, keys::WitnessKey};
-use hollowmere_state::succession::{self, Acceptance};
+use hollowmere_protocol::{Action, Card, Epoch, Founding, HANDOVER_ID, keys::WitnessKey};
+use hollowmere_state::{
+    World,
+    election::{self, Consent},
+    succession::{self, Acceptance},
+};
 use std::sync::Arc;
 
-/// An acceptance that has had no effect is sent anew after so many ticks.
+/// An acceptance is sent anew after so many ticks, since it may be lost, and expires while others are awaited.
 const AGAIN_TICKS: u64 = 8;
 
 /// Until its key is on a card, a witness is a follower. It accepts the seat for which a quorum has
@@ -46,16 +50,23 @@ impl Newcomer {
             let recent = recent.borrow_and_update().clone();
             if let Some(newest) = recent.newest_if_current()
                 && again_at <= Some(newest.certified.tick())
-                && let Some(elected) = succession::elected(&newest.world, &founding)
-                && elected.card == card.hash()
+                && let Some(verb) = acceptance(&newest.world, &card, &founding)
             {
-                tracing::info!(seat = elected.seat, "accepting a seat");
+                tracing::info!("accepting a seat");
                 again_at = Some(newest.certified.tick() + AGAIN_TICKS);
                 let expiry = newest.certified.tick() + Action::LIFE_TICKS / 2;
-                let verb = Acceptance::new(&elected, &card).verb().into();
+                let verb = verb.into();
                 (self.submit)(Action::sign(&founding, key.ed25519(), HANDOVER_ID, 0, expiry, verb));
             }
         }
         Ok(())
+    }
+}
+
+/// The verb with which this card accepts, if it is elected.
+fn acceptance(world: &World, card: &Card, founding: &Founding) -> Option<Vec<u8>> {
+    match succession::elected(world, founding).filter(|elected| elected.card == card.hash()) {
+        Some(nomination) => Some(Acceptance::new(&nomination, card).verb()),
+        None => election::is_elected(world, card).then(|| Consent::verb(card)),
     }
 }

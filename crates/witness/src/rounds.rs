@@ -4,7 +4,7 @@
 
 use crate::proof::{Proof, tree};
 use hollowmere_host::watch;
-use hollowmere_protocol::{Founding, Hash};
+use hollowmere_protocol::{Committee, Hash};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
@@ -13,8 +13,8 @@ use tokio::sync::oneshot;
 const CHALLENGES_MAX: usize = 4_096;
 
 /// The least time between two rounds: 96 ms with 64 witnesses.
-pub fn gap(founding: &Founding) -> Duration {
-    (Duration::from_micros(1_500) * founding.witnesses.len() as u32).max(Duration::from_millis(25))
+pub fn gap(committee: &Committee) -> Duration {
+    (Duration::from_micros(1_500) * committee.size() as u32).max(Duration::from_millis(25))
 }
 
 /// Takes the path from a follower's challenge to the round's, and the proof of that.

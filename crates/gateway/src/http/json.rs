@@ -70,13 +70,13 @@ pub struct Admitted {
     pub fate: String,
 }
 
-/// One change of a seat.
+/// One change of the committee.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Handover {
     pub epoch: u64,
     pub first_tick: u64,
+    /// The first newcomer's, as are the next two. Without a newcomer it is 65535, and they are empty.
     pub seat: u16,
-    /// The newcomer's.
     pub name: String,
     /// Where players reach the newcomer. Empty if it serves none.
     pub url: String,
@@ -91,12 +91,13 @@ impl Handover {
     pub fn chain(committees: &protocol::Committees) -> Vec<Self> {
         let shown = committees.iter().filter_map(|committee| {
             let change = committee.change()?;
+            let first = committee.newcomers().first();
             Some(Self {
                 epoch: change.epoch.0,
                 first_tick: change.first_tick.0,
-                seat: change.seat,
-                name: change.card.name.clone(),
-                url: change.url.clone(),
+                seat: first.map_or(u16::MAX, |it| it.seat),
+                name: first.map(|it| it.card.name.clone()).unwrap_or_default(),
+                url: first.map(|it| it.url.clone()).unwrap_or_default(),
                 proof: protocol::encode(committee.handover()?),
             })
         });

@@ -55,7 +55,7 @@ pub async fn run(program: Program, args: Args) -> anyhow::Result<()> {
         range.start(),
         range.end()
     );
-    let voter = Voter::connect(&config, &founding, amendment::voter_id).await?;
+    let mut voter = Voter::connect(&config, &founding, amendment::voter_id).await?;
     let (now, last) = (voter.now, Ballot::<Amendment>::from_record(Some(&voter.record)));
     let notice_ticks = founding.notice_ticks;
     ensure!(
@@ -79,7 +79,7 @@ pub async fn run(program: Program, args: Args) -> anyhow::Result<()> {
         }
     }
     let tick = voter.cast(last.map(|last| last.sequence), choice.verb()).await?;
-    let quorum = founding.quorum();
+    let quorum = founding.committees.at(tick).quorum();
     if against {
         println!(
             "Counted in tick {tick}: keep the rules in force. It takes {quorum} such votes to call \

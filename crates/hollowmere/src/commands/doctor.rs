@@ -99,7 +99,10 @@ async fn check_peers(
     let round_trips = join_all(others.iter().map(async |(id, address)| {
         (cards[usize::from(*id)].name.as_str(), round_trip_ms(address).await)
     }));
-    let finding = judge_peers(&round_trips.await, founding.quorum() - usize::from(own.is_some()));
+    let finding = judge_peers(
+        &round_trips.await,
+        founding.committees.newest().quorum() - usize::from(own.is_some()),
+    );
     Ok((finding, others.into_iter().filter_map(|(_, address)| address.public_url).collect()))
 }
 

@@ -1,44 +1,65 @@
-//! `hollowmere nominate`: votes to give a seat to a new card. See [`hollowmere_state::succession`].
+//! `hollowmere nominate`: votes to replace, add or remove seats, or to add slots. See [`hollowmere_state::motion`].
 
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Context, ensure};
-use hollowmere_protocol::{Card, Founding, Hash, SeatChange, Tick, WitnessId};
+use hollowmere_protocol::{Arrival, Card, ChangeKind, Committee, Domain, Hash, Resize, WitnessId};
 use hollowmere_state::{
-    Ballot,
-    succession::{self, Nomination},
+    last_sequence,
+    motion::{Candidate, MOTIONS_MAX, Motion, Motions, Subject, Vote},
+    succession,
 };
 
 use super::voter::Voter;
-use crate::{ceremony, files, node::config, remote::Remotes};
+use crate::{
+    ceremony, files,
+    node::{addresses, config},
+    remote::Remotes,
+    seating,
+};
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("what").required(true).args(["seat", "withdraw", "hash_of"]))]
+#[command(group = clap::ArgGroup::new("what").required(true).args(["seat", "add", "remove", "citizen_slots", "withdraw", "hash_of"]))]
+#[command(group = clap::ArgGroup::new("cards").args(["seat", "add"]))]
 pub struct Args {
     #[command(flatten)]
-    choice: Option<Choice>,
-    /// Take your nomination back. That calls a hand-over off until the newcomer has accepted.
-    #[arg(long)]
-    withdraw: bool,
-    /// Only print this card's hash. A newcomer runs this on its own card, and tells the others.
-    #[arg(long, value_name = "FILE")]
-    hash_of: Option<PathBuf>,
+    replacement: Option<Replacement>,
+    /// Add a seat for each of these cards, all at once. Beside each NAME.card.json must be the
+    /// newcomer's NAME.address, with its line of the address list.
+    #[arg(long, value_name = "CARD", num_args = 1..)]
+    add: Vec<PathBuf>,
+    /// The hash of the card, or of the group of cards. Any other is refused.
+    #[arg(long, value_parser = parse_hash, requires = "cards")]
+    hash: Option<Hash>,
+    /// Remove the seats of these witnesses, all at once.
+    #[arg(long, value_name = "NAME", num_args = 1..)]
+    remove: Vec<String>,
+    /// Add slots for citizens, so that the world has this many in all.
+    #[arg(long, value_name = "COUNT")]
+    citizen_slots: Option<u32>,
+    /// Take back all your nominations, or only one: that for a witness's seat, or `add`, `remove` or
+    /// `citizen-slots`. That calls a change off until it is accepted.
+    #[arg(long, value_name = "NAME")]
+    withdraw: Option<Option<String>>,
+    /// Only print the hash of this card, or of this group of cards.
+    #[arg(long, value_name = "CARD", num_args = 1..)]
+    hash_of: Vec<PathBuf>,
     #[command(flatten)]
     config: config::Args,
 }
 
 /// Only nominations that agree in all of these add up.
 #[derive(clap::Args)]
-struct Choice {
-    /// The name of the witness who holds the seat now.
+struct Replacement {
+    /// Give another card the seat that this witness holds.
     #[arg(long, value_name = "NAME", required = false, requires_all = ["card", "address"])]
     seat: String,
     /// The newcomer's card, which its `hollowmere init` made.
     #[arg(long, value_name = "FILE", required = false, requires = "seat")]
     card: PathBuf,
-    /// The card's hash, as the newcomer told it to you. Any other card is refused.
-    #[arg(long, value_parser = parse_hash, requires = "seat")]
-    hash: Option<Hash>,
     /// Where witnesses reach the newcomer.
     #[arg(long, value_name = "HOST:PORT", required = false, requires = "seat")]
     address: String,
@@ -54,69 +75,177 @@ fn parse_hash(text: &str) -> Result<Hash, &'static str> {
     text.trim().parse().map_err(|_| advice)
 }
 
-pub async fn run(Args { choice, config, hash_of, .. }: Args) -> anyhow::Result<()> {
-    if let Some(card) = hash_of {
-        println!("{}", files::read_json::<Card>(&card, "a card")?.hash());
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    if !args.hash_of.is_empty() {
+        let cards = args.hash_of.iter().map(|path| files::read_json(path, "a card"));
+        let cards: Vec<Card> = cards.collect::<Result<_, _>>()?;
+        for card in cards.iter().filter(|_| cards.len() > 1) {
+            eprintln!("{}  {}", card.hash(), card.name.escape_debug());
+        }
+        println!("{}", hash_of(&cards));
         return Ok(());
     }
-    let url = choice.as_ref().and_then(|it| reqwest::Url::parse(it.url.as_ref()?).ok());
-    ensure!(
-        url.is_none_or(|url| url.username().is_empty() && url.password().is_none()),
-        "--url has a user name or a password, and a nomination is public for ever"
-    );
-    let config = config.load()?;
+    let arrivals = args.arrivals()?;
+    let config = args.config.clone().load()?;
     let founding = Arc::new(files::read_founding(&config.founding)?);
-    let voter = Voter::connect(&config, &founding, succession::nominator_id).await?;
-    let last = Ballot::<Nomination>::from_record(Some(&voter.record)).map(|ballot| ballot.sequence);
-    let Some(choice) = choice else {
-        let tick = voter.cast(last, Nomination::NONE.verb()).await?;
-        println!("Counted in tick {tick}: you nominate nobody.");
+    let mut voter = Voter::connect(&config, &founding, succession::nominator_id).await?;
+    let (next_tick, mut tick) = (voter.now.next(), voter.now);
+    let committee = founding.committees.at(next_tick);
+    let (last, epoch) = (last_sequence(&voter.record), committee.epoch());
+    if let Some(what) = &args.withdraw {
+        let subject = what.as_deref().map(|what| subject_of(what, committee)).transpose()?;
+        let tick = voter.cast(last, Vote::Withdraw(subject).verb(epoch)).await?;
+        let effect =
+            if subject.is_some() { "that nomination is withdrawn" } else { "you nominate nobody" };
+        println!("Counted in tick {tick}: {effect}.");
         return Ok(());
-    };
-    let card: Card = files::read_json(&choice.card, "a card")?;
-    let nomination = choice.nomination(&card, &founding)?;
+    }
+
+    let hash = hash_of(arrivals.iter().map(|arrival| &arrival.card));
+    let change = args.change(arrivals, committee)?;
+    founding.check_change(next_tick, &change)?;
     // Before the vote, since a cheat would accept the seat at once.
     ensure!(
-        choice.hash.is_none_or(|hash| hash == nomination.card),
-        "{} is not the card with that hash; somebody may have replaced it",
-        choice.card.display()
+        args.hash.is_none_or(|told| told == hash),
+        "what you name is not the card, or the group of cards, with that hash; somebody may have replaced a file"
     );
-    let tick = voter.cast(last, nomination.verb()).await?;
+    let motion = motion_for(change);
+    let standing = Vec::from_iter(Motions::from_record(Some(&voter.record)).counted_in(next_tick));
+    match standing.iter().find(|it| it.subject() == motion.subject()) {
+        Some(earlier) if *earlier == motion => {}
+        Some(earlier) => {
+            eprintln!("This replaces your vote to {}.", seating::motion(earlier, committee))
+        }
+        None => ensure!(
+            standing.len() < MOTIONS_MAX,
+            "withdraw one of your {MOTIONS_MAX} nominations first"
+        ),
+    }
+    for vote in motion.votes() {
+        tick = voter.cast(last, vote.verb(epoch)).await?;
+    }
     println!(
-        "Counted in tick {tick}: the seat of {} goes to {}, whose card has the hash {}. It takes \
-         {} such votes, and then the newcomer accepts; `hollowmere status` shows them.",
-        choice.seat,
-        card.name,
-        nomination.card,
-        founding.quorum()
+        "Counted in tick {tick}: you vote to {}. It takes {} such votes, and yours stands for 30 \
+         days; `hollowmere status` shows them.",
+        seating::motion(&motion, committee),
+        committee.quorum()
     );
     Ok(())
 }
 
-impl Choice {
-    /// Refuses what the world would never accept.
-    fn nomination(&self, card: &Card, founding: &Founding) -> anyhow::Result<Nomination> {
-        ceremony::check_name(&card.name)?;
-        self.address.parse::<hollowmere_network::Address>()?;
-        let url = Remotes::new(&self.url)?.urls().concat();
-        let committee = founding.committees.newest();
-        let seat = committee.cards().iter().position(|holder| holder.name == self.seat);
-        let seat = seat.with_context(|| format!("no seat is held by {:?}", self.seat))?;
-        let change = SeatChange {
-            epoch: committee.epoch().next(),
-            first_tick: Tick::MAX,
-            seat: seat as WitnessId,
-            card: card.clone(),
-            tick_work: founding.tick_work,
-            address: self.address.clone(),
-            url,
+impl Args {
+    /// By name, so that the order of the files does not matter.
+    fn arrivals(&self) -> anyhow::Result<Vec<Arrival>> {
+        if let Some(Replacement { card, address, url, .. }) = &self.replacement {
+            return Ok(vec![arrival(card, address, url)?]);
+        }
+        let mut arrivals =
+            self.add.iter().map(|card| listed_arrival(card)).collect::<Result<Vec<_>, _>>()?;
+        arrivals.sort_by(|one, other| one.card.name.cmp(&other.card.name));
+        Ok(arrivals)
+    }
+
+    fn change(
+        &self,
+        mut arrivals: Vec<Arrival>,
+        committee: &Committee,
+    ) -> anyhow::Result<ChangeKind> {
+        if let Some(replacement) = &self.replacement {
+            return Ok(ChangeKind::Replace(
+                seat_of(&replacement.seat, committee)?,
+                arrivals.remove(0),
+            ));
+        }
+        let resize = if let Some(wanted) = self.citizen_slots {
+            let slots = committee.slots();
+            let (count, founded) = (slots.count(), slots.count() - slots.added());
+            let most = founded + slots.added_max();
+            ensure!(
+                count < wanted && wanted <= most,
+                "the world has {count} slots, and can grow to {most}"
+            );
+            Resize::Slots(wanted - founded)
+        } else if arrivals.is_empty() {
+            let seats = self.remove.iter().map(|name| seat_of(name, committee));
+            let mut seats = seats.collect::<Result<Vec<_>, _>>()?;
+            seats.sort_unstable();
+            seats.dedup();
+            Resize::Remove(seats)
+        } else {
+            Resize::Add(arrivals)
         };
-        founding.committees.check_change(Tick::MAX, &change)?;
-        let SeatChange { epoch, seat, address, url, .. } = change;
-        ensure!(
-            address.len() + url.len() <= 200,
-            "the address and the URL may have 200 bytes together"
-        );
-        Ok(Nomination { epoch, seat, card: card.hash(), address, url })
+        Ok(ChangeKind::Resize(resize))
+    }
+}
+
+/// Refuses what the world would never accept.
+fn arrival(card: &Path, address: &str, url: &Option<String>) -> anyhow::Result<Arrival> {
+    let parsed = url.as_ref().and_then(|url| reqwest::Url::parse(url).ok());
+    ensure!(
+        parsed.is_none_or(|url| url.username().is_empty() && url.password().is_none()),
+        "the URL has a user name or a password, and a nomination is public for ever"
+    );
+    let card: Card = files::read_json(card, "a card")?;
+    ceremony::check_name(&card.name)?;
+    card.check()?;
+    address.parse::<hollowmere_network::Address>()?;
+    let url = Remotes::new(url)?.urls().concat();
+    ensure!(
+        address.len() + url.len() <= 200,
+        "the address and the URL may have 200 bytes together"
+    );
+    Ok(Arrival { card, address: address.into(), url })
+}
+
+fn listed_arrival(card: &Path) -> anyhow::Result<Arrival> {
+    let Card { name, .. } = files::read_json(card, "a card")?;
+    ceremony::check_name(&name)?;
+    let path = card.with_file_name(format!("{name}.address"));
+    let advice = || format!("{} must have the line `{name} HOST:PORT [URL]`", path.display());
+    let listed =
+        addresses::parse(&files::read_text(&path).with_context(advice)?).with_context(advice)?;
+    let line = listed.get(&name).with_context(advice)?;
+    arrival(card, &line.host_and_port, &line.public_url)
+}
+
+/// A card's own hash, or one for several cards in any order.
+fn hash_of<'a>(cards: impl IntoIterator<Item = &'a Card>) -> Hash {
+    let mut hashes = Vec::from_iter(cards.into_iter().map(Card::hash));
+    hashes.sort_unstable();
+    match hashes[..] {
+        [only] => only,
+        _ => Domain::named("hollowmere/cards").hash_encoded(&hashes),
+    }
+}
+
+fn seat_of(name: &str, committee: &Committee) -> anyhow::Result<WitnessId> {
+    let mut seats = committee.witness_ids().zip(committee.cards());
+    let seat = seats.find(|(_, holder)| holder.name == name).map(|(seat, _)| seat);
+    seat.with_context(|| format!("no seat is held by {name:?}"))
+}
+
+fn subject_of(what: &str, committee: &Committee) -> anyhow::Result<Subject> {
+    match (seat_of(what, committee), what) {
+        (Err(_), "add") => Ok(Subject::Growth),
+        (Err(_), "remove") => Ok(Subject::Removal),
+        (Err(_), "citizen-slots") => Ok(Subject::Slots),
+        (seat, _) => seat.map(Subject::Seat),
+    }
+}
+
+fn motion_for(change: ChangeKind) -> Motion {
+    let candidate = |Arrival { card, address, url }| Candidate { card: card.hash(), address, url };
+    match change {
+        ChangeKind::Replace(seat, arrival) => {
+            Motion::Replace { seat, candidate: candidate(arrival) }
+        }
+        ChangeKind::Resize(Resize::Add(arrivals)) => Motion::Add {
+            count: arrivals.len() as u8,
+            candidates: arrivals.into_iter().map(candidate).collect(),
+        },
+        ChangeKind::Resize(Resize::Remove(seats)) => {
+            Motion::Remove { seats: seats.into_iter().map(|seat| seat as u8).collect() }
+        }
+        ChangeKind::Resize(Resize::Slots(total)) => Motion::AddSlots { total },
     }
 }

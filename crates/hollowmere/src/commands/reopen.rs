@@ -154,10 +154,12 @@ impl Witness {
     }
 
     async fn draft(&self, without: &[String], as_json: bool) -> anyhow::Result<()> {
+        let committee =
+            self.founding.committees.at(self.report().await?.reopening.certified.next());
         let seat_of = |name: &String| {
-            let card = self.founding.committees.cards().find(|card| card.name == *name);
-            card.and_then(|card| self.founding.committees.seat_of(&card.ed25519))
-                .with_context(|| format!("no witness is called {name:?}"))
+            let mut seats = committee.witness_ids().zip(committee.cards());
+            let seat = seats.find(|(_, card)| card.name == *name).map(|(seat, _)| seat);
+            seat.with_context(|| format!("no witness is called {name:?}"))
         };
         self.order(Command::Without(without.iter().map(seat_of).collect::<Result<_, _>>()?))
             .await?;
@@ -167,7 +169,7 @@ impl Witness {
         if as_json {
             println!("{}", serde_json::to_string_pretty(&draft)?);
         } else {
-            println!("{}next     {next}", describe(&draft, &self.founding));
+            println!("{}next     {next}", describe(&draft));
         }
         Ok(())
     }
@@ -178,7 +180,7 @@ impl Witness {
                 accepted.covers(draft.needs),
                 "this draft has risks, and a fork does not mend.\n{}Read docs/reopening.md. To go on \
                  all the same, add{}",
-                describe(&draft, &self.founding),
+                describe(&draft),
                 flags(draft.needs)
             );
         }
@@ -191,7 +193,7 @@ impl Witness {
     }
 }
 
-fn describe(draft: &Draft, founding: &Founding) -> String {
+fn describe(draft: &Draft) -> String {
     let Draft { hash, base, base_hash, counted, needs, .. } = draft;
     let mut text = format!("draft    {hash}\n");
     text += &format!("members  {}\n", list(&draft.members));
@@ -201,7 +203,7 @@ fn describe(draft: &Draft, founding: &Founding) -> String {
     if needs.fork_without_cheats {
         text += "risk     if anybody holds a certificate of a later tick, this forks the world\n";
     } else if needs.fork {
-        let cheats = counted - founding.faults_max();
+        let cheats = draft.cheats_to_fork;
         text += &format!("risk     this can fork the world if {cheats} or more members cheat\n");
     }
     if needs.holes {

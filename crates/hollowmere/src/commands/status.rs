@@ -158,7 +158,7 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
 }
 
 fn render_seats(report: &Report, out: &mut String) -> std::fmt::Result {
-    let Report { witnesses, quorum, epoch, .. } = report;
+    let Report { witnesses, epoch, .. } = report;
     let name = |seat: WitnessId| match witnesses.get(usize::from(seat)) {
         Some(row) => row.name.escape_debug().to_string(),
         None => format!("number {seat}"),
@@ -176,24 +176,7 @@ fn render_seats(report: &Report, out: &mut String) -> std::fmt::Result {
         let (hours, minutes) = (row.silent_s / 3600, row.silent_s / 60 % 60);
         writeln!(out, "dead     {} has not signed for {hours} h {minutes} min", name(seat))?;
     }
-    if let Some(successor) = &report.successor {
-        let (old, new) = (name(successor.seat), successor.name.escape_debug());
-        writeln!(out, "accepted {new} has the seat of {old} from tick {}", successor.first_tick)?;
-    }
-    let mut nominees: Vec<_> = witnesses.iter().filter_map(|row| row.nominee.as_ref()).collect();
-    nominees.sort_unstable();
-    for same in nominees.chunk_by(|a, b| a == b) {
-        let (count, nominee) = (same.len(), same[0]);
-        let place = format!("{} {}", nominee.address, nominee.url);
-        writeln!(
-            out,
-            "nominee  {count} of {quorum} votes give the seat of {} to the card {:.16} at {}",
-            name(nominee.seat),
-            nominee.card,
-            place.trim_end().escape_debug()
-        )?;
-    }
-    Ok(())
+    report.seating.iter().try_for_each(|line| writeln!(out, "{line}"))
 }
 
 /// A follower has no links to witnesses, and sees only who is in the certificates.

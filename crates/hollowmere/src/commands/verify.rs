@@ -188,8 +188,8 @@ fn describe(founding: &Founding, certified: &Certified) {
         _ => println!(
             "  {} of {} witnesses signed it, where {} are a quorum.",
             certified.signers.count(),
-            founding.witnesses.len(),
-            founding.quorum()
+            founding.committees.at(certified.tick()).size(),
+            founding.committees.at(certified.tick()).quorum()
         ),
     }
     if certified.header.epoch > Epoch(0) {

@@ -67,7 +67,11 @@ impl Voter {
     }
 
     /// Returns the tick in which the vote was counted.
-    pub async fn cast(mut self, last_sequence: Option<u64>, verb: Vec<u8>) -> anyhow::Result<Tick> {
+    pub async fn cast(
+        &mut self,
+        last_sequence: Option<u64>,
+        verb: Vec<u8>,
+    ) -> anyhow::Result<Tick> {
         self.player.skip_to_sequence(last_sequence.map_or(0, |last| last.saturating_add(1)));
         match self.player.perform(verb).await? {
             (_, Fate::Applied { tick, .. }) => Ok(tick),

@@ -109,7 +109,7 @@ fn show(seen: &Seen, visit: &playing::Visit, playing: &playing::Args) {
         "said": Vec::from_iter(said.iter().map(|it| json!({ "citizen": it.0, "text": it.1 }))),
     });
     playing.print(&value, || {
-        let (signed, all) = (signers.len(), founding.witnesses.len());
+        let (signed, all) = (signers.len(), founding.committees.at(seen.tick()).size());
         let mut text = format!("tick {tick}  {state_hash:.12}  {signed} of {all}  {age_ms:>4} ms");
         if let Some(around) = &seen.surroundings {
             text += &format!("  {in_sight} in sight of {},{}", around.centre.x, around.centre.y);

@@ -61,7 +61,7 @@ fn start_witness(
     key: &WitnessKey,
     executes_twice: bool,
 ) -> anyhow::Result<Handle> {
-    let (key, inbox) = (key.clone(), Inbox::new(node.founding.witnesses.len()));
+    let (key, inbox) = (key.clone(), Inbox::new(node.founding.committees.newest().size()));
     let outbox = node.connect(&key, Arc::new(inbox.clone()))?;
     let config = node.witness_config(Role::Witness { key, outbox, inbox })?;
     Ok(witness::start(context.child("node"), witness::Config { executes_twice, ..config }))

@@ -198,7 +198,8 @@ async fn show_ticks(mut observer: Player, applied: &AtomicU64) {
                 let overdue = age_ms / u64::from(founding.tick_ms);
                 if overdue < 100 {
                     let signed = |id| if seen.certified.signers.contains(id) { '#' } else { '.' };
-                    let signers: String = founding.witness_ids().map(signed).collect();
+                    let signers: String =
+                        founding.committees.at(tick).witness_ids().map(signed).collect();
                     let (hash, actions) = (seen.state_hash, applied.swap(0, Ordering::Relaxed));
                     say(format!(
                         "tick {tick:<6} {hash:.12}  signed {signers}  after {age_ms:>4} ms  {actions:>3} actions"
@@ -210,7 +211,7 @@ async fn show_ticks(mut observer: Player, applied: &AtomicU64) {
             Event::Health(Health::Halted) => {
                 say(format!(
                     "Halted: a tick needs {} witnesses that reach each other.",
-                    founding.quorum()
+                    founding.committees.newest().quorum()
                 ));
             }
             _ => {}

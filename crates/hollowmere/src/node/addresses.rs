@@ -62,7 +62,7 @@ fn of_seats(listed: &Listed, founding: &Founding) -> anyhow::Result<Vec<Address>
     committees.newest().cards().iter().map(|card| address(&card.name)).collect()
 }
 
-fn parse(text: &str) -> anyhow::Result<Listed> {
+pub fn parse(text: &str) -> anyhow::Result<Listed> {
     super::key_file::refuse_within(text)?;
     let mut addresses = Listed::new();
     // The list is many people's files put together, each with its own line ends and byte order mark.

@@ -29,7 +29,7 @@ impl Node {
         wrap: impl FnOnce(Arc<dyn Wire>) -> Arc<dyn Wire>,
     ) -> anyhow::Result<Arc<dyn Outbox>> {
         let listen = self.config.listen_witnesses;
-        let sockets = Sockets::bind(listen, self.founding.witnesses.len())
+        let sockets = Sockets::bind(listen, self.founding.committees.newest().size())
             .with_context(|| cannot_listen(listen, "listen_witnesses"))?;
         let addresses = self.listed.iter().map(|(name, at)| (name.clone(), at.witness.clone()));
         let program = hollowmere_state::this_program()

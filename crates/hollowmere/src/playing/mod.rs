@@ -179,7 +179,7 @@ async fn recommended(given: &Remotes, founding: &Founding) -> Vec<String> {
         .into_iter()
         .flatten()
         .flat_map(|status| status.gateways)
-        .take(2 * founding.witnesses.len())
+        .take(2 * founding.committees.newest().size())
         .collect()
 }
 

@@ -90,6 +90,9 @@ async fn a_newcomer_gets_in_though_a_witness_takes_every_id_first_that_its_lane_
     };
     let (key, urls) = (SecretKey::from_seed(&[1; 32]), world.urls([FOLLOWER, THIEF, 0, 1, 2]));
     let newcomer = join(world.founding.clone(), urls, &key, "Ada", steal).await.unwrap();
-    assert!(matches!(world.founding.lane_of_join(&newcomer.join), Some(1 | 2)));
+    assert!(matches!(
+        world.founding.committees.founders().slots().lane_of_join(&newcomer.join),
+        Some(1 | 2)
+    ));
     assert_eq!((thefts.first(), thefts.last()), (Some(&true), Some(&false)));
 }

@@ -262,9 +262,10 @@ impl Bot {
     /// As [`hollowmere_client::Player`] does it: the leaver's address stays among those to try.
     fn find_newcomers(&mut self) {
         while let Some(next) = self.client.founding().committees.of(self.epoch.next()) {
-            let seat = next.change().expect("only the founders have none").seat;
             self.epoch = next.epoch();
-            self.client.add_gateway(FIRST_NEWCOMER + usize::from(seat));
+            for newcomer in next.clone().newcomers() {
+                self.client.add_gateway(FIRST_NEWCOMER + usize::from(newcomer.seat));
+            }
         }
     }
 

@@ -42,7 +42,14 @@ impl Observers {
         let post =
             |owner| Post { link: Link { owner, number: 0 }, is_up: false, redial_ms: 0, after };
         Self {
-            posts: plan.founding.witness_ids().map(u32::from).map(post).collect(),
+            posts: plan
+                .founding
+                .committees
+                .founders()
+                .witness_ids()
+                .map(u32::from)
+                .map(post)
+                .collect(),
             founding: plan.founding.fresh(),
             plan,
             held_through: after,

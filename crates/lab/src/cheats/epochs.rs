@@ -124,8 +124,9 @@ impl Cheaters {
 
     fn of(&self, committee: &Arc<Committee>) -> Arc<Cheater> {
         let new = || {
+            let founding = self.founding.in_epoch_of(committee);
             Arc::new(Cheater {
-                founding: self.founding.clone(),
+                founding: founding.clone(),
                 committee: committee.clone(),
                 faults: self.faults.clone(),
                 key: self.key.clone(),
@@ -134,11 +135,11 @@ impl Cheaters {
                 inbox: self.inbox.clone(),
                 handle: self.handle.clone(),
                 memory: Mutex::default(),
-                unpacker: Mutex::new(Unpacker::new(&self.founding)),
+                unpacker: Mutex::new(Unpacker::new(&founding)),
                 claims: Mutex::default(),
                 best_bid: Mutex::default(),
                 postponed: OnceLock::new(),
-                mutator: Mutex::new(Mutator::new(&self.founding, self.faults.witness())),
+                mutator: Mutex::new(Mutator::new(&founding, self.faults.witness())),
                 submitted_count: 0.into(),
                 deeds: Mutex::default(),
             })

@@ -84,7 +84,7 @@ impl Cheater {
 
     /// What its link carries to each peer in a round.
     fn junk(&self, network: &Network) -> Bytes {
-        let peers = self.founding.witnesses.len() as f64 - 1.0;
+        let peers = self.founding.size() as f64 - 1.0;
         let share = |mbit_s| (mbit_s * 125.0 * ROUND_MS as f64 / peers) as usize;
         let length = network.mbit_s().map_or(JUNK_BYTES_UNCAPPED, share);
         let mut junk = vec![0; length.clamp(256, hollowmere_network::MESSAGE_BYTES_MAX)];
@@ -97,8 +97,7 @@ impl Cheater {
     fn noise_on_leaders(&self, round: u64, view: View) -> Vec<Message> {
         let Some(cut) = self.memory.lock().newest_cut().cloned() else { return Vec::new() };
         let (term, junk) = (engine::first_of_term(view), Domain::named("hollowmere/flood"));
-        let (lane, digest) =
-            (round as usize % self.founding.witnesses.len(), junk.hash_encoded(&round));
+        let (lane, digest) = (round as usize % self.founding.size(), junk.hash_encoded(&round));
         let base = cut.heads.get(lane).map_or(0, |head| head.height);
         let heights = (1..=64).map(|above| base.saturating_add(above));
         let claims = heights.map(|height| Claim {

@@ -83,7 +83,7 @@ impl Cheater {
 
     /// The witnesses in the order in which they are heirs, from the present leader on.
     pub(super) fn line(&self) -> Vec<WitnessId> {
-        let (mut line, leader) = (self.founding.leaders.clone(), self.leader());
+        let (mut line, leader) = (self.committee.leaders().to_vec(), self.leader());
         let place = line.iter().position(|&id| Some(id) == leader).unwrap_or(0);
         line.rotate_left(place);
         line

@@ -37,7 +37,7 @@ pub async fn run(
     postponed: mpsc::UnboundedReceiver<Postponed>,
 ) {
     // On a map, what counts is the hop that reaches a quorum.
-    let (own, peers) = (cheater.faults.witness().into(), 0..cheater.founding.witnesses.len());
+    let (own, peers) = (cheater.faults.witness().into(), 0..cheater.founding.size());
     let mut round_trips_ms =
         Vec::from_iter(peers.map(|peer| network.round_trip_ms_between(own, peer)));
     round_trips_ms.sort_by(f64::total_cmp);

@@ -29,7 +29,7 @@ impl Evidence<'_> {
         if !faulty.is_empty() {
             faulty.extend(all.iter().filter(|it| is_excused(it)).map(|it| it.0.witness));
         }
-        let is_within_bound = faulty.len() <= self.plan.founding.faults_max();
+        let is_within_bound = faulty.len() <= self.plan.founding.committees.founders().faults_max();
         all.into_iter().partition(|it| is_within_bound && is_excused(it))
     }
 
@@ -49,7 +49,7 @@ impl Evidence<'_> {
         is_restored
             && is_erased
             && self.is_a_vote_across_a_reboot(contradiction)
-            && backers.len() > self.plan.founding.faults_max()
+            && backers.len() > self.plan.founding.committees.founders().faults_max()
     }
 
     /// Damage to a log's very end looks like a write that a power cut tore.
@@ -125,7 +125,8 @@ impl Evidence<'_> {
                     self.of(Kind::Attestation).filter(is_alike).map(|it| it.witness),
                 )
             };
-            approvals.iter().any(passes_over) && signers().len() < self.plan.founding.quorum()
+            approvals.iter().any(passes_over)
+                && signers().len() < self.plan.founding.committees.founders().quorum()
         };
         self.signed.iter().partition(|it| it.kind == Kind::Attestation && is_void(it))
     }

@@ -219,7 +219,7 @@ impl Evidence<'_> {
                         it.ended_ms.is_none_or(|ended_ms| boundary_ms <= ended_ms + most_ms)
                     })
             });
-            if hurried.count() >= founding.quorum() {
+            if hurried.count() >= founding.committees.founders().quorum() {
                 excuses.grant(Excuse::EarlyByAQuorumsClocks);
                 continue;
             }

@@ -67,7 +67,8 @@ impl Operator {
             let is_true = conditions.knowledge.disk_replaced_ms < Some(self.last_sure_ms);
             let is_wanted = is_true && self.manner >= Manner::Vouching && awaits_a_vouch(&status);
             let sure_count = status.peers.iter().filter(|peer| is_sure(peer.standing)).count();
-            let can_second = sure_count > handle.founding().faults_max();
+            let can_second =
+                sure_count > handle.founding().committees.at(status.saved.next()).faults_max();
             let patience_ms = match (can_second, conditions.knowledge.is_any_fault_in_force) {
                 (false, _) => 0,
                 (true, false) => SECONDING_MS,

@@ -94,25 +94,26 @@ impl Reopener {
         view: &View,
         knowledge: &Knowledge,
     ) -> Option<u64> {
-        let living = founding.witnesses.len() - knowledge.gone.len();
+        let committee = founding.committees.at(view.certified.next());
+        let living = committee.size() - knowledge.gone.len();
         let dares = |counted: usize, has_holes: bool| {
-            let is_safe = counted > founding.faults_max() + knowledge.faulty_count && !has_holes;
+            let is_safe = counted > committee.faults_max() + knowledge.faulty_count && !has_holes;
             is_safe || self.manner == Manner::Reckless
         };
         match view.step {
             // A few may be cheats that were left out, and must not stop the new generation at once.
             Step::Running
-                if view.stopped.len() > founding.faults_max() && view.not_entered.is_empty() =>
+                if view.stopped.len() > committee.faults_max() && view.not_entered.is_empty() =>
             {
                 Some(HOPELESS_MS)
             }
             Step::Running => {
                 let [lost, unsure] = [Standing::Lost, Standing::Unsure].map(|it| count(status, it));
-                let is_short = |out| living < founding.quorum() + knowledge.cheat_count + out;
+                let is_short = |out| living < committee.quorum() + knowledge.cheat_count + out;
                 let is_needed = lost + unsure > 0 && is_short(lost + unsure);
                 // A cheat may well vote, and the world resume by itself.
                 let is_hopeless =
-                    lost > 0 && living < founding.quorum() + lost && view.not_entered.is_empty();
+                    lost > 0 && living < committee.quorum() + lost && view.not_entered.is_empty();
                 let counted = living.saturating_sub(lost + unsure);
                 // The halt's time also runs while too few are counted to act on it.
                 (is_needed || !view.stopped.is_empty()).then_some(match dares(counted, false) {

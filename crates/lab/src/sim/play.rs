@@ -100,7 +100,8 @@ pub fn play_against(workload: &Workload, setup: Setup, script: Option<Script>) -
             drive.found_log(&world::key(workload, witness.into()));
             (witness.into(), Machine::new(&stage, witness, witness.into(), drive))
         };
-        let machines = stage.plan.founding.witness_ids().map(machine).collect();
+        let machines =
+            stage.plan.founding.committees.founders().witness_ids().map(machine).collect();
         Director::new(context, stage, machines).run().await
     };
     let (played, panics) = log::noting_panics(|| deterministic::Runner::new(config).start(run));
@@ -352,8 +353,15 @@ impl Director {
     fn part_twins(&mut self) {
         let is_doubled =
             |&id: &usize| self.schedule.conditions(id).cheats.contains(&Cheat::Equivocate);
-        let (doubled, honest): (BTreeSet<_>, BTreeSet<_>) =
-            self.stage.plan.founding.witness_ids().map(usize::from).partition(is_doubled);
+        let (doubled, honest): (BTreeSet<_>, BTreeSet<_>) = self
+            .stage
+            .plan
+            .founding
+            .committees
+            .founders()
+            .witness_ids()
+            .map(usize::from)
+            .partition(is_doubled);
         for &id in &doubled {
             let Some(machine) = self.machines.get(&id) else { continue };
             let twin = self.twins.entry(id).or_insert_with(|| machine.twin(&self.stage));

@@ -59,7 +59,7 @@ pub fn judge(played: &Played) -> Result<Judged> {
     }
 
     let has_slow_links = plan.workload.network.round_trip_ms > ROUND_TRIP_MAX_MS;
-    let spoiled = SpoiledTerms::new(signed, faults, plan.founding.quorum());
+    let spoiled = SpoiledTerms::new(signed, faults, plan.founding.committees.founders().quorum());
     let mut failures = Vec::new();
     for point in report.series.ticks.iter().filter(|point| point.late) {
         if has_slow_links {

@@ -152,7 +152,7 @@ impl Links {
             roster: Self::roster(&setup),
             table: Table::default(),
             ids: BTreeMap::new(),
-            callers: Callers::new(setup.founding.witnesses.len()),
+            callers: Callers::new(setup.founding.committees.newest().size()),
             twins: Twins::new(&world, setup.key.clone(), process),
             false_handovers: Budget::per_second(10, 1),
             lookups: Vec::new(),
@@ -178,8 +178,8 @@ impl Links {
         }
         let frame = streams::frame(channel as u8, message);
         for peer in self.roster.peers.values() {
-            if (to == To::All || to == To::One(peer.seat))
-                && peer.epochs.contains(&epoch)
+            if let Some(&seat) = peer.seats.get(&epoch)
+                && (to == To::All || to == To::One(seat))
                 && let Some((handle, _)) = peer.contact.chosen
             {
                 self.table[handle].push(Class::of(channel), frame.clone());

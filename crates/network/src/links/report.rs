@@ -32,7 +32,7 @@ impl Links {
     /// In the order of the seats.
     pub fn reports(&self) -> Vec<LinkReport> {
         let mut peers = Vec::from_iter(self.roster.peers.values());
-        peers.sort_by_key(|peer| (peer.seat, *peer.epochs.start()));
+        peers.sort_by_key(|peer| peer.seats.last_key_value().map(|(&epoch, &seat)| (seat, epoch)));
         let reports = peers.into_iter().map(|peer| {
             let name = peer.name.clone();
             let Some((handle, _)) = peer.contact.chosen else {

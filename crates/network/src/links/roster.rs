@@ -3,13 +3,12 @@
 use super::contact::Contact;
 use crate::Address;
 use hollowmere_protocol::{Epoch, Founding, WitnessId, keys::PublicKey};
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::collections::BTreeMap;
 
 pub struct Peer {
     pub name: String,
-    pub seat: WitnessId,
-    /// The known epochs in which it has that seat.
-    pub epochs: RangeInclusive<Epoch>,
+    /// Its seat in each known epoch in which it has one.
+    pub seats: BTreeMap<Epoch, WitnessId>,
     /// Without one it is not dialled, but it may still call.
     pub address: Option<Address>,
     pub contact: Contact,
@@ -23,28 +22,31 @@ pub struct Roster {
 impl Roster {
     /// A `listed` address, by a card's name, comes before the one in its hand-over.
     pub fn new(founding: &Founding, listed: &BTreeMap<String, Address>) -> Self {
-        let newest = founding.committees.newest().epoch();
-        let changes = Vec::from_iter(founding.committees.changes().take(newest.0 as usize));
-        let founders = founding.witness_ids().zip(&founding.witnesses);
-        let founders = founders.map(|(seat, card)| (Epoch(0), seat, card, None));
-        let newcomers = changes.iter().map(|it| (it.epoch, it.seat, &it.card, Some(&it.address)));
+        let committees = Vec::from_iter(founding.committees.iter());
+        let newest = committees.last().expect("there are the founders").epoch();
         let mut peers = BTreeMap::new();
-        for (first, seat, card, voted) in founders.chain(newcomers) {
-            let heir = changes.iter().find(|change| change.seat == seat && change.epoch > first);
-            let last = heir.map_or(newest, |change| change.epoch - 1);
-            if last.next() < newest {
-                continue;
-            }
-            let address = listed.get(&card.name).cloned().or_else(|| voted?.parse().ok());
-            let (name, epochs, contact) = (card.name.clone(), first..=last, Contact::default());
-            peers.insert(card.ed25519, Peer { name, seat, epochs, address, contact });
+        for card in committees.iter().rev().take(2).flat_map(|committee| committee.cards()) {
+            peers.entry(card.ed25519).or_insert_with(|| {
+                let seats = committees
+                    .iter()
+                    .filter_map(|it| Some((it.epoch(), it.witness_with(&card.ed25519)?)));
+                let voted = || founding.committees.changes().find(|change| change.card == *card);
+                let address =
+                    listed.get(&card.name).cloned().or_else(|| voted()?.address.parse().ok());
+                Peer {
+                    name: card.name.clone(),
+                    seats: seats.collect(),
+                    address,
+                    contact: Contact::default(),
+                }
+            });
         }
         Self { newest, peers }
     }
 
     /// The sender's seat, if it has one in that epoch.
     pub fn seat_of(&self, key: &PublicKey, epoch: Epoch) -> Option<WitnessId> {
-        self.peers.get(key).filter(|peer| peer.epochs.contains(&epoch)).map(|peer| peer.seat)
+        self.peers.get(key)?.seats.get(&epoch).copied()
     }
 }
 
@@ -68,6 +70,16 @@ mod tests {
         world.hand_over(0, Tick(600));
         let roster = Roster::new(&world.founding, &BTreeMap::new());
         assert!(!roster.peers.contains_key(&leaver));
-        assert_eq!((roster.peers.len(), roster.peers[&newcomer].seat), (5, 3));
+        assert_eq!((roster.peers.len(), roster.seat_of(&newcomer, Epoch(2))), (5, Some(3)));
+    }
+
+    #[test]
+    fn a_key_that_moves_into_a_gap_speaks_for_the_seat_of_each_epoch() {
+        let mut world = TestCommittee::of(6);
+        let [leaver, mover] = [1, 5].map(|seat| world.keys[seat].ed25519().public());
+        world.remove_seats(&[1, 4], Tick(300));
+        let roster = Roster::new(&world.founding, &BTreeMap::new());
+        let seats = |key| [0, 1].map(|epoch| roster.seat_of(key, Epoch(epoch)));
+        assert_eq!([seats(&leaver), seats(&mover)], [[Some(1), None], [Some(5), Some(1)]]);
     }
 }

@@ -14,7 +14,7 @@ use crate::{Channel, envelope};
 use bytes::Bytes;
 use hollowmere_protocol::{Epoch, Handover, decode};
 use quinn_proto::{ConnectionHandle, Event};
-use std::time::Instant;
+use std::{collections::BTreeSet, time::Instant};
 
 impl Links {
     pub(super) fn serve(&mut self, handle: ConnectionHandle, now: Instant) -> Result<(), End> {
@@ -87,8 +87,10 @@ impl Links {
             Control::Twin(handed) => {
                 let (answer, is_proof) = self.twins.handle(handed, coarse(now));
                 link.tell(&Control::Beacon(answer));
-                let seat = self.setup.founding.committees.seat_of(&self.setup.key.public());
-                if let Some(seat) = seat.filter(|_| is_proof) {
+                // The own seat may have another number in each epoch.
+                let own = self.setup.key.public();
+                let committees = self.setup.founding.committees.iter().filter(|_| is_proof);
+                for seat in BTreeSet::from_iter(committees.filter_map(|it| it.witness_with(&own))) {
                     self.setup.inbox.deliver(seat, Channel::Cuts, Bytes::new());
                 }
             }

@@ -15,7 +15,7 @@ use crate::{
 };
 use hollowmere_host::time::{Instant, Now};
 use hollowmere_network::{Offence, PeerTable};
-use hollowmere_protocol::{Founding, Tick, WitnessId};
+use hollowmere_protocol::{EpochFounding, Tick, WitnessId};
 use std::sync::Arc;
 
 /// Of 63 voters, so many are all cheats in one draw of 19,000.
@@ -25,7 +25,7 @@ const RELAYS_MIN: usize = 8;
 const RELAYED_SKEW_MAX: usize = 3;
 
 pub struct Proposer<'a> {
-    pub founding: &'a Founding,
+    pub founding: &'a EpochFounding,
     /// The committee's.
     pub last_tick: Tick,
     pub lanes: &'a [Lane],

@@ -266,7 +266,7 @@ fn a_witness_that_copies_the_ids_of_joins_keeps_no_newcomer_out_and_fills_no_oth
         let mut scene = Scene::new();
         let mut record = hollowmere_protocol::FoundingRecord::clone(&scene.founding);
         record.world.citizen_slots = 1_100;
-        scene.founding = Arc::new(record.check().unwrap());
+        scene.founding = Arc::new(record.check().unwrap()).in_first_epoch();
         scene
     };
     let founding = large().founding;
@@ -296,7 +296,7 @@ fn a_witness_that_copies_the_ids_of_joins_keeps_no_newcomer_out_and_fills_no_oth
         is_named
     };
     for lane in 0..3 {
-        for slot in founding.own_slots(lane).take(11) {
+        for slot in founding.committees.founders().slots().own(lane).take(11) {
             assert!(!carry(3, slot), "a newcomer lost its slot");
             assert!(carry(lane, slot));
         }

@@ -12,7 +12,7 @@ use crate::{
     pace::Pace,
 };
 use hollowmere_host::time::{Instant, Now};
-use hollowmere_protocol::{Committee, Founding, Tick, WitnessId};
+use hollowmere_protocol::{Committee, EpochFounding, Tick, WitnessId};
 use std::{collections::VecDeque, sync::Arc};
 
 pub enum Verdict {
@@ -24,7 +24,7 @@ pub enum Verdict {
 
 /// Gathers the batches of a cut. Refuses only what no honest witness could vote for.
 pub fn close(
-    founding: &Founding,
+    founding: &EpochFounding,
     parent: &Cut,
     cut: &Cut,
     lanes: &[Lane],
@@ -79,7 +79,7 @@ pub fn close(
 /// as views pass. So if the cut stops short of the `overdue` tick, its work waits until all earlier
 /// work is certified. An honest leader puts no such work into a cut.
 pub fn judge(
-    founding: &Founding,
+    founding: &EpochFounding,
     committee: &Committee,
     (parent, cut): (&Cut, &Cut),
     lanes: &[Lane],
@@ -118,7 +118,7 @@ pub fn judge(
 /// A lane of which the cut leaves out a batch that every honest leader would have named, if the
 /// cut was proposed at this time.
 pub fn omitted_lane(
-    founding: &Founding,
+    founding: &EpochFounding,
     (cut, closed): (&Cut, &ClosedCut),
     lanes: &[Lane],
     pace: Pace,
@@ -159,7 +159,7 @@ impl Due {
         while self.allowed.pop_front_if(|&mut (tick, _)| tick <= spent).is_some() {}
     }
 
-    pub fn since(&self, founding: &Founding, tick: Tick, now: Now) -> Instant {
+    pub fn since(&self, founding: &EpochFounding, tick: Tick, now: Now) -> Instant {
         match self.allowed.iter().find(|&&(allowed, _)| allowed >= tick) {
             Some(&(_, at)) => founding.due_at(tick, now).max(at),
             None => Instant::MAX,

@@ -9,7 +9,7 @@ use crate::{
     wants::Wants,
 };
 use hollowmere_host::time::{Instant, Now};
-use hollowmere_protocol::{Committee, Founding, Hash, Tick, WitnessId};
+use hollowmere_protocol::{Committee, EpochFounding, Hash, Tick, WitnessId};
 use std::sync::Arc;
 
 /// The engine's open questions, and when it asked them.
@@ -18,7 +18,7 @@ pub struct Voter(Vec<(Question, Instant)>);
 
 /// What an answer is made from.
 pub struct Evidence<'a> {
-    pub founding: &'a Founding,
+    pub founding: &'a EpochFounding,
     pub committee: &'a Committee,
     pub me: WitnessId,
     pub chain: &'a mut Chain,

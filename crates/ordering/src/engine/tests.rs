@@ -59,7 +59,7 @@ impl Bench {
             tasks,
         );
         links.gate().poll(crate::Standing::Sure, <_>::default());
-        let signers = committee.keys.iter().take(committee.founding.quorum());
+        let signers = committee.keys.iter().take(committee.founding.committees.founders().quorum());
         let schemes =
             signers.map(|key| scheme(committee.founding.committees.newest(), key)).collect();
         Self { context, committee, schemes, engine, links, reports, inbox, sent }
@@ -101,7 +101,7 @@ impl Bench {
 
     /// The vote is one short of a quorum with the ghost's and this witness's own, until the last peer's.
     async fn completes(&mut self, vote: impl Fn(&Scheme) -> Option<Vote>) -> Vec<&'static str> {
-        let quorum = self.committee.founding.quorum();
+        let quorum = self.committee.founding.committees.founders().quorum();
         self.hear(1..quorum - 1, &vote);
         assert_eq!(self.settle().await, [""; 0], "with a quorum of {quorum}");
         self.hear(quorum - 1..quorum, &vote);
@@ -115,10 +115,11 @@ fn for_every_size_the_cheats_and_the_ghost_are_within_the_bound_and_a_quorum_is_
         let TestCommittee { founding, keys } = TestCommittee::of(witness_count);
         let scheme = scheme(founding.committees.newest(), &keys[0]);
         let seat_count = scheme.participants().len();
-        let faulty_seat_count = 3 * founding.faults_max() + 1;
+        let faulty_seat_count = 3 * founding.committees.founders().faults_max() + 1;
         assert!(faulty_seat_count <= N3f1::max_faults(seat_count) as usize, "{witness_count}");
         // The quorum is reached without the ghost, and not with one witness less and the ghost.
-        let seats = 3 * (founding.quorum() - 1) + 2..=3 * founding.quorum();
+        let seats = 3 * (founding.committees.founders().quorum() - 1) + 2
+            ..=3 * founding.committees.founders().quorum();
         assert!(seats.contains(&(N3f1::quorum(seat_count) as usize)), "{witness_count}");
     }
 }

@@ -16,7 +16,7 @@ use crate::{
 use bytes::Bytes;
 use hollowmere_host::time::{Instant, Now};
 use hollowmere_network::{Offence, PeerTable};
-use hollowmere_protocol::{Founding, Tick, WitnessId};
+use hollowmere_protocol::{EpochFounding, Tick, WitnessId};
 use std::{
     collections::BTreeMap,
     ops::{Deref, DerefMut},
@@ -36,7 +36,7 @@ const ROOMS_KEPT: usize = 4;
 
 /// Dereferences to the lanes, by owner.
 pub struct Lanes {
-    founding: Arc<Founding>,
+    founding: Arc<EpochFounding>,
     peers: PeerTable,
     lanes: Vec<Lane>,
     reports: Reports,
@@ -58,10 +58,10 @@ pub struct Lanes {
 impl Lanes {
     /// For an epoch that begins after `final_tick`. A batch's age counts from then, or one that the
     /// first cut leaves out would be dropped as an orphan, and nothing after it could be named.
-    pub fn new(founding: Arc<Founding>, peers: PeerTable, final_tick: Tick) -> Self {
+    pub fn new(founding: Arc<EpochFounding>, peers: PeerTable, final_tick: Tick) -> Self {
         Self {
-            lanes: vec![Lane::new(&founding, final_tick); founding.witnesses.len()],
-            reports: Reports::new(founding.witnesses.len()),
+            lanes: vec![Lane::new(&founding, final_tick); founding.size()],
+            reports: Reports::new(founding.size()),
             to_fetch: WitnessSet::default(),
             next_ration_at: Instant::default(),
             rooms: BTreeMap::new(),

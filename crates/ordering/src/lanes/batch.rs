@@ -5,7 +5,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_host::time::UnixMs;
 use hollowmere_protocol::{
-    Action, ActionError, Committee, Domain, Founding, Hash, WitnessId, decode_first, encode,
+    Action, ActionError, Committee, Domain, EpochFounding, Hash, WitnessId, decode_first, encode,
     keys::{Namespace, SecretKey, Signature, Signed},
 };
 use std::ops::Deref;
@@ -88,7 +88,7 @@ impl Batch {
     }
 
     /// How many of these actions, from the first, fit into one batch.
-    pub fn fitting(actions: &[Action], founding: &Founding) -> usize {
+    pub fn fitting(actions: &[Action], founding: &EpochFounding) -> usize {
         let (mut byte_count, mut work, mut joins) = (Self::HEAD_BYTES, 0, 0);
         let fitting = actions.iter().take_while(|action| {
             byte_count += borsh::object_length(action).expect("an action is small");
@@ -102,7 +102,7 @@ impl Batch {
     }
 
     /// Whether it has a join for a slot of another lane. No honest witness votes for such a batch.
-    pub(crate) fn trespasses(&self, founding: &Founding) -> bool {
+    pub(crate) fn trespasses(&self, founding: &EpochFounding) -> bool {
         self.joins > 0 && !self.actions.iter().all(|action| founding.may_carry(self.lane, action))
     }
 
@@ -119,7 +119,7 @@ impl Batch {
     }
 
     /// Checks its form, but no signature.
-    pub fn parse(bytes: Bytes, founding: &Founding) -> Option<Self> {
+    pub fn parse(bytes: Bytes, founding: &EpochFounding) -> Option<Self> {
         let (&signature, encoded) = bytes.split_first_chunk()?;
         if bytes.len() > Self::BYTES_MAX {
             return None;
@@ -151,7 +151,7 @@ impl Batch {
         &self,
         pool: &mut Vec<Signed<'a>>,
         namespace: &'a Namespace,
-        founding: &'a Founding,
+        founding: &'a EpochFounding,
         committee: &Committee,
     ) -> Result<(), ActionError> {
         let key = committee.cards()[usize::from(self.lane)].ed25519;

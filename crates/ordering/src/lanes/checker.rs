@@ -4,7 +4,7 @@ use super::Batch;
 use commonware_runtime::Handle;
 use futures::{StreamExt, stream::FuturesOrdered};
 use hollowmere_host::{Runtime, time::Instant};
-use hollowmere_protocol::{Committee, Founding, WitnessId, keys};
+use hollowmere_protocol::{Committee, EpochFounding, WitnessId, keys};
 use rand::CryptoRng;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -43,7 +43,7 @@ impl Arrival {
 
 pub struct Checker<E> {
     context: E,
-    founding: Arc<Founding>,
+    founding: Arc<EpochFounding>,
     committee: Arc<Committee>,
     threads: usize,
     /// Bounded by each lane's allowance. By turn, and then by age. Each has its place in its lane's
@@ -55,7 +55,7 @@ pub struct Checker<E> {
 impl<E: Runtime> Checker<E> {
     pub fn new(
         context: E,
-        founding: Arc<Founding>,
+        founding: Arc<EpochFounding>,
         committee: Arc<Committee>,
         threads: usize,
     ) -> Self {
@@ -120,7 +120,7 @@ impl<E: Runtime> Checker<E> {
 
 fn check(
     pool: Vec<Arrival>,
-    founding: &Founding,
+    founding: &EpochFounding,
     committee: &Committee,
     rng: &mut impl CryptoRng,
 ) -> Vec<(Arrival, bool)> {

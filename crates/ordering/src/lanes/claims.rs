@@ -14,7 +14,7 @@ use super::{BATCHES_MAX, Batch, Head};
 use crate::{serving::Serving, witness_set::WitnessSet};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_host::{Budget, time::Instant};
-use hollowmere_protocol::{Founding, WitnessId};
+use hollowmere_protocol::{EpochFounding, WitnessId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// At one height, at most three batches have more first-hand claims than there may be cheats.
@@ -87,8 +87,8 @@ pub struct Claims {
 }
 
 impl Claims {
-    pub fn new(founding: &Founding) -> Self {
-        let by_witness = vec![Vec::new(); founding.witnesses.len()];
+    pub fn new(founding: &EpochFounding) -> Self {
+        let by_witness = vec![Vec::new(); founding.size()];
         let each_tick = |it: usize| Budget::new(it as u64, founding.tick_length(), 2 * it as u64);
         // A claim's size is rounded up.
         let ration_kib = Serving::assured_bytes(founding).div_ceil(1024) + BATCHES_MAX;
@@ -249,7 +249,7 @@ mod tests {
 
     #[test]
     fn a_liar_gets_one_first_hand_claim_at_each_height_and_only_its_last_report_is_kept() {
-        let mut claims = Claims::new(&TestCommittee::of(4).founding);
+        let mut claims = Claims::new(&TestCommittee::of(4).founding.in_first_epoch());
         for name in 0..100 {
             let rivals = (0..1_000).flat_map(|height| [claim(height, name), claim(height, 255)]);
             claims.handle_report(1, rivals.collect(), Instant::default());
@@ -259,7 +259,8 @@ mod tests {
 
     #[test]
     fn additions_give_a_liar_no_second_claim_at_a_height_and_last_until_its_next_report() {
-        let (mut claims, now) = (Claims::new(&TestCommittee::of(4).founding), Instant::default());
+        let (mut claims, now) =
+            (Claims::new(&TestCommittee::of(4).founding.in_first_epoch()), Instant::default());
         claims.handle_report(1, vec![claim(1, 7)], now);
         assert_eq!(claims.add(1, vec![claim(1, 7), claim(1, 8), claim(2, 8)], now), [claim(2, 8)]);
         for height in 3..1_000 {
@@ -272,7 +273,7 @@ mod tests {
 
     #[test]
     fn a_quorum_dates_from_its_last_claim_and_lapses_with_any() {
-        let mut claims = Claims::new(&TestCommittee::of(4).founding);
+        let mut claims = Claims::new(&TestCommittee::of(4).founding.in_first_epoch());
         let mut report = |from, report: &[Claim], ms| {
             claims.handle_report(from, report.to_vec(), Instant::from_ms(ms));
             claims.holders(&claim(1, 7).head).first_hand_quorum_at.map(Instant::as_ms)

@@ -7,13 +7,13 @@ use super::{
 use crate::cuts::Cut;
 use hollowmere_host::time::UnixMs;
 use hollowmere_protocol::{
-    Action, Committee, Founding, Tick, WitnessId,
+    Action, Committee, EpochFounding, Tick, WitnessId,
     keys::{Namespace, SecretKey},
 };
 use std::{collections::VecDeque, sync::Arc};
 
 pub struct OwnLane {
-    founding: Arc<Founding>,
+    founding: Arc<EpochFounding>,
     lane: WitnessId,
     key: SecretKey,
     namespace: Namespace,
@@ -56,7 +56,7 @@ pub struct Seal {
 
 impl OwnLane {
     pub fn new(
-        founding: Arc<Founding>,
+        founding: Arc<EpochFounding>,
         committee: &Committee,
         lane: WitnessId,
         key: SecretKey,

@@ -11,7 +11,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::{Buf, Bytes};
 use commonware_codec::{ReadExt, Write, varint::UInt};
 use hollowmere_host::{Budget, time::Instant};
-use hollowmere_protocol::{Founding, WitnessId, decode, decode_first, encode};
+use hollowmere_protocol::{EpochFounding, WitnessId, decode, decode_first, encode};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -59,8 +59,8 @@ impl Header {
 }
 
 /// Enough for a lane with four times its part of the players that fill the cap.
-fn slots_max(founding: &Founding) -> usize {
-    (6 * founding.capacity().tick_work() / founding.witnesses.len()).min(u16::MAX.into())
+fn slots_max(founding: &EpochFounding) -> usize {
+    (6 * founding.capacity().tick_work() / founding.size()).min(u16::MAX.into())
 }
 
 /// For this witness's own lane.
@@ -77,16 +77,13 @@ pub struct Packer {
 }
 
 impl Packer {
-    pub fn new(founding: &Founding, start: u64) -> Self {
+    pub fn new(founding: &EpochFounding, start: u64) -> Self {
         let bytes_per_s = founding.capacity().served_bytes_per_s() as u64 / 8;
         Self {
             version: Version { start, ..Version::default() },
             entries: BTreeMap::new(),
             free_slots: (1..=slots_max(founding) as u16).rev().collect(),
-            budgets: vec![
-                Budget::per_second(bytes_per_s, 4 * bytes_per_s);
-                founding.witnesses.len()
-            ],
+            budgets: vec![Budget::per_second(bytes_per_s, 4 * bytes_per_s); founding.size()],
             recent_bytes: [1; 2],
         }
     }
@@ -183,7 +180,7 @@ pub struct Unpacker {
 }
 
 impl Unpacker {
-    pub fn new(founding: &Founding) -> Self {
+    pub fn new(founding: &EpochFounding) -> Self {
         let (version, signers, waiting, next_ask_at) = Default::default();
         Self { version, signers, slots_max: slots_max(founding), waiting, next_ask_at }
     }

@@ -10,7 +10,7 @@
 //! - each share holds the largest batch, so no lane can be stuck behind one.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use hollowmere_protocol::{Action, Founding};
+use hollowmere_protocol::{Action, EpochFounding};
 
 /// Both figures are units of work in a tick.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -29,7 +29,7 @@ impl Demand {
 }
 
 /// The most that a quorum can bear, since a certificate waits for the slowest of a quorum.
-pub fn cap(founding: &Founding, demands: &[Demand]) -> usize {
+pub fn cap(founding: &EpochFounding, demands: &[Demand]) -> usize {
     let mut caps: Vec<_> = demands.iter().map(|demand| demand.cap).collect();
     let (_, borne, _) = caps.select_nth_unstable(founding.faults_max());
     let allowed = founding.tick_work_range();
@@ -37,12 +37,12 @@ pub fn cap(founding: &Founding, demands: &[Demand]) -> usize {
 }
 
 /// What each lane is sure to get of this cap, if it demands so much.
-pub fn even_share(founding: &Founding, cap: u32) -> usize {
-    cap as usize / founding.witnesses.len()
+pub fn even_share(founding: &EpochFounding, cap: u32) -> usize {
+    cap as usize / founding.size()
 }
 
 /// By lane. Demands are met from the smallest up, and what nobody demands is spread evenly.
-pub fn shares(founding: &Founding, demands: &[Demand]) -> Vec<usize> {
+pub fn shares(founding: &EpochFounding, demands: &[Demand]) -> Vec<usize> {
     let least = founding.batch_work_max();
     let mut shares: Vec<_> = demands.iter().map(|it| least.max(it.work as usize)).collect();
     let cap = cap(founding, demands);
@@ -80,7 +80,7 @@ pub fn braked(cap: u32, uncertified_work: usize) -> u32 {
 ///
 /// All doors then hold back alike, as if the cap went down to a quarter of its least. Cheats gain
 /// nothing by that: at the least cap every lane's share is one batch, whatever it demands.
-pub fn below_least_cap(founding: &Founding, demands: &[Demand], wanted: u32) -> Option<usize> {
+pub fn below_least_cap(founding: &EpochFounding, demands: &[Demand], wanted: u32) -> Option<usize> {
     let least = *founding.tick_work_range().start();
     (wanted < least && cap(founding, demands) == least as usize)
         .then(|| even_share(founding, wanted.max(least / 4)).max(2 * Action::WORK_MAX))
@@ -96,7 +96,7 @@ mod tests {
     fn no_third_raises_or_lowers_the_cap_or_starves_a_lane() {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
         for count in [4, 5, 6, 13, 64] {
-            let founding = TestCommittee::of(count).founding;
+            let founding = TestCommittee::of(count).founding.in_first_epoch();
             let (usual, allowed) = (founding.tick_work, founding.tick_work_range());
             for _ in 0..2_000 {
                 let (low, faults_max) = (rng.random_range(allowed.clone()), founding.faults_max());

@@ -5,7 +5,7 @@
 //! clock once checked, and tells the lane. So the advice covers distance, load and clock error alike.
 
 use hollowmere_host::time::{Instant, Now, UnixMs};
-use hollowmere_protocol::{Founding, Tick};
+use hollowmere_protocol::{EpochFounding, Tick};
 use std::{collections::VecDeque, time::Duration};
 
 const SAMPLES_MAX: usize = 16;
@@ -41,10 +41,10 @@ pub enum Occasion {
 
 impl Occasion {
     /// A batch costs a packet and a wake-up for each peer, so an early one must be worth that.
-    pub fn actions_min(self, founding: &Founding) -> usize {
+    pub fn actions_min(self, founding: &EpochFounding) -> usize {
         match self {
-            Self::First => founding.witnesses.len() - 1,
-            Self::Second => (founding.witnesses.len() - 1) / 4,
+            Self::First => founding.size() - 1,
+            Self::Second => (founding.size() - 1) / 4,
             Self::Closing => 0,
         }
     }
@@ -54,7 +54,7 @@ impl Occasion {
 ///
 /// Two earlier batches take most of the signature checks out of the closing one's way.
 pub fn next_seal(
-    founding: &Founding,
+    founding: &EpochFounding,
     after: Instant,
     lead_ms: i64,
     now: Now,
@@ -70,7 +70,7 @@ pub fn next_seal(
 }
 
 /// The tick that a batch is meant for, if it is sealed at one of those times or a little later.
-pub fn tick_sealed_for(founding: &Founding, lead_ms: i64, sealed_at: UnixMs) -> Tick {
+pub fn tick_sealed_for(founding: &EpochFounding, lead_ms: i64, sealed_at: UnixMs) -> Tick {
     let ahead_ms = lead_ms + i64::from(founding.tick_ms) * 3 / 4;
     founding.tick_at_ms(sealed_at.0.saturating_add_signed(ahead_ms))
 }
@@ -87,7 +87,7 @@ mod tests {
             .into_iter()
             .for_each(|lag| lags.record(UnixMs(5_000), UnixMs(5_000 + lag)));
         let lead = lags.lead_ms().unwrap().into();
-        let founding = TestCommittee::of(4).founding;
+        let founding = TestCommittee::of(4).founding.in_first_epoch();
         let at = Instant::from_ms;
         let now = Now { instant: at(1_000), wall: UnixMs(7_000) };
         assert_eq!(next_seal(&founding, at(1_000), lead, now), (at(1_090), Occasion::Closing));

@@ -39,7 +39,8 @@ impl Assembly {
             checked.push((witness, valid));
             valid
         };
-        let short = founding.quorum().saturating_sub(self.trusted.len());
+        let quorum = founding.committees.at(self.header.tick).quorum();
+        let short = quorum.saturating_sub(self.trusted.len());
         let cleared: Vec<_> = self.suspect.into_iter().filter(&mut is_valid).take(short).collect();
         let certified = sum(founding, self.header, [&self.trusted[..], &cleared].concat())
             .unwrap_or_else(|Spoiled| {
@@ -57,10 +58,11 @@ fn sum(
     header: Header,
     shares: Vec<Share>,
 ) -> Result<Option<Certified>, Spoiled> {
-    if shares.len() < founding.quorum() {
+    let committee = founding.committees.at(header.tick);
+    if shares.len() < committee.quorum() {
         return Ok(None);
     }
-    let signers = Signers::new(founding, shares.iter().map(|share| share.0));
+    let signers = Signers::new(committee, shares.iter().map(|share| share.0));
     let signature =
         BlsSignature::sum(shares.iter().map(|share| &share.1.signature)).ok_or(Spoiled)?;
     Certificate { header, signers, signature }.verify(founding).map(Some).map_err(|_| Spoiled)

@@ -187,7 +187,7 @@ async fn listen(
     peers: Peers,
     status: watch::Receiver<Status>,
 ) {
-    let mut turns = peers.ids().iter().copied().cycle();
+    let mut turns = peers.turns();
     let (mut ordered, mut stands_still) = (status.borrow().ordered, false);
     for is_interval_over in (1..=ASKS_UNDER_WAY).cycle().map(|step| step == ASKS_UNDER_WAY) {
         context.sleep(ASK_INTERVAL / ASKS_UNDER_WAY).await;

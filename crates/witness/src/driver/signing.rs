@@ -64,6 +64,17 @@ impl<E: Runtime> Driver<E> {
         let asked_tick = self.replica.certified_tip() + u64::from(is_stopped);
         let certified = self.config.founding.committees.at(asked_tick);
         signing.asker.handle_certified(certified.epoch());
+        let asked = std::cmp::max_by_key(certified, &committees[0], |it| it.epoch()).clone();
+        self.peers.follow(&asked, &signing.key.ed25519().public());
+        self.open_only(committees);
+        let signing = self.signing.as_ref().expect("it is a witness");
+        if let Some(open) = signing.epochs.get(&asked.epoch()) {
+            self.peers.table().redirect(&open.table);
+        }
+    }
+
+    fn open_only(&mut self, committees: &[Arc<Committee>]) {
+        let signing = self.signing.as_mut().expect("it is a witness");
         let wanted = committees.iter().map(|committee| committee.epoch());
         if wanted.clone().eq(signing.epochs.keys().copied()) {
             return;
@@ -73,7 +84,8 @@ impl<E: Runtime> Driver<E> {
         signing.asker.handle_epoch(&self.config.founding.committees, oldest);
         // A start after a disk's failure keeps what is known of the peers.
         let is_first = signing.epochs.is_empty();
-        let mut table = is_first.then(|| self.peers.table().pinned());
+        let mut table =
+            is_first.then(|| self.peers.table().pinned()).filter(|it| it.may_be_of(oldest));
         let kept = signing.epochs.split_off(&oldest);
         for (epoch, ended) in std::mem::replace(&mut signing.epochs, kept) {
             ended.events.abort();
@@ -82,8 +94,6 @@ impl<E: Runtime> Driver<E> {
         for committee in committees {
             self.start_epoch(committee, table.take().unwrap_or_default(), is_first);
         }
-        let signing = self.signing.as_ref().expect("it is a witness");
-        self.peers.table().redirect(&signing.epochs[&oldest].table);
     }
 
     /// `is_first` if the epoch is open from the start of this run.
@@ -95,6 +105,7 @@ impl<E: Runtime> Driver<E> {
         if epochs.contains_key(&epoch) {
             return;
         }
+        table.assign_to(committee);
         let mut attester = Attester::new(founding.clone(), committee.clone(), key.clone(), Tick(0));
         for &attestation in log.attestations() {
             attester.remember(attestation);
@@ -110,7 +121,7 @@ impl<E: Runtime> Driver<E> {
             .map(|it| it.tick)
             .fold(self.history.newest().max(self.reopened.base()), Tick::max);
         let config = ordering::Config {
-            founding,
+            founding: founding.in_epoch_of(committee),
             committee: committee.clone(),
             previous: epochs.values().next_back().map(|previous| previous.status.clone()),
             key: key.clone(),
@@ -119,7 +130,7 @@ impl<E: Runtime> Driver<E> {
             inbox: inbox.clone(),
             peers: table.clone(),
             door: self.shared.door.clone(),
-            capacity: self.config.capacity,
+            capacity: self.config.capacity.among(committee.size()),
             threads: threads.count(),
             lost_attestations: is_first && log.is_known_to_be_lost(),
             is_disk_old: self.reopened.record.is_old && is_first

@@ -171,6 +171,11 @@ impl Ceremony {
         self.founding.committees.seat_of(&self.key.ed25519().public())
     }
 
+    /// A removal can give the own seat another number in a later epoch.
+    fn seat_in(&self, statement: &Statement) -> Option<WitnessId> {
+        self.founding.committees.of(statement.epoch)?.witness_with(&self.key.ed25519().public())
+    }
+
     fn draw(&self, purpose: &str) -> Hash {
         let seed = (self.secret, purpose, self.command_count);
         Domain::named("hollowmere/reopening/nonce").hash_encoded(&seed)
@@ -324,7 +329,8 @@ impl Ceremony {
     }
 
     fn poll_attest(&mut self) {
-        let (Some(signature), Some(seat)) = (self.signature(), self.seat()) else { return };
+        let seat = self.round.as_ref().and_then(|round| self.seat_in(round.approved.as_ref()?));
+        let (Some(signature), Some(seat)) = (self.signature(), seat) else { return };
         let Some(round) = self.round.as_mut().filter(|it| it.attestations.is_none()) else {
             return;
         };
@@ -396,7 +402,7 @@ impl Ceremony {
             nonce: round.nonce,
             is_counted: facts.standing.is_counted()
                 && !round.waives
-                && !self.record.bars(seat, facts.certified),
+                && !self.record.bars(|statement| self.seat_in(statement), facts.certified),
             round: round.number,
             reaches: reached.map(|header| (header.tick, header.state_hash())),
             state: facts.state.as_ref().map_or(Tick(0), Certified::tick),
@@ -415,7 +421,9 @@ impl Ceremony {
     fn stops<'a>(&'a self, own: &'a Option<(WitnessId, Stop)>) -> BTreeMap<WitnessId, &'a Stop> {
         let all = self.peer_stops().chain(own.iter().map(|(seat, stop)| (*seat, stop)));
         let (epoch, round_max) = (self.committee().epoch(), self.round_max());
-        all.filter(|(_, stop)| stop.epoch == epoch && stop.round <= round_max).collect()
+        // A notice may have come from a seat of a larger committee before.
+        let seated = all.filter(|(seat, _)| self.committee().witness_ids().contains(seat));
+        seated.filter(|(_, stop)| stop.epoch == epoch && stop.round <= round_max).collect()
     }
 
     fn draft(&self) -> Option<Statement> {
@@ -438,16 +446,19 @@ impl Ceremony {
     /// The ticks up to the base that a quorum of members has attested.
     pub fn assemblies(&self) -> Vec<Assembly> {
         let own = self.own_stop().filter(|(_, stop)| !stop.attestations.is_empty());
-        let (Some((seat, own)), Some(round)) = (&own, &self.round) else { return Vec::new() };
+        let (Some((_, own)), Some(round)) = (&own, &self.round) else { return Vec::new() };
         let assembly = |header: &Header| {
-            let hash = header.state_hash();
+            let (hash, committee) = (header.state_hash(), self.founding.committees.at(header.tick));
+            let seat = committee.witness_with(&self.key.ed25519().public())?;
             let share = |(seat, stop): (WitnessId, &Stop)| {
                 let is_it = |it: &&Attestation| (it.tick, it.state_hash) == (header.tick, hash);
                 let share = *stop.attestations.iter().find(is_it)?;
-                (!round.forgers.contains(&seat)).then_some((seat, share))
+                let counts =
+                    committee.witness_ids().contains(&seat) && !round.forgers.contains(&seat);
+                counts.then_some((seat, share))
             };
-            let shares = Vec::from_iter(self.peer_stops().chain([(*seat, own)]).filter_map(share));
-            (shares.len() >= self.founding.quorum()).then(|| Assembly::of(*header, shares))
+            let shares = Vec::from_iter(self.peer_stops().chain([(seat, own)]).filter_map(share));
+            (shares.len() >= committee.quorum()).then(|| Assembly::of(*header, shares))
         };
         self.facts.executed.iter().filter_map(assembly).collect()
     }

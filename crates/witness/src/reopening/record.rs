@@ -39,9 +39,11 @@ impl Record {
 
     /// Entering makes a witness sure, but tells it nothing of what its key attested before. So whoever
     /// a reopening did not count stays uncounted until all those ticks have certificates.
-    pub fn bars(&self, seat: WitnessId, certified: Tick) -> bool {
+    pub fn bars(&self, seat_in: impl Fn(&Statement) -> Option<WitnessId>, certified: Tick) -> bool {
         self.running().is_some_and(|statement| {
-            !statement.member(seat).is_some_and(|it| it.is_counted)
+            !seat_in(statement)
+                .and_then(|seat| statement.member(seat))
+                .is_some_and(|it| it.is_counted)
                 && certified.since(statement.base) < TICKS_AHEAD_MAX
         })
     }

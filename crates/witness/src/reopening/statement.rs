@@ -84,17 +84,28 @@ impl Statement {
         })
     }
 
-    /// During a hand-over's notice the number must suffice in both committees, so the leaver is left out.
+    /// The counted members, but for those who are about to leave.
     pub fn counted(&self, committee: &Committee) -> usize {
-        let leaver = committee.next().and_then(|next| next.change()).map(|change| change.seat);
-        self.members.iter().filter(|it| it.is_counted && Some(it.seat) != leaver).count()
+        self.members.iter().filter(|it| it.is_counted && !committee.is_leaving(it.seat)).count()
+    }
+
+    /// During a hand-over's notice the counted members must suffice in both committees.
+    fn tallies<'a>(&self, committee: &'a Committee) -> [(usize, &'a Committee); 2] {
+        let all = self.members.iter().filter(|it| it.is_counted).count();
+        [(all, committee), (self.counted(committee), committee.next().map_or(committee, |it| it))]
+    }
+
+    /// How few counted members can fork the world by cheating.
+    pub fn cheats_to_fork(&self, committee: &Committee) -> usize {
+        let [now, next] =
+            self.tallies(committee).map(|(counted, of)| counted.saturating_sub(of.faults_max()));
+        now.min(next)
     }
 
     pub fn risks(&self, committee: &Committee) -> Accepted {
-        let counted = self.counted(committee);
         Accepted {
-            fork: counted < committee.quorum(),
-            fork_without_cheats: counted <= committee.faults_max(),
+            fork: self.tallies(committee).iter().any(|(counted, of)| *counted < of.quorum()),
+            fork_without_cheats: self.cheats_to_fork(committee) == 0,
             holes: !self.holes.is_empty(),
         }
     }

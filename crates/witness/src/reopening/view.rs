@@ -90,6 +90,7 @@ pub struct Draft {
     pub members: Vec<String>,
     pub seats: Vec<WitnessId>,
     pub counted: usize,
+    pub cheats_to_fork: usize,
     pub holes: Vec<Tick>,
     pub needs: Accepted,
 }

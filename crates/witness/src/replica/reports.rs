@@ -5,7 +5,7 @@ use crate::{PeerStatus, message::Report};
 use hollowmere_host::time::Instant;
 use hollowmere_network::{Offence, PeerTable};
 use hollowmere_ordering::Standing;
-use hollowmere_protocol::{Certificate, Certified, Conflict, Founding, Tick, WitnessId};
+use hollowmere_protocol::{Certificate, Certified, Conflict, EpochFounding, Tick, WitnessId};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// A peer's last report. All of it is the peer's own word.
@@ -20,13 +20,13 @@ struct Reported {
 }
 
 pub struct PeerReports {
-    founding: Arc<Founding>,
+    founding: Arc<EpochFounding>,
     table: PeerTable,
     reports: BTreeMap<WitnessId, Reported>,
 }
 
 impl PeerReports {
-    pub fn new(founding: Arc<Founding>, table: PeerTable) -> Self {
+    pub fn new(founding: Arc<EpochFounding>, table: PeerTable) -> Self {
         Self { founding, table, reports: BTreeMap::new() }
     }
 
@@ -134,7 +134,10 @@ mod tests {
     #[test]
     fn a_lost_log_does_not_serve_on_the_word_of_one_cheat_and_one_stale_witness() {
         let serves = |is_counted, peer_count| {
-            let mut peers = PeerReports::new(TestCommittee::of(4).founding, PeerTable::default());
+            let mut peers = PeerReports::new(
+                TestCommittee::of(4).founding.in_first_epoch(),
+                PeerTable::default(),
+            );
             let report = Reported { saved: Tick(5), is_reliable: true, ..Reported::default() };
             peers.reports.extend((1..=peer_count).map(|peer| (peer, report)));
             peers.allowed(Tick(5), is_counted) == Readiness::Serving

@@ -39,11 +39,12 @@ fn assert_recovers(seed: u64, damage: fn(&Founding, &[Machine], Tick, Tick), mis
     let config = deterministic::Config::new().with_seed(seed).with_start_time(time(start_ms));
     deterministic::Runner::new(config).start(async |context| {
         let stage = Stage::new(&context, plan, setup, None);
-        let mut machines = Vec::from_iter(founding.witness_ids().map(|witness| {
-            let mut drive = first.drive.copy();
-            drive.found_log(&world::key(&workload, witness.into()));
-            Machine::new(&stage, witness, witness.into(), drive)
-        }));
+        let mut machines =
+            Vec::from_iter(founding.committees.founders().witness_ids().map(|witness| {
+                let mut drive = first.drive.copy();
+                drive.found_log(&world::key(&workload, witness.into()));
+                Machine::new(&stage, witness, witness.into(), drive)
+            }));
         let due = || founding.tick_at_ms(now_ms(&context));
         let run = async |machines: &mut [Machine], missing: Option<u64>| {
             let (due, began_ms) = (due(), now_ms(&context));

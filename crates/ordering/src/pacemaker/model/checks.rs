@@ -36,7 +36,7 @@ fn check(setups: impl IntoIterator<Item = Setup>) -> (Vec<&'static str>, u64) {
     for setup in setups {
         println!("{setup:?} in the line {:?}", founding.leaders);
         let model = Liveness {
-            founding: founding.clone(),
+            founding: founding.in_first_epoch(),
             setup,
             cheat: founding.leaders[setup.cheat],
             tickets: tickets.clone().into(),

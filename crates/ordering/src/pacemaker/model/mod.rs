@@ -18,7 +18,7 @@ use crate::{
     pace::Pace,
 };
 use hollowmere_host::time::Instant;
-use hollowmere_protocol::{Founding, Hash, WitnessId};
+use hollowmere_protocol::{EpochFounding, Hash, WitnessId};
 use hollowmere_testing::TestCommittee;
 use stateright::{Model, Property};
 use std::{
@@ -210,7 +210,7 @@ struct State {
 }
 
 struct Liveness {
-    founding: Arc<Founding>,
+    founding: Arc<EpochFounding>,
     setup: Setup,
     cheat: WitnessId,
     /// With their lots, lowest first.

@@ -6,7 +6,7 @@ use crate::reopening::{
     notice::{Notice, Stop},
     statement::{Member, Statement},
 };
-use hollowmere_protocol::WitnessId;
+use hollowmere_protocol::{Committee, WitnessId};
 use std::collections::BTreeMap;
 
 impl Ceremony {
@@ -23,7 +23,7 @@ impl Ceremony {
             challenge: self.draw("command"),
             step: self.round.as_ref().map_or(Step::Running, |it| self.step(it, statement.as_ref())),
             certified: self.facts.certified,
-            stopped: self.names(stops.keys().copied()),
+            stopped: names(self.committee(), stops.keys().copied()),
             draft: statement.and_then(|statement| self.describe(statement, &stops)),
             generation,
             not_entered: self.unproven().map_or(Vec::new(), |it| self.others(it, has_not_entered)),
@@ -78,10 +78,11 @@ impl Ceremony {
             hash: statement.hash(),
             base,
             base_hash,
-            base_holders: self.names(seats.clone().filter(has_base)),
-            members: self.names(seats.clone()),
+            base_holders: names(committee, seats.clone().filter(has_base)),
+            members: names(committee, seats.clone()),
             seats: seats.collect(),
             counted: statement.counted(committee),
+            cheats_to_fork: statement.cheats_to_fork(committee),
             needs: statement.risks(committee),
             holes: statement.holes,
         })
@@ -94,11 +95,12 @@ impl Ceremony {
         is_named: impl Fn(&Member, Option<&Notice>) -> bool,
     ) -> Vec<String> {
         let notice = |member: &Member| self.notices.get(&member.seat).map(|(_, notice)| notice);
-        let others = statement.members.iter().filter(|member| Some(member.seat) != self.seat());
-        self.names(others.filter(|it| is_named(it, notice(it))).map(|member| member.seat))
+        let Some(committee) = statement.committee(&self.founding) else { return Vec::new() };
+        let others = statement.members.iter().filter(|it| Some(it.seat) != self.seat_in(statement));
+        names(committee, others.filter(|it| is_named(it, notice(it))).map(|member| member.seat))
     }
+}
 
-    fn names(&self, seats: impl Iterator<Item = WitnessId>) -> Vec<String> {
-        seats.map(|seat| self.committee().cards()[usize::from(seat)].name.clone()).collect()
-    }
+fn names(committee: &Committee, seats: impl Iterator<Item = WitnessId>) -> Vec<String> {
+    seats.map(|seat| committee.cards()[usize::from(seat)].name.clone()).collect()
 }

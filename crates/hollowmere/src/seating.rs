@@ -1,0 +1,74 @@
+//! Changes of the committee in an operator's words. Others' text is escaped, since it goes to a terminal.
+
+use hollowmere_protocol::{ChangeKind, Committee, Resize, Tick, WitnessId};
+use hollowmere_state::{
+    World, election,
+    motion::{Candidate, Motion},
+};
+
+/// What the motion would do, as in "votes to ...".
+pub fn motion(motion: &Motion, committee: &Committee) -> String {
+    let card = |it: &Candidate| {
+        let place = format!("{} {}", it.address, it.url);
+        format!("the card {:.16} at {}", it.card, place.trim_end().escape_debug())
+    };
+    match motion {
+        Motion::Replace { seat, candidate } => {
+            format!("give the seat of {} to {}", names([*seat], committee), card(candidate))
+        }
+        Motion::Remove { seats } => {
+            format!("remove the seats of {}", names(seats.iter().map(|&it| it.into()), committee))
+        }
+        Motion::Add { count, candidates } => {
+            format!(
+                "add {count} seats, for {}",
+                Vec::from_iter(candidates.iter().map(card)).join(", ")
+            )
+        }
+        Motion::AddSlots { total } => {
+            let founded = committee.slots().count() - committee.slots().added();
+            format!("raise the slots for citizens to {}", founded.saturating_add(*total))
+        }
+    }
+}
+
+/// The lines of `hollowmere status` for the change that is accepted, and for each standing motion.
+pub fn lines(world: Option<&World>, committee: &Committee, tick: Tick) -> Vec<String> {
+    let tally = world.into_iter().flat_map(|world| election::tally(world, committee, tick));
+    let nominees = tally.map(|(it, voters)| {
+        let (count, quorum, deed) = (voters.len(), committee.quorum(), motion(&it, committee));
+        match election::stayers_lacking(&it, &voters, committee.size()) {
+            0 => format!("nominee  {count} of {quorum} votes {deed}"),
+            more => format!(
+                "nominee  {count} of {quorum} votes {deed}; {more} more of those who stay must vote"
+            ),
+        }
+    });
+    accepted(committee).into_iter().chain(nominees).collect()
+}
+
+fn accepted(committee: &Committee) -> Option<String> {
+    let next = committee.next()?;
+    let newcomers = names(next.newcomers().iter().map(|it| it.seat), next);
+    let change = match &next.change()?.kind {
+        ChangeKind::Replace(seat, _) => {
+            format!("{newcomers} has the seat of {}", names([*seat], committee))
+        }
+        ChangeKind::Resize(Resize::Add(_)) => format!("there are new seats for {newcomers}"),
+        ChangeKind::Resize(Resize::Remove(seats)) => {
+            format!("there are no seats for {}", names(seats.iter().copied(), committee))
+        }
+        ChangeKind::Resize(Resize::Slots(_)) => {
+            format!("there are {} slots for citizens", next.slots().count())
+        }
+    };
+    Some(format!("accepted {change} from tick {}", next.first_tick()))
+}
+
+fn names(seats: impl IntoIterator<Item = WitnessId>, committee: &Committee) -> String {
+    let name = |seat: WitnessId| match committee.cards().get(usize::from(seat)) {
+        Some(card) => card.name.escape_debug().to_string(),
+        None => format!("number {seat}"),
+    };
+    Vec::from_iter(seats.into_iter().map(name)).join(", ")
+}

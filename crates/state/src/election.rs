@@ -1,0 +1,265 @@
+//! Counts the seats' [motions](crate::motion), and says which one to carry out.
+//!
+//! A motion is elected while a quorum of the tick's committee has it standing. It is carried out once
+//! all its candidates have lately consented, so one who never turns up changes nothing, and holds up no
+//! other motion. Nothing is counted in a tick without a vote or a consent, but once in each epoch.
+
+use crate::{
+    Records, Storage, World,
+    ballot::{TAG, elects_alone, is_cast, last_sequence, tagged, untagged},
+    motion::{Candidate, Motion, Motions, VERB_TAG, Vote},
+    succession::{Acceptance, nominator_id},
+};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use hollowmere_protocol::{
+    Action, Arrival, Card, ChangeKind, Committee, Domain, EntityId, Epoch, Founding, HANDOVER_ID,
+    Hash, Resize, Tick, WitnessId, decode, encode,
+    keys::{BlsPublicKey, BlsSignature},
+    safe_quorum,
+};
+use std::collections::BTreeMap;
+
+/// The entity whose record is the [`Election`]. It is vacant until a card is first elected.
+const ELECTION_ID: EntityId = HANDOVER_ID - 257;
+/// No motion is carried out in an epoch's first ticks, in which its newcomers rejoin and the epoch before ends.
+pub const SETTLE_TICKS: u64 = 32;
+
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserializeBounded)]
+struct Election {
+    /// The candidates of the motions that were elected at the last count.
+    elected: Vec<Hash>,
+    /// Those who have consented, each with the expiry of its newest consent.
+    ready: Vec<(Tick, Card)>,
+    /// The last epoch that began with a seat's own choice of a new card.
+    rotation: Epoch,
+}
+
+impl Election {
+    fn of(records: &impl Records) -> Self {
+        records.read(ELECTION_ID).as_deref().and_then(untagged).unwrap_or_default()
+    }
+}
+
+/// A candidate's word that it wants a seat and is ready to vote, until the action expires. The action's
+/// key completes the card.
+#[derive(BorshSerialize, BorshDeserializeBounded)]
+pub struct Consent {
+    name: String,
+    bls: BlsPublicKey,
+    possession: BlsSignature,
+}
+
+impl Consent {
+    pub fn verb(card: &Card) -> Vec<u8> {
+        let Card { name, bls, possession, .. } = card.clone();
+        encode(&(VERB_TAG, Self { name, bls, possession }))
+    }
+
+    fn card_of(action: &Action, tick: Tick) -> Option<Card> {
+        let Self { name, bls, possession } = decode(action.verb.strip_prefix(&[VERB_TAG])?).ok()?;
+        let consents = action.citizen == HANDOVER_ID
+            && action.life().contains(&tick)
+            && name.len() <= Acceptance::NAME_BYTES_MAX;
+        consents.then_some(Card { name, ed25519: action.key, bls, possession })
+    }
+}
+
+/// Whether this card's consent is wanted.
+pub fn is_elected(world: &World, card: &Card) -> bool {
+    Election::of(world).elected.contains(&card.hash())
+}
+
+/// Whether a door should let `action` in for `tick`, which follows `world`.
+pub(crate) fn admits(action: &Action, world: &World, tick: Tick, founding: &Founding) -> bool {
+    vote_of(action, world, tick, founding).is_some()
+        || Consent::card_of(action, tick).is_some_and(|card| is_elected(world, &card))
+}
+
+fn vote_of(
+    action: &Action,
+    records: &impl Records,
+    tick: Tick,
+    founding: &Founding,
+) -> Option<Vote> {
+    let vote = Vote::of_verb(&action.verb, founding.committees.at(tick).epoch())?;
+    is_cast(action, nominator_id(0), records, tick, founding).then_some(vote)
+}
+
+/// Whether the card that this epoch seats has the same owner as the one that it replaces.
+pub(crate) fn is_rotation(records: &impl Records, epoch: Epoch) -> bool {
+    Election::of(records).rotation == epoch
+}
+
+/// Rewrites the motions for the first tick of `next`, once their records are in their voters' new seats.
+pub(crate) fn carry_over(
+    storage: &mut impl Storage,
+    next: &Committee,
+    heir: impl Fn(WitnessId) -> Option<WitnessId>,
+) {
+    let seated = Vec::from_iter(next.newcomers().iter().map(|newcomer| newcomer.card.hash()));
+    for id in next.witness_ids().map(nominator_id) {
+        let motions = Motions::from_record(storage.record(id));
+        if let Some(sequence) = storage.record(id).and_then(last_sequence)
+            && !motions.is_empty()
+        {
+            storage.set_record(id, motions.carried_over(next, &seated, &heir).record(sequence));
+        }
+    }
+}
+
+/// Counts the votes and consents among `actions`, and fills in their `outcomes`. Returns the change
+/// to make now, which is none unless the tick `may_change` the committee.
+pub(crate) fn count(
+    storage: &mut impl Storage,
+    (actions, outcomes): (&[Action], &mut [Option<Vec<u8>>]),
+    may_change: bool,
+    tick: Tick,
+    founding: &Founding,
+) -> Option<ChangeKind> {
+    let committee = founding.committees.at(tick);
+    let settled_at = committee.change().map_or(Tick(0), |it| it.first_tick + SETTLE_TICKS);
+    if actions.is_empty() && tick != settled_at {
+        return None;
+    }
+    record_votes(storage, (actions, outcomes), tick, founding);
+    let (by_quorum, alone) = elected(storage, committee, tick);
+    let cards = |motions: &[Motion]| {
+        Vec::from_iter(motions.iter().flat_map(Motion::candidates).map(|candidate| candidate.card))
+    };
+    let before = Election::of(storage);
+    let mut election =
+        Election { elected: [cards(&by_quorum), cards(&alone)].concat(), ..before.clone() };
+    election.record_consents((actions, outcomes), cards(&by_quorum).len(), tick);
+
+    let motions = by_quorum.iter().chain(&alone).filter(|_| may_change && tick >= settled_at);
+    let change = motions
+        .enumerate()
+        .filter_map(|(at, it)| Some((at, election.change_for(it)?)))
+        .find(|(_, kind)| founding.check_change(tick, kind).is_ok());
+    if change.as_ref().is_some_and(|(at, _)| *at >= by_quorum.len()) {
+        election.rotation = committee.epoch().next();
+    }
+    if election != before {
+        storage.set_record(ELECTION_ID, tagged(&election));
+    }
+    change.map(|(_, kind)| kind)
+}
+
+/// Each voter's record is read and written once, however many votes it has sent.
+fn record_votes(
+    storage: &mut impl Storage,
+    (actions, outcomes): (&[Action], &mut [Option<Vec<u8>>]),
+    tick: Tick,
+    founding: &Founding,
+) {
+    let mut outcomes = outcomes.iter_mut();
+    for own in actions.chunk_by(|one, next| one.citizen == next.citizen) {
+        let (mut motions, mut last) = (Motions::from_record(storage.record(own[0].citizen)), None);
+        for (action, outcome) in own.iter().zip(&mut outcomes) {
+            if last < Some(action.sequence)
+                && let Some(vote) = vote_of(action, storage, tick, founding)
+                && motions.cast(vote, tick, founding)
+            {
+                (last, *outcome) = (Some(action.sequence), Some(vec![TAG]));
+            }
+        }
+        if let Some(sequence) = last {
+            storage.set_record(own[0].citizen, motions.record(sequence));
+        }
+    }
+}
+
+/// Every standing motion, with the seats that have it.
+pub fn tally(
+    records: &impl Records,
+    committee: &Committee,
+    tick: Tick,
+) -> BTreeMap<Motion, Vec<WitnessId>> {
+    let mut tally = BTreeMap::<_, Vec<_>>::new();
+    for seat in committee.witness_ids() {
+        let motions = Motions::from_record(records.read(nominator_id(seat)).as_deref());
+        motions.counted_in(tick).for_each(|motion| tally.entry(motion).or_default().push(seat));
+    }
+    tally
+}
+
+/// How many more of those who would stay must vote for a removal. It needs a quorum of them too, which
+/// shows that the smaller committee is alive and willing.
+pub fn stayers_lacking(motion: &Motion, voters: &[WitnessId], size: usize) -> usize {
+    let Motion::Remove { seats } = motion else { return 0 };
+    let staying = voters.iter().filter(|&&voter| !seats.contains(&(voter as u8)));
+    safe_quorum(size.saturating_sub(seats.len()).max(1)).saturating_sub(staying.count())
+}
+
+/// The motions that a quorum has elected, and those that a seat has elected alone. Each tick puts the
+/// latter in another order, so that no seat can keep another from its turn.
+fn elected(
+    records: &impl Records,
+    committee: &Committee,
+    tick: Tick,
+) -> (Vec<Motion>, Vec<Motion>) {
+    let (mut by_quorum, mut alone) = (Vec::new(), BTreeMap::new());
+    for (motion, voters) in tally(records, committee, tick) {
+        if voters.len() >= committee.quorum()
+            && stayers_lacking(&motion, &voters, committee.size()) == 0
+        {
+            by_quorum.push(motion);
+        } else if let Motion::Replace { seat, .. } = motion
+            && voters.contains(&seat)
+            && elects_alone(records, seat)
+        {
+            alone.insert(Domain::named("hollowmere/turn").hash_encoded(&(tick, seat)), motion);
+        }
+    }
+    (by_quorum, alone.into_values().collect())
+}
+
+impl Election {
+    /// A new card costs a pairing. Beyond the `voted_count` that a quorum has elected, a tick checks one.
+    fn record_consents(
+        &mut self,
+        (actions, outcomes): (&[Action], &mut [Option<Vec<u8>>]),
+        voted_count: usize,
+        tick: Tick,
+    ) {
+        self.ready.retain(|&(expiry, _)| tick <= expiry);
+        let mut consents = BTreeMap::new();
+        for (place, action) in actions.iter().enumerate() {
+            consents
+                .extend(Consent::card_of(action, tick).map(|card| (card.hash(), (place, card))));
+        }
+        let mut has_checked_one = false;
+        for (at, elected) in self.elected.iter().enumerate() {
+            let Some((place, card)) = consents.remove(elected) else { continue };
+            let expiry = actions[place].expiry;
+            match self.ready.iter_mut().find(|(_, ready)| *ready == card) {
+                Some((until, _)) if *until < expiry => *until = expiry,
+                None if (at < voted_count || !std::mem::replace(&mut has_checked_one, true))
+                    && card.check().is_ok() =>
+                {
+                    self.ready.push((expiry, card))
+                }
+                _ => continue,
+            }
+            outcomes[place] = Some(vec![TAG]);
+        }
+    }
+
+    /// `None` while a candidate is not ready.
+    fn change_for(&self, motion: &Motion) -> Option<ChangeKind> {
+        let arrival = |Candidate { card, address, url }: &Candidate| {
+            let (_, card) = self.ready.iter().find(|(_, ready)| ready.hash() == *card)?;
+            Some(Arrival { card: card.clone(), address: address.clone(), url: url.clone() })
+        };
+        Some(ChangeKind::Resize(match motion {
+            Motion::Replace { seat, candidate } => {
+                return Some(ChangeKind::Replace(*seat, arrival(candidate)?));
+            }
+            Motion::Remove { seats } => Resize::Remove(seats.iter().map(|&it| it.into()).collect()),
+            Motion::Add { candidates, .. } => {
+                Resize::Add(candidates.iter().map(arrival).collect::<Option<_>>()?)
+            }
+            Motion::AddSlots { total } => Resize::Slots(*total),
+        }))
+    }
+}
