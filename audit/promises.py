@@ -127,18 +127,21 @@ def cards(e):
 
 
 def seat_commands_behind(e, action, tick):
-    """A nomination comes from `hollowmere nominate`, and an acceptance from running a newcomer. Both begin with an epoch, which `seats_by_the_rule` judges."""
+    """A nomination comes from `hollowmere nominate`, and an acceptance from running a newcomer. A nomination names an epoch, which `seats_by_the_rule` judges."""
     def fits(event, citizen, rest):
         key = bytes.fromhex(cards(e)[event["node"]]["ed25519"])
         return (action.citizen, action.key) == (citizen, key) and rest and event["at"] < e.first_seen[tick]
 
     def is_its_choice(choice):
         if not choice:
-            return action.verb[:9] == b"\xff" + bytes(8)
+            return action.verb[9:] == WITHDRAW_ALL
         card = H("card", card_bytes(cards(e)[choice["newcomer"]]))
-        return action.verb[9:] == pack("<H", choice["seat"]) + card + sized(choice["address"].encode()) + sized(choice["url"].encode())
+        return action.verb[9:] == pack("<xxH", choice["seat"]) + card + sized(choice["address"].encode()) + sized(choice["url"].encode())
     return ([event for event in e.events["nomination"] if fits(event, FIRST_NOMINATOR + event["seat"], is_its_choice(event["choice"]))]
-            + [event for event in e.events["newcomer"] if fits(event, HANDOVER, action.verb[11:] == acceptance_of(event["card"]))])
+            + [event for event in e.events["newcomer"] if fits(event, HANDOVER, action.verb[1:] == acceptance_of(event["card"]))])
+
+
+WITHDRAW_ALL = b"\x02\x00"
 
 
 def acceptance_of(card):
@@ -148,7 +151,7 @@ def acceptance_of(card):
 def seats_key(e, changes, citizen, tick):
     """The one key that may vote, nominate or accept under this id in this tick."""
     if citizen == HANDOVER:
-        holders = [change.card for change in changes if change.first_tick == tick + HANDOVER_TICKS]
+        holders = [change.card for change in changes if change.first_tick - HANDOVER_TICKS <= tick < change.first_tick]
     else:
         seat = citizen - (FIRST_VOTER if citizen >= FIRST_VOTER else FIRST_NOMINATOR)
         holders = e.founding["witnesses"][seat:seat + 1] + [change.card for change in changes if change.seat == seat and change.first_tick <= tick]
@@ -168,7 +171,7 @@ def at_most_once(e):
                 owner = owners.setdefault(action.citizen, action.key) if action.citizen < FIRST_NOMINATOR else seats_key(e, changes, action.citizen, tick)
                 yield owner == action.key, f"{name} applied under another's key"
                 numbers.add(action.number())
-                if commands:
+                if commands and action.citizen != HANDOVER:  # A newcomer repeats its consent until it hears of its seat.
                     votes[action.citizen, action.verb] += 1
                     yield votes[action.citizen, action.verb] <= len(commands), f"{name} is a second vote from one command"
 
@@ -596,27 +599,34 @@ def queries_are_refused(e):
 
 def successions(e):
     """By docs/succession.md, from the inputs alone: each change, and for each nomination or acceptance (tick, action, whether it counts)."""
-    committee, nominations, changes, verdicts = list(e.founding["witnesses"]), {}, [], []
+    committee, sequences, motions, changes, verdicts, ready = list(e.founding["witnesses"]), {}, {}, [], [], None
     for tick, (inputs, _) in sorted(e.ticks.items()):
         if changes and changes[-1].first_tick == tick:
             committee[changes[-1].seat] = changes[-1].card
-            nominations.pop(changes[-1].seat, None)
+            sequences.pop(changes[-1].seat, None)
+            motions = {(voter, seat): it for (voter, seat), it in motions.items() if changes[-1].seat not in (voter, seat)}
+        epoch = sum(change.first_tick <= tick for change in changes)
         for action in (action for action in inputs if FIRST_NOMINATOR <= action.citizen <= HANDOVER):  # sorted, so acceptances come last
             if action.citizen < HANDOVER:
-                seat = action.citizen - FIRST_NOMINATOR
-                counts = tick in action.life() and action.key.hex() == committee[seat]["ed25519"] and action.sequence > nominations.get(seat, [-1])[0]
+                voter, vote = action.citizen - FIRST_NOMINATOR, action.verb[9:]
+                counts = (tick in action.life() and action.key.hex() == committee[voter]["ed25519"] and action.sequence > sequences.get(voter, -1)
+                          and action.verb[:9] == pack("<BQ", 0xfe, epoch))
                 if counts:
-                    nominations[seat] = action.sequence, action.verb
+                    sequences[voter] = action.sequence
+                    if vote == WITHDRAW_ALL:
+                        motions = {key: it for key, it in motions.items() if key[0] != voter}
+                    else:  # The stories only replace seats, one at a time.
+                        motions[voter, unpack("<xxH", vote[:4])[0]] = vote[2:]
             else:
                 card = next((card for card in cards(e).values() if card["ed25519"] == action.key.hex()), None)
-                elected, count = (Counter(verb for _, verb in nominations.values()).most_common(1) or [(b"", 0)])[0]
-                epoch, seat = unpack("<xQH", action.verb[:11])
-                counts = bool(card and tick in action.life() and count >= e.founding["quorum"] and epoch == len(changes) + 1
-                              and elected[:43] == action.verb[:11] + H("card", card_bytes(card)) and (not changes or changes[-1].first_tick <= tick))
-                if counts:
-                    changes.append(decode(SeatChange.read, pack("<BQQH", 0xff, epoch, tick + HANDOVER_TICKS, seat) + card_bytes(card)
-                                          + pack("<I", e.founding["tick_work"]) + elected[43:]))
+                elected = [it for it, count in Counter(motions.values()).items() if count >= e.founding["quorum"] and card and it[2:34] == H("card", card_bytes(card))]
+                counts = bool(elected) and tick in action.life()
+                if counts and epoch == len(changes):
+                    ready = elected[0][:2] + card_bytes(card) + pack("<I", e.founding["tick_work"]) + elected[0][34:]
             verdicts.append((tick, action, counts))
+        if ready and (not changes or tick >= changes[-1].first_tick + 32):
+            changes.append(decode(SeatChange.read, pack("<BQQ", 0xff, epoch + 1, tick + HANDOVER_TICKS) + ready))
+            ready = None
     return changes, verdicts
 
 

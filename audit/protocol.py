@@ -205,14 +205,28 @@ def card_bytes(card):
     return sized(card["name"].encode()) + bytes.fromhex(card["ed25519"] + card["bls"] + card["possession"])
 
 
+def read_card(r: "Reader") -> dict[str, str]:
+    """As in the founding record's JSON."""
+    return {"name": r.bytes().decode(errors="replace"), "ed25519": r.take(32).hex(), "bls": r.take(96).hex(), "possession": r.take(48).hex()}
+
+
+# One of the last three is not None.
+SizeChange = namedtuple("SizeChange", "epoch first_tick tick_work added removed slots", defaults=(None, None, None))
+
+
 class SeatChange(namedtuple("SeatChange", "epoch first_tick seat card tick_work address url")):
     @staticmethod
     def read(r):
-        """The card is as in the founding record's JSON."""
+        """Gives a `SizeChange` if the record is one."""
         require(r.uint(1) == 0xff, "a hand-over that changes no seat")
         epoch, first_tick, seat = r.uint(8), r.uint(8), r.uint(2)
-        card = {"name": r.bytes().decode(errors="replace"), "ed25519": r.take(32).hex(), "bls": r.take(96).hex(), "possession": r.take(48).hex()}
-        return SeatChange(epoch, first_tick, seat, card, r.uint(4), r.bytes(), r.bytes())
+        if seat != 0xffff:
+            return SeatChange(epoch, first_tick, seat, read_card(r), r.uint(4), r.bytes(), r.bytes())
+        change, kind, count = SizeChange(epoch, first_tick, r.uint(4)), r.uint(1), r.uint(4)
+        require(kind <= 2, "a hand-over of an unknown kind")
+        if kind == 0:
+            return change._replace(added=[(read_card(r), r.bytes(), r.bytes())[0] for _ in range(count)])
+        return change._replace(removed=[r.uint(2) for _ in range(count)]) if kind == 1 else change._replace(slots=count)
 
 
 class Handover(namedtuple("Handover", "certificate entity")):

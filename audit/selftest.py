@@ -31,6 +31,7 @@ def vectors():
             is_valid, _ = promises.attempt("", signatures.Chain(founding).verify, certificate, library)
             yield f"{case['name']}, {library.__name__}", is_valid == case["valid"]
     yield from succession(founding, cases["succession"])
+    yield from succession(founding, cases["resizing"])
     for case in cases["fates"]:
         try:
             fate, _ = decode(FateProof.read, bytes.fromhex(case["proof"])).verify(decode(Action.read, bytes.fromhex(case["action"])))

@@ -10,7 +10,7 @@ from py_ecc import optimized_bls12_381 as curve
 from py_ecc.bls.g2_primitives import pubkey_to_G1, signature_to_G2, subgroup_check
 from py_ecc.bls.hash_to_curve import hash_to_G1
 
-from protocol import Certificate, H, Invalid, first_header, require, world_id
+from protocol import Certificate, H, Invalid, SeatChange, SizeChange, first_header, require, world_id
 
 SIGNATURE_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 POSSESSION_TAG = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
@@ -56,7 +56,7 @@ def verify_card(card):
     require(arkworks_key(key) != G2Point.identity(), "a key is the identity")
 
 
-Committee = namedtuple("Committee", "id first_tick cards")
+Committee = namedtuple("Committee", "id first_tick cards added_slots", defaults=(0,))
 
 
 class TwoChains(Invalid):
@@ -77,17 +77,38 @@ class Chain:
         require(change.epoch == header.epoch + 1, "a hand-over skips an epoch")
         require(before.first_tick <= header.tick < change.first_tick, "a hand-over is not from its committee's time")
         self.verify_signers(handover.certificate, before, by_arkworks)
-        require(change.seat < len(before.cards), "a hand-over names no seat")
-        require(all(card["ed25519"] != change.card["ed25519"] for card in before.cards), "a key appears twice")
-        verify_card(change.card)
-        cards = [change.card if seat == change.seat else card for seat, card in enumerate(before.cards)]
-        committee = Committee(H("committee", before.id + handover.entity.record[1:]), change.first_tick, cards)
+        committee = Committee(H("committee", before.id + handover.entity.record[1:]), change.first_tick, *self.changed(before, change))
         if change.epoch == len(self.committees):
             self.committees.append(committee)
             return True
         if self.committees[change.epoch] != committee:
             raise TwoChains(f"two different hand-overs to epoch {change.epoch}")
         return False
+
+    def changed(self, before: Committee, change: SeatChange | SizeChange) -> tuple[list[dict[str, str]], int]:
+        """The cards and the number of added slots after the change."""
+        cards, world = list(before.cards), self.founding["world"]
+        is_replacement = isinstance(change, SeatChange)
+        for card in [change.card] if is_replacement else change.added or []:
+            require(all(card["ed25519"] != other["ed25519"] for other in cards), "a key appears twice")
+            verify_card(card)
+            cards.append(card)
+        if is_replacement:
+            require(change.seat < len(before.cards), "a hand-over names no seat")
+            cards[change.seat] = cards.pop()
+        elif change.slots is not None:
+            spare = 2**24 - 1024 - world["citizen_slots"] - world["entities"] + world["citizens"]
+            require(before.added_slots < change.slots <= spare // 2, "too few or too many slots")
+            return cards, change.slots
+        else:
+            removed = change.removed or []
+            require(removed == sorted(set(removed) & set(range(len(cards)))), "a hand-over names no seat")
+            count = len(cards) - len(removed)
+            require(count != len(before.cards) and 4 <= count <= 256, "too few or too many seats")
+            for gap, mover in zip(removed, sorted(set(range(count, len(cards))) - set(removed))):
+                cards[gap] = cards[mover]
+            del cards[count:]
+        return cards, before.added_slots
 
     def epoch_of(self, tick):
         return sum(committee.first_tick <= tick for committee in self.committees) - 1
@@ -111,7 +132,7 @@ class Chain:
         header, signers, count = certificate.header, int.from_bytes(certificate.signers, "little"), len(committee.cards)
         require(header.world == self.committees[0].id, "another world's certificate")
         require(len(certificate.signers) == (count + 7) // 8 and signers >> count == 0, "signers who are no witnesses")
-        require(signers.bit_count() >= self.founding["quorum"], "too few signers")
+        require(signers.bit_count() >= count - (count - 1) // 3, "too few signers")
         keys = tuple(bytes.fromhex(card["bls"]) for seat, card in enumerate(committee.cards) if signers >> seat & 1)
         message = b"hollowmere/attestation" + header.world + pack("<Q", header.tick) + header.state_hash()
         require(library(keys, message, certificate.signature, SIGNATURE_TAG), "a wrong signature")

@@ -8,8 +8,9 @@ from typing import TypeVar
 from py_arkworks_bls12381 import GT, G1Point, G2Point
 
 from .borsh import Lie, check, from_json
-from .layouts import EMPTY, Card, Certificate, FoundingRecord, Handover, Header, SeatChange, digest
+from .layouts import EMPTY, Card, Certificate, FoundingRecord, Handover, Header, digest
 from .proofs import verify_entity
+from .seats import Change, added_slots_after, cards_after, decode_change
 
 POSSESSION_TAG = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 ATTESTATION_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
@@ -31,9 +32,14 @@ class Committee:
     id: bytes
     cards: list[Card]
     keys: list[G2Point]
-    change: SeatChange | None = None
+    change: Change | None = None
     first_tick: int = 1
+    added_slots: int = 0
     newest_accepted: int = 0
+
+    @property
+    def quorum(self) -> int:
+        return len(self.cards) - (len(self.cards) - 1) // 3
 
 
 class Founding:
@@ -53,6 +59,10 @@ class Founding:
         self.handovers: list[Handover] = []
         self.on_handover: Callable[[], None] = lambda: None
         self._has_two_chains = False
+
+    def committee_at(self, tick: int) -> Committee:
+        """As far as the hand-overs are known."""
+        return [it for it in self.committees if it.first_tick <= max(tick, 1)][-1]
 
     def boundary_ms(self, tick: int) -> int:
         return self.record.founded_at_ms + tick * self.record.tick_ms
@@ -88,22 +98,21 @@ class Founding:
 
     def learn(self, handover: Handover) -> bool:
         """Takes hand-overs oldest first, and returns whether this one was news."""
-        change = SeatChange.decode(handover.entity.record)
+        change = decode_change(handover.entity.record)
         if any(change == committee.change for committee in self.committees):
             return False
         header, old = handover.certificate.header, self._signed_by(handover.certificate)
         verify_entity(header, SEAT_CHANGE_ID, handover.entity)
         check(change.epoch == header.epoch + 1 and header.tick < change.first_tick, "the hand-over is out of order")
-        check(change.seat < len(old.cards), "the hand-over names no seat")
-        check(all(card.ed25519 != change.card.ed25519 for card in old.cards), "the newcomer has a seat already")
-        cards, keys = old.cards.copy(), old.keys.copy()
-        cards[change.seat], keys[change.seat] = change.card, _possessed_key(change.card)
+        cards, added_slots = cards_after(old.cards, change), added_slots_after(old.added_slots, change, self.record)
+        known = dict(zip(old.cards, old.keys, strict=True))
+        keys = [known[card] if card in known else _possessed_key(card) for card in cards]
         if old is not self.committees[-1] or change.first_tick <= old.newest_accepted:
             self._has_two_chains = True
             raise TwoChains
         # A committee's id is hashed without the tag that the change has in its record.
         new_id = digest("committee", old.id + handover.entity.record[1:])
-        self.committees.append(Committee(new_id, cards, keys, change, change.first_tick))
+        self.committees.append(Committee(new_id, cards, keys, change, change.first_tick, added_slots))
         self.handovers.append(handover)
         self.on_handover()
         return True
@@ -117,7 +126,7 @@ class Founding:
         check(header.tick >= committee.first_tick, "a committee signed before its first tick")
         n, signers = len(committee.keys), int.from_bytes(certificate.signers, "little")
         check(len(certificate.signers) == (n + 7) // 8 and signers >> n == 0, "a signer is no witness")
-        check(signers.bit_count() >= self.record.quorum, "too few witnesses signed")
+        check(signers.bit_count() >= committee.quorum, "too few witnesses signed")
         key = sum((key for seat, key in enumerate(committee.keys) if signers >> seat & 1), G2Point.identity())
         message = b"hollowmere/attestation" + self.id + header.tick.to_bytes(8, "little") + header.state_hash
         _verify_signature(key, message, ATTESTATION_TAG, certificate.signature)

@@ -14,6 +14,7 @@ from .founding import Founding, UnknownEpoch
 from .layouts import Action, Certificate, FateProof, Handover, Header, Receipt, ReceiptsProof
 from .present import Present
 from .proofs import verify_receipts
+from .seats import arrivals
 from .transport import get_json
 
 # How many addresses one witness may name for each seat, so that it cannot bury the honest ones under decoys.
@@ -56,8 +57,9 @@ class Gateways:
 
     def all(self) -> list[str]:
         """Those given, those that they named and each seat's newest holder, but none that was caught lying."""
-        newcomers = {it.change.seat: it.change.url for it in self.founding.committees if it.change}
-        urls = dict.fromkeys(url.rstrip("/") for url in [*self._urls, *newcomers.values()])
+        committees = self.founding.committees
+        newcomers = [new.url for it in committees for new in arrivals(it.change) if new.card in committees[-1].cards]
+        urls = dict.fromkeys(url.rstrip("/") for url in [*self._urls, *newcomers])
         return [url for url in urls if url.startswith(("http://", "https://")) and url not in self.liars]
 
     async def ask(self, path: str, verify: Callable[[Any], Answer[T]], since: int = 0) -> T:

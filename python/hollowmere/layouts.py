@@ -92,6 +92,32 @@ class SeatChange(Struct, tag=0xFF):
     url: str
 
 
+class Arrival(Struct):
+    card: Card
+    address: str
+    url: str
+
+
+class AddSeats(Struct, tag=0):
+    arrivals: list[Arrival]
+
+
+class RemoveSeats(Struct, tag=1):
+    seats: list[U16]
+
+
+class AddSlots(Struct, tag=2):
+    added: U32
+
+
+class SizeChange(Struct, tag=0xFF):
+    epoch: U64
+    first_tick: U64
+    seat: U16  # Always 0xFFFF, which tells this from a `SeatChange`.
+    tick_work: U32
+    resize: AddSeats | RemoveSeats | AddSlots
+
+
 class Proof(Struct):
     present: bytes
     hashes: list[Hash]

@@ -42,7 +42,7 @@ def verify_present(founding: Founding, challenge: bytes, proof: PresentProof) ->
     check(proof.epoch < len(founding.committees), "the proof's committee is not known")
     committee, *later = founding.committees[proof.epoch :]
     seats, root = [it.seat for it in proof.answers], challenge
-    check(len(proof.path) <= PATH_MAX and len(seats) == founding.record.quorum, "the proof is not a quorum's")
+    check(len(proof.path) <= PATH_MAX and len(seats) == committee.quorum, "the proof is not a quorum's")
     check(seats == sorted(set(seats)) and seats[-1] < len(committee.cards), "the proof is not a quorum's")
     for sibling in proof.path:
         root = digest("probe/pair", b"".join(sorted([root, sibling])))
@@ -83,7 +83,7 @@ class Present:
                 alive = [it for it in self._proofs if _since_s(*it[1:]) < PROOF_LIFE_S]
                 self._proofs = [*alive, (verify_present(self._founding, challenge, proof), *asked_at)]
                 # More witnesses name this tick than can be cheats.
-                cheats = len(self._founding.record.witnesses) - self._founding.record.quorum
+                cheats = len(self._founding.committees[proof.epoch].cards) - len(proof.answers)
                 if (reached := sorted(it.signed for it in proof.answers)[-1 - cheats]) > self.reached[0]:
                     self.reached = (reached, time.monotonic())
         return self.includes(tick)

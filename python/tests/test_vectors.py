@@ -88,8 +88,9 @@ def test_certificate(founding: Founding, case: Any) -> None:
     assert passes(lambda: founding.verify(certificate)) == case["valid"]
 
 
-def test_handovers_lead_to_later_committees_until_a_second_chain_is_shown(founding: Founding) -> None:
-    succession = VECTORS["succession"]
+@pytest.mark.parametrize("kind", ["succession", "resizing"])
+def test_handovers_lead_to_later_committees_until_a_second_chain_is_shown(founding: Founding, kind: str) -> None:
+    succession = VECTORS[kind]
     *handovers, rival = succession["handovers"]
     for case in handovers:
         try:

@@ -76,8 +76,8 @@ describe("the protocol", () => {
     expect(passes(verify)).toBe(newest !== null);
   });
 
-  test("hand-overs lead to the committees of later ticks, until a second chain is shown", () => {
-    const { handovers, certificates, knows, reply } = vectors.succession;
+  test.each(["succession", "resizing"])("%s: hand-overs lead to later committees, until a second chain", (kind) => {
+    const { handovers, certificates, knows, reply } = vectors[kind];
     const learner = new Founding(vectors.founding.record);
     for (const { name, bytes, verdict, committee_id } of handovers.slice(0, -1)) {
       let isNews = false;

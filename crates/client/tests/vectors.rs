@@ -331,14 +331,7 @@ impl Story {
         ];
         let learner = founding.fresh();
         let steps = steps.map(|(name, verdict, handover)| {
-            let found = match learner.learn(handover.clone()) {
-                Ok(true) => "new",
-                Ok(false) => "known",
-                Err(HandoverError::Gap(_)) => "gap",
-                Err(HandoverError::Invalid) => "invalid",
-                Err(HandoverError::TwoChains(_)) => "two_chains",
-            };
-            assert_eq!(found, verdict, "{name}");
+            assert_eq!(verdict_on(&learner, &handover), verdict, "{name}");
             json!({ "name": name, "verdict": verdict, "bytes": hex(&handover),
                 "committee_id": learner.committees.newest().id() })
         });
@@ -358,6 +351,100 @@ impl Story {
         let newest = learner.committees.newest();
         json!({
             "about": "Learn the hand-overs in this order. The certificates are checked after the second.",
+            "handovers": steps,
+            "certificates": certificates,
+            "knows": hex(&api::Request::Knows(newest.id())),
+            "reply": hex(&Reply::Handover(newest.handover().unwrap().clone())),
+        })
+    }
+
+    /// From 4 seats to 9, then to 5, and then to more slots. It has the form of [`Self::succession`].
+    fn resizing(&self) -> Value {
+        let founding = std::sync::Arc::new(self.committee.founding.fresh());
+        let newcomers = Vec::from_iter((1..=5).map(|number| WitnessKey::from_seed(&[number; 32])));
+        let keys = [self.committee.keys.clone(), newcomers].concat();
+        let among = |order: &[usize]| TestCommittee {
+            founding: founding.clone(),
+            keys: order.iter().map(|&at| keys[at].clone()).collect(),
+        };
+        let (nine, five) = (among(&[0, 1, 2, 3, 4, 5, 6, 7, 8]), among(&[6, 1, 2, 8, 4]));
+        let first_tick = |epoch: u64| Tick(1 + 300 * epoch);
+        let header = |epoch| Header {
+            tick: first_tick(epoch),
+            epoch: Epoch(epoch),
+            ..self.states[0].header
+        };
+        let add = |numbers: &[usize]| {
+            let arrival = |&at: &usize| Arrival {
+                card: keys[at].card(&format!("newcomer-{at}")),
+                address: format!("newcomer-{at}.example:7600"),
+                url: format!("https://newcomer-{at}.example"),
+            };
+            Resize::Add(numbers.iter().map(arrival).collect())
+        };
+        let (remove, most) = (
+            |seats: &[u16]| Resize::Remove(seats.into()),
+            founding.committees.newest().slots().added_max(),
+        );
+        let steps = [
+            ("nobody is added", "invalid", 0, 3, add(&[])),
+            ("a key is added twice", "invalid", 0, 3, add(&[4, 4])),
+            ("a founder is added", "invalid", 0, 3, add(&[4, 0])),
+            ("three seats are left", "invalid", 0, 3, remove(&[1])),
+            ("five are added", "new", 0, 3, add(&[4, 5, 6, 7, 8])),
+            ("six of nine signed", "invalid", 1, 6, remove(&[0, 3, 5, 7])),
+            ("seats out of order", "invalid", 1, 7, remove(&[3, 0])),
+            ("a seat twice", "invalid", 1, 7, remove(&[3, 3])),
+            ("no such seat", "invalid", 1, 7, remove(&[9])),
+            ("four are removed, and two move", "new", 1, 7, remove(&[0, 3, 5, 7])),
+            ("the same by more signers", "known", 1, 9, remove(&[0, 3, 5, 7])),
+            ("no slots", "invalid", 2, 4, Resize::Slots(0)),
+            ("too many slots", "invalid", 2, 4, Resize::Slots(most + 1)),
+            ("slots are added", "new", 2, 4, Resize::Slots(most)),
+            ("a rival of the first", "two_chains", 0, 3, add(&[4])),
+        ];
+        let steps = steps.map(|(name, verdict, epoch, signer_count, resize)| {
+            let kind = ChangeKind::Resize(resize);
+            let change = CommitteeChange {
+                epoch: Epoch(epoch + 1),
+                first_tick: first_tick(epoch + 1),
+                tick_work: 2_048,
+                kind,
+            };
+            let record = change.record();
+            let tree =
+                Tree::build(ENTITY_DEPTH, vec![(HANDOVER_ID, entity_leaf(&record, &Hash::EMPTY))]);
+            let by = if epoch < 2 { &nine } else { &five };
+            let handover = Handover {
+                certificate: by.certificate(
+                    Header { entities: tree.root(), ..header(epoch) },
+                    0..signer_count,
+                ),
+                entity: EntityProof {
+                    record: record.into(),
+                    pages: Hash::EMPTY,
+                    proof: tree.prove(&[HANDOVER_ID]),
+                },
+            };
+            assert_eq!(verdict_on(&founding, &handover), verdict, "{name}");
+            json!({ "name": name, "verdict": verdict, "bytes": hex(&handover),
+                "committee_id": founding.committees.newest().id() })
+        });
+        let certificates = [
+            ("seven of nine", true, nine.certificate(header(1), 2..9)),
+            ("six of nine", false, nine.certificate(header(1), 0..6)),
+            ("four of five", true, five.certificate(header(2), 0..4)),
+            ("three of five", false, five.certificate(header(2), 0..3)),
+            ("removed keys in their old seats", false, nine.certificate(header(2), 0..4)),
+            ("with more slots", true, five.certificate(header(3), 1..5)),
+        ];
+        let certificates = certificates.map(|(name, valid, certificate)| {
+            assert_eq!(certificate.clone().verify(&founding).is_ok(), valid, "{name}");
+            json!({ "name": name, "valid": valid, "bytes": hex(&certificate) })
+        });
+        let newest = founding.committees.newest();
+        json!({
+            "about": "Learn the hand-overs in this order. The certificates are checked before the last.",
             "handovers": steps,
             "certificates": certificates,
             "knows": hex(&api::Request::Knows(newest.id())),
@@ -748,6 +835,7 @@ fn the_committed_vectors_are_what_this_build_makes() {
         "certificates": story.certificates(),
         "proofs_of_the_present": story.proofs_of_the_present(),
         "succession": story.succession(),
+        "resizing": story.resizing(),
         "fates": story.fates(),
         "pages_of_actions": story.pages_of_actions(),
         "lookups": story.lookups(),
@@ -761,4 +849,14 @@ fn the_committed_vectors_are_what_this_build_makes() {
     }
     let committed: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
     assert!(committed == vectors, "the protocol changed: every other client must change with it");
+}
+
+fn verdict_on(learner: &Founding, handover: &Handover) -> &'static str {
+    match learner.learn(handover.clone()) {
+        Ok(true) => "new",
+        Ok(false) => "known",
+        Err(HandoverError::Gap(_)) => "gap",
+        Err(HandoverError::Invalid) => "invalid",
+        Err(HandoverError::TwoChains(_)) => "two_chains",
+    }
 }

@@ -394,3 +394,32 @@ fn the_checker_fails_a_run_in_which_a_retired_key_counts_or_a_tick_has_two_commi
         TickRecord { certificate, ..TickRecord::clone(&played.history[place]) }.into();
     assert!(breach(&played, Promise::Saved).contains("is not signed by"));
 }
+
+fn resizing(machines: usize, sizes: &str, for_s: f64, faults: &str) -> String {
+    format!("{}\nsizes = {{ {sizes} }}", workload(machines, for_s, faults, ""))
+}
+
+/// Three sure founders are just enough to back five newcomers, and the quorum needs four of those.
+#[test]
+fn four_seats_become_nine_on_time_while_a_third_of_each_committee_is_down() {
+    let faults = "{ at_s = 0, do = 'kill', who = { ids = [1] } }, { at_s = 30, do = 'kill', who = { ids = [6] } }";
+    all_pass(vec![resizing(9, "founders = 4, steps = [{ add = 5 }]", 135.0, faults)]);
+}
+
+/// Witnesses 5 and 6 move into the gaps, and the quorum needs both.
+#[test]
+fn seven_seats_become_four_on_time_while_a_third_of_each_committee_is_down() {
+    let faults = "{ at_s = 0, do = 'kill', who = { ids = [0, 3] } }";
+    all_pass(vec![resizing(7, "founders = 7, steps = [{ remove = [0, 2, 4] }]", 135.0, faults)]);
+}
+
+#[test]
+fn a_witness_that_was_wiped_while_its_seat_got_another_number_carries_the_quorum() {
+    let faults = "{ at_s = 8, for_s = 150, do = 'wipe', who = { ids = [4] } }, { at_s = 190, do = 'kill', who = { ids = [2] } }";
+    all_pass(vec![resizing(5, "founders = 5, steps = [{ remove = [0] }]", 200.0, faults)]);
+}
+
+#[test]
+fn forty_seeds_that_change_their_size_keep_every_promise() {
+    all_pass((sim::FIRST_WITH_SIZES..).take(40).map(sim::draw).collect());
+}

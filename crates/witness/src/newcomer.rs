@@ -56,7 +56,14 @@ impl Newcomer {
                 again_at = Some(newest.certified.tick() + AGAIN_TICKS);
                 let expiry = newest.certified.tick() + Action::LIFE_TICKS / 2;
                 let verb = verb.into();
-                (self.submit)(Action::sign(&founding, key.ed25519(), HANDOVER_ID, 0, expiry, verb));
+                (self.submit)(Action::sign(
+                    &founding,
+                    key.ed25519(),
+                    HANDOVER_ID,
+                    expiry.0,
+                    expiry,
+                    verb,
+                ));
             }
         }
         Ok(())

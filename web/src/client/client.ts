@@ -12,6 +12,7 @@ import { TwoChains, type Certified, type Founding } from "./protocol/founding.ts
 import { actionId } from "./protocol/hashes.ts";
 import { Action, type Follow, type Receipt } from "./protocol/layouts.ts";
 import type { Verified } from "./protocol/verifier.ts";
+import { addedSlotsMax, IDS_MAX } from "./protocol/seats.ts";
 import { asSeen } from "./rules/career.ts";
 import { Land, distance, walkPosition } from "./rules/land.ts";
 import { EntityRecord, Outcome, Verb, type Citizen, type Tile } from "./rules/layouts.ts";
@@ -38,7 +39,7 @@ const RECALL_MS_MAX = 10_000;
 /** A long search gets that time anew for each so many ticks, which is more than the world makes meanwhile. */
 const RECALL_STRIDE_TICKS = 32;
 /** The ids of voters, which can be followed as citizens are. */
-const [VOTERS_FROM, IDS_END] = [2 ** 24 - 1024, 2 ** 24];
+const IDS_END = 2 ** 24;
 const LAPSED = "This citizen has lapsed: it earned nothing and stayed away, so its id is open to others. Join anew.";
 /** Sent before all else, since a thief may be using the old key. Adding too, or its revocation could overtake it. */
 const KEY_VERBS: Verb["type"][] = ["add_key", "revoke_key", "replace_key"];
@@ -84,7 +85,7 @@ function checkFollow({ record: { game, world } }: Founding, follow: Follow): voi
     const { x, y } = follow.area;
     if (!isIn(x, world.areas_per_side) || !isIn(y, world.areas_per_side))
       throw new RangeError(`The area ${x}, ${y} is off the map, whose x and y are below ${world.areas_per_side}.`);
-  } else if (!isIn(follow.citizen, world.citizen_slots) && !isIn(follow.citizen, IDS_END, VOTERS_FROM))
+  } else if (!isIn(follow.citizen, world.citizen_slots) && !isIn(follow.citizen, IDS_END, IDS_MAX - addedSlotsMax(world)))
     throw new RangeError(`The id ${follow.citizen} is no citizen's: those are below ${world.citizen_slots}.`);
 }
 

@@ -134,14 +134,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 impl Args {
-    /// By name, so that the order of the files does not matter.
+    /// By name, the shortest first, so that the order of the files does not matter.
     fn arrivals(&self) -> anyhow::Result<Vec<Arrival>> {
         if let Some(Replacement { card, address, url, .. }) = &self.replacement {
             return Ok(vec![arrival(card, address, url)?]);
         }
         let mut arrivals =
             self.add.iter().map(|card| listed_arrival(card)).collect::<Result<Vec<_>, _>>()?;
-        arrivals.sort_by(|one, other| one.card.name.cmp(&other.card.name));
+        arrivals.sort_by_cached_key(|it| (it.card.name.len(), it.card.name.clone()));
         Ok(arrivals)
     }
 

@@ -264,7 +264,13 @@ impl Bot {
         while let Some(next) = self.client.founding().committees.of(self.epoch.next()) {
             self.epoch = next.epoch();
             for newcomer in next.clone().newcomers() {
-                self.client.add_gateway(FIRST_NEWCOMER + usize::from(newcomer.seat));
+                let witness = if self.client.founding().committees.has_resized() {
+                    let mut cards = self.client.founding().committees.cards();
+                    cards.position(|card| *card == newcomer.card).expect("it is in the chain")
+                } else {
+                    usize::from(newcomer.seat)
+                };
+                self.client.add_gateway(FIRST_NEWCOMER + witness);
             }
         }
     }

@@ -75,7 +75,8 @@ pub enum Order {
 
 /// The URL of whoever has the seat at this time, unless that is its founder.
 fn newcomer_url(founding: &Founding, seat: usize, at_ms: u64) -> Option<String> {
-    let changes = founding.committees.changes();
+    // Where the size changes, each machine has its own place among the gateways.
+    let changes = founding.committees.changes().filter(|_| !founding.committees.has_resized());
     let begun = changes.filter(|change| founding.boundary_ms(change.first_tick) <= at_ms);
     Some(begun.filter(|change| usize::from(change.seat) == seat).last()?.url.clone())
 }
@@ -147,7 +148,7 @@ pub fn run(args: &Args) -> Result<()> {
     let Args { dir, shard, shards, .. } = args;
     let plan = Arc::new(check::read_plan(dir, args.start_ms)?);
     ensure!(shard < shards, "shards are numbered from 0 to --shards less one");
-    let count = plan.founding.witnesses.len() + usize::from(plan.workload.follower.is_some());
+    let count = plan.workload.world.witnesses + usize::from(plan.workload.follower.is_some());
     ensure!(
         args.addresses.len() == count,
         "give {count} addresses: each witness's, then a follower's"

@@ -102,7 +102,7 @@ impl Plan {
 
     /// A follower's place among the gateways, which is after the witnesses.
     pub fn follower_index(&self) -> usize {
-        self.founding.witnesses.len()
+        self.workload.world.witnesses
     }
 
     /// The order in which one bot tries the witnesses.

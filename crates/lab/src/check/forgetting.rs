@@ -49,7 +49,12 @@ impl Evidence<'_> {
         is_restored
             && is_erased
             && self.is_a_vote_across_a_reboot(contradiction)
-            && backers.len() > self.plan.founding.committees.founders().faults_max()
+            && self
+                .plan
+                .founding
+                .committees
+                .of(second.epoch)
+                .is_some_and(|it| backers.len() > it.faults_max())
     }
 
     /// Damage to a log's very end looks like a write that a power cut tore.
@@ -126,7 +131,13 @@ impl Evidence<'_> {
                 )
             };
             approvals.iter().any(passes_over)
-                && signers().len() < self.plan.founding.committees.founders().quorum()
+                && signers().len()
+                    < self
+                        .plan
+                        .founding
+                        .committees
+                        .at(hollowmere_protocol::Tick(signed.number))
+                        .quorum()
         };
         self.signed.iter().partition(|it| it.kind == Kind::Attestation && is_void(it))
     }

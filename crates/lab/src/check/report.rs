@@ -244,6 +244,11 @@ impl Report {
     }
 }
 
+impl SuccessionReport {
+    /// The `fault` of a change of size.
+    pub const RESIZE: &str = "resize";
+}
+
 impl From<&Histogram> for Waits {
     fn from(all: &Histogram) -> Self {
         Self { p50: all.per_mille(500), p99: all.per_mille(990), p999: all.per_mille(999) }
@@ -308,6 +313,10 @@ impl fmt::Display for Report {
         for SuccessionReport { witness, fault, begins_s, due_s, overdue, .. } in &self.successions {
             let [begins, due] = [begins_s, due_s].map(|s| or_never(s.map(|s| format!("{s} s"))));
             let verdict = if *overdue { ": OVERDUE" } else { "" };
+            if fault == SuccessionReport::RESIZE {
+                writeln!(f, "the world has {witness} seats from {begins} (due {due}){verdict}")?;
+                continue;
+            }
             writeln!(f, "after {fault}, seat {witness} begins anew {begins} (due {due}){verdict}")?;
         }
         for comeback in &self.comebacks {

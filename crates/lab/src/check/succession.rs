@@ -1,7 +1,7 @@
 //! Seats that changed hands: whether they did in time, and whether only the right keys signed.
 
 use anyhow::{Result, ensure};
-use hollowmere_protocol::{Certificate, Founding, Handover, HandoverError, Tick};
+use hollowmere_protocol::{Certificate, Epoch, Founding, Handover, HandoverError, Tick};
 
 use super::{Evidence, Excuse, Excuses, Findings, Promise, SuccessionReport};
 use crate::{
@@ -53,7 +53,9 @@ impl Evidence<'_> {
             };
             // A witness may know of a hand-over that the run's records end before.
             let Some(committee) = committee else { continue };
-            if committee.cards()[witness].name != world::witness_name(machine)
+            let seat = self.plan.workload.seatings.seat_of(witness, committee.epoch());
+            let card = seat.and_then(|seat| committee.cards().get(usize::from(seat)));
+            if card.is_none_or(|card| card.name != world::witness_name(machine))
                 && !self.cheats(witness, &[Cheat::WrongHash, Cheat::Mutate], 0..at_ms + 1)
             {
                 let (name, epoch) = (world::witness_name(machine), committee.epoch());
@@ -102,6 +104,26 @@ impl Evidence<'_> {
                 overdue,
             });
         }
+        rows.extend(self.judge_sizes(until_ms));
         Ok(rows)
+    }
+
+    /// Each change of size must be in force before the run ends. Its row has the new size for a seat.
+    fn judge_sizes(&self, until_ms: u64) -> impl Iterator<Item = SuccessionReport> {
+        let (founding, start_ms) = (&self.plan.founding, self.plan.start_ms);
+        let seconds = move |at_ms: u64| at_ms.saturating_sub(start_ms) as f64 / 1000.0;
+        (0..).zip(self.plan.workload.seatings.all()).skip(1).map(move |(epoch, seated)| {
+            let committee =
+                founding.committees.of(Epoch(epoch)).filter(|it| it.size() == seated.len());
+            let first_tick = committee.map(|committee| committee.first_tick());
+            SuccessionReport {
+                witness: seated.len(),
+                fault: SuccessionReport::RESIZE.to_owned(),
+                first_tick,
+                begins_s: first_tick.map(|tick| seconds(founding.boundary_ms(tick))),
+                due_s: Some(seconds(until_ms)),
+                overdue: first_tick.is_none_or(|tick| !self.verdict.held_ms.contains_key(&tick)),
+            }
+        })
     }
 }

@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::{Clock, Spawner};
-use hollowmere_network::{Channel, Deliver, Outbox, To, links::Class};
+use hollowmere_network::{Channel, Deliver, Outbox, To, envelope, links::Class};
 use hollowmere_protocol::WitnessId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -132,7 +132,6 @@ pub struct FaultyOutbox<C> {
     clock: C,
     inner: Arc<dyn Outbox>,
     faults: Faults,
-    others: Vec<WitnessId>,
     shared: Arc<Mutex<(Line, Cap)>>,
 }
 
@@ -147,23 +146,23 @@ impl<C: Clock + Spawner> FaultyOutbox<C> {
         release(&context, shared.clone(), move |peer, channel, message| {
             outbox.send(To::One(peer), channel, message);
         });
-        let others = (0..count as WitnessId).filter(|&peer| peer != faults.witness()).collect();
-        Self { clock: context, inner, faults, others, shared }
+        Self { clock: context, inner, faults, shared }
     }
 }
 
 impl<C: Clock> Outbox for FaultyOutbox<C> {
     fn send(&self, to: To, channel: Channel, message: Bytes) {
-        let peers = match &to {
-            To::All => &self.others[..],
-            To::One(peer) => std::slice::from_ref(peer),
-        };
+        let seated = (0..).zip(self.faults.seatings().of(envelope::epoch_of(&message)));
+        let peers = Vec::from_iter(seated.filter(|&(seat, &witness)| match to {
+            To::All => witness != usize::from(self.faults.witness()),
+            To::One(peer) => seat == peer,
+        }));
         let (now, conditions) = (self.clock.current(), self.faults.conditions());
         let (line, cap) = &mut *self.shared.lock();
         let mut at_once = Vec::with_capacity(peers.len());
-        for &peer in peers {
+        for &(peer, witness) in &peers {
             let stream = line.stream(peer, channel);
-            if conditions.cut_off_from.contains(&peer.into()) || line.is_full(stream) {
+            if conditions.cut_off_from.contains(witness) || line.is_full(stream) {
                 continue;
             }
             let due = cap.pass(now, stream, message.len())

@@ -36,7 +36,7 @@ pub use unsynced::Unsynced;
 
 use crate::{
     schedule::Conditions,
-    workload::{Harm, Workload},
+    workload::{Harm, Seatings, Workload},
 };
 
 /// What is wrong with one witness's machine now.
@@ -47,6 +47,7 @@ struct Shared {
     witness: WitnessId,
     machine: usize,
     witness_count: usize,
+    seatings: Seatings,
     conditions: RwLock<Arc<Conditions>>,
     generation: Mutex<Option<Hash>>,
     /// Kept only where power may fail, since it costs a read before each overwrite.
@@ -60,6 +61,7 @@ impl Faults {
             witness,
             machine,
             witness_count: workload.world.witnesses,
+            seatings: workload.seatings.clone(),
             conditions: RwLock::default(),
             generation: Mutex::default(),
             unsynced: power_may_fail.then(Mutex::default),
@@ -76,6 +78,10 @@ impl Faults {
 
     pub fn witness_count(&self) -> usize {
         self.0.witness_count
+    }
+
+    pub fn seatings(&self) -> &Seatings {
+        &self.0.seatings
     }
 
     pub fn set(&self, conditions: Conditions) {

@@ -88,7 +88,8 @@ pub fn ticks(mut script: Script) {
             let deed = match model.get(script.below(model.len() + 1)) {
                 Some(deed) if script.byte() < 128 => decode(&script.spoil(&encode(deed))).ok(),
                 Some(deed) => Some(Deed { verb: script.spoil(&deed.verb), ..deed.clone() }),
-                None => Some(vote(&mut script, tick.0)),
+                None if script.byte() < 128 => Some(vote(&mut script, tick.0)),
+                None => Some(motion(&mut script, tick.0)),
             };
             deeds.extend(deed);
         }
@@ -126,6 +127,42 @@ fn vote(script: &mut Script, tick: u64) -> Deed {
         sequence: script.number(),
         expiry: tick,
         verb: amendment.verb(),
+    }
+}
+
+fn motion(script: &mut Script, tick: u64) -> Deed {
+    use hollowmere_protocol::{CommitteeChange, Epoch, HANDOVER_ID};
+    use hollowmere_state::{
+        election::Consent,
+        motion::{Candidate, Motion},
+        succession::nominator_id,
+    };
+    let (witness, number) = (script.below(4), script.number());
+    let card = &HONEST.founding.witnesses[witness];
+    let candidate = Candidate {
+        card: HONEST.founding.witnesses[0].hash(),
+        address: String::new(),
+        url: String::new(),
+    };
+    let motion = match script.below(4) {
+        0 => Motion::Replace { seat: number as u16, candidate },
+        1 => Motion::Remove { seats: script.spoil(&[1]) },
+        2 => Motion::Add { count: number as u8, candidates: vec![candidate; 2] },
+        _ => Motion::AddSlots { total: number as u32 },
+    };
+    let votes = motion.votes();
+    let (citizen, verb) = match votes.get(script.below(3)) {
+        Some(vote) => (nominator_id(witness as u16), vote.verb(Epoch(0))),
+        None => (HANDOVER_ID, Consent::verb(card)),
+    };
+    let record = script.spoil(&encode(&(0xffu8, 1u64, 201u64, u16::MAX, 1u32, 1u8, vec![0u16, 2])));
+    assert!(CommitteeChange::of_record(&record).is_none_or(|change| change.record() == record));
+    Deed {
+        citizen,
+        key: card.ed25519,
+        sequence: script.number(),
+        expiry: tick,
+        verb: script.spoil(&verb),
     }
 }
 

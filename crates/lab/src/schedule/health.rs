@@ -10,6 +10,8 @@ use std::{
     ops::Range,
 };
 
+use hollowmere_protocol::safe_quorum;
+
 use super::{FaultLog, Injected, NOT_INJECTED, Succession, operators::hinders_a_reopening};
 use crate::workload::{Cheat, Harm, Workload};
 
@@ -36,7 +38,8 @@ pub struct Recovery {
 
 pub struct Health {
     witnesses: usize,
-    quorum: usize,
+    /// Who has a seat, from when on.
+    seatings: Vec<(u64, Vec<usize>)>,
     state_mb: u64,
     /// Each fault, and when its allowance is over.
     faults: Vec<(Injected, u64)>,
@@ -60,7 +63,12 @@ impl Health {
         let (world, log) = (workload.world, &log.of_seats());
         let mut health = Self {
             witnesses: world.witnesses,
-            quorum: world.quorum(),
+            seatings: [0]
+                .iter()
+                .chain(&log.resized_ms)
+                .copied()
+                .zip(workload.seatings.all().to_vec())
+                .collect(),
             state_mb: world.state_mb,
             faults: Vec::new(),
             waits_for_lost_logs,
@@ -115,6 +123,25 @@ impl Health {
             }
         }
         starts
+    }
+
+    fn seated(&self, at_ms: u64) -> &[usize] {
+        &self
+            .seatings
+            .iter()
+            .rfind(|(from_ms, _)| *from_ms <= at_ms)
+            .expect("the first is from 0")
+            .1
+    }
+
+    fn quorum(&self, at_ms: u64) -> usize {
+        safe_quorum(self.seated(at_ms).len())
+    }
+
+    /// One moment of each committee that is in office within the span.
+    fn terms(&self, from_ms: u64, to_ms: u64) -> impl Iterator<Item = u64> {
+        let changes = self.seatings.iter().map(|(at_ms, _)| *at_ms);
+        changes.filter(move |&at_ms| from_ms < at_ms && at_ms <= to_ms).chain([from_ms])
     }
 
     pub fn allowance_ms(&self, harm: &Harm) -> u64 {
@@ -206,7 +233,7 @@ impl Health {
         let barred = self.barred.iter().filter(|(_, until_ms)| halted_ms < **until_ms);
         let uncounted: BTreeSet<_> =
             lost.iter().flat_map(|it| &it.witnesses).chain(barred.map(|(id, _)| id)).collect();
-        uncounted.len() < self.quorum
+        uncounted.len() < self.quorum(at_ms)
     }
 
     /// Whether a quorum lost or restored their disks together. No reopening is safe then.
@@ -238,8 +265,11 @@ impl Health {
             ref harm => harm.kills() && fault.in_force_at(at_ms),
         };
         let stopped = |id| self.faults.iter().filter(stops).any(|(fault, _)| fault.hits(id));
-        let up = largest_group((0..self.witnesses).filter(|&id| !stopped(id)).collect(), splits);
-        up.len() >= self.quorum
+        let up = largest_group(
+            self.seated(at_ms).iter().copied().filter(|&id| !stopped(id)).collect(),
+            splits,
+        );
+        up.len() >= self.quorum(at_ms)
     }
 
     /// The faults that are in force, or within their allowance, at some time in `span`.
@@ -264,7 +294,7 @@ impl Health {
                 *fault != own && fault.hits(seat) && fault.started_ms >= own.started_ms
             };
             let mut group = self.connected(from_ms, to_ms);
-            let has_quorum = group.len() >= self.quorum;
+            let has_quorum = group.len() >= self.quorum(from_ms);
             group.push(seat);
             has_quorum
                 && !others.iter().any(hits_newcomer)
@@ -279,14 +309,20 @@ impl Health {
     /// The largest group of witnesses that were healthy and all reached each other, from `from_ms`
     /// until `to_ms`.
     pub fn connected(&self, from_ms: u64, to_ms: u64) -> Vec<usize> {
+        self.connected_among(self.seated(from_ms), from_ms, to_ms)
+    }
+
+    fn connected_among(&self, seated: &[usize], from_ms: u64, to_ms: u64) -> Vec<usize> {
         let (partitions, others): (Vec<_>, Vec<_>) =
             self.felt(from_ms..to_ms + 1).partition(|fault| !fault.sides.is_empty());
-        let healthy = (0..self.witnesses).filter(|&id| !others.iter().any(|fault| fault.hits(id)));
+        let healthy =
+            seated.iter().copied().filter(|&id| !others.iter().any(|fault| fault.hits(id)));
         largest_group(healthy.collect(), &partitions)
     }
 
     pub fn quorum_connected(&self, from_ms: u64, to_ms: u64) -> bool {
-        self.connected(from_ms, to_ms).len() >= self.quorum
+        let count = |at_ms| self.connected_among(self.seated(at_ms), from_ms, to_ms).len();
+        self.terms(from_ms, to_ms).all(|at_ms| count(at_ms) >= self.quorum(at_ms))
     }
 
     /// Whether a healthy quorum is connected, and no fault is felt but deaths that are 10 s old.
@@ -323,8 +359,11 @@ impl Health {
                 ref harm => harm.kills(),
             })
             .partition(|fault| !fault.sides.is_empty());
-        let running = (0..self.witnesses).filter(|&id| !others.iter().any(|fault| fault.hits(id)));
-        largest_group(running.collect(), &partitions).len() < self.quorum
+        self.terms(from_ms, to_ms).all(|at_ms| {
+            let mut running = self.seated(at_ms).to_vec();
+            running.retain(|&id| !others.iter().any(|fault| fault.hits(id)));
+            largest_group(running, &partitions).len() < self.quorum(at_ms)
+        })
     }
 
     /// A row for each witness and fault that was undone, except those on a side with a quorum.
@@ -351,7 +390,8 @@ impl Health {
         let injected = self.faults.iter().filter(|(fault, _)| fault.index != NOT_INJECTED);
         let undone = injected.filter(|(fault, _)| fault.ended_ms.is_some());
         undone.flat_map(|(fault, over_ms)| {
-            let unharmed = fault.sides.iter().find(|side| side.len() >= self.quorum);
+            let unharmed =
+                fault.sides.iter().find(|side| side.len() >= self.quorum(fault.started_ms));
             let is_harmed = move |id: &&usize| unharmed.is_none_or(|side| !side.contains(id));
             fault.witnesses.iter().filter(is_harmed).map(move |&id| (fault, *over_ms, id))
         })
@@ -364,7 +404,10 @@ impl Health {
             .filter(|at_ms| (from_ms..NEVER).contains(at_ms))
             .filter(|&at_ms| {
                 let group = self.connected(at_ms, at_ms);
-                group.len() >= self.quorum && group.contains(&witness)
+                let keeps_its_seat = self
+                    .terms(from_ms.saturating_sub(BASE_ALLOWANCE_MS), at_ms)
+                    .all(|ms| self.seated(ms).contains(&witness));
+                group.len() >= self.quorum(at_ms) && group.contains(&witness) && keeps_its_seat
             })
             .min()
     }

@@ -7,6 +7,7 @@
 
 mod health;
 mod operators;
+mod sizes;
 mod succession;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,7 @@ use std::{
 pub use health::{Health, Recovery, SEAT_BEGINS_MS_MAX};
 pub use operators::Knowledge;
 use serde::{Deserialize, Serialize};
+pub use sizes::Resizing;
 pub use succession::Succession;
 
 use crate::workload::{Cheat, Fault, Harm, Who, Workload};
@@ -34,6 +36,9 @@ pub struct FaultLog {
     /// Something else did them, to each machine at its own time.
     #[serde(default)]
     pub from_outside: bool,
+    /// When the first tick after each change of size fell due.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub resized_ms: Vec<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -282,16 +287,21 @@ impl FaultLog {
             let outage = outages.iter().find(|outage| fault.in_force_at(outage.start))?;
             Some(Injected { started_ms: outage.start, ended_ms: Some(outage.end), ..fault.clone() })
         };
-        Self { faults: self.faults.iter().filter_map(suffered).collect(), from_outside: true }
+        Self {
+            faults: self.faults.iter().filter_map(suffered).collect(),
+            from_outside: true,
+            resized_ms: self.resized_ms.clone(),
+        }
     }
 
     /// Joins the logs of witnesses that each followed the schedule on their own machine. Each is
     /// believed only about itself, so the result is what was done even if they saw different leaders.
     pub fn gather(logs: impl IntoIterator<Item = (usize, FaultLog)>) -> Self {
         let mut faults = BTreeMap::<_, Injected>::new();
-        let mut from_outside = false;
+        let (mut from_outside, mut resized_ms) = (false, Vec::new());
         for (witness, log) in logs {
             from_outside |= log.from_outside;
+            resized_ms = resized_ms.max(log.resized_ms);
             for own in log.faults.into_iter().filter(|fault| fault.hits(witness)) {
                 let blank = Injected { witnesses: Vec::new(), ..own.clone() };
                 let is_own = log.from_outside && own.harm.kills() || own.harm.newcomer().is_some();
@@ -302,7 +312,7 @@ impl FaultLog {
                 all.ended_ms = all.ended_ms.max(own.ended_ms);
             }
         }
-        Self { faults: faults.into_values().collect(), from_outside }
+        Self { faults: faults.into_values().collect(), from_outside, resized_ms }
     }
 }
 

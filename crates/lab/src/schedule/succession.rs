@@ -121,6 +121,6 @@ impl Workload {
     }
 
     pub fn has_successions(&self) -> bool {
-        self.machine_count() > self.world.witnesses
+        self.machine_count() > self.world.witnesses || self.seatings.change_count() > 0
     }
 }

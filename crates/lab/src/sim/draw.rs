@@ -95,6 +95,9 @@ struct Draw {
 }
 
 pub fn draw(seed: u64) -> String {
+    if seed >= super::FIRST_WITH_SIZES {
+        return super::sizes::draw(seed);
+    }
     if seed >= FIRST_WITH_RESTORES && seed % 5 == 1 {
         return super::restores::draw(seed);
     }

@@ -100,8 +100,7 @@ pub fn play_against(workload: &Workload, setup: Setup, script: Option<Script>) -
             drive.found_log(&world::key(workload, witness.into()));
             (witness.into(), Machine::new(&stage, witness, witness.into(), drive))
         };
-        let machines =
-            stage.plan.founding.committees.founders().witness_ids().map(machine).collect();
+        let machines = (0..workload.world.witnesses as WitnessId).map(machine).collect();
         Director::new(context, stage, machines).run().await
     };
     let (played, panics) = log::noting_panics(|| deterministic::Runner::new(config).start(run));
@@ -264,6 +263,7 @@ impl Director {
             }
         }
         self.gather_chain();
+        self.schedule.handle_sizes(&self.chain, now_ms);
         if self.schedule.handle_chain(&self.chain, now_ms) {
             self.impose(None);
         }
@@ -323,7 +323,7 @@ impl Director {
     /// Destroys the machines that were replaced, and those that the guide lets leave.
     fn remove_leavers(&mut self) {
         let log = self.schedule.log();
-        if log.successions().next().is_none() {
+        if !self.stage.plan.workload.has_successions() {
             return;
         }
         let is_gone =
@@ -339,9 +339,14 @@ impl Director {
 
     fn vote(&self, now_ms: u64) {
         let nominee = self.schedule.nominee(&self.chain);
+        let resizing =
+            self.schedule.resizing(&self.stage.plan.workload.seatings, &self.chain, now_ms);
         for operator in self.machines.values().filter_map(|machine| machine.operator(&self.stage)) {
             if let Some(nominee) = nominee {
                 operator.nominate(nominee);
+            }
+            if let Some(resizing) = &resizing {
+                operator.resize(resizing);
             }
             if let Some(at_s) = self.stage.setup.amends_at_s {
                 operator.amend(at_s, now_ms);
@@ -353,15 +358,8 @@ impl Director {
     fn part_twins(&mut self) {
         let is_doubled =
             |&id: &usize| self.schedule.conditions(id).cheats.contains(&Cheat::Equivocate);
-        let (doubled, honest): (BTreeSet<_>, BTreeSet<_>) = self
-            .stage
-            .plan
-            .founding
-            .committees
-            .founders()
-            .witness_ids()
-            .map(usize::from)
-            .partition(is_doubled);
+        let (doubled, honest): (BTreeSet<_>, BTreeSet<_>) =
+            (0..self.stage.plan.workload.world.witnesses).partition(is_doubled);
         for &id in &doubled {
             let Some(machine) = self.machines.get(&id) else { continue };
             let twin = self.twins.entry(id).or_insert_with(|| machine.twin(&self.stage));
@@ -382,10 +380,17 @@ impl Director {
     }
 
     fn observe(&mut self, now_ms: u64) -> Observed {
-        let line = &self.stage.plan.founding.leaders;
-        let mut followers = vec![0; line.len()];
+        let Workload { seatings, world, .. } = &self.stage.plan.workload;
+        let committee = self.chain.committees.at(self.chain.tick_at_ms(now_ms));
+        let witness_in = |seat: WitnessId| {
+            Some(*seatings.of(committee.epoch()).get(usize::from(seat))? as WitnessId)
+        };
+        let line = Vec::from_iter(committee.leaders().iter().copied().filter_map(witness_in));
+        let mut followers = vec![0; world.witnesses];
         let awake = self.machines.values().filter(|machine| !machine.conditions().paused);
-        for leader in awake.filter_map(|machine| machine.gateway()?.source().status().leader) {
+        for leader in
+            awake.filter_map(|machine| witness_in(machine.gateway()?.source().status().leader?))
+        {
             followers[usize::from(leader)] += 1;
         }
         let before = self.leaders.last().map(|&(_, leader)| leader);
@@ -393,7 +398,7 @@ impl Director {
         let leader = followed.max_by_key(|&id| followers[usize::from(id)]).or(before);
         self.leaders.extend(leader.filter(|_| leader != before).map(|leader| (now_ms, leader)));
         let place = line.iter().position(|&id| Some(id) == leader).unwrap_or(0);
-        let mut players = vec![0; line.len()];
+        let mut players = vec![0; world.witnesses];
         for machine in self.machines.values() {
             players[machine.seat()] += machine.gateway().map_or(0, Gateway::connections);
         }

@@ -59,7 +59,8 @@ pub fn judge(played: &Played) -> Result<Judged> {
     }
 
     let has_slow_links = plan.workload.network.round_trip_ms > ROUND_TRIP_MAX_MS;
-    let spoiled = SpoiledTerms::new(signed, faults, plan.founding.committees.founders().quorum());
+    let quorum = |epoch| hollowmere_protocol::safe_quorum(plan.workload.seatings.of(epoch).len());
+    let spoiled = SpoiledTerms::new(signed, faults, quorum);
     let mut failures = Vec::new();
     for point in report.series.ticks.iter().filter(|point| point.late) {
         if has_slow_links {

@@ -4,6 +4,7 @@
 //! anybody's status, but each vote for a proposal names who made it.
 
 use hollowmere_ordering::engine::View;
+use hollowmere_protocol::Epoch;
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -23,13 +24,13 @@ const EXCUSED_MS: u64 = 1_000;
 pub struct SpoiledTerms(Vec<u64>);
 
 impl SpoiledTerms {
-    pub fn new(signed: &[Signed], log: &FaultLog, quorum: usize) -> Self {
+    pub fn new(signed: &[Signed], log: &FaultLog, quorum: impl Fn(Epoch) -> usize) -> Self {
         let epochs: BTreeSet<_> = signed.iter().map(|it| (it.epoch, it.generation)).collect();
         let ends_ms = epochs.into_iter().flat_map(|epoch| {
             let votes = Vec::from_iter(
                 signed.iter().copied().filter(|it| (it.epoch, it.generation) == epoch),
             );
-            Self::in_one_epoch(&votes, log, quorum)
+            Self::in_one_epoch(&votes, log, quorum(epoch.0))
         });
         Self(ends_ms.collect())
     }
@@ -149,7 +150,7 @@ mod tests {
     }
 
     fn seconds(signed: &[Signed], log: &FaultLog) -> u64 {
-        SpoiledTerms::new(signed, log, 3).excused_ms(0..6_000) / 1_000
+        SpoiledTerms::new(signed, log, |_| 3).excused_ms(0..6_000) / 1_000
     }
 
     fn story(harm: Harm, follower: usize, final_cuts: [Option<u8>; 5]) -> (Vec<Signed>, FaultLog) {

@@ -12,10 +12,12 @@ use std::{
 use commonware_runtime::{Clock, Supervisor};
 use hollowmere_gateway::Source;
 use hollowmere_network::Peers;
-use hollowmere_protocol::{Action, CheckedAction, EntityId, FoundingRecord, WitnessId};
+use hollowmere_protocol::{Action, CheckedAction, EntityId, FoundingRecord, Tick, WitnessId};
 use hollowmere_state::{
     Ballot,
     amendment::{Amendment, voter_id},
+    last_sequence,
+    motion::{Candidate, Motion, Motions},
     succession::{Nomination, nominator_id},
 };
 use hollowmere_witness::Newcomer;
@@ -25,7 +27,7 @@ use super::process::{Life, Process};
 use crate::{
     bots::Plan,
     faults::Faults,
-    schedule::Succession,
+    schedule::{Resizing, Succession},
     trial::world,
     workload::{Workload, milliseconds},
 };
@@ -125,9 +127,32 @@ impl Operator<'_> {
             address: format!("machine-{newcomer}:1"),
             url: url(newcomer),
         };
-        self.vote(nominator_id(self.faults.witness()), nomination.verb(), |record| {
+        self.vote(nominator_id(self.faults.witness()), vec![nomination.verb()], |record| {
             Ballot::<Nomination>::from_record(record)
                 .is_some_and(|ballot| ballot.choice == nomination)
+        });
+    }
+
+    pub fn resize(&self, Resizing { epoch, added, removed }: &Resizing) {
+        let (workload, seatings) = (&self.plan.workload, &self.plan.workload.seatings);
+        let Some(seat) = seatings.seat_of(self.faults.machine(), *epoch) else { return };
+        let candidate = |&machine: &usize| Candidate {
+            card: world::key(workload, machine).card(&world::witness_name(machine)).hash(),
+            address: format!("machine-{machine}:1"),
+            url: url(machine),
+        };
+        let motion = if added.is_empty() {
+            let seats = removed.iter().filter_map(|&it| Some(seatings.seat_of(it, *epoch)? as u8));
+            Motion::Remove { seats: seats.collect() }
+        } else {
+            Motion::Add {
+                count: added.len() as u8,
+                candidates: added.iter().map(candidate).collect(),
+            }
+        };
+        let verbs = motion.votes().iter().map(|vote| vote.verb(*epoch)).collect();
+        self.vote(nominator_id(seat), verbs, |record| {
+            Motions::from_record(record).counted_in(Tick(0)).any(|it| it == motion)
         });
     }
 
@@ -139,13 +164,18 @@ impl Operator<'_> {
         }
         let first_tick = opens + BALLOT_TICKS + u64::from(FoundingRecord::NOTICE_TICKS_SHORT) + 2;
         let amendment = Amendment { version: 0, first_tick, tick_work: 2 * founding.tick_work };
-        self.vote(voter_id(self.faults.witness()), amendment.verb(), |record| {
+        self.vote(voter_id(self.faults.witness()), vec![amendment.verb()], |record| {
             Ballot::<Amendment>::from_record(record).is_some()
         });
     }
 
     /// A cheat's operator helps nobody.
-    fn vote(&self, voter: EntityId, verb: Vec<u8>, is_counted: impl Fn(Option<&[u8]>) -> bool) {
+    fn vote(
+        &self,
+        voter: EntityId,
+        verbs: Vec<Vec<u8>>,
+        is_counted: impl Fn(Option<&[u8]>) -> bool,
+    ) {
         let (conditions, recent) = (self.faults.conditions(), self.source.watch().borrow().clone());
         let Some(newest) = recent.newest() else { return };
         if conditions.runs()
@@ -155,9 +185,18 @@ impl Operator<'_> {
             let (key, tick) =
                 (world::key(&self.plan.workload, self.faults.machine()), newest.certified.tick());
             let (founding, expiry) = (self.source.founding(), tick + VOTE_LIFE_TICKS);
-            let action =
-                CheckedAction::sign(founding, key.ed25519(), voter, tick.0, expiry, verb.into());
-            let _ = self.source.submit(action);
+            let last = newest.world.record(voter).as_deref().and_then(last_sequence);
+            for (sequence, verb) in (last.map_or(0, |last| last + 1).max(tick.0)..).zip(verbs) {
+                let action = CheckedAction::sign(
+                    founding,
+                    key.ed25519(),
+                    voter,
+                    sequence,
+                    expiry,
+                    verb.into(),
+                );
+                let _ = self.source.submit(action);
+            }
         }
     }
 }

@@ -148,6 +148,18 @@ impl Site {
 
     /// Nominates the next newcomer, and notes when its seat begins.
     fn tend_successions(&mut self, schedule: &mut Schedule) -> Result<()> {
+        if schedule.log().resized_ms.len() < self.workload.seatings.change_count() {
+            let any = rand::random_range(0..self.workload.world.witnesses);
+            self.enquirer.follow_chain(&self.chain, any, LOOK_NEARBY);
+            schedule.handle_sizes(&self.chain, unix_ms());
+            let voters = self.keepers.keys().copied();
+            return self.nominations.resize(
+                &self.workload,
+                &self.layout,
+                (schedule, &self.chain),
+                voters,
+            );
+        }
         let pending = |schedule: &Schedule| {
             schedule.log().successions().any(|it| it.fault.ended_ms.is_none())
         };

@@ -1,6 +1,11 @@
-//! What a trial's operators do to give a seat to a newcomer: each runs `hollowmere nominate`.
+//! What a trial's operators do to change the committee: each runs `hollowmere nominate`.
 
-use std::{collections::BTreeMap, fs::File, process::Stdio};
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    path::PathBuf,
+    process::{Command, Stdio},
+};
 
 use anyhow::Result;
 use hollowmere_protocol::Founding;
@@ -13,11 +18,11 @@ use super::{
 };
 use crate::{
     run,
-    schedule::{Schedule, Succession},
+    schedule::{Resizing, Schedule, Succession},
     workload::Workload,
 };
 
-/// The command that each machine's operator has run, for each newcomer.
+/// The command that each machine's operator has run, for each newcomer or change of size.
 #[derive(Default)]
 pub struct Nominations(BTreeMap<(usize, usize), Owned>);
 
@@ -36,38 +41,99 @@ impl Nominations {
         };
         let cards = chain.committees.newest().cards();
         for machine in voters {
-            let (own_seat, conditions) =
-                (schedule.log().seat_of(machine), schedule.conditions(machine));
-            let may_vote = cards[own_seat].name == world::witness_name(machine)
-                && conditions.runs()
-                && conditions.cheats.is_empty();
-            let has_voted = match self.0.get_mut(&(machine, newcomer)) {
-                Some(command) => command.0.try_wait()?.is_none_or(|status| status.success()),
-                None => false,
-            };
-            if !may_vote || has_voted {
+            let place = Place { seat: schedule.log().seat_of(machine), machine };
+            if cards[place.seat].name != world::witness_name(machine) {
                 continue;
             }
-            let records = run::witness_folder(&layout.run, machine);
-            let card = records.join(format!("card-of-{newcomer}.json"));
-            run::write_json(
-                &card,
-                &world::key(workload, newcomer).card(&world::witness_name(newcomer)),
-            )?;
-            let gateway = layout.gateway_of(Place { seat, machine: newcomer })?;
-            let (host, port) = witness::split(&gateway)?;
-            let mut command = machine::this_program("shipped");
-            command.args(["nominate", "--seat", &cards[seat].name, "--card"]).arg(card);
-            command.args([
-                format!("--address={host}:{}", port + 1),
-                format!("--url=http://{gateway}"),
-            ]);
-            witness::add_settings(&mut command, layout, Place { seat: own_seat, machine })?;
-            let log =
-                File::options().create(true).append(true).open(records.join("nominate.log"))?;
-            command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-            self.0.insert((machine, newcomer), Owned(command.spawn()?));
+            self.run((layout, schedule), place, newcomer, |command| {
+                let card = write_card(workload, layout, machine, newcomer)?;
+                let (address, url) = address_and_url(layout, Place { seat, machine: newcomer })?;
+                command.args(["--seat", &cards[seat].name, "--address", &address, "--url", &url]);
+                command.arg("--card").arg(card);
+                Ok(())
+            })?;
         }
         Ok(())
     }
+
+    /// The same for the next change of size.
+    pub fn resize(
+        &mut self,
+        workload: &Workload,
+        layout: &Layout,
+        (schedule, chain): (&Schedule, &Founding),
+        voters: impl Iterator<Item = usize>,
+    ) -> Result<()> {
+        let seatings = &workload.seatings;
+        let Some(Resizing { epoch, added, removed }) =
+            schedule.resizing(seatings, chain, run::unix_ms())
+        else {
+            self.0.clear();
+            return Ok(());
+        };
+        let place = |machine| Place { seat: machine, machine };
+        for voter in voters.filter(|voter| seatings.of(epoch).contains(voter)) {
+            self.run((layout, schedule), place(voter), epoch.0 as usize, |command| {
+                command.args(
+                    removed.iter().map(|&it| format!("--remove={}", world::witness_name(it))),
+                );
+                for &newcomer in &added {
+                    let (card, name) = (
+                        write_card(workload, layout, voter, newcomer)?,
+                        world::witness_name(newcomer),
+                    );
+                    let (address, url) = address_and_url(layout, place(newcomer))?;
+                    fs::write(
+                        card.with_file_name(format!("{name}.address")),
+                        format!("{name} {address} {url}"),
+                    )?;
+                    command.arg("--add").arg(card);
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    fn run(
+        &mut self,
+        (layout, schedule): (&Layout, &Schedule),
+        voter: Place,
+        subject: usize,
+        add_choice: impl FnOnce(&mut Command) -> Result<()>,
+    ) -> Result<()> {
+        let conditions = schedule.conditions(voter.machine);
+        let has_voted = match self.0.get_mut(&(voter.machine, subject)) {
+            Some(command) => command.0.try_wait()?.is_none_or(|status| status.success()),
+            None => false,
+        };
+        if !conditions.runs() || !conditions.cheats.is_empty() || has_voted {
+            return Ok(());
+        }
+        let mut command = machine::this_program("shipped");
+        add_choice(command.arg("nominate"))?;
+        witness::add_settings(&mut command, layout, voter)?;
+        let log = run::witness_folder(&layout.run, voter.machine).join("nominate.log");
+        let log = File::options().create(true).append(true).open(log)?;
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        self.0.insert((voter.machine, subject), Owned(command.spawn()?));
+        Ok(())
+    }
+}
+
+fn write_card(
+    workload: &Workload,
+    layout: &Layout,
+    voter: usize,
+    newcomer: usize,
+) -> Result<PathBuf> {
+    let path = run::witness_folder(&layout.run, voter).join(format!("card-of-{newcomer}.json"));
+    run::write_json(&path, &world::key(workload, newcomer).card(&world::witness_name(newcomer)))?;
+    Ok(path)
+}
+
+fn address_and_url(layout: &Layout, place: Place) -> Result<(String, String)> {
+    let gateway = layout.gateway_of(place)?;
+    let (host, port) = witness::split(&gateway)?;
+    Ok((format!("{host}:{}", port + 1), format!("http://{gateway}")))
 }

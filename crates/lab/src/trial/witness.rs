@@ -87,6 +87,9 @@ pub(super) fn command(workload: &Workload, layout: &Layout, place: Place) -> Res
     let network = layout.network.to_possible_value().expect("none is skipped");
     command.arg("--sent").arg(folders.sent()).args(["--network", network.get_name()]);
     add_settings(&mut command, layout, place)?;
+    if machine >= workload.seatings.founder_count() {
+        command.args(["--name", &world::witness_name(machine)]);
+    }
     Ok(command)
 }
 
@@ -105,9 +108,6 @@ pub(super) fn add_settings(command: &mut Command, layout: &Layout, place: Place)
         ("--archive", &folders.archive),
     ] {
         command.arg(flag).arg(path);
-    }
-    if place.machine != place.seat {
-        command.args(["--name", &world::witness_name(place.machine)]);
     }
     command.args([
         "--config=/dev/null".into(),
@@ -201,7 +201,9 @@ fn seats(node: &Node) -> Result<impl Fn(SocketAddr) -> Option<usize> + use<>> {
         let found = address.host_and_port.to_socket_addrs().ok().and_then(|mut all| all.next());
         found.with_context(|| format!("cannot resolve {}", address.host_and_port))
     };
-    let listed: Vec<_> = node.addresses.iter().map(resolve).collect::<Result<_>>()?;
+    let lines = node::addresses::parse(&fs::read_to_string(&node.config.addresses)?)?;
+    let lines = (0..).map_while(|witness| lines.get(&world::witness_name(witness)));
+    let listed: Vec<_> = lines.map(resolve).collect::<Result<_>>()?;
     let founding = node.founding.clone();
     Ok(move |address| {
         let mut changes = founding.committees.changes();

@@ -49,7 +49,7 @@ pub fn first_state(workload: &Workload, folder: Option<&Path>, threads: usize) -
 
 pub fn founding(workload: &Workload, roots: Roots, founded_at_ms: u64) -> Result<Founding> {
     let card = |witness| key(workload, witness).card(&witness_name(witness));
-    let cards = (0..workload.world.witnesses).map(card).collect();
+    let cards = (0..workload.seatings.founder_count()).map(card).collect();
     let mut record = FoundingRecord::new(
         &workload.name,
         founded_at_ms,

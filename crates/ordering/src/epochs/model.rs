@@ -1,18 +1,20 @@
-//! A model check of a hand-over: four seats, of which one cheats and another changes hands.
+//! A model check of a hand-over: one seat cheats, and another changes hands, is added or is removed.
 //!
 //! The shipped [`Admission`] and [`Evidence`] decide in each epoch who votes freely. The rest is the
 //! rules of `docs/witnesses/hand-overs.md`, restated. Within an epoch the engine is taken on trust, so a
 //! tick has one cut there and a key that votes for it twice has forgotten. The cheat signs everything
-//! and shows any quorum to anybody at any time, so two honest signatures are enough to do harm. It
-//! may also fall silent for good, so all three honest ones are needed to go on.
+//! and shows any quorum to anybody at any time, so a quorum less one of honest signatures is enough to do
+//! harm. It may also fall silent for good, so a whole quorum of honest ones is needed to go on.
 
 use crate::{
+    Backers,
     admission::{Admission, Seen},
     engine::View,
     standing::{Evidence, LogIs},
 };
 use hollowmere_host::time::Instant;
-use hollowmere_protocol::Tick;
+use hollowmere_protocol::{Tick, safe_quorum};
+use hollowmere_testing::TestCommittee;
 use stateright::{Checker, Model, Property};
 use std::collections::BTreeSet;
 
@@ -26,7 +28,11 @@ const NEW: usize = 1;
 /// Nodes 0 and 1 stay. Node 0 may lose its disk, or get it back as it was at the start.
 const LEAVER: usize = 2;
 const NEWCOMER: usize = 3;
-const MEMBERS: [[usize; 3]; 2] = [[0, 1, LEAVER], [0, 1, NEWCOMER]];
+/// The honest nodes of each committee. The cheat is in both.
+type Members = [&'static [usize]; 2];
+const REPLACES: Members = [&[0, 1, LEAVER], &[0, 1, NEWCOMER]];
+const GROWS: Members = [&[0, 1, 2], &[0, 1, 2, NEWCOMER]];
+const SHRINKS: Members = [&[0, 1, LEAVER, 3], &[0, 1, 3]];
 
 const ONE_COMMITTEE: &str = "the old committee makes no tick of the new one final";
 const NO_SECOND_VOTE: &str = "no key votes twice for a tick";
@@ -49,6 +55,8 @@ enum Rule {
     AttestsEarly,
     /// The leaver goes once it has the certificate of its own last tick.
     LeavesEarly,
+    /// The new committee has the old one's quorum.
+    KeepsTheQuorum,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -70,6 +78,8 @@ struct Node {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
+    members: Members,
+    quorums: [usize; 2],
     nodes: [Node; 4],
     /// Once node 0 has lost its disk: each epoch's newest final tick by then.
     lost_at: Option<[u8; 2]>,
@@ -112,10 +122,11 @@ impl Node {
 
 impl State {
     fn has_quorum(&self, epoch: usize, cheat: Cheat, has: impl Fn(&Node) -> bool) -> bool {
-        let signers = MEMBERS[epoch].iter().map(|&id| &self.nodes[id]).filter(|node| has(node));
+        let signers =
+            self.members[epoch].iter().map(|&id| &self.nodes[id]).filter(|node| has(node));
         match cheat {
-            Cheat::Helps => signers.count() >= 2,
-            Cheat::IsSilent => signers.filter(|node| !node.is_gone).count() == 3,
+            Cheat::Helps => signers.count() + 1 >= self.quorums[epoch],
+            Cheat::IsSilent => signers.filter(|node| !node.is_gone).count() >= self.quorums[epoch],
         }
     }
 
@@ -139,6 +150,7 @@ impl State {
 
 struct Handover {
     rule: Rule,
+    members: Members,
 }
 
 impl Handover {
@@ -203,10 +215,14 @@ impl Handover {
             if node.saved < FIRST && state.is_certified(node.saved + 1, cheat) {
                 steps.push(Action::Save(id));
             }
-            if id != LEAVER && node.saved >= ACCEPTED && node.is_whole[NEW].is_none() {
+            if state.members[NEW].contains(&id)
+                && node.saved >= ACCEPTED
+                && node.is_whole[NEW].is_none()
+            {
                 steps.push(Action::Begin(id));
             }
-            for epoch in [OLD, NEW].into_iter().filter(|&epoch| MEMBERS[epoch].contains(&id)) {
+            for epoch in [OLD, NEW].into_iter().filter(|&epoch| state.members[epoch].contains(&id))
+            {
                 if node.floor[epoch].is_none() {
                     let floor = self.admit(state, id, epoch, cheat);
                     steps.extend(floor.map(|floor| Action::Admit(id, epoch, floor)));
@@ -236,7 +252,7 @@ impl Handover {
         while let Some(&step) = self.steps(&state, Cheat::IsSilent).first() {
             state = self.next_state(&state, step).expect("every step has a result");
         }
-        MEMBERS[NEW].iter().all(|&id| state.nodes[id].saved == FIRST)
+        state.members[NEW].iter().all(|&id| state.nodes[id].saved == FIRST)
     }
 }
 
@@ -255,7 +271,11 @@ impl Model for Handover {
             attested: 1 << ACCEPTED,
             ..Node::default()
         };
-        vec![State { nodes: [node; 4], ..State::default() }]
+        let mut quorums = self.members.map(|honest| safe_quorum(honest.len() + 1));
+        if self.rule == Rule::KeepsTheQuorum {
+            quorums[NEW] = quorums[OLD];
+        }
+        vec![State { members: self.members, quorums, nodes: [node; 4], ..State::default() }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -271,7 +291,10 @@ impl Model for Handover {
             _ => state.is_certified(FIRST, Cheat::Helps),
         };
         // After a lost disk only safety is checked, and there a leaver that stays can do more harm.
-        actions.extend((may_leave && state.lost_at.is_none()).then_some(Action::Leave));
+        actions.extend(
+            (may_leave && !self.members[NEW].contains(&LEAVER) && state.lost_at.is_none())
+                .then_some(Action::Leave),
+        );
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -331,7 +354,11 @@ impl Model for Handover {
 
 /// The promises that the checker found broken.
 fn broken_by(rule: Rule) -> BTreeSet<&'static str> {
-    let model = Handover { rule };
+    broken_among(REPLACES, rule)
+}
+
+fn broken_among(members: Members, rule: Rule) -> BTreeSet<&'static str> {
+    let model = Handover { rule, members };
     let checker = model.checker().spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     let mut found = BTreeSet::new();
@@ -366,5 +393,33 @@ fn the_model_votes_twice_if_a_new_log_is_trusted_too_soon() {
 fn the_model_halts_if_new_logs_are_lost_or_the_leaver_can_go_too_soon() {
     for rule in [Rule::NewLogsAreLost, Rule::AttestsEarly, Rule::LeavesEarly] {
         assert!(broken_by(rule).contains(GOES_ON));
+    }
+}
+
+#[test]
+fn a_change_of_size_neither_forks_nor_halts() {
+    for members in [GROWS, SHRINKS] {
+        assert_eq!(broken_among(members, Rule::Shipped), [].into());
+    }
+}
+
+#[test]
+fn the_model_halts_if_a_smaller_committee_keeps_the_quorum() {
+    assert!(broken_among(SHRINKS, Rule::KeepsTheQuorum).contains(GOES_ON));
+}
+
+/// The model's newcomer is vouched for. A real one is unsure, and needs sure backers.
+#[test]
+fn a_bare_quorum_can_back_the_largest_growth_and_no_larger_one() {
+    for size in 4..=21 {
+        let world = TestCommittee::of(size);
+        let old = world.founding.committees.founders();
+        let is_backed_among = |size: usize| {
+            let mut backers = Backers::new(size, size - safe_quorum(size) + 1);
+            old.witness_ids().take(old.quorum()).for_each(|sure| backers.handle_answer(sure, [()]));
+            backers.is_backed(&())
+        };
+        let largest = size + old.growth_max();
+        assert_eq!([largest, largest + 1].map(is_backed_among), [true, false], "{size} seats");
     }
 }

@@ -5,8 +5,9 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { check, decode, encode, fromHex, Lie, toHex, toUtf8, u64, type Hex } from "../borsh.ts";
 import { Emitter } from "../emitter.ts";
 import { committeeId, EMPTY, NO_INPUTS, stateHash, worldId } from "./hashes.ts";
-import { Certificate, FoundingRecord, SeatChange, type Card, Handover, type Header } from "./layouts.ts";
+import { Certificate, FoundingRecord, type SeatChange, type SizeChange, type Card, Handover, type Header } from "./layouts.ts";
 import { verifyEntity } from "./proofs.ts";
+import { decodeChange, quorumOf, seatingAfter, type Seating } from "./seats.ts";
 
 export const SIGNATURE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 export const POSSESSION_TAG = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -16,13 +17,11 @@ const HANDOVER_ID = 2 ** 24 - 258;
 type PublicKey = typeof bls12_381.G2.Point.BASE;
 
 /** The witnesses of one epoch. */
-export interface Committee {
+export interface Committee extends Seating {
   readonly id: Hex;
   readonly epoch: number;
-  /** By seat. */
-  readonly cards: Card[];
   /** Null for the founders. */
-  readonly change: SeatChange | null;
+  readonly change: SeatChange | SizeChange | null;
 }
 
 type Keyed = Committee & { readonly keys: PublicKey[] };
@@ -127,12 +126,17 @@ export class Founding extends Emitter<{ handover: { hex: Hex; committee: Committ
     check(record.notice_ticks >= 1, "amendments would need no notice");
     check(within(record.world.areas_per_side, 256), "the map's size is out of range");
     const cards = record.witnesses;
-    this.#committees = [{ id: this.id, epoch: 0, cards, change: null, keys: cards.map(provedKey) }];
+    this.#committees = [{ id: this.id, epoch: 0, cards, addedSlots: 0, newcomers: [], change: null, keys: cards.map(provedKey) }];
   }
 
   /** Oldest first. The newest may not have begun yet. */
   get committees(): readonly Committee[] {
     return this.#committees;
+  }
+
+  /** The committee of a tick, or of the newest that was verified, as far as the hand-overs are known. */
+  committeeAt(tick = this.#verified): Committee {
+    return this.#committees.findLast(({ change }) => (change?.first_tick ?? 0) <= tick)!;
   }
 
   /** The newest tick that was verified, in any stream or lookup. Nothing older may pass for the present. */
@@ -145,10 +149,10 @@ export class Founding extends Emitter<{ handover: { hex: Hex; committee: Committ
     const { header } = handover.certificate;
     const record = verifyEntity(header, HANDOVER_ID, handover.entity);
     check(record[0] === 0xff, "the hand-over changes no seat");
-    const change = decode(SeatChange, record.subarray(1));
+    const change = decodeChange(record.subarray(1));
     const before = this.#committees[header.epoch];
     check(before, "a hand-over was left out");
-    const id = committeeId(before.id, change);
+    const id = committeeId(before.id, record.subarray(1));
     const known = this.#committees[change.epoch];
     if (known?.id === id) return false;
 
@@ -158,17 +162,12 @@ export class Founding extends Emitter<{ handover: { hex: Hex; committee: Committ
       "the hand-over is not from its committee's time",
     );
     this.#checkSigners(handover.certificate, before);
-    const { seat, card } = change;
-    check(seat < before.cards.length, "the hand-over names no seat");
-    check(
-      before.cards.every(({ ed25519 }) => ed25519 !== card.ed25519),
-      "a key appears twice",
-    );
-    const keys = before.keys.with(seat, provedKey(card));
+    const seating = seatingAfter(before, change, this.record.world);
+    const keys = seating.cards.map((card) => before.keys[before.cards.indexOf(card)] ?? provedKey(card));
     // A tick that was verified may turn out to be certified by a committee that had retired.
     if (known || this.#verified >= change.first_tick) this.#hasTwoChains = true;
     if (this.#hasTwoChains) throw new TwoChains();
-    const committee = { id, epoch: change.epoch, cards: before.cards.with(seat, card), change };
+    const committee = { id, epoch: change.epoch, ...seating, change };
     this.#committees.push({ ...committee, keys });
     this.emit("handover", { hex: toHex(encode(Handover, handover)), committee });
     return true;
@@ -185,20 +184,20 @@ export class Founding extends Emitter<{ handover: { hex: Hex; committee: Committ
     const { tick } = header;
     check(header.world === this.id, "the certificate is another world's");
     if (header.epoch >= this.#committees.length) throw new UnknownEpoch("the certificate's committee is not known");
-    const committee = this.#committees.findLast(({ change }) => (change?.first_tick ?? 0) <= tick)!;
+    const committee = this.#committees[this.committeeAt(tick).epoch]!;
     check(header.epoch === committee.epoch, "the certificate is by another committee than its tick's");
 
     let signers: number[] = [];
     if (tick === 0) {
-      const isBlank = this.#signersOf(certificate).length === 0 && /^0+$/.test(certificate.signature);
+      const isBlank = this.#signersOf(certificate, committee).length === 0 && /^0+$/.test(certificate.signature);
       check(isBlank && stateHash(header) === stateHash(this.firstHeader()), "tick 0 is not the founding record's");
     } else signers = this.#checkSigners(certificate, committee);
     this.#verified = Math.max(this.#verified, tick);
     return { tick, stateHash: stateHash(header), signers, boundaryMs: this.boundaryMs(tick), certificate };
   }
 
-  #signersOf(certificate: Certificate): number[] {
-    const [bitmap, count] = [fromHex(certificate.signers), this.record.witnesses.length];
+  #signersOf(certificate: Certificate, { cards }: Committee): number[] {
+    const [bitmap, count] = [fromHex(certificate.signers), cards.length];
     check(bitmap.length === Math.ceil(count / 8), "the list of signers has the wrong length");
     const signers = [...Array(8 * bitmap.length).keys()].filter((id) => (bitmap[id >> 3]! >> (id & 7)) & 1);
     check(
@@ -210,10 +209,10 @@ export class Founding extends Emitter<{ handover: { hex: Hex; committee: Committ
 
   /** `committee` is the one that the header names. Returns the signers. */
   #checkSigners(certificate: Certificate, committee: Keyed): number[] {
-    const [signers, bytes] = [this.#signersOf(certificate), toHex(encode(Certificate, certificate))];
+    const [signers, bytes] = [this.#signersOf(certificate, committee), toHex(encode(Certificate, certificate))];
     if (this.#remembered.has(bytes)) return signers;
     check(certificate.header.world === this.id, "the certificate is another world's");
-    check(signers.length >= this.record.quorum, "the certificate has too few signers");
+    check(signers.length >= quorumOf(committee.cards), "the certificate has too few signers");
     const key = signers.map((id) => committee.keys[id]!).reduce((sum, next) => sum.add(next));
     check(
       signs(key, certificate.signature, attestation(certificate.header), SIGNATURE_TAG),

@@ -3,7 +3,7 @@
 import { blake3 } from "@noble/hashes/blake3.js";
 import { concatBytes } from "@noble/hashes/utils.js";
 import { encode, fromHex, list, toHex, toUtf8, type Hex } from "../borsh.ts";
-import { ActionBody, FoundingRecord, Header, Receipt, SeatChange } from "./layouts.ts";
+import { ActionBody, FoundingRecord, Header, Receipt } from "./layouts.ts";
 
 export const EMPTY: Uint8Array = new Uint8Array(32);
 export const isEmpty = (hash: Uint8Array) => hash.every((byte) => byte === 0);
@@ -32,8 +32,8 @@ const H = {
 };
 
 export const worldId = (record: FoundingRecord): Hex => toHex(H.world(encode(FoundingRecord, record)));
-export const committeeId = (before: Hex, change: SeatChange): Hex =>
-  toHex(H.committee(concatBytes(fromHex(before), encode(SeatChange, change))));
+export const committeeId = (before: Hex, change: Uint8Array): Hex =>
+  toHex(H.committee(concatBytes(fromHex(before), change)));
 export const stateHash = (header: Header): Hex => toHex(H.header(encode(Header, header)));
 export const actionId = (body: ActionBody): Hex => toHex(H.action(encode(ActionBody, body)));
 export const NO_INPUTS: Hex = toHex(H.inputs(new Uint8Array(5)));

@@ -75,6 +75,18 @@ export const SeatChange = b.struct({
 });
 export type SeatChange = b.Of<typeof SeatChange>;
 
+const Arrival = b.struct({ card: Card, address: b.string, url: b.string });
+/** Its `seat` is always `NO_SEAT`, which tells it from a `SeatChange`. */
+export const SizeChange = b.struct({
+  epoch: b.u64,
+  first_tick: b.u64,
+  seat: b.u16,
+  tick_work: b.u32,
+  resize: b.union({ add: { arrivals: b.list(Arrival) }, remove: { seats: b.list(b.u16) }, slots: { added: b.u32 } }),
+});
+export type SizeChange = b.Of<typeof SizeChange>;
+export const NO_SEAT = 0xffff;
+
 export const Handover = b.struct({ certificate: Certificate, entity: EntityProof });
 export type Handover = b.Of<typeof Handover>;
 

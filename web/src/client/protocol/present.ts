@@ -5,6 +5,7 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { check, encode, fixed, fromHex, hex, list, struct, toUtf8, u16, u64, type Hex, type Of } from "../borsh.ts";
 import type { Founding } from "./founding.ts";
 import { pairHash } from "./hashes.ts";
+import { quorumOf } from "./seats.ts";
 
 const PATH_MAX = 256;
 
@@ -25,7 +26,7 @@ export function verifyPresent(
 ): number {
   const [committee, next] = founding.committees.slice(epoch);
   check(committee, "the proof's committee is not known");
-  check(path.length <= PATH_MAX && answers.length === founding.record.quorum, "the proof is not a quorum's");
+  check(path.length <= PATH_MAX && answers.length === quorumOf(committee.cards), "the proof is not a quorum's");
   const root = path.reduce(pairHash, challenge);
   for (const [at, { seat, signed, signature }] of answers.entries()) {
     const card = committee.cards[seat];
@@ -39,8 +40,9 @@ export function verifyPresent(
 }
 
 /** The newest tick that more witnesses name in a verified proof than can be cheats. The world has come that far. */
-export function reachedBy({ record }: Founding, { answers }: Of<typeof PresentProof>): number {
+export function reachedBy({ committees }: Founding, { epoch, answers }: Of<typeof PresentProof>): number {
+  const { cards } = committees[epoch]!;
   return answers.map(({ signed }) => signed).sort((one, other) => other - one)[
-    record.witnesses.length - record.quorum
+    cards.length - quorumOf(cards)
   ]!;
 }

@@ -1,5 +1,6 @@
 import type { FunctionComponent } from "preact";
 import { useEffect, useReducer, useState } from "preact/hooks";
+import { quorumOf } from "../../client/protocol/seats.ts";
 import { isValidText, NAME_BYTES_MAX } from "../../client/index.ts";
 import type { IconName } from "../art/icons.ts";
 import type { Panel } from "../game.ts";
@@ -130,7 +131,7 @@ function Welcome({ game }: Props) {
   const [name, setName] = useState("");
   const [hasAsked, setBack] = useState(game.formerCitizens.length > 0);
   const isBack = hasAsked || Boolean(game.offeredCode);
-  const { witnesses, quorum } = game.record;
+  const [witnesses, quorum] = [game.cardsAt(), quorumOf(game.cardsAt())];
   const isValid = isValidText(name.trim(), NAME_BYTES_MAX);
   const isJoining = game.phase === "joining";
   const enter = (event: Event) => {

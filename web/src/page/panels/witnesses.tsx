@@ -1,6 +1,7 @@
 // The idea on show: which tick this is, who signed it, and what is wrong when something is.
 
 import { useEffect, useState } from "preact/hooks";
+import { quorumOf } from "../../client/protocol/seats.ts";
 import type { Certified, Health } from "../../client/index.ts";
 import { controlDev } from "../source.ts";
 import { deedInWords, duration, figure } from "../words.ts";
@@ -19,7 +20,7 @@ const HEALTH: Record<Health, string> = {
 /** One for each signature. The other witnesses get no dark seal, since a certificate closes without the slowest. */
 export function Seals({ game, certified }: Props & { certified: Certified | null }) {
   const [witnesses, signers] = [game.cardsAt(certified?.tick), certified?.signers ?? []];
-  const rows = game.record.quorum > 32 ? 4 : game.record.quorum > 10 ? 2 : 1;
+  const rows = quorumOf(witnesses) > 32 ? 4 : quorumOf(witnesses) > 10 ? 2 : 1;
   return (
     <span class="seals" style={{ "--rows": rows }}>
       {signers.map((id) => (
@@ -40,7 +41,7 @@ function Age({ boundaryMs }: { boundaryMs: number }) {
 }
 
 export function TickBar({ game }: Props) {
-  const { tick, record, health } = game;
+  const { tick, health } = game;
   return (
     <header class="bar">
       <span class="brand">Hollowmere</span>
@@ -60,8 +61,8 @@ export function TickBar({ game }: Props) {
         )}
         <Seals game={game} certified={tick} />
         <span class="when">
-          <b>{tick ? `${tick.signers.length} signatures` : `${record.witnesses.length} witnesses`}</b>
-          <small class="wide">{tick ? "checked on this device" : `${record.quorum} must sign`}</small>
+          <b>{tick ? `${tick.signers.length} signatures` : `${game.cardsAt().length} witnesses`}</b>
+          <small class="wide">{tick ? "checked on this device" : `${quorumOf(game.cardsAt())} must sign`}</small>
           <small class="narrow">checked</small>
         </span>
       </button>
@@ -76,7 +77,7 @@ function waitInWords(seconds: number | null): string {
 }
 
 export function Alerts({ game }: Props) {
-  const { quorum, witnesses } = game.record;
+  const [witnesses, quorum] = [game.cardsAt(), quorumOf(game.cardsAt())];
   const lie = game.lies.findLast(({ isRead }) => !isRead);
   const dismiss = (forget: () => void) => (
     <button class="close" aria-label="Dismiss" onClick={() => (forget(), game.changed())}>
@@ -159,8 +160,8 @@ export function Alerts({ game }: Props) {
 }
 
 export function Witnesses({ game }: Props) {
-  const { quorum, name } = game.record;
-  const witnesses = game.cardsAt();
+  const { name } = game.record;
+  const [witnesses, quorum] = [game.cardsAt(), quorumOf(game.cardsAt())];
   const { dev, pinned } = game.source;
   const [isBusy, setBusy] = useState(false);
   const control = (...args: Parameters<typeof controlDev>) =>

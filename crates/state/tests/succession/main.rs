@@ -1,5 +1,7 @@
 //! How nominations and an acceptance change a seat, and all that must not.
 
+mod motions;
+
 use hollowmere_protocol::{
     Action, Card, CertificateError, Epoch, HANDOVER_ID, HandoverError, Header, Inputs, SeatChange,
     Tick, WitnessId, WorldParams, keys::WitnessKey,
