@@ -308,6 +308,18 @@ tests:
           - exp_labels: { instance: b, job: hollowmere, severity: warn }
             exp_annotations: { summary: "The archive cannot be written or listed." }
 
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_citizen_slots{instance="a",job="hollowmere"}', values: 1000x15 }
+      - { series: 'hollowmere_citizen_slots_open{instance="a",job="hollowmere"}', values: 200x7 199x7 }
+    alert_rule_test:
+      - { alertname: HollowmereSlotsRunOut, eval_time: 7m }
+      - alertname: HollowmereSlotsRunOut
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: warn }
+            exp_annotations: { summary: "Four fifths of the slots for citizens are taken. A quorum can add more." }
+
   # One file stays unreadable, and the other's error passes.
   - interval: 1m
     input_series:

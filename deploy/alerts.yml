@@ -138,6 +138,12 @@ groups:
         labels: { severity: warn }
         annotations: { summary: "A file of the history log cannot be read." }
 
+      - alert: HollowmereSlotsRunOut
+        expr: hollowmere_citizen_slots_open < hollowmere_citizen_slots / 5
+        for: 5m
+        labels: { severity: warn }
+        annotations: { summary: "Four fifths of the slots for citizens are taken. A quorum can add more." }
+
       - alert: HollowmerePlayersRefused
         expr: rate(hollowmere_actions_refused_total{reason="busy"}[5m]) > 1
         for: 5m

@@ -115,7 +115,7 @@ impl Bot {
         chain: &[Vec<u8>],
     ) -> Result<Self, Error> {
         let (founding, addresses) = discover(url, world).await?;
-        if citizen >= founding.world.citizen_slots {
+        if !founding.world.may_be_slot(citizen) {
             return Err(Error::Stranger);
         }
         for handover in chain {

@@ -100,6 +100,8 @@ pub trait Game: core::fmt::Debug + Sync {
 #[derive(Clone, Copy, Debug)]
 pub struct Context<'a> {
     pub world: &'a WorldParams,
+    /// How many [slots](WorldParams::is_slot) the witnesses have added by vote.
+    pub added_slots: u32,
     /// The founding record's `game_params`, which mean nothing to the engine.
     pub params: &'a str,
     /// The version of the rules that is in force in `tick`.
@@ -115,7 +117,7 @@ pub struct Context<'a> {
 impl<'a> Context<'a> {
     /// For the first state of a world that has version 1 of the rules and no parameters of the game.
     pub fn new(world: &'a WorldParams) -> Self {
-        Self { world, params: "", version: 1, tick: 0, seed: [0; 32] }
+        Self { world, added_slots: 0, params: "", version: 1, tick: 0, seed: [0; 32] }
     }
 }
 

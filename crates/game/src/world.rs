@@ -66,6 +66,22 @@ impl WorldParams {
         [0..self.citizens, self.citizen_slots..self.citizen_slots.saturating_add(other_count)]
     }
 
+    /// The most slots that votes can add: half of the ids above the first state's.
+    pub fn added_slots_max(&self) -> u32 {
+        IDS_MAX.saturating_sub(self.first_ids()[1].end) / 2
+    }
+
+    /// Whether the id is a citizen's slot once so many were added. Those are the highest of the game's ids.
+    #[inline]
+    pub fn is_slot(&self, id: EntityId, added_slots: u32) -> bool {
+        id < self.citizen_slots || (IDS_MAX.saturating_sub(added_slots)..IDS_MAX).contains(&id)
+    }
+
+    /// Whether the id is a slot, or could become one.
+    pub fn may_be_slot(&self, id: EntityId) -> bool {
+        self.is_slot(id, self.added_slots_max())
+    }
+
     /// Whether the area is on the map.
     pub fn contains(&self, area: Area) -> bool {
         u32::from(area.x.max(area.y)) < self.areas_per_side

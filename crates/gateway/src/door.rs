@@ -143,7 +143,8 @@ impl Door {
                 return Err(Reason::Unauthorised);
             }
         } else {
-            account::admit(&self.founding.world, record, &action, tick)?;
+            let added_slots = self.founding.committees.at(tick).slots().added();
+            account::admit(&self.founding.world, added_slots, record, &action, tick)?;
         }
 
         let revokes =

@@ -1,6 +1,6 @@
-//! Changes of the committee in an operator's words. Others' text is escaped, since it goes to a terminal.
+//! The seats and the slots in an operator's words. Others' text is escaped, since it goes to a terminal.
 
-use hollowmere_protocol::{ChangeKind, Committee, Resize, Tick, WitnessId};
+use hollowmere_protocol::{ChangeKind, Committee, Founding, Resize, Tick, WitnessId, account};
 use hollowmere_state::{
     World, election,
     motion::{Candidate, Motion},
@@ -71,4 +71,18 @@ fn names(seats: impl IntoIterator<Item = WitnessId>, committee: &Committee) -> S
         None => format!("number {seat}"),
     };
     Vec::from_iter(seats.into_iter().map(name)).join(", ")
+}
+
+/// How many slots a newcomer could take after `tick`. In a large world this is an estimate, to about 1% of all slots.
+pub fn open_slots(world: &World, founding: &Founding, tick: Tick) -> u64 {
+    const SAMPLES_MAX: u64 = 4_096;
+    /// A prime above any number of slots, so that the samples differ and favour no lane.
+    const STRIDE: u64 = 2_654_435_761;
+    let slots = founding.committees.at(tick).slots();
+    let ([founded, added], count) = (slots.ids(), u64::from(slots.count()));
+    let sample_count = count.min(SAMPLES_MAX);
+    let id = |sample| founded.clone().chain(added.clone()).nth((sample * STRIDE % count) as usize);
+    let is_open =
+        |&id: &_| account::is_open(&founding.world, world.record(id).as_deref(), tick.next());
+    (0..sample_count).filter_map(id).filter(is_open).count() as u64 * count / sample_count.max(1)
 }

@@ -133,6 +133,7 @@ pub struct Admitted {
 /// A door asks this too, and for a door it is only advice: other actions may still come first.
 pub fn admit(
     world: &WorldParams,
+    added_slots: u32,
     record: Option<&[u8]>,
     action: &ActionBody,
     tick: Tick,
@@ -148,7 +149,7 @@ pub fn admit(
         let Some(AccountVerb::Join { name }) = AccountVerb::decode(&action.verb) else {
             return Err(Reason::Unauthorised);
         };
-        if action.citizen >= world.citizen_slots || !is_name(&name) || is_weak(&action.key) {
+        if !world.is_slot(action.citizen, added_slots) || !is_name(&name) || is_weak(&action.key) {
             return Err(Reason::Unauthorised);
         }
         if !is_open(world, record, tick) {

@@ -78,7 +78,7 @@ impl Follow {
             Self::Ticks => true,
             Self::Area(area) => u32::from(area.x.max(area.y)) < world.areas_per_side,
             Self::Citizen(citizen) => {
-                citizen < world.citizen_slots
+                world.may_be_slot(citizen)
                     || (crate::IDS_MAX..1 << (2 * crate::ENTITY_DEPTH)).contains(&citizen)
             }
         }

@@ -219,6 +219,12 @@ impl Founding {
         self.committees.founders().slots().common()
     }
 
+    /// The [record's](FoundingRecord::context), with the slots that have been added by that tick.
+    pub fn context(&self, version: u32, tick: Tick) -> Context<'_> {
+        let added_slots = self.committees.at(tick).slots().added();
+        Context { added_slots, ..self.record.context(version, tick) }
+    }
+
     pub fn tick_length(&self) -> Duration {
         Duration::from_millis(self.tick_ms.into())
     }

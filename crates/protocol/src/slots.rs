@@ -15,9 +15,8 @@ pub struct Slots {
 }
 
 impl Slots {
-    /// How many may be added in all: half of the ids above the first state's, at most.
     pub fn added_max(&self) -> u32 {
-        IDS_MAX.saturating_sub(self.world.first_ids()[1].end) / 2
+        self.world.added_slots_max()
     }
 
     pub fn added(&self) -> u32 {
@@ -34,7 +33,7 @@ impl Slots {
     }
 
     pub fn contains(&self, id: EntityId) -> bool {
-        self.ids().iter().any(|ids| ids.contains(&id))
+        self.world.is_slot(id, self.added)
     }
 
     /// The slots that a newcomer can take through any door: the first quarter of the founding record's, and at

@@ -20,6 +20,8 @@ pub(crate) struct Clearing<'a> {
     pub params: &'a Params,
     pub ledger: &'a mut dyn Ledger,
     pub chance: Chance,
+    /// They are the highest ids, and no pool may have one.
+    pub added_slots: u32,
 }
 
 /// An order of this tick, and the outcome to complete for it.
@@ -225,7 +227,8 @@ impl Clearing<'_> {
 
     fn allocate(&mut self) -> Option<u32> {
         let head = self.params.spare_list();
-        let id = Some(self.next_spare(head)).filter(|&id| id < IDS_MAX)?;
+        let id = Some(self.next_spare(head))
+            .filter(|&id| id < IDS_MAX.saturating_sub(self.added_slots))?;
         Record::Spare(Spare { next: self.next_spare(id) }).write(head, self.ledger);
         Some(id)
     }

@@ -66,7 +66,13 @@ impl Game for Hollowmere {
     fn settle(&self, context: &Context, id: u32, waiting: &mut [Waiting], ledger: &mut dyn Ledger) {
         let seed = u64::from_le_bytes(*context.seed.last_chunk().unwrap_or(&[0; 8]));
         let chance = Chance(Chance(seed ^ context.tick).next() ^ u64::from(id));
-        Clearing { params: &Params(*context.world), ledger, chance }.run(id, waiting);
+        Clearing {
+            params: &Params(*context.world),
+            ledger,
+            chance,
+            added_slots: context.added_slots,
+        }
+        .run(id, waiting);
     }
 
     /// No action reads another page than the one named here. A resource's guard and a plot's former owner

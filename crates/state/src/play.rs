@@ -68,7 +68,7 @@ impl<'a> Play<'a> {
         let (context, id) = (&self.context, action.citizen);
         let tick = Tick(context.tick);
         let Ok(Admitted { mut account, newcomer }) =
-            admit(context.world, storage.record(id), action, tick)
+            admit(context.world, context.added_slots, storage.record(id), action, tick)
         else {
             return Ok(None);
         };
@@ -159,8 +159,16 @@ impl<S: Storage> Guarded<'_, S> {
         Entity::split_record(self.storage.record(id)?).filter(|(_, account)| !account.is_empty())
     }
 
+    /// An entity that had its id before that became a slot keeps it until the game removes it.
+    fn is_slot(&self, id: EntityId) -> bool {
+        let Context { world, added_slots, .. } = *self.context;
+        id < world.citizen_slots
+            || world.is_slot(id, added_slots)
+                && (self.storage.record(id).is_none() || self.citizen(id).is_some())
+    }
+
     fn may_write(&self, id: EntityId) -> bool {
-        (self.context.world.citizen_slots..IDS_MAX).contains(&id)
+        id < IDS_MAX && !self.is_slot(id)
             || self.actor.is_some_and(|(actor, _)| actor == id)
             || id < IDS_MAX && self.citizen(id).is_some()
     }
@@ -182,7 +190,7 @@ impl<S: Storage> Ledger for Guarded<'_, S> {
                 self.has_written_actor = true;
                 account.record_with(&entity)
             }
-            _ if id < world.citizen_slots => {
+            _ if self.is_slot(id) => {
                 let Some((old, account)) = self.citizen(id) else { return };
                 let mut record = Entity { area: old.area, ..entity }.begin_record(account.len());
                 record.extend_from_slice(account);

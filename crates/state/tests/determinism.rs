@@ -262,7 +262,7 @@ fn a_plain_executor_that_rebuilds_its_roots_from_nothing_agrees() {
         );
         let mut results = Vec::new();
         for &action in &order {
-            let advice = admit(&params, ledger.record(action.citizen), action, tick);
+            let advice = admit(&params, 0, ledger.record(action.citizen), action, tick);
             let outcome = rules.apply(&mut ledger, action).unwrap();
             assert_eq!(outcome.is_some(), advice.is_ok(), "no action is dropped without a reason");
             // A bad join is told apart from any other action by a stranger's key.

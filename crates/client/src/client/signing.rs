@@ -100,7 +100,7 @@ impl Client {
             return Err(ActError::Lapsed);
         }
         // A key that joins has no past, and the caller numbers a voter's actions.
-        let has_past = citizen < self.founding.world.citizen_slots && !is_join(&verb);
+        let has_past = self.founding.world.may_be_slot(citizen) && !is_join(&verb);
         let free = first_free_sequence(record, key.public());
         let is_alone =
             std::mem::replace(&mut self.knows_sequence, true) && free <= self.next_sequence;

@@ -145,6 +145,15 @@ impl Admin {
             ("braked", work.cap as u64),
             ("lane", work.share as u64),
         ];
+        if let Some(newest) = self.handle.recent().newest() {
+            let (founding, tick) = (self.handle.founding(), newest.certified.tick());
+            let (all, open) = (
+                founding.committees.at(tick).slots().count(),
+                crate::seating::open_slots(&newest.world, founding, tick),
+            );
+            scrape.gauge("citizen_slots", "The most citizens that the world can have", all.into());
+            scrape.gauge("citizen_slots_open", "About how many are vacant or have lapsed", open);
+        }
         scrape.gauges("work_max", "The units of work that the next tick may hold", "limit", limits);
         let ticks = ticks.map(|(step, tick)| (step, tick.0));
         scrape.gauges("newest_tick", "The newest tick to have reached a step", "step", ticks);

@@ -2,12 +2,12 @@
 //! log readers and limits, and with what an earlier release left there.
 
 mod files;
-#[expect(dead_code, reason = "the operators' tests use the rest")]
 #[path = "../operators/guide.rs"]
 mod guide;
 mod health;
 mod process;
 mod proxies;
+mod sizes;
 mod stored;
 
 use futures::future::join_all;

@@ -17,7 +17,7 @@ const STORED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/stored"
 const PEOPLE: [&str; 7] = ["ada", "bram", "cleo", "dag", "eve", "follower", "player"];
 
 /// Leaves the files as after a reboot, half a minute after the release was stopped.
-async fn unpack(release: &str, home: &Path) -> Option<[Person; 7]> {
+pub async fn unpack(release: &str, home: &Path) -> Option<[Person; 7]> {
     let mut people = PEOPLE.map(|name| Person::new(home, name));
     let Ok(library) = people[0].attempt("ls /usr/lib/*/faketime/libfaketimeMT.so.1").await else {
         assert!(std::env::var_os("CI").is_none(), "CI must install libfaketime");
@@ -53,7 +53,7 @@ async fn unpack(release: &str, home: &Path) -> Option<[Person; 7]> {
     Some(people)
 }
 
-async fn vouches_if_asked(operator: &Person) {
+pub async fn vouches_if_asked(operator: &Person) {
     until("the witness to sign", async || {
         let (_, health) = operator.admin("/health").await?;
         if health["phase"] == "unsure" {
@@ -65,7 +65,7 @@ async fn vouches_if_asked(operator: &Person) {
     .await;
 }
 
-async fn json(person: &Person, script: &str) -> Value {
+pub async fn json(person: &Person, script: &str) -> Value {
     serde_json::from_str(&person.run(&format!("{script} 2>> log")).await).unwrap()
 }
 

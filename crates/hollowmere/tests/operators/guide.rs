@@ -1,10 +1,11 @@
-//! People in separate folders who type what `docs/operating.md` tells them to.
+//! People in separate folders who type what the guides in `docs/` tell them to.
 
 use std::{
     fs::{self, File},
     net::SocketAddr,
     path::{Path, PathBuf},
     process::{ExitStatus, Stdio},
+    sync::LazyLock,
     time::Duration,
 };
 
@@ -13,7 +14,12 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tokio::process::{Child, Command};
 
-const GUIDE: &str = include_str!("../../../../docs/operating.md");
+static GUIDE: LazyLock<String> = LazyLock::new(|| {
+    let files = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs")).unwrap();
+    let pages =
+        files.map(|it| it.unwrap().path()).filter(|it| it.extension() == Some("md".as_ref()));
+    pages.map(|page| fs::read_to_string(page).unwrap()).collect()
+});
 
 /// Not a promise about time: it only ends a test that would otherwise hang.
 const PATIENCE: Duration = Duration::from_secs(180);

@@ -73,6 +73,7 @@ pub enum Step {
 
 /// All that is in force on one witness.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Conditions {
     pub down: bool,
     pub paused: bool,

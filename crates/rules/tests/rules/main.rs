@@ -113,7 +113,7 @@ impl Story {
     /// Checks on the way that a refusal changes nothing, and that the door would have foreseen it.
     fn receipt(&mut self, deed: &Deed) -> Result<Vec<u8>, Option<Reason>> {
         let (before, action) = (self.ledger.clone(), deed.action());
-        let advice = admit(&self.params, before.record(deed.citizen), &action, Tick(self.now));
+        let advice = admit(&self.params, 0, before.record(deed.citizen), &action, Tick(self.now));
         let mut play = play(&self.params, self.version, self.now);
         play.context.seed = seed_of(self.now);
         let Some(applied) = apply_alone(&play, &mut self.ledger, &action) else {
