@@ -11,6 +11,7 @@ mod process;
 mod proxies;
 mod seats;
 mod sentries;
+mod sizes;
 mod stored;
 
 use futures::future::join_all;
