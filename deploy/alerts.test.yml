@@ -302,9 +302,16 @@ tests:
       - { series: 'hollowmere_witness_ticks_missed_total{witness="dag"}', values: 0+100x130 }
       - { series: 'hollowmere_witness_ticks_signed_total{witness="dag"}', values: 0x130 }
       - { series: 'hollowmere_witness_twin{witness="cleo"}', values: 0 1x9 }
+      - { series: hollowmere_cold_key_foreign, values: 0 1 0x9 }
       - { series: hollowmere_sentries_down, values: 1 0 1x9 }
     alert_rule_test:
       - { alertname: HollowmerePeerKeyUsedTwice, eval_time: 0m }
+      - { alertname: HollowmereColdKeyForeign, eval_time: 0m }
+      - alertname: HollowmereColdKeyForeign
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "This seat has named a cold key that is not in its settings." }
       - { alertname: HollowmereSentryDown, eval_time: 3m }
       - alertname: HollowmerePeerKeyUsedTwice
         eval_time: 2m

@@ -52,6 +52,11 @@ groups:
         labels: { severity: warn }
         annotations: { summary: "Two processes have used the key of {{ $labels.witness }}." }
 
+      - alert: HollowmereColdKeyForeign
+        expr: max_over_time(hollowmere_cold_key_foreign[1h]) == 1
+        labels: { severity: page }
+        annotations: { summary: "This seat has named a cold key that is not in its settings." }
+
       - alert: HollowmereSeatUnreliable
         expr: >-
           rate(hollowmere_witness_ticks_missed_total[1h]) > rate(hollowmere_witness_ticks_signed_total[1h]) / 4

@@ -38,7 +38,7 @@ mod uplink;
 
 pub use door::{Door, Refusals, Sender};
 pub use fair::Fair;
-pub use http::{FORWARDED_ACTIONS_MAX, Sentry, json, refuse_query};
+pub use http::{FORWARDED_ACTIONS_MAX, LinkServer, Sentry, json, refuse_query};
 pub use limits::{Bounds, Limits};
 pub use origin::Origin;
 pub use places::{Attendance, Place, Places};

@@ -44,7 +44,7 @@ use tower::ServiceExt;
 
 /// Behind execution, or in an overload the refusals would starve the ticks. But not far behind, or
 /// players would take a busy witness for a dead one.
-const NICENESS: i32 = 4;
+pub(crate) const NICENESS: i32 = 4;
 
 #[derive(Clone, Default)]
 pub struct Config {
@@ -332,12 +332,6 @@ impl Gateway {
         if socket.send(http::TOO_MANY_CONNECTIONS).is_err() {
             let _ = socket.set_linger(Some(Duration::ZERO));
         }
-    }
-}
-
-impl Serving {
-    pub(crate) fn runtime(&self) -> &Runtime {
-        self.runtime.as_ref().expect("only a drop takes it")
     }
 }
 

@@ -7,6 +7,7 @@
 mod output;
 
 pub mod admin;
+pub mod ballot_file;
 pub mod ceremony;
 pub mod chain;
 pub mod commands;

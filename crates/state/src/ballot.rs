@@ -1,7 +1,7 @@
 //! How a witness votes in the world's state, for an [amendment](crate::amendment) or a
 //! [successor](crate::succession).
 
-use crate::{Storage, World};
+use crate::{Storage, World, cold_keys::Custody};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
     Action, Committee, EntityId, Founding, Tick, WitnessId, decode, encode, keys::PublicKey,
@@ -37,13 +37,13 @@ impl<S: Storage> Records for S {
 }
 
 /// The key that casts this seat's ballots.
-pub fn voters_key(_: &impl Records, committee: &Committee, seat: WitnessId) -> Option<PublicKey> {
-    Some(committee.cards().get(usize::from(seat))?.ed25519)
-}
-
-/// Whether this seat's own ballot is enough to give it to another card.
-pub fn elects_alone(_: &impl Records, _seat: WitnessId) -> bool {
-    false
+pub fn voters_key(
+    records: &impl Records,
+    committee: &Committee,
+    seat: WitnessId,
+) -> Option<PublicKey> {
+    let card = committee.cards().get(usize::from(seat))?;
+    Some(Custody::of(records, seat).cold_key().unwrap_or(card.ed25519))
 }
 
 /// Whether `action` is a seat's ballot in `tick`, under the ids from `first_id` on, whatever its verb.

@@ -6,7 +6,8 @@
 
 use crate::{
     Records, Storage, World,
-    ballot::{TAG, elects_alone, is_cast, last_sequence, tagged, untagged},
+    ballot::{TAG, is_cast, last_sequence, tagged, untagged},
+    cold_keys::{ColdKeys, Custody},
     motion::{Candidate, Motion, Motions, VERB_TAG, Vote},
     succession::{Acceptance, nominator_id},
 };
@@ -81,7 +82,10 @@ fn vote_of(
     tick: Tick,
     founding: &Founding,
 ) -> Option<Vote> {
-    let vote = Vote::of_verb(&action.verb, founding.committees.at(tick).epoch())?;
+    // No seat can spoil others' ballots, which may be days old, by rotating its key.
+    let epoch = founding.committees.at(tick).epoch();
+    let since = ColdKeys::of(records).map_or(epoch, |keys| keys.same_holders_since);
+    let vote = Vote::of_verb(&action.verb, since..=epoch)?;
     is_cast(action, nominator_id(0), records, tick, founding).then_some(vote)
 }
 
@@ -206,7 +210,7 @@ fn elected(
             by_quorum.push(motion);
         } else if let Motion::Replace { seat, .. } = motion
             && voters.contains(&seat)
-            && elects_alone(records, seat)
+            && Custody::of(records, seat).may_rotate(tick)
         {
             alone.insert(Domain::named("hollowmere/turn").hash_encoded(&(tick, seat)), motion);
         }

@@ -12,6 +12,7 @@ mod budget;
 mod cache;
 pub mod catch_up;
 mod checkpoint;
+pub mod cold_keys;
 mod describe;
 mod disk;
 mod divergence;

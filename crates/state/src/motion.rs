@@ -145,14 +145,14 @@ impl Motion {
 }
 
 impl Vote {
-    /// The vote counts only in this epoch, by whose numbers it names seats.
+    /// The vote counts in this epoch, by whose numbers it names seats, and after mere rotations.
     pub fn verb(&self, epoch: Epoch) -> Vec<u8> {
         encode(&(VERB_TAG, epoch, self))
     }
 
-    pub(crate) fn of_verb(verb: &[u8], epoch: Epoch) -> Option<Self> {
+    pub(crate) fn of_verb(verb: &[u8], epochs: std::ops::RangeInclusive<Epoch>) -> Option<Self> {
         let (named, vote): (Epoch, Self) = decode(verb.strip_prefix(&[VERB_TAG])?).ok()?;
-        (named == epoch).then_some(vote)
+        epochs.contains(&named).then_some(vote)
     }
 }
 

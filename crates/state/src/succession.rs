@@ -8,7 +8,7 @@ use crate::{
     Ballot, Storage, World,
     amendment::{Amendment, SCHEDULE_ID, Schedule},
     ballot::{Choice, TAG, count_ballots, tagged, untagged},
-    election,
+    cold_keys, election,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
@@ -132,7 +132,9 @@ pub fn handover(world: &World, certified: &Certified) -> Option<Handover> {
 
 /// Whether a door should let `action` in for `tick`, which follows `world`.
 pub fn admits(action: &Action, world: &World, tick: Tick, founding: &Founding) -> bool {
-    if election::admits(action, world, tick, founding) {
+    if election::admits(action, world, tick, founding)
+        || cold_keys::after(action, world, tick, founding).is_some()
+    {
         return true;
     }
     if action.citizen != HANDOVER_ID {
@@ -170,6 +172,7 @@ pub(crate) fn begin_tick(
         }
     }
     let next = founding.committees.at(tick);
+    cold_keys::carry_over(storage, heir, is_rotation, tick, founding);
     election::carry_over(storage, next, heir);
     if next.size() < before.size() {
         withdraw_nominations(storage, next);
@@ -207,6 +210,7 @@ pub(crate) fn count(
     }
     let may_change = is_free && kind.is_none();
     let elected = election::count(storage, (actions, &mut outcomes), may_change, tick, founding);
+    cold_keys::count(storage, (actions, &mut outcomes), tick, founding);
     if let Some(kind) = kind.or(elected) {
         let (epoch, first_tick) =
             (founding.committees.at(tick).epoch().next(), tick + SeatChange::NOTICE_TICKS);

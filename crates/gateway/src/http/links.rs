@@ -4,7 +4,7 @@
 //! the same routes as over HTTP, so a link gets no more than its address could have had anyway.
 
 use super::BODY_BYTES_MAX;
-use crate::{Gateway, Serving, limits::PATIENCE, occupancy::Visitor};
+use crate::{Gateway, Serving, limits::PATIENCE, occupancy::Visitor, server::NICENESS};
 use axum::{Router, body::Body};
 use bytes::Bytes;
 use hollowmere_network::links::followers::{Call, Link, Listener, Request};
@@ -12,9 +12,10 @@ use hollowmere_protocol::keys::SecretKey;
 use std::{
     io,
     net::{IpAddr, UdpSocket},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, atomic::Ordering::Relaxed, mpsc},
+    thread,
 };
-use tokio::time::timeout;
+use tokio::{runtime, sync::oneshot, time::timeout};
 use tower::ServiceExt;
 
 /// What a handshake costs, in messages.
@@ -28,39 +29,62 @@ struct Service {
     is_for_sentry: bool,
 }
 
+/// The thread that serves all links, so that no answer waits behind a tick's updates to players.
+/// Dropping this closes them.
+pub struct LinkServer {
+    service: Service,
+    runtime: runtime::Handle,
+    _running: oneshot::Sender<()>,
+}
+
 impl Serving {
     /// Takes followers' calls on `socket`, and shows them `key`.
-    pub fn answer_links(&self, socket: UdpSocket, key: &SecretKey) -> io::Result<()> {
-        let _entered = self.runtime().enter();
-        let listener = Listener::new(socket, key, &self.gateway.source.founding().id())?;
-        let service = self.service(false);
-        tokio::spawn(async move {
-            while let Some(call) = listener.next_call().await {
-                if let Some(visitor) = service.enter(call.address()).await {
-                    tokio::spawn(service.clone().take_call(call, visitor));
+    pub fn answer_links(&self, socket: UdpSocket, key: &SecretKey) -> io::Result<LinkServer> {
+        let ((built, handle), (_running, stopped)) = (mpsc::channel(), oneshot::channel());
+        thread::Builder::new().name("followers".into()).spawn(move || {
+            hollowmere_host::yield_to_voting(NICENESS);
+            match runtime::Builder::new_current_thread().enable_all().build() {
+                Ok(runtime) => {
+                    let _ = built.send(Ok(runtime.handle().clone()));
+                    let _ = runtime.block_on(stopped);
                 }
+                Err(error) => _ = built.send(Err(error)),
             }
-        });
-        Ok(())
+        })?;
+        let runtime = handle.recv().expect("the thread answers")?;
+        let (gateway, router) = (self.gateway.clone(), self.router.clone());
+        let listener = {
+            let _entered = runtime.enter();
+            Listener::new(socket, key, &gateway.source.founding().id())?
+        };
+        let service = Service { gateway, router, is_for_sentry: false };
+        runtime.spawn(service.clone().listen(listener));
+        Ok(LinkServer { service: Service { is_for_sentry: true, ..service }, runtime, _running })
     }
+}
 
+impl LinkServer {
     /// Serves a sentry that this witness has dialled, until the link closes.
     pub fn answer_sentry(&self, link: Link) {
-        let service = self.service(true);
-        self.runtime().spawn(async move {
+        let service = self.service.clone();
+        self.runtime.spawn(async move {
             if let Some(visitor) = service.enter(link.address()).await {
                 unless_displaced(&visitor, service.converse(&link, visitor.clone())).await;
             }
             link.close();
         });
     }
-
-    fn service(&self, is_for_sentry: bool) -> Service {
-        Service { gateway: self.gateway.clone(), router: self.router.clone(), is_for_sentry }
-    }
 }
 
 impl Service {
+    async fn listen(self, listener: Listener) {
+        while let Some(call) = listener.next_call().await {
+            if let Some(visitor) = self.enter(call.address()).await {
+                tokio::spawn(self.clone().take_call(call, visitor));
+            }
+        }
+    }
+
     async fn enter(&self, address: IpAddr) -> Option<Visitor> {
         let Gateway { occupancy, counters, .. } = &*self.gateway;
         let visitor = occupancy.enter(address, occupancy.descriptor().await);

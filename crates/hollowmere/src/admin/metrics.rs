@@ -128,7 +128,9 @@ impl Admin {
         let (status, rows) = (&report.status, &report.witnesses);
         super::links::register(&report.links, &mut scrape.0);
         super::seats::register(&report, &mut scrape.0);
-        for (name, remotes) in [("sources_unlinked", &report.sources), ("sentries_down", &report.sentries)] {
+        for (name, remotes) in
+            [("sources_unlinked", &report.sources), ("sentries_down", &report.sentries)]
+        {
             let count = remotes.iter().filter(|it| !it.has_link).count();
             scrape.gauge(name, "Those with no link over UDP", count as u64);
         }

@@ -7,8 +7,13 @@ use axum::{
     routing::{get, post},
 };
 use hollowmere_gateway::refuse_query;
+use hollowmere_state::cold_keys::Custody;
 use prometheus_client::{
-    metrics::{counter::Counter, family::Family, gauge::Gauge},
+    metrics::{
+        counter::Counter,
+        family::Family,
+        gauge::{ConstGauge, Gauge},
+    },
     registry::Registry,
 };
 use serde::Serialize;
@@ -94,7 +99,37 @@ pub fn render(report: &Report, out: &mut String) -> std::fmt::Result {
             writeln!(out, "TWIN     two processes used the key of {name}, {minutes} min ago")?;
         }
     }
+    render_custody(report, out)?;
     render_turnout(report, out)
+}
+
+/// Whether this witness's seat has, or is about to have, a cold key that its settings do not name.
+fn has_foreign_cold_key(report: &Report) -> bool {
+    matches!(own_custody(report),
+        Some(Custody::Cold { key, .. } | Custody::Announced { key: Some(key), .. })
+            if Some(key) != report.cold_key)
+}
+
+fn own_custody(report: &Report) -> Option<Custody> {
+    let own = report.witnesses.iter().find(|row| Some(&row.name) == report.own_name.as_ref());
+    own.map(|row| row.custody)
+}
+
+fn render_custody(report: &Report, out: &mut String) -> std::fmt::Result {
+    let count = report.witnesses.iter().filter(|row| row.custody.cold_key().is_some()).count();
+    let own = match own_custody(report) {
+        _ if has_foreign_cold_key(report) => "; YOURS IS NOT YOUR `cold_key`",
+        Some(Custody::Cold { .. }) => "; yours does",
+        Some(_) => "; yours has none",
+        None => "",
+    };
+    writeln!(out, "cold     {count} of {} seats vote by a cold key{own}", report.witnesses.len())?;
+    for row in &report.witnesses {
+        if let Custody::Announced { key: Some(_), due, .. } = row.custody {
+            writeln!(out, "         {} adopts one at tick {due}", row.name.escape_debug())?;
+        }
+    }
+    Ok(())
 }
 
 fn render_turnout(report: &Report, out: &mut String) -> std::fmt::Result {
@@ -149,6 +184,12 @@ pub fn register(report: &Report, registry: &mut Registry) {
         let labels = vec![("witness", name.into()), ("build", build.replace(['"', '\\'], ""))];
         programs.get_or_create(&labels).set(1);
     }
+    let is_foreign = ConstGauge::new(i64::from(has_foreign_cold_key(report)));
+    registry.register(
+        "cold_key_foreign",
+        "Whether its seat names another than `cold_key`",
+        is_foreign,
+    );
     registry.register("witness_twin", "Whether two processes used its key in the last day", twins);
     registry.register("witness_build", "1 for the build that it says it runs", programs);
 }

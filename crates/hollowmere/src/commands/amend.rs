@@ -4,13 +4,10 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use hollowmere_protocol::Tick;
-use hollowmere_state::{
-    Ballot,
-    amendment::{self, Amendment, SCHEDULE_ID, Schedule},
-};
+use hollowmere_state::amendment::{self, Amendment, SCHEDULE_ID, Schedule};
 
-use super::voter::Voter;
-use crate::{Program, files, node::config};
+use super::voter::{self, Voter};
+use crate::{Program, files};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("change").multiple(true).requires("first_tick"))]
@@ -34,11 +31,11 @@ pub struct Args {
     #[arg(long)]
     force: bool,
     #[command(flatten)]
-    config: config::Args,
+    voter: voter::Args,
 }
 
 pub async fn run(program: Program, args: Args) -> anyhow::Result<()> {
-    let Args { rules_version, tick_work, first_tick, against, force, config } = args;
+    let Args { rules_version, tick_work, first_tick, against, force, voter } = args;
     let (version, first_tick) = (rules_version.unwrap_or(0), first_tick.unwrap_or(Tick(0)));
     let choice = Amendment { version, first_tick, tick_work: tick_work.unwrap_or(0) };
     let newest = program.game.version_newest();
@@ -46,7 +43,7 @@ pub async fn run(program: Program, args: Args) -> anyhow::Result<()> {
         force || version <= newest,
         "this build has versions 1 to {newest} of the rules; install the one you vote for first"
     );
-    let config = config.load()?;
+    let config = voter.config.clone().load()?;
     let founding = Arc::new(files::read_founding(&config.founding)?);
     let range = founding.tick_work_range();
     ensure!(
@@ -55,8 +52,8 @@ pub async fn run(program: Program, args: Args) -> anyhow::Result<()> {
         range.start(),
         range.end()
     );
-    let mut voter = Voter::connect(&config, &founding, amendment::voter_id).await?;
-    let (now, last) = (voter.now, Ballot::<Amendment>::from_record(Some(&voter.record)));
+    let mut voter = Voter::connect(&voter, &founding, amendment::voter_id).await?;
+    let now = voter.now;
     let notice_ticks = founding.notice_ticks;
     ensure!(
         against || choice.leaves_notice(now + 1, &founding),
@@ -78,7 +75,7 @@ pub async fn run(program: Program, args: Args) -> anyhow::Result<()> {
             eprintln!("If adopted, this takes the place of {coming} from tick {first_tick}.");
         }
     }
-    let tick = voter.cast(last.map(|last| last.sequence), choice.verb()).await?;
+    let Some(tick) = voter.cast(vec![choice.verb()]).await? else { return Ok(()) };
     let quorum = founding.committees.at(tick).quorum();
     if against {
         println!(

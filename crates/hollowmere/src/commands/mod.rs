@@ -3,6 +3,7 @@
 pub mod act;
 mod advice;
 pub mod amend;
+pub mod cold;
 pub mod dev;
 pub mod doctor;
 pub mod found;
@@ -87,6 +88,9 @@ pub enum EngineCommand {
     Amend(amend::Args),
     /// Vote to give a seat to a new operator or a new key.
     Nominate(nominate::Args),
+    /// Make a cold key, which votes for a seat from an offline machine, and sign and cast its ballots.
+    #[command(subcommand)]
+    Cold(cold::Step),
     /// Wait until this witness's seat has changed hands, and then erase its key.
     Retire(crate::node::config::Args),
     /// Give up this machine's trust in its log, before the key runs anywhere else.
@@ -115,6 +119,7 @@ impl EngineCommand {
             Self::Reopen(step) => block_on(reopen::run(step)),
             Self::Amend(args) => block_on(amend::run(program, args)),
             Self::Nominate(args) => block_on(nominate::run(args)),
+            Self::Cold(step) => block_on(cold::run(step)),
             Self::Retire(args) => block_on(retire::run(args)),
             Self::MoveOut(args) => move_out::run(args),
             Self::Version => version::run(program),

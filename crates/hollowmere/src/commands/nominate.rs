@@ -8,18 +8,12 @@ use std::{
 use anyhow::{Context, ensure};
 use hollowmere_protocol::{Arrival, Card, ChangeKind, Committee, Domain, Hash, Resize, WitnessId};
 use hollowmere_state::{
-    last_sequence,
     motion::{Candidate, MOTIONS_MAX, Motion, Motions, Subject, Vote},
     succession,
 };
 
-use super::voter::Voter;
-use crate::{
-    ceremony, files,
-    node::{addresses, config},
-    remote::Remotes,
-    seating,
-};
+use super::voter::{self, Voter};
+use crate::{ceremony, files, node::addresses, remote::Remotes, seating};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("what").required(true).args(["seat", "add", "remove", "citizen_slots", "withdraw", "hash_of"]))]
@@ -48,7 +42,7 @@ pub struct Args {
     #[arg(long, value_name = "CARD", num_args = 1..)]
     hash_of: Vec<PathBuf>,
     #[command(flatten)]
-    config: config::Args,
+    voter: voter::Args,
 }
 
 /// Only nominations that agree in all of these add up.
@@ -86,15 +80,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         return Ok(());
     }
     let arrivals = args.arrivals()?;
-    let config = args.config.clone().load()?;
+    let config = args.voter.config.clone().load()?;
     let founding = Arc::new(files::read_founding(&config.founding)?);
-    let mut voter = Voter::connect(&config, &founding, succession::nominator_id).await?;
-    let (next_tick, mut tick) = (voter.now.next(), voter.now);
+    let mut voter = Voter::connect(&args.voter, &founding, succession::nominator_id).await?;
+    let next_tick = voter.now.next();
     let committee = founding.committees.at(next_tick);
-    let (last, epoch) = (last_sequence(&voter.record), committee.epoch());
+    let epoch = committee.epoch();
     if let Some(what) = &args.withdraw {
         let subject = what.as_deref().map(|what| subject_of(what, committee)).transpose()?;
-        let tick = voter.cast(last, Vote::Withdraw(subject).verb(epoch)).await?;
+        let verbs = vec![Vote::Withdraw(subject).verb(epoch)];
+        let Some(tick) = voter.cast(verbs).await? else { return Ok(()) };
         let effect =
             if subject.is_some() { "that nomination is withdrawn" } else { "you nominate nobody" };
         println!("Counted in tick {tick}: {effect}.");
@@ -121,9 +116,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             "withdraw one of your {MOTIONS_MAX} nominations first"
         ),
     }
-    for vote in motion.votes() {
-        tick = voter.cast(last, vote.verb(epoch)).await?;
+    if motion.subject() == Subject::Seat(voter.seat) && !voter.custody.may_rotate(next_tick) {
+        eprintln!(
+            "This needs a quorum. A seat changes its card alone only by a cold key, once in 30 days."
+        );
     }
+    let verbs = motion.votes().iter().map(|vote| vote.verb(epoch)).collect();
+    let Some(tick) = voter.cast(verbs).await? else { return Ok(()) };
     println!(
         "Counted in tick {tick}: you vote to {}. It takes {} such votes, and yours stands for 30 \
          days; `hollowmere status` shows them.",

@@ -1,21 +1,52 @@
-//! What `amend` and `nominate` share: an operator acts with the witness's own key.
+//! What the commands that vote share. A seat votes with its witness's key, or by a ballot for its cold key.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Context, bail};
 use bytes::Bytes;
-use hollowmere_client::{ActError, Config, Event, Fate, Follow, Health, Player};
-use hollowmere_protocol::{EntityId, Founding, Tick, WitnessId};
+use hollowmere_client::{ActError, Config, Event, Fate, Follow, Health, Player, Seen};
+use hollowmere_gateway::json;
+use hollowmere_protocol::{EntityId, Founding, FoundingRecord, Tick, WitnessId, keys::SecretKey};
+use hollowmere_state::{
+    cold_keys::{COLD_KEYS_ID, ColdKeys, Custody},
+    last_sequence,
+};
 
 use crate::{
-    chain,
+    ballot_file::{BallotFile, FiledVote},
+    chain, files,
     node::{addresses, config, key_file},
     remote::{Remotes, is_sound_url},
 };
 
+#[derive(clap::Args, Clone)]
+#[group(id = "voter-args")]
+#[command(next_help_heading = "For a seat with a cold key")]
+pub struct Args {
+    /// Vote for the seat that this witness holds [default: the seat of `key`].
+    #[arg(long = "as", value_name = "NAME")]
+    holder: Option<String>,
+    /// Where to write the ballot that the cold key is to sign.
+    #[arg(long, default_value = "ballot.json", value_name = "FILE")]
+    ballot: PathBuf,
+    /// For how long that ballot can be cast: at most a week.
+    #[arg(long, default_value = "1day", value_parser = humantime::parse_duration, value_name = "TIME")]
+    valid_for: Duration,
+    #[command(flatten)]
+    pub config: config::Args,
+}
+
 pub struct Voter {
+    args: Args,
     player: Player,
     urls: Arc<[String]>,
+    id: EntityId,
+    pub seat: WitnessId,
+    pub custody: Custody,
     /// The newest certified tick when it connected.
     pub now: Tick,
     /// The record of the id under which it votes, in that tick.
@@ -25,67 +56,132 @@ pub struct Voter {
 impl Voter {
     /// Teaches `founding` the hand-overs. `id_of` gives the id under which a seat votes.
     pub async fn connect(
-        config: &config::Config,
+        args: &Args,
         founding: &Arc<Founding>,
         id_of: fn(WitnessId) -> EntityId,
     ) -> anyhow::Result<Self> {
-        let path = config.key.as_ref().context("voting needs your `key`")?;
-        let key = key_file::read(path)?;
-        let mut urls = vec![config::local_url(config.listen_public)];
-        urls.extend(config.follow.iter().cloned());
-        // A newcomer needs no address list.
-        let (listed, _) = addresses::read(&config.addresses, founding).unwrap_or_default();
-        let listed = listed.into_iter().filter_map(|address| address.public_url);
-        urls.extend(listed.filter(|url| is_sound_url(url)));
-        chain::fetch(&Remotes::new(&urls)?, founding).await?;
+        let config = args.config.clone().load()?;
+        let path = config.key.as_deref().filter(|_| args.holder.is_none());
+        let key = path.map(key_file::read).transpose()?.map(|key| key.ed25519().clone());
+        let who = match (&args.holder, path) {
+            (Some(name), _) => format!("{name:?}"),
+            (None, path) => {
+                format!("the key in {}", path.context("voting needs your `key`")?.display())
+            }
+        };
+        let urls = find_world(&config, founding).await?;
 
         let committee = founding.committees.at(founding.tick_at(SystemTime::now()));
-        let seat = committee.witness_with(&key.ed25519().public());
-        let seat =
-            seat.with_context(|| format!("the key in {} has no seat now", path.display()))?;
-        let (follow, gateways) = (Follow::Citizen(id_of(seat)), (0..urls.len()).collect());
-        let client = Config::new(follow, Some(key.ed25519().clone()), gateways);
-        let urls: Arc<[String]> = urls.into();
-        let mut player = Player::new(founding.clone(), urls.clone(), client);
+        let named = committee.cards().iter().find(|card| Some(&card.name) == args.holder.as_ref());
+        let public = key.as_ref().map(SecretKey::public).or(named.map(|card| card.ed25519));
+        let seat = public.and_then(|public| committee.witness_with(&public));
+        let seat = seat.with_context(|| format!("{who} has no seat now"))?;
+        let (id, custody) = (id_of(seat), Custody::Hot);
+        let mut player = watch(founding, &urls, id, key);
 
-        eprintln!("Waiting for a certified tick, then for the vote's receipt.");
-        let (now, record) = next_record(&mut player).await?;
-        Ok(Self { player, urls, now, record })
+        eprintln!("Waiting for a certified tick.");
+        let (seen, record) = next_record(&mut player).await?;
+        let mut voter =
+            Self { args: args.clone(), player, urls, id, seat, custody, now: seen.tick(), record };
+        if let Some(keys) = ColdKeys::from_record(Some(&voter.look_up(COLD_KEYS_ID).await?)) {
+            voter.custody = keys.custody(seat);
+        }
+        if args.holder.is_some() && voter.custody.cold_key().is_none() {
+            bail!("{who} has no cold key, so only its own `key` votes for it");
+        }
+        Ok(voter)
     }
 
     /// The proved record of any id, in tick `now` or a later one.
     pub async fn look_up(&self, id: EntityId) -> anyhow::Result<Bytes> {
-        let client = Config::new(Follow::Citizen(id), None, (0..self.urls.len()).collect());
-        let founding = self.player.client().founding().clone();
-        let mut player = Player::new(founding, self.urls.clone(), client);
+        let mut player = watch(self.player.client().founding(), &self.urls, id, None);
         loop {
-            let (tick, record) = next_record(&mut player).await?;
-            if tick >= self.now {
+            let (seen, record) = next_record(&mut player).await?;
+            if seen.tick() >= self.now {
                 return Ok(record);
             }
         }
     }
 
-    /// Returns the tick in which the vote was counted.
-    pub async fn cast(
+    /// Returns the tick in which the last vote was counted, or `None` if they wait for the cold key.
+    pub async fn cast(&mut self, verbs: Vec<Vec<u8>>) -> anyhow::Result<Option<Tick>> {
+        let first_sequence = last_sequence(&self.record).map_or(0, |last| last.saturating_add(1));
+        let Some(cold_key) = self.custody.cold_key() else {
+            return self.cast_hot(first_sequence, verbs).await.map(Some);
+        };
+        let founding = self.player.client().founding();
+        let life_ticks = self.args.valid_for.as_millis() / u128::from(founding.tick_ms);
+        let ballot = BallotFile {
+            founding: FoundingRecord::clone(founding),
+            handovers: json::Handover::chain(&founding.committees),
+            cold_key,
+            voter: self.id,
+            first_sequence,
+            first_tick: self.now,
+            life_ticks: life_ticks.try_into().unwrap_or(u32::MAX),
+            votes: verbs
+                .into_iter()
+                .map(|verb| FiledVote { verb, signatures: Vec::new() })
+                .collect(),
+        };
+        println!("{}", ballot.describe(&ballot.check()?)?);
+        files::write_output(&self.args.ballot, &ballot)?;
+        println!(
+            "NOT CAST YET. Take {0} to your cold key, and run `hollowmere cold sign {0}` there.",
+            self.args.ballot.display()
+        );
+        Ok(None)
+    }
+
+    /// With the witness's own key. Returns the tick in which the last vote was counted.
+    pub async fn cast_hot(
         &mut self,
-        last_sequence: Option<u64>,
-        verb: Vec<u8>,
+        first_sequence: u64,
+        verbs: Vec<Vec<u8>>,
     ) -> anyhow::Result<Tick> {
-        self.player.skip_to_sequence(last_sequence.map_or(0, |last| last.saturating_add(1)));
-        match self.player.perform(verb).await? {
-            (_, Fate::Applied { tick, .. }) => Ok(tick),
-            _ => bail!("the vote was not counted; cast it again"),
+        self.player.skip_to_sequence(first_sequence);
+        let mut last = self.now;
+        for verb in verbs {
+            match self.player.perform(verb).await? {
+                (_, Fate::Applied { tick, .. }) => last = tick,
+                _ => bail!("the vote was not counted; cast it again"),
+            }
         }
+        Ok(last)
     }
 }
 
-async fn next_record(player: &mut Player) -> anyhow::Result<(Tick, Bytes)> {
+/// The public URLs that these settings lead to. Teaches `founding` the hand-overs.
+pub async fn find_world(
+    config: &config::Config,
+    founding: &Founding,
+) -> anyhow::Result<Arc<[String]>> {
+    let mut urls = vec![config::local_url(config.listen_public)];
+    urls.extend(config.follow.iter().cloned());
+    // A newcomer needs no address list.
+    let (listed, _) = addresses::read(&config.addresses, founding).unwrap_or_default();
+    let listed = listed.into_iter().filter_map(|address| address.public_url);
+    urls.extend(listed.filter(|url| is_sound_url(url)));
+    chain::fetch(&Remotes::new(&urls)?, founding).await?;
+    Ok(urls.into())
+}
+
+pub fn watch(
+    founding: &Arc<Founding>,
+    urls: &Arc<[String]>,
+    id: EntityId,
+    key: Option<SecretKey>,
+) -> Player {
+    let client = Config::new(Follow::Citizen(id), key, (0..urls.len()).collect());
+    Player::new(founding.clone(), urls.clone(), client)
+}
+
+pub async fn next_record(player: &mut Player) -> anyhow::Result<(Arc<Seen>, Bytes)> {
     loop {
         match player.next().await {
             Event::Tick(seen) => {
                 if let Some((_, record)) = seen.record.clone() {
-                    return Ok((seen.tick(), record));
+                    return Ok((seen, record));
                 }
             }
             Event::Health(Health::TwoChains) => bail!(ActError::TwoChains),

@@ -16,6 +16,8 @@ use hollowmere_gateway::Limits;
 use hollowmere_witness::StandingWord;
 use serde::Deserialize;
 
+use super::cold_key::ColdKey;
+
 /// Every key with its default, commented out. `hollowmere init` writes it.
 pub const TEMPLATE: &str = include_str!("hollowmere.toml");
 pub const FILE_NAME: &str = "hollowmere.toml";
@@ -42,6 +44,9 @@ pub struct Settings {
     /// This witness's secret key. Without one it is a follower.
     #[arg(long, env = "HOLLOWMERE_KEY", value_name = "FILE")]
     pub key: Option<PathBuf>,
+    /// The public half of the offline key that is to vote for this seat, or none.
+    #[arg(long, env = "HOLLOWMERE_COLD_KEY", value_name = "KEY")]
+    pub cold_key: Option<ColdKey>,
     /// The name on a newcomer's card. With it, a key that has no seat yet follows and accepts one.
     #[arg(long, env = "HOLLOWMERE_NAME", value_name = "NAME")]
     pub name: Option<String>,
@@ -167,6 +172,7 @@ pub struct Config {
     pub home: PathBuf,
     pub founding: PathBuf,
     pub key: Option<PathBuf>,
+    pub cold_key: ColdKey,
     pub name: Option<String>,
     pub addresses: PathBuf,
     pub follow: Vec<String>,
@@ -293,6 +299,7 @@ impl Config {
             home: home.to_owned(),
             founding: path(flags.founding, file.founding, "founding.json"),
             key: flags.key.or(file.key.map(|key| home.join(key))),
+            cold_key: flags.cold_key.or(file.cold_key).unwrap_or_default(),
             name: flags.name.or(file.name),
             addresses: path(flags.addresses, file.addresses, "addresses.txt"),
             follow: flags.follow.or(file.follow).unwrap_or_default(),

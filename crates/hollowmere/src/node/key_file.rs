@@ -9,16 +9,15 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use hollowmere_protocol::keys::WitnessKey;
+use hollowmere_protocol::keys::{SecretKey, WitnessKey};
 use parking_lot::Mutex;
 
 const PREFIX: &str = "hollowmere-witness-secret-1:";
+const COLD_PREFIX: &str = "hollowmere-cold-secret-1:";
 
 /// Never overwrites, since a founding key cannot be replaced.
 pub fn create(path: &Path, seed: &[u8; 32]) -> anyhow::Result<WitnessKey> {
-    super::folder::create_secret(path, &format!("{PREFIX}{}", hex::encode(seed)))
-        .with_context(|| format!("cannot create the key file {}", path.display()))?;
-    Ok(WitnessKey::from_seed(seed))
+    create_with(path, PREFIX, seed).map(|()| WitnessKey::from_seed(seed))
 }
 
 /// Its errors never quote the file.
@@ -49,22 +48,42 @@ pub fn is_handed_in(path: &Path) -> bool {
 }
 
 fn read_once(path: &Path) -> anyhow::Result<WitnessKey> {
+    let advice = "point `key` at the one `hollowmere init` made";
+    read_seed(path, PREFIX, "a witness's key file", advice).map(|seed| WitnessKey::from_seed(&seed))
+}
+
+/// Never overwrites.
+pub fn create_cold(path: &Path) -> anyhow::Result<SecretKey> {
+    let seed = rand::random();
+    create_with(path, COLD_PREFIX, &seed).map(|()| SecretKey::from_seed(&seed))
+}
+
+pub fn read_cold(path: &Path) -> anyhow::Result<SecretKey> {
+    let advice = "point --secret at the one `hollowmere cold new` made";
+    read_seed(path, COLD_PREFIX, "a cold key", advice).map(|seed| SecretKey::from_seed(&seed))
+}
+
+fn create_with(path: &Path, prefix: &str, seed: &[u8; 32]) -> anyhow::Result<()> {
+    super::folder::create_secret(path, &format!("{prefix}{}", hex::encode(seed)))
+        .with_context(|| format!("cannot create the key file {}", path.display()))
+}
+
+fn read_seed(path: &Path, prefix: &str, kind: &str, advice: &str) -> anyhow::Result<[u8; 32]> {
     let shown = path.display();
-    let text = crate::files::read_text(path).with_context(|| {
-        format!("cannot read the key file {shown}; point `key` at the one `hollowmere init` made")
-    })?;
+    let text = crate::files::read_text(path)
+        .with_context(|| format!("cannot read the key file {shown}; {advice}"))?;
     ensure!(!text.is_empty() || !is_pipe(path), "nothing came through the pipe {shown}");
     let mut seed = [0; 32];
-    let digits = text.trim().strip_prefix(PREFIX);
+    let digits = text.trim().strip_prefix(prefix);
     ensure!(
         digits.is_some_and(|digits| hex::decode_to_slice(digits, &mut seed).is_ok()),
-        "{shown} is not a witness's key file; point `key` at the one `hollowmere init` made"
+        "{shown} is not {kind}; {advice}"
     );
     ensure!(
         is_private(&fs::metadata(path)?),
         "other users can reach the key file {shown}; run `chmod 600 {shown}`, or mount it with mode 0440"
     );
-    Ok(WitnessKey::from_seed(&seed))
+    Ok(seed)
 }
 
 /// A secret that is handed to a service is read through its group. Such a file is read-only or another

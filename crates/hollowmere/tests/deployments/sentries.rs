@@ -43,7 +43,8 @@ async fn a_private_witness_takes_players_and_joins_through_its_sentries() {
     }
     let [east, west] = &sentries;
     says(east, "ITS WITNESS HAS NOT CALLED").await;
-    east.is_refused("hollowmere doctor --sentry-for ada.card.json", "its witness has not called").await;
+    east.is_refused("hollowmere doctor --sentry-for ada.card.json", "its witness has not called")
+        .await;
     operators[0].set("SENTRY_URLS", format!("{},{}", east.url, west.url));
     operators[0].set("HOLLOWMERE_JOINS_PER_SITE", 3);
     start(&mut operators, step("private")).await;

@@ -1,10 +1,11 @@
 //! How nominations and an acceptance change a seat, and all that must not.
 
+mod cold_keys;
 mod motions;
 
 use hollowmere_protocol::{
-    Action, Card, CertificateError, Epoch, HANDOVER_ID, HandoverError, Header, Inputs, SeatChange,
-    Tick, WitnessId, WorldParams, keys::WitnessKey,
+    Action, Card, CertificateError, Epoch, FoundingRecord, HANDOVER_ID, HandoverError, Header,
+    Inputs, SeatChange, Tick, WitnessId, WorldParams, keys::WitnessKey,
 };
 use hollowmere_rules::Hollowmere;
 use hollowmere_state::{
@@ -37,6 +38,14 @@ impl Story {
         let world = first_world(&params);
         let committee = TestCommittee::new(witness_count, 0, params, world.roots());
         Self { header: committee.founding.first_header(), committee, world }
+    }
+
+    fn with_notice(witness_count: usize, notice_ticks: u32) -> Self {
+        let mut story = Self::of(witness_count);
+        let record = FoundingRecord::clone(&story.committee.founding);
+        story.committee.founding =
+            FoundingRecord { notice_ticks, ..record }.check().unwrap().into();
+        Self { header: story.committee.founding.first_header(), ..story }
     }
 
     fn sign(&self, key: &WitnessKey, citizen: u32, sequence: u64, verb: Vec<u8>) -> Action {

@@ -21,12 +21,12 @@ fn add(numbers: Range<u8>) -> Motion {
     Motion::Add { count: numbers.len() as u8, candidates: numbers.map(candidate).collect() }
 }
 
-fn replace(seat: WitnessId, number: u8) -> Motion {
+pub fn replace(seat: WitnessId, number: u8) -> Motion {
     Motion::Replace { seat, candidate: candidate(number) }
 }
 
 impl Story {
-    fn in_office(&self) -> Arc<Committee> {
+    pub fn in_office(&self) -> Arc<Committee> {
         self.committee.founding.committees.at(self.header.tick.next()).clone()
     }
 
@@ -45,19 +45,19 @@ impl Story {
         voters.into_iter().flat_map(cast).collect()
     }
 
-    fn elect(&mut self, voters: impl IntoIterator<Item = WitnessId>, motion: &Motion) {
+    pub fn elect(&mut self, voters: impl IntoIterator<Item = WitnessId>, motion: &Motion) {
         let votes = self.votes(voters, &motion.votes());
         assert_eq!(votes.len(), self.tick(votes));
     }
 
     /// Returns how many counted.
-    fn consent(&mut self, numbers: Range<u8>) -> usize {
+    pub fn consent(&mut self, numbers: Range<u8>) -> usize {
         let consent = |(key, card)| self.sign(&key, HANDOVER_ID, 0, Consent::verb(&card));
         self.tick(numbers.map(newcomer).map(consent).collect())
     }
 
     /// Goes on until the next change can be made, with the keys in their new seats.
-    fn settle(&mut self, newcomers: Range<u8>) {
+    pub fn settle(&mut self, newcomers: Range<u8>) {
         self.idle_until(self.first_tick() - 1);
         let (committee, keys) = (self.in_office(), &mut self.committee.keys);
         keys.extend(newcomers.map(|number| newcomer(number).0));

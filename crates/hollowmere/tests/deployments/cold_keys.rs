@@ -1,0 +1,81 @@
+//! A seat of a released world adopts a cold key, votes with it, and replaces a stolen hot key alone.
+
+use futures::future::join_all;
+
+use crate::{
+    founded,
+    guide::{Person, step},
+    says, signs_on, start,
+    stored::{unpack, vouches_if_asked},
+};
+
+/// Carries the operator's ballot to the offline machine and back, and casts it. Returns what the signer saw.
+async fn cast(operator: &Person, offline: &Person) -> String {
+    let ballot = operator.folder.join("ballot.json").display().to_string();
+    offline.run(&format!("cp '{ballot}' .")).await;
+    let shown = offline.run(step("cold-sign")).await;
+    offline.run(&format!("cp ballot.json '{ballot}'")).await;
+    operator.run(step("cold-submit")).await;
+    shown
+}
+
+async fn new_key(offline: &Person) -> String {
+    offline.run(step("cold-new")).await.lines().next().unwrap().into()
+}
+
+#[tokio::test]
+async fn a_founder_votes_by_ballots_that_its_cold_key_signs_elsewhere() {
+    let (home, mut operators) = founded().await;
+    let [offline, second] = ["offline", "second"].map(|name| Person::new(home.path(), name));
+    let key = new_key(&offline).await;
+    let init = format!("hollowmere init ada --dir other --cold-key {key}; cp other/*.toml .");
+    operators[0].run(&init).await;
+    start(&mut operators, step("run")).await;
+    let [ada, bram, ..] = &operators;
+    says(bram, "cold     1 of 4 seats vote by a cold key; yours has none").await;
+
+    let vote = "hollowmere amend --tick-work 52000 --first-tick 1000000";
+    assert!(ada.run(vote).await.contains("NOT CAST YET"));
+    ada.is_refused(step("cold-submit"), "not signed").await;
+    ada.is_refused("hollowmere cold sign ballot.json --secret witness.key", "not a cold key").await;
+    assert!(cast(ada, &offline).await.contains("vote   a cap of 52000 from tick 1000000"));
+    says(bram, "1 of 3 votes for a cap of 52000").await;
+    ada.is_refused(step("cold-submit"), "has been cast already").await;
+
+    ada.run(&format!("hollowmere cold replace {}", new_key(&second).await)).await;
+    cast(ada, &offline).await;
+    says(ada, "YOURS IS NOT YOUR `cold_key`").await;
+    ada.run(step("against")).await;
+    assert!(cast(ada, &second).await.contains("keep the rules in force"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "a hand-over's notice takes two minutes"]
+async fn a_seat_that_93ed34e_founded_adopts_a_cold_key_and_replaces_its_hot_key_alone() {
+    let home = tempfile::tempdir().unwrap();
+    let Some(people) = unpack("93ed34e", home.path()).await else { return };
+    let [ada, bram, cleo, mut heir, eve, ..] = people;
+    let (mut operators, offline) = ([ada, bram, cleo, eve], Person::new(home.path(), "offline"));
+    let key = new_key(&offline).await;
+    operators[0].set("COLD_KEY", &key);
+    operators[0].run(step("cold-adopt")).await;
+    operators.iter_mut().for_each(|operator| operator.start(step("run")));
+    join_all(operators.iter().map(vouches_if_asked)).await;
+    says(&operators[0], "yours does").await;
+
+    // The old witness runs on, as a thief's would, and nothing here uses its folder.
+    heir.run(r#"cp ../bram/addresses.txt "$SHARED/all.address""#).await;
+    for (variable, value) in
+        [("NAME", "ada-2"), ("OLD_NAME", "ada"), ("COLD_KEY", &key), ("WORLD_URL", &operators[1].url)]
+    {
+        heir.set(variable, value);
+    }
+    heir.run(step("newcomer")).await;
+    heir.start(step("run"));
+    heir.run(step("rotate")).await;
+    assert!(cast(&heir, &offline).await.contains("give the seat of ada to the card"));
+    operators[0].reaches_phase("retired").await;
+    signs_on(&heir).await;
+    says(&heir, "yours does").await;
+    heir.run(step("replay")).await;
+}
