@@ -11,7 +11,9 @@ async def main(url: str) -> None:
         await world.header()
         client = await world.join("Latecomer")
         assert not world.gateways.liars
-        print(f"joined as {client.citizen} among {len(world.founding.committee_at(client.tick.header.tick).cards)} seats")
+        print(
+            f"joined as {client.citizen} among {len(world.founding.committee_at(client.tick.header.tick).cards)} seats"
+        )
 
 
 asyncio.run(asyncio.wait_for(main(sys.argv[1]), 170))

@@ -85,7 +85,10 @@ function checkFollow({ record: { game, world } }: Founding, follow: Follow): voi
     const { x, y } = follow.area;
     if (!isIn(x, world.areas_per_side) || !isIn(y, world.areas_per_side))
       throw new RangeError(`The area ${x}, ${y} is off the map, whose x and y are below ${world.areas_per_side}.`);
-  } else if (!isIn(follow.citizen, world.citizen_slots) && !isIn(follow.citizen, IDS_END, IDS_MAX - addedSlotsMax(world)))
+  } else if (
+    !isIn(follow.citizen, world.citizen_slots) &&
+    !isIn(follow.citizen, IDS_END, IDS_MAX - addedSlotsMax(world))
+  )
     throw new RangeError(`The id ${follow.citizen} is no citizen's: those are below ${world.citizen_slots}.`);
 }
 

@@ -5,7 +5,15 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { check, decode, encode, fromHex, Lie, toHex, toUtf8, u64, type Hex } from "../borsh.ts";
 import { Emitter } from "../emitter.ts";
 import { committeeId, EMPTY, NO_INPUTS, stateHash, worldId } from "./hashes.ts";
-import { Certificate, FoundingRecord, type SeatChange, type SizeChange, type Card, Handover, type Header } from "./layouts.ts";
+import {
+  Certificate,
+  FoundingRecord,
+  type SeatChange,
+  type SizeChange,
+  type Card,
+  Handover,
+  type Header,
+} from "./layouts.ts";
 import { verifyEntity } from "./proofs.ts";
 import { decodeChange, quorumOf, seatingAfter, type Seating } from "./seats.ts";
 
@@ -126,7 +134,9 @@ export class Founding extends Emitter<{ handover: { hex: Hex; committee: Committ
     check(record.notice_ticks >= 1, "amendments would need no notice");
     check(within(record.world.areas_per_side, 256), "the map's size is out of range");
     const cards = record.witnesses;
-    this.#committees = [{ id: this.id, epoch: 0, cards, addedSlots: 0, newcomers: [], change: null, keys: cards.map(provedKey) }];
+    this.#committees = [
+      { id: this.id, epoch: 0, cards, addedSlots: 0, newcomers: [], change: null, keys: cards.map(provedKey) },
+    ];
   }
 
   /** Oldest first. The newest may not have begun yet. */

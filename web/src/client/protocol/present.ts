@@ -42,7 +42,5 @@ export function verifyPresent(
 /** The newest tick that more witnesses name in a verified proof than can be cheats. The world has come that far. */
 export function reachedBy({ committees }: Founding, { epoch, answers }: Of<typeof PresentProof>): number {
   const { cards } = committees[epoch]!;
-  return answers.map(({ signed }) => signed).sort((one, other) => other - one)[
-    cards.length - quorumOf(cards)
-  ]!;
+  return answers.map(({ signed }) => signed).sort((one, other) => other - one)[cards.length - quorumOf(cards)]!;
 }

@@ -40,7 +40,8 @@ export function seatingAfter(
   } else {
     const { resize } = change;
     if (resize.type === "remove") after = { ...after, cards: without(cards, resize.seats) };
-    else after = { ...after, cards: [...cards, ...resize.arrivals.map(({ card }) => card)], newcomers: resize.arrivals };
+    else
+      after = { ...after, cards: [...cards, ...resize.arrivals.map(({ card }) => card)], newcomers: resize.arrivals };
     const count = after.cards.length;
     check(count !== cards.length && count >= 4 && count <= 256, "the number of seats is out of range");
   }
