@@ -10,10 +10,11 @@ use std::{
     os::unix::process::CommandExt,
     path::Path,
     process::{Command, ExitCode},
+    thread,
     time::Instant,
 };
 
-use suite::Part;
+use suite::{Part, Suite};
 
 const USAGE: &str = "\
 cargo xtask dev [FLAGS]   build the page and the program, and run a small world
@@ -91,14 +92,20 @@ fn test() -> Result {
         run(".", "cargo clippy --release --locked --workspace --all-targets -- -D warnings"),
         run("web", "npm run check"),
         run(".", "python/run check"),
-        suite::run(Part::Quick),
+        suite::build(Part::Quick).and_then(Suite::run),
         run(".", "cargo test --release --locked --workspace --doc"),
     ])
 }
 
 fn soak() -> Result {
     build_page()?;
-    all([suite::run(Part::Long), planted::run(&[])])
+    // First, since the two builds share a lock.
+    let tests = suite::build(Part::Long)?;
+    let (tested, built) = thread::scope(|scope| {
+        let building = scope.spawn(planted::build);
+        (tests.run(), building.join().expect("the build does not panic"))
+    });
+    all([tested, built.and_then(|()| planted::catch(&[]))])
 }
 
 /// Each step has run whether or not an earlier one failed, so that one run shows all failures.

@@ -73,8 +73,14 @@ struct Job {
     is_simulated: bool,
 }
 
-/// Goes on after a failure, so that one run shows all of them.
-pub fn run(part: Part) -> Result {
+pub struct Suite {
+    jobs: Vec<Job>,
+    /// These run afterwards, one at a time.
+    last: Vec<Job>,
+    cores: usize,
+}
+
+pub fn build(part: Part) -> std::result::Result<Suite, String> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let mut jobs = rust_tests(part)?;
     let mut last = if part == Part::Quick { web_tests()? } else { Vec::new() };
@@ -84,15 +90,23 @@ pub fn run(part: Part) -> Result {
     if cores >= CORES_FOR_BROWSERS {
         jobs.splice(..0, last.drain(..));
     }
-    // Some tests sync their file system, and would wait for all that the build has written. This may
-    // report an old error of any file there, which is no test's failure.
-    let _ = output_of(Command::new("sync").args(["-f", "."]));
-    let count = jobs.len() + last.len();
-    let started = Instant::now();
-    let failed = [run_jobs(jobs, cores), run_jobs(last, 1)].concat();
-    eprintln!("({} s)", started.elapsed().as_secs());
-    println!("\ntests: {} passed, {} failed", count - failed.len(), failed.len());
-    if failed.is_empty() { Ok(()) } else { Err(format!("failed:\n  {}", failed.join("\n  "))) }
+    Ok(Suite { jobs, last, cores })
+}
+
+impl Suite {
+    /// Goes on after a failure, so that one run shows all of them.
+    pub fn run(self) -> Result {
+        let Self { jobs, last, cores } = self;
+        // Some tests sync their file system, and would wait for all that the build has written. This may
+        // report an old error of any file there, which is no test's failure.
+        let _ = output_of(Command::new("sync").args(["-f", "."]));
+        let count = jobs.len() + last.len();
+        let started = Instant::now();
+        let failed = [run_jobs(jobs, cores), run_jobs(last, 1)].concat();
+        eprintln!("({} s)", started.elapsed().as_secs());
+        println!("\ntests: {} passed, {} failed", count - failed.len(), failed.len());
+        if failed.is_empty() { Ok(()) } else { Err(format!("failed:\n  {}", failed.join("\n  "))) }
+    }
 }
 
 /// Returns the names of those that failed. Half of the cores begin with the tests on a real clock,
