@@ -539,6 +539,8 @@ impl<'a> Audit<'a> {
             _ => None,
         };
         let wait_ms = receipt.map(|(_, at_ms)| at_ms.saturating_sub(action.scheduled_ms));
+        let due_and_verified_ms =
+            receipt.map(|(it, at_ms)| (self.plan.founding.boundary_ms(it.tick), at_ms));
         let second = self.second_at(action.scheduled_ms);
         self.verdict.seconds.entry(second).or_default().add_coarsely(wait_ms);
         let follower = self.plan.workload.follower.map(|_| self.plan.follower_index());
@@ -551,7 +553,12 @@ impl<'a> Audit<'a> {
             Some(_) => tally.direct_wait_ms.add(wait_ms),
             None => {}
         }
-        tally.wait_ms_by_witness.entry(action.witness).or_default().add_coarsely(wait_ms);
+        let legs = tally.by_witness.entry(action.witness).or_default();
+        legs.wait_ms.add_coarsely(wait_ms);
+        if let Some((due_ms, at_ms)) = due_and_verified_ms {
+            legs.inclusion_ms.add_coarsely(Some(due_ms.saturating_sub(action.scheduled_ms)));
+            legs.delivery_ms.add_coarsely(Some(at_ms.saturating_sub(due_ms)));
+        }
         if action.in_crowd {
             tally.crowd_wait_ms.add(wait_ms);
         }

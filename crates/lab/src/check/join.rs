@@ -9,7 +9,8 @@ use anyhow::{Context, Result, ensure};
 use hollowmere_protocol::Tick;
 
 use super::{
-    Excuse, Excuses, Findings, Histogram, PhaseTally, Promise, Verdict, growth::growths, report::*,
+    Excuse, Excuses, Findings, Histogram, Legs, PhaseTally, Promise, Verdict, growth::growths,
+    report::*,
 };
 use crate::{
     bots::{Plan, record::Kind},
@@ -351,7 +352,10 @@ impl Evidence<'_> {
                 .collect(),
             wait_ms: (&tally.wait_ms).into(),
             worst_10_s_wait_p99_ms: self.worst_10_s(from_s.ceil() as u32..to_s as u32),
-            worst_witness_wait_p99_ms: worst_p99(tally.wait_ms_by_witness.values().cloned()),
+            worst_witness_wait_p99_ms: worst_p99(
+                tally.by_witness.values().map(|it| it.wait_ms.clone()),
+            ),
+            legs: Legs::report(&tally.by_witness),
             crowd_wait_ms: (&tally.crowd_wait_ms).into(),
             follower: self.plan.workload.follower.map(|_| FollowerReport {
                 actions: tally.follower_wait_ms.count(),

@@ -102,6 +102,8 @@ pub struct PhaseReport {
     pub wait_ms: Waits,
     pub worst_10_s_wait_p99_ms: Option<u64>,
     pub worst_witness_wait_p99_ms: Option<u64>,
+    #[serde(default)]
+    pub legs: Vec<super::LegsReport>,
     pub crowd_wait_ms: Waits,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub follower: Option<FollowerReport>,

@@ -643,3 +643,18 @@ fn records_that_were_cut_short_get_no_report() {
     story.bot.pop();
     assert!(story.check().is_err());
 }
+
+#[test]
+fn the_report_says_at_which_witness_and_on_which_leg_the_slowest_waited() {
+    let mut story = Story::new();
+    let [sent, _, applied] = story.of_tick(7);
+    (sent.witness, applied.at_ms) = (2, applied.at_ms + 50);
+    let report = story.check().unwrap();
+    let legs = report.phases[0].legs.iter();
+    let rows = legs.map(|it| (it.witness, it.actions, it.inclusion_ms.p99, it.delivery_ms.p99));
+    let row = |witness, actions, delivery_ms| (witness, actions, Some(100), Some(delivery_ms));
+    assert_eq!(
+        Vec::from_iter(rows),
+        [row(None, TICKS, 450), row(Some(1), TICKS - 1, 400), row(Some(2), 1, 450)]
+    );
+}

@@ -11,7 +11,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{EntityId, Handover, Hash, Tick, WitnessId, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::{Excuses, Histogram};
+use super::{Excuses, Histogram, Legs};
 use crate::bots::record::{Kind, View};
 
 #[derive(
@@ -153,7 +153,7 @@ pub struct PhaseTally {
     /// With a follower: the waits of its bots, and of the witnesses' bots.
     pub follower_wait_ms: Histogram,
     pub direct_wait_ms: Histogram,
-    pub wait_ms_by_witness: BTreeMap<WitnessId, Histogram>,
+    pub by_witness: BTreeMap<WitnessId, Legs>,
     /// From the newest tick that a bot had seen when it acted, to the tick of the receipt.
     pub reply_ticks: Histogram,
     pub login_ms: Histogram,
@@ -231,7 +231,7 @@ impl PhaseTally {
         self.crowd_wait_ms.merge(&other.crowd_wait_ms);
         self.follower_wait_ms.merge(&other.follower_wait_ms);
         self.direct_wait_ms.merge(&other.direct_wait_ms);
-        merge(&mut self.wait_ms_by_witness, other.wait_ms_by_witness, |all, more| all.merge(&more));
+        merge(&mut self.by_witness, other.by_witness, |all, more| all.merge(&more));
         self.reply_ticks.merge(&other.reply_ticks);
         self.login_ms.merge(&other.login_ms);
         self.kbit_s.merge(&other.kbit_s);
