@@ -7,17 +7,20 @@
 //! without running any code of the game.
 //!
 //! In return a game must be a pure function of its arguments, on every machine: no clock, float,
-//! hash map, `usize` in a result, or state of its own. It must not panic on any verb, because that
-//! stops every witness. Every version of its rules must stay in the code, so that history replays.
+//! hash map, `usize` in a result, or state of its own. A call that panics is undone, and the world
+//! goes on. Every version of the rules must stay in the code, panics included, so that history replays.
+//! `docs/game-api.md` is the guide.
 
 #![no_std]
 
 extern crate alloc;
 
 mod entity;
+mod ledger;
 mod world;
 
 pub use entity::{Entity, Sight};
+pub use ledger::{Ledger, Signer, TIMERS_MAX, steps};
 pub use serde_json::Value as Json;
 pub use world::{Area, WorldParams};
 
@@ -33,6 +36,8 @@ pub const OUTCOME_BYTES_MAX: usize = 256;
 pub const PAGE_BYTES_MAX: usize = 4096;
 /// The most pages of one entity.
 pub const PAGES_MAX: u32 = 4096;
+/// A timer whose call failed is set again for so many ticks later, so that fixed rules still get it.
+pub const WAKE_RETRY_TICKS: u64 = 100;
 
 /// A game's rules, in all their versions.
 pub trait Game: core::fmt::Debug + Sync {
@@ -44,6 +49,13 @@ pub trait Game: core::fmt::Debug + Sync {
         1
     }
 
+    /// The first version in which a call fails if it overspends its [`steps`], makes a write that breaks
+    /// a limit, or returns an outcome that is too long or looks like the engine's. A new game says
+    /// `Some(1)`. A game with a history names a new version, since the ticks before must replay as they ran.
+    fn strict_since(&self) -> Option<u32> {
+        None
+    }
+
     /// Says what is wrong with a world's parameters, before it is founded or run.
     fn check(&self, _context: &Context) -> Result<(), &'static str> {
         Ok(())
@@ -53,9 +65,14 @@ pub trait Game: core::fmt::Debug + Sync {
     /// [`WorldParams::first_ids`], in any order and on many threads, so the ledger holds only `id`.
     fn first(&self, context: &Context, id: EntityId, ledger: &mut dyn Ledger);
 
-    /// Writes a newcomer's entity, and returns the outcome for its receipt. A join cannot fail here:
-    /// the engine has admitted it. If the slot was a lapsed citizen's, the ledger still has that one's
-    /// entity.
+    /// Whether the [signer](Ledger::signer) may become citizen `id`. A refused join changes nothing and
+    /// gets no receipt. A gateway asks this too, with a seed of zeros, to tell the player at once.
+    fn may_join(&self, _context: &Context, _id: EntityId, _name: &str, _ledger: &dyn Ledger) -> bool {
+        true
+    }
+
+    /// Writes a newcomer's entity, and returns the outcome for its receipt. If the slot was a lapsed
+    /// citizen's, the ledger still has that one's entity. A join that panics counts as refused.
     fn join(&self, context: &Context, id: EntityId, name: &str, ledger: &mut dyn Ledger)
     -> Vec<u8>;
 
@@ -76,6 +93,21 @@ pub trait Game: core::fmt::Debug + Sync {
         _ledger: &mut dyn Ledger,
     ) {
     }
+
+    /// Runs for each timer that was set with [`Ledger::wake`], after the tick's settlements, by rising
+    /// tick and id. Timers have a capped share of each tick's work, so one may run late, but never early.
+    /// A call that fails is undone, and made again [`WAKE_RETRY_TICKS`] later.
+    fn wake(&self, _context: &Context, _id: EntityId, _ledger: &mut dyn Ledger) {}
+
+    /// Whether [`Self::migrate`] must visit every entity when this version begins.
+    fn migrates(&self, _version: u32) -> bool {
+        false
+    }
+
+    /// Brings one entity into the form of `version`. From that version's first tick on, the engine calls
+    /// this for some entities in each tick, by rising id. Play goes on meanwhile, so the rules must read
+    /// both forms, and this may meet an entity that has the new one already. A call that fails is undone.
+    fn migrate(&self, _context: &Context, _version: u32, _id: EntityId, _ledger: &mut dyn Ledger) {}
 
     /// What [`Self::apply`] will read beside the citizen's own entity. This is only a hint, for
     /// reading ahead and for running turns side by side. A wrong one costs time and changes no result.
@@ -110,12 +142,15 @@ pub struct Context<'a> {
     /// leader's, so nobody else can know it before the tick's actions are fixed. It is all zeros in the
     /// calls that are no part of a tick: `check`, `first`, `reads`, `may_settle` and `describe`.
     pub seed: [u8; 32],
+    /// False in a tick without actions, which has no leader's signature: anyone can work out its seed
+    /// in advance. A timer whose dice matter can wait for a tick in which this is true.
+    pub is_seed_secret: bool,
 }
 
 impl<'a> Context<'a> {
     /// For the first state of a world that has version 1 of the rules and no parameters of the game.
     pub fn new(world: &'a WorldParams) -> Self {
-        Self { world, params: "", version: 1, tick: 0, seed: [0; 32] }
+        Self { world, params: "", version: 1, tick: 0, seed: [0; 32], is_seed_secret: false }
     }
 }
 
@@ -168,28 +203,4 @@ pub enum Subject<'a> {
     Entity(&'a Entity<'a>),
     Sight(&'a [u8]),
     Page(&'a [u8]),
-}
-
-/// The state as a game sees it. A read returns what was last set, also within a tick.
-///
-/// The engine drops a write that breaks a limit, on every witness alike, because a world that
-/// stopped at a game's bug could not even vote for the fix.
-pub trait Ledger {
-    /// `None` if the id is vacant, or is not below [`IDS_MAX`].
-    fn entity(&self, id: EntityId) -> Option<Entity<'_>>;
-
-    /// Dropped if the entity does not [fit](Entity::fits), if the id is not below [`IDS_MAX`], or if
-    /// it is a citizen's slot in which nobody has joined.
-    ///
-    /// A citizen changes its area only in its own actions, since its client relies on that. In any
-    /// other call its area stays as it was. An area that is not on the map counts as nowhere.
-    fn set_entity(&mut self, id: EntityId, entity: &Entity);
-
-    /// `None` if the entity has no such page. It is also `None` if this witness's disk has damaged the
-    /// page, so a game must not panic on it. The engine then discards the tick, and runs it again.
-    fn page(&mut self, id: EntityId, number: u32) -> Option<Vec<u8>>;
-
-    /// Replaces one of an entity's pages, or adds the next one. Dropped if that would leave a gap in
-    /// their numbers, beyond [`PAGES_MAX`] and [`PAGE_BYTES_MAX`], and for the same ids as an entity.
-    fn set_page(&mut self, id: EntityId, number: u32, page: Vec<u8>);
 }

@@ -86,8 +86,8 @@ pub enum AccountVerb {
     } = 0x4e,
 }
 
-/// What came of an [`AccountVerb`], unless it was a join that made a citizen. All but the first are
-/// failures, which change no key.
+/// The engine's outcomes: of an [`AccountVerb`], unless it was a join that made a citizen, and of an
+/// action that met a bug in the game's rules. All but the first are failures, which change no key.
 #[derive(
     Clone,
     Copy,
@@ -118,6 +118,14 @@ pub enum AccountOutcome {
     TooManyKeys,
     #[error("the last owner's key can be replaced, but not revoked")]
     LastOwner,
+    #[error("the game's rules crashed on this action, so it was undone")]
+    RulesPanicked,
+    #[error("this action needed more work than its price allows, so it was undone")]
+    OverBudget,
+    #[error("the game's rules broke a limit of the engine, so this action was undone")]
+    BrokenLimit,
+    #[error("this action was applied, but its settlement met a bug in the game's rules")]
+    SettlementFailed,
 }
 
 /// An action that gets a receipt.
