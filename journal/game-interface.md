@@ -68,7 +68,7 @@ The shipped crates have 40 fewer lines of code. That is 644 lines of test helper
 
 ## How it is checked
 
-`state/tests/games.rs` runs one mob against Hollowmere and against a hostile game, which in every call wipes, forges, moves and overgrows whatever it
+`state/tests/games/main.rs` runs one mob against Hollowmere and against a hostile game, which in every call wipes, forges, moves and overgrows whatever it
 can name. Both must give the same receipts, keys, windows and allowances in all 130 ticks. A second game there is an auction at one price, across an amendment.
 Six guards in `play.rs` were switched off one at a time, and these tests failed for each. `xtask/tests/layers.rs` checks who depends on the rules.
 

@@ -12,4 +12,4 @@
 
 **Attack.** By reading only. Every method of a guess's storage falls back on the draft and marks the guess as lost, and none of that draft's writes reaches the tick. Only the making of the first world still has no such draft, and it has no parent state.
 
-**Tests.** `a_game_that_gives_no_hint_is_never_told_that_an_entity_is_vacant` in `crates/state/tests/games.rs`.
+**Tests.** `a_game_that_gives_no_hint_is_never_told_that_an_entity_is_vacant` in `crates/state/tests/games/main.rs`.

@@ -66,8 +66,14 @@ pub trait Game: core::fmt::Debug + Sync {
     fn first(&self, context: &Context, id: EntityId, ledger: &mut dyn Ledger);
 
     /// Whether the [signer](Ledger::signer) may become citizen `id`. A refused join changes nothing and
-    /// gets no receipt. A gateway asks this too, with a seed of zeros, to tell the player at once.
-    fn may_join(&self, _context: &Context, _id: EntityId, _name: &str, _ledger: &dyn Ledger) -> bool {
+    /// gets no receipt. A gateway asks this too, with a seed of zeros, so as to tell the player.
+    fn may_join(
+        &self,
+        _context: &Context,
+        _id: EntityId,
+        _name: &str,
+        _ledger: &dyn Ledger,
+    ) -> bool {
         true
     }
 
@@ -165,6 +171,14 @@ pub struct Call<'a> {
     pub verb: &'a [u8],
 }
 
+impl Call<'_> {
+    /// In units of work, from 1 to 8.
+    #[inline]
+    pub fn price(&self) -> u8 {
+        1 + self.verb.first().map_or(0, |tag| tag >> 5)
+    }
+}
+
 /// What came of an action.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Applied {
@@ -199,6 +213,7 @@ pub struct Reads {
 /// What [`Game::describe`] is asked about.
 #[derive(Clone, Copy, Debug)]
 pub enum Subject<'a> {
+    Verb(&'a [u8]),
     Outcome(&'a [u8]),
     Entity(&'a Entity<'a>),
     Sight(&'a [u8]),

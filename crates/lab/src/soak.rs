@@ -93,7 +93,8 @@ fn world(seed: u64, ticks: u64, totals: &Totals, is_over: impl Fn() -> bool) -> 
         let executed = plain.advance(&inputs);
         ensure!(executed.header == busy.advance(&inputs).header, "tick {tick} diverged");
         let play = hollowmere_testing::play(&params, version, tick);
-        let agrees = replica::serial_agrees(&mut serial, play, &inputs, &executed);
+        let agrees =
+            replica::serial_agrees(&mut serial, (play, &committee.founding), &inputs, &executed);
         ensure!(agrees, "tick {tick} differs from one action after another");
         let Audit { sources, sinks, .. } = replica::audit(&parent, &executed)
             .map_err(|good| anyhow!("tick {tick} did not conserve {good:?}"))?;

@@ -102,6 +102,7 @@ impl Game for Hollowmere {
 
     fn describe(&self, _: &Context, subject: Subject) -> Option<Json> {
         match subject {
+            Subject::Verb(bytes) => to_value(Verb::decode(bytes)?).ok(),
             Subject::Outcome(bytes) => to_value(Outcome::decode(bytes)?).ok(),
             Subject::Entity(entity) => to_value(Record::of_entity(entity)?).ok(),
             Subject::Sight(bytes) => to_value(Sight::decode(bytes)?).ok(),

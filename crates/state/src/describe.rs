@@ -7,7 +7,7 @@ use crate::{
 use hollowmere_game::{Context, Entity, Game, Json, Subject};
 use hollowmere_protocol::{
     Founding, Tick,
-    account::{Account, AccountOutcome},
+    account::{Account, AccountOutcome, AccountVerb},
 };
 use serde_json::json;
 
@@ -35,6 +35,14 @@ impl<'a> Describer<'a> {
     /// By the rules that play a tick.
     pub(crate) fn of(Play { game, context }: Play<'a>) -> Self {
         Self { game: Some(game), context }
+    }
+
+    pub fn verb(&self, verb: &[u8]) -> Json {
+        match AccountVerb::decode(verb) {
+            Some(verb) => json!({ "account": verb }),
+            None if AccountVerb::claims(verb) => hex::encode(verb).into(),
+            None => self.describe(Subject::Verb(verb), verb),
+        }
     }
 
     pub fn outcome(&self, outcome: &[u8]) -> Json {

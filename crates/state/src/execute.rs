@@ -1,7 +1,7 @@
 //! One tick as a pure function: a world and inputs in, the next world and its header out.
 
 use crate::{
-    Damaged, NewPages, PageName, Play, SceneDeltas, Threads, World,
+    Damaged, Fault, NewPages, Note, PageName, Play, SceneDeltas, Threads, World,
     amendment::{self, SCHEDULE_ID, Schedule},
     call,
     draft::{Draft, Written},
@@ -17,7 +17,13 @@ use hollowmere_game::Game;
 use hollowmere_protocol::{
     Action, Domain, EntityId, Founding, HANDOVER_ID, Hash, Header, Inputs, Receipts, Tick,
 };
-use std::sync::{Arc, LazyLock};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, LazyLock},
+};
+
+/// One bug can fail every action of a tick.
+const FAULTS_KEPT: usize = 16;
 
 /// All that a tick gave. To undo the tick, drop it.
 #[derive(Clone, Debug)]
@@ -36,6 +42,8 @@ pub struct Executed {
     pub page_bytes: usize,
     /// Of the records that it rewrote. Whoever keeps this world and its parent holds them twice.
     pub record_bytes: usize,
+    /// Up to 16 of the bugs that the rules met.
+    pub faults: Vec<Fault>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -134,17 +142,20 @@ impl Executor {
     ) -> Result<Executed, ExecuteError> {
         let tick = parent_header.tick + 1;
         let previous = parent_header.state_hash();
-        let mut play = play_after(self.game, &self.founding, parent, tick)?;
-        play.context.seed = inputs.chance(self.founding.id(), tick).0;
+        let play = play_after(self.game, &self.founding, parent, tick)?;
+        let play = play.seeded(self.founding.id(), inputs);
 
         let (plays, votes) = plays_and_votes(inputs);
         let turns = Turns { play, parent, actions: plays, warm: &self.warm };
         let sums = || (inputs.root_on(threads), inputs.iter().map(Action::work).sum());
         let (played, (inputs_root, work)) = threads.join(|| turns.run(threads), sums);
+        let played = played.and_then(|played| turns.keep_up(played, &self.founding, threads));
         let played = played.map_err(|first| self.all_damage(first, parent, inputs))?;
+        let faults = BTreeSet::from_iter(played.notes().filter_map(Note::fault));
+        let faults = faults.into_iter().take(FAULTS_KEPT).cloned().collect();
 
         // Votes touch only the reserved ids, and the game none of those.
-        let (mut draft, mut counted) = (Draft::new(&parent.entities), Written::default());
+        let (mut draft, mut counted) = (Draft::new(parent), Written::default());
         let epoch = succession::begin_tick(&mut draft, parent_header);
         assert_eq!(
             self.founding.committees.at(tick).epoch(),
@@ -193,7 +204,16 @@ impl Executor {
             new_pages,
             page_bytes,
             record_bytes,
+            faults,
         })
+    }
+}
+
+impl World {
+    /// Whether the game would refuse this join in the next tick. That is only advice for a door.
+    pub fn refuses_join(&self, game: &dyn Game, founding: &Founding, join: &Action) -> bool {
+        let play = play_after(game, founding, self, self.scenes.tick.next());
+        play.is_ok_and(|play| play.refuses_join(&mut Draft::new(self), join))
     }
 }
 

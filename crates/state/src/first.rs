@@ -1,16 +1,17 @@
 //! The first state. It is made at the founding, and again only if no peer has any state to download.
 
 use crate::{
-    Damaged, Disk, Play, Storage, Store, Threads, World,
+    Damaged, Disk, Note, Play, Storage, Store, Threads, World,
     checkpoint::Claim,
     entities::Entities,
     entity::{BLOCK_IDS, Entity},
     pages::Pages,
+    upkeep::{self, Timers},
 };
 use hollowmere_game::{Context, Game};
 use hollowmere_protocol::{EntityId, Roots, Tick, page_hash};
 use std::{
-    io,
+    io, slice,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -86,73 +87,112 @@ fn generate(
     let (entities, results) = Entities::from_blocks(&blocks, threads, |block| {
         let ids = block * BLOCK_IDS..(block + 1) * BLOCK_IDS;
         let ids = Vec::from_iter(ids.filter(|id| ranges.iter().any(|ids| ids.contains(id))));
-        let (count, made) = (ids.len() as u64, generate_block(play, &ids, keep));
+        let mut notes = Vec::new();
+        let lones = ids.iter().map(|&id| {
+            let mut lone = Lone::vacant(id);
+            play.first(&mut Few { lones: slice::from_mut(&mut lone), notes: &mut notes }, id);
+            lone
+        });
+        let (count, made) = (ids.len() as u64, keep.each(lones));
         progress(done.fetch_add(count, Ordering::Relaxed) + count, world.entities.into());
-        made.map_or_else(|error| (Vec::new(), Err(error)), |entities| (entities, Ok(())))
+        made.map_or_else(|error| (Vec::new(), Err(error)), |entities| (entities, Ok(notes)))
     });
-    results.into_iter().collect::<io::Result<()>>()?;
+    let notes = results.into_iter().collect::<io::Result<Vec<_>>>()?.concat();
+    if let Some(fault) = notes.iter().find_map(Note::fault) {
+        tracing::warn!("a bug in the game's rules: {fault}");
+    }
+
+    let mut lones = Vec::from_iter(upkeep::IDS.map(Lone::vacant));
+    let storage = &mut Few { lones: &mut lones, notes: &mut Vec::new() };
+    let mut timers = Timers::open(storage);
+    timers
+        .insert_all(storage, notes.iter().filter_map(Note::timer).collect())
+        .expect("it is memory");
+    timers.save(storage);
+    lones.retain(|lone| !lone.record.is_empty() || !lone.pages.is_empty());
+    let entities = entities.with(keep.each(lones.into_iter())?, threads);
     Ok(World::default().with_entities(entities, Tick(0), threads).0)
 }
 
-fn generate_block(
-    play: &Play,
-    ids: &[EntityId],
-    keep: &Keep,
-) -> io::Result<Vec<(EntityId, Entity)>> {
-    let mut entities = Vec::new();
-    let (mut unwritten, mut unwritten_bytes) = (Vec::new(), 0);
-    for &id in ids {
-        let mut lone = Lone { id, record: Vec::new(), pages: Vec::new() };
-        play.first(&mut lone, id);
-        unwritten_bytes += lone.pages.iter().map(Vec::len).sum::<usize>();
-        let pages = match keep {
-            Keep::Hashes => Pages::missing(lone.pages.iter().map(|page| page_hash(page)).collect()),
-            _ => Pages::in_memory(lone.pages),
-        };
-        unwritten.push(pages.clone());
-        entities.push((id, Entity { record: lone.record.into(), pages }));
-        if unwritten_bytes >= BYTES_AT_ONCE || ids.last() == Some(&id) {
-            if let Keep::On(store) = keep {
-                store.pages.settle(&unwritten)?;
+impl Keep<'_> {
+    fn each(
+        &self,
+        lones: impl ExactSizeIterator<Item = Lone>,
+    ) -> io::Result<Vec<(EntityId, Entity)>> {
+        let (mut entities, count) = (Vec::new(), lones.len());
+        let (mut unwritten, mut unwritten_bytes) = (Vec::new(), 0);
+        for Lone { id, record, pages } in lones {
+            unwritten_bytes += pages.iter().map(Vec::len).sum::<usize>();
+            let pages = match self {
+                Keep::Hashes => Pages::missing(pages.iter().map(|page| page_hash(page)).collect()),
+                _ => Pages::in_memory(pages),
+            };
+            unwritten.push(pages.clone());
+            entities.push((id, Entity { record: record.into(), pages }));
+            if unwritten_bytes >= BYTES_AT_ONCE || entities.len() == count {
+                if let Keep::On(store) = self {
+                    store.pages.settle(&unwritten)?;
+                }
+                unwritten.clear();
+                unwritten_bytes = 0;
             }
-            unwritten.clear();
-            unwritten_bytes = 0;
         }
+        Ok(entities)
     }
-    Ok(entities)
 }
 
-/// A state of one entity. Writes to any other are dropped.
 struct Lone {
     id: EntityId,
     record: Vec<u8>,
     pages: Vec<Vec<u8>>,
 }
 
-impl Storage for Lone {
+impl Lone {
+    fn vacant(id: EntityId) -> Self {
+        Self { id, record: Vec::new(), pages: Vec::new() }
+    }
+}
+
+/// A state of a few entities. Writes to any other are dropped.
+struct Few<'a> {
+    lones: &'a mut [Lone],
+    notes: &'a mut Vec<Note>,
+}
+
+impl Few<'_> {
+    fn get_mut(&mut self, id: EntityId) -> Option<&mut Lone> {
+        self.lones.iter_mut().find(|lone| lone.id == id)
+    }
+}
+
+impl Storage for Few<'_> {
     fn record(&self, id: EntityId) -> Option<&[u8]> {
-        (id == self.id && !self.record.is_empty()).then_some(&self.record)
+        Some(&self.lones.iter().find(|lone| lone.id == id && !lone.record.is_empty())?.record)
     }
 
     fn set_record(&mut self, id: EntityId, record: Vec<u8>) {
-        if id == self.id {
-            self.record = record;
+        if let Some(lone) = self.get_mut(id) {
+            lone.record = record;
         }
     }
 
     fn page_count(&mut self, id: EntityId) -> u32 {
-        if id == self.id { self.pages.len() as u32 } else { 0 }
+        self.get_mut(id).map_or(0, |lone| lone.pages.len() as u32)
     }
 
     fn page(&mut self, id: EntityId, number: u32) -> Result<Option<Vec<u8>>, Damaged> {
-        Ok(self.pages.get(number as usize).filter(|_| id == self.id).cloned())
+        Ok(self.get_mut(id).and_then(|lone| lone.pages.get(number as usize).cloned()))
     }
 
     fn set_page(&mut self, id: EntityId, number: u32, page: Vec<u8>) {
-        match self.pages.get_mut(number as usize) {
-            _ if id != self.id => {}
+        let Some(Lone { pages, .. }) = self.get_mut(id) else { return };
+        match pages.get_mut(number as usize) {
             Some(old) => *old = page,
-            None => self.pages.push(page),
+            None => pages.push(page),
         }
+    }
+
+    fn note(&mut self, note: Note) {
+        self.notes.push(note);
     }
 }

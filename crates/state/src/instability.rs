@@ -1,8 +1,8 @@
 //! Two results of one tick, from the same state and inputs: which action and which fields differ.
 
 use crate::{
-    Damaged, Describer, Executed, Play, Storage, World, divergence::differences, draft::Draft,
-    execute::play_after, turns::by_lot,
+    Damaged, Describer, Executed, Play, World, divergence::differences, draft::Draft,
+    execute::play_after, overlay::Overlay, turns::by_lot,
 };
 use hollowmere_game::Game;
 use hollowmere_protocol::{EntityId, Founding, Hash, Header, Inputs, Tick};
@@ -107,8 +107,8 @@ impl Instability {
             BTreeSet::from_iter(results.iter().flat_map(|it| it.entities.keys().copied()));
         ids.retain(|&id| results[0].entity(parent, id) != results[1].entity(parent, id));
 
-        let mut play = play_after(game, founding, parent, tick).expect("the tick was executed");
-        play.context.seed = inputs.chance(founding.id(), tick).0;
+        let play = play_after(game, founding, parent, tick).expect("the tick was executed");
+        let play = play.seeded(founding.id(), inputs);
         let outcomes = |place: usize| results.map(|it| it.outcomes.get(place)?.as_ref());
         let traced = trace(play, parent, inputs, &ids).unwrap_or_default();
         // Rules that differ only from process to process do not show when an action is repeated.
@@ -189,7 +189,7 @@ fn trace(
     };
     let (actions, _votes) = crate::execute::plays_and_votes(inputs);
     let order = by_lot(&play, (0..actions.len()).collect(), |&place| actions[place].citizen);
-    let (mut draft, mut applied) = (Draft::new(&parent.entities), vec![None; actions.len()]);
+    let (mut draft, mut applied) = (Draft::new(parent), vec![None; actions.len()]);
     let mut settlements = BTreeMap::<EntityId, Vec<usize>>::new();
     for (_, place) in order {
         if is_found(place, repeat(&mut draft, |scratch| play.apply(scratch, &actions[place]))?) {
@@ -216,14 +216,13 @@ fn trace(
 }
 
 /// The entities that `step` writes, if it returns and writes the same every time. The draft stays as it is.
-fn repeat<T: PartialEq>(
-    draft: &mut Draft,
-    step: impl Fn(&mut Scratch) -> Result<T, Damaged>,
+fn repeat<'a, T: PartialEq>(
+    draft: &mut Draft<'a>,
+    step: impl Fn(&mut Overlay<Draft<'a>>) -> Result<T, Damaged>,
 ) -> Result<Option<Vec<EntityId>>, Damaged> {
     let mut once = || {
-        let (records, pages) = Default::default();
-        let mut scratch = Scratch { under: draft, records, pages };
-        Ok((step(&mut scratch)?, scratch.records, scratch.pages))
+        let mut scratch = Overlay::new(&mut *draft);
+        Ok((step(&mut scratch)?, scratch.pending))
     };
     let first = once()?;
     for _ in 1..APPLICATIONS {
@@ -231,38 +230,5 @@ fn repeat<T: PartialEq>(
             return Ok(None);
         }
     }
-    let (_, records, pages) = first;
-    Ok(Some(records.into_keys().chain(pages.into_keys().map(|(id, _)| id)).collect()))
-}
-
-/// Keeps writes from the storage under it.
-struct Scratch<'a> {
-    under: &'a mut dyn Storage,
-    records: BTreeMap<EntityId, Vec<u8>>,
-    pages: BTreeMap<(EntityId, u32), Vec<u8>>,
-}
-
-impl Storage for Scratch<'_> {
-    fn record(&self, id: EntityId) -> Option<&[u8]> {
-        let Some(record) = self.records.get(&id) else { return self.under.record(id) };
-        (!record.is_empty()).then_some(record)
-    }
-
-    fn set_record(&mut self, id: EntityId, record: Vec<u8>) {
-        self.records.insert(id, record);
-    }
-
-    fn page_count(&mut self, id: EntityId) -> u32 {
-        let last = self.pages.range((id, 0)..=(id, u32::MAX)).next_back();
-        last.map_or(0, |((_, number), _)| number + 1).max(self.under.page_count(id))
-    }
-
-    fn page(&mut self, id: EntityId, number: u32) -> Result<Option<Vec<u8>>, Damaged> {
-        let Some(page) = self.pages.get(&(id, number)) else { return self.under.page(id, number) };
-        Ok(Some(page.clone()))
-    }
-
-    fn set_page(&mut self, id: EntityId, number: u32, page: Vec<u8>) {
-        self.pages.insert((id, number), page);
-    }
+    Ok(Some(first.1.ids()))
 }

@@ -1,38 +1,23 @@
-//! Where the engine meets the game: one action, or one settlement, against the records.
+//! Where the engine meets the game: one call of the rules, against the records.
 //!
 //! The engine admits an action and updates its account here. The game gets only a [`Guarded`] ledger,
-//! which takes the account off each record that it reads and puts it back on each that it writes.
+//! whose writes reach the storage once the call has ended well.
 
-use crate::Damaged;
-use hollowmere_game::{
-    Applied, Call, Context, Entity, Game, IDS_MAX, Ledger, OUTCOME_BYTES_MAX, PAGE_BYTES_MAX,
-    PAGES_MAX, Waiting,
+use crate::{
+    Damaged, Storage,
+    fault::{Cause, Occasion, in_rules},
+    ledger::{Guarded, Terms},
+    running::Running,
 };
+use hollowmere_game::{Applied, Call, Context, Game, Waiting, steps};
 use hollowmere_protocol::{
-    ActionBody, EntityId, Tick,
-    account::{Account, AccountVerb, Admitted, admit},
+    ActionBody, EntityId, Hash, Inputs, Tick,
+    account::{Account, AccountOutcome, AccountVerb, Admitted, admit},
     keys::SecretKey,
 };
 use std::collections::BTreeMap;
 
-/// Whole records and pages. A read returns what was last set.
-pub trait Storage {
-    /// `None` if the id is vacant.
-    fn record(&self, id: EntityId) -> Option<&[u8]>;
-
-    /// An empty record makes the id vacant.
-    fn set_record(&mut self, id: EntityId, record: Vec<u8>);
-
-    fn page_count(&mut self, id: EntityId) -> u32;
-
-    /// `None` if the entity has no page of this number.
-    fn page(&mut self, id: EntityId, number: u32) -> Result<Option<Vec<u8>>, Damaged>;
-
-    /// Replaces one of an entity's pages, or adds the next one.
-    fn set_page(&mut self, id: EntityId, number: u32, page: Vec<u8>);
-}
-
-/// A game in one tick. After an error the storage may hold half an action, and must be thrown away.
+/// A game in one tick. After an error the storage may hold half a turn, and must be thrown away.
 #[derive(Clone, Copy, Debug)]
 pub struct Play<'a> {
     pub game: &'a dyn Game,
@@ -44,16 +29,38 @@ pub fn call(action: &ActionBody) -> Call<'_> {
     Call { citizen: action.citizen, sequence: action.sequence, verb: &action.verb }
 }
 
+fn budget(call: &Call) -> u32 {
+    u32::from(call.price()) * steps::PER_UNIT
+}
+
+/// What came of one call of the rules.
+pub(crate) struct Ran<T> {
+    /// After an error, the call has left nothing but a note of its fault.
+    pub result: Result<T, Cause>,
+    pub steps: u32,
+}
+
 impl<'a> Play<'a> {
-    /// Writes one entity of the first state.
+    /// With the dice of its tick, which has these inputs.
+    pub fn seeded(mut self, world: Hash, inputs: &Inputs) -> Self {
+        self.context.seed = inputs.chance(world, Tick(self.context.tick)).0;
+        self.context.is_seed_secret = inputs.seed().is_some();
+        self
+    }
+
+    /// Writes one entity of the first state. Panics if the call fails, since no world depends on it yet.
     pub fn first(&self, storage: &mut impl Storage, id: EntityId) {
         let world = self.context.world;
         let account = (id < world.citizens).then(|| {
             let key = SecretKey::of_founding_citizen(world.seed, id).public();
             Account { has_earned: true, ..Account::new(key) }
         });
-        let mut ledger = self.guard(storage, account.as_ref().map(|account| (id, account)));
-        self.game.first(&self.context, id, &mut ledger);
+        let actor = account.as_ref().map(|account| (id, account));
+        let terms = Terms { actor, ..self.terms(Occasion::First(id), u32::MAX) };
+        let ran = self.run(storage, &terms, |ledger| self.game.first(&self.context, id, ledger));
+        if let Err(cause) = ran.expect("no page is on disk yet").result {
+            panic!("{} {cause}", terms.occasion);
+        }
         if let Some(account) = &account {
             set_account(storage, id, account);
         }
@@ -67,9 +74,7 @@ impl<'a> Play<'a> {
     ) -> Result<Option<Applied>, Damaged> {
         let (context, id) = (&self.context, action.citizen);
         let tick = Tick(context.tick);
-        let Ok(Admitted { mut account, newcomer }) =
-            admit(context.world, storage.record(id), action, tick)
-        else {
+        let Some(Admitted { mut account, newcomer }) = self.admit(storage, action) else {
             return Ok(None);
         };
         account.charge(action, tick);
@@ -79,25 +84,51 @@ impl<'a> Play<'a> {
             return Ok(Some(Applied { outcome, ..Applied::default() }));
         }
 
-        let mut ledger = self.guard(storage, Some((id, &account)));
-        let mut applied = match newcomer {
-            Some(name) => {
-                let outcome = self.game.join(context, id, &name, &mut ledger);
-                Applied { outcome, ..Applied::default() }
+        let ran = self.run(storage, &self.terms_of(action, &account), |ledger| {
+            let mut applied = match &newcomer {
+                Some(name) if !self.game.may_join(context, id, name, ledger) => return None,
+                Some(name) => {
+                    let outcome = self.game.join(context, id, name, ledger);
+                    Applied { outcome, ..Applied::default() }
+                }
+                None => self.game.apply(context, &call(action), ledger),
+            };
+            ledger.check_outcome(&mut applied.outcome);
+            Some((applied, ledger.has_written_actor))
+        });
+        let (applied, has_written_actor) = match ran?.result {
+            Ok(Some(done)) => done,
+            Err(cause) if newcomer.is_none() => {
+                (Applied { outcome: cause.outcome().encode(), ..Applied::default() }, false)
             }
-            None => self.game.apply(context, &call(action), &mut ledger),
+            // Without an account to remember its number, a join with a receipt could get a second one.
+            Ok(None) | Err(_) => return Ok(None),
         };
-        ledger.health?;
-        if !ledger.has_written_actor || (applied.has_earned && !account.has_earned) {
+        if !has_written_actor || (applied.has_earned && !account.has_earned) {
             account.has_earned |= applied.has_earned;
             set_account(storage, id, &account);
         }
-        applied.outcome.truncate(OUTCOME_BYTES_MAX);
         Ok(Some(applied))
     }
 
-    /// Ends the tick: settles each entity that some action waits for. `results` has what came of each
-    /// action, and `order` their places with the actions themselves, in the order in which they ran.
+    /// Whether this is a join that the engine would admit, and the game would not.
+    pub(crate) fn refuses_join(&self, storage: &mut impl Storage, action: &ActionBody) -> bool {
+        let Some(Admitted { account, newcomer: Some(name) }) = self.admit(storage, action) else {
+            return false;
+        };
+        let ran = self.run(storage, &self.terms_of(action, &account), |ledger| {
+            self.game.may_join(&self.context, action.citizen, &name, ledger)
+        });
+        !matches!(ran, Ok(Ran { result: Ok(true), .. }))
+    }
+
+    fn admit(&self, storage: &impl Storage, action: &ActionBody) -> Option<Admitted> {
+        let context = &self.context;
+        admit(context.world, storage.record(action.citizen), action, Tick(context.tick)).ok()
+    }
+
+    /// Settles each entity that some action waits for. `results` has what came of each action, and
+    /// `order` their places with the actions themselves, in the order in which they ran.
     pub fn settle<'b>(
         &self,
         storage: &mut impl Storage,
@@ -114,100 +145,58 @@ impl<'a> Play<'a> {
             }
         }
         for (id, (places, mut waiting)) in queues {
-            let mut ledger = self.guard(storage, None);
-            self.game.settle(&self.context, id, &mut waiting, &mut ledger);
-            ledger.health?;
+            let budget = waiting.iter().map(|it| budget(&it.call)).fold(0, u32::saturating_add);
+            let ran =
+                self.run(storage, &self.terms(Occasion::Settlement(id), budget), |ledger| {
+                    self.game.settle(&self.context, id, &mut waiting, ledger);
+                    waiting.iter_mut().for_each(|it| ledger.check_outcome(&mut it.outcome));
+                })?;
             waiting.sort_by_key(|waiting| waiting.place);
-            for (place, Waiting { mut outcome, .. }) in places.into_iter().zip(waiting) {
-                outcome.truncate(OUTCOME_BYTES_MAX);
-                results[place].as_mut().expect("it was applied").outcome = outcome;
+            for (place, Waiting { outcome, .. }) in places.into_iter().zip(waiting) {
+                results[place].as_mut().expect("it was applied").outcome = match ran.result {
+                    Ok(()) => outcome,
+                    Err(_) => AccountOutcome::SettlementFailed.encode(),
+                };
             }
         }
         Ok(())
     }
 
-    fn guard<'b, S>(
-        &'b self,
-        storage: &'b mut S,
-        actor: Option<(EntityId, &'b Account)>,
-    ) -> Guarded<'b, S> {
-        Guarded { storage, context: &self.context, actor, has_written_actor: false, health: Ok(()) }
+    pub(crate) fn terms<'b>(&self, occasion: Occasion<'b>, budget: u32) -> Terms<'b> {
+        let is_strict = self.game.strict_since().is_some_and(|it| it <= self.context.version);
+        Terms { occasion, actor: None, key: None, budget, is_strict }
+    }
+
+    fn terms_of<'b>(&self, action: &'b ActionBody, account: &'b Account) -> Terms<'b> {
+        let (call, actor, key) = (call(action), Some((action.citizen, account)), Some(&action.key));
+        Terms { actor, key, ..self.terms(Occasion::Action(call), budget(&call)) }
+    }
+
+    /// Every call of the rules that has a ledger goes through here.
+    #[inline]
+    pub(crate) fn run<S: Storage, T>(
+        &self,
+        storage: &mut S,
+        terms: &Terms,
+        rules: impl FnOnce(&mut Guarded<S>) -> T,
+    ) -> Result<Ran<T>, Damaged> {
+        let mut ledger = Guarded::new(storage, &self.context, terms);
+        let running = Running::begin(self.context.tick, &terms.occasion);
+        let result = in_rules(|| rules(&mut ledger));
+        drop(running);
+        ledger.health?;
+        let result = ledger.failure.take().map_or(result, Err);
+        match &result {
+            Ok(_) => ledger.storage.commit(),
+            Err(cause) => ledger.storage.under.note(ledger.fault(cause.to_string())),
+        }
+        Ok(Ran { result, steps: ledger.spent.get() })
     }
 }
 
 /// Keeps the entity as it is.
 fn set_account(storage: &mut impl Storage, id: EntityId, account: &Account) {
-    let entity = storage.record(id).and_then(Entity::of_record).unwrap_or_default();
-    let record = account.record_with(&entity);
+    let entity = storage.record(id).and_then(hollowmere_game::Entity::of_record);
+    let record = account.record_with(&entity.unwrap_or_default());
     storage.set_record(id, record);
-}
-
-/// The state as a game may see and change it. [`Ledger`] says what it drops.
-struct Guarded<'a, S> {
-    storage: &'a mut S,
-    context: &'a Context<'a>,
-    /// The citizen whose action this is, and its account as the action leaves it.
-    actor: Option<(EntityId, &'a Account)>,
-    has_written_actor: bool,
-    /// Kept from the game, which could otherwise turn a bad disk into an outcome.
-    health: Result<(), Damaged>,
-}
-
-impl<S: Storage> Guarded<'_, S> {
-    /// The area and the encoded account of whoever has joined in this slot.
-    fn citizen(&self, id: EntityId) -> Option<(Entity<'_>, &[u8])> {
-        Entity::split_record(self.storage.record(id)?).filter(|(_, account)| !account.is_empty())
-    }
-
-    fn may_write(&self, id: EntityId) -> bool {
-        (self.context.world.citizen_slots..IDS_MAX).contains(&id)
-            || self.actor.is_some_and(|(actor, _)| actor == id)
-            || id < IDS_MAX && self.citizen(id).is_some()
-    }
-}
-
-impl<S: Storage> Ledger for Guarded<'_, S> {
-    fn entity(&self, id: EntityId) -> Option<Entity<'_>> {
-        if id < IDS_MAX { Entity::of_record(self.storage.record(id)?) } else { None }
-    }
-
-    fn set_entity(&mut self, id: EntityId, entity: &Entity) {
-        if !entity.fits() || id >= IDS_MAX {
-            return;
-        }
-        let world = self.context.world;
-        let entity = Entity { area: entity.area.filter(|&area| world.contains(area)), ..*entity };
-        let record = match self.actor {
-            Some((actor, account)) if actor == id => {
-                self.has_written_actor = true;
-                account.record_with(&entity)
-            }
-            _ if id < world.citizen_slots => {
-                let Some((old, account)) = self.citizen(id) else { return };
-                let mut record = Entity { area: old.area, ..entity }.begin_record(account.len());
-                record.extend_from_slice(account);
-                record
-            }
-            _ if entity == Entity::default() => Vec::new(),
-            _ => entity.begin_record(0),
-        };
-        self.storage.set_record(id, record);
-    }
-
-    fn page(&mut self, id: EntityId, number: u32) -> Option<Vec<u8>> {
-        if id >= IDS_MAX {
-            return None;
-        }
-        self.storage.page(id, number).unwrap_or_else(|damaged| {
-            self.health = self.health.and(Err(damaged));
-            None
-        })
-    }
-
-    fn set_page(&mut self, id: EntityId, number: u32, page: Vec<u8>) {
-        let fits = number < PAGES_MAX && page.len() <= PAGE_BYTES_MAX;
-        if fits && self.may_write(id) && number <= self.storage.page_count(id) {
-            self.storage.set_page(id, number, page);
-        }
-    }
 }

@@ -195,6 +195,23 @@ impl World {
     }
 }
 
+impl crate::Parent for World {
+    fn seen_in(&self, area: Area) -> Vec<EntityId> {
+        let mut ids = Vec::from_iter(self.scene(area).sights().map(|(key, _)| key.entity()));
+        ids.dedup();
+        ids.sort_unstable();
+        ids
+    }
+
+    fn occupied_from(&self, id: EntityId) -> Option<EntityId> {
+        self.entities.occupied_from(id)
+    }
+
+    fn record(&self, id: EntityId) -> Option<Vec<u8>> {
+        self.record(id)
+    }
+}
+
 impl std::fmt::Debug for World {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_tuple("World").field(&self.roots()).finish()

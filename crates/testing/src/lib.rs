@@ -1,5 +1,5 @@
-//! Worlds and players without a network, for tests, benchmarks and the lab. They play the game that
-//! ships, which the engine's own crates may not know. No witness or client uses any of this.
+//! Worlds and players without a network, for tests, benchmarks and the lab. [`TestWorld`] runs any game.
+//! The rest play the game that ships, which the engine's own crates may not know. No witness or client uses any of this.
 
 mod committee;
 mod disk;
@@ -12,6 +12,7 @@ pub mod path;
 mod plain;
 pub mod replica;
 mod town;
+mod world;
 
 pub use committee::TestCommittee;
 pub use disk::MemoryDisk;
@@ -20,6 +21,7 @@ pub use memory::{MemoryStorage, apply_alone};
 pub use mob::{Deed, Mob};
 pub use plain::plain_scene_hash;
 pub use town::{Load, Random, Town, Traffic};
+pub use world::TestWorld;
 
 use hollowmere_game::Context;
 use hollowmere_protocol::{Area, EntityId, Roots, Tick, WorldParams, for_each_sight};

@@ -1,14 +1,17 @@
 //! For tests of determinism: one world run in ways that must not matter, and slow, plain second
 //! opinions on its roots and on conservation. A witness uses none of this.
 
-use crate::{Deed, MemoryDisk, MemoryStorage, TestCommittee, found, plain_scene_hash, sights};
+use crate::{
+    Deed, MemoryDisk, MemoryStorage, TestCommittee, found, memory::InTick, plain_scene_hash, sights,
+};
 use hollowmere_protocol::{
-    Domain, ENTITY_DEPTH, Header, IDS_MAX, Inputs, Roots, SCENE_DEPTH, SightKey, Tick, WorldParams,
-    account::AccountOutcome, entity_leaf, merkle, page_hash, pages_hash,
+    Domain, ENTITY_DEPTH, Founding, Header, IDS_MAX, Inputs, Roots, SCENE_DEPTH, SightKey, Tick,
+    WorldParams, account::AccountOutcome, entity_leaf, merkle, page_hash, pages_hash,
 };
 use hollowmere_rules::{self as rules, Audit, Good, Hollowmere, Outcome};
 use hollowmere_state::{
-    Disk, Execute, Executed, Executor, Opened, Play, Storage, Store, Threads, World, last_look,
+    Disk, Execute, Executed, Executor, Note, Opened, Play, Storage, Store, Threads, World,
+    last_look,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -86,6 +89,7 @@ impl Replica {
             drop(execute(&Inputs::new(inputs.iter().step_by(2).cloned().collect())));
         }
         let executed = execute(inputs);
+        assert_eq!(executed.faults, []);
         self.world = executed.world.clone();
         self.header = executed.header;
         executed
@@ -159,11 +163,13 @@ pub fn in_turn(inputs: &Inputs, header: &Header) -> Vec<usize> {
 /// executor gave the same outcomes and records.
 pub fn serial_agrees(
     storage: &mut MemoryStorage,
-    mut play: Play,
+    (play, founding): (Play, &Founding),
     inputs: &Inputs,
     executed: &Executed,
 ) -> bool {
-    play.context.seed = inputs.chance(executed.header.world, executed.header.tick).0;
+    let play = play.seeded(executed.header.world, inputs);
+    let (tick, old, notes) = (executed.header.tick, BTreeMap::new(), Vec::new());
+    let storage = &mut InTick { now: storage, tick, old, notes };
     let mut outcomes = vec![None; inputs.len()];
     let order = in_turn(inputs, &executed.header);
     for &at in &order {
@@ -171,6 +177,11 @@ pub fn serial_agrees(
     }
     let order = order.into_iter().map(|at| (at, &inputs[at].body));
     play.settle(storage, order, &mut outcomes).expect("it is memory");
+    let set = storage.notes.iter().filter_map(Note::timer).collect();
+    let has_actions = inputs.iter().any(|action| action.citizen < IDS_MAX);
+    play.keep_up(storage, founding, set, has_actions).expect("it is memory");
+    let faults =
+        std::collections::BTreeSet::from_iter(storage.notes.iter().filter_map(Note::fault));
     let ours = inputs.iter().zip(&outcomes);
     let ours = ours.filter_map(|(it, outcome)| {
         Some((it.citizen, it.sequence, &outcome.as_ref()?.outcome[..]))
@@ -178,6 +189,7 @@ pub fn serial_agrees(
     let theirs = executed.receipts.iter().filter(|&(id, _)| id < IDS_MAX);
     let mut changed = executed.changed.iter().filter(|&&id| id < IDS_MAX);
     ours.eq(theirs.map(|(id, receipt)| (id, receipt.sequence, &receipt.outcome[..])))
+        && faults.into_iter().take(16).eq(&executed.faults)
         && changed.all(|&id| {
             storage.record(id).unwrap_or_default() == executed.world.record(id).unwrap_or_default()
         })

@@ -12,7 +12,7 @@ use serde::Serialize;
 
 /// The first byte of an encoded verb is its tag. These are all below 32, so each costs one unit of
 /// work. They have a fixed size, so no claimed length can make the decoder allocate.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize, Serialize)]
 pub enum Verb {
     Walk { x: u8, y: u8 },
     Forage,
@@ -148,6 +148,7 @@ impl Game for Beacons {
 
     fn describe(&self, _: &Context, subject: Subject) -> Option<Json> {
         match subject {
+            Subject::Verb(bytes) => to_json::<Verb>(bytes),
             Subject::Outcome(bytes) => to_json::<Outcome>(bytes),
             Subject::Sight(bytes) => to_json::<Sight>(bytes),
             Subject::Entity(_) | Subject::Page(_) => None,

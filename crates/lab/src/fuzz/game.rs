@@ -101,7 +101,8 @@ pub fn ticks(mut script: Script) {
             &HONEST.founding,
         );
         let play = hollowmere_testing::play(&HONEST.params, schedule.version_at(tick), tick.0);
-        assert!(replica::serial_agrees(&mut serial, play, &inputs, &executed));
+        assert_eq!(executed.faults, []);
+        assert!(replica::serial_agrees(&mut serial, (play, &HONEST.founding), &inputs, &executed));
         replica::audit(&world, &executed).expect("goods are conserved");
         assert!(executed.receipts.iter().all(|(_, receipt)| applied.insert(receipt.action)));
         (world, header) = (executed.world, executed.header);

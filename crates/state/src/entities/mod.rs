@@ -131,6 +131,18 @@ impl Entities {
         indexes.filter(|&index| self.hash(level, index) != Hash::EMPTY).collect()
     }
 
+    /// The lowest id from this one on that is not vacant.
+    pub fn occupied_from(&self, mut id: EntityId) -> Option<EntityId> {
+        while id >> (2 * ENTITY_DEPTH) == 0 {
+            let is_empty = |level: &u8| self.hash(*level, id >> (2 * level)) == Hash::EMPTY;
+            let Some(level) = (0..ENTITY_DEPTH).take_while(is_empty).last() else {
+                return Some(id);
+            };
+            id = (id + 1).next_multiple_of(1 << (2 * level));
+        }
+        None
+    }
+
     /// Of every leaf, vacant or not, under one node within a shard.
     pub fn leaf_hashes(&self, level: u8, index: u32) -> Vec<Hash> {
         let parents = index << (2 * (level - 1))..(index + 1) << (2 * (level - 1));

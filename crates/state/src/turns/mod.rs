@@ -10,11 +10,17 @@ mod plan;
 mod runner;
 mod serial;
 
-use crate::{Damaged, NewPages, Play, Threads, World, cache::BATCH, entities::Change, pages::Warm};
-use hollowmere_protocol::{Action, Domain, EntityId};
+use crate::{
+    Damaged, NewPages, Note, Play, Threads, World,
+    cache::BATCH,
+    draft::{Draft, Earlier},
+    entities::Change,
+    pages::Warm,
+};
+use hollowmere_protocol::{Action, Domain, EntityId, Founding};
 use plan::{Kind, Plan, Turn};
 use runner::{Run, Runner};
-use serial::{Conclusion, Serial, Stop, Voided};
+use serial::{Conclusion, SERIAL, Serial, Stop, Voided};
 
 /// A task takes whole groups until it has so many turns.
 const TURNS_AT_ONCE: usize = 256;
@@ -28,7 +34,7 @@ pub(crate) struct Turns<'a> {
 
 /// All that came of a tick's turns and its settlement.
 pub(crate) struct Played {
-    /// Only the last, the settlement's, has entities and actions that count in another run too.
+    /// Only the settlement's and the upkeep's, which come last, have entities and actions that count in another run too.
     runs: Vec<Run>,
     voided: Voided,
 }
@@ -84,6 +90,26 @@ impl Turns<'_> {
             Err(Stop::Damaged(damaged)) => Err(damaged),
             Err(Stop::NeedsPrivateTurns) => unreachable!("they have run"),
         }
+    }
+
+    /// Adds what timers and migrations do, once the turns and the settlement have run.
+    pub fn keep_up(
+        &self,
+        mut played: Played,
+        founding: &Founding,
+        threads: &Threads,
+    ) -> Result<Played, Damaged> {
+        let set = Vec::from_iter(played.notes().filter_map(Note::timer));
+        if set.is_empty() && !self.play.needs_upkeep(&Draft::new(self.parent), founding) {
+            return Ok(played);
+        }
+        let mut run = Run::default();
+        let mut draft = Draft::after(self.parent, Earlier::new(played.changes(threads)));
+        self.play.keep_up(&mut draft, founding, set, !self.actions.is_empty())?;
+        draft.move_to(&mut run.written, SERIAL);
+        run.written.hash_pages(self.warm, threads);
+        played.runs.push(run);
+        Ok(played)
     }
 
     fn run_shared(&self, plan: &Plan, threads: &Threads) -> Vec<Run> {
@@ -156,6 +182,11 @@ impl Played {
             is_same
         });
         changes
+    }
+
+    pub fn notes(&self) -> impl Iterator<Item = &Note> {
+        let all = self.runs.iter().flat_map(|run| &run.written.notes);
+        all.filter(|(group, _)| !self.voided.has(*group)).map(|(_, note)| note)
     }
 
     pub fn into_new_pages(self) -> NewPages {

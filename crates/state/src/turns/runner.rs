@@ -60,7 +60,7 @@ impl<'a> Runner<'a> {
     pub fn new(tick: &'a Turns, plan: &'a Plan, turns: &[u32]) -> Self {
         let hints = turns.iter().flat_map(|&turn| &plan.hints[plan.turns[turn as usize].actions()]);
         tick.parent.read_ahead(tick.warm, &Vec::from_iter(hints.filter_map(|hint| hint.page)));
-        let (draft, run) = (Draft::new(&tick.parent.entities), Run::for_turns(turns.len()));
+        let (draft, run) = (Draft::new(tick.parent), Run::for_turns(turns.len()));
         Self { tick, plan, draft, run }
     }
 

@@ -17,13 +17,13 @@ use hollowmere_protocol::EntityId;
 use std::{cmp::Reverse, collections::BinaryHeap};
 
 /// In place of a group's number, for results that always count.
-const SERIAL: u32 = u32::MAX;
+pub(super) const SERIAL: u32 = u32::MAX;
 
 /// For each group, whether its first run is void because its turns run here.
 pub(super) struct Voided(Vec<bool>);
 
 impl Voided {
-    fn has(&self, group: u32) -> bool {
+    pub fn has(&self, group: u32) -> bool {
         group != SERIAL && self.0[group as usize]
     }
 
@@ -183,7 +183,7 @@ impl<'a> Serial<'a> {
             Some(Applied { outcome: outcome.to_vec(), has_earned: false, settle: Some(id) })
         });
         let mut results = Vec::from_iter(results);
-        let mut draft = Draft::after(&parent.entities, earlier);
+        let mut draft = Draft::after(parent, earlier);
         let places = || waiting.iter().map(|&(_, (at, ..))| at);
         let bodies = places().map(|at| &actions[at].body).enumerate();
         let health = play.settle(&mut draft, bodies, &mut results);

@@ -1,6 +1,7 @@
-//! Beacons with two mistakes, to show what becomes of rules that are not deterministic.
+//! Beacons with mistakes, to show what becomes of them. A walk off the map finds each.
 //!
-//! Each is a treasure hunt off the map, in which the order of a hash set decides a player's sparks.
+//! In two, the order of a hash set decides a player's sparks. Others panic, never end, and write too
+//! much. This game also has a timer, and refuses a newcomer called Mallory.
 
 use std::{collections::HashSet, sync::LazyLock};
 
@@ -24,6 +25,10 @@ impl Game for Unstable {
         Beacons.first(context, id, ledger);
     }
 
+    fn may_join(&self, _: &Context, _: EntityId, name: &str, _: &dyn Ledger) -> bool {
+        name != "Mallory"
+    }
+
     fn join(
         &self,
         context: &Context,
@@ -40,12 +45,19 @@ impl Game for Unstable {
                 HashSet::<u32>::from_iter(0..y.into()).into_iter().next()
             }
             Ok(Verb::Walk { x: 254, .. }) => TREASURES.iter().next().copied(),
+            Ok(Verb::Walk { x: 253, y }) => Some([1, 2][usize::from(y)]),
+            Ok(Verb::Walk { x: 252, .. }) => loop {
+                std::thread::park();
+            },
+            Ok(Verb::Walk { x: 251, y }) => {
+                ledger.set_entity(call.citizen, &Entity::unseen(&[0; 4097]));
+                ledger.wake(call.citizen, context.tick + u64::from(y));
+                None
+            }
             _ => None,
         };
-        if let (Some(sparks), Some(player)) = (sparks, ledger.entity(call.citizen)) {
-            let (area, sight) =
-                (player.area.expect("players are seen"), player.sights[0].bytes.to_vec());
-            ledger.set_entity(call.citizen, &Entity::seen(area, &sight, &encode(&sparks)));
+        if let Some(sparks) = sparks {
+            set_sparks(call.citizen, sparks, ledger);
         }
         Beacons.apply(context, call, ledger)
     }
@@ -60,10 +72,20 @@ impl Game for Unstable {
         Beacons.settle(context, id, bids, ledger);
     }
 
+    fn wake(&self, _: &Context, id: EntityId, ledger: &mut dyn Ledger) {
+        set_sparks(id, 77, ledger);
+    }
+
     fn describe(&self, context: &Context, subject: Subject) -> Option<Json> {
         let Subject::Entity(entity) = subject else { return Beacons.describe(context, subject) };
         Some(serde_json::json!({ "sparks": Player::decode(entity)?.sparks }))
     }
+}
+
+fn set_sparks(id: EntityId, sparks: u32, ledger: &mut dyn Ledger) {
+    let player = ledger.entity(id).expect("it has acted");
+    let (area, sight) = (player.area.expect("players are seen"), player.sights[0].bytes.to_vec());
+    ledger.set_entity(id, &Entity::seen(area, &sight, &encode(&sparks)));
 }
 
 fn main() -> std::process::ExitCode {

@@ -1,12 +1,14 @@
 //! What the engine promises whatever the game is, shown with games that are not Hollowmere.
 
+mod workshop;
+
 use hollowmere_game::{
     Applied, Area, Call, Context, Entity, EntityId, Game, IDS_MAX, Ledger, OUTCOME_BYTES_MAX,
     Sight, Waiting, WorldParams,
 };
 use hollowmere_protocol::{
     FoundingRecord, Header, Inputs, Tick,
-    account::Account,
+    account::{Account, AccountOutcome},
     area_of, encode,
     keys::{PublicKey, SecretKey},
 };
@@ -41,6 +43,11 @@ impl Story {
 
     fn tick(&mut self, inputs: &Inputs) -> Executed {
         let executed = self.executor.execute(&self.world, &self.header, inputs).unwrap();
+        // These games assert what they see.
+        let bugs = [AccountOutcome::RulesPanicked, AccountOutcome::SettlementFailed];
+        let mut outcomes =
+            executed.receipts.iter().flat_map(|it| AccountOutcome::decode(&it.1.outcome));
+        assert!(!outcomes.any(|it| bugs.contains(&it)), "{:?}", executed.faults);
         self.world = executed.world.clone();
         self.header = executed.header;
         executed

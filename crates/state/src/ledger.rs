@@ -1,0 +1,228 @@
+//! The state as one call of the rules may see and change it.
+//!
+//! The account is taken off each record that the game reads, and put back on each that it writes.
+//! A call that overspends or breaks a limit is ended on the spot, by unwinding as a panic does.
+
+use crate::{
+    Damaged, Fault, Note, Storage, Timer,
+    ballot::{tagged, untagged},
+    fault::{Cause, Occasion, in_engine},
+    overlay::Overlay,
+    upkeep::{CREATED_ID, timer_count},
+};
+use hollowmere_game::{
+    Area, Context, Entity, IDS_MAX, Ledger, OUTCOME_BYTES_MAX, PAGE_BYTES_MAX, PAGES_MAX, Signer,
+    TIMERS_MAX, steps,
+};
+use hollowmere_protocol::{EntityId, Tick, account::Account, keys::PublicKey};
+use std::cell::{Cell, OnceCell};
+
+/// How many ids one call of `create` tries.
+const CREATE_TRIES: usize = 256;
+
+/// What a call is, and what it may do.
+pub(crate) struct Terms<'a> {
+    pub occasion: Occasion<'a>,
+    /// The citizen whose action this is, and its account as the action leaves it.
+    pub actor: Option<(EntityId, &'a Account)>,
+    pub key: Option<&'a PublicKey>,
+    pub budget: u32,
+    pub is_strict: bool,
+}
+
+pub(crate) struct Guarded<'a, S> {
+    pub storage: Overlay<'a, S>,
+    context: &'a Context<'a>,
+    terms: &'a Terms<'a>,
+    pub spent: Cell<u32>,
+    /// Set before the call is unwound, so that a game gains nothing by catching that.
+    pub failure: OnceCell<Cause>,
+    pub has_written_actor: bool,
+    /// Kept from the game, which could otherwise turn a bad disk into an outcome.
+    pub health: Result<(), Damaged>,
+}
+
+impl<'a, S: Storage> Guarded<'a, S> {
+    pub fn new(storage: &'a mut S, context: &'a Context, terms: &'a Terms) -> Self {
+        let (storage, spent, failure) = (Overlay::new(storage), Cell::new(0), OnceCell::new());
+        Self { storage, context, terms, spent, failure, has_written_actor: false, health: Ok(()) }
+    }
+
+    pub fn fault(&self, cause: String) -> Note {
+        let (tick, call) = (Tick(self.context.tick), self.terms.occasion.to_string());
+        Note::Fault(Box::new(Fault { tick, call, cause }))
+    }
+
+    pub fn check_outcome(&mut self, outcome: &mut Vec<u8>) {
+        let length = outcome.len();
+        if length > OUTCOME_BYTES_MAX {
+            self.break_limit(format!("returned an outcome of {length} bytes"), "it was cut off");
+            outcome.truncate(OUTCOME_BYTES_MAX);
+        } else if let (true, Some(tag @ 0xfe..)) = (self.terms.is_strict, outcome.first()) {
+            self.fail(Cause::BrokenLimit(format!("returned an outcome that begins with {tag:x}")));
+        }
+    }
+
+    /// Returns only to a destructor of the game's that runs while the call is unwound already.
+    #[cold]
+    fn fail(&self, cause: Cause) {
+        let _ = self.failure.set(cause);
+        if !std::thread::panicking() {
+            std::panic::resume_unwind(Box::new(()));
+        }
+    }
+
+    #[cold]
+    fn break_limit(&mut self, what: String, otherwise: &str) {
+        match self.terms.is_strict {
+            true => self.fail(Cause::BrokenLimit(what)),
+            false => self.storage.note(self.fault(format!("{what}, so {otherwise}"))),
+        }
+    }
+
+    fn spend(&self, steps: u32) {
+        self.spent.set(self.spent.get().saturating_add(steps));
+        if self.spent.get() > self.terms.budget {
+            self.fail(Cause::OverBudget(self.terms.budget));
+        }
+    }
+
+    /// For the uses that histories without budgets have made.
+    fn spend_if_strict(&self, steps: u32) {
+        if self.terms.is_strict {
+            self.spend(steps);
+        }
+    }
+
+    /// The entity and the encoded account of whoever has joined in this slot.
+    fn citizen(&self, id: EntityId) -> Option<(Entity<'_>, &[u8])> {
+        Entity::split_record(self.storage.record(id)?).filter(|(_, account)| !account.is_empty())
+    }
+
+    fn is_slot(&self, id: EntityId) -> bool {
+        id < self.context.world.citizen_slots
+    }
+
+    fn check_id(&self, id: EntityId) -> Result<(), &'static str> {
+        let is_actor = self.terms.actor.is_some_and(|(actor, _)| actor == id);
+        if id >= IDS_MAX {
+            Err("that id is the engine's")
+        } else if matches!(self.terms.occasion, Occasion::First(own) if own != id) {
+            Err("`first` may write only its own entity")
+        } else if self.is_slot(id) && !is_actor && self.citizen(id).is_none() {
+            Err("nobody has joined in that slot")
+        } else {
+            Ok(())
+        }
+    }
+
+    fn write_entity(&mut self, id: EntityId, entity: &Entity) -> Result<(), &'static str> {
+        if !entity.fits() {
+            return Err("its body or one of its sights is too long");
+        }
+        self.check_id(id)?;
+        let world = self.context.world;
+        let entity = Entity { area: entity.area.filter(|&area| world.contains(area)), ..*entity };
+        let record = match self.terms.actor {
+            Some((actor, account)) if actor == id => {
+                self.has_written_actor = true;
+                account.record_with(&entity)
+            }
+            _ if self.is_slot(id) => {
+                let (old, account) = self.citizen(id).expect("the id was checked");
+                let mut record = Entity { area: old.area, ..entity }.begin_record(account.len());
+                record.extend_from_slice(account);
+                record
+            }
+            _ if entity == Entity::default() => Vec::new(),
+            _ => entity.begin_record(0),
+        };
+        self.storage.set_record(id, record);
+        Ok(())
+    }
+
+    fn write_page(&mut self, id: EntityId, number: u32, page: Vec<u8>) -> Result<(), &'static str> {
+        if number >= PAGES_MAX || page.len() > PAGE_BYTES_MAX {
+            return Err("an entity has at most 4,096 pages of 4,096 bytes");
+        }
+        self.check_id(id)?;
+        if number > self.storage.page_count(id) {
+            return Err("the page before it does not exist");
+        }
+        self.storage.set_page(id, number, page);
+        Ok(())
+    }
+
+    /// Moves the engine's cursor past the id.
+    fn vacant_id(&mut self) -> Option<EntityId> {
+        self.storage.parent()?;
+        let first = self.context.world.first_ids()[1].end;
+        let mut next = self.storage.record(CREATED_ID).and_then(untagged).unwrap_or(first);
+        let found = (0..CREATE_TRIES).find_map(|_| {
+            let id = [next, first].into_iter().find(|&id| id < IDS_MAX && !self.is_slot(id))?;
+            next = id + 1;
+            (self.storage.record(id).is_none() && self.storage.page_count(id) == 0).then_some(id)
+        });
+        self.storage.set_record(CREATED_ID, tagged(&next));
+        found
+    }
+}
+
+impl<S: Storage> Ledger for Guarded<'_, S> {
+    fn entity(&self, id: EntityId) -> Option<Entity<'_>> {
+        self.spend_if_strict(steps::ENTITY);
+        in_engine(|| if id < IDS_MAX { Entity::of_record(self.storage.record(id)?) } else { None })
+    }
+
+    fn set_entity(&mut self, id: EntityId, entity: &Entity) {
+        let length = entity.body.len().min(Entity::BODY_BYTES_MAX);
+        self.spend_if_strict(steps::SET_ENTITY + (length / steps::BODY_BYTES_PER_STEP) as u32);
+        if let Err(why) = in_engine(|| self.write_entity(id, entity)) {
+            self.break_limit(format!("wrote entity {id}, but {why}"), "the write was dropped");
+        }
+    }
+
+    fn page(&mut self, id: EntityId, number: u32) -> Option<Vec<u8>> {
+        self.spend_if_strict(steps::PAGE);
+        if id >= IDS_MAX {
+            return None;
+        }
+        in_engine(|| self.storage.page(id, number)).unwrap_or_else(|damaged| {
+            self.health = self.health.and(Err(damaged));
+            None
+        })
+    }
+
+    fn set_page(&mut self, id: EntityId, number: u32, page: Vec<u8>) {
+        self.spend_if_strict(steps::SET_PAGE);
+        if let Err(why) = in_engine(|| self.write_page(id, number, page)) {
+            let what = format!("wrote page {number} of entity {id}, but {why}");
+            self.break_limit(what, "the write was dropped");
+        }
+    }
+
+    fn create(&mut self, entity: &Entity) -> Option<EntityId> {
+        self.spend(steps::CREATE);
+        in_engine(|| self.vacant_id()).inspect(|&id| self.set_entity(id, entity))
+    }
+
+    fn wake(&mut self, id: EntityId, tick: u64) {
+        self.spend(steps::WAKE);
+        if in_engine(|| self.storage.parent().map_or(0, timer_count)) >= TIMERS_MAX {
+            self.fail(Cause::BrokenLimit(format!("set a timer, but {TIMERS_MAX} are waiting")));
+        }
+        self.storage.note(Note::Timer(Timer { tick: tick.max(self.context.tick + 1), id }));
+    }
+
+    fn in_area(&self, area: Area) -> Vec<EntityId> {
+        let ids =
+            in_engine(|| self.storage.parent().map(|it| it.seen_in(area))).unwrap_or_default();
+        self.spend(steps::IN_AREA + (ids.len() / steps::IDS_PER_STEP) as u32);
+        ids
+    }
+
+    fn signer(&self) -> Option<Signer> {
+        let key = self.terms.actor?.1.live_key(self.terms.key?)?;
+        Some(Signer { key: key.public.0, is_owner: key.owner })
+    }
+}

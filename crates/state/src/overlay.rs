@@ -1,0 +1,118 @@
+//! Writes that are kept from the storage under them until they are committed.
+
+use crate::{Damaged, Note, Parent, Storage, Timer};
+use foldhash::HashMap;
+use hollowmere_protocol::EntityId;
+use std::collections::BTreeMap;
+
+type Record = (EntityId, Vec<u8>);
+
+pub(crate) struct Overlay<'a, S> {
+    pub under: &'a mut S,
+    pub pending: Pending,
+}
+
+/// Most calls write one or two records and nothing else, and those take no allocation here.
+#[derive(Default, PartialEq)]
+pub(crate) struct Pending {
+    first: [Option<Record>; 2],
+    rest: Option<Box<Rest>>,
+}
+
+#[derive(Default, PartialEq)]
+struct Rest {
+    records: Vec<Record>,
+    /// Into `records`.
+    places: HashMap<EntityId, u32>,
+    pages: BTreeMap<(EntityId, u32), Vec<u8>>,
+    notes: Vec<Note>,
+}
+
+impl Pending {
+    /// The written entities. Some may come more than once.
+    pub fn ids(&self) -> Vec<EntityId> {
+        let rest = self.rest.iter().flat_map(|rest| {
+            rest.records.iter().map(|it| it.0).chain(rest.pages.keys().map(|it| it.0))
+        });
+        self.first.iter().flatten().map(|it| it.0).chain(rest).collect()
+    }
+
+    pub fn timers(&self) -> Vec<Timer> {
+        self.rest.iter().flat_map(|rest| &rest.notes).filter_map(Note::timer).collect()
+    }
+
+    #[inline]
+    fn record(&self, id: EntityId) -> Option<&[u8]> {
+        let found = self.first.iter().flatten().find(|it| it.0 == id).or_else(|| {
+            let rest = self.rest.as_ref()?;
+            Some(&rest.records[*rest.places.get(&id)? as usize])
+        });
+        Some(&found?.1)
+    }
+
+    fn rest(&mut self) -> &mut Rest {
+        self.rest.get_or_insert_default()
+    }
+}
+
+impl<'a, S: Storage> Overlay<'a, S> {
+    pub fn new(under: &'a mut S) -> Self {
+        Self { under, pending: Pending::default() }
+    }
+
+    pub fn commit(&mut self) {
+        for (id, record) in self.pending.first.iter_mut().filter_map(Option::take) {
+            self.under.set_record(id, record);
+        }
+        let Some(rest) = self.pending.rest.take() else { return };
+        rest.records.into_iter().for_each(|(id, record)| self.under.set_record(id, record));
+        for ((id, number), page) in rest.pages {
+            self.under.set_page(id, number, page);
+        }
+        rest.notes.into_iter().for_each(|note| self.under.note(note));
+    }
+}
+
+impl<S: Storage> Storage for Overlay<'_, S> {
+    fn record(&self, id: EntityId) -> Option<&[u8]> {
+        let Some(record) = self.pending.record(id) else { return self.under.record(id) };
+        (!record.is_empty()).then_some(record)
+    }
+
+    fn set_record(&mut self, id: EntityId, record: Vec<u8>) {
+        let mut first = self.pending.first.iter_mut();
+        if let Some(place) = first.find(|it| it.as_ref().is_none_or(|it| it.0 == id)) {
+            return *place = Some((id, record));
+        }
+        let Rest { records, places, .. } = self.pending.rest();
+        let place = *places.entry(id).or_insert(records.len() as u32);
+        match records.get_mut(place as usize) {
+            Some(old) => old.1 = record,
+            None => records.push((id, record)),
+        }
+    }
+
+    fn page_count(&mut self, id: EntityId) -> u32 {
+        let last = self.pending.rest().pages.range((id, 0)..=(id, u32::MAX)).next_back();
+        last.map_or(0, |((_, number), _)| number + 1).max(self.under.page_count(id))
+    }
+
+    fn page(&mut self, id: EntityId, number: u32) -> Result<Option<Vec<u8>>, Damaged> {
+        match self.pending.rest.as_ref().and_then(|rest| rest.pages.get(&(id, number))) {
+            Some(page) => Ok(Some(page.clone())),
+            None => self.under.page(id, number),
+        }
+    }
+
+    fn set_page(&mut self, id: EntityId, number: u32, page: Vec<u8>) {
+        self.pending.rest().pages.insert((id, number), page);
+    }
+
+    fn parent(&self) -> Option<&dyn Parent> {
+        self.under.parent()
+    }
+
+    fn note(&mut self, note: Note) {
+        self.pending.rest().notes.push(note);
+    }
+}

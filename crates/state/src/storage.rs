@@ -1,0 +1,60 @@
+//! What a call of the rules runs against.
+
+use crate::{Damaged, Fault, Timer};
+use hollowmere_protocol::{Area, EntityId};
+
+/// Whole records and pages. A read returns what was last set.
+pub trait Storage {
+    /// `None` if the id is vacant.
+    fn record(&self, id: EntityId) -> Option<&[u8]>;
+
+    /// An empty record makes the id vacant.
+    fn set_record(&mut self, id: EntityId, record: Vec<u8>);
+
+    fn page_count(&mut self, id: EntityId) -> u32;
+
+    /// `None` if the entity has no page of this number.
+    fn page(&mut self, id: EntityId, number: u32) -> Result<Option<Vec<u8>>, Damaged>;
+
+    /// Replaces one of an entity's pages, or adds the next one.
+    fn set_page(&mut self, id: EntityId, number: u32, page: Vec<u8>);
+
+    /// `None` for a storage that is no part of a tick.
+    fn parent(&self) -> Option<&dyn Parent> {
+        None
+    }
+
+    /// Keeps this for the end of the tick, if the storage is part of one.
+    fn note(&mut self, _note: Note) {}
+}
+
+/// The state as it was when the tick began. No answer depends on the order of turns, so turns that
+/// ask can still run side by side.
+pub trait Parent {
+    /// Rising.
+    fn seen_in(&self, area: Area) -> Vec<EntityId>;
+
+    /// The lowest id from this one on that has a record or a page.
+    fn occupied_from(&self, id: EntityId) -> Option<EntityId>;
+
+    fn record(&self, id: EntityId) -> Option<Vec<u8>>;
+}
+
+/// What a call leaves beside its writes. The order of notes reaches no result.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Note {
+    Timer(Timer),
+    Fault(Box<Fault>),
+}
+
+impl Note {
+    pub fn timer(&self) -> Option<Timer> {
+        let Self::Timer(timer) = self else { return None };
+        Some(*timer)
+    }
+
+    pub fn fault(&self) -> Option<&Fault> {
+        let Self::Fault(fault) = self else { return None };
+        Some(fault)
+    }
+}

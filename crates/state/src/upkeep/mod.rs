@@ -1,0 +1,128 @@
+//! What happens by itself at the end of a tick: timers wake their entities, and a migration moves on.
+//!
+//! Both keep their place in the state, under reserved ids that stay vacant in a game that uses neither.
+//! They share a fixed part of the cap on work, and what does not fit waits for the next tick.
+
+mod timers;
+
+pub use timers::Timer;
+pub(crate) use timers::{Timers, timer_count};
+
+use crate::{
+    Damaged, Play, Storage,
+    amendment::{SCHEDULE_ID, Schedule},
+    ballot::{tagged, untagged},
+    fault::Occasion,
+    ledger::Terms,
+    overlay::Overlay,
+};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use hollowmere_game::{IDS_MAX, Ledger, WAKE_RETRY_TICKS, steps};
+use hollowmere_protocol::{EntityId, Founding, Tick};
+use std::ops::Range;
+
+pub(crate) const IDS: Range<EntityId> = (1 << 24) - 768..(1 << 24) - 705;
+const TIMERS_ID: EntityId = IDS.start;
+const MIGRATION_ID: EntityId = IDS.start + 1;
+/// Holds the id that [`Ledger::create`] tries next.
+pub(crate) const CREATED_ID: EntityId = IDS.start + 2;
+const TIMER_PAGE_IDS: Range<EntityId> = IDS.start + 4..IDS.end;
+
+/// Upkeep runs on one thread, so it gets only this part of the cap.
+const CAP_DIVISOR: u32 = 16;
+/// The units of a tick without actions. After a halt, thousands of those must run in a few seconds.
+const EMPTY_TICK_UNITS: u32 = 256;
+
+/// The next entity to migrate, in the first version from this one on that has a migration.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserializeBounded)]
+struct Migration {
+    version: u32,
+    next: EntityId,
+}
+
+impl Play<'_> {
+    /// Whether [`Self::keep_up`] would do anything if the tick has set no timer.
+    pub(crate) fn needs_upkeep(&self, storage: &impl Storage, founding: &Founding) -> bool {
+        Timers::open(storage).is_due(self.context.tick)
+            || self.migration(storage, founding).is_some()
+    }
+
+    /// Ends the game's part of a tick, whose actions and settlements have set the timers in `set`.
+    pub fn keep_up(
+        &self,
+        storage: &mut impl Storage,
+        founding: &Founding,
+        set: Vec<Timer>,
+        has_actions: bool,
+    ) -> Result<(), Damaged> {
+        let (context, mut timers) = (&self.context, Timers::open(storage));
+        timers.insert_all(storage, set)?;
+        let schedule = Schedule::from_record(storage.record(SCHEDULE_ID), founding);
+        let share = (schedule.tick_work_at(Tick(context.tick)) / CAP_DIVISOR).max(EMPTY_TICK_UNITS);
+        let mut left = if has_actions { share } else { EMPTY_TICK_UNITS };
+
+        let kept = self.migration(storage, founding).map_or(0, |_| left / 2);
+        while left > kept && timers.is_due(context.tick) {
+            let id = timers.pop(storage)?.id;
+            let wake = |ledger: &mut dyn Ledger| self.game.wake(context, id, ledger);
+            let units = self.by_itself(storage, &mut timers, Occasion::Timer(id), wake)?;
+            if units.is_none() {
+                let retry = Timer { tick: context.tick + WAKE_RETRY_TICKS, id };
+                timers.insert_all(storage, vec![retry])?;
+            }
+            left = left.saturating_sub(units.unwrap_or(FAILURE_UNITS));
+        }
+
+        left = left.max(kept);
+        while left > 0
+            && let Some(Migration { version, next }) = self.migration(storage, founding)
+        {
+            let id = storage.parent().and_then(|parent| parent.occupied_from(next));
+            let Some(id) = id.filter(|&id| id < IDS_MAX) else {
+                let done = Migration { version: version + 1, next: 0 };
+                storage.set_record(MIGRATION_ID, tagged(&done));
+                // The next migration must find the entities that this one has just created.
+                break;
+            };
+            storage.set_record(MIGRATION_ID, tagged(&Migration { version, next: id + 1 }));
+            let is_there = storage.record(id).is_some() || storage.page_count(id) > 0;
+            let units =
+                self.by_itself(storage, &mut timers, Occasion::Migration(id), |ledger| {
+                    if is_there {
+                        self.game.migrate(context, version, id, ledger);
+                    }
+                })?;
+            left = left.saturating_sub(units.unwrap_or(FAILURE_UNITS));
+        }
+        timers.save(storage);
+        Ok(())
+    }
+
+    /// The one that is under way.
+    fn migration(&self, storage: &impl Storage, founding: &Founding) -> Option<Migration> {
+        let first = Migration { version: founding.rules_version + 1, next: 0 };
+        let saved = storage.record(MIGRATION_ID).and_then(untagged).unwrap_or(first);
+        let version = (saved.version..=self.context.version).find(|&it| self.game.migrates(it))?;
+        Some(Migration { version, ..saved })
+    }
+
+    /// Returns the units that the call used, or `None` if it failed.
+    fn by_itself(
+        &self,
+        storage: &mut impl Storage,
+        timers: &mut Timers,
+        occasion: Occasion,
+        rules: impl FnOnce(&mut dyn Ledger),
+    ) -> Result<Option<u32>, Damaged> {
+        let terms = Terms { is_strict: true, ..self.terms(occasion, steps::PER_WAKE) };
+        let mut overlay = Overlay::new(storage);
+        let ran = self.run(&mut overlay, &terms, |ledger| rules(ledger))?;
+        let set = overlay.pending.timers();
+        overlay.commit();
+        timers.insert_all(storage, set)?;
+        Ok(ran.result.ok().map(|()| ran.steps.div_ceil(steps::PER_UNIT).max(1)))
+    }
+}
+
+/// A call that fails is charged its whole budget.
+const FAILURE_UNITS: u32 = steps::PER_WAKE / steps::PER_UNIT;
