@@ -51,6 +51,8 @@ pub enum JoinError {
     NoDoor,
     #[error("the join expired: try again")]
     Expired,
+    #[error("the join expired, and a witness says that the game does not admit this key or name")]
+    Refused,
     #[error(transparent)]
     Act(#[from] ActError),
     #[error("cannot save the join: {0}")]
@@ -173,6 +175,7 @@ async fn fate_unless_taken(
     let (mut door, mut is_taken) = (player.client().gateway(), false);
     // One door's refusal may be a follower's, or a lie.
     let (mut tried, mut refusing) = (BTreeSet::from_iter(door), BTreeSet::new());
+    let mut expiry = JoinError::Expired;
     loop {
         match player.next().await {
             Event::Settled { fate, .. } if made_citizen(&fate) => return Ok(Some(fate)),
@@ -181,7 +184,7 @@ async fn fate_unless_taken(
             Event::Settled { .. } if !tried.is_empty() && tried == refusing => {
                 return Err(JoinError::NoDoor);
             }
-            Event::Settled { .. } => return Err(JoinError::Expired),
+            Event::Settled { .. } => return Err(expiry),
             Event::Tick(seen) if !account::is_open(&world, record(&seen), seen.tick().next()) => {
                 is_taken = true;
                 let holder = record(&seen).and_then(Account::of_record);
@@ -196,6 +199,9 @@ async fn fate_unless_taken(
             }
             Event::Refused(refusal) if refusal.reason == Reason::JoinElsewhere => {
                 refusing.extend(door);
+            }
+            Event::Refused(refusal) if refusal.reason == Reason::Unauthorised => {
+                expiry = JoinError::Refused;
             }
             _ => {}
         }

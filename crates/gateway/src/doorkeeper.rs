@@ -68,6 +68,12 @@ impl Gateway {
         recent: &Recent,
     ) -> Result<(), Reason> {
         let (keeper, now) = (&self.doorkeeper, now());
+        if action.is_join()
+            && let (Some(game), Some(newest)) = (self.config.game, recent.newest_if_current())
+            && newest.world.refuses_join(game, self.source.founding(), &action)
+        {
+            return Err(Reason::Unauthorised);
+        }
         self.door.offer(action, sender, refusals, recent, now)?;
         if keeper.is_idle.load(SeqCst) {
             let serving = keeper.inline_checks.try_lock();
