@@ -84,6 +84,7 @@ impl Program {
 /// Parses the command line, sets up logging, and prints an error if `run` gives one.
 pub fn main<C: clap::Subcommand>(run: impl FnOnce(C) -> anyhow::Result<()>) -> ExitCode {
     crate::memory::keep_what_is_freed();
+    crate::node::bugs::hush_panics_of_rules();
     let cli = Cli::<C>::parse();
     let done = cli.logging.init().and_then(|()| run(cli.command));
     crate::logging::flush();

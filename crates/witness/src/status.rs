@@ -115,6 +115,8 @@ pub enum PhaseLabel {
     /// A quorum is there, but no state hash has a quorum of previews.
     SplitVote,
     Diverged,
+    /// One call of the game's rules has not ended in seconds. The sentence names it.
+    Stuck(String),
     /// Its seat has changed hands, and the new committee has certified a tick. Its key may be erased.
     Retired,
     /// This build lacks the next tick's rules, has seen a fork, or has a bug.

@@ -1,11 +1,11 @@
-//! Rules that go by the order of a hash set, on four witness processes.
+//! Rules that go by the order of a hash set, panic or never end, on four witness processes.
 
 use std::{fs, path::PathBuf, process::Stdio, sync::Arc, time::Duration};
 
 use beacons::{Verb, encode};
 use hollowmere::dev::controls::View;
-use hollowmere_client::{Fate, Player, join};
-use hollowmere_protocol::{EntityId, Founding, keys::SecretKey};
+use hollowmere_client::{Fate, JoinError, Player, join};
+use hollowmere_protocol::{EntityId, Founding, account::AccountOutcome, keys::SecretKey};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::{
@@ -113,6 +113,75 @@ async fn a_report_that_the_disk_refuses_is_written_once_it_can_be() {
     .await;
 }
 
+#[tokio::test]
+async fn a_panic_fails_one_action_and_dev_names_it_and_says_when_edited_rules_do_not_fit() {
+    within_time(async {
+        let mut world = World::start(tempfile::tempdir().unwrap(), UNSTABLE).await;
+        let (id, mut ada) = world.join(1).await;
+        assert_eq!(walk(&mut ada, 253, 7).await, AccountOutcome::RulesPanicked.encode());
+        let line = world.line_with("(verb 00fd07) panicked at ").await;
+        for part in [&format!("citizen {id}'s action"), "beacons-unstable.rs", "out of bounds"] {
+            assert!(line.contains(part), "{line}");
+        }
+        until(async || world.logs_with("(verb 00fd07) panicked") >= 3).await;
+
+        walk(&mut ada, 251, 3).await;
+        world.line_with("too long, so the write was dropped").await;
+        let sparks = |player: &Player| {
+            let (_, record) = player.client().seen()?.record.as_ref()?;
+            Some(beacons::Player::decode(&hollowmere_game::Entity::of_record(record)?)?.sparks)
+        };
+        while sparks(&ada) != Some(77) {
+            ada.next().await;
+        }
+        let refusal = world.join_as(2, "Mallory").await.map(drop).unwrap_err();
+        assert!(matches!(refusal, JoinError::Refused), "{refusal}");
+
+        // Without checkpoints, the other build must execute the tick of the panic.
+        world.run("dev stop 0 1 2 3").await;
+        world.dev.kill().await.unwrap();
+        ALL.into_iter()
+            .for_each(|it| fs::remove_dir_all(world.folder(it).join("data/state")).unwrap());
+        let mut dev = World::spawn_dev(&world.home, FIXED);
+        let mut lines = BufReader::new(dev.stdout.take().unwrap()).lines();
+        while !lines.next_line().await.unwrap().unwrap().contains("no longer fit this world") {}
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_action_that_does_not_end_is_named_and_does_not_hold_up_a_stop() {
+    within_time(async {
+        let mut world = World::start(tempfile::tempdir().unwrap(), UNSTABLE).await;
+        world.run("dev stop 0").await;
+        let mut witness = world.start_as_an_operator(0);
+        until(async || world.health(0).await["phase"] == "signing").await;
+        let (id, mut ada) = world.join(1).await;
+        tokio::select! {
+            _ = walk(&mut ada, 252, 0) => panic!("it ended"),
+            () = until(async || world.health(0).await["phase"] == "stuck") => {}
+        }
+        let health = reqwest::get(format!("{}/health", world.view.witnesses[0].admin_url)).await;
+        assert_eq!(health.unwrap().status(), 503);
+        let line = world.line_with(&format!("is still executing citizen {id}'s action")).await;
+        assert!(line.contains("(verb 00fc00)"), "{line}");
+
+        let terminate = format!("kill {}", witness.id().unwrap());
+        Command::new("sh").args(["-c", &terminate]).status().await.unwrap();
+        assert!(witness.wait().await.unwrap().success());
+    })
+    .await;
+}
+
+async fn walk(player: &mut Player, x: u8, y: u8) -> Vec<u8> {
+    loop {
+        let (_, fate) = player.perform(encode(&Verb::Walk { x, y })).await.unwrap();
+        if let Fate::Applied { outcome, .. } = fate {
+            return outcome.to_vec();
+        }
+    }
+}
+
 async fn while_tossing<T>(mut player: Player, wait: impl Future<Output = T>) -> T {
     let tossing = async {
         loop {
@@ -145,10 +214,14 @@ struct World {
 }
 
 impl World {
-    async fn start(home: TempDir, program: &str) -> Self {
+    fn spawn_dev(home: &TempDir, program: &str) -> Child {
         let mut dev = Command::new(program);
-        dev.args(["dev", "--port", "0"]).current_dir(&home).stdout(Stdio::piped());
-        let mut dev = dev.kill_on_drop(true).spawn().unwrap();
+        dev.args(["dev", "--port", "0"]).current_dir(home).stdout(Stdio::piped());
+        dev.kill_on_drop(true).spawn().unwrap()
+    }
+
+    async fn start(home: TempDir, program: &str) -> Self {
+        let mut dev = Self::spawn_dev(&home, program);
         let mut output = BufReader::new(dev.stdout.take().unwrap()).lines();
         let first_line = output.next_line().await.unwrap().unwrap();
         let address = first_line.rsplit(' ').next().unwrap();
@@ -173,12 +246,16 @@ impl World {
     }
 
     async fn join(&self, seed: u8) -> (EntityId, Player) {
+        self.join_as(seed, "Ada").await.unwrap()
+    }
+
+    async fn join_as(&self, seed: u8, name: &str) -> Result<(EntityId, Player), JoinError> {
         let urls = self.view.witnesses.iter().map(|witness| witness.url.clone()).collect();
         let founding = fs::read(self.home.path().join("dev-world/founding.json")).unwrap();
         let founding = Arc::new(Founding::from_json(&founding).unwrap());
         let key = SecretKey::from_seed(&[seed; 32]);
-        let joined = join(founding, urls, &key, "Ada", |_| Ok(())).await.unwrap();
-        (joined.join.citizen, joined.player)
+        let joined = join(founding, urls, &key, name, |_| Ok(())).await?;
+        Ok((joined.join.citizen, joined.player))
     }
 
     async fn resumes_on_the_fixed_build(mut self) {
@@ -189,9 +266,13 @@ impl World {
 
     /// The next line in which `dev` says why a witness has stopped.
     async fn next_stop(&mut self) -> String {
+        self.line_with("has stopped signing").await
+    }
+
+    async fn line_with(&mut self, words: &str) -> String {
         loop {
             let line = self.lines.recv().await.unwrap();
-            if line.contains("has stopped signing") {
+            if line.contains(words) {
                 return line;
             }
         }

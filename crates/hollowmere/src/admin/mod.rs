@@ -137,6 +137,9 @@ impl Admin {
         if is_ready(&status.phase) && !is_current {
             status.phase = PhaseLabel::CatchingUp;
         }
+        if let Some(sentence) = crate::node::endless::call().filter(|_| is_healthy(&status.phase)) {
+            status.phase = PhaseLabel::Stuck(sentence);
+        }
         status
     }
 }
@@ -150,7 +153,8 @@ fn verdict(status: Status, is_good: fn(&PhaseLabel) -> bool) -> (StatusCode, Jso
 
 /// False only when waiting will not help, and a person must act.
 fn is_healthy(phase: &PhaseLabel) -> bool {
-    !matches!(phase, PhaseLabel::Twin | PhaseLabel::SplitVote | PhaseLabel::Stopped(_))
+    use PhaseLabel::{SplitVote, Stopped, Stuck, Twin};
+    !matches!(phase, Twin | SplitVote | Stuck(_) | Stopped(_))
 }
 
 /// Whether it does its whole job now. A rolling restart waits for this before it goes on.

@@ -1,4 +1,5 @@
-//! Tells a game's author why a witness has stopped signing, as it does for nondeterministic rules.
+//! Tells a game's author what is wrong with the rules: why a witness has stopped signing, which call
+//! failed or does not end, and when an edit no longer fits the world.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -8,6 +9,8 @@ use super::{Controls, say};
 use crate::admin::Report;
 
 const PAUSE: Duration = Duration::from_secs(1);
+const EDITED: &str = "These rules no longer fit this world: they give another result for a tick that it \
+    has certified. Undo the edit, make it a new version of the rules, or delete the world's folder.";
 
 /// Runs for ever.
 pub async fn show(controls: &Controls) {
@@ -16,16 +19,26 @@ pub async fn show(controls: &Controls) {
     loop {
         tokio::time::sleep(PAUSE).await;
         let witnesses = controls.witnesses.lock().await.view();
+        let (mut lines, mut phases) = (Vec::new(), Vec::new());
         for witness in witnesses {
             let url = format!("{}/status", witness.admin_url);
             // A witness that does not answer is starting, or was stopped on purpose.
-            if let Ok(answer) = client.get(url).send().await
-                && let Ok(report) = answer.json::<Report>().await
-                && let PhaseLabel::Stopped(reason) = report.status.phase
-                && shown.insert((witness.id, reason.clone()))
-            {
-                say(format!("{} has stopped signing: {reason}", witness.name));
-            }
+            let Ok(answer) = client.get(url).send().await else { continue };
+            let Ok(report) = answer.json::<Report>().await else { continue };
+            lines.extend(report.faults.iter().map(|fault| format!("A bug in the rules: {fault}")));
+            lines.extend(match &report.status.phase {
+                PhaseLabel::Stopped(why) => {
+                    Some(format!("{} has stopped signing: {why}", witness.name))
+                }
+                PhaseLabel::Stuck(why) => Some(format!("Stuck: {why}")),
+                _ => None,
+            });
+            phases.push(report.status.phase);
         }
+        // With nobody left to repair it from, a divergence is no fault of one machine.
+        if !phases.is_empty() && phases.iter().all(|phase| *phase == PhaseLabel::Diverged) {
+            lines.push(EDITED.into());
+        }
+        lines.into_iter().filter(|line| shown.insert(line.clone())).for_each(say);
     }
 }

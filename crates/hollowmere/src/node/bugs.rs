@@ -1,4 +1,4 @@
-//! A failed assertion, or any other panic, ends the process and keeps it from starting again.
+//! A failed assertion, or any other panic but the game's own, ends the process and keeps it from starting again.
 //!
 //! A witness that halts is better than one that signs with a bug, and a restart would only bring the
 //! same bug back. So the panic is left in the log folder, where every start looks for it.
@@ -50,9 +50,22 @@ pub fn refuse_to_start_after_one(log_folder: &Path) -> anyhow::Result<()> {
     )
 }
 
+/// The executor reports these, and one bug may panic in every action of a tick.
+pub fn hush_panics_of_rules() {
+    let print = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        if !hollowmere_state::is_panic_of_rules(panic) {
+            print(panic);
+        }
+    }));
+}
+
 pub fn stop_at_the_first(log_folder: &Path) {
     let (file, print) = (file_in(log_folder), panic::take_hook());
     panic::set_hook(Box::new(move |panic| {
+        if hollowmere_state::is_panic_of_rules(panic) {
+            return;
+        }
         // Printing would wait for a reader that has stalled.
         let report = |advice: Option<&str>| {
             if crate::logging::flush() {
