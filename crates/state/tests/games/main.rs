@@ -45,9 +45,10 @@ impl Story {
         let executed = self.executor.execute(&self.world, &self.header, inputs).unwrap();
         // These games assert what they see.
         let bugs = [AccountOutcome::RulesPanicked, AccountOutcome::SettlementFailed];
-        let mut outcomes =
-            executed.receipts.iter().flat_map(|it| AccountOutcome::decode(&it.1.outcome));
-        assert!(!outcomes.any(|it| bugs.contains(&it)), "{:?}", executed.faults);
+        for outcome in executed.receipts.iter().flat_map(|it| AccountOutcome::decode(&it.1.outcome))
+        {
+            assert!(!bugs.contains(&outcome), "{:?}", executed.faults);
+        }
         self.world = executed.world.clone();
         self.header = executed.header;
         executed
