@@ -75,7 +75,7 @@ async fn the_world_that_93ed34e_founded_grows_to_16_seats_and_shrinks_to_7() {
     honest[0].run(r#"cp addresses.txt "$SHARED/founders.address""#).await;
     let account = json(&player, "cat me.json").await["account"].clone();
     let mut players =
-        Vec::from_iter((0..4).map(|at| person_beside(&player, home.path(), &format!("p{at}"))));
+        Vec::from_iter((0..4).map(|at| person_beside(&honest[0], home.path(), &format!("p{at}"))));
     join_all(players.iter().map(|it| it.run(r#"hollowmere join "$NAME" --at "$WORLD_URL""#))).await;
     players.push(player);
     players.iter_mut().for_each(|player| player.start(LOAD));
@@ -158,8 +158,8 @@ async fn a_full_world_takes_newcomers_of_all_three_clients_once_slots_are_added(
         operator.set("NOTICE", "3s");
         operator.set("SLOTS", 101);
     }
-    let small = "--citizen-slots 1 --entities 200 --state-mb 0 --out";
-    operators[0].run(&step("assemble").replace("--out", small)).await;
+    let small = "--citizen-slots 1 --entities 200 --state-mb 0";
+    operators[0].run(&step("assemble").replace("--entities 20000 --state-mb 10", small)).await;
     operators[0].run(r#"sed -i 's/"tick_ms": 600/"tick_ms": 200/' "$SHARED/draft.json""#).await;
     for name in ["endorse", "seal"] {
         join_all(operators.iter().map(|it| it.run(step(name)))).await;
