@@ -66,7 +66,7 @@ async fn a_private_witness_takes_players_and_joins_through_its_sentries() {
     let (_, status) = get(&format!("{}/v1/status", west.url)).await.unwrap();
     let seat = status["witness"].as_u64().expect("a sentry names its witness's seat");
     assert_eq!(founding.witnesses[seat as usize].name, "ada");
-    let citizen = founding.own_slots(seat as _).next().unwrap();
+    let citizen = founding.committees.founders().slots().own(seat as _).next().unwrap();
     let (urls, key): (Arc<[_]>, _) = ([west.url.clone()].into(), SecretKey::from_seed(&[1; 32]));
     let mut player = players::player(&founding, &urls, citizen, &key);
     let verb = AccountVerb::Join { name: "tester".into() }.encode();

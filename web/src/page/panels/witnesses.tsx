@@ -6,6 +6,7 @@ import type { Certified, Health } from "../../client/index.ts";
 import { controlDev } from "../source.ts";
 import { deedInWords, duration, figure } from "../words.ts";
 import type { Props } from "./parts.tsx";
+import { Turnout } from "./turnout.tsx";
 
 const HEALTH: Record<Health, string> = {
   connecting: "Connecting",
@@ -244,6 +245,7 @@ export function Witnesses({ game }: Props) {
           Dropped {game.witnessName(url)}: {lie}.
         </p>
       ))}
+      <Turnout game={game} />
       <h3>The world “{name}”</h3>
       <code>{game.id}</code>
       <p class="quiet">
