@@ -1,6 +1,7 @@
 //! The shipped program on machines as they really are: with other programs' files, proxies, editors,
 //! log readers and limits, and with what an earlier release left there.
 
+mod cold_keys;
 mod files;
 #[path = "../operators/guide.rs"]
 mod guide;
