@@ -166,7 +166,7 @@ async fn a_full_world_takes_newcomers_of_all_three_clients_once_slots_are_added(
     }
     operators.iter_mut().for_each(|operator| operator.start(step("run")));
     join_all(operators.iter().map(|it| it.run(step("wait")))).await;
-    let [first, second] = ["first", "second"].map(|name| {
+    let [mut first, second] = ["first", "second"].map(|name| {
         let mut player = Person::new(home.path(), name);
         player.set("WORLD_URL", &operators[0].url);
         player
@@ -174,6 +174,8 @@ async fn a_full_world_takes_newcomers_of_all_three_clients_once_slots_are_added(
     let join = r#"hollowmere join "$NAME" --at "$WORLD_URL""#;
     let metrics = "curl -fsS http://$HOLLOWMERE_LISTEN_ADMIN/metrics | grep citizen_slots";
     first.run(join).await;
+    // In so small a world, an idle citizen would lapse within the notice.
+    first.start(LOAD);
     second.is_refused(join, "full").await;
     assert!(operators[0].run(metrics).await.contains("hollowmere_citizen_slots_open 0"));
 
@@ -181,9 +183,7 @@ async fn a_full_world_takes_newcomers_of_all_three_clients_once_slots_are_added(
     status_says(&operators[0], "seats    epoch 1").await;
     assert!(operators[0].run(metrics).await.contains("hollowmere_citizen_slots_open 100"));
     second.run(join).await;
-    for player in [&first, &second] {
-        assert_eq!(json(player, "hollowmere act say hello --json").await["outcome"], "said");
-    }
+    assert_eq!(json(&second, "hollowmere act say hello --json").await["outcome"], "said");
     for said in latecomers(&second).await {
         let id: u32 =
             said.split_once(" as ").unwrap().1.split(' ').next().unwrap().parse().unwrap();
