@@ -52,7 +52,7 @@ fn cheats(person: &mut Person) {
 /// What the TypeScript and the Python client say after joining at `$WORLD_URL`.
 async fn latecomers(person: &Person) -> Vec<String> {
     let scripts = [
-        format!(r#"cd {ROOT}/web; npx --no vite-node test/latecomer.ts "$WORLD_URL""#),
+        format!(r#"cd {ROOT}/web; node_modules/.bin/vite-node test/latecomer.ts "$WORLD_URL""#),
         format!(r#"{ROOT}/python/run python tests/latecomer.py "$WORLD_URL""#),
     ];
     // In this process's own environment, which knows where packages come from.
@@ -116,7 +116,9 @@ async fn the_world_that_93ed34e_founded_grows_to_16_seats_and_shrinks_to_7() {
     for node in staying.iter().chain([&follower]) {
         until("the smaller committee", async || (node.newest_tick().await > last).then_some(()))
             .await;
-        assert!(!node.log().contains("ERROR"));
+        let is_expected =
+            |line: &str| !line.contains("ERROR") || line.contains("signed two hashes");
+        assert!(node.log().lines().all(is_expected));
     }
     assert!(cheat.as_ref().unwrap().log().contains("cheated"));
     staying[0].run("hollowmere status").await;

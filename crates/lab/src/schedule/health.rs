@@ -322,7 +322,18 @@ impl Health {
 
     pub fn quorum_connected(&self, from_ms: u64, to_ms: u64) -> bool {
         let count = |at_ms| self.connected_among(self.seated(at_ms), from_ms, to_ms).len();
+        let mut earlier = self.seatings.windows(2).filter(|pair| pair[1].0 <= from_ms);
         self.terms(from_ms, to_ms).all(|at_ms| count(at_ms) >= self.quorum(at_ms))
+            && earlier.all(|pair| self.could_finish(&pair[0].1, pair[1].0, from_ms))
+    }
+
+    /// Whether a committee has had a healthy quorum since its term ended. Until it has certified its
+    /// last tick, the next one can do nothing, however healthy that is.
+    fn could_finish(&self, seated: &[usize], ended_ms: u64, by_ms: u64) -> bool {
+        let times = self.faults.iter().map(|(_, over_ms)| *over_ms).chain([ended_ms]);
+        times.filter(|at_ms| (ended_ms..=by_ms).contains(at_ms)).any(|at_ms| {
+            self.connected_among(seated, at_ms, at_ms).len() >= safe_quorum(seated.len())
+        })
     }
 
     /// Whether a healthy quorum is connected, and no fault is felt but deaths that are 10 s old.
