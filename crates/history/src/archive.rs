@@ -2,8 +2,8 @@
 
 use crate::direct::DirectFolder;
 use crate::pool::Pool;
-use crate::segment::{self, CHAPTER_TICKS, Frame, SEGMENT_BYTES_MAX, Span, Stretch};
-use crate::{bucket, folder};
+use crate::segment::{self, CHAPTER_TICKS, Frame, Kind, SEGMENT_BYTES_MAX, Span, Stretch};
+use crate::{bucket, folder, pack::Tables, packed};
 use bytes::Bytes;
 use futures::{TryStreamExt, future::ready};
 use hollowmere_protocol::{
@@ -19,13 +19,15 @@ use std::sync::Arc;
 use std::{fs, io};
 use tokio::sync::Mutex;
 
+mod files;
+
 const HANDOVERS: &str = "handovers";
 const INPUTS: &str = "inputs";
 const CHAPTERS_CACHED: usize = 8;
 pub(crate) const STAMP: Domain = Domain::named("hollowmere/stamp");
 
 /// Tells a file from any other that has its name before or after it, and from itself once it is written to.
-pub(crate) type Stamp = Hash;
+pub type Stamp = Hash;
 
 /// Where sealed history is kept.
 #[derive(Clone, Debug)]
@@ -36,6 +38,7 @@ pub struct Archive {
     pool: Arc<Pool>,
     /// `None` unless the archive is a folder.
     root: Option<Arc<std::path::Path>>,
+    is_bucket: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -68,7 +71,7 @@ impl Archive {
             None => Self::folder(location.as_ref()),
             Some(("s3", place)) => {
                 let [store, uploads] = bucket::open(place)?;
-                Ok(Self { store, uploads, pool: Arc::default(), root: None })
+                Ok(Self { store, uploads, pool: Arc::default(), root: None, is_bucket: true })
             }
             Some(_) => Err(ArchiveError::Location(location.to_owned())),
         }
@@ -91,7 +94,11 @@ impl Archive {
 
     pub fn new(store: impl ObjectStore) -> Self {
         let store = Arc::new(store);
-        Self { uploads: store.clone(), store, pool: Arc::default(), root: None }
+        Self { uploads: store.clone(), store, pool: Arc::default(), root: None, is_bucket: false }
+    }
+
+    pub(crate) fn is_bucket(&self) -> bool {
+        self.is_bucket
     }
 
     /// The newest tick beyond `after` whose certificate it holds, as far as a few reads tell. A name
@@ -111,7 +118,7 @@ impl Archive {
             spans.sort_by_key(|span| span.last);
             for span in spans.into_iter().rev().take_while(|span| span.last > after) {
                 for tick in [span.last, span.first.max(after.next())] {
-                    let bytes = archive.read_part(span, Stretch::of_frames(tick, 1, 0)).await?;
+                    let bytes = archive.read_frame(span, tick).await?;
                     let frame = Frame::at(&bytes, 0, &founding.id()).filter(|it| it.tick == tick);
                     let Some(certificate) = frame.and_then(|it| it.certificate()) else { continue };
                     if certificate.header.epoch > founding.committees.newest().epoch() {
@@ -172,7 +179,7 @@ pub(crate) struct WorldArchive {
 
 impl WorldArchive {
     pub fn new(archive: &Archive, world: Hash) -> Self {
-        let Archive { store, uploads, pool, root } = archive.clone();
+        let Archive { store, uploads, pool, root, .. } = archive.clone();
         let (chapters, unsynced) = Default::default();
         Self { store, uploads, pool, root, world, chapters, unsynced }
     }
@@ -322,26 +329,60 @@ impl WorldArchive {
         }
     }
 
+    /// One frame, unchecked. This unpacks on the caller's thread.
+    async fn read_frame(&self, span: Span, tick: Tick) -> Result<Bytes, ArchiveError> {
+        let stretch = Stretch::of_frames(tick, 1, 0);
+        let entry = self.read_part(span, stretch).await?;
+        if span.kind == Kind::Plain {
+            return Ok(entry);
+        }
+        let tables = Tables::parse(&self.read_tables(span).await?);
+        Ok(tables.map(|it| packed::unpack_entries(&it, &[entry], 0)).unwrap_or_default())
+    }
+
+    /// The bytes as they are stored.
     pub async fn read_part(&self, span: Span, stretch: Stretch) -> Result<Bytes, ArchiveError> {
-        let Stretch { from, count, bytes_max, .. } = stretch;
-        let path = self.path(span);
-        let end = from.saturating_add(count).min(span.last + 1);
-        let table = span.table_entry(from)..span.table_entry(end + 1);
-        let table = self.read_range(&path, table).await?;
-        let mut offsets = table.as_chunks().0.iter().map(|at| u64::from(u32::from_le_bytes(*at)));
-        let (Some(start), Some(second)) = (offsets.next(), offsets.next()) else {
+        let [start, .., end] = self.read_offsets(span, stretch).await?[..] else {
             return Ok(Bytes::new());
         };
-        let end = offsets.take_while(|&at| at <= start + bytes_max as u64).fold(second, u64::max);
-        let Range { start, end } = stretch.narrow(start..end);
-        if start >= end || end > SEGMENT_BYTES_MAX {
-            return Ok(Bytes::new());
-        }
-        self.read_range(&path, start..end).await
+        self.read_range(&self.path(span), stretch.narrow(start..end)).await
+    }
+
+    /// The whole entries of a packed segment that the stretch covers.
+    pub async fn read_entries(
+        &self,
+        span: Span,
+        stretch: Stretch,
+    ) -> Result<Vec<Bytes>, ArchiveError> {
+        let offsets = self.read_offsets(span, stretch).await?;
+        let [start, .., end] = offsets[..] else { return Ok(Vec::new()) };
+        let mut rest = self.read_range(&self.path(span), start..end).await?;
+        let lengths = offsets.windows(2).map(|at| at[1].saturating_sub(at[0]) as usize);
+        Ok(lengths.map(|length| rest.split_to(length.min(rest.len()))).collect())
+    }
+
+    pub async fn read_tables(&self, span: Span) -> Result<Bytes, ArchiveError> {
+        let offsets = self.read_offsets(span, Stretch::of_frames(span.first, 1, 0)).await?;
+        let end = offsets.first().copied().unwrap_or(0);
+        self.read_range(&self.path(span), span.frames_start() as u64..end).await
+    }
+
+    /// Where each entry of the stretch starts, and where the last one ends.
+    async fn read_offsets(&self, span: Span, stretch: Stretch) -> Result<Vec<u64>, ArchiveError> {
+        let Stretch { from, count, bytes_max, .. } = stretch;
+        let end = from.saturating_add(count).min(span.last + 1);
+        let table = span.table_entry(from)..span.table_entry(end + 1);
+        let mut offsets = segment::parse_offsets(&self.read_range(&self.path(span), table).await?);
+        let fits = |at: &&[u64]| at[0] <= at[1] && at[1] <= offsets[0] + bytes_max as u64;
+        offsets.truncate(2 + offsets.windows(2).skip(1).take_while(fits).count());
+        Ok(offsets)
     }
 
     /// Short or empty if the object is gone, or ends too early. An error says nothing about its bytes.
     async fn read_range(&self, path: &Path, range: Range<u64>) -> Result<Bytes, ArchiveError> {
+        if range.is_empty() || range.end > SEGMENT_BYTES_MAX {
+            return Ok(Bytes::new());
+        }
         let error = match self.pool.run(self.store.get_range(path, range.clone())).await {
             Ok(bytes) => return Ok(bytes),
             Err(object_store::Error::NotFound { .. }) => return Ok(Bytes::new()),
@@ -428,7 +469,7 @@ impl WorldArchive {
     }
 
     pub async fn put(&self, span: Span, parts: PutPayload) -> Result<Stamp, ArchiveError> {
-        let is_intact = |old: &Bytes| segment::open(span, old, &self.world).is_some();
+        let is_intact = |old: &Bytes| segment::headers(span, old, &self.world, |_| true).is_some();
         let stamp = self.put_object(self.path(span), parts, is_intact).await?;
         let mut chapters = self.chapters.lock().await;
         if let Some((_, spans)) = chapters.iter_mut().find(|(it, _)| *it == span.chapter()) {
@@ -451,7 +492,15 @@ impl WorldArchive {
     }
 
     pub async fn delete(&self, span: Span) -> Result<(), ArchiveError> {
-        match self.pool.run(self.store.delete(&self.path(span))).await {
+        // Locked throughout, so that a reader who finds the segment gone is not sent to it again.
+        let mut chapters = self.chapters.lock().await;
+        self.delete_object(&self.path(span)).await?;
+        chapters.iter_mut().for_each(|(_, spans)| _ = spans.remove(&span));
+        Ok(())
+    }
+
+    async fn delete_object(&self, path: &Path) -> Result<(), ArchiveError> {
+        match self.pool.run(self.store.delete(path)).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(error.into()),
         }

@@ -23,6 +23,10 @@ impl<T: Clone> Cache<T> {
         Some(entry.1)
     }
 
+    pub fn remove(&mut self, tick: Tick) {
+        self.entries.retain(|entry| entry.0 != tick);
+    }
+
     /// The newest entry stays even if it is over the limit alone.
     pub fn insert(&mut self, tick: Tick, value: T, bytes: usize) {
         let mut total = bytes;

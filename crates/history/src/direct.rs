@@ -34,8 +34,11 @@ impl ObjectStore for DirectFolder {
         if how != PutOptions::default() {
             return self.folder.put_opts(at, parts, how).await;
         }
-        let path = self.folder.path_to_filesystem(at)?;
-        self.pool.blocking(move || put(&path, &parts)).await.map_err(|error| failure(at, error))?;
+        let (path, depth) = (self.folder.path_to_filesystem(at)?, at.parts().count());
+        self.pool
+            .blocking(move || put(&path, depth, &parts))
+            .await
+            .map_err(|error| failure(at, error))?;
         Ok(PutResult { e_tag: None, version: None, extensions: Default::default() })
     }
 
@@ -96,13 +99,14 @@ fn failure(at: &Path, error: io::Error) -> object_store::Error {
     object_store::Error::Generic { store: "folder", source: format!("{at}: {error}").into() }
 }
 
-/// The file appears whole or not at all, and is durable with its name once this succeeds.
-fn put(path: &std::path::Path, parts: &PutPayload) -> io::Result<()> {
+/// The file appears whole or not at all, and is durable with its name once this succeeds. It lies so
+/// many folders deep, with the archive's own.
+fn put(path: &std::path::Path, depth: usize, parts: &PutPayload) -> io::Result<()> {
     fs::create_dir_all(path.parent().expect("an object lies in a folder"))?;
     let (file, draft) = new_draft(path)?;
     let renamed = write(file, parts).and_then(|()| fs::rename(&draft, path));
     renamed.inspect_err(|_| drop(fs::remove_file(&draft)))?;
-    path.ancestors().skip(1).take(2).try_for_each(|folder| File::open(folder)?.sync_all())
+    path.ancestors().skip(1).take(depth).try_for_each(|folder| File::open(folder)?.sync_all())
 }
 
 /// `NAME#1`, or the next free number. The store lists no such name.
@@ -179,7 +183,7 @@ mod tests {
             let bytes = Bytes::from_iter((0..length).map(|at| (at % 251) as u8));
             for part_bytes in [1_000, WRITE_BYTES + 1] {
                 let parts = bytes.chunks(part_bytes).map(|part| bytes.slice_ref(part));
-                put(&path, &parts.collect()).unwrap();
+                put(&path, 2, &parts.collect()).unwrap();
                 assert!(fs::read(&path).unwrap() == bytes);
                 assert!(read(File::open(&path).unwrap(), length).unwrap() == bytes);
             }

@@ -3,7 +3,7 @@
 //! With a folder, any executor will do, `futures::executor::block_on` included.
 
 use crate::archive::{Archive, ArchiveError, WorldArchive};
-use crate::segment::{self, Frame, SegmentBuilder};
+use crate::segment::{self, Contents, Frame, SegmentBuilder, Span};
 use hollowmere_protocol::{Epoch, Founding, Handover, RecordError, Tick, TickRecord};
 use rayon::prelude::*;
 use std::collections::VecDeque;
@@ -32,6 +32,15 @@ pub struct Reader {
     founding: Arc<Founding>,
     next: Tick,
     ready: VecDeque<TickRecord>,
+    segment: Option<Segment>,
+}
+
+/// The segment that gave the last ticks.
+struct Segment {
+    span: Span,
+    contents: Contents,
+    /// So many are checked at a time, since a whole pack's records would take much memory.
+    batch_ticks: usize,
 }
 
 impl Archive {
@@ -42,6 +51,7 @@ impl Archive {
             founding: founding.clone(),
             next: from.max(Tick(1)),
             ready: VecDeque::new(),
+            segment: None,
         }
     }
 
@@ -78,47 +88,62 @@ impl Reader {
 
     async fn read_segment(&mut self) -> Result<(), ReadError> {
         let tick = self.next;
+        let last = self.segment.take().filter(|it| tick <= it.span.last);
+        if last.is_some_and(|segment| self.read_batch(segment).is_ok()) {
+            return Ok(());
+        }
         let mut spans = self.archive.find(tick).await?;
-        if spans.is_empty() {
-            if self.newest().await? < tick {
-                return Ok(());
-            }
-            // A witness may have added to it since it was listed.
+        if spans.is_empty() && self.newest().await? < tick {
+            return Ok(());
+        }
+        loop {
+            let Err(error) = self.read_any_of(&spans).await else { return Ok(()) };
+            // A witness may have added to the archive, or packed it, since it was listed.
             self.archive.forget_listings().await;
-            spans = self.archive.find(tick).await?;
+            let listed = self.archive.find(tick).await?;
+            if std::mem::replace(&mut spans, listed) == spans {
+                return Err(error);
+            }
         }
-        let mut error = ReadError::Missing(tick);
-        for span in spans {
-            let path = self.archive.path(span).to_string();
-            let bytes = match self.archive.read(span).await {
-                Ok(bytes) => bytes,
-                // Another segment may hold the tick too.
-                Err(failure) => {
-                    error = failure.into();
-                    continue;
-                }
-            };
-            let frames = segment::scan(&bytes, span.frames_start(), &self.founding).into_iter();
-            let frames = frames.map(|(_, frame)| frame).skip_while(|frame| frame.tick != tick);
-            let run =
-                frames.zip(tick.through(span.last)).take_while(|(frame, tick)| frame.tick == *tick);
-            let check = |(frame, _): (Frame, Tick)| {
-                let record = segment::decode_record(&frame.record_bytes()).ok_or(None)?;
-                record.verify(&self.founding).map_err(Some)?;
-                Ok(record)
-            };
-            let checked: Vec<Result<_, Option<RecordError>>> =
-                Vec::from_iter(run).into_par_iter().map(check).collect();
-            error = match checked.first() {
-                Some(Ok(_)) => {
-                    self.ready = checked.into_iter().map_while(Result::ok).collect();
-                    return Ok(());
-                }
-                Some(Err(Some(error))) => ReadError::False { tick, path, error: error.clone() },
-                Some(Err(None)) | None => ReadError::Damaged { tick, path },
-            };
+    }
+
+    async fn read_any_of(&mut self, spans: &[Span]) -> Result<(), ReadError> {
+        let mut result = Err(ReadError::Missing(self.next));
+        for &span in spans {
+            result = self.archive.read(span).await.map_err(ReadError::from).and_then(|bytes| {
+                let batch_ticks =
+                    span.tick_count() / bytes.len().div_ceil(crate::SEGMENT_BYTES).max(1);
+                let batch_ticks = batch_ticks.max(rayon::current_num_threads().min(8));
+                let contents = Contents::new(span, &bytes, &self.founding);
+                self.read_batch(Segment { span, contents, batch_ticks })
+            });
+            if result.is_ok() {
+                break;
+            }
         }
-        Err(error)
+        result
+    }
+
+    fn read_batch(&mut self, segment: Segment) -> Result<(), ReadError> {
+        let (tick, path) = (self.next, self.archive.path(segment.span).to_string());
+        let check = |tick| {
+            let frame = segment.contents.frame(tick).ok_or(None)?;
+            let record = segment::decode_record(&frame.record_bytes()).ok_or(None)?;
+            record.verify(&self.founding).map_err(Some)?;
+            Ok(record)
+        };
+        let ticks = Vec::from_iter(tick.through(segment.span.last).take(segment.batch_ticks));
+        let checked: Vec<Result<_, Option<RecordError>>> =
+            ticks.into_par_iter().map(check).collect();
+        match checked.first() {
+            Some(Ok(_)) => {
+                self.ready = checked.into_iter().map_while(Result::ok).collect();
+                self.segment = Some(segment);
+                Ok(())
+            }
+            Some(Err(Some(error))) => Err(ReadError::False { tick, path, error: error.clone() }),
+            Some(Err(None)) | None => Err(ReadError::Damaged { tick, path }),
+        }
     }
 }
 

@@ -20,6 +20,12 @@ impl Ranges {
         self.0.insert(start, end);
     }
 
+    pub fn with(&self, other: &Self) -> Self {
+        let mut both = self.clone();
+        other.0.iter().for_each(|(&start, &end)| both.insert(start..end));
+        both
+    }
+
     pub fn contains(&self, tick: Tick) -> bool {
         self.0.range(..=tick).next_back().is_some_and(|(_, &end)| tick < end)
     }

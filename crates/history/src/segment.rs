@@ -1,7 +1,8 @@
-//! The bytes of history, as `docs/history.md` gives them: frames, and segments made of frames.
+//! The bytes of history, as `docs/archive-format.md` gives them: frames, and segments made of frames.
 //!
 //! A checksum only finds accidents, cheaply. Whoever relies on a record checks its certificate.
 
+use crate::packed::Opened;
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use hollowmere_protocol::{
@@ -9,12 +10,14 @@ use hollowmere_protocol::{
     TickRecord, decode, decode_first, encode, keys::Signature,
 };
 use object_store::PutPayload;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 const FRAME: Domain = Domain::named("hollowmere/frame");
 /// The record's length, then its checksum.
 pub(crate) const FRAME_HEAD_BYTES: usize = 4 + 16;
-const MAGIC: &[u8; 8] = b"HMTICKS1";
+pub(crate) const MAGIC_BYTES: usize = 8;
+const MAGIC: &[u8; MAGIC_BYTES] = b"HMTICKS1";
 
 /// No segment crosses a multiple of this, so finding a tick lists one small folder.
 pub(crate) const CHAPTER_TICKS: u64 = 10_000;
@@ -207,6 +210,12 @@ impl Stretch {
         let start = frames.end.min(frames.start + offset as u64);
         start..frames.end.min(start + length as u64)
     }
+
+    /// What was asked for, of frames that are in memory.
+    pub fn cut(&self, frames: &Bytes) -> Bytes {
+        let Range { start, end } = self.narrow(0..frames.len() as u64);
+        frames.slice(start as usize..end as usize)
+    }
 }
 
 /// Names a segment by the ticks in it, which all lie in one chapter.
@@ -214,9 +223,22 @@ impl Stretch {
 pub(crate) struct Span {
     pub first: Tick,
     pub last: Tick,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Kind {
+    /// Frames as the log has them.
+    Plain,
+    /// See [`crate::packed`].
+    Packed,
 }
 
 impl Span {
+    pub fn tick_count(&self) -> usize {
+        (self.last - self.first + 1) as usize
+    }
+
     pub fn ticks(&self) -> Range<Tick> {
         self.first..self.last + 1
     }
@@ -227,12 +249,14 @@ impl Span {
 
     /// The world's tag keeps us from mending, and so destroying, another world's segments.
     pub fn path(&self, world: &Hash) -> String {
-        format!("{:08}/{:012}-{:012}.{world:.8}.ticks", self.chapter(), self.first, self.last)
+        let ending = if self.kind == Kind::Packed { "pack" } else { "ticks" };
+        format!("{:08}/{:012}-{:012}.{world:.8}.{ending}", self.chapter(), self.first, self.last)
     }
 
     pub fn from_path(path: &str, world: &Hash) -> Option<Self> {
         let (first, last) = path.split_once('/')?.1.split_once('.')?.0.split_once('-')?;
-        let span = Self { first: first.parse().ok()?, last: last.parse().ok()? };
+        let kind = if path.ends_with(".pack") { Kind::Packed } else { Kind::Plain };
+        let span = Self { first: first.parse().ok()?, last: last.parse().ok()?, kind };
         let sound = (Tick(1)..=span.last).contains(&span.first)
             && span.last < Tick::MAX
             && span.last.0 / CHAPTER_TICKS == span.chapter();
@@ -251,18 +275,41 @@ impl Span {
 
 /// `frames` are of consecutive ticks in one chapter.
 fn table_of(frames: &[Frame]) -> (Span, Bytes) {
-    let span = Span { first: frames[0].tick, last: frames[frames.len() - 1].tick };
-    let mut table = MAGIC.to_vec();
-    let mut offset = span.frames_start();
-    for length in frames.iter().map(|frame| frame.bytes.len()).chain([0]) {
-        table.extend((offset as u32).to_le_bytes());
-        offset += length;
-    }
-    (span, table.into())
+    let (first, last) = (frames[0].tick, frames[frames.len() - 1].tick);
+    let lengths = frames.iter().map(|frame| frame.bytes.len());
+    (Span { first, last, kind: Kind::Plain }, offsets(MAGIC, 0, lengths))
 }
 
-/// A segment's frames, if every byte is as it was sealed.
-pub(crate) fn open(span: Span, bytes: &Bytes, world: &Hash) -> Option<Vec<Frame>> {
+/// The start of a segment or a pack, which so many bytes of tables and then its entries follow.
+pub(crate) fn offsets(
+    magic: &[u8; MAGIC_BYTES],
+    tables_bytes: usize,
+    lengths: impl ExactSizeIterator<Item = usize>,
+) -> Bytes {
+    let mut offsets = magic.to_vec();
+    let mut offset = MAGIC_BYTES + 4 * (lengths.len() + 1) + tables_bytes;
+    for length in lengths.chain([0]) {
+        offsets.extend(u32::try_from(offset).expect("a segment is bounded").to_le_bytes());
+        offset += length;
+    }
+    offsets.into()
+}
+
+pub(crate) fn parse_offsets(bytes: &[u8]) -> Vec<u64> {
+    bytes.as_chunks().0.iter().map(|at| u32::from_le_bytes(*at).into()).collect()
+}
+
+/// The tables and the `count` entries. An entry whose offsets are impossible is empty.
+pub(crate) fn split(bytes: &Bytes, count: usize) -> Option<(Bytes, Vec<Bytes>)> {
+    let tables_start = MAGIC_BYTES + 4 * (count + 1);
+    let offsets = parse_offsets(bytes.get(MAGIC_BYTES..tables_start)?);
+    let slice = |start, end: u64| bytes.get(start..end as usize).map(|it| bytes.slice_ref(it));
+    let entries = offsets.windows(2).map(|at| slice(at[0] as usize, at[1]).unwrap_or_default());
+    Some((slice(tables_start, offsets[0])?, entries.collect()))
+}
+
+/// A plain segment's frames, if every byte is as it was sealed.
+fn open(span: Span, bytes: &Bytes, world: &Hash) -> Option<Vec<Frame>> {
     let start = span.frames_start().min(bytes.len());
     let frames = run(&bytes.slice(start..), span.first, world);
     let end = start + frames.iter().map(|frame| frame.bytes.len()).sum::<usize>();
@@ -270,8 +317,44 @@ pub(crate) fn open(span: Span, bytes: &Bytes, world: &Hash) -> Option<Vec<Frame>
     (is_whole && table_of(&frames) == (span, bytes.slice(..start))).then_some(frames)
 }
 
-pub(crate) fn headers(frames: Vec<Frame>) -> Vec<Header> {
-    frames.iter().filter_map(|frame| Some(frame.certificate()?.header)).collect()
+/// A segment's headers, if every byte is as it was sealed and each frame `passes`.
+pub(crate) fn headers(
+    span: Span,
+    bytes: &Bytes,
+    world: &Hash,
+    passes: impl Fn(&Frame) -> bool,
+) -> Option<Vec<Header>> {
+    let header = |frame: Frame| Some(frame.certificate().filter(|_| passes(&frame))?.header);
+    if span.kind == Kind::Plain {
+        return open(span, bytes, world)?.into_iter().map(header).collect();
+    }
+    let opened = Opened::new(span, bytes).filter(|_| Opened::has_sound_ends(span, bytes))?;
+    span.first.through(span.last).map(|tick| header(opened.frame(tick, world)?)).collect()
+}
+
+/// The frames that can be had from a segment, which may be damaged.
+pub(crate) enum Contents {
+    Plain(BTreeMap<Tick, Frame>),
+    Packed(Option<Opened>, Hash),
+}
+
+impl Contents {
+    pub fn new(span: Span, bytes: &Bytes, founding: &Founding) -> Self {
+        if span.kind == Kind::Packed {
+            return Self::Packed(Opened::new(span, bytes), founding.id());
+        }
+        // Of two frames of one tick, the scan has certified the later.
+        let frames = scan(bytes, span.frames_start(), founding).into_iter();
+        Self::Plain(frames.map(|(_, frame)| (frame.tick, frame)).collect())
+    }
+
+    /// `tick` is one of the segment's.
+    pub fn frame(&self, tick: Tick) -> Option<Frame> {
+        match self {
+            Self::Plain(frames) => frames.get(&tick).cloned(),
+            Self::Packed(opened, world) => opened.as_ref()?.frame(tick, world),
+        }
+    }
 }
 
 /// Cuts frames into segments: at a gap, at a chapter's end, and when one is full.

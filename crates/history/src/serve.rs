@@ -2,7 +2,7 @@
 
 use crate::pieces::{self, Outline, PIECE_BYTES};
 use crate::segment::{self, Draft, FRAME_HEAD_BYTES};
-use crate::{NoFrame, Shared};
+use crate::{Shared, read::NoFrame};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_network::{Peers, Topic};
@@ -113,13 +113,14 @@ impl Shared {
     async fn first_held(&self, from: Tick) -> (Answer, usize) {
         let listed = |from| {
             let logged = self.log.lock().places.range(from..).next().map(|(tick, _)| *tick);
-            logged.into_iter().chain(self.inventory.lock().archived.first_from(from)).min()
+            logged.into_iter().chain(self.inventory.lock().first_held_from(from)).min()
         };
         let is_sure =
             Some(self.inventory.lock()).is_some_and(|it| it.listed && it.damaged.is_empty());
         let is_readable = Some(self.log.lock())
             .is_some_and(|log| !log.reach.may_hide(from) && !log.unread.contains_key(&from));
-        let (first, read_bytes) = if is_sure && is_readable {
+        let is_coded = self.inventory.lock().coded.contains(from);
+        let (first, read_bytes) = if is_coded || (is_sure && is_readable) {
             (listed(from), 0)
         } else {
             let _turn = self.serving.acquire().await;
@@ -164,13 +165,14 @@ impl Shared {
             _ => return self.read_records(request, form).await,
         };
         let fits = move |bytes: &[u8]| hash.is_none_or(|hash| pieces::hash(number, bytes) == hash);
-        let read = match self.read_within(request.from, offset, length, fits).await {
+        let (read, read_bytes) = self.read_within(request.from, offset, length, fits).await;
+        let read = match read {
             Some(piece) if hash.is_some() => {
                 Some(self.tasks.compute(move || pieces::pack(&piece)).await)
             }
             read => read,
         };
-        (Answer { newest: Tick(0), pieces: 1, records: Vec::from_iter(read) }, length)
+        (Answer { newest: Tick(0), pieces: 1, records: Vec::from_iter(read) }, read_bytes)
     }
 
     async fn read_records(&self, request: Request, form: Form) -> (Answer, usize) {

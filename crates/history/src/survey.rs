@@ -9,7 +9,7 @@ use crate::archive::{ArchiveError, STAMP, Stamp};
 use crate::mend::{self, TICK_COST_BYTES};
 use crate::ranges::Ranges;
 use crate::seam::Walk;
-use crate::segment::{CHAPTER_TICKS, Span};
+use crate::segment::{CHAPTER_TICKS, Kind, Span};
 use commonware_runtime::Error;
 use futures::future::join;
 use hollowmere_host::{time::Instant, watch};
@@ -32,7 +32,9 @@ const FILE: u64 = 0;
 
 type Listing = BTreeMap<Span, Stamp>;
 /// A stamp covers its file's name, so damage here can void a proof, but never make one.
-type Saved = (Vec<(Tick, Tick, Stamp)>, Vec<(u64, Stamp)>);
+/// The plain segments, the chapters, and the packed segments, which a file may lack.
+type Saved = ((Segments, Vec<(u64, Stamp)>), Segments);
+type Segments = Vec<(Tick, Tick, Stamp)>;
 
 /// The stamps of the segments that are known to be sound and synced.
 #[derive(Default)]
@@ -68,7 +70,7 @@ impl Proofs {
             }
             self.chapters.insert(chapter, all);
         }
-        let from = |first| Span { first, last: Tick(0) };
+        let from = |first| Span { first, last: Tick(0), kind: Kind::Plain };
         let merged = self.segments.extract_if(from(ticks.start)..from(ticks.end), |_, _| true);
         self.is_unsaved |= merged.count() > 0;
         Listing::new()
@@ -166,7 +168,8 @@ async fn survey_when_asked(shared: &Shared) {
 async fn survey(shared: &Shared) -> Result<(Tick, u32), ArchiveError> {
     // The log first: a tick is archived only once its segment has a proof.
     let ticks = Tick(1)..shared.newest.borrow().next();
-    let mut proven = shared.log.lock().unarchived();
+    let unarchived = shared.log.lock().unarchived();
+    let mut proven = unarchived.with(&shared.inventory.lock().coded);
     let (mut listed, mut budget) = (proven.clone(), shared.mend_budget());
     let mut page_count = 0;
     for chapter in shared.archive.chapters().await? {
@@ -225,7 +228,7 @@ async fn prove_all(shared: &Shared) -> Result<(), ArchiveError> {
                     continue;
                 }
             };
-            let cost = bytes.len() + (span.last - span.first + 1) as usize * TICK_COST_BYTES;
+            let cost = bytes.len() + span.tick_count() * TICK_COST_BYTES;
             if !mend::prove(shared, span, stamp, bytes, &mut walk).await? {
                 shared.note_damage(span);
             }
@@ -238,10 +241,14 @@ async fn prove_all(shared: &Shared) -> Result<(), ArchiveError> {
 async fn load(shared: &Shared) -> Result<(), Error> {
     let (file, length) = shared.notes.open(FILE).await?;
     let bytes = file.read(0, length as usize).await?;
-    let (segments, chapters): Saved = decode_first(&mut &bytes[..]).unwrap_or_default();
+    let rest = &mut &bytes[..];
+    let ((plain, chapters), packed): Saved =
+        (decode_first(rest).unwrap_or_default(), decode_first(rest).unwrap_or_default());
     let inventory = &mut *shared.inventory.lock();
-    for (first, last, stamp) in segments {
-        inventory.proofs.segments.entry(Span { first, last }).or_insert(stamp);
+    for (kind, segments) in [(Kind::Plain, plain), (Kind::Packed, packed)] {
+        for (first, last, stamp) in segments {
+            inventory.proofs.segments.entry(Span { first, last, kind }).or_insert(stamp);
+        }
     }
     inventory.proofs.chapters.extend(chapters);
     for &span in &inventory.damaged {
@@ -256,8 +263,14 @@ async fn save(shared: &Shared) -> Result<(), Error> {
         if !std::mem::take(&mut proofs.is_unsaved) {
             return Ok(());
         }
-        let segments = proofs.segments.iter().map(|(span, stamp)| (span.first, span.last, *stamp));
-        (segments.collect(), proofs.chapters.clone().into_iter().collect())
+        let segments = |kind| {
+            let of_kind = proofs.segments.iter().filter(|(span, _)| span.kind == kind);
+            of_kind.map(|(span, stamp)| (span.first, span.last, *stamp)).collect()
+        };
+        (
+            (segments(Kind::Plain), proofs.chapters.clone().into_iter().collect()),
+            segments(Kind::Packed),
+        )
     };
     let disk = &shared.notes;
     let written = async { disk.open(FILE).await?.0.write_and_sync(0, encode(&saved)).await }.await;
@@ -275,7 +288,7 @@ mod tests {
 
     #[test]
     fn a_full_chapter_takes_one_stamp_which_any_change_voids() {
-        let span = |first, last| Span { first: Tick(first), last: Tick(last) };
+        let span = |first, last| Span { first: Tick(first), last: Tick(last), kind: Kind::Plain };
         let (early, late) = (span(10_000, 14_999), span(15_000, 19_999));
         let listing = Listing::from([(early, Hash([1; 32])), (late, Hash([2; 32]))]);
         let mut proofs = Proofs::default();

@@ -1,0 +1,160 @@
+//! Packs the *loose* segments of past chapters: plain ones, and any that overlap. They come from quiet
+//! hours, restarts, mending, copies, and archives that were written before there were packs.
+//!
+//! A segment is removed only if each of its ticks is certified, and lies under the same header in a
+//! pack that this pass has unpacked, synced and read back. Nothing is remembered between passes: a kill
+//! leaves overlapping segments, which are loose.
+
+use crate::Shared;
+use crate::archive::ArchiveError;
+use crate::mend::TICK_COST_BYTES;
+use crate::packed::{PackedBuilder, Unpackable};
+use crate::segment::{self, CHAPTER_TICKS, Contents, Kind, Span};
+use bytes::Bytes;
+use hollowmere_protocol::{Founding, Header, Tick};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// A chapter waits until nothing was put into it for so long, since short packs are large.
+const QUIET: Duration = Duration::from_secs(30);
+const RETRY: Duration = Duration::from_secs(600);
+
+/// The loose segments of one chapter's listing.
+pub(crate) fn loose(listing: &BTreeSet<Span>) -> Vec<Span> {
+    let (spans, mut reach) = (Vec::from_iter(listing.iter().copied()), Tick(0));
+    let loose = spans.iter().enumerate().filter(|&(at, span)| {
+        let overlaps =
+            span.first <= reach || spans.get(at + 1).is_some_and(|next| next.first <= span.last);
+        reach = reach.max(span.last);
+        overlaps || span.kind == Kind::Plain
+    });
+    loose.map(|(_, span)| *span).collect()
+}
+
+impl Shared {
+    /// The chapter may have loose segments.
+    pub(crate) fn note_loose(&self, chapter: u64) {
+        let present = self.newest.borrow().0 / CHAPTER_TICKS;
+        let loose = &mut self.inventory.lock().loose;
+        loose.insert(chapter, self.tasks.now() + QUIET);
+        if loose.range(..present).next().is_some() {
+            self.loose_found.notify_one();
+        }
+    }
+
+    /// Removes a segment whose ticks are kept in another way. To find it gone is no damage.
+    pub(crate) async fn retire(&self, span: Span) -> Result<(), ArchiveError> {
+        self.inventory.lock().retire(span);
+        self.archive.delete(span).await.inspect_err(|_| self.inventory.lock().unretire(span))
+    }
+}
+
+pub(crate) async fn run(shared: &Shared) {
+    while shared.fork.borrow().is_none() {
+        let present = shared.newest.borrow().0 / CHAPTER_TICKS;
+        let next = shared.inventory.lock().loose.range(..present).map(|(&it, &at)| (at, it)).min();
+        let Some((due_at, chapter)) = next else {
+            shared.loose_found.notified().await;
+            continue;
+        };
+        if shared.tasks.now() < due_at {
+            shared.tasks.sleep(QUIET.min(due_at - shared.tasks.now())).await;
+            continue;
+        }
+        let converted = convert(shared, chapter).await;
+        let loose = &mut shared.inventory.lock().loose;
+        if let Err(error) = converted {
+            tracing::warn!(chapter, %error, "a chapter of the archive is not packed yet");
+            loose.insert(chapter, shared.tasks.now() + RETRY);
+        } else if loose.get(&chapter) == Some(&due_at) {
+            loose.remove(&chapter);
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error(transparent)]
+    Unpackable(#[from] Unpackable),
+    #[error("two segments hold different certified ticks {0}")]
+    Fork(Tick),
+    #[error("a segment was mended meanwhile")]
+    Mended,
+}
+
+/// One pass over a chapter.
+struct Pass {
+    builder: PackedBuilder,
+    /// The segments whose ticks are all in the builder, or in a pack that was written.
+    taken: Vec<Span>,
+    headers: BTreeMap<Tick, Header>,
+    written: BTreeSet<Span>,
+    /// [`Shared::removals`] at the start.
+    removal_count: u64,
+}
+
+async fn convert(shared: &Shared, chapter: u64) -> Result<(), Failure> {
+    let builder = PackedBuilder::new(shared.config.founding.id());
+    let (taken, headers, written) = Default::default();
+    let (removal_count, mut budget) = (*shared.removals.lock().await, shared.mend_budget());
+    let mut pass = Pass { builder, taken, headers, written, removal_count };
+    for span in loose(&shared.archive.list(chapter).await?) {
+        // What is damaged or cannot be read is the mender's, and stays.
+        if shared.inventory.lock().damaged.contains(&span) {
+            continue;
+        }
+        let Ok(bytes) = shared.archive.read(span).await else { continue };
+        let cost = bytes.len() + span.tick_count() * TICK_COST_BYTES;
+        let founding = shared.config.founding.clone();
+        let take = move || pass.take(span, &bytes, &founding).map(|()| pass);
+        pass = shared.tasks.compute(take).await?;
+        if pass.builder.is_full() {
+            pass.flush(shared).await?;
+        }
+        shared.pay(&mut budget, cost).await;
+    }
+    pass.flush(shared).await
+}
+
+impl Pass {
+    fn take(&mut self, span: Span, bytes: &Bytes, founding: &Founding) -> Result<(), Failure> {
+        let certified =
+            segment::headers(span, bytes, &founding.id(), |it| it.is_certified(founding));
+        let Some(headers) = certified else { return Ok(()) };
+        let contents = Contents::new(span, bytes, founding);
+        for header in headers {
+            // Equal headers mean equal inputs and outcomes.
+            match self.headers.insert(header.tick, header) {
+                Some(known) if known == header => {}
+                Some(_) => return Err(Failure::Fork(header.tick)),
+                None => self
+                    .builder
+                    .push(&contents.frame(header.tick).ok_or(Unpackable(header.tick))?)?,
+            }
+        }
+        self.taken.push(span);
+        Ok(())
+    }
+
+    async fn flush(&mut self, shared: &Shared) -> Result<(), Failure> {
+        let builder =
+            std::mem::replace(&mut self.builder, PackedBuilder::new(shared.config.founding.id()));
+        let packs = shared.tasks.compute(move || builder.finish()).await?;
+        let removal_count = shared.removals.lock().await;
+        if *removal_count != self.removal_count {
+            return Err(Failure::Mended);
+        }
+        for (span, bytes) in packs {
+            shared.put_tidy_segment(span, bytes).await?;
+            self.written.insert(span);
+        }
+        for span in std::mem::take(&mut self.taken) {
+            if !self.written.contains(&span) {
+                shared.retire(span).await?;
+            }
+        }
+        Ok(())
+    }
+}
