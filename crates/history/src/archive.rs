@@ -10,8 +10,8 @@ use hollowmere_protocol::{
     Domain, Epoch, Founding, Handover, HandoverError, Hash, Inputs, Tick, decode, encode,
 };
 use object_store::{
-    ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload, local::LocalFileSystem, memory::InMemory,
-    path::Path,
+    ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload, aws::AmazonS3Builder,
+    local::LocalFileSystem, memory::InMemory, path::Path,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -69,12 +69,15 @@ impl Archive {
     pub fn open(location: &str) -> Result<Self, ArchiveError> {
         match location.split_once("://") {
             None => Self::folder(location.as_ref()),
-            Some(("s3", place)) => {
-                let [store, uploads] = bucket::open(place)?;
-                Ok(Self { store, uploads, pool: Arc::default(), root: None, is_bucket: true })
-            }
+            Some(("s3", place)) => Self::bucket(place, AmazonS3Builder::from_env()),
             Some(_) => Err(ArchiveError::Location(location.to_owned())),
         }
+    }
+
+    /// `place` is `BUCKET/PREFIX`. This is refused without credentials, and sends no request.
+    pub fn bucket(place: &str, settings: AmazonS3Builder) -> Result<Self, ArchiveError> {
+        let [store, uploads] = bucket::open(place, settings)?;
+        Ok(Self { store, uploads, pool: Arc::default(), root: None, is_bucket: true })
     }
 
     pub fn folder(path: &std::path::Path) -> Result<Self, ArchiveError> {

@@ -10,9 +10,12 @@ use std::sync::Arc;
 const UPLOAD_TIME_MAX: &str = "10m";
 
 /// The store for `BUCKET/PREFIX`, and the same store for uploads. This sends no request.
-pub(crate) fn open(place: &str) -> Result<[Arc<dyn ObjectStore>; 2], ArchiveError> {
+pub(crate) fn open(
+    place: &str,
+    given: AmazonS3Builder,
+) -> Result<[Arc<dyn ObjectStore>; 2], ArchiveError> {
     let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-    let [usual, uploads] = settings(AmazonS3Builder::from_env().with_bucket_name(bucket))?;
+    let [usual, uploads] = settings(given.with_bucket_name(bucket))?;
     Ok([usual.build()?, uploads.build()?].map(|it| Arc::new(PrefixStore::new(it, prefix)) as _))
 }
 

@@ -3,6 +3,7 @@
 //! With a folder, any executor will do, `futures::executor::block_on` included.
 
 use crate::archive::{Archive, ArchiveError, WorldArchive};
+use crate::packed::PackedBuilder;
 use crate::segment::{self, Contents, Frame, SegmentBuilder, Span};
 use hollowmere_protocol::{Epoch, Founding, Handover, RecordError, Tick, TickRecord};
 use rayon::prelude::*;
@@ -53,6 +54,27 @@ impl Archive {
             ready: VecDeque::new(),
             segment: None,
         }
+    }
+
+    /// Writes the records as packed segments, unchecked and without hand-overs. Panics if one has not
+    /// exactly one outcome for each action.
+    pub async fn write_packed(
+        &self,
+        founding: &Founding,
+        records: &[TickRecord],
+    ) -> Result<(), ArchiveError> {
+        let archive = WorldArchive::new(self, founding.id());
+        let mut records = records.iter().peekable();
+        while let Some(first) = records.peek() {
+            let mut builder = PackedBuilder::new(first.certificate.header.world);
+            while let Some(record) = records.next_if(|_| !builder.is_full()) {
+                builder.push(&Frame::new(record)).expect("the record is well formed");
+            }
+            for (span, bytes) in builder.finish().expect("packing loses nothing") {
+                archive.put(span, bytes).await?;
+            }
+        }
+        Ok(())
     }
 
     pub fn write(&self, founding: &Founding) -> Writer {

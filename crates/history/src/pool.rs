@@ -5,9 +5,9 @@ use futures::future;
 use std::{io, pin::pin};
 use tokio::runtime;
 
-/// Those of the reads, and one each for sealing, mending, finding copies, the scrub, surveys, proofs
-/// and making room.
-const THREADS_MAX: usize = crate::ARCHIVE_READS_MAX + 7;
+/// Those of the reads, and one each for sealing, mending, finding copies, the scrub, surveys, proofs,
+/// making room, packing and states.
+const THREADS_MAX: usize = crate::ARCHIVE_READS_MAX + 9;
 
 #[derive(Debug, Default)]
 pub(crate) struct Pool(Option<runtime::Runtime>);

@@ -2,7 +2,7 @@
 
 use crate::pieces::{self, Outline, PIECE_BYTES};
 use crate::segment::{self, Draft, FRAME_HEAD_BYTES};
-use crate::{Shared, read::NoFrame};
+use crate::{Shared, read::NoFrame, states};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_network::{Peers, Topic};
@@ -41,6 +41,8 @@ pub(crate) enum Form {
     Piece(Hash),
     /// That of `from`.
     Certificate,
+    /// Not of ticks, but of the archived state of `from`.
+    State(states::Question),
 }
 
 /// The inputs that followers last asked for before their certificate.
@@ -162,6 +164,7 @@ impl Shared {
         let (offset, length, hash) = match form {
             Form::Certificate => (0, inputs_at, None),
             Form::Piece(hash) => (inputs_at + number * PIECE_BYTES, PIECE_BYTES, Some(hash)),
+            Form::State(question) => return self.answer_on_state(request.from, question).await,
             _ => return self.read_records(request, form).await,
         };
         let fits = move |bytes: &[u8]| hash.is_none_or(|hash| pieces::hash(number, bytes) == hash);

@@ -3,7 +3,7 @@
 use super::archive::segments;
 use super::*;
 use commonware_runtime::Spawner;
-use futures::stream::BoxStream;
+use futures::stream::{BoxStream, StreamExt};
 use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, memory::InMemory, path::Path,
@@ -15,6 +15,16 @@ pub(super) struct Bucket {
     objects: Arc<InMemory>,
     /// An object that is written over leaves this list.
     pub cold: Arc<Mutex<Vec<Path>>>,
+    /// A copy from after each write and each removal: all that a kill could leave.
+    pub moments: Arc<Mutex<Vec<Bucket>>>,
+    /// Whoever holds this stalls them.
+    pub ranged_reads: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Bucket {
+    fn note_moment(&self) {
+        self.moments.lock().push(Self { objects: self.objects.fork().into(), ..Self::default() });
+    }
 }
 
 impl std::fmt::Display for Bucket {
@@ -27,13 +37,16 @@ impl std::fmt::Display for Bucket {
 impl ObjectStore for Bucket {
     async fn put_opts(&self, at: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
         self.cold.lock().retain(|cold| cold != at);
-        self.objects.put_opts(at, bytes, how).await
+        self.objects.put_opts(at, bytes, how).await.inspect(|_| self.note_moment())
     }
 
     async fn get_opts(&self, at: &Path, how: GetOptions) -> Result<GetResult> {
         if self.cold.lock().contains(at) {
             let (path, source) = (at.to_string(), "InvalidObjectState".into());
             return Err(object_store::Error::PermissionDenied { path, source });
+        }
+        if how.range.is_some() {
+            drop(self.ranged_reads.lock().await);
         }
         self.objects.get_opts(at, how).await
     }
@@ -55,7 +68,8 @@ impl ObjectStore for Bucket {
         &self,
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
-        self.objects.delete_stream(paths)
+        let bucket = self.clone();
+        self.objects.delete_stream(paths).inspect(move |_| bucket.note_moment()).boxed()
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {

@@ -5,6 +5,8 @@ mod cold;
 mod errors;
 mod fetch;
 mod log;
+mod minio;
+mod packs;
 mod pieces;
 mod seams;
 

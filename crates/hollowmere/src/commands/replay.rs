@@ -19,6 +19,10 @@ pub struct Args {
     /// each makes up for the others' holes.
     #[arg(long, value_name = "FOLDER_OR_URL", required = true)]
     from: Vec<String>,
+    /// Start from the newest certified state in the sources that is no later than this tick, and not
+    /// from the founding. That proves only the ticks after it.
+    #[arg(long, value_name = "TICK")]
+    since: Option<Tick>,
     /// The last tick to replay [default: the newest there].
     #[arg(long, value_name = "TICK")]
     to: Option<Tick>,
@@ -42,6 +46,7 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     let (newest, from) = (source.newest(), args.from.join(" and "));
     let to = args.to.unwrap_or(newest);
     ensure!(args.to.is_some() || newest > Tick(0), "there is no tick of this world in {from}");
+    ensure!(args.since.is_none_or(|since| since <= to), "--since is after the last tick, {to}");
     ensure!(source.may_have(to), "the newest tick in {from} is {newest}");
 
     let work = args.work.clone().unwrap_or_else(|| default_work(&founding, &args));
@@ -51,16 +56,29 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
 
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let threads = Threads::new(args.threads.map_or(cores, NonZeroUsize::get));
+    let bar = progress_bar("reading a certified state");
+    let progress = |done, total| {
+        bar.set_length(total);
+        bar.set_position(done);
+    };
+    let replayed = work.join("replayed");
+    let trusted =
+        crate::replay::prepare(&source, args.since, (&founding, &threads), &replayed, progress)?;
+    bar.finish_and_clear();
+    if let Some(since) = args.since.filter(|&since| trusted.is_none() && since > Tick(0)) {
+        println!(
+            "No certified state of tick {since} or before is used; this replay began at the founding."
+        );
+    }
     let bar = progress_bar("making the first state");
-    let mut replay =
-        Replay::open(&founding, program.game, &work.join("replayed"), &threads, |done, total| {
-            bar.set_length(total);
-            bar.set_position(done);
-        })?;
+    let mut replay = Replay::open(&founding, program.game, &replayed, &threads, |done, total| {
+        bar.set_length(total);
+        bar.set_position(done);
+    })?;
     bar.finish_and_clear();
     let start = replay.certified().tick();
     ensure!(start <= to, "{} is already at tick {start}; pass another --work", work.display());
-    if start > Tick(0) {
+    if start > trusted.map_or(Tick(0), |it| it.tick) {
         println!("Resuming after tick {start}, from {}.", work.display());
     }
 
@@ -97,6 +115,14 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
         to - start,
         began.elapsed().as_secs_f64()
     );
+    if let Some(header) = trusted {
+        println!(
+            "This replay began at the certified state of tick {}, with the hash {}.\n\
+             It proves the later ticks. That state itself rests on a quorum's word, until a replay reaches it.",
+            header.tick,
+            header.state_hash()
+        );
+    }
     println!("Tick {to} has the state hash {}.", replay.certified().header.state_hash());
     Ok(())
 }
@@ -107,7 +133,7 @@ fn default_work(founding: &Founding, args: &Args) -> PathBuf {
     let cache = cache.or_else(|| Some(env::home_dir()?.join(".cache")));
     let here = env::current_dir().unwrap_or_default().display().to_string();
     let command = (founding.id(), here, &args.from, args.to);
-    let name = Domain::named("hollowmere/replay").hash_encoded(&command);
+    let name = Domain::named("hollowmere/replay").hash_encoded(&(command, args.since));
     cache.unwrap_or_else(env::temp_dir).join(format!("hollowmere/replay-{name:.16}"))
 }
 

@@ -1,5 +1,6 @@
 //! Settings come from flags, then the environment, then the file, then the defaults.
 
+mod archive;
 mod check;
 
 use std::{
@@ -72,6 +73,18 @@ pub struct Settings {
     /// Where all of history is kept: a folder, or s3://BUCKET/PREFIX.
     #[arg(long, env = "HOLLOWMERE_ARCHIVE", value_name = "FOLDER_OR_URL")]
     pub archive: Option<String>,
+    /// By how many MB a second mending and packing the archive are faster than history grows.
+    #[arg(long, env = "HOLLOWMERE_MEND_MB_PER_S", value_name = "MB")]
+    pub mend_mb_per_s: Option<std::num::NonZeroU32>,
+    /// The same for the scrub, which reads the archive to find damage.
+    #[arg(long, env = "HOLLOWMERE_SCRUB_MB_PER_S", value_name = "MB")]
+    pub scrub_mb_per_s: Option<std::num::NonZeroU32>,
+    /// The scrub begins a pass at most so often [default: 30 for a bucket, and 0 for a folder].
+    #[arg(long, env = "HOLLOWMERE_SCRUB_EVERY_DAYS", value_name = "DAYS")]
+    pub scrub_every_days: Option<u16>,
+    /// How often a certified state is archived for `replay --since`. Seats take turns. 0 keeps none.
+    #[arg(long, env = "HOLLOWMERE_STATE_EVERY_TICKS", value_name = "TICKS")]
+    pub state_every_ticks: Option<u64>,
     /// For how many hours a follower indexes actions and citizens, for the explorer. 0 keeps no index.
     #[arg(long, env = "HOLLOWMERE_INDEX_HOURS", value_name = "HOURS")]
     pub index_hours: Option<u32>,
@@ -160,6 +173,7 @@ pub struct Config {
     pub mark_folder: PathBuf,
     pub standing_word: StandingWord,
     pub archive: String,
+    pub archive_paces: archive::ArchivePaces,
     pub index_hours: u32,
     pub index_folder: PathBuf,
     pub indexes: Vec<String>,
@@ -243,6 +257,7 @@ impl Config {
             };
         }
         Self {
+            archive_paces: archive::ArchivePaces::merge(&flags, &file),
             limits: limits!(
                 link_mbit_s,
                 connections,

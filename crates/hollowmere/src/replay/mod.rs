@@ -7,8 +7,10 @@ mod checked;
 mod rescued;
 mod retry;
 mod source;
+mod start;
 
 pub use source::Source;
+pub use start::prepare;
 
 use std::{
     path::Path,

@@ -5,6 +5,7 @@
 //! edits to honest bytes, after which a cheat's own checksums and signatures are made good again.
 //! Each target asserts that nothing false is believed, beside not panicking.
 
+mod archive;
 mod committee;
 mod game;
 mod hashes;
@@ -17,7 +18,7 @@ use script::Script;
 
 type Target = fn(Script);
 
-const TARGETS: [(&str, Target); 12] = [
+const TARGETS: [(&str, Target); 14] = [
     ("values", game::values),
     ("ticks", game::ticks),
     ("founding", game::founding),
@@ -27,6 +28,8 @@ const TARGETS: [(&str, Target); 12] = [
     ("snapshot", storage::snapshot),
     ("checkpoint", storage::checkpoint),
     ("history", storage::history),
+    ("packs", archive::packs),
+    ("states", archive::states),
     ("peer", committee::peer),
     ("restart", committee::restart),
     ("lanes", hashes::lanes),
