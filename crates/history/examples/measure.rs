@@ -1,17 +1,11 @@
-//! What keeping history costs on a real disk: `measure FOLDER TICKS ACTIONS_PER_TICK IN_FLIGHT`.
+//! What keeping history costs on a real disk: `measure FOLDER TICKS ACTIONS_PER_TICK IN_FLIGHT [plain]`.
 
-use bytes::Bytes;
 use commonware_runtime::{Clock, Runner, Supervisor, tokio as runtime};
 use futures::{StreamExt, stream};
 use hollowmere_history::{Archive, Config, History};
 use hollowmere_host::time::Monotonic;
-use hollowmere_protocol::keys::{PublicKey, Signature};
-use hollowmere_protocol::{
-    Action, ActionBody, Header, Inputs, Receipt, Receipts, Tick, TickRecord,
-};
-use hollowmere_testing::TestCommittee;
-use rand::RngExt;
-use rayon::prelude::*;
+use hollowmere_protocol::{Tick, TickRecord};
+use hollowmere_testing::{Load, Town, Traffic};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -26,21 +20,19 @@ fn processor_ns() -> [u64; 2] {
     [13, 14].map(|at| stat.split(' ').nth(at).unwrap().parse::<u64>().unwrap() * 10_000_000)
 }
 
-fn record(committee: &TestCommittee, tick: Tick, action_count: u64) -> Arc<TickRecord> {
-    let mut rng = rand::rng();
-    let actions = (0..action_count).map(|sequence| {
-        // 40,000 citizens online among 400,000, a few of them far busier than the rest.
-        let citizen = (rng.random::<f64>().powf(2.5) * 40_000.0) as u32 * 10;
-        let (key, verb) = (PublicKey(rng.random()), rng.random::<[u8; 7]>().to_vec().into());
-        let body = ActionBody { world: [0; 4], citizen, key, sequence, expiry: tick, verb };
-        Action { body, signature: Signature(rng.random()) }
-    });
-    let inputs = Inputs::new(actions.collect());
-    let receipt = |it: &Action| (it.citizen, Receipt::new(it, Bytes::from_static(&[1; 12])));
-    let receipts = Receipts::new(inputs.iter().map(receipt));
-    let first = committee.founding.first_header();
-    let header = Header { tick, inputs: inputs.root(), receipts: receipts.root(), ..first };
-    Arc::new(TickRecord::new(committee.certificate(header, 0..3), inputs, &receipts))
+/// Bots play the real game, each at 0.75 actions a second, as at peak.
+fn play(ticks: u64, actions: u64) -> (Town, Vec<Arc<TickRecord>>) {
+    let online = (actions as u32 * 20 / 9).max(50);
+    let params = Town::params(4 * online, 1);
+    let mut town = Town::new(4, &params, hollowmere_testing::first_world(&params));
+    town.traffic = Traffic::new(&town.world, &params, Load::uneven(online, actions as usize), 1);
+    let record = |_| {
+        let (inputs, executed) = town.tick();
+        let certificate = town.certified().certificate().clone();
+        Arc::new(TickRecord::new(certificate, inputs, &executed.receipts))
+    };
+    let records = (0..ticks).map(record).collect();
+    (town, records)
 }
 
 fn report(what: &str, mut times: Vec<Duration>) {
@@ -53,10 +45,13 @@ fn main() {
     let arguments: Vec<String> = std::env::args().collect();
     let folder = PathBuf::from(&arguments[1]);
     let [ticks, actions, in_flight] = [2, 3, 4].map(|at| arguments[at].parse::<u64>().unwrap());
-    let committee = TestCommittee::of(4);
-    let records: Vec<_> =
-        (1..=ticks).into_par_iter().map(|tick| record(&committee, Tick(tick), actions)).collect();
-    let config = Config::new(committee.founding, Archive::folder(&folder.join("archive")).unwrap());
+    let (town, records) = play(ticks, actions);
+    let founding = town.committee.founding;
+    let archive = Archive::folder(&folder.join("archive")).unwrap();
+    let mut config = Config::new(founding.clone(), archive.clone());
+    if arguments.get(5).is_some_and(|it| it == "plain") {
+        config.pack_file_bytes = u64::MAX;
+    }
     let runner = runtime::Config::new().with_storage_directory(folder.join("log"));
     runtime::Runner::new(runner).start(|context| async move {
         let history =
@@ -75,16 +70,21 @@ fn main() {
                 log_bytes_max = history.status().log_bytes.max(log_bytes_max);
             }
             times.push(time);
-            // A witness's log stays short too.
-            while history.status().unarchived_bytes > 48 << 20 {
-                context.sleep(Duration::from_millis(50)).await;
-            }
+            // Quicker than a world, but slow enough for the archive to keep up.
+            context.sleep(Duration::from_micros(3 * actions)).await;
+        }
+        while history.status().unarchived_bytes > 16 << 20 {
+            context.sleep(Duration::from_millis(500)).await;
         }
         println!("appended in {:.1?}; the log held up to {log_bytes_max} bytes", start.elapsed());
         report("append", times);
         let [own, kernel] =
             [0, 1].map(|at| (processor_ns()[at] - before[at]) / (ticks * actions).max(1));
         println!("processor time for an action: {own} ns, and {kernel} ns in the kernel");
+        let sizes = archive.store().list(None).map(|object| object.unwrap().size);
+        let bytes = sizes.fold(0, async |sum, size| sum + size).await;
+        let archived = archive.read(&founding, Tick(1)).newest().await.unwrap().0 * actions;
+        println!("the archive has {:.1} bytes for an action", bytes as f64 / archived as f64);
 
         let (mut first, mut again) = (Vec::new(), Vec::new());
         for record in records.iter().step_by(records.len().div_ceil(100)) {

@@ -37,7 +37,7 @@ pub struct CodedReader {
 /// All that unpacking one tick takes.
 pub(crate) struct CodedTick {
     certificate: Certificate,
-    tables: Bytes,
+    pub tables: Bytes,
     packed: Bytes,
 }
 
@@ -100,9 +100,9 @@ impl History {
         let (mut packer, mut budget) = (Packer::default(), shared.mend_budget());
         let (mut certificates, mut hashes) = (Vec::<Certificate>::new(), Vec::new());
         for tick in first.through(last) {
-            let (frames, origin) = shared.read(tick, 1, 0).await.ok()?;
-            let bytes = frames[0].record_bytes();
-            let certificate = shared.verify(frames, origin).await?.0.certificate;
+            let read = shared.read(tick, 1, 0).await.ok()?;
+            let bytes = read.frames[0].record_bytes();
+            let certificate = shared.verify(read).await?.0.certificate;
             if certificates.last().is_some_and(|before| shared.is_fork(before, &certificate)) {
                 return None;
             }

@@ -32,6 +32,13 @@ impl Default for Unpacked {
 /// What a read gave, and how many bytes it took to read and unpack beyond those.
 type Part = (Bytes, usize);
 
+pub(crate) struct Frames {
+    pub frames: Vec<Frame>,
+    origin: Origin,
+    /// What it took to read and unpack beyond the frames' own bytes.
+    pub extra_bytes: usize,
+}
+
 /// Where a frame was read.
 #[derive(Clone, Copy)]
 pub(crate) enum Origin {
@@ -57,15 +64,13 @@ impl Shared {
             let record = TickRecord::new((*certified).clone(), Inputs::default(), &receipts);
             return Some((record, certified, receipts));
         }
-        let (frames, origin) = self.read(tick, 1, 0).await.ok()?;
-        self.verify(frames, origin).await
+        self.verify(self.read(tick, 1, 0).await.ok()?).await
     }
 
     /// Holds the first frame against its certificate.
     pub(crate) async fn verify(
         &self,
-        frames: Vec<Frame>,
-        origin: Origin,
+        Frames { frames, origin, .. }: Frames,
     ) -> Option<(TickRecord, Certified, Receipts)> {
         let (founding, tick) = (self.config.founding.clone(), frames[0].tick);
         let verify = move || {
@@ -86,23 +91,16 @@ impl Shared {
         from: Tick,
         count: u64,
         bytes_max: usize,
-    ) -> Result<(Vec<Frame>, Origin), NoFrame> {
-        let check = |(bytes, _), origin| self.frames_in(bytes, from, origin);
+    ) -> Result<Frames, NoFrame> {
+        let check = move |(bytes, extra_bytes): Part, origin| async move {
+            let world = self.config.founding.id();
+            let frames = self.tasks.compute(move || segment::run(&bytes, from, &world)).await;
+            if frames.is_empty() {
+                self.note_bad(from, origin);
+            }
+            (!frames.is_empty()).then_some(Frames { frames, origin, extra_bytes })
+        };
         self.read_anywhere(Stretch::of_frames(from, count, bytes_max), check).await
-    }
-
-    async fn frames_in(
-        &self,
-        bytes: Bytes,
-        from: Tick,
-        origin: Origin,
-    ) -> Option<(Vec<Frame>, Origin)> {
-        let world = self.config.founding.id();
-        let frames = self.tasks.compute(move || segment::run(&bytes, from, &world)).await;
-        if frames.is_empty() {
-            self.note_bad(from, origin);
-        }
-        (!frames.is_empty()).then_some((frames, origin))
     }
 
     /// So many bytes of a tick's record. No checksum covers them, so it takes the first copy that `fits`.
@@ -151,8 +149,10 @@ impl Shared {
             return Some((stretch.cut(&frame), 0));
         }
         let fetched = reader.fetch(stretch.from).await?;
+        let tables_bytes = fetched.tables.len();
         let frame = self.tasks.compute(move || Some(Frame::new(&fetched.record()?).bytes)).await?;
-        Some(self.keep_for_pieces(stretch, frame))
+        let (bytes, frame_bytes) = self.keep_for_pieces(stretch, frame);
+        Some((bytes, tables_bytes + frame_bytes))
     }
 
     /// Whether only a certificate is wanted, which takes no unpacking.

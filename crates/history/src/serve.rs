@@ -2,7 +2,7 @@
 
 use crate::pieces::{self, Outline, PIECE_BYTES};
 use crate::segment::{self, Draft, FRAME_HEAD_BYTES};
-use crate::{Shared, read::NoFrame, states};
+use crate::{Shared, read::Frames, read::NoFrame, states};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_network::{Peers, Topic};
@@ -127,7 +127,7 @@ impl Shared {
         } else {
             let _turn = self.serving.acquire().await;
             match self.read(from, 1, 0).await {
-                Ok((frames, _)) => (Some(from), frames[0].bytes.len()),
+                Ok(read) => (Some(from), read.frames[0].bytes.len() + read.extra_bytes),
                 Err(NoFrame::Unreadable) => (Some(from), 0),
                 Err(NoFrame::Absent) => (listed(from.saturating_add(1)), 0),
             }
@@ -139,14 +139,15 @@ impl Shared {
     /// The records, and how many bytes were read.
     async fn read_across_files(&self, from: Tick, count: u64) -> (Vec<Bytes>, usize) {
         let end = from.saturating_add(count).min(self.newest.borrow().saturating_add(1));
-        let (mut records, mut byte_count) = (Vec::new(), 0);
+        let (mut records, mut byte_count, mut extra_count) = (Vec::new(), 0, 0);
         for _ in 0..READS_MAX {
             let next = from + records.len() as u64;
             if next >= end || byte_count >= SHORT_BYTES {
                 break;
             }
             let read = self.read(next, end - next, ANSWER_BYTES_MAX - byte_count).await;
-            let Ok((frames, _)) = read else { break };
+            let Ok(Frames { frames, extra_bytes, .. }) = read else { break };
+            extra_count += extra_bytes;
             byte_count += frames.iter().map(|frame| frame.bytes.len()).sum::<usize>();
             // A record that is too large must come alone.
             if next > from && byte_count > ANSWER_BYTES_MAX {
@@ -154,7 +155,7 @@ impl Shared {
             }
             records.extend(frames.iter().map(|frame| frame.record_bytes()));
         }
-        (records, byte_count)
+        (records, byte_count + extra_count)
     }
 
     async fn read_for(&self, request: Request, form: Form) -> (Answer, usize) {

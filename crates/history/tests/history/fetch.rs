@@ -194,7 +194,11 @@ pub(super) fn race(chain: &Arc<Chain>, kinds: Vec<Peer>, mbit_s: u64) -> (f64, f
     let chain = chain.clone();
     deterministic::Runner::timed(Duration::from_secs(600)).start(|context| async move {
         let (founding, ticks) = (&chain.committee.founding, chain.records.len() as u64);
-        let config = Config::new(founding.clone(), Archive::memory());
+        // One history stands for all peers, whose caches of unpacked ticks would be their own.
+        let config = Config {
+            pack_file_bytes: u64::MAX,
+            ..Config::new(founding.clone(), Archive::memory())
+        };
         let history = History::open(context.child("history"), config).await.unwrap();
         chain.append(&history, 1..=ticks).await;
         let (peers, carried) = network(&context, &history, kinds, mbit_s);

@@ -68,18 +68,6 @@ fn any_inputs_and_outcomes_come_back_as_they_were() {
 
 #[test]
 fn the_frozen_records_give_the_frozen_bytes() {
-    //GENERATE
-    if !std::path::Path::new(VECTORS).exists() {
-        std::fs::create_dir(VECTORS).unwrap();
-        let records = odd_records(1, &[3, 0, 60, 40]);
-        std::fs::write(format!("{VECTORS}/records.bin"), encode(&records)).unwrap();
-        std::fs::write(format!("{VECTORS}/canonical.bin"), pack_of(&records)).unwrap();
-        let archive = Archive::memory();
-        block_on(archive.write_packed(&TestCommittee::of(4).founding, &records)).unwrap();
-        let segment = block_on(archive.get_file(block_on(segments(&archive))[0].as_ref())).unwrap();
-        std::fs::write(format!("{VECTORS}/segment.bin"), segment.unwrap()).unwrap();
-    }
-    //END
     let read = |name| Bytes::from(std::fs::read(format!("{VECTORS}/{name}.bin")).unwrap());
     let records: Vec<TickRecord> = decode(&read("records")).unwrap();
     assert!(pack_of(&records) == read("canonical"));
