@@ -1,6 +1,6 @@
 //! Sealed segments in an object store. Segments may overlap, and any of them may be damaged.
 
-use crate::direct::DirectFolder;
+use crate::direct::{DirectFolder, InChunks};
 use crate::pool::Pool;
 use crate::segment::{self, CHAPTER_TICKS, Frame, Kind, SEGMENT_BYTES_MAX, Span, Stretch};
 use crate::{bucket, folder, pack::Tables, packed};
@@ -10,7 +10,7 @@ use hollowmere_protocol::{
     Domain, Epoch, Founding, Handover, HandoverError, Hash, Inputs, Tick, decode, encode,
 };
 use object_store::{
-    ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload, aws::AmazonS3Builder,
+    GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload, aws::AmazonS3Builder,
     local::LocalFileSystem, memory::InMemory, path::Path,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -431,8 +431,24 @@ impl WorldArchive {
             self.unsynced.lock().insert(path.clone());
         }
         put?;
-        let equal = self.read_back(&path).await?.filter(|(_, read)| is_made_of(read, &parts));
-        equal.map(|(stamp, _)| stamp).ok_or_else(|| ArchiveError::ReadBack(path.into()))
+        self.confirm(&path, &parts).await
+    }
+
+    /// Reads a file back past the cache, and compares it as it comes, since a pack is large.
+    async fn confirm(&self, path: &Path, parts: &PutPayload) -> Result<Stamp, ArchiveError> {
+        // Before the read, so that the stamp is void if the file changes meanwhile.
+        let of_file = self.stamp_of_file(path).await?;
+        self.forget_cached(path).await?;
+        let mut how = GetOptions::default();
+        how.extensions.insert(InChunks);
+        let object = self.pool.run(self.store.get_opts(path, how)).await?;
+        let stamp = of_file.unwrap_or_else(|| stamp_of_object(&object.meta));
+        let mut unread = VecDeque::from_iter(parts.iter().map(|part| &part[..]));
+        let chunks = object.into_stream();
+        let is_start =
+            self.pool.run(chunks.try_all(|it| ready(take_off(&mut unread, &it)))).await?;
+        let is_equal = is_start && unread.iter().all(|part| part.is_empty());
+        is_equal.then_some(stamp).ok_or_else(|| ArchiveError::ReadBack(path.to_string()))
     }
 
     async fn read_back(&self, path: &Path) -> Result<Option<(Stamp, Bytes)>, ArchiveError> {
@@ -511,7 +527,21 @@ impl WorldArchive {
 }
 
 fn is_made_of(bytes: &[u8], parts: &PutPayload) -> bool {
-    parts.iter().try_fold(bytes, |rest, part| rest.strip_prefix(&part[..])) == Some(&[])
+    bytes.len() == parts.content_length()
+        && take_off(&mut parts.iter().map(|part| &part[..]).collect(), bytes)
+}
+
+/// Whether `parts` start with these bytes, which are then taken off them.
+fn take_off(parts: &mut VecDeque<&[u8]>, mut bytes: &[u8]) -> bool {
+    while !bytes.is_empty() {
+        let Some(part) = parts.front_mut() else { return false };
+        let count = part.len().min(bytes.len());
+        if part.split_off(..count) != bytes.split_off(..count) {
+            return false;
+        }
+        parts.pop_front_if(|part| part.is_empty());
+    }
+    true
 }
 
 /// An object never changes under its tag. Its time stands in where a store gives no tags.
@@ -523,4 +553,29 @@ fn stamp_of_object(object: &ObjectMeta) -> Stamp {
 
 fn chapter_name(chapter: u64) -> String {
     format!("{chapter:08}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::executor::block_on;
+
+    #[test]
+    fn a_file_is_confirmed_only_as_its_very_bytes() {
+        let folder = tempfile::tempdir().unwrap();
+        let bytes = Vec::from_iter((0..(2 << 20) + 5).map(|at| (at % 251) as u8));
+        let (short, path) = (&bytes[..bytes.len() - 1], Path::from("a/b"));
+        for archive in [Archive::folder(folder.path()).unwrap(), Archive::memory()] {
+            block_on(archive.put_file("a/b", bytes.clone().into())).unwrap();
+            let is_confirmed = |bytes: &[u8]| {
+                let parts = bytes.chunks(700_000).map(Bytes::copy_from_slice).collect();
+                block_on(WorldArchive::new(&archive, Hash::EMPTY).confirm(&path, &parts)).is_ok()
+            };
+            let (changed, long) = ([short, &[255]].concat(), [&bytes[..], &[0]].concat());
+            assert_eq!(
+                [&bytes, short, &changed, &long].map(is_confirmed),
+                [true, false, false, false]
+            );
+        }
+    }
 }

@@ -6,7 +6,7 @@
 use crate::pool::Pool;
 use crate::segment::SEGMENT_BYTES_MAX;
 use bytes::Bytes;
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use object_store::{
     CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, RenameOptions, Result,
@@ -21,6 +21,10 @@ use std::{fmt, sync::Arc};
 const BLOCK_BYTES: usize = 4096;
 /// Fits in a core's cache.
 const WRITE_BYTES: usize = 1 << 20;
+
+/// Among a read's extensions, this asks for the file bit by bit, so that it is never in memory whole.
+#[derive(Clone)]
+pub(crate) struct InChunks;
 
 #[derive(Debug)]
 pub(crate) struct DirectFolder {
@@ -44,11 +48,21 @@ impl ObjectStore for DirectFolder {
 
     async fn get_opts(&self, at: &Path, how: GetOptions) -> Result<GetResult> {
         let is_whole = !how.head && how.range.is_none();
+        let is_in_chunks = how.extensions.get::<InChunks>().is_some();
         let object = self.folder.get_opts(at, how).await?;
         let length = object.meta.size;
         let payload = match object.payload {
+            GetResultPayload::File(file, _) if is_whole && is_in_chunks => {
+                let (file, pool, at) = (Arc::new(file), self.pool.clone(), at.clone());
+                let chunks = stream::iter((0..length).step_by(WRITE_BYTES)).then(move |start| {
+                    let (file, pool) = (file.clone(), pool.clone());
+                    let count = (length - start).min(WRITE_BYTES as u64) as usize;
+                    async move { pool.blocking(move || read(&file, count)).await }
+                });
+                GetResultPayload::Stream(chunks.map_err(move |error| failure(&at, error)).boxed())
+            }
             GetResultPayload::File(file, _) if is_whole && length <= SEGMENT_BYTES_MAX => {
-                let read = self.pool.blocking(move || read(file, length as usize)).await;
+                let read = self.pool.blocking(move || read(&file, length as usize)).await;
                 let bytes = read.map_err(|error| failure(at, error))?;
                 GetResultPayload::Stream(stream::iter([Ok(bytes)]).boxed())
             }
@@ -143,8 +157,8 @@ fn write(mut file: File, parts: &PutPayload) -> io::Result<()> {
 }
 
 /// Short if the file has shrunk.
-fn read(mut file: File, length: usize) -> io::Result<Bytes> {
-    bypass_cache(&file);
+fn read(mut file: &File, length: usize) -> io::Result<Bytes> {
+    bypass_cache(file);
     let room = length.next_multiple_of(BLOCK_BYTES);
     let ((mut memory, start), mut filled) = (aligned(room), 0);
     while filled < length {
@@ -185,7 +199,7 @@ mod tests {
                 let parts = bytes.chunks(part_bytes).map(|part| bytes.slice_ref(part));
                 put(&path, 2, &parts.collect()).unwrap();
                 assert!(fs::read(&path).unwrap() == bytes);
-                assert!(read(File::open(&path).unwrap(), length).unwrap() == bytes);
+                assert!(read(&File::open(&path).unwrap(), length).unwrap() == bytes);
             }
         }
         assert_eq!(fs::read_dir(path.parent().unwrap()).unwrap().count(), 1);

@@ -1,7 +1,7 @@
 //! Other files than segments, which their owners name `FOLDER/FILE` or `FOLDER/FOLDER/FILE`.
 //! No such top folder has eight digits.
 
-use super::{Archive, ArchiveError, Stamp, WorldArchive, is_made_of, stamp_of_object};
+use super::{Archive, ArchiveError, Stamp, WorldArchive, stamp_of_object};
 use crate::folder;
 use bytes::Bytes;
 use hollowmere_protocol::Hash;
@@ -14,9 +14,7 @@ impl Archive {
     pub async fn put_file(&self, name: &str, parts: PutPayload) -> Result<Stamp, ArchiveError> {
         let path = Path::from(name);
         self.pool.run(self.uploads.put(&path, parts.clone())).await?;
-        let read = self.of_no_world().read_back(&path).await?;
-        let equal = read.filter(|(_, read)| is_made_of(read, &parts));
-        equal.map(|(stamp, _)| stamp).ok_or_else(|| ArchiveError::ReadBack(path.into()))
+        self.of_no_world().confirm(&path, &parts).await
     }
 
     /// Reads past a folder's cache. `None` if it is absent, or has over 1 GiB.
