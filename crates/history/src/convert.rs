@@ -17,7 +17,9 @@ use std::time::Duration;
 
 /// A chapter waits until nothing was put into it for so long, since short packs are large.
 const QUIET: Duration = Duration::from_secs(30);
-const RETRY: Duration = Duration::from_secs(600);
+/// The pause after a failure doubles, since a bucket that refuses to delete still charges for each try.
+const RETRY_PAUSE: Duration = Duration::from_secs(60);
+const RETRY_PAUSE_MAX: Duration = Duration::from_hours(24);
 
 /// The loose segments of one chapter's listing.
 pub(crate) fn loose(listing: &BTreeSet<Span>) -> Vec<Span> {
@@ -50,6 +52,7 @@ impl Shared {
 }
 
 pub(crate) async fn run(shared: &Shared) {
+    let mut pause = RETRY_PAUSE;
     while shared.fork.borrow().is_none() {
         let present = shared.newest.borrow().0 / CHAPTER_TICKS;
         let next = shared.inventory.lock().loose.range(..present).map(|(&it, &at)| (at, it)).min();
@@ -61,12 +64,16 @@ pub(crate) async fn run(shared: &Shared) {
             shared.tasks.sleep(QUIET.min(due_at - shared.tasks.now())).await;
             continue;
         }
-        let converted = convert(shared, chapter).await;
-        let loose = &mut shared.inventory.lock().loose;
-        if let Err(error) = converted {
+        if let Err(error) = convert(shared, chapter).await {
             tracing::warn!(chapter, %error, "a chapter of the archive is not packed yet");
-            loose.insert(chapter, shared.tasks.now() + RETRY);
-        } else if loose.get(&chapter) == Some(&due_at) {
+            shared.tasks.sleep(pause).await;
+            pause = RETRY_PAUSE_MAX.min(2 * pause);
+            shared.note_loose(chapter);
+            continue;
+        }
+        pause = RETRY_PAUSE;
+        let loose = &mut shared.inventory.lock().loose;
+        if loose.get(&chapter) == Some(&due_at) {
             loose.remove(&chapter);
         }
     }

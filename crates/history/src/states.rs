@@ -170,7 +170,7 @@ pub enum StateError {
 pub struct ArchivedState {
     pub certified: Certified,
     pub part_count: u32,
-    source: StateSource,
+    pub source: StateSource,
 }
 
 impl StateSource {

@@ -10,9 +10,7 @@ use std::{
 
 use anyhow::{Context, anyhow, ensure};
 use futures::future::join_all;
-use hollowmere_history::{
-    Archive, ArchivedState, Fetch, ReadError, Reader, StateSource, newest_of, read_log,
-};
+use hollowmere_history::{Archive, Fetch, ReadError, Reader, StateSource, newest_of, read_log};
 use hollowmere_network::Peers;
 use hollowmere_protocol::{Founding, Tick, TickRecord};
 use tokio::{runtime::Runtime, time::timeout};
@@ -147,21 +145,11 @@ impl Source {
         }
     }
 
-    /// Each copy of the newest archived state that is no later than `tick`.
-    pub(super) fn newest_states_by(&self, tick: Tick) -> Vec<ArchivedState> {
+    pub(super) fn state_sources(&self) -> Vec<StateSource> {
         let peers = self.peers.iter().flat_map(|peers| {
             peers.ids().iter().map(|&id| StateSource::Peer(Tasks::on_tokio(), peers.clone(), id))
         });
-        let sources =
-            Vec::from_iter(self.archives.iter().cloned().map(StateSource::Archive).chain(peers));
-        let found =
-            self.block_on(join_all(sources.iter().map(|it| it.newest_by(&self.founding, tick))));
-        let warn = |error: &_| println!("One source's states are left out: {error}.");
-        let mut states =
-            Vec::from_iter(found.into_iter().filter_map(|it| it.inspect_err(warn).ok()?));
-        let newest = states.iter().map(|it| it.certified.tick()).max();
-        states.retain(|it| Some(it.certified.tick()) == newest);
-        states
+        self.archives.iter().cloned().map(StateSource::Archive).chain(peers).collect()
     }
 
     pub(super) fn block_on<F: Future>(&self, work: F) -> F::Output {
