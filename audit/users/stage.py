@@ -24,7 +24,8 @@ import world as audit
 PEER_PORT, PUBLIC_PORT, ADMIN_PORT = audit.PEER_PORT, audit.PUBLIC_PORT, audit.ADMIN_PORT = 21600, 21601, 21602
 audit.FIRST_RELAY_PORT, audit.NOMINATED_PORT, FOLLOWED_PORT = 21700, 21604, 21603
 HERE = Path(__file__).resolve().parent
-GUIDE = "".join(page.read_text() for page in Path("docs").glob("*.md"))
+PAGES = "operating founding seats growing keys followers maintenance troubleshooting".split()
+GUIDE = "".join(Path(f"docs/{page}.md").read_text() for page in PAGES)
 UNREACHABLE = (aiohttp.ClientError, OSError, TimeoutError)
 
 

@@ -65,9 +65,12 @@ async fn a_seat_that_93ed34e_founded_adopts_a_cold_key_and_replaces_its_hot_key_
 
     // The old witness runs on, as a thief's would, and nothing here uses its folder.
     heir.run(r#"cp ../bram/addresses.txt "$SHARED/all.address""#).await;
-    for (variable, value) in
-        [("NAME", "ada-2"), ("OLD_NAME", "ada"), ("COLD_KEY", &key), ("WORLD_URL", &operators[1].url)]
-    {
+    for (variable, value) in [
+        ("NAME", "ada-2"),
+        ("OLD_NAME", "ada"),
+        ("COLD_KEY", &key),
+        ("WORLD_URL", &operators[1].url),
+    ] {
         heir.set(variable, value);
     }
     heir.run(step("newcomer")).await;

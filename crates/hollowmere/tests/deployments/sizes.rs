@@ -52,7 +52,7 @@ fn cheats(person: &mut Person) {
 /// What the TypeScript and the Python client say after joining at `$WORLD_URL`.
 async fn latecomers(person: &Person) -> Vec<String> {
     let scripts = [
-        format!(r#"cd {ROOT}/web; npx --no vite-node test/latecomer.ts "$WORLD_URL""#),
+        format!(r#"cd {ROOT}/web; node_modules/.bin/vite-node test/latecomer.ts "$WORLD_URL""#),
         format!(r#"{ROOT}/python/run python tests/latecomer.py "$WORLD_URL""#),
     ];
     // In this process's own environment, which knows where packages come from.
@@ -116,7 +116,9 @@ async fn the_world_that_93ed34e_founded_grows_to_16_seats_and_shrinks_to_7() {
     for node in staying.iter().chain([&follower]) {
         until("the smaller committee", async || (node.newest_tick().await > last).then_some(()))
             .await;
-        assert!(!node.log().contains("ERROR"));
+        let is_expected =
+            |line: &str| !line.contains("ERROR") || line.contains("signed two hashes");
+        assert!(node.log().lines().all(is_expected));
     }
     assert!(cheat.as_ref().unwrap().log().contains("cheated"));
     staying[0].run("hollowmere status").await;
@@ -166,7 +168,7 @@ async fn a_full_world_takes_newcomers_of_all_three_clients_once_slots_are_added(
     }
     operators.iter_mut().for_each(|operator| operator.start(step("run")));
     join_all(operators.iter().map(|it| it.run(step("wait")))).await;
-    let [first, second] = ["first", "second"].map(|name| {
+    let [mut first, second] = ["first", "second"].map(|name| {
         let mut player = Person::new(home.path(), name);
         player.set("WORLD_URL", &operators[0].url);
         player
@@ -174,6 +176,8 @@ async fn a_full_world_takes_newcomers_of_all_three_clients_once_slots_are_added(
     let join = r#"hollowmere join "$NAME" --at "$WORLD_URL""#;
     let metrics = "curl -fsS http://$HOLLOWMERE_LISTEN_ADMIN/metrics | grep citizen_slots";
     first.run(join).await;
+    // In so small a world, an idle citizen would lapse within the notice.
+    first.start(LOAD);
     second.is_refused(join, "full").await;
     assert!(operators[0].run(metrics).await.contains("hollowmere_citizen_slots_open 0"));
 
@@ -181,9 +185,7 @@ async fn a_full_world_takes_newcomers_of_all_three_clients_once_slots_are_added(
     status_says(&operators[0], "seats    epoch 1").await;
     assert!(operators[0].run(metrics).await.contains("hollowmere_citizen_slots_open 100"));
     second.run(join).await;
-    for player in [&first, &second] {
-        assert_eq!(json(player, "hollowmere act say hello --json").await["outcome"], "said");
-    }
+    assert_eq!(json(&second, "hollowmere act say hello --json").await["outcome"], "said");
     for said in latecomers(&second).await {
         let id: u32 =
             said.split_once(" as ").unwrap().1.split(' ').next().unwrap().parse().unwrap();

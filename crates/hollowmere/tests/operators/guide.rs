@@ -14,11 +14,11 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tokio::process::{Child, Command};
 
+const PAGES: &str = "operating founding seats growing keys followers maintenance troubleshooting";
 static GUIDE: LazyLock<String> = LazyLock::new(|| {
-    let files = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs")).unwrap();
-    let pages =
-        files.map(|it| it.unwrap().path()).filter(|it| it.extension() == Some("md".as_ref()));
-    pages.map(|page| fs::read_to_string(page).unwrap()).collect()
+    let read =
+        |page| fs::read_to_string(format!("{}/../../docs/{page}.md", env!("CARGO_MANIFEST_DIR")));
+    PAGES.split(' ').map(|page| read(page).unwrap()).collect()
 });
 
 /// Not a promise about time: it only ends a test that would otherwise hang.
