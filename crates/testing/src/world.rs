@@ -56,6 +56,10 @@ impl TestWorld {
         Self { committee, executor, world, header, sequence: 0, faults: Vec::new() }
     }
 
+    pub fn params(&self) -> &WorldParams {
+        &self.committee.founding.world
+    }
+
     /// The public key with which this name [joins](Self::join).
     pub fn key_of(name: &str) -> [u8; 32] {
         SecretKey::from_seed(&page_hash(name.as_bytes()).0).public().0

@@ -26,6 +26,8 @@ pub enum Only {
     Chain,
     /// Trades of one good, so that one settlement has them all.
     Book,
+    /// Attacks on one citizen, so that all turns read one entity.
+    Star,
 }
 
 impl Only {
@@ -39,7 +41,13 @@ impl Only {
             Self::Trade => Some(Kind::Trade),
             Self::Stash => Some(Kind::Stash),
             Self::Build => Some(Kind::Build),
-            Self::Say | Self::Travel | Self::Keys | Self::Junk | Self::Chain | Self::Book => None,
+            Self::Say
+            | Self::Travel
+            | Self::Keys
+            | Self::Junk
+            | Self::Chain
+            | Self::Book
+            | Self::Star => None,
         }
     }
 
@@ -65,6 +73,7 @@ impl Only {
                 Self::Chain => {
                     Verb::Attack { creature: inputs[(at + 1) % inputs.len()].citizen }.encode()
                 }
+                Self::Star => Verb::Attack { creature: inputs[0].citizen }.encode(),
                 Self::Book => {
                     let side = if random.below(2) == 0 { Side::Buy } else { Side::Sell };
                     Verb::Trade { side, good: Good::Wood, price: 2, amount: 1 }.encode()

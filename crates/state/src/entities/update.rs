@@ -33,6 +33,11 @@ pub(crate) struct Change<'a> {
 }
 
 impl<'a> Change<'a> {
+    /// What an earlier change of the same entity and this one come to.
+    pub fn over(self, earlier: Self) -> Self {
+        Self { pages: self.pages.or(earlier.pages), ..self }
+    }
+
     fn of((id, entity): &'a (EntityId, Entity)) -> Self {
         Self { id: *id, record: &entity.record, pages: Some(&entity.pages) }
     }

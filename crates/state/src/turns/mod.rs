@@ -5,14 +5,15 @@
 //! and perhaps one tree or creature. So the game's hints sort the turns into groups (`plan`), which run
 //! side by side, each against the parent alone. Groups that turn out to have touched each other run
 //! again on one thread (`serial`). So a wrong hint changes no result, and costs one more run of those turns.
+//! If that would leave over a quarter of the turns to one thread, all run in `windows` instead.
 
 mod plan;
 mod runner;
 mod serial;
+mod windows;
 
 use crate::{
     Damaged, NewPages, Note, Play, Threads, World,
-    cache::BATCH,
     draft::{Draft, Earlier},
     entities::Change,
     pages::Warm,
@@ -34,7 +35,7 @@ pub(crate) struct Turns<'a> {
 
 /// All that came of a tick's turns and its settlement.
 pub(crate) struct Played {
-    /// Only the settlement's and the upkeep's, which come last, have entities and actions that count in another run too.
+    /// Where two have the same entity or action, the later counts.
     runs: Vec<Run>,
     voided: Voided,
 }
@@ -58,6 +59,10 @@ pub(crate) fn by_lot<T: Ord>(
 impl Turns<'_> {
     pub fn run(&self, threads: &Threads) -> Result<Played, Damaged> {
         let plan = &Plan::new(&self.play, self.actions, threads);
+        let mut groups = plan.shared.chunk_by(|a, b| a.0 == b.0);
+        if threads.count() > 1 && groups.any(|group| group.len() > plan.serial_turns_max()) {
+            return self.run_in_windows(plan, threads);
+        }
         let run_each = |kind| {
             let stretches = plan.turns.chunks(2 * TURNS_AT_ONCE).collect();
             threads.map(stretches, |turns: &[Turn]| {
@@ -88,6 +93,7 @@ impl Turns<'_> {
                 Ok(Played { runs, voided })
             }
             Err(Stop::Damaged(damaged)) => Err(damaged),
+            Err(Stop::TooManyTurns) => self.run_in_windows(plan, threads),
             Err(Stop::NeedsPrivateTurns) => unreachable!("they have run"),
         }
     }
@@ -117,7 +123,7 @@ impl Turns<'_> {
         for group in plan.shared.chunk_by(|a, b| a.0 == b.0) {
             let turns = group.iter().map(|it| it.1);
             // So large a group takes too long to risk running it twice.
-            if group.len() > TURNS_AT_ONCE.max(plan.turns.len() / 4) {
+            if group.len() > plan.serial_turns_max() {
                 left_out.unfinished.push(group[0].0);
             } else if let Some(task) = tasks.last_mut().filter(|it| it.len() < TURNS_AT_ONCE) {
                 task.extend(turns);
@@ -135,26 +141,15 @@ impl Turns<'_> {
         runs
     }
 
-    /// `turns` are whole groups, one after another, each in the order of its lots.
     fn run_groups(&self, plan: &Plan, turns: &[u32]) -> Run {
-        let mut runner = Runner::new(self, plan, turns);
-        let group_of = |turn: &u32| plan.turns[*turn as usize].group;
-        let mut next_groups = turns.iter().skip(1).map(group_of);
-        for batch in turns.chunks(BATCH) {
-            runner.draft.forget_fetched();
-            for (turn, start) in batch.iter().zip(runner.fetch(batch)) {
-                let group = group_of(turn);
-                // In the true order of turns, the damaged page might not be read at all.
-                if runner.take_turn(*turn, start, group).is_err() {
-                    runner.run.unfinished.push(group);
-                }
-                runner.run.strays.extend(runner.draft.take_strays().map(|id| (id, group)));
-                if next_groups.next() != Some(group) {
-                    runner.draft.move_to(&mut runner.run.written, group);
-                }
-            }
-        }
-        runner.finish(&Threads::ONE)
+        Runner::new(self, plan, turns).take_groups(turns, |turn| plan.turns[turn as usize].group)
+    }
+
+    fn run_in_windows(&self, plan: &Plan, threads: &Threads) -> Result<Played, Damaged> {
+        let (mut runs, voided) = windows::run((self, plan), threads)?;
+        let (settled, _) = serial::settle((self, plan), (runs.iter(), &voided), threads);
+        runs.push(settled?);
+        Ok(Played { runs, voided })
     }
 }
 
@@ -174,10 +169,10 @@ impl Played {
     pub fn changes(&self, threads: &Threads) -> Vec<Change<'_>> {
         let mut changes = self.voided.changes(self.runs.iter());
         threads.sort_stably(&mut changes, |change| change.id);
-        changes.dedup_by(|settled, first| {
-            let is_same = settled.id == first.id;
+        changes.dedup_by(|later, first| {
+            let is_same = later.id == first.id;
             if is_same {
-                *first = Change { pages: settled.pages.or(first.pages), ..*settled };
+                *first = later.over(*first);
             }
             is_same
         });

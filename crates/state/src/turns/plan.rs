@@ -48,7 +48,7 @@ pub(super) struct Plan {
     pub private_count: usize,
     /// The group and the number of each shared turn, rising.
     pub shared: Vec<(u32, u32)>,
-    /// For each target, one of the turns that have it as their citizen or their target.
+    /// For each target that has no turn of its own, one of the turns that name it.
     targets: HashMap<EntityId, u32>,
 }
 
@@ -110,16 +110,18 @@ impl Plan {
         }
         let targets = HashMap::with_capacity(aims.len());
         let mut plan = Self { hints, turns, private_count, shared: Vec::new(), targets };
-        plan.form_groups(aims);
+        plan.form_groups(&aims, threads);
         plan
     }
 
     /// Union-find, in which [`Turn::group`] is the parent until the end.
-    fn form_groups(&mut self, aims: Vec<(u32, EntityId)>) {
+    fn form_groups(&mut self, aims: &[(u32, EntityId)], threads: &Threads) {
+        let find =
+            |aims: &[(u32, EntityId)]| Vec::from_iter(aims.iter().map(|it| self.turn_of(it.1)));
+        let target_turns = threads.map(aims.chunks(8 * HINTS_AT_ONCE).collect(), find);
         let mut shared = Vec::new();
-        for (turn, target) in aims {
-            let first = self.turn_of(target).unwrap_or(turn);
-            let first = *self.targets.entry(target).or_insert(first);
+        for (&(turn, target), target_turn) in aims.iter().zip(target_turns.into_iter().flatten()) {
+            let first = target_turn.unwrap_or_else(|| *self.targets.entry(target).or_insert(turn));
             if first == turn {
                 continue;
             }
@@ -136,7 +138,7 @@ impl Plan {
             self.turns[turn as usize].group = group;
             self.shared.push((group, turn));
         }
-        self.shared.sort_unstable();
+        threads.sort(&mut self.shared, |&it| it);
     }
 
     fn root(&mut self, mut turn: u32) -> u32 {
@@ -158,6 +160,18 @@ impl Plan {
     pub fn owner(&self, id: EntityId) -> Option<u32> {
         let turn = self.targets.get(&id).copied().or_else(|| self.turn_of(id))?;
         Some(self.turns[turn as usize].group)
+    }
+
+    /// The turn's citizen, and then its targets.
+    pub fn hinted(&self, turn: u32) -> impl Iterator<Item = EntityId> {
+        let turn = &self.turns[turn as usize];
+        let targets = self.hints[turn.actions()].iter().filter_map(|hint| hint.target);
+        std::iter::once(turn.citizen).chain(targets)
+    }
+
+    /// The most turns that one thread should run while others have nothing to do.
+    pub fn serial_turns_max(&self) -> usize {
+        super::TURNS_AT_ONCE.max(self.turns.len() / 4)
     }
 
     pub fn turns_of(&self, group: u32) -> impl Iterator<Item = u32> {

@@ -3,12 +3,13 @@
 use super::{Turns, plan::Plan};
 use crate::{
     Damaged, Threads,
-    cache::prefetch,
-    draft::{Draft, Written},
+    cache::{BATCH, prefetch},
+    draft::{Draft, Earlier, Written},
     entities::Span,
 };
 use hollowmere_game::Applied;
 use hollowmere_protocol::EntityId;
+use std::sync::Arc;
 
 /// What came of some groups of turns, or of the settlement.
 #[derive(Default)]
@@ -56,11 +57,20 @@ pub(super) struct Runner<'a> {
 }
 
 impl<'a> Runner<'a> {
-    /// Reads the pages of these turns, many at a time.
     pub fn new(tick: &'a Turns, plan: &'a Plan, turns: &[u32]) -> Self {
+        Self::after(tick, plan, turns, Arc::default())
+    }
+
+    /// Reads the pages of these turns, many at a time.
+    pub fn after(
+        tick: &'a Turns,
+        plan: &'a Plan,
+        turns: &[u32],
+        earlier: Arc<Earlier<'a>>,
+    ) -> Self {
         let hints = turns.iter().flat_map(|&turn| &plan.hints[plan.turns[turn as usize].actions()]);
         tick.parent.read_ahead(tick.warm, &Vec::from_iter(hints.filter_map(|hint| hint.page)));
-        let (draft, run) = (Draft::new(tick.parent), Run::for_turns(turns.len()));
+        let (draft, run) = (Draft::after(tick.parent, earlier), Run::for_turns(turns.len()));
         Self { tick, plan, draft, run }
     }
 
@@ -68,13 +78,11 @@ impl<'a> Runner<'a> {
     pub fn fetch(&mut self, turns: &[u32]) -> Vec<usize> {
         let mut ids = Vec::with_capacity(4 * turns.len());
         let mut starts = Vec::with_capacity(turns.len());
-        for turn in turns.iter().map(|&turn| &self.plan.turns[turn as usize]) {
+        for &turn in turns {
             starts.push(ids.len());
-            ids.push(turn.citizen);
-            for at in turn.actions() {
-                ids.extend(self.plan.hints[at].target);
-                prefetch(&self.tick.actions[at].body);
-            }
+            self.plan.hinted(turn).for_each(|id| ids.push(id));
+            let actions = &self.tick.actions[self.plan.turns[turn as usize].actions()];
+            actions.iter().for_each(|action| prefetch(&action.body));
         }
         let first = self.draft.fetch(&ids);
         for (&turn, start) in turns.iter().zip(&mut starts) {
@@ -87,14 +95,32 @@ impl<'a> Runner<'a> {
 
     /// Runs one turn, whose records were fetched to `start`. Its outcomes count as those of `group`.
     pub fn take_turn(&mut self, turn: u32, start: usize, group: u32) -> Result<(), Damaged> {
-        let actions = self.plan.turns[turn as usize].actions();
-        let targets = self.plan.hints[actions.clone()].iter().filter_map(|hint| hint.target);
-        self.draft.expect(start..start + 1 + targets.count());
-        for at in actions {
+        self.draft.expect(start..start + self.plan.hinted(turn).count());
+        for at in self.plan.turns[turn as usize].actions() {
             let applied = self.tick.play.apply(&mut self.draft, &self.tick.actions[at])?;
             self.run.push_outcome(at, group, applied);
         }
         Ok(())
+    }
+
+    /// `turns` are whole groups, one after another, each in the order of its lots. No group sees another's writes.
+    pub fn take_groups(mut self, turns: &[u32], group_of: impl Fn(u32) -> u32) -> Run {
+        let mut next_groups = turns.iter().skip(1).map(|&turn| group_of(turn));
+        for batch in turns.chunks(BATCH) {
+            self.draft.forget_fetched();
+            for (&turn, start) in batch.iter().zip(self.fetch(batch)) {
+                let group = group_of(turn);
+                // In the true order of turns, the damaged page might not be read at all.
+                if self.take_turn(turn, start, group).is_err() {
+                    self.run.unfinished.push(group);
+                }
+                self.run.strays.extend(self.draft.take_strays().map(|id| (id, group)));
+                if next_groups.next() != Some(group) {
+                    self.draft.move_to(&mut self.run.written, group);
+                }
+            }
+        }
+        self.finish(&Threads::ONE)
     }
 
     pub fn finish(mut self, threads: &Threads) -> Run {

@@ -18,17 +18,23 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 
 /// In place of a group's number, for results that always count.
 pub(super) const SERIAL: u32 = u32::MAX;
+/// More records than so many would not stay in the processor's cache.
+const PREFETCHED_MAX: usize = 16_384;
 
-/// For each group, whether its first run is void because its turns run here.
+/// For each group, whether its first run is void because its turns run again.
 pub(super) struct Voided(Vec<bool>);
 
 impl Voided {
+    pub fn none(plan: &Plan) -> Self {
+        Self(vec![false; plan.turns.len()])
+    }
+
     pub fn has(&self, group: u32) -> bool {
         group != SERIAL && self.0[group as usize]
     }
 
     /// Says whether that is news.
-    fn insert(&mut self, group: u32) -> bool {
+    pub fn insert(&mut self, group: u32) -> bool {
         !std::mem::replace(&mut self.0[group as usize], true)
     }
 
@@ -58,6 +64,8 @@ pub(super) enum Stop {
     Damaged(Damaged),
     /// The citizen of a private turn was touched, and what that turn did is not known yet.
     NeedsPrivateTurns,
+    /// More than [`Plan::serial_turns_max`] would have to run here.
+    TooManyTurns,
 }
 
 pub(super) struct Serial<'a> {
@@ -68,6 +76,8 @@ pub(super) struct Serial<'a> {
     voided: Voided,
     /// The first group that strayed to each entity that no hint names.
     finders: HashMap<EntityId, u32>,
+    /// How many more turns may run here.
+    room: usize,
 }
 
 /// The lot and the number of a turn, and where its records were fetched to, if they were.
@@ -80,11 +90,17 @@ impl<'a> Serial<'a> {
         (runs, has_private_turns): (&'a [Run], bool),
         threads: &Threads,
     ) -> Result<Conclusion, Stop> {
-        let (voided, finders) = (Voided(vec![false; plan.turns.len()]), HashMap::new());
-        let mut serial = Self { tick, plan, runs, has_private_turns, voided, finders };
+        let (voided, finders) = (Voided::none(plan), HashMap::new());
+        let room = if threads.count() > 1 { plan.serial_turns_max() } else { usize::MAX };
+        let mut serial = Self { tick, plan, runs, has_private_turns, voided, finders, room };
         let turns = serial.conflicting_turns();
         let repeated = serial.take_turns(turns, threads)?;
-        let settled = serial.settle(&repeated, threads)?;
+        let runs = runs.iter().chain([&repeated]);
+        let (settled, touched) = settle((tick, plan), (runs, &serial.voided), threads);
+        if !has_private_turns {
+            touched.into_iter().try_for_each(|id| serial.owner(id).map(drop))?;
+        }
+        let settled = settled.map_err(Stop::Damaged)?;
         Ok(Conclusion { voided: serial.voided, runs: [repeated, settled] })
     }
 
@@ -112,7 +128,7 @@ impl<'a> Serial<'a> {
     }
 
     fn take_turns(&mut self, turns: Vec<u32>, threads: &Threads) -> Result<Run, Stop> {
-        let (lots, turns): (Vec<_>, Vec<_>) = self.by_lot(turns).into_iter().unzip();
+        let (lots, turns): (Vec<_>, Vec<_>) = self.admit(turns)?.into_iter().unzip();
         let (mut runner, mut queue) = (Runner::new(self.tick, self.plan, &turns), Queue::new());
         for (lots, turns) in lots.chunks(BATCH).zip(turns.chunks(BATCH)) {
             runner.draft.forget_fetched();
@@ -151,49 +167,60 @@ impl<'a> Serial<'a> {
         runner.draft.roll_back();
         runner.run.outcomes.truncate(outcome_count);
         queue.push(Reverse((lot, turn, Some(start))));
-        queue.extend(self.by_lot(joined).into_iter().map(|(lot, turn)| Reverse((lot, turn, None))));
+        queue.extend(self.admit(joined)?.into_iter().map(|(lot, turn)| Reverse((lot, turn, None))));
         Ok(())
     }
 
-    fn by_lot(&self, turns: Vec<u32>) -> Vec<(u64, u32)> {
-        by_lot(&self.tick.play, turns, |&turn| self.plan.turns[turn as usize].citizen)
+    /// Counts them against the room, and sorts them by lot.
+    fn admit(&mut self, turns: Vec<u32>) -> Result<Vec<(u64, u32)>, Stop> {
+        self.room = self.room.checked_sub(turns.len()).ok_or(Stop::TooManyTurns)?;
+        Ok(by_lot(&self.tick.play, turns, |&turn| self.plan.turns[turn as usize].citizen))
+    }
+}
+
+/// The settlement that follows these runs, and the entities that it touched.
+pub(super) fn settle<'a>(
+    (Turns { play, parent, actions, warm }, plan): (&Turns, &Plan),
+    (runs, voided): (impl Iterator<Item = &'a Run> + Clone + Sync, &Voided),
+    threads: &Threads,
+) -> (Result<Run, Damaged>, Vec<EntityId>) {
+    let outcomes = runs.clone().flat_map(|run| run.outcomes.iter().map(move |it| (it, run)));
+    let waiting = Vec::from_iter(outcomes.filter_map(|(it, run)| {
+        let id = it.settle.filter(|_| !voided.has(it.group))?;
+        Some((it.action, id, it.bytes?.of(&run.outcome_bytes)))
+    }));
+    if waiting.is_empty() {
+        return (Ok(Run::default()), Vec::new());
     }
 
-    fn settle(&self, repeated: &Run, threads: &Threads) -> Result<Run, Stop> {
-        let Turns { play, parent, actions, warm } = self.tick;
-        let runs = || self.runs.iter().chain([repeated]);
-        let outcomes = runs().flat_map(|run| run.outcomes.iter().map(move |it| (it, run)));
-        let waiting = outcomes.filter_map(|(it, run)| {
-            let id = it.settle.filter(|_| !self.voided.has(it.group))?;
-            Some((it.action as usize, id, it.bytes?.of(&run.outcome_bytes)))
+    let traders = Vec::from_iter(waiting.iter().map(|it| plan.hints[it.0 as usize].citizen));
+    let index_earlier = || {
+        let earlier = Earlier::new(voided.changes(runs.clone()));
+        earlier.prefetch(&traders[..traders.len().min(PREFETCHED_MAX)]);
+        earlier
+    };
+    let line_up = || -> (Vec<_>, Vec<_>) {
+        let waiting = by_lot(play, waiting, |it| plan.hints[it.0 as usize].citizen).into_iter();
+        let results = waiting.map(|(_, (at, id, outcome))| {
+            prefetch(&actions[at as usize].body);
+            let applied = Applied { outcome: outcome.into(), has_earned: false, settle: Some(id) };
+            (at as usize, Some(applied))
         });
-        let waiting = by_lot(play, waiting.collect(), |it| self.plan.hints[it.0].citizen);
-        if waiting.is_empty() {
-            return Ok(Run::default());
-        }
-
-        let earlier = Earlier::new(self.voided.changes(runs()));
-        let citizens =
-            waiting.iter().filter_map(|(_, it)| earlier.get(self.plan.hints[it.0].citizen));
-        for change in Vec::from_iter(citizens.inspect(|&change| prefetch(change))) {
-            prefetch(change.record);
-        }
-        let results = waiting.iter().map(|&(_, (at, id, outcome))| {
-            prefetch(&actions[at].body);
-            Some(Applied { outcome: outcome.to_vec(), has_earned: false, settle: Some(id) })
-        });
-        let mut results = Vec::from_iter(results);
-        let mut draft = Draft::after(parent, earlier);
-        let places = || waiting.iter().map(|&(_, (at, ..))| at);
-        let bodies = places().map(|at| &actions[at].body).enumerate();
-        let health = play.settle(&mut draft, bodies, &mut results);
-        draft.take_strays().try_for_each(|id| self.owner(id).map(drop))?;
-        health.map_err(Stop::Damaged)?;
-
-        let mut run = Run::for_turns(waiting.len());
-        places().zip(results).for_each(|(at, applied)| run.push_outcome(at, SERIAL, applied));
+        results.unzip()
+    };
+    // A thread that waits for another takes on other turns, so a small settlement keeps to its own.
+    let (earlier, (places, mut results)) = match traders.len() > PREFETCHED_MAX {
+        true => threads.join(index_earlier, line_up),
+        false => (index_earlier(), line_up()),
+    };
+    let mut draft = Draft::after(parent, earlier);
+    let bodies = places.iter().map(|&at| &actions[at].body).enumerate();
+    let settled = play.settle(&mut draft, bodies, &mut results).map(|()| {
+        let mut run = Run::for_turns(places.len());
+        places.iter().zip(results).for_each(|(&at, applied)| run.push_outcome(at, SERIAL, applied));
         draft.move_to(&mut run.written, SERIAL);
         run.written.hash_pages(warm, threads);
-        Ok(run)
-    }
+        run
+    });
+    (settled, draft.take_strays().collect())
 }
