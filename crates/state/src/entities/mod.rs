@@ -178,6 +178,10 @@ impl Entities {
             });
             for batch in Vec::from_iter(unshared).chunks(BATCH) {
                 batch.iter().for_each(|(_, (old, new))| _ = [old.record, new.record].map(prefetch));
+                let paged =
+                    batch.iter().filter(|(_, (old, new))| !old.pages.is_shared_with(new.pages));
+                paged.clone().for_each(|(_, (old, _))| old.pages.prefetch());
+                Pages::prefetch_each(paged.map(|(_, (_, new))| new.pages));
                 for &(id, (old, new)) in batch {
                     if old.record != new.record || !old.pages.is_shared_with(new.pages) {
                         visit(id, old, new);

@@ -1,6 +1,9 @@
 //! How one version of a shard differs from a neighbouring version.
 
-use crate::{cache::prefetch, pages::Pages};
+use crate::{
+    cache::{BATCH, prefetch},
+    pages::Pages,
+};
 use hollowmere_protocol::Hash;
 use std::{mem::take, ops::Range};
 
@@ -14,6 +17,14 @@ pub(super) struct Patch {
 }
 
 impl Patch {
+    /// A drop, in which the waits for the page lists' memory overlap.
+    pub fn free(mut self) {
+        for lists in self.pages.values.chunks_mut(BATCH) {
+            Pages::prefetch_each(lists.iter());
+            lists.fill(Pages::NONE);
+        }
+    }
+
     /// Takes from the neighbour's patch whatever this one lacks, so that the neighbour can go.
     pub fn absorb(&mut self, next: &mut Self) {
         let Records { spans, bytes } = &mut self.records;
@@ -111,14 +122,24 @@ impl<T> Sparse<T> {
     }
 
     fn absorb(&mut self, other: &mut Self, mut adopt: impl FnMut(&mut T) -> T) {
-        let (mut added, mut at) = (Vec::new(), 0);
-        other.change_each(|key, value| {
-            at += self.keys[at..].iter().take_while(|it| it.0 < key).count();
-            if self.keys.get(at).is_none_or(|it| it.0 != key) {
-                added.push((at, (key, self.values.len() as u16)));
-                self.values.push(adopt(value));
+        const STRIDE: usize = 8;
+        let (mut added, mut at) = (Vec::with_capacity(other.keys.len()), 0);
+        for &(key, index) in &other.keys {
+            // A version that is held for long has a hundred times as many keys as one tick's.
+            while self.keys.get(at + STRIDE).is_some_and(|it| it.0 <= key) {
+                at += STRIDE;
             }
-        });
+            at += self.keys[at..].iter().take(STRIDE).filter(|it| it.0 < key).count();
+            if self.keys.get(at).is_none_or(|it| it.0 != key) {
+                prefetch(&other.values[usize::from(index)]);
+                added.push((at, (key, index)));
+            }
+        }
+        self.values.reserve(added.len());
+        for (_, (_, index)) in &mut added {
+            let theirs = std::mem::replace(index, self.values.len() as u16);
+            self.values.push(adopt(&mut other.values[usize::from(theirs)]));
+        }
         let mut end = self.keys.len();
         self.keys.resize(end + added.len(), (0, 0));
         for (count_before, (at, key)) in added.into_iter().enumerate().rev() {

@@ -99,7 +99,8 @@ impl Drop for Version {
         let mut shard = self.shard.write();
         shard.links[self.number].is_held = false;
         let garbage = Vec::from_iter(std::iter::from_fn(|| shard.remove_one()));
-        drop((shard, garbage));
+        drop(shard);
+        garbage.into_iter().for_each(|patch| patch.free());
     }
 }
 

@@ -6,6 +6,7 @@
 use super::{Location, PageFile, StoredPage};
 use crate::cache::prefetch;
 use hollowmere_protocol::Hash;
+use parking_lot::Mutex;
 use std::sync::Arc;
 
 #[derive(Clone, Copy)]
@@ -73,8 +74,16 @@ impl Book {
         book
     }
 
-    /// Asks the processor for the memory that is so many pointers away, from 1 to 3.
-    pub fn prefetch(&self, depth: u8) {
+    /// Asks for all of each book but its pages' bytes, a pointer at a time, so that the waits overlap.
+    pub fn prefetch_each<'a>(books: impl Iterator<Item = &'a Mutex<Self>> + Clone) {
+        books.clone().for_each(prefetch);
+        for depth in 1..=3 {
+            books.clone().filter_map(Mutex::try_lock).for_each(|book| book.prefetch(depth));
+        }
+    }
+
+    /// Of the memory that is so many pointers away.
+    fn prefetch(&self, depth: u8) {
         match (depth, self.editions.as_deref()) {
             (1, editions) => {
                 _ = (prefetch(&*self.pages), prefetch(&*self.held), editions.map(prefetch))

@@ -115,6 +115,12 @@ impl Pages {
         self.0.as_deref().map(crate::cache::prefetch);
     }
 
+    /// Of all that finding or dropping their pages reads.
+    pub fn prefetch_each<'a>(lists: impl Iterator<Item = &'a Self> + Clone) {
+        lists.clone().for_each(Self::prefetch);
+        Book::prefetch_each(lists.filter_map(|pages| Some(&*pages.0.as_ref()?.book)));
+    }
+
     pub fn len(&self) -> usize {
         self.0.as_ref().map_or(0, |edition| edition.count as usize)
     }

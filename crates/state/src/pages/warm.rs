@@ -5,7 +5,11 @@ use super::{
     book::{Book, Page},
     read::{Cold, PAGES_AT_ONCE, hash_each},
 };
-use crate::{budget::Budget, patch::Differ};
+use crate::{
+    budget::Budget,
+    cache::{BATCH, prefetch, prefetch_counts_before},
+    patch::Differ,
+};
 use hollowmere_protocol::{Domain, Founding, Hash};
 use parking_lot::Mutex;
 use std::{
@@ -69,9 +73,7 @@ impl Warm {
 
     /// Reads those of the pages that are not in memory. Damage is left for whoever needs the page.
     pub fn prefetch(&self, wanted: &[(&Pages, u32)]) {
-        let books = || wanted.iter().filter_map(|(pages, _)| Some(&*pages.0.as_ref()?.book));
-        books().for_each(crate::cache::prefetch);
-        (1..=3).for_each(|depth| books().for_each(|book| book.lock().prefetch(depth)));
+        Pages::prefetch_each(wanted.iter().map(|it| it.0));
         let cold = wanted.iter().filter_map(|&(pages, number)| {
             let (book, index) = pages.open(number).filter(|it| it.0.bytes(it.1).is_none())?;
             Some(((pages.0.as_deref()?, number), Cold::of(&book, index)?))
@@ -98,7 +100,15 @@ impl Warm {
         let mut hashes = hash_each(written().map(|(_, page)| &page.1)).into_iter();
 
         let mut writer = Writer::default();
+        let firsts =
+            Vec::from_iter(writes.iter().skip(1).map(|it| (it.0, it.1.first().map(|it| it.0))));
+        let mut ahead = firsts.into_iter().map(|(old, number)| {
+            let (book, index) = old.open(number?)?;
+            book.patch(index).map(prefetch);
+            book.bytes(index).map(prefetch)
+        });
         let lists = writes.into_iter().map(|(old, pages)| {
+            ahead.next();
             let hashed = pages.into_iter().zip(hashes.by_ref());
             writer.write(old, hashed.map(|((number, bytes), hash)| (number, hash, bytes)))
         });
@@ -121,8 +131,12 @@ impl Warm {
         let excess = queue.len().saturating_sub(self.count_max);
         let oldest = Vec::from_iter(queue.drain(..excess));
         drop(queue);
-        for (book, hash) in oldest {
-            book.upgrade().inspect(|book| book.lock().cool_all_with(&hash));
+        for oldest in oldest.chunks(BATCH) {
+            oldest.iter().for_each(|it| prefetch_counts_before(it.0.as_ptr().cast()));
+            let books =
+                Vec::from_iter(oldest.iter().filter_map(|it| Some((it.0.upgrade()?, it.1))));
+            Book::prefetch_each(books.iter().map(|it| &*it.0));
+            books.iter().for_each(|(book, hash)| book.lock().cool_all_with(hash));
         }
     }
 }
