@@ -17,10 +17,7 @@ use hollowmere_game::Game;
 use hollowmere_protocol::{
     Action, Domain, EntityId, Founding, HANDOVER_ID, Hash, Header, Inputs, Receipts, Tick,
 };
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, LazyLock},
-};
+use std::sync::{Arc, LazyLock};
 
 /// One bug can fail every action of a tick.
 const FAULTS_KEPT: usize = 16;
@@ -151,8 +148,7 @@ impl Executor {
         let (played, (inputs_root, work)) = threads.join(|| turns.run(threads), sums);
         let played = played.and_then(|played| turns.keep_up(played, &self.founding, threads));
         let played = played.map_err(|first| self.all_damage(first, parent, inputs))?;
-        let faults = BTreeSet::from_iter(played.notes().filter_map(Note::fault));
-        let faults = faults.into_iter().take(FAULTS_KEPT).cloned().collect();
+        let faults = first_faults(played.notes().filter_map(Note::fault).collect());
 
         // Votes touch only the reserved ids, and the game none of those.
         let (mut draft, mut counted) = (Draft::new(parent), Written::default());
@@ -207,6 +203,16 @@ impl Executor {
             faults,
         })
     }
+}
+
+/// The same on every witness, whatever the order in which they were met.
+fn first_faults(mut faults: Vec<&Fault>) -> Vec<Fault> {
+    if faults.len() > FAULTS_KEPT {
+        faults.select_nth_unstable(FAULTS_KEPT);
+        faults.truncate(FAULTS_KEPT);
+    }
+    faults.sort_unstable();
+    faults.into_iter().cloned().collect()
 }
 
 impl World {

@@ -24,6 +24,8 @@ thread_local! {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Fault {
     pub tick: Tick,
+    /// The citizen who acted, or the entity for which the rules were called.
+    pub entity: EntityId,
     /// Such as `citizen 7's action 3 (verb 00ff)`.
     pub call: String,
     pub cause: String,
@@ -43,6 +45,15 @@ pub(crate) enum Occasion<'a> {
     Settlement(EntityId),
     Timer(EntityId),
     Migration(EntityId),
+}
+
+impl Occasion<'_> {
+    pub fn entity(&self) -> EntityId {
+        match *self {
+            Self::Action(call) => call.citizen,
+            Self::First(id) | Self::Settlement(id) | Self::Timer(id) | Self::Migration(id) => id,
+        }
+    }
 }
 
 impl fmt::Display for Occasion<'_> {

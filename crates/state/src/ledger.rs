@@ -50,7 +50,7 @@ impl<'a, S: Storage> Guarded<'a, S> {
 
     pub fn fault(&self, cause: String) -> Note {
         let (tick, call) = (Tick(self.context.tick), self.terms.occasion.to_string());
-        Note::Fault(Box::new(Fault { tick, call, cause }))
+        Note::Fault(Box::new(Fault { tick, entity: self.terms.occasion.entity(), call, cause }))
     }
 
     pub fn check_outcome(&mut self, outcome: &mut Vec<u8>) {

@@ -180,8 +180,8 @@ pub fn serial_agrees(
     let set = storage.notes.iter().filter_map(Note::timer).collect();
     let has_actions = inputs.iter().any(|action| action.citizen < IDS_MAX);
     play.keep_up(storage, founding, set, has_actions).expect("it is memory");
-    let faults =
-        std::collections::BTreeSet::from_iter(storage.notes.iter().filter_map(Note::fault));
+    let mut faults = Vec::from_iter(storage.notes.iter().filter_map(Note::fault));
+    faults.sort();
     let ours = inputs.iter().zip(&outcomes);
     let ours = ours.filter_map(|(it, outcome)| {
         Some((it.citizen, it.sequence, &outcome.as_ref()?.outcome[..]))

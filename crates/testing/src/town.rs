@@ -231,6 +231,7 @@ impl Town {
         let inputs = self.traffic.inputs(&self.world, self.header.tick + 1);
         let executed = self.executor.execute(&self.world, &self.header, &inputs);
         let executed = executed.expect("the town's disk is sound");
+        assert_eq!(executed.faults, []);
         self.traffic.handle_executed(&executed);
         self.world = executed.world.clone();
         self.header = executed.header;

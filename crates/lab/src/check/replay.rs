@@ -76,10 +76,13 @@ pub fn replay_in_memory(
 
 fn confirm_views(
     founding: &Founding,
-    Executed { header, world, .. }: &Executed,
+    Executed { header, world, faults, .. }: &Executed,
     views: &mut BTreeSet<(Tick, View)>,
     findings: &mut Findings,
 ) {
+    if let Some(fault) = faults.first() {
+        findings.add(Promise::Replay, fault.to_string());
+    }
     while let Some(&(tick, view)) = views.first().filter(|(tick, _)| *tick <= header.tick) {
         views.pop_first();
         let areas = view.centre.surroundings(founding.world.areas_per_side);

@@ -69,7 +69,10 @@ pub fn values(mut script: Script) {
     let deeds =
         Mob::new(params, tick, 50).deeds(TICKS + 1, 20, |id| HONEST.newest().world.record(id));
     let executor = Executor::new(HONEST.founding.clone(), &Hollowmere, Threads::ONE);
-    executor.execute(&world, &HONEST.newest().certified.header, &replica::inputs(deeds)).unwrap();
+    let executed =
+        executor.execute(&world, &HONEST.newest().certified.header, &replica::inputs(deeds));
+    let faults = executed.unwrap().faults;
+    assert!(!faults.iter().any(|fault| fault.cause.starts_with("panicked")), "{faults:?}");
 }
 
 /// Any actions at all, through the executor: goods are conserved, and nothing applies twice.
