@@ -52,12 +52,14 @@ impl<'a> Entity<'a> {
     }
 
     /// Whether it is within [`Self::BODY_BYTES_MAX`] and [`Sight::BYTES_MAX`].
+    #[inline]
     pub fn fits(&self) -> bool {
         self.body.len() <= Self::BODY_BYTES_MAX
             && self.sights.iter().all(|sight| sight.bytes.len() <= Sight::BYTES_MAX)
     }
 
     /// The entity in a record, as a client gets that from a witness. `None` if the id is vacant.
+    #[inline]
     pub fn of_record(record: &'a [u8]) -> Option<Self> {
         Some(Self::split_record(record)?.0)
     }

@@ -32,6 +32,15 @@ struct Entry<'a> {
     outcome: &'a mut Vec<u8>,
 }
 
+impl Entry<'_> {
+    fn complete_outcome(&mut self) {
+        let Pool { side, good, price, filled, coins, .. } = self.closed;
+        let (filled, resting, order) = (filled as u32, self.order.amount, self.order.number);
+        Outcome::Traded { side, good, price, filled, coins, resting, order }
+            .encode_over(self.outcome);
+    }
+}
+
 /// All that has one rank in the auction.
 struct Tier<'a, 'b> {
     price: u32,
@@ -76,19 +85,20 @@ impl Clearing<'_> {
         book.bids = self.fill(bids, book.last_price);
         book.asks = self.fill(asks, book.last_price);
         Record::Book(book).write(id, self.ledger);
+        buys.iter_mut().chain(&mut sells).for_each(Entry::complete_outcome);
 
         // By rising id, each trader is written once, and the records are read in the order in which they lie.
-        let mut entries =
-            Vec::from_iter(buys.iter_mut().chain(&mut sells).map(|it| (it.citizen, it)));
-        entries.sort_by_key(|it| it.0);
-        entries.chunk_by_mut(|a, b| a.0 == b.0).for_each(|own| self.pay(own));
+        let mut entries = buys;
+        entries.append(&mut sells);
+        entries.sort_by_key(|it| it.citizen);
+        entries.chunk_by_mut(|a, b| a.citizen == b.citizen).for_each(|own| self.pay(own));
     }
 
-    /// Gives one citizen what its orders of this tick came to, and completes their outcomes.
-    fn pay(&mut self, own: &mut [(u32, &mut Entry)]) {
-        let Some(&(id, _)) = own.first() else { return };
+    /// Gives one citizen what its orders of this tick came to.
+    fn pay(&mut self, own: &mut [Entry]) {
+        let Some(&Entry { citizen: id, .. }) = own.first() else { return };
         let paid = Citizen::update(id, self.ledger, |citizen, _| {
-            for (_, Entry { order, closed, .. }) in &*own {
+            for Entry { order, closed, .. } in &*own {
                 citizen.bag.add_all(closed.holds());
                 citizen.dealings.orders.retain_mut(|kept| {
                     if kept.number == order.number {
@@ -99,11 +109,8 @@ impl Clearing<'_> {
             }
             Ok(())
         });
-        for (_, Entry { order, closed, outcome, .. }) in own {
-            let Pool { side, good, price, filled, coins, .. } = *closed;
-            let (filled, resting, order) = (filled as u32, order.amount, order.number);
-            let traded = Outcome::Traded { side, good, price, filled, coins, resting, order };
-            paid.map_or_else(Outcome::Failed, |()| traded).encode_over(outcome);
+        if let Err(failure) = paid {
+            own.iter_mut().for_each(|entry| Outcome::Failed(failure).encode_over(entry.outcome));
         }
     }
 

@@ -134,7 +134,7 @@ impl<'a, S: Storage> Guarded<'a, S> {
                 record.extend_from_slice(account);
                 record
             }
-            _ if entity == Entity::default() => Vec::new(),
+            _ if is_default(&entity) => Vec::new(),
             _ => entity.begin_record(0),
         };
         self.storage.set_record(id, record);
@@ -166,6 +166,12 @@ impl<'a, S: Storage> Guarded<'a, S> {
         self.storage.set_record(CREATED_ID, tagged(&next));
         found
     }
+}
+
+/// `==` would call `memcmp` for each empty slice, and with AVX-512 its dangling pointer costs 200 ns.
+fn is_default(Entity { area, sights, body }: &Entity) -> bool {
+    let is_unseen = || sights.iter().all(|sight| sight.bytes.is_empty() && sight.until.is_none());
+    area.is_none() && body.is_empty() && is_unseen()
 }
 
 impl<S: Storage> Ledger for Guarded<'_, S> {
