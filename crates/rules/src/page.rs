@@ -3,7 +3,7 @@
 //! Every page ends in a scroll of fixed length. A new entry goes to its front and pushes the oldest
 //! writing off its end, so playing never makes a page grow.
 
-use crate::{Goods, decode_first, moment};
+use crate::{Goods, moment};
 use alloc::vec::Vec;
 
 pub(crate) const PAGE_BYTES_MIN: u32 = 1024;
@@ -33,25 +33,6 @@ impl Page {
         let mut page = Page { kind, written: 0, scroll: Vec::new() };
         page.fit(bytes as usize);
         page
-    }
-
-    /// As [`Self::decode`], but the scroll stays in this buffer.
-    pub(crate) fn from_bytes(mut bytes: Vec<u8>) -> Option<Page> {
-        let mut scroll = &bytes[..];
-        let (kind, written, length): (_, _, u32) = decode_first(&mut scroll)?;
-        let head =
-            bytes.len().checked_sub(scroll.len()).filter(|_| scroll.len() == length as usize)?;
-        bytes.drain(..head);
-        Some(Page { kind, written, scroll: bytes })
-    }
-
-    /// As [`Self::encode`], but in the scroll's buffer.
-    pub(crate) fn into_bytes(mut self) -> Vec<u8> {
-        let length = self.scroll.len();
-        self.scroll.reserve_exact(self.length().saturating_sub(length));
-        let _ = borsh::to_writer(&mut self.scroll, &(&self.kind, self.written, length as u32));
-        self.scroll.rotate_left(length);
-        self.scroll
     }
 
     pub(crate) fn length(&self) -> usize {

@@ -162,13 +162,13 @@ impl Turn<'_> {
 
     /// The page, or a blank one of this kind if it does not exist yet.
     pub fn page(&mut self, id: u32, number: u32, kind: PageKind) -> Page {
-        let page = self.ledger.page(id, number).and_then(Page::from_bytes);
+        let page = self.ledger.page(id, number).and_then(|bytes| Page::decode(&bytes));
         page.unwrap_or_else(|| Page::blank(kind, PAGE_BYTES_MIN))
     }
 
     pub fn write_page(&mut self, id: u32, number: u32, mut page: Page) {
         page.write(self.tick, self.call.verb);
-        self.ledger.set_page(id, number, page.into_bytes());
+        self.ledger.set_page(id, number, page.encode());
     }
 
     /// The first vault and journal are made together, so that page numbers have no gaps.

@@ -93,15 +93,10 @@ impl Domain {
         mut write: impl FnMut(T, &mut Vec<u8>),
     ) -> Vec<Hash> {
         let (mut items, mut bytes, mut hashes) = (items.into_iter(), Vec::new(), Vec::new());
-        let count = items.size_hint().1.unwrap_or(0);
         loop {
             let ranges = items.by_ref().take(WRITTEN_AT_ONCE).map(|item| {
                 let start = bytes.len();
                 write(item, &mut bytes);
-                if start == 0 {
-                    // Growing step by step would copy the bytes through a dozen cold buffers.
-                    bytes.reserve(bytes.len().min(CHUNK_LEN) * count.min(WRITTEN_AT_ONCE));
-                }
                 start..bytes.len()
             });
             let ranges: Vec<_> = ranges.collect();
