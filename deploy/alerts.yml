@@ -33,7 +33,7 @@ groups:
         annotations: { summary: "No state hash has a quorum." }
 
       - alert: HollowmereStopped
-        expr: hollowmere_phase{phase="stopped"} == 1
+        expr: hollowmere_phase{phase=~"stopped|stuck"} == 1
         labels: { severity: page }
         annotations: { summary: "This witness has stopped signing, and `hollowmere status` says why." }
 
@@ -78,7 +78,7 @@ groups:
           and hollowmere_witness_signing offset 1d == 0
           and hollowmere_witness_signing == 0
           and on (instance, job) hollowmere_is_witness == 1
-          unless on (instance, job) hollowmere_phase{phase=~"no_quorum|split_vote|forgot|unsure|stopped"} == 1
+          unless on (instance, job) hollowmere_phase{phase=~"no_quorum|split_vote|forgot|unsure|stuck|stopped"} == 1
         labels: { severity: warn }
         annotations: { summary: "{{ $labels.witness }} has not signed for a day: give its seat to a new card." }
 
