@@ -76,7 +76,7 @@ Hashing needs about 37 compressions an action, or 0.3 µs. With memory traffic a
 Freeing adds about 17 ms to the peak's tick, of which scenes are about a third, and checkpoints about 12 ms. Next we would change scenes in place, and find pages' patches off the tick's path.
 On 8 threads and 120,000 actions, planning took 7 ms and the settlement 21 ms of 97, the settlement hidden behind other turns.
 
-**Serial ticks remain.** At the cap for 4 cores, on 2 threads, 160,000 chained attacks took 550 ms (slowest 639) and 80,000 trades of one good 416 ms (476). The cap for 8 cores is twice that.
+**Serial ticks remained**, until [windows](windows.md). At the cap for 4 cores, on 2 threads, 160,000 chained attacks took 550 ms (slowest 639) and 80,000 trades of one good 416 ms (476). The cap for 8 cores is twice that.
 A chain could run in parallel along its lots' dependencies, but actions that all write one entity cannot, and neither can one book's settlement. Only a bound in a new version of the rules would end it.
 Turns that only read one shared target are now serial too, where the old guesses kept them parallel. We did not time that case.
 

@@ -1,5 +1,7 @@
 //! What a full tick costs if every action does the same costly thing. Takes a number of threads.
 
+#![expect(clippy::disallowed_types, reason = "it times the rules, and is no part of them")]
+
 use hollowmere_game::{Applied, Call, Context, Entity, Game, Ledger, WorldParams};
 use hollowmere_protocol::{FoundingRecord, account::Account};
 use hollowmere_state::{Execute, Executor, Threads, World, is_panic_of_rules};

@@ -5,14 +5,19 @@ use hollowmere_game::{
     Waiting, WorldParams,
 };
 use hollowmere_protocol::{
-    Hash,
+    FoundingRecord, Hash, Header, Inputs, Tick,
     account::{Account, AccountOutcome},
     encode,
     keys::SecretKey,
 };
-use hollowmere_state::{Damaged, PageName, Play, Storage};
-use hollowmere_testing::{Deed, MemoryStorage, TestWorld};
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use hollowmere_state::{
+    Damaged, Execute, Executor, PageName, Play, Storage, Store, Threads, found,
+};
+use hollowmere_testing::{Deed, MemoryDisk, MemoryStorage, TestCommittee, TestWorld};
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+};
 
 /// A verb's second byte. Its first sets the price, and its third is a number.
 const NOTHING: u8 = 0;
@@ -269,7 +274,7 @@ fn timers_beyond_their_share_run_later_in_order_and_none_is_lost() {
     let delays = Vec::from_iter(things.flat_map(|id| world.body(id).unwrap().split_off(1)));
     assert!(delays.len() == 30_000 && delays.is_sorted());
     let counts = Vec::from_iter(delays.chunk_by(|a, b| a == b).map(<[u8]>::len));
-    let cap = hollowmere_testing::TestCommittee::of(4).founding.tick_work as usize;
+    let cap = TestCommittee::of(4).founding.tick_work as usize;
     assert_eq!(counts[..3], [256, cap / 16, cap / 16]);
 }
 
@@ -302,4 +307,27 @@ fn the_game_sees_who_signed_and_may_refuse_a_join() {
     assert_eq!(world.join("ada"), Some(16));
     assert_eq!(world.act(16, &[0, TELL_SIGNER, 0]), encode(&(true, TestWorld::key_of("ada"))));
     assert_eq!(world.act_as_guest(16, &[0, TELL_SIGNER, 0])[0], 0);
+}
+
+#[test]
+fn timers_are_read_back_from_a_disk() {
+    let (shape, disk) = (WorldParams::derive(1, 16, 2_000, 0), Arc::new(MemoryDisk::default()));
+    let (context, threads) = (Context::new(&shape), Threads::ONE);
+    let roots = found(&Workshop, context, Some(disk.clone()), &threads, |_, _| ()).unwrap();
+    let mut committee = TestCommittee::new(4, 0, shape, roots);
+    let record = FoundingRecord::clone(&committee.founding);
+    committee.founding =
+        Arc::new(FoundingRecord { game: "workshop".into(), ..record }.check().unwrap());
+    let mut header = Header { tick: Tick(DAWN - 1), ..committee.founding.first_header() };
+    let mut woken = Vec::new();
+    for _ in 0..9 {
+        let (store, opened) = Store::open(disk.clone(), &committee.founding, &threads).unwrap();
+        let executor = Executor::new(committee.founding.clone(), &Workshop, Threads::ONE);
+        let executed = executor.execute(opened.world(), &header, &Inputs::default()).unwrap();
+        woken.extend(executed.changed.iter().copied().filter(|&id| id < IDS_MAX));
+        header = executed.header;
+        store.checkpoint(&executed.world, &committee.certify(header)).unwrap();
+        store.close();
+    }
+    assert_eq!(woken, Vec::from_iter(shape.first_ids()[1].clone()));
 }
