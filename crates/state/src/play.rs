@@ -124,7 +124,14 @@ impl<'a> Play<'a> {
 
     fn admit(&self, storage: &impl Storage, action: &ActionBody) -> Option<Admitted> {
         let context = &self.context;
-        admit(context.world, storage.record(action.citizen), action, Tick(context.tick)).ok()
+        admit(
+            context.world,
+            context.added_slots,
+            storage.record(action.citizen),
+            action,
+            Tick(context.tick),
+        )
+        .ok()
     }
 
     /// Settles each entity that some action waits for. `results` has what came of each action, and

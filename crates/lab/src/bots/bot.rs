@@ -262,9 +262,16 @@ impl Bot {
     /// As [`hollowmere_client::Player`] does it: the leaver's address stays among those to try.
     fn find_newcomers(&mut self) {
         while let Some(next) = self.client.founding().committees.of(self.epoch.next()) {
-            let seat = next.change().expect("only the founders have none").seat;
             self.epoch = next.epoch();
-            self.client.add_gateway(FIRST_NEWCOMER + usize::from(seat));
+            for newcomer in next.clone().newcomers() {
+                let witness = if self.client.founding().committees.has_resized() {
+                    let mut cards = self.client.founding().committees.cards();
+                    cards.position(|card| *card == newcomer.card).expect("it is in the chain")
+                } else {
+                    usize::from(newcomer.seat)
+                };
+                self.client.add_gateway(FIRST_NEWCOMER + witness);
+            }
         }
     }
 
