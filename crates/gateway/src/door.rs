@@ -25,6 +25,7 @@ use hollowmere_protocol::{
 use hollowmere_state::{
     Ballot,
     amendment::{self, Amendment},
+    pledges::Statements,
     succession,
 };
 use parking_lot::Mutex;
@@ -137,7 +138,8 @@ impl Door {
         let tick = newest.certified.tick() + 1;
         if amendment::is_reserved(action.citizen) {
             let is_vote =
-                Ballot::<Amendment>::cast_by(&action, record, tick, &self.founding).is_some();
+                Ballot::<Amendment>::cast_by(&action, record, tick, &self.founding).is_some()
+                    || Statements::after(&action, record, tick, &self.founding).is_some();
             if !is_vote && !succession::admits(&action, &newest.world, tick, &self.founding) {
                 return Err(Reason::Unauthorised);
             }

@@ -20,6 +20,7 @@ mod listing;
 pub mod merkle;
 mod ordinal;
 pub mod packed;
+pub mod pledge;
 pub mod present;
 mod receipt;
 mod scene;

@@ -8,7 +8,7 @@ use crate::{
     entities::Change,
     entity::EntityRef,
     pages::Warm,
-    scenes,
+    pledges, scenes,
     sights::Sights,
     succession,
     turns::Turns,
@@ -151,6 +151,9 @@ impl Executor {
             epoch,
             "whoever executes tick {tick} has learned the hand-overs in its certified states"
         );
+        let (pledged, votes) =
+            votes.split_at(votes.partition_point(|a| a.citizen < pledges::PLEDGERS_END));
+        let pledged = pledges::count(&mut draft, pledged, tick, &self.founding);
         let (seats, votes) = votes.split_at(votes.partition_point(|a| a.citizen <= HANDOVER_ID));
         let seats = succession::count(&mut draft, seats, tick, &self.founding);
         let votes = amendment::count_votes(&mut draft, votes, tick, &self.founding);
@@ -166,6 +169,7 @@ impl Executor {
             },
             || {
                 let mut outcomes = played.outcomes(plays.len());
+                outcomes.extend(pledged.iter().map(Option::as_deref));
                 outcomes.extend(seats.iter().chain(&votes).map(Option::as_deref));
                 Receipts::from_outcomes(threads, inputs, |at| outcomes[at])
             },

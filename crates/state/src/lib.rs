@@ -27,6 +27,7 @@ mod pace;
 mod pages;
 mod patch;
 mod play;
+pub mod pledges;
 mod scenes;
 mod sights;
 mod space;

@@ -1,0 +1,63 @@
+//! `hollowmere share-history`: casts this witness's vote on sharing old history. See [`hollowmere_state::pledges`].
+
+use std::sync::Arc;
+
+use anyhow::ensure;
+use clap::value_parser;
+use hollowmere_protocol::pledge::{Terms, Vote};
+use hollowmere_state::pledges::{self, SHARING_ID, Statement};
+
+use super::voter::Voter;
+use crate::{files, node::config};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Vote to delete nothing more. This takes back your last vote, and a quorum of such votes acts at once.
+    #[arg(long, conflicts_with_all = ["chapter_ticks", "day_ticks"])]
+    stop: bool,
+    /// For a test world: the ticks in a chapter [default: 10000].
+    #[arg(long, value_name = "TICKS", value_parser = value_parser!(u32)
+        .range(i64::from(Terms::CHAPTER_TICKS_MIN)..=i64::from(Terms::CHAPTER_TICKS_MAX)))]
+    chapter_ticks: Option<u32>,
+    /// For a test world: the ticks that count as a day, of which three stay whole [default: a real day].
+    #[arg(long, value_name = "TICKS", value_parser = value_parser!(u32).range(i64::from(Terms::DAY_TICKS_MIN)..))]
+    day_ticks: Option<u32>,
+    #[command(flatten)]
+    config: config::Args,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let config = args.config.load()?;
+    let founding = Arc::new(files::read_founding(&config.founding)?);
+    let voter = Voter::connect(&config, &founding, pledges::pledger_id).await?;
+    let (now, chosen) = (voter.now, pledges::sharing_in(&voter.look_up(SHARING_ID).await?));
+    let committee = founding.committees.at(now);
+    let before = chosen.map_or(Terms::usual(founding.tick_ms), |chosen| chosen.terms);
+    let terms = Terms {
+        chapter_ticks: args.chapter_ticks.unwrap_or(before.chapter_ticks),
+        day_ticks: args.day_ticks.unwrap_or(before.day_ticks),
+    };
+    ensure!(
+        args.stop || committee.size() >= Terms::SEATS_MIN,
+        "a world needs {} seats to share its history, and this one has {}",
+        Terms::SEATS_MIN,
+        committee.size()
+    );
+    ensure!(
+        chosen.is_none() || terms.chapter_ticks == before.chapter_ticks,
+        "this world's chapters have {} ticks, which cannot change; leave --chapter-ticks out",
+        before.chapter_ticks
+    );
+    let vote = if args.stop { Vote::Stop } else { Vote::Share(terms) };
+    // The tick exceeds the sequence number of any earlier vote.
+    let tick = voter.cast(Some(now.0), Statement::Vote(vote).verb()).await?;
+    let (what, when) = match vote {
+        Vote::Stop => ("delete no more history", "at once".into()),
+        Vote::Share(_) => ("share old history", format!("after {} ticks", founding.notice_ticks)),
+    };
+    println!(
+        "Counted in tick {tick}: {what}. It takes {} such votes, and then holds {when}.",
+        committee.quorum()
+    );
+    Ok(())
+}

@@ -1,0 +1,140 @@
+//! Records the witnesses' votes to share old history, and their pledges of what they hold.
+//!
+//! Both are ordinary actions under reserved ids, like an amendment's votes. The state only records a
+//! pledge, and each witness judges for itself what the pledges allow. `docs/fragment-format.md` has the bytes.
+
+use crate::{
+    Storage, World,
+    ballot::{TAG, tagged, untagged},
+};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use hollowmere_protocol::{
+    Action, EntityId, Founding, FoundingRecord, IDS_MAX, Tick, WitnessId,
+    pledge::{Pledge, Recorded, Sharing, Terms, Vote, seated_since},
+};
+
+/// The first id after those under which seats pledge.
+pub const PLEDGERS_END: EntityId = IDS_MAX + FoundingRecord::WITNESSES_MAX as EntityId;
+/// The entity whose record is the world's [`Sharing`]. It is vacant until the world has chosen.
+pub const SHARING_ID: EntityId = (1 << 24) - 705;
+/// In every verb, so that no action in a history from before pledges reads as one.
+const MARK: [u8; 8] = *b"HMSHARE1";
+
+/// The citizen id under which a witness votes on sharing, and pledges.
+pub fn pledger_id(seat: WitnessId) -> EntityId {
+    IDS_MAX + EntityId::from(seat)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub enum Statement {
+    Vote(Vote),
+    Pledge(Pledge),
+}
+
+impl Statement {
+    pub fn verb(&self) -> Vec<u8> {
+        tagged(&(MARK, self))
+    }
+}
+
+/// A seat's newest statements. Each kind has its own sequence numbers, since an operator votes while
+/// the witness pledges.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Statements {
+    pub vote: Option<Recorded<Vote>>,
+    pub pledge: Option<Recorded<Pledge>>,
+}
+
+impl Statements {
+    /// Those in a seat's `record` that were made by its holder in `tick`. A newcomer inherits none.
+    pub fn of(record: Option<&[u8]>, seat: WitnessId, tick: Tick, founding: &Founding) -> Self {
+        let Some(Self { vote, pledge }) = record.and_then(untagged) else { return Self::default() };
+        let since = seated_since(&founding.committees, seat, tick);
+        Self {
+            vote: vote.filter(|vote| vote.tick >= since),
+            pledge: pledge.filter(|pledge| pledge.tick >= since),
+        }
+    }
+
+    /// What `action` makes of its seat's `record` in `tick`, if it counts.
+    pub fn after(
+        action: &Action,
+        record: Option<&[u8]>,
+        tick: Tick,
+        founding: &Founding,
+    ) -> Option<Self> {
+        let seat = WitnessId::try_from(action.citizen.checked_sub(IDS_MAX)?).ok()?;
+        let card = founding.committees.at(tick).cards().get(usize::from(seat))?;
+        if card.ed25519 != action.key || !action.life().contains(&tick) {
+            return None;
+        }
+        let (MARK, statement) = untagged::<([u8; 8], Statement)>(&action.verb)? else {
+            return None;
+        };
+        let (mut all, sequence) = (Self::of(record, seat, tick, founding), action.sequence);
+        let counts = match statement {
+            Statement::Vote(value) => {
+                let last = all.vote.replace(Recorded { sequence, tick, value });
+                last.is_none_or(|last| last.sequence < sequence)
+            }
+            // A compare-and-swap, so that a pledge which a cheat has held back cannot undo a withdrawal.
+            Statement::Pledge(value) => {
+                let last = all.pledge.replace(Recorded { sequence, tick, value });
+                sequence == last.map_or(0, |last| last.sequence + 1)
+            }
+        };
+        counts.then_some(all)
+    }
+}
+
+pub fn sharing(world: &World) -> Option<Sharing> {
+    sharing_in(&world.record(SHARING_ID)?)
+}
+
+/// `record` is that of [`SHARING_ID`].
+pub fn sharing_in(record: &[u8]) -> Option<Sharing> {
+    untagged(record)
+}
+
+/// Counts a tick's inputs under the reserved ids before [`PLEDGERS_END`], and gives each one's outcome.
+pub(crate) fn count(
+    storage: &mut impl Storage,
+    actions: &[Action],
+    tick: Tick,
+    founding: &Founding,
+) -> Vec<Option<Vec<u8>>> {
+    let mut has_vote = false;
+    let outcomes = Vec::from_iter(actions.iter().map(|action| {
+        let all = Statements::after(action, storage.record(action.citizen), tick, founding)?;
+        has_vote |= all.vote.as_ref().is_some_and(|vote| vote.tick == tick);
+        storage.set_record(action.citizen, tagged(&all));
+        Some(vec![TAG])
+    }));
+    if has_vote && let Some(sharing) = chosen(storage, tick, founding) {
+        storage.set_record(SHARING_ID, tagged(&sharing));
+    }
+    outcomes
+}
+
+/// What a quorum's votes change at the end of `tick`, if anything.
+fn chosen(storage: &impl Storage, tick: Tick, founding: &Founding) -> Option<Sharing> {
+    let committee = founding.committees.at(tick);
+    let vote = |seat| Statements::of(storage.record(pledger_id(seat)), seat, tick, founding).vote;
+    let votes = Vec::from_iter(committee.witness_ids().filter_map(vote).map(|vote| vote.value));
+    let support = |vote: &Vote| votes.iter().filter(|&other| other == vote).count();
+    let before = storage.record(SHARING_ID).and_then(sharing_in);
+    match *votes.iter().find(|vote| support(vote) >= committee.quorum())? {
+        Vote::Stop => Some(Sharing { first_tick: Tick::MAX, ..before? }),
+        Vote::Share(terms) => {
+            // Chapters that are coded cannot be cut anew, and a late vote must not begin a new notice.
+            let is_change = |before: Sharing| {
+                before.terms.chapter_ticks == terms.chapter_ticks
+                    && (before.terms != terms || before.first_tick == Tick::MAX)
+            };
+            let first_tick = tick.saturating_add(u64::from(founding.notice_ticks) + 1);
+            (terms.is_sound() && committee.size() >= Terms::SEATS_MIN)
+                .then_some(Sharing { terms, first_tick })
+                .filter(|_| before.is_none_or(is_change))
+        }
+    }
+}
