@@ -137,9 +137,9 @@ impl Door {
         let record = record.as_deref();
         let tick = newest.certified.tick() + 1;
         if amendment::is_reserved(action.citizen) {
-            let is_vote =
-                Ballot::<Amendment>::cast_by(&action, record, tick, &self.founding).is_some()
-                    || Statements::after(&action, record, tick, &self.founding).is_some();
+            let is_vote = Ballot::<Amendment>::cast_by(&action, record, tick, &self.founding)
+                .is_some()
+                || Statements::after(&action, record, tick, &self.founding).is_some();
             if !is_vote && !succession::admits(&action, &newest.world, tick, &self.founding) {
                 return Err(Reason::Unauthorised);
             }

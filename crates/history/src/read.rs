@@ -281,7 +281,7 @@ impl Shared {
     }
 
     /// Runs a read of the archive, which keeps its turn until it ends, though the caller has given up.
-    async fn in_turn<T: Send + 'static>(
+    pub(crate) async fn in_turn<T: Send + 'static>(
         &self,
         read: impl Future<Output = T> + Send + 'static,
     ) -> Option<T> {

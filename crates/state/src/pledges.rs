@@ -116,25 +116,23 @@ pub(crate) fn count(
     outcomes
 }
 
-/// What a quorum's votes change at the end of `tick`, if anything.
+/// What the votes change at the end of `tick`, if anything.
 fn chosen(storage: &impl Storage, tick: Tick, founding: &Founding) -> Option<Sharing> {
     let committee = founding.committees.at(tick);
     let vote = |seat| Statements::of(storage.record(pledger_id(seat)), seat, tick, founding).vote;
     let votes = Vec::from_iter(committee.witness_ids().filter_map(vote).map(|vote| vote.value));
     let support = |vote: &Vote| votes.iter().filter(|&other| other == vote).count();
     let before = storage.record(SHARING_ID).and_then(sharing_in);
-    match *votes.iter().find(|vote| support(vote) >= committee.quorum())? {
-        Vote::Stop => Some(Sharing { first_tick: Tick::MAX, ..before? }),
-        Vote::Share(terms) => {
-            // Chapters that are coded cannot be cut anew, and a late vote must not begin a new notice.
-            let is_change = |before: Sharing| {
-                before.terms.chapter_ticks == terms.chapter_ticks
-                    && (before.terms != terms || before.first_tick == Tick::MAX)
-            };
-            let first_tick = tick.saturating_add(u64::from(founding.notice_ticks) + 1);
-            (terms.is_sound() && committee.size() >= Terms::SEATS_MIN)
-                .then_some(Sharing { terms, first_tick })
-                .filter(|_| before.is_none_or(is_change))
-        }
+    // Stopping is safe, so one honest vote is enough, and cheats cannot keep deletions going.
+    if support(&Vote::Stop) > committee.faults_max() {
+        return Some(Sharing { first_tick: Tick::MAX, ..before? });
     }
+    let Vote::Share(terms) = *votes.iter().find(|vote| support(vote) >= committee.quorum())? else {
+        return None;
+    };
+    // What was coded and deleted depends on the terms, and a late vote must not begin a new notice.
+    let is_change = before.is_none_or(|before| before == Sharing { terms, first_tick: Tick::MAX });
+    let first_tick = tick.saturating_add(u64::from(founding.notice_ticks) + 1);
+    (is_change && terms.is_sound() && committee.size() >= Terms::SEATS_MIN)
+        .then_some(Sharing { terms, first_tick })
 }

@@ -280,7 +280,7 @@ impl Handle {
 
 /// Gives up when the stores are closed. Their work would never end then, and would hold open the
 /// files that the next start needs.
-async fn while_open<S: Clone, F: Future>(
+pub(crate) async fn while_open<S: Clone, F: Future>(
     mut watch: watch::Receiver<Option<S>>,
     work: impl FnOnce(S) -> F,
 ) -> Option<F::Output> {

@@ -84,7 +84,8 @@ impl Sharer<'_> {
     fn submit(&self, seat: WitnessId, tick: Tick, sequence: u64, statement: Statement) {
         let (founding, expiry) = (&self.handle.founding, tick + Action::LIFE_TICKS / 2);
         let verb = statement.verb().into();
-        let action = CheckedAction::sign(founding, self.key, pledger_id(seat), sequence, expiry, verb);
+        let action =
+            CheckedAction::sign(founding, self.key, pledger_id(seat), sequence, expiry, verb);
         // A busy door is like a lost action: the state shows that it must be sent again.
         let _ = self.handle.submit(action);
     }
@@ -94,7 +95,8 @@ impl Seat for Sharer<'_> {
     fn view(&self) -> Option<View> {
         let (has_lease, recent) = (self.handle.has_lease(), self.handle.recent());
         let (tick, world) = recent.newest().map(|it| (it.certified.tick(), &it.world))?;
-        let (sharing, committee) = (pledges::sharing(world)?, self.handle.founding.committees.at(tick));
+        let (sharing, committee) =
+            (pledges::sharing(world)?, self.handle.founding.committees.at(tick));
         let pledges = committee.witness_ids().map(|seat| self.statements(world, seat, tick).pledge);
         Some(View {
             tick,

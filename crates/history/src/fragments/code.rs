@@ -189,7 +189,9 @@ impl Layout {
             };
             let leaf = (number.into(), BLOCK.hash(block));
             in_stripe.verify(self.stripe_depth(), &[leaf], &stripe_root).is_ok()
-                && in_pack.verify(self.pack_depth(), &[(stripe, stripe_root)], &self.pack.root).is_ok()
+                && in_pack
+                    .verify(self.pack_depth(), &[(stripe, stripe_root)], &self.pack.root)
+                    .is_ok()
                 && rest.iter().all(|&byte| byte == 0)
         };
         number < self.code.fragment_count()
@@ -202,7 +204,8 @@ impl Layout {
         let starts = (0..entries.values().next()?.len()).step_by(self.entry_bytes());
         let stripes = starts.map(|start| {
             let place = start..start + self.block_bytes();
-            let blocks = entries.iter().map(|(&number, all)| Some((number, all.get(place.clone())?)));
+            let blocks =
+                entries.iter().map(|(&number, all)| Some((number, all.get(place.clone())?)));
             let blocks = blocks.take(self.code.needed()).collect::<Option<_>>()?;
             self.restore_stripe(&blocks).map(Bytes::from)
         });
@@ -214,7 +217,8 @@ impl Layout {
         let any = entries.values().next().filter(|_| number < self.code.fragment_count())?;
         let mut rebuilt = Vec::with_capacity(any.len());
         for (data, entry) in self.restore(entries)?.iter().zip(any.chunks(self.entry_bytes())) {
-            let BlockProof { in_pack, .. } = decode_first(&mut &entry[self.block_bytes()..]).ok()?;
+            let BlockProof { in_pack, .. } =
+                decode_first(&mut &entry[self.block_bytes()..]).ok()?;
             self.push_entry(&mut rebuilt, &self.code_stripe(data), number, in_pack);
         }
         Some(rebuilt)

@@ -7,7 +7,7 @@ use super::{
     code::{Entries, Layout},
     shelf::{Name, Shelf},
 };
-use crate::{Archive, Coded, cache::Cache};
+use crate::{Archive, Coded, Config, Shared, cache::Cache};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use futures::{
@@ -105,11 +105,15 @@ pub async fn in_archives(
     founding: &Arc<Founding>,
     archives: &[Archive],
 ) -> Vec<(Arc<Fragments>, Tick)> {
-    let open = |it: &Archive| Fragments::new(tasks, founding, it.clone(), None, u64::MAX, 0);
+    let open = |it: &Archive| {
+        let config =
+            Config { mend_bytes_per_s: u64::MAX, ..Config::new(founding.clone(), it.clone()) };
+        Fragments::new(tasks, &config, 0)
+    };
     let servers = Vec::from_iter(archives.iter().map(open));
     let peers = Peers::new(0..servers.len() as WitnessId, move |peer, _, request| {
         let server = servers[usize::from(peer)].clone();
-        async move { Some(server.answer(&request, false).await?.0) }
+        async move { server.ask(Source::Own, decode(request.strip_prefix(&PREFIX)?).ok()?).await }
     });
     let mut readers = Vec::new();
     for reader in archives.iter().map(open) {
@@ -121,20 +125,36 @@ pub async fn in_archives(
     readers
 }
 
+impl Shared {
+    /// `None` if the request is not one for fragments. Also gives how many bytes were read.
+    pub(crate) async fn answer_for_fragments(
+        &self,
+        request: &[u8],
+        is_from_a_seat: bool,
+    ) -> Option<(Bytes, usize)> {
+        let (request, fragments) = (request.strip_prefix(&PREFIX)?, self.fragments.clone());
+        let answer = match decode(request) {
+            Ok(Request::Rebuild(run, number)) if is_from_a_seat => {
+                fragments.help(run, number).await
+            }
+            Ok(request) => {
+                let read = self.in_turn(async move { fragments.answer_from_shelf(request).await });
+                self.tasks.timeout(PATIENCE, read).await.flatten().flatten()
+            }
+            Err(_) => None,
+        };
+        Some(answer.map(|(bytes, read_bytes)| (bytes.into(), read_bytes)).unwrap_or_default())
+    }
+}
+
 impl Fragments {
-    pub(crate) fn new(
-        tasks: &Tasks,
-        founding: &Arc<Founding>,
-        archive: Archive,
-        ports: Option<Peers>,
-        mend_bytes_per_s: u64,
-        salt: u64,
-    ) -> Arc<Self> {
+    pub(crate) fn new(tasks: &Tasks, config: &Config, salt: u64) -> Arc<Self> {
+        let Config { founding, archive, mend_bytes_per_s, last_resort, .. } = config;
         let budget = Budget::per_second(mend_bytes_per_s.saturating_mul(2), BURST_BYTES);
         Arc::new(Self {
-            shelf: Shelf::new(archive, founding.id()),
+            shelf: Shelf::new(archive.clone(), founding.id()),
             peers: OnceLock::new(),
-            ports,
+            ports: last_resort.clone(),
             status: Mutex::default(),
             founding: founding.clone(),
             tasks: tasks.clone(),
@@ -148,16 +168,6 @@ impl Fragments {
         })
     }
 
-    /// `None` if the request is not one for fragments. Also gives how many bytes were read.
-    pub(crate) async fn answer(&self, request: &[u8], is_from_a_seat: bool) -> Option<(Bytes, usize)> {
-        let answer = match decode(request.strip_prefix(&PREFIX)?) {
-            Ok(Request::Rebuild(run, number)) if is_from_a_seat => self.help(run, number).await,
-            Ok(request) => self.answer_from_shelf(request).await,
-            Err(_) => None,
-        };
-        Some(answer.map(|(bytes, read_bytes)| (bytes.into(), read_bytes)).unwrap_or_default())
-    }
-
     async fn answer_from_shelf(&self, request: Request) -> Option<(Vec<u8>, usize)> {
         match request {
             Request::Manifest(code, tick) => {
@@ -167,7 +177,10 @@ impl Fragments {
             Request::Certificates(tick, count) => {
                 let (all, read_bytes) = self.certificates_at(tick).await?;
                 let rest = all.get(tick.index_from(all.first()?.header.tick)?..)?;
-                Some((encode(&rest[..rest.len().min(count.into()).min(CERTIFICATES_MAX)]), read_bytes))
+                Some((
+                    encode(&rest[..rest.len().min(count.into()).min(CERTIFICATES_MAX)]),
+                    read_bytes,
+                ))
             }
             Request::Blocks(run, least) => {
                 let (chapter, layout) = self.locate(run).await?;
@@ -229,7 +242,13 @@ impl Fragments {
         self.certificates.lock().remove(chapter);
     }
 
-    async fn is_proven(&self, layout: Layout, number: u16, run: Range<u32>, entries: &Bytes) -> bool {
+    async fn is_proven(
+        &self,
+        layout: Layout,
+        number: u16,
+        run: Range<u32>,
+        entries: &Bytes,
+    ) -> bool {
         let entries = entries.clone();
         self.tasks.compute(move || layout.proves(number, run, &entries)).await
     }
@@ -316,7 +335,10 @@ impl Fragments {
                     // Where some are silent, more will be. One more wait must do, so twice as many go out.
                     let extra = first.drain(..first.len().min(2 * prompt.len() + 2));
                     for (source, count) in extra {
-                        answers.push(futures::future::join(std::future::ready(source), ask(source, count)));
+                        answers.push(futures::future::join(
+                            std::future::ready(source),
+                            ask(source, count),
+                        ));
                     }
                     std::mem::take(&mut prompt).into_iter().for_each(|slow| self.note_miss(slow));
                 }
@@ -352,7 +374,12 @@ impl Fragments {
         Some(entries.into_inner()).filter(|entries| entries.len() >= layout.code.needed())
     }
 
-    pub(super) async fn rebuild(&self, layout: Layout, run: Range<u32>, number: u16) -> Option<Bytes> {
+    pub(super) async fn rebuild(
+        &self,
+        layout: Layout,
+        run: Range<u32>,
+        number: u16,
+    ) -> Option<Bytes> {
         let entries = self.gather(layout, run.clone()).await?;
         let rebuild =
             move || layout.rebuild(number, &entries).filter(|it| layout.proves(number, run, it));
@@ -361,7 +388,8 @@ impl Fragments {
 
     async fn read_stripes(&self, layout: Layout, run: Range<u32>) -> Option<Vec<Bytes>> {
         let key = |stripe| (layout.pack.root, stripe);
-        let cached = |stripe| Some(self.stripes.lock().iter().find(|it| it.0 == key(stripe))?.1.clone());
+        let cached =
+            |stripe| Some(self.stripes.lock().iter().find(|it| it.0 == key(stripe))?.1.clone());
         let mut stripes = Vec::from_iter(run.clone().map_while(cached));
         let rest = run.start + stripes.len() as u32..run.end;
         if rest.is_empty() {
@@ -374,7 +402,8 @@ impl Fragments {
         let entries = self.gather(layout, rest.clone()).await?;
         let restored = self.tasks.compute(move || layout.restore(&entries)).await?;
         let (cache, mut bytes) = (&mut *self.stripes.lock(), 0);
-        rest.zip(&restored).for_each(|(stripe, data)| cache.push_front((key(stripe), data.clone())));
+        rest.zip(&restored)
+            .for_each(|(stripe, data)| cache.push_front((key(stripe), data.clone())));
         cache.truncate(256);
         cache.retain(|(_, data)| {
             bytes += data.len();
@@ -416,7 +445,8 @@ impl Coded for Fragments {
     async fn read(&self, first: Tick, bytes: Range<u64>) -> Option<Bytes> {
         let mut manifests = self.shelf.manifests_at(first).await;
         let files = self.shelf.files(manifests.first()?.first());
-        let is_held = |code| files.iter().any(|it| matches!(it.0, Name::Fragment(of, ..) if of == code));
+        let is_held =
+            |code| files.iter().any(|it| matches!(it.0, Name::Fragment(of, ..) if of == code));
         manifests.sort_by_key(|manifest| !is_held(manifest.code));
         for manifest in manifests {
             if let Some(read) = self.read_pack(manifest.layout_of(first)?, bytes.clone()).await {
@@ -431,7 +461,8 @@ impl Coded for Fragments {
             let founding = self.founding.clone();
             self.tasks.compute(move || {
                 let certificate = decode::<Vec<Certificate>>(&answer).ok()?.pop()?;
-                let certified = certificate.verify(&founding).ok().filter(|it| it.tick() == tick)?;
+                let certified =
+                    certificate.verify(&founding).ok().filter(|it| it.tick() == tick)?;
                 Some(certified.certificate().clone())
             })
         };

@@ -5,26 +5,26 @@
 //! and its deletion. Other tasks only add files, or find them damaged.
 
 use super::{
-    Fragments, make,
+    Fragments, SharingStatus, make,
     plan::{self, Plan},
     rules::{self, Evidence, Held, Keep, Limits},
     shelf::Name,
     watch::{self, Failure},
 };
-use crate::{History, Shared};
-use futures::future::join4;
+use crate::{History, Shared, ranges::Ranges};
+use futures::future::join3;
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::{
     Tick, WitnessId,
     pledge::{Pledge, Recorded, Sharing, Terms},
 };
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     time::Duration,
 };
+use tokio::sync::Notify;
 
 const PAUSE: Duration = Duration::from_secs(1);
 /// A pledge that is not certified after so many ticks is signed anew.
@@ -54,54 +54,35 @@ pub struct View {
     pub is_current: bool,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SharingStatus {
-    /// The tick of the state from which these figures come, or 0 before there is one.
-    pub tick: Tick,
-    /// From which tick on whole chapters may be deleted. `None` after a vote to stop.
-    pub deletes_from: Option<Tick>,
-    /// Only full archives keep the ticks before this one whole.
-    pub whole_from: Tick,
-    /// The first tick and the slack of the thinnest chapter that seats have given up, if they have any.
-    pub thinnest: Option<(Tick, i32)>,
-    pub slack_needed: i32,
-    /// The chapters of which this seat lacks a fragment that it should hold.
-    pub lacking_chapters: usize,
-    /// The seats that have failed this witness's challenges for a day.
-    pub failing_seats: Vec<WitnessId>,
-    /// Why the next whole chapter stays, if it is old enough to go.
-    pub kept_because: Option<String>,
-    pub error: Option<String>,
-}
-
-impl SharingStatus {
-    /// Whether the pledges in a state of this tick or a later one leave every shared chapter its slack.
-    pub fn is_safe_since(&self, tick: Tick) -> bool {
-        self.tick >= tick && self.thinnest.is_none_or(|(_, slack)| slack >= self.slack_needed)
-    }
-}
-
 pub(super) struct Keeper<'a> {
     pub history: &'a History,
     pub shared: &'a Shared,
     pub fragments: &'a Fragments,
     pub seat: &'a dyn Seat,
     pub failures: Mutex<BTreeMap<WitnessId, Failure>>,
+    /// The chapter that should be read back next, and the last one that was.
+    pub to_rehearse: Mutex<Option<u32>>,
+    pub rehearsed: Mutex<Option<u32>>,
+    pub rehearsal_wanted: Notify,
+    /// The chapters that this process has coded from its own ticks, and whether each gave its manifest.
+    pub coded: Mutex<BTreeMap<u32, bool>>,
     is_full_archive: bool,
     whole_from: Mutex<Tick>,
 }
 
 /// What the loop remembers from one round to the next.
+#[derive(Default)]
 struct Rounds {
     signed: Option<(u64, Pledge)>,
     signed_in: Tick,
     /// The tick of the round before.
     tick: Tick,
     listed_in: Tick,
-    /// The whole copies of the chapters before this one were deleted since the start.
+    /// A verdict of this process has let the whole chapters before this one go.
+    let_go_end: u32,
+    /// Of those, the ones before this are gone for good.
     deleted_end: u32,
-    rehearsed_end: u32,
-    /// When the node started, or last gave up a chapter.
+    /// When the node started, or last let a chapter go.
     paced_at: Instant,
 }
 
@@ -111,24 +92,43 @@ impl History {
     pub async fn share(&self, seat: &dyn Seat, is_full_archive: bool) -> Infallible {
         let (shared, fragments) = (&*self.shared, &*self.shared.fragments);
         self.read_coded_from(shared.fragments.clone());
-        let (failures, whole_from) = (Mutex::default(), Mutex::new(Tick(1)));
-        let keeper =
-            Keeper { history: self, shared, fragments, seat, failures, is_full_archive, whole_from };
         shared.inventory.lock().refills_coded = is_full_archive;
+        let mut keeper = Keeper {
+            history: self,
+            shared,
+            fragments,
+            seat,
+            failures: Mutex::default(),
+            to_rehearse: Mutex::default(),
+            rehearsed: Mutex::default(),
+            rehearsal_wanted: Notify::new(),
+            coded: Mutex::default(),
+            is_full_archive,
+            whole_from: Mutex::new(Tick(1)),
+        };
         // After an error, the pledges in the state tell the same a little later.
-        if let Some(tick) = fragments.shelf.whole_from().await {
-            keeper.give_up_before(tick);
-        }
-        let tick = keeper.view().await.tick;
+        let noted = fragments.shelf.whole_from().await.unwrap_or(Tick(1));
+        keeper.set_whole_from(noted.min(self.newest().next()));
+        let View { tick, sharing: Sharing { terms, .. }, .. } = keeper.view().await;
+        // The note may have been copied in from a cheat's archive.
+        keeper.set_whole_from(noted.min(terms.first_tick(plan::old_end(tick, terms))));
+        keeper.is_full_archive = loop {
+            match fragments.shelf.is_full_archive(is_full_archive).await {
+                Some(is_full_archive) => break is_full_archive,
+                None => keeper.rest(1).await,
+            }
+        };
         fragments.shelf.list_all().await;
-        let mut rounds = Rounds { signed: None, signed_in: tick, tick, listed_in: tick, deleted_end: 0, rehearsed_end: 0, paced_at: shared.tasks.now() };
+        let (keeper, paced_at) = (&keeper, shared.tasks.now());
+        let mut rounds = Rounds { tick, listed_in: tick, paced_at, ..Rounds::default() };
         let keep = async {
             loop {
                 keeper.round(&mut rounds).await;
                 keeper.rest(1).await;
             }
         };
-        join4(keep, make::run(&keeper), watch::challenge(&keeper), watch::scrub(&keeper)).await.0
+        let watch = join3(watch::challenge(keeper), watch::scrub(keeper), watch::rehearse(keeper));
+        join3(keep, make::run(keeper), watch).await.0
     }
 
     /// `None` unless this node shares history.
@@ -199,50 +199,80 @@ impl Keeper<'_> {
 
     fn error(&self) -> Option<String> {
         let fork = self.shared.fork.borrow().as_ref().map(|_| "history has met a fork".into());
-        fork.or(self.fragments.shelf.error()).or(self.shared.inventory.lock().archive_error.clone())
+        let disputed = self.coded.lock().iter().find(|(_, agrees)| !**agrees).map(|(chapter, _)| {
+            format!(
+                "chapter {chapter} has two different manifests. If you copied files into its folder \
+                 under fragments/, move that folder away and restart; otherwise report a bug"
+            )
+        });
+        let of_archive = self.shared.inventory.lock().archive_error.clone();
+        fork.or(disputed).or(self.fragments.shelf.error()).or(of_archive)
     }
 
     /// The earlier ticks are read from fragments where no whole copy is here. This deletes nothing.
-    fn give_up_before(&self, tick: Tick) {
-        let whole_from = &mut *self.whole_from.lock();
-        if tick > *whole_from {
+    fn set_whole_from(&self, tick: Tick) {
+        if std::mem::replace(&mut *self.whole_from.lock(), tick) != tick {
             // First, so that no leaver is told of these ticks without a look at the pledges.
             self.fragments.status.lock().get_or_insert_default().whole_from = tick;
-            self.history.mark_coded(Tick(1)..tick);
-            *whole_from = tick;
+            let mut coded = Ranges::default();
+            if tick > Tick(1) {
+                coded.insert(Tick(1)..tick);
+            }
+            self.shared.inventory.lock().coded = coded;
         }
+    }
+
+    fn give_up_before(&self, chapter: u32, terms: Terms) {
+        self.set_whole_from(terms.first_tick(chapter.max(self.whole_from(terms))));
     }
 
     async fn round(&self, rounds: &mut Rounds) {
         let View { tick, sharing: Sharing { terms, .. }, .. } = self.view().await;
-        if tick.since(rounds.listed_in) >= terms.days(1) / 2 || self.fragments.shelf.error().is_some() {
+        let had_error = self.fragments.shelf.error().is_some();
+        if had_error || tick.since(rounds.listed_in) >= terms.days(1) / 2 {
             rounds.listed_in = tick;
             self.fragments.shelf.list_all().await;
         }
         let is_owner = self.claim_archive().await.is_some();
         let (view, now) = (self.view().await, self.shared.tasks.now());
-        let is_live = view.is_current && view.tick > rounds.tick;
-        rounds.tick = view.tick;
-        self.shared.inventory.lock().refills_coded = self.is_full_archive || !view.limits.has_enough_seats;
-        let mut evidence = Evidence { signed: rounds.signed.clone(), is_live, ..self.evidence(view) };
-        self.report(&evidence, None);
-        self.give_up_before(terms.first_tick(plan::given_up_end(&evidence)));
-        let is_due = now - rounds.paced_at >= self.time_of(u64::from(terms.chapter_ticks) / 2);
-        evidence.paced_end = self.whole_from(terms) + u32::from(is_due);
-        evidence.rehearsed_end = rounds.rehearsed_end;
+        let is_live = view.is_current && view.tick > std::mem::replace(&mut rounds.tick, view.tick);
+        self.shared.inventory.lock().refills_coded =
+            self.is_full_archive || !view.limits.has_enough_seats;
+        let evidence = self.evidence(view);
+        self.give_up_before(plan::given_up_end(&evidence), terms);
 
-        let kept = self.delete_chapters(&evidence, rounds).await;
+        let next = self.next_whole_chapter(rounds, terms);
+        let is_due = now - rounds.paced_at >= self.time_of(u64::from(terms.chapter_ticks) / 2);
+        let evidence = Evidence {
+            signed: rounds.signed.clone(),
+            is_live,
+            has_error: evidence.has_error || had_error,
+            rehearsed_end: next + u32::from(*self.rehearsed.lock() == Some(next)),
+            paced_end: next + u32::from(is_due),
+            ..evidence
+        };
+        let kept = self.delete_chapters(&evidence, next, rounds).await;
         self.delete_fragments(&evidence).await;
         self.pledge(&evidence, is_owner, rounds);
-        let is_rehearsed = self.rehearse(&evidence, rounds).await.is_some();
-        self.report(&evidence, Some(if is_rehearsed && kept == Keep::Unrehearsed { Keep::Pace } else { kept }));
+        self.report(&evidence, kept);
+    }
+
+    /// The first chapter that has still to go, and so waits for its rehearsal and for the pace.
+    fn next_whole_chapter(&self, rounds: &Rounds, terms: Terms) -> u32 {
+        let (whole_from, inventory) = (self.whole_from(terms), self.shared.inventory.lock());
+        match inventory.archived.first_from(terms.first_tick(rounds.let_go_end)) {
+            _ if !inventory.listed => rounds.let_go_end,
+            Some(tick) => terms.chapter_of(tick).min(whole_from),
+            None => whole_from,
+        }
     }
 
     /// Two seats in one archive would lose their fragments together, and delete each other's.
     async fn claim_archive(&self) -> Option<()> {
         let (View { tick, seat, .. }, shelf) = (self.view().await, &self.fragments.shelf);
         let committee = self.shared.config.founding.committees.at(tick);
-        let (own, owner) = (committee.cards().get(usize::from(seat?))?.ed25519, shelf.owner().await?);
+        let (own, owner) =
+            (committee.cards().get(usize::from(seat?))?.ed25519, shelf.owner().await?);
         if owner == Some(own) {
             return Some(());
         }
@@ -256,51 +286,43 @@ impl Keeper<'_> {
         None
     }
 
-    /// Reads back the next chapters that nothing else keeps. `None` if one of them fails.
-    async fn rehearse(&self, evidence: &Evidence, rounds: &mut Rounds) -> Option<()> {
-        let (terms, began_at) = (evidence.sharing.terms, self.shared.tasks.now());
-        for chapter in rounds.rehearsed_end..=self.whole_from(terms) {
-            if rules::verdict(evidence, chapter, Held::Whole) != Err(Keep::Unrehearsed)
-                || self.shared.tasks.now() - began_at > self.beat(terms)
-            {
-                break;
-            }
-            let first = terms.first_tick(chapter);
-            let is_gone = Some(self.shared.inventory.lock()).is_some_and(|it| {
-                it.listed && it.archived.first_from(first).is_none_or(|it| it > terms.last_tick(chapter))
-            });
-            if chapter >= self.whole_from(terms) || !is_gone {
-                watch::rehearse(self, first).await?;
-            }
-            rounds.rehearsed_end = chapter + 1;
-        }
-        Some(())
-    }
-
-    /// Says why the first chapter that stays does so.
-    async fn delete_chapters(&self, evidence: &Evidence, rounds: &mut Rounds) -> Keep {
+    /// Says why the first chapter that stays does so, unless that takes only a moment.
+    async fn delete_chapters(
+        &self,
+        evidence: &Evidence,
+        next: u32,
+        rounds: &mut Rounds,
+    ) -> Option<Keep> {
         let (terms, shelf) = (evidence.sharing.terms, &self.fragments.shelf);
         let kept = |chapter| Some((chapter, rules::verdict(evidence, chapter, Held::Whole).err()?));
-        let (end, why) = (rounds.deleted_end..).find_map(kept).expect("the newest chapter is young");
-        let ticks = terms.first_tick(rounds.deleted_end)..terms.first_tick(end);
-        if ticks.is_empty() {
-            return why;
+        let (end, why) =
+            (rounds.deleted_end..).find_map(kept).expect("the newest chapter is young");
+        if end > rounds.let_go_end {
+            let whole_from = terms.first_tick(end.max(self.whole_from(terms)));
+            let Some(()) = shelf.put_whole_from(whole_from).await else { return Some(Keep::Error) };
+            rounds.let_go_end = end;
+            self.give_up_before(end, terms);
         }
-        let whole_from = *self.whole_from.lock();
-        if shelf.put_whole_from(ticks.end.max(whole_from)).await.is_none() {
-            return Keep::Error;
-        }
-        if ticks.end > whole_from {
-            let (last, slack) = (ticks.end.0 - 1, evidence.slack(end - 1));
+        if end > next {
+            let (last, slack) = (terms.last_tick(next).0, evidence.slack(next));
             tracing::info!(last, slack, "giving up a whole chapter, which the seats have pledged");
             rounds.paced_at = self.shared.tasks.now();
-            self.give_up_before(ticks.end);
         }
-        match self.history.drop_whole(ticks).await {
-            Ok(()) => rounds.deleted_end = end,
+        // What is still in the log may yet reach the archive, and is judged again then.
+        let logged = self.shared.log.lock().places.keys().next().map(|&it| terms.chapter_of(it));
+        match self
+            .history
+            .drop_whole(terms.first_tick(rounds.deleted_end)..terms.first_tick(end))
+            .await
+        {
+            Ok(()) => rounds.deleted_end = logged.map_or(end, |logged| logged.min(end)),
             Err(error) => shelf.note_error(error.to_string()),
         }
-        why
+        if why == Keep::Unrehearsed {
+            self.rehearsal_wanted.notify_one();
+            return (self.to_rehearse.lock().replace(end) == Some(end)).then_some(why);
+        }
+        (why != Keep::PledgeOnItsWay).then_some(why)
     }
 
     async fn delete_fragments(&self, evidence: &Evidence) -> Option<()> {
@@ -332,7 +354,10 @@ impl Keeper<'_> {
         // Until a wiped seat has its manifests back, it names those that it knows to be true.
         let mut heads = plan::true_heads(evidence);
         heads.extend(shelf.heads(terms));
-        let pledge = plan.pledge(&heads, self.shared.salt);
+        // Not the archive's note, which nobody has vouched for.
+        let whole_from = rounds.let_go_end.max(plan::given_up_end(evidence));
+        let pledge =
+            Pledge { nonce: self.shared.salt, whole_from, holdings: plan.holdings(&heads) };
         let stands = match evidence.own_pledge() {
             Some((_, signed)) => *signed == pledge && rounds.signed_in >= rounds.listed_in,
             None => rounds.signed.is_some() && evidence.tick.since(rounds.signed_in) < AGAIN_TICKS,
@@ -358,15 +383,18 @@ impl Keeper<'_> {
             whole_from: terms.first_tick(whole_from),
             thinnest: slacks.min_by_key(|&(_, slack)| slack),
             slack_needed: evidence.limits.slack,
-            lacking_chapters: Plan::new(evidence, &stock, whole_from).map_or(0, |it| it.missing().len()),
+            lacking_chapters: Plan::new(evidence, &stock, whole_from)
+                .map_or(0, |it| it.missing().len()),
             failing_seats: evidence.failing.clone(),
             kept_because: None,
             error: self.error(),
         };
         let last = &mut *self.fragments.status.lock();
         status.kept_because = match kept {
-            None | Some(Keep::PledgeOnItsWay) => last.take().and_then(|last| last.kept_because),
-            Some(why @ (Keep::Error | Keep::NoFragment | Keep::Thin | Keep::Unrehearsed)) => Some(why.to_string()),
+            None => last.take().and_then(|last| last.kept_because),
+            Some(why @ (Keep::Error | Keep::NoFragment | Keep::Thin | Keep::Unrehearsed)) => {
+                Some(why.to_string())
+            }
             Some(_) => None,
         };
         *last = Some(status);

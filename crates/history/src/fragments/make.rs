@@ -49,6 +49,81 @@ pub(super) async fn run(keeper: &Keeper<'_>) -> Infallible {
 }
 
 impl Keeper<'_> {
+    /// Codes a chapter from its ticks, and keeps its manifest, its certificates and these fragments.
+    pub(super) async fn code(
+        &self,
+        terms: Terms,
+        chapter: u32,
+        code: Code,
+        numbers: &[u16],
+    ) -> Option<()> {
+        let Keeper { history, shared, fragments, .. } = self;
+        let (shelf, first, last) =
+            (&fragments.shelf, terms.first_tick(chapter), terms.last_tick(chapter));
+        let before = match chapter.checked_sub(1) {
+            Some(before) => Some(shelf.manifest(terms.first_tick(before), code)?),
+            None => None,
+        };
+        let known = shelf.manifest(first, code);
+        let (mut packs, mut certificates) = (Vec::new(), Vec::<Certificate>::new());
+        while first + (certificates.len() as u64) <= last {
+            let pack = history.pack(first + certificates.len() as u64, last).await?;
+            let Pack { first: from, last: to, parts, certificates: own } = pack;
+            let parent = certificates.last().map(|it| it.header.state_hash());
+            let parent = parent.or(before.as_ref().map(|(_, before)| before.state_hash));
+            let wanted = numbers.to_vec();
+            let encode = move || Layout::encode(code, from..=to, &parts, &wanted);
+            let coded = self.at_leisure(encode).await.filter(|(layout, _)| {
+                parent.is_none_or(|parent| own[0].header.previous == parent)
+                    && known.as_ref().is_none_or(|(_, known)| known.packs.contains(&layout.pack))
+            });
+            let Some((layout, files)) = coded else {
+                shelf
+                    .note_error(format!("ticks {from} to {to} do not code as their manifests say"));
+                return None;
+            };
+            for (file, &number) in files.into_iter().zip(numbers) {
+                shelf.put(first, Name::of(&layout, number), file.into()).await?;
+            }
+            packs.push(layout.pack);
+            certificates.extend(own);
+        }
+        self.put_certificates(first, &certificates).await?;
+        let (world, state_hash) =
+            (shared.config.founding.id(), certificates.last()?.header.state_hash());
+        let previous = before.map_or(Hash::EMPTY, |(hash, _)| hash);
+        self.put_manifest(chapter, &Manifest { world, code, previous, state_hash, packs }).await?;
+        self.coded.lock().entry(chapter).or_insert(true);
+        Some(())
+    }
+
+    async fn put_certificates(&self, chapter: Tick, certificates: &[Certificate]) -> Option<()> {
+        let fragments = self.fragments;
+        fragments.shelf.put(chapter, Name::Certificates, encode(certificates).into()).await?;
+        fragments.forget_certificates(chapter);
+        Some(())
+    }
+
+    async fn put_manifest(&self, chapter: u32, manifest: &Manifest) -> Option<()> {
+        let (shelf, first) = (&self.fragments.shelf, manifest.first());
+        if shelf.manifest(first, manifest.code).is_some_and(|(_, old)| *old != *manifest) {
+            return self.dispute(chapter);
+        }
+        shelf.put(first, Name::Manifest(manifest.code), encode(manifest).into()).await
+    }
+
+    /// Two manifests of one chapter mean a bug in packing, a fork, or a cheat's file. Neither replaces the
+    /// other, and this process deletes nothing more.
+    fn dispute(&self, chapter: u32) -> Option<()> {
+        if self.coded.lock().insert(chapter, false) != Some(false) {
+            tracing::error!(
+                chapter,
+                "a chapter has two different manifests, so nothing is deleted"
+            );
+        }
+        None
+    }
+
     /// Waits while the witness catches up with a running world, but not in a halt.
     pub(super) async fn let_ticks_go_first(&self) {
         let mut view = self.view().await;
@@ -116,83 +191,35 @@ impl Maker<'_> {
             let check = |answer: Bytes| async move {
                 Manifest::decode(&answer).filter(|it| it.hash() == wanted.manifest)
             };
-            let manifest = fragments.ask_around(Request::Manifest(wanted.code, first), check).await?;
+            let manifest =
+                fragments.ask_around(Request::Manifest(wanted.code, first), check).await?;
             (manifest.first() == first).then_some(())?;
-            self.put_manifest(&manifest).await?;
+            self.keeper.put_manifest(wanted.chapter, &manifest).await?;
             head = wanted;
         }
         Some(())
     }
 
-    /// Two manifests of one chapter mean a bug in packing, or a cheat's file. Neither replaces the other.
-    async fn put_manifest(&self, manifest: &Manifest) -> Option<()> {
-        let (shelf, first) = (&self.keeper.fragments.shelf, manifest.first());
-        if shelf.manifest(first, manifest.code).is_some_and(|(_, old)| *old != *manifest) {
-            shelf.note_error(format!(
-                "the chapter from tick {first} has two manifests. If you copied files into \
-                 fragments/{first:012}, move that folder away; otherwise report a bug"
-            ));
-            return None;
-        }
-        shelf.put(first, Name::Manifest(manifest.code), encode(manifest).into()).await
-    }
-
-    async fn make(&mut self, terms: Terms, chapter: u32, code: Code, numbers: &[u16]) -> Option<()> {
+    async fn make(
+        &mut self,
+        terms: Terms,
+        chapter: u32,
+        code: Code,
+        numbers: &[u16],
+    ) -> Option<()> {
         self.keeper.let_ticks_go_first().await;
         let (first, last) = (terms.first_tick(chapter), terms.last_tick(chapter));
         let has_ticks = self.keeper.history.held_through(first - 1) >= last;
-        let is_whole = has_ticks && chapter >= self.keeper.whole_from(terms);
-        if is_whole && self.code(terms, chapter, code, numbers).await.is_some() {
-            return Some(());
+        if self.keeper.coded.lock().get(&chapter) == Some(&false) {
+            return None;
+        } else if has_ticks && chapter >= self.keeper.whole_from(terms) {
+            return self.keeper.code(terms, chapter, code, numbers).await;
         }
         match self.repair(first, code, numbers).await {
             // The ticks can be read in another code, or from whole segments that were copied in.
-            None if has_ticks && !is_whole => self.code(terms, chapter, code, numbers).await,
+            None if has_ticks => self.keeper.code(terms, chapter, code, numbers).await,
             repaired => repaired,
         }
-    }
-
-    async fn code(&self, terms: Terms, chapter: u32, code: Code, numbers: &[u16]) -> Option<()> {
-        let Keeper { history, shared, fragments, .. } = self.keeper;
-        let (shelf, first, last) = (&fragments.shelf, terms.first_tick(chapter), terms.last_tick(chapter));
-        let before = match chapter.checked_sub(1) {
-            Some(before) => Some(shelf.manifest(terms.first_tick(before), code)?),
-            None => None,
-        };
-        let known = shelf.manifest(first, code);
-        let (mut packs, mut certificates) = (Vec::new(), Vec::<Certificate>::new());
-        while first + (certificates.len() as u64) <= last {
-            let pack = history.pack(first + certificates.len() as u64, last).await?;
-            let Pack { first: from, last: to, parts, certificates: own } = pack;
-            let parent = certificates.last().map(|it| it.header.state_hash());
-            let parent = parent.or(before.as_ref().map(|(_, before)| before.state_hash));
-            let wanted = numbers.to_vec();
-            let encode = move || Layout::encode(code, from..=to, &parts, &wanted);
-            let coded = self.keeper.at_leisure(encode).await.filter(|(layout, _)| {
-                parent.is_none_or(|parent| own[0].header.previous == parent)
-                    && known.as_ref().is_none_or(|(_, known)| known.packs.contains(&layout.pack))
-            });
-            let Some((layout, files)) = coded else {
-                shelf.note_error(format!("ticks {from} to {to} do not code as their manifests say"));
-                return None;
-            };
-            for (file, &number) in files.into_iter().zip(numbers) {
-                shelf.put(first, Name::of(&layout, number), file.into()).await?;
-            }
-            packs.push(layout.pack);
-            certificates.extend(own);
-        }
-        self.put_certificates(first, &certificates).await?;
-        let (world, state_hash) = (shared.config.founding.id(), certificates.last()?.header.state_hash());
-        let previous = before.map_or(Hash::EMPTY, |(hash, _)| hash);
-        self.put_manifest(&Manifest { world, code, previous, state_hash, packs }).await
-    }
-
-    async fn put_certificates(&self, chapter: Tick, certificates: &[Certificate]) -> Option<()> {
-        let fragments = self.keeper.fragments;
-        fragments.shelf.put(chapter, Name::Certificates, encode(certificates).into()).await?;
-        fragments.forget_certificates(chapter);
-        Some(())
     }
 
     async fn repair(&mut self, chapter: Tick, code: Code, numbers: &[u16]) -> Option<()> {
@@ -200,7 +227,7 @@ impl Maker<'_> {
         let (_, manifest) = shelf.manifest(chapter, code)?;
         let lacks = |name| shelf.health(chapter, name) != Some(Health::Sound);
         if lacks(Name::Manifest(code)) {
-            self.put_manifest(&manifest).await?;
+            shelf.put(chapter, Name::Manifest(code), encode(&*manifest).into()).await?;
         }
         for &number in numbers {
             for layout in Vec::from_iter(manifest.layouts()) {
@@ -220,7 +247,8 @@ impl Maker<'_> {
     async fn fetch_fragment(&mut self, layout: Layout, number: u16) -> Option<Vec<u8>> {
         self.seek_leaver(layout, number).await;
         let (keeper, leaver) = (self.keeper, self.leaver);
-        let fetches = runs(layout.stripes()).map(|run| fetch_run(keeper, leaver, layout, run, number));
+        let fetches =
+            runs(layout.stripes()).map(|run| fetch_run(keeper, leaver, layout, run, number));
         let mut fetches = stream::iter(Vec::from_iter(fetches)).buffered(REQUESTS_AT_ONCE);
         let (mut file, mut cost) = (Vec::new(), 0);
         while let Some(fetched) = fetches.next().await {
@@ -267,7 +295,8 @@ impl Maker<'_> {
                     (fits && are_certified(&some, from, &founding)).then_some(some)
                 })
             };
-            let some = keeper.fragments.ask_around(Request::Certificates(from, count), check).await?;
+            let some =
+                keeper.fragments.ask_around(Request::Certificates(from, count), check).await?;
             keeper.shared.pay(&mut self.budget, some.len() * TICK_COST_BYTES).await;
             all.extend(some);
         }
@@ -300,8 +329,13 @@ async fn fetch_run(
 }
 
 /// Whether they are valid, and of `first` and the ticks after it.
-pub(super) fn are_certified(certificates: &[Certificate], first: Tick, founding: &Founding) -> bool {
-    let is_certified =
-        |(it, tick): (&Certificate, Tick)| it.header.tick == tick && it.clone().verify(founding).is_ok();
+pub(super) fn are_certified(
+    certificates: &[Certificate],
+    first: Tick,
+    founding: &Founding,
+) -> bool {
+    let is_certified = |(it, tick): (&Certificate, Tick)| {
+        it.header.tick == tick && it.clone().verify(founding).is_ok()
+    };
     certificates.iter().zip(first.through(Tick::MAX)).all(is_certified)
 }

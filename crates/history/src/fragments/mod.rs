@@ -12,7 +12,9 @@ mod make;
 mod plan;
 pub mod rules;
 mod shelf;
+mod status;
 mod watch;
 
 pub use exchange::{Fragments, in_archives};
-pub use keeper::{Leisure, Seat, SharingStatus, View};
+pub use keeper::{Leisure, Seat, View};
+pub use status::SharingStatus;

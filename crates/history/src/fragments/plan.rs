@@ -2,10 +2,10 @@
 //!
 //! A mistake here costs disk or slack, but deletes nothing by itself: that takes a [`verdict`](super::rules::verdict).
 
-use super::rules::{Evidence, FRESH_DAYS, Holders};
+use super::rules::{Evidence, FRESH_DAYS, Holders, WHOLE_DAYS};
 use hollowmere_protocol::{
-    WitnessId,
-    pledge::{Chapters, Code, Head, Holding, Pledge},
+    Tick, WitnessId,
+    pledge::{Chapters, Code, Head, Holding, Pledge, Terms},
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -100,7 +100,7 @@ impl<'a> Plan<'a> {
 
     /// `heads` has the newest manifest of each code. That of the present code is named even by a seat
     /// that holds nothing, so that after a second wipe its own pledge still tells it the truth.
-    pub fn pledge(&self, heads: &BTreeMap<Code, Head>, nonce: u64) -> Pledge {
+    pub fn holdings(&self, heads: &BTreeMap<Code, Head>) -> Vec<Holding> {
         let holding = |&head: &Head| {
             let [firsts, seconds] = head.code.fragments_of(self.seat)?.map(|number| {
                 let is_held = |&chapter: &u32| self.stock.contains(&(chapter, head.code, number));
@@ -116,7 +116,7 @@ impl<'a> Plan<'a> {
         holdings.sort_by_key(|it| (it.head.code == self.code, it.firsts.range().len()));
         holdings.reverse();
         holdings.truncate(Pledge::HOLDINGS_MAX);
-        Pledge { nonce, whole_from: self.whole_from, holdings }
+        holdings
     }
 }
 
@@ -140,7 +140,13 @@ pub(super) fn given_up_end(evidence: &Evidence) -> u32 {
     let mut ends = Vec::from_iter(pledges(evidence).map(|pledge| pledge.whole_from));
     ends.sort_unstable();
     let vouched = ends.into_iter().nth_back(evidence.limits.cheats as usize);
-    vouched.max(last_own_pledge(evidence).map(|own| own.whole_from)).unwrap_or(0)
+    let end = vouched.max(last_own_pledge(evidence).map(|own| own.whole_from));
+    end.unwrap_or(0).min(old_end(evidence.tick, evidence.sharing.terms))
+}
+
+/// No chapter from this one on can have been deleted.
+pub(super) fn old_end(tick: Tick, terms: Terms) -> u32 {
+    terms.chapter_of(tick.saturating_sub(terms.days(WHOLE_DAYS)))
 }
 
 /// For each code, the newest manifest that an honest seat has named.

@@ -154,6 +154,16 @@ impl Shelf {
         self.put_note(self.note_path("whole-from"), tick).await
     }
 
+    /// An archive stays a full one until its operator removes the note, so that a lost setting deletes
+    /// nothing. `None` after an error.
+    pub async fn is_full_archive(&self, is_set: bool) -> Option<bool> {
+        let path = self.note_path("full-archive");
+        if is_set {
+            return self.put_note(path, ()).await.map(|()| true);
+        }
+        Some(self.noted(self.archive.get_file(&path).await)?.is_some())
+    }
+
     /// The witness that pledges these fragments. `None` after an error.
     pub async fn owner(&self) -> Option<Option<PublicKey>> {
         self.note(self.note_path("owner")).await
@@ -185,12 +195,14 @@ impl Shelf {
     async fn list(&self, chapter: Tick) -> Option<()> {
         let _editing = self.editing.lock().await;
         let listing = self.noted(self.archive.list_files(&Self::folder(chapter)).await)?;
-        let old = self.chapters.lock().get(&chapter).map(|it| (it.files.clone(), it.manifests.clone()));
+        let old =
+            self.chapters.lock().get(&chapter).map(|it| (it.files.clone(), it.manifests.clone()));
         let mut sound = Vec::<Stamp>::new();
         if old.is_none() {
             sound = self.note(self.stamps_path(chapter)).await.flatten().unwrap_or(sound);
         }
-        let ((old_files, mut old_manifests), mut new) = (old.unwrap_or_default(), Chapter::default());
+        let ((old_files, mut old_manifests), mut new) =
+            (old.unwrap_or_default(), Chapter::default());
         for (text, stamp) in listing {
             let Some(name) = Name::parse(&text, &self.world) else { continue };
             let unchanged = old_files.get(&name).filter(|old| old.0 == stamp).map(|old| old.1);
@@ -198,7 +210,9 @@ impl Shelf {
             let mut health = unchanged.unwrap_or(noted);
             if let Name::Manifest(code) = name {
                 let manifest = match old_manifests.remove(&code).filter(|_| unchanged.is_some()) {
-                    None => self.read_manifest(chapter, code).await.map(|it| (it.hash(), it.into())),
+                    None => {
+                        self.read_manifest(chapter, code).await.map(|it| (it.hash(), it.into()))
+                    }
                     known => known,
                 };
                 health = match (manifest.is_some(), health) {
@@ -260,7 +274,8 @@ impl Shelf {
         loop {
             match self.manifest(terms.first_tick(head.chapter), head.code) {
                 Some((hash, manifest)) if hash == head.manifest => {
-                    (head.chapter, head.manifest) = (head.chapter.checked_sub(1)?, manifest.previous);
+                    (head.chapter, head.manifest) =
+                        (head.chapter.checked_sub(1)?, manifest.previous);
                 }
                 _ => return Some(head),
             }

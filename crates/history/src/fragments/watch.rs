@@ -12,7 +12,7 @@ use super::{
 use crate::{CodedReader, archive::Stamp, mend::TICK_COST_BYTES};
 use futures::future::join_all;
 use hollowmere_host::{Budget, time::Instant};
-use hollowmere_protocol::{Certificate, Tick, WitnessId, decode};
+use hollowmere_protocol::{Certificate, Tick, WitnessId, decode, pledge::Code};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use std::convert::Infallible;
 
@@ -76,7 +76,9 @@ fn draw(
 ) -> Option<Challenge> {
     let pledge = &evidence.pledges[usize::from(seat)].as_ref()?.value;
     if let Some(&Failure { challenge: last, .. }) = keeper.failures.lock().get(&seat)
-        && pledge.holding(last.layout.code).is_some_and(|it| it.fragment_count(last.chapter) > last.place)
+        && pledge
+            .holding(last.layout.code)
+            .is_some_and(|it| it.fragment_count(last.chapter) > last.place)
     {
         return Some(last);
     }
@@ -87,7 +89,8 @@ fn draw(
     let (holding, chapters) = known.filter(|(_, chapters)| !chapters.is_empty()).choose(chance)?;
     let chapter = chance.random_range(chapters);
     let first = evidence.sharing.terms.first_tick(chapter);
-    let layout = keeper.fragments.shelf.manifest(first, holding.head.code)?.1.layouts().choose(chance)?;
+    let layout =
+        keeper.fragments.shelf.manifest(first, holding.head.code)?.1.layouts().choose(chance)?;
     let place = chance.random_range(0..holding.fragment_count(chapter));
     Some(Challenge { chapter, layout, stripe: chance.random_range(layout.stripes()), place })
 }
@@ -114,10 +117,28 @@ pub(super) async fn scrub(keeper: &Keeper<'_>) -> Infallible {
     }
 }
 
-/// The last test before a whole chapter goes, against a bug that all seats share. This seat's files are
-/// read from its disk, and a random tick is read from the seats' fragments, as it will be from now on.
-pub(super) async fn rehearse(keeper: &Keeper<'_>, chapter: Tick) -> Option<()> {
-    let (shared, shelf) = (keeper.shared, &keeper.fragments.shelf);
+/// The last test before a whole chapter goes, against a bug that all seats share.
+pub(super) async fn rehearse(keeper: &Keeper<'_>) -> Infallible {
+    loop {
+        keeper.rehearsal_wanted.notified().await;
+        let (wanted, done) = (*keeper.to_rehearse.lock(), *keeper.rehearsed.lock());
+        if let Some(chapter) = wanted.filter(|_| wanted != done)
+            && read_back(keeper, chapter).await.is_some()
+        {
+            *keeper.rehearsed.lock() = wanted;
+        }
+    }
+}
+
+/// The ticks that are here must code to the manifest, one of them must be read from the seats'
+/// fragments as it will be from now on, and this seat's files must be sound on its disk.
+async fn read_back(keeper: &Keeper<'_>, number: u32) -> Option<()> {
+    let (shared, shelf, view) = (keeper.shared, &keeper.fragments.shelf, keeper.view().await);
+    let (terms, is_coded) = (view.sharing.terms, keeper.coded.lock().contains_key(&number));
+    if !is_coded {
+        keeper.code(terms, number, Code::for_seats(view.pledges.len()), &[]).await?;
+    }
+    let chapter = terms.first_tick(number);
     let tick_count = shelf.manifests_at(chapter).await.first()?.last() - chapter + 1;
     let tick = chapter + shared.salt % tick_count;
     let fetched = CodedReader::new(shared.fragments.clone()).fetch(tick).await?;
@@ -135,7 +156,8 @@ pub(super) async fn rehearse(keeper: &Keeper<'_>, chapter: Tick) -> Option<()> {
 /// Reads a file from the disk, and finds it sound or damaged. Returns what that cost, counted as bytes.
 pub(super) async fn check(keeper: &Keeper<'_>, chapter: Tick, name: Name, stamp: Stamp) -> usize {
     let shelf = &keeper.fragments.shelf;
-    let is_for_it = |code| !matches!(name, Name::Fragment(of, ..) | Name::Manifest(of) if of != code);
+    let is_for_it =
+        |code| !matches!(name, Name::Fragment(of, ..) | Name::Manifest(of) if of != code);
     let manifests = shelf.manifests_at(chapter).await;
     let Some(manifest) = manifests.into_iter().find(|it| is_for_it(it.code)) else { return 0 };
     let was_sound = shelf.health(chapter, name) == Some(Health::Sound);

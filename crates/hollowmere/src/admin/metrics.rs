@@ -284,6 +284,19 @@ impl Admin {
         scrape.gauges("disk_free_bytes", "Room on a folder's disk", "folder", free);
         let help = "Lines that the log's reader was too slow for";
         scrape.counter("log_lines_dropped", help, crate::logging::dropped_lines());
+        let sharing = self.handle.sharing_status().unwrap_or_default();
+        if let Some((_, slack)) = sharing.thinnest {
+            let help =
+                "Seats, beyond a third that cheat, which the thinnest shared chapter can lose";
+            scrape.add("history_slack_seats", help, ConstGauge::new(f64::from(slack)));
+        }
+        let help = "Seats by which the thinnest shared chapter falls short of its slack";
+        scrape.gauge("history_slack_shortfall_seats", help, sharing.shortfall());
+        let help = "Chapters of which this seat lacks a fragment that it should hold";
+        scrape.gauge("history_lacking_fragments", help, sharing.lacking_chapters as u64);
+        let is_stuck = sharing.kept_because.is_some() || sharing.error.is_some();
+        let help = "Whether an old chapter stays whole for want of evidence, or after an error";
+        scrape.gauge("history_sharing_stuck", help, is_stuck.into());
         let Some(history) = self.handle.history_status() else { return };
         scrape.gauge("history_log_bytes", "History in the log folder", history.log_bytes);
         scrape.gauge(

@@ -3,7 +3,8 @@
 //! A hand-over takes minutes, and a newcomer's archive may take months to fill. Each witness is taken
 //! at its signed word, so a quorum must say that they hold all of it. Then more than a third of the seats
 //! are honest holders, as after any tick, and can mend each other's rot. Cheats can make a leaver wait,
-//! which loses nothing.
+//! which loses nothing. Where history is shared, a witness says so only while the pledges of its
+//! committee leave every shared chapter its slack.
 
 use std::{collections::BTreeSet, time::Duration};
 

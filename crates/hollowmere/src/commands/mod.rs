@@ -15,6 +15,7 @@ pub mod nominate;
 pub mod reopen;
 pub mod replay;
 pub mod retire;
+pub mod share_history;
 pub mod status;
 pub mod verify;
 pub mod version;
@@ -85,6 +86,8 @@ pub enum EngineCommand {
     Reopen(reopen::Step),
     /// Vote for a new version of the rules.
     Amend(amend::Args),
+    /// Vote that the seats share old history, instead of each keeping all of it.
+    ShareHistory(share_history::Args),
     /// Vote to give a seat to a new operator or a new key.
     Nominate(nominate::Args),
     /// Wait until this witness's seat has changed hands, and then erase its key.
@@ -114,6 +117,7 @@ impl EngineCommand {
             Self::Vouch(args) => block_on(vouch::run(args)),
             Self::Reopen(step) => block_on(reopen::run(step)),
             Self::Amend(args) => block_on(amend::run(program, args)),
+            Self::ShareHistory(args) => block_on(share_history::run(args)),
             Self::Nominate(args) => block_on(nominate::run(args)),
             Self::Retire(args) => block_on(retire::run(args)),
             Self::MoveOut(args) => move_out::run(args),

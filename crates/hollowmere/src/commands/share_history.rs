@@ -12,7 +12,7 @@ use crate::{files, node::config};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Vote to delete nothing more. This takes back your last vote, and a quorum of such votes acts at once.
+    /// Vote to delete nothing more. This takes back your last vote, and such votes from over a third of the seats act at once.
     #[arg(long, conflicts_with_all = ["chapter_ticks", "day_ticks"])]
     stop: bool,
     /// For a test world: the ticks in a chapter [default: 10000].
@@ -44,20 +44,22 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         committee.size()
     );
     ensure!(
-        chosen.is_none() || terms.chapter_ticks == before.chapter_ticks,
-        "this world's chapters have {} ticks, which cannot change; leave --chapter-ticks out",
-        before.chapter_ticks
+        chosen.is_none() || terms == before,
+        "this world has chosen its terms, which cannot change; leave --chapter-ticks and --day-ticks out"
     );
     let vote = if args.stop { Vote::Stop } else { Vote::Share(terms) };
     // The tick exceeds the sequence number of any earlier vote.
     let tick = voter.cast(Some(now.0), Statement::Vote(vote).verb()).await?;
-    let (what, when) = match vote {
-        Vote::Stop => ("delete no more history", "at once".into()),
-        Vote::Share(_) => ("share old history", format!("after {} ticks", founding.notice_ticks)),
+    let (what, needed, when) = match vote {
+        Vote::Stop => ("delete no more history", committee.faults_max() + 1, "at once".into()),
+        Vote::Share(_) => (
+            "share old history",
+            committee.quorum(),
+            format!("after {} ticks", founding.notice_ticks),
+        ),
     };
     println!(
-        "Counted in tick {tick}: {what}. It takes {} such votes, and then holds {when}.",
-        committee.quorum()
+        "Counted in tick {tick}: {what}. It takes {needed} such votes, and then holds {when}."
     );
     Ok(())
 }

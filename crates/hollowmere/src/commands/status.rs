@@ -67,6 +67,9 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
     if let Some(missing @ 1..) = report.missing_ticks {
         writeln!(out, "history  {missing} ticks are missing here, and are asked of the others")?;
     }
+    for line in report.sharing.iter().flat_map(|sharing| sharing.lines()) {
+        writeln!(out, "shared   {line}")?;
+    }
     if let Some(error) = status.clock_error() {
         writeln!(out, "clock    {error}")?;
     }

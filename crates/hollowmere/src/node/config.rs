@@ -72,6 +72,12 @@ pub struct Settings {
     /// Where all of history is kept: a folder, or s3://BUCKET/PREFIX.
     #[arg(long, env = "HOLLOWMERE_ARCHIVE", value_name = "FOLDER_OR_URL")]
     pub archive: Option<String>,
+    /// Vote that the seats share old history, unless this witness has voted or the world has chosen.
+    #[arg(long, env = "HOLLOWMERE_SHARE_HISTORY", value_name = "BOOL", value_parser = clap::builder::BoolishValueParser::new())]
+    pub share_history: Option<bool>,
+    /// Keep all of history whole, also in a world that shares it. A follower always does.
+    #[arg(long, env = "HOLLOWMERE_FULL_ARCHIVE", value_name = "BOOL", value_parser = clap::builder::BoolishValueParser::new())]
+    pub full_archive: Option<bool>,
     /// For how many hours a follower indexes actions and citizens, for the explorer. 0 keeps no index.
     #[arg(long, env = "HOLLOWMERE_INDEX_HOURS", value_name = "HOURS")]
     pub index_hours: Option<u32>,
@@ -160,6 +166,8 @@ pub struct Config {
     pub mark_folder: PathBuf,
     pub standing_word: StandingWord,
     pub archive: String,
+    pub share_history: bool,
+    pub full_archive: bool,
     pub index_hours: u32,
     pub index_folder: PathBuf,
     pub indexes: Vec<String>,
@@ -272,6 +280,8 @@ impl Config {
                 .unwrap_or_else(super::mark::default_folder),
             standing_word: flags.standing_word.or(file.standing_word).unwrap_or_default(),
             archive: flags.archive.unwrap_or(archive),
+            share_history: flags.share_history.or(file.share_history).unwrap_or(false),
+            full_archive: flags.full_archive.or(file.full_archive).unwrap_or(false),
             index_hours: flags.index_hours.or(file.index_hours).unwrap_or(0),
             index_folder: path(flags.index_folder, file.index_folder, "data/index"),
             indexes: flags.indexes.or(file.indexes).unwrap_or_default(),

@@ -10,7 +10,9 @@ use std::{
 
 use anyhow::{Context, anyhow, ensure};
 use futures::future::join_all;
-use hollowmere_history::{Archive, Fetch, ReadError, Reader, newest_of, read_log};
+use hollowmere_history::{
+    Archive, CodedReader, Fetch, ReadError, Reader, fragments, newest_of, read_log,
+};
 use hollowmere_network::Peers;
 use hollowmere_protocol::{Founding, Tick, TickRecord};
 use tokio::{runtime::Runtime, time::timeout};
@@ -30,6 +32,8 @@ pub struct Source {
     runtime: Runtime,
     founding: Arc<Founding>,
     archives: Vec<Archive>,
+    /// Of the chapters that the archives hold in fragments.
+    coded: Vec<Arc<CodedReader>>,
     peers: Option<Peers>,
     newest: Tick,
     /// What gave the last tick, and the tick that it would give next.
@@ -38,6 +42,7 @@ pub struct Source {
 
 enum Cursor {
     Archive(Box<Reader>),
+    Coded(Arc<CodedReader>),
     Peers(Fetch),
 }
 
@@ -79,7 +84,19 @@ impl Source {
             }
             Ok(())
         })?;
-        Ok(Self { runtime, founding: founding.clone(), archives, peers, newest, cursor: None })
+        let found =
+            runtime.block_on(fragments::in_archives(&Tasks::on_tokio(), founding, &archives));
+        let newest = found.iter().map(|(_, last)| *last).fold(newest, Tick::max);
+        let coded = found.into_iter().map(|(it, _)| Arc::new(CodedReader::new(it))).collect();
+        Ok(Self {
+            runtime,
+            founding: founding.clone(),
+            archives,
+            coded,
+            peers,
+            newest,
+            cursor: None,
+        })
     }
 
     /// As it was when the source was opened.
@@ -95,11 +112,12 @@ impl Source {
 
     /// Its certificate, inputs and outcomes are verified. Quick for consecutive ticks, from 1 on.
     pub fn get(&mut self, tick: Tick) -> anyhow::Result<Arc<TickRecord>> {
-        let Self { runtime, founding, archives, peers, cursor, .. } = self;
+        let Self { runtime, founding, archives, coded, peers, cursor, .. } = self;
         let _entered = runtime.enter();
         let last = cursor.take().filter(|(_, next)| *next == tick).map(|(cursor, _)| cursor);
         let was_fetching = matches!(last, Some(Cursor::Peers(_)));
         let readers = archives.iter().map(|it| Cursor::Archive(Box::new(it.read(founding, tick))));
+        let readers = readers.chain(coded.iter().cloned().map(Cursor::Coded));
         let start = |peers| Fetch::start(&Tasks::on_tokio(), founding, peers, tick..Tick::MAX);
         let fetch = peers.iter().filter(|_| !was_fetching).map(start).map(Cursor::Peers);
         let mut error = None;
@@ -164,6 +182,12 @@ impl Cursor {
                 Err(ReadError::Missing(_)) => Ok(None),
                 record => Ok(record?.map(Arc::new)),
             },
+            // The reader has verified the certificate.
+            Self::Coded(reader) => {
+                let Some(record) = reader.record(tick).await else { return Ok(None) };
+                record.receipts().context("a manifest of fragments is false")?;
+                Ok(Some(Arc::new(record)))
+            }
             Self::Peers(fetch) => {
                 let record = timeout(TICK_TIME_MAX, fetch.next()).await;
                 record.map(Some).map_err(|_| anyhow!("no witness gave a true copy of tick {tick}"))

@@ -1,6 +1,6 @@
 //! The witness of a trial: the library code that ships, with the lab's wrappers around it.
 
-use hollowmere_protocol::Tick;
+use hollowmere_protocol::{Tick, pledge::Terms};
 use std::{
     fs::{self, File},
     io::{self, Write},
@@ -126,7 +126,10 @@ pub fn run(args: Args) -> Result<()> {
     // No link limits a trial that names none.
     let link_mbit_s = workload.network.link_mbit_s.map_or(100_000, |cap| cap as u32);
     config.limits = Limits { link_mbit_s, trust_forwarded_for: true, ..config.limits };
-    let node = &Node::open(hollowmere::Program::HOLLOWMERE, config)?;
+    let mut node = Node::open(hollowmere::Program::HOLLOWMERE, config)?;
+    node.sharing.vote = (workload.world.share_history)
+        .map(|it| Terms { chapter_ticks: it.chapter_ticks, day_ticks: it.day_ticks });
+    let node = &node;
     let key = node.key.as_ref().context("a trial's witness needs a key")?;
     let Place { seat, machine } = args.place;
     let (faults, seats) = (Faults::new(&workload, seat.try_into()?, machine), seats(node)?);
