@@ -136,3 +136,6 @@ fn chosen(storage: &impl Storage, tick: Tick, founding: &Founding) -> Option<Sha
     (is_change && terms.is_sound() && committee.size() >= Terms::SEATS_MIN)
         .then_some(Sharing { terms, first_tick })
 }
+
+#[cfg(test)]
+mod tests;

@@ -103,6 +103,7 @@ impl Seat for Sharer<'_> {
             sharing,
             limits: Limits::of(committee),
             seat: committee.witness_with(&self.key.public()),
+            keys: committee.cards().iter().map(|card| card.ed25519).collect(),
             pledges: pledges.collect(),
             is_current: recent.current && has_lease,
         })

@@ -16,6 +16,7 @@ use futures::future::join3;
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::{
     Tick, WitnessId,
+    keys::PublicKey,
     pledge::{Pledge, Recorded, Sharing, Terms},
 };
 use parking_lot::Mutex;
@@ -48,7 +49,8 @@ pub struct View {
     pub sharing: Sharing,
     pub limits: Limits,
     pub seat: Option<WitnessId>,
-    /// For each seat, the pledge of its present holder.
+    /// For each seat, the key and the pledge of its present holder.
+    pub keys: Vec<PublicKey>,
     pub pledges: Vec<Option<Recorded<Pledge>>>,
     /// Whether the witness has caught up, and holds a lease.
     pub is_current: bool,
@@ -269,14 +271,12 @@ impl Keeper<'_> {
 
     /// Two seats in one archive would lose their fragments together, and delete each other's.
     async fn claim_archive(&self) -> Option<()> {
-        let (View { tick, seat, .. }, shelf) = (self.view().await, &self.fragments.shelf);
-        let committee = self.shared.config.founding.committees.at(tick);
-        let (own, owner) =
-            (committee.cards().get(usize::from(seat?))?.ed25519, shelf.owner().await?);
+        let (View { seat, keys, .. }, shelf) = (self.view().await, &self.fragments.shelf);
+        let (own, owner) = (keys[usize::from(seat?)], shelf.owner().await?);
         if owner == Some(own) {
             return Some(());
         }
-        let Some(other) = owner.and_then(|owner| committee.witness_with(&owner)) else {
+        let Some(other) = keys.iter().position(|&key| Some(key) == owner) else {
             return shelf.put_owner(own).await;
         };
         shelf.note_error(format!(

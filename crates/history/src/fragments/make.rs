@@ -14,32 +14,33 @@ use super::{
 use crate::{Pack, mend::TICK_COST_BYTES};
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream};
-use hollowmere_host::Budget;
+use hollowmere_host::{Budget, time::Instant};
 use hollowmere_protocol::{
     Certificate, Founding, Hash, Tick, decode, encode,
     pledge::{Code, Head, Terms},
 };
-use std::{collections::BTreeSet, convert::Infallible, ops::Range};
+use std::{collections::BTreeSet, convert::Infallible, ops::Range, time::Duration};
 
 /// Enough for 12 MB/s if each takes half a second.
 const REQUESTS_AT_ONCE: usize = 12;
 /// After so many helpers have failed, the seat rebuilds the run by itself.
 const HELPERS_MAX: usize = 3;
+const SEEK_PAUSE: Duration = Duration::from_secs(600);
 
 struct Maker<'a> {
     keeper: &'a Keeper<'a>,
     budget: Budget,
     /// A public port that has given one of this seat's fragments as it is, as its last holder can.
     leaver: Option<Source>,
-    /// Whether the ports were asked for such a one since the work was last planned.
-    has_sought_leaver: bool,
+    /// When all ports may be asked for such a one again.
+    seek_at: Instant,
     /// The chapters that have had their turn, so that one which cannot be made stops no other.
     tried: BTreeSet<u32>,
 }
 
 pub(super) async fn run(keeper: &Keeper<'_>) -> Infallible {
     let (budget, tried) = (keeper.shared.mend_budget(), BTreeSet::new());
-    let mut maker = Maker { keeper, budget, leaver: None, has_sought_leaver: false, tried };
+    let mut maker = Maker { keeper, budget, leaver: None, seek_at: Instant::default(), tried };
     loop {
         if maker.work_for_a_beat().await {
             maker.tried.clear();
@@ -170,7 +171,6 @@ impl Maker<'_> {
             return true;
         };
         let until = shared.tasks.now() + self.keeper.beat(terms);
-        self.has_sought_leaver = false;
         for (chapter, numbers) in plan.missing() {
             if shared.tasks.now() >= until {
                 return false;
@@ -263,20 +263,15 @@ impl Maker<'_> {
 
     async fn seek_leaver(&mut self, layout: Layout, number: u16) {
         let Keeper { shared, fragments, .. } = self.keeper;
-        let has_leavers = shared.config.founding.committees.founders().next().is_some();
-        if std::mem::replace(&mut self.has_sought_leaver, true) || !has_leavers {
+        if shared.tasks.now() < self.seek_at {
             return;
         }
+        self.seek_at = shared.tasks.now() + SEEK_PAUSE;
         let gives = |port| async move {
             let request = Request::Blocks(Run::of(&layout, 0..1), number);
             let answer = fragments.ask_for_blocks(port, layout, request).await?;
             (answer.0 == number && answer.1.is_some()).then_some(port)
         };
-        if let Some(leaver) = self.leaver
-            && gives(leaver).await.is_some()
-        {
-            return;
-        }
         let ports = fragments.ports.as_ref().map(|ports| ports.ids().to_vec()).unwrap_or_default();
         let answers = join_all(ports.into_iter().map(Source::Port).map(gives)).await;
         self.leaver = answers.into_iter().flatten().next();

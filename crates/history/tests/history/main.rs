@@ -4,6 +4,7 @@ mod archive;
 mod cold;
 mod errors;
 mod fetch;
+mod fragments;
 mod log;
 mod pieces;
 mod seams;

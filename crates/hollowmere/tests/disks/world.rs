@@ -61,11 +61,19 @@ impl World {
     }
 
     pub fn found_with(params: WorldParams, tick_ms: u32, overdue: u64) -> Self {
+        Self::found_for(WITNESSES.len(), params, |record| {
+            record.tick_ms = tick_ms;
+            record.founded_at_ms -= overdue * u64::from(tick_ms);
+        })
+    }
+
+    /// With so many witnesses, after which comes the follower.
+    pub fn found_for(count: usize, params: WorldParams, edit: impl FnOnce(&mut FoundingRecord)) -> Self {
         let home = tempfile::tempdir().unwrap();
-        let nodes: Vec<_> = (0..=FOLLOWER).map(|id| Node::new(&home, id)).collect();
+        let nodes: Vec<_> = (0..=count).map(|id| Node::new(&home, id)).collect();
         let mut roots = Default::default();
         let mut addresses = String::new();
-        for (id, node) in nodes[WITNESSES].iter().enumerate() {
+        for (id, node) in nodes[..count].iter().enumerate() {
             let disk = state::Folder::open(files_in(&node.folder.join("data/state"))).unwrap();
             roots =
                 hollowmere_testing::found(&params, Some(Arc::new(disk)), &Threads::ONE).unwrap();
@@ -75,16 +83,15 @@ impl World {
             hollowmere::node::found_log(&node.folder.join("data/log"), &key).unwrap();
             addresses += &format!("witness-{id} {} {}\n", node.links, node.url);
         }
-        let committee =
-            TestCommittee::new(4, now_ms() - overdue * u64::from(tick_ms), params, roots);
-        let record = FoundingRecord { tick_ms, ..(**committee.founding).clone() };
+        let mut record = (**TestCommittee::new(count, now_ms(), params, roots).founding).clone();
+        edit(&mut record);
         let founding = Arc::new(record.check().unwrap());
         for node in &nodes {
             fs::write(node.folder.join("founding.json"), founding.to_json()).unwrap();
             fs::write(node.folder.join("addresses.txt"), &addresses).unwrap();
         }
         let marks = tempfile::tempdir_in("/dev/shm").unwrap();
-        for node in &nodes[WITNESSES] {
+        for node in &nodes[..count] {
             let path = node.folder.join("witness.key");
             let key = key_file::read(&path).unwrap().ed25519().public();
             // As by `found endorse`, however long the first tick is overdue.
@@ -136,7 +143,7 @@ impl World {
         command.arg(format!("--listen-witnesses={}", node.links));
         command.arg(format!("--listen-public={}", node.public));
         command.arg(format!("--listen-admin={}", node.admin));
-        command.args((id != FOLLOWER).then_some("--key=witness.key"));
+        command.args((id != self.founding.witnesses.len()).then_some("--key=witness.key"));
         node.process = Some(command.stdin(Stdio::piped()).stderr(log.unwrap()).spawn().unwrap());
     }
 

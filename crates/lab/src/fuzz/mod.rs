@@ -6,6 +6,7 @@
 //! Each target asserts that nothing false is believed, beside not panicking.
 
 mod committee;
+mod fragments;
 mod game;
 mod hashes;
 mod honest;
@@ -17,7 +18,7 @@ use script::Script;
 
 type Target = fn(Script);
 
-const TARGETS: [(&str, Target); 12] = [
+const TARGETS: [(&str, Target); 13] = [
     ("values", game::values),
     ("ticks", game::ticks),
     ("founding", game::founding),
@@ -27,6 +28,7 @@ const TARGETS: [(&str, Target); 12] = [
     ("snapshot", storage::snapshot),
     ("checkpoint", storage::checkpoint),
     ("history", storage::history),
+    ("fragments", fragments::fragments),
     ("peer", committee::peer),
     ("restart", committee::restart),
     ("lanes", hashes::lanes),

@@ -1,0 +1,259 @@
+//! What befalls a world that shares three chapters.
+
+use super::world::{LAST, TERMS, World};
+use crate::{Chain, peers_of, simulate};
+use commonware_runtime::Supervisor;
+use hollowmere_history::{Archive, CodedReader, fragments, lacks};
+use hollowmere_host::Tasks;
+use hollowmere_protocol::{Domain, Tick, encode, pledge::Sharing};
+use std::{fs, path::Path};
+
+fn sealed(body: &[u8]) -> Vec<u8> {
+    [b"HMSHARE1", &Domain::named("hollowmere/shared-file").hash(body).0[..], body].concat()
+}
+
+async fn edit(archive: &Archive, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = Vec::from(archive.get_file(name).await.unwrap().unwrap());
+    edit(&mut bytes);
+    archive.put_file(name, bytes.into()).await.unwrap();
+}
+
+async fn are_restored_by(tasks: &Tasks, chain: &Chain, archives: &[Archive]) -> bool {
+    let readers = fragments::in_archives(tasks, &chain.committee.founding, archives).await;
+    let reader = CodedReader::new(readers[0].0.clone());
+    for tick in 1..=LAST {
+        let Some(record) = reader.record(Tick(tick)).await else { return false };
+        assert_eq!(record, *chain.at(tick));
+    }
+    true
+}
+
+#[test]
+fn cheats_who_hold_nothing_and_three_lost_seats_lose_no_tick_and_repair_restores_the_slack() {
+    simulate(|context| async move {
+        let mut world = World::stopped(context, 16).await;
+        world.state.lock().cheats.extend(11..16);
+        (0..11).for_each(|node| world.start(node));
+        // Challenges find the cheats out, so the honest seats take second fragments.
+        world.until_each_has(0..11, 0, 6).await;
+        world.until("they are pledged", async || world.slack(0) == Some(4)).await;
+        assert_eq!(world.status(0).failing_seats, [11, 12, 13, 14, 15]);
+        (8..11).for_each(|node| world.wipe(node));
+        world.reads_every_tick(1).await;
+        assert_eq!(lacks(&peers_of(&[world.history(1)]), 0, Tick(5)).await, Some(false));
+        world.until("the loss shows", async || world.status(0).shortfall() == 2).await;
+        (8..11).for_each(|node| world.start(node));
+        world.until_each_has(0..11, 0, 6).await;
+        world.until("the slack is back", async || world.slack(0) == Some(4)).await;
+    });
+}
+
+#[test]
+fn nothing_goes_before_the_world_has_chosen_nor_in_a_halt_nor_after_a_stop() {
+    simulate(|context| async move {
+        let world = World::new(context, 16).await;
+        let choose = |first_tick: Option<Tick>| {
+            world.state.lock().sharing = first_tick.map(|first_tick| Sharing { terms: TERMS, first_tick });
+        };
+        choose(None);
+        world.days(2).await;
+        assert_eq!(world.counts(0).await, (3, 0));
+        assert_eq!(world.history(0).sharing_status(), None);
+        choose(Some(Tick::MAX));
+        world.days(3).await;
+        assert_eq!(world.counts(0).await, (3, 3));
+        world.state.lock().is_halted = true;
+        choose(Some(Tick(0)));
+        world.days(3).await;
+        assert_eq!(world.counts(0).await, (3, 3));
+        world.state.lock().is_halted = false;
+        let resumed_in = world.state.lock().tick;
+        world.until_each_has(0..1, 0, 3).await;
+        assert!(world.state.lock().tick >= resumed_in + 10, "the chapters went at their pace");
+    });
+}
+
+#[test]
+fn a_wiped_seat_is_repaired_in_a_halt_and_rot_is_mended() {
+    simulate(|context| async move {
+        let mut world = World::new(context, 16).await;
+        world.until_each_has(0..16, 0, 3).await;
+        world.days(1).await;
+        world.state.lock().is_halted = true;
+        let mut lost = Vec::new();
+        for name in [world.files(5, ".fragment").await, world.files(5, ".manifest").await].concat() {
+            lost.push((world.archives[5].get_file(&name).await.unwrap(), name));
+        }
+        world.wipe(5);
+        world.start(5);
+        let is_back = async || {
+            let mut all = true;
+            for (bytes, name) in &lost {
+                all &= world.archives[5].get_file(name).await.unwrap() == *bytes;
+            }
+            all
+        };
+        world.until("the files are back", &is_back).await;
+        world.days(1).await;
+        for name in world.files(5, "fragments/000000000010/").await {
+            edit(&world.archives[5], &name, |bytes| bytes[60] ^= 1).await;
+        }
+        world.until("the files are mended", &is_back).await;
+        world.days(1).await;
+        let tasks = Tasks::new(world.context.child("replay"));
+        assert!(are_restored_by(&tasks, &world.chain, &world.archives[5..9]).await);
+        assert!(!are_restored_by(&tasks, &world.chain, &world.archives[5..8]).await);
+    });
+}
+
+#[test]
+fn second_fragments_come_when_seats_are_gone_and_go_when_they_are_back() {
+    simulate(|context| async move {
+        let mut world = World::new(context, 16).await;
+        world.until_each_has(0..16, 0, 3).await;
+        (14..16).for_each(|node| world.kill(node));
+        world.days(3).await;
+        assert_eq!((world.counts(0).await, world.slack(0)), ((0, 3), Some(5)));
+        world.kill(13);
+        world.until_each_has(0..13, 0, 6).await;
+        (13..16).for_each(|node| world.start(node));
+        world.until_each_has(0..16, 0, 3).await;
+        world.until("all count", async || world.slack(0) == Some(7)).await;
+    });
+}
+
+#[test]
+fn too_few_seats_delete_nothing_and_say_why() {
+    simulate(|context| async move {
+        let mut world = World::stopped(context, 16).await;
+        (0..9).for_each(|node| world.start(node));
+        world.days(9).await;
+        assert_eq!(world.counts(0).await, (3, 3));
+        assert_eq!(world.status(0).kept_because.unwrap(), "too few seats have pledged it");
+    });
+}
+
+#[test]
+fn history_follows_a_hand_over_a_new_seat_and_a_world_that_shrinks_below_16() {
+    simulate(|context| async move {
+        let mut world = World::new(context, 16).await;
+        world.until_each_has(0..16, 0, 3).await;
+        world.days(1).await;
+        world.state.lock().seats[15] = (16, None);
+        world.start(16);
+        world.until_each_has(16..17, 0, 3).await;
+        assert_eq!(world.files(16, ".fragment").await, world.files(15, ".fragment").await);
+        world.wipe(15);
+
+        world.state.lock().seats.push((17, None));
+        world.start(17);
+        for node in (0..15).chain(16..18) {
+            let is_recoded = async || {
+                world.files(node, "/5-").await.len() == 3 && world.files(node, "/4-").await.is_empty()
+            };
+            world.until("it has only the new code", is_recoded).await;
+        }
+        world.reads_every_tick(17).await;
+
+        // The last seat moves into the first gap.
+        world.state.lock().seats[3] = (17, None);
+        world.state.lock().seats.truncate(15);
+        [3, 16].into_iter().for_each(|node| world.wipe(node));
+        world.days(1).await;
+        for node in [0, 17] {
+            let is_whole = async || world.history(node).status().is_whole();
+            world.until("it has every tick whole", is_whole).await;
+            let mut reader = world.archives[node].read(&world.chain.committee.founding, Tick(1));
+            for tick in 1..=LAST {
+                assert_eq!(reader.next().await.unwrap().unwrap(), *world.chain.at(tick));
+            }
+        }
+    });
+}
+
+#[test]
+fn a_full_archive_keeps_everything_even_without_its_setting_and_refills_after_a_wipe() {
+    simulate(|context| async move {
+        let mut world = World::stopped(context, 16).await;
+        world.full_archives.insert(0);
+        (0..16).for_each(|node| world.start(node));
+        world.until_each_has(1..16, 0, 3).await;
+        world.kill(0);
+        world.full_archives.clear();
+        world.start(0);
+        world.days(3).await;
+        assert_eq!(world.counts(0).await, (3, 3));
+        world.wipe(0);
+        world.full_archives.insert(0);
+        world.start(0);
+        world.until_each_has(0..1, 1, 3).await;
+        assert!(world.history(0).status().is_whole());
+    });
+}
+
+#[test]
+fn a_seat_whose_ticks_do_not_give_its_manifest_deletes_nothing() {
+    simulate(|context| async move {
+        let mut world = World::stopped(context, 16).await;
+        (0..15).for_each(|node| world.start(node));
+        world.until_each_has(0..15, 0, 3).await;
+        let name = &world.files(0, ".manifest").await[0];
+        let mut manifest = world.archives[0].get_file(name).await.unwrap().unwrap()[40..].to_vec();
+        *manifest.last_mut().unwrap() ^= 1;
+        world.archives[15].put_file(name, sealed(&manifest).into()).await.unwrap();
+        world.start(15);
+        world.days(4).await;
+        assert_eq!(world.counts(15).await.0, 3);
+        assert!(world.status(15).error.unwrap().contains("two different manifests"));
+    });
+}
+
+#[test]
+fn a_false_note_in_one_archive_reaches_no_pledge() {
+    simulate(|context| async move {
+        let mut world = World::stopped(context, 16).await;
+        let name = format!("fragments/whole-from.{:.8}.note", world.chain.committee.founding.id());
+        world.archives[0].put_file(&name, sealed(&encode(&Tick(1 << 40))).into()).await.unwrap();
+        world.start(0);
+        world.days(1).await;
+        assert_eq!(world.status(0).whole_from, Tick(10), "no younger chapter can have gone");
+        assert_eq!(world.state.lock().seats[0].1.as_ref().unwrap().value.whole_from, 0);
+    });
+}
+
+#[test]
+fn of_two_seats_in_one_archive_only_one_pledges() {
+    simulate(|context| async move {
+        let mut world = World::stopped(context, 16).await;
+        world.archives[1] = world.archives[0].clone();
+        (0..16).for_each(|node| world.start(node));
+        world.until_each_has(2..16, 0, 3).await;
+        world.days(1).await;
+        assert_eq!(world.slack(2), Some(6));
+        let errors = Vec::from_iter([0, 1].into_iter().filter_map(|node| world.status(node).error));
+        assert!(matches!(&errors[..], [error] if error.contains("its own `archive`")), "{errors:?}");
+    });
+}
+
+/// Each folder of the vectors has just enough fragments, all of them parity.
+#[test]
+fn the_frozen_vectors_are_what_seats_write_and_restore_every_tick() {
+    for (seat_count, needed) in [(16, 4), (17, 5)] {
+        simulate(|context| async move {
+            let vectors = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../vectors/fragments");
+            let folder = vectors.join(format!("{seat_count}-seats"));
+            let (world, frozen) = (World::new(context, seat_count).await, Archive::memory());
+            world.until_each_has(0..seat_count, 0, 3).await;
+            for node in seat_count - needed..seat_count {
+                for name in world.files(node, "fragments/0").await.iter().filter(|it| !it.ends_with(".note")) {
+                    let written = world.archives[node].get_file(name).await.unwrap().unwrap();
+                    fs::create_dir_all(folder.join(name).parent().unwrap()).unwrap(); fs::write(folder.join(name), &written).unwrap(); fs::write(vectors.join("founding.json"), world.chain.committee.founding.to_json()).unwrap(); // ONCE
+                    assert_eq!(fs::read(folder.join(name)).unwrap(), written, "{name}");
+                    frozen.put_file(name, written.into()).await.unwrap();
+                }
+            }
+            let tasks = Tasks::new(world.context.child("replay"));
+            assert!(are_restored_by(&tasks, &world.chain, &[frozen]).await);
+        });
+    }
+}
