@@ -6,6 +6,8 @@ mod errors;
 mod fetch;
 mod fragments;
 mod log;
+mod minio;
+mod packs;
 mod pieces;
 mod seams;
 
