@@ -215,6 +215,24 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'hollowmere_history_slack_shortfall_seats{instance="a",job="hollowmere"}', values: 0x60 2x140 }
+      - { series: 'hollowmere_history_sharing_stuck{instance="a",job="hollowmere"}', values: 0x60 1x140 }
+    alert_rule_test:
+      - { alertname: HollowmereHistoryThin, eval_time: 80m }
+      - { alertname: HollowmereSharingStuck, eval_time: 170m }
+      - alertname: HollowmereHistoryThin
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: page }
+            exp_annotations: { summary: "A chapter of shared history has less than its slack." }
+      - alertname: HollowmereSharingStuck
+        eval_time: 190m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: warn }
+            exp_annotations: { summary: "Old chapters stay whole, so the archive grows at the full rate." }
+
+  - interval: 1m
+    input_series:
       - { series: 'hollowmere_actions_refused_total{reason="busy",instance="a",job="hollowmere"}', values: 0x10 600+600x20 }
     alert_rule_test:
       - { alertname: HollowmerePlayersRefused, eval_time: 10m }

@@ -132,6 +132,18 @@ groups:
         labels: { severity: warn }
         annotations: { summary: "History has holes that are not being filled." }
 
+      - alert: HollowmereHistoryThin
+        expr: hollowmere_history_slack_shortfall_seats > 0
+        for: 30m
+        labels: { severity: page }
+        annotations: { summary: "A chapter of shared history has less than its slack." }
+
+      - alert: HollowmereSharingStuck
+        expr: hollowmere_history_sharing_stuck > 0
+        for: 2h
+        labels: { severity: warn }
+        annotations: { summary: "Old chapters stay whole, so the archive grows at the full rate." }
+
       - alert: HollowmereHistoryUnreadable
         expr: hollowmere_history_unreadable_files > 0
         for: 5m

@@ -239,7 +239,7 @@ impl Maker<'_> {
         }
         if lacks(Name::Certificates) {
             let certificates = self.fetch_certificates(&manifest).await?;
-            self.put_certificates(chapter, &certificates).await?;
+            self.keeper.put_certificates(chapter, &certificates).await?;
         }
         Some(())
     }
