@@ -11,8 +11,8 @@ use std::{
 use anyhow::{Context, anyhow, ensure};
 use futures::future::join_all;
 use hollowmere_history::{
-CodedReader, fragments,
-    Archive, ArchivedState, Fetch, ReadError, Reader, StateSource, newest_of, read_log,
+    Archive, ArchivedState, CodedReader, Fetch, ReadError, Reader, StateSource, fragments,
+    newest_of, read_log,
 };
 use hollowmere_network::Peers;
 use hollowmere_protocol::{Founding, Tick, TickRecord};

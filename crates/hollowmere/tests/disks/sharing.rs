@@ -48,7 +48,8 @@ async fn half_of_the_seats_lose_their_fragments_and_every_tick_still_replays() {
             (node.report().await?.sharing?.whole_from > diary.last_tick()).then_some(())?;
             let verify = ["verify", "--from=data/archive", "--from=data/log", "--tick", &last];
             let is_gone = node.files("archive/00000000").is_empty();
-            (is_gone && !world.command(id).args(verify).output().ok()?.status.success()).then_some(())
+            (is_gone && !world.command(id).args(verify).output().ok()?.status.success())
+                .then_some(())
         };
         until("the whole copies to go", has_let_go).await;
     }

@@ -68,7 +68,11 @@ impl World {
     }
 
     /// With so many witnesses, after which comes the follower.
-    pub fn found_for(count: usize, params: WorldParams, edit: impl FnOnce(&mut FoundingRecord)) -> Self {
+    pub fn found_for(
+        count: usize,
+        params: WorldParams,
+        edit: impl FnOnce(&mut FoundingRecord),
+    ) -> Self {
         let home = tempfile::tempdir().unwrap();
         let nodes: Vec<_> = (0..=count).map(|id| Node::new(&home, id)).collect();
         let mut roots = Default::default();

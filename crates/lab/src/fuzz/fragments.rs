@@ -27,7 +27,8 @@ pub fn fragments(mut script: Script) {
     let (founding, (layout, files)) = (&COMMITTEE.founding, &*CODED);
     let (world, is_honest) = (founding.id(), script.is_over());
     let (previous, state_hash) = (Hash::EMPTY, Hash::EMPTY);
-    let honest = Manifest { world, code: layout.code, previous, state_hash, packs: vec![layout.pack] };
+    let honest =
+        Manifest { world, code: layout.code, previous, state_hash, packs: vec![layout.pack] };
     let manifest = script.spoil(&encode(&honest));
     let checksum = Domain::named("hollowmere/shared-file").hash(&manifest);
     let sealed = [b"HMSHARE1", &checksum.0[..], &manifest].concat();
@@ -47,13 +48,19 @@ pub fn fragments(mut script: Script) {
     deterministic::Runner::default().start(|context| async move {
         let archive = Archive::memory();
         for (name, bytes) in stored {
-            archive.put_file(&format!("fragments/000000000001/{name}"), bytes.into()).await.unwrap();
+            archive
+                .put_file(&format!("fragments/000000000001/{name}"), bytes.into())
+                .await
+                .unwrap();
         }
         let config = Config::new(founding.clone(), archive.clone());
         let history = History::open(context.child("history"), config).await.unwrap();
         for (kind, request) in requests.into_iter().enumerate() {
             let answer = history.answer(request.into()).await;
-            assert!(!is_honest || answer.is_empty() == (kind == 1), "only certificates are lacking");
+            assert!(
+                !is_honest || answer.is_empty() == (kind == 1),
+                "only certificates are lacking"
+            );
         }
         let readers = fragments::in_archives(&Tasks::new(context), founding, &[archive]).await;
         let read = readers[0].0.read(Tick(1), 0..PACK.len() as u64).await;

@@ -62,6 +62,9 @@ pub fn founding(workload: &Workload, roots: Roots, founded_at_ms: u64) -> Result
     let for_machine = machine_cores.map(FoundingRecord::tick_work_for);
     record.tick_work =
         tick_work.or(for_machine).unwrap_or_else(|| cap_on_one_machine(&record, workload));
+    if workload.world.share_history.is_some() {
+        record.notice_ticks = FoundingRecord::NOTICE_TICKS_SHORT;
+    }
     Ok(record.check()?)
 }
 

@@ -19,13 +19,15 @@ struct Story {
 impl Story {
     fn of(seat_count: usize) -> Self {
         let params = WorldParams::derive(1, 1, 200, 0);
-        let world = World::first(&Hollowmere, hollowmere_game::Context::new(&params), &Threads::ONE);
+        let world =
+            World::first(&Hollowmere, hollowmere_game::Context::new(&params), &Threads::ONE);
         let committee = TestCommittee::new(seat_count, 0, params, world.roots());
         Self { header: committee.founding.first_header(), committee, world }
     }
 
     fn sign(&self, key: WitnessId, seat: WitnessId, sequence: u64, verb: Vec<u8>) -> Action {
-        let (founding, key) = (&self.committee.founding, self.committee.keys[usize::from(key)].ed25519());
+        let (founding, key) =
+            (&self.committee.founding, self.committee.keys[usize::from(key)].ed25519());
         Action::sign(founding, key, pledger_id(seat), sequence, Tick(100), verb.into())
     }
 
@@ -74,7 +76,9 @@ fn a_pledge_counts_only_from_its_seat_and_with_the_next_sequence_number() {
     let longest = Pledge { holdings: vec![holding; Pledge::HOLDINGS_MAX], ..Pledge::default() };
     let verb = Statement::Pledge(longest.clone()).verb();
     assert!(verb.len() <= Action::VERB_BYTES_MAX);
-    for (key, sequence, counted) in [(1, 0, 0), (2, 1, 0), (2, 0, 1), (2, 0, 0), (2, 2, 0), (2, 1, 1)] {
+    for (key, sequence, counted) in
+        [(1, 0, 0), (2, 1, 0), (2, 0, 1), (2, 0, 0), (2, 2, 0), (2, 1, 1)]
+    {
         assert_eq!(story.tick(vec![story.sign(key, 2, sequence, verb.clone())]), counted);
     }
     assert_eq!(story.tick(vec![story.sign(2, 2, 2, tagged(&Statement::Pledge(longest)))]), 0);
@@ -88,7 +92,9 @@ fn a_newcomer_inherits_no_pledge_and_the_other_seats_keep_theirs() {
     story.committee.hand_over(2, Tick(201));
     let counts = |seat, tick| {
         let record = story.world.record(pledger_id(seat));
-        Statements::of(record.as_deref(), seat, Tick(tick), &story.committee.founding).pledge.is_some()
+        Statements::of(record.as_deref(), seat, Tick(tick), &story.committee.founding)
+            .pledge
+            .is_some()
     };
     assert_eq!([counts(2, 200), counts(2, 201), counts(1, 201)], [true, false, true]);
 }

@@ -17,7 +17,8 @@ fn coded(code: Code, length: usize) -> (Bytes, Layout, Vec<Vec<u8>>) {
 #[test]
 fn any_quarter_of_the_seats_restore_a_pack_and_rebuild_any_fragment_and_one_fewer_cannot() {
     let mut chance = Xoshiro256PlusPlus::seed_from_u64(1);
-    for (seats, length) in [(16, 1), (16, 262_144), (17, 1_700_001), (64, 2_100_000), (256, 9_999)] {
+    for (seats, length) in [(16, 1), (16, 262_144), (17, 1_700_001), (64, 2_100_000), (256, 9_999)]
+    {
         let code = Code::for_seats(seats);
         let (pack, layout, files) = coded(code, length);
         let mut numbers = Vec::from_iter(0..code.fragment_count());

@@ -108,10 +108,12 @@ impl World {
         let limits = Limits { cheats, slack: SLACK.into(), has_enough_seats: true };
         let mut evidence = evidence(limits, honest.chain(lies).collect());
         let is_confirmed = state.seats[at].is_confirmed || has(Bug::IgnoresPledgesOnTheirWay);
-        evidence.signed = evidence.pledges[at].clone().map(|own| (u64::from(!is_confirmed), own.value));
+        evidence.signed =
+            evidence.pledges[at].clone().map(|own| (u64::from(!is_confirmed), own.value));
         evidence.seat = Some(at as u16);
         evidence.is_live = !state.is_halted || has(Bug::DeletesInAHalt);
-        verdict(&evidence, 0, if has(Bug::DeletesWhatItPledged) { Held::Whole } else { copy }).is_ok()
+        verdict(&evidence, 0, if has(Bug::DeletesWhatItPledged) { Held::Whole } else { copy })
+            .is_ok()
     }
 }
 
@@ -141,7 +143,8 @@ impl Model for World {
                 steps.extend(self.has_handovers.then_some(Step::HandOver));
             }
             if self.has_delays && !state.is_halted {
-                steps.extend(parts_of(seat.disk).map(Step::Sign).chain([Step::Land, Step::Restart]));
+                steps
+                    .extend(parts_of(seat.disk).map(Step::Sign).chain([Step::Land, Step::Restart]));
             }
             actions.extend(steps.into_iter().map(|step| (at, step)));
         }
@@ -161,7 +164,9 @@ impl Model for World {
                 seat.on_its_way.iter_mut().for_each(|(_, is_last)| *is_last = false);
                 is_false[at] = false;
             }
-            Step::Sign(counts) => (seat.on_its_way, seat.is_confirmed) = (Some((counts, true)), false),
+            Step::Sign(counts) => {
+                (seat.on_its_way, seat.is_confirmed) = (Some((counts, true)), false)
+            }
             Step::Land => {
                 let (counts, is_last) = seat.on_its_way.take()?;
                 seat.land(counts, is_last);
@@ -176,7 +181,8 @@ impl Model for World {
             }
             // A leaver that does not wait for `holders`. One that does is a deletion like any other.
             Step::HandOver if state.losses < SLACK => {
-                let pledged = if self.bug == Some(Bug::CountsTheLeaver) { seat.pledged } else { [0, 0] };
+                let pledged =
+                    if self.bug == Some(Bug::CountsTheLeaver) { seat.pledged } else { [0, 0] };
                 (*seat, is_false[at]) = (Seat { pledged, ..Seat::default() }, false);
                 state.losses += 1;
             }
@@ -212,7 +218,9 @@ impl Model for World {
             world.is_restorable(state) && !state.has_deleted_in_a_halt
         })];
         if self.bug.is_none() {
-            properties.push(Property::sometimes("deletes", |_, it: &(State, _)| it.0.has_dropped_a_fragment));
+            properties.push(Property::sometimes("deletes", |_, it: &(State, _)| {
+                it.0.has_dropped_a_fragment
+            }));
         }
         properties
     }
@@ -223,7 +231,12 @@ fn worlds() -> [(World, &'static [Bug]); 3] {
     [
         (
             World { has_days: true, has_halts: true, has_handovers: true, ..one_code },
-            &[Bug::CountsStalePledges, Bug::CountsTheLeaver, Bug::DeletesWhatItPledged, Bug::DeletesInAHalt],
+            &[
+                Bug::CountsStalePledges,
+                Bug::CountsTheLeaver,
+                Bug::DeletesWhatItPledged,
+                Bug::DeletesInAHalt,
+            ],
         ),
         (
             World { has_delays: true, ..one_code },

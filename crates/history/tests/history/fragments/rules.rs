@@ -53,7 +53,9 @@ fn limits() -> Limits {
 #[test]
 fn a_chapter_goes_exactly_if_the_worst_35_seats_could_lose_everything() {
     let limits = limits();
-    for (double, single) in (0..=64).flat_map(|double| (0..=64 - double).map(move |it| (double, it))) {
+    for (double, single) in
+        (0..=64).flat_map(|double| (0..=64 - double).map(move |it| (double, it)))
+    {
         let counts = [vec![2; double], vec![1; single]].concat();
         let survives = counts.iter().skip(21 + 14).sum::<usize>() >= 16;
         let verdict = verdict(&of_64(limits, double, single), 0, Held::Whole);

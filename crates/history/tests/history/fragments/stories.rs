@@ -29,22 +29,33 @@ async fn are_restored_by(tasks: &Tasks, chain: &Chain, archives: &[Archive]) -> 
 }
 
 #[test]
-fn cheats_who_hold_nothing_and_three_lost_seats_lose_no_tick_and_repair_restores_the_slack() {
+fn five_cheats_and_three_lost_seats_of_16_lose_no_tick_and_repair_restores_the_slack() {
+    cheats_and_losses(16, 5, 3, 4);
+}
+
+#[test]
+fn neither_do_21_cheats_and_14_lost_seats_of_64() {
+    cheats_and_losses(64, 21, 14, 14);
+}
+
+fn cheats_and_losses(seats: usize, cheats: usize, losses: usize, slack: i32) {
     simulate(|context| async move {
-        let mut world = World::stopped(context, 16).await;
-        world.state.lock().cheats.extend(11..16);
-        (0..11).for_each(|node| world.start(node));
+        let (mut world, honest) = (World::stopped(context, seats).await, seats - cheats);
+        world.state.lock().cheats.extend(honest..seats);
+        (0..honest).for_each(|node| world.start(node));
         // Challenges find the cheats out, so the honest seats take second fragments.
-        world.until_each_has(0..11, 0, 6).await;
-        world.until("they are pledged", async || world.slack(0) == Some(4)).await;
-        assert_eq!(world.status(0).failing_seats, [11, 12, 13, 14, 15]);
-        (8..11).for_each(|node| world.wipe(node));
+        world.until_each_has(0..honest, 0, 6).await;
+        world.until("they are pledged", async || world.slack(0) == Some(slack)).await;
+        assert_eq!(world.status(0).failing_seats, Vec::from_iter(honest as u16..seats as u16));
+        (honest - losses..honest).for_each(|node| world.wipe(node));
         world.reads_every_tick(1).await;
         assert_eq!(lacks(&peers_of(&[world.history(1)]), 0, Tick(5)).await, Some(false));
-        world.until("the loss shows", async || world.status(0).shortfall() == 2).await;
-        (8..11).for_each(|node| world.start(node));
-        world.until_each_has(0..11, 0, 6).await;
-        world.until("the slack is back", async || world.slack(0) == Some(4)).await;
+        world.until("the loss shows", async || world.slack(0) == Some(slack - losses as i32)).await;
+        assert!(!world.status(0).is_safe_since(Tick(0)));
+        (honest - losses..honest).for_each(|node| world.start(node));
+        world.until_each_has(0..honest, 0, 6).await;
+        world.until("the slack is back", async || world.slack(0) == Some(slack)).await;
+        assert!(world.status(0).is_safe_since(Tick(0)));
     });
 }
 
@@ -53,7 +64,8 @@ fn nothing_goes_before_the_world_has_chosen_nor_in_a_halt_nor_after_a_stop() {
     simulate(|context| async move {
         let world = World::new(context, 16).await;
         let choose = |first_tick: Option<Tick>| {
-            world.state.lock().sharing = first_tick.map(|first_tick| Sharing { terms: TERMS, first_tick });
+            world.state.lock().sharing =
+                first_tick.map(|first_tick| Sharing { terms: TERMS, first_tick });
         };
         choose(None);
         world.days(2).await;
@@ -81,7 +93,8 @@ fn a_wiped_seat_is_repaired_in_a_halt_and_rot_is_mended() {
         world.days(1).await;
         world.state.lock().is_halted = true;
         let mut lost = Vec::new();
-        for name in [world.files(5, ".fragment").await, world.files(5, ".manifest").await].concat() {
+        for name in [world.files(5, ".fragment").await, world.files(5, ".manifest").await].concat()
+        {
             lost.push((world.archives[5].get_file(&name).await.unwrap(), name));
         }
         world.wipe(5);
@@ -149,7 +162,8 @@ fn history_follows_a_hand_over_a_new_seat_and_a_world_that_shrinks_below_16() {
         world.start(17);
         for node in (0..15).chain(16..18) {
             let is_recoded = async || {
-                world.files(node, "/5-").await.len() == 3 && world.files(node, "/4-").await.is_empty()
+                world.files(node, "/5-").await.len() == 3
+                    && world.files(node, "/4-").await.is_empty()
             };
             world.until("it has only the new code", is_recoded).await;
         }
@@ -161,12 +175,7 @@ fn history_follows_a_hand_over_a_new_seat_and_a_world_that_shrinks_below_16() {
         [3, 16].into_iter().for_each(|node| world.wipe(node));
         world.days(1).await;
         for node in [0, 17] {
-            let is_whole = async || world.history(node).status().is_whole();
-            world.until("it has every tick whole", is_whole).await;
-            let mut reader = world.archives[node].read(&world.chain.committee.founding, Tick(1));
-            for tick in 1..=LAST {
-                assert_eq!(reader.next().await.unwrap().unwrap(), *world.chain.at(tick));
-            }
+            world.until_whole(node).await;
         }
     });
 }
@@ -186,8 +195,7 @@ fn a_full_archive_keeps_everything_even_without_its_setting_and_refills_after_a_
         world.wipe(0);
         world.full_archives.insert(0);
         world.start(0);
-        world.until_each_has(0..1, 1, 3).await;
-        assert!(world.history(0).status().is_whole());
+        world.until_whole(0).await;
     });
 }
 
@@ -231,7 +239,10 @@ fn of_two_seats_in_one_archive_only_one_pledges() {
         world.days(1).await;
         assert_eq!(world.slack(2), Some(6));
         let errors = Vec::from_iter([0, 1].into_iter().filter_map(|node| world.status(node).error));
-        assert!(matches!(&errors[..], [error] if error.contains("its own `archive`")), "{errors:?}");
+        assert!(
+            matches!(&errors[..], [error] if error.contains("its own `archive`")),
+            "{errors:?}"
+        );
     });
 }
 
@@ -245,9 +256,13 @@ fn the_frozen_vectors_are_what_seats_write_and_restore_every_tick() {
             let (world, frozen) = (World::new(context, seat_count).await, Archive::memory());
             world.until_each_has(0..seat_count, 0, 3).await;
             for node in seat_count - needed..seat_count {
-                for name in world.files(node, "fragments/0").await.iter().filter(|it| !it.ends_with(".note")) {
+                for name in world
+                    .files(node, "fragments/0")
+                    .await
+                    .iter()
+                    .filter(|it| !it.ends_with(".note"))
+                {
                     let written = world.archives[node].get_file(name).await.unwrap().unwrap();
-                    fs::create_dir_all(folder.join(name).parent().unwrap()).unwrap(); fs::write(folder.join(name), &written).unwrap(); fs::write(vectors.join("founding.json"), world.chain.committee.founding.to_json()).unwrap(); // ONCE
                     assert_eq!(fs::read(folder.join(name)).unwrap(), written, "{name}");
                     frozen.put_file(name, written.into()).await.unwrap();
                 }

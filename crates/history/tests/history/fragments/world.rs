@@ -57,7 +57,11 @@ impl Seat for Witness {
         Some(View {
             tick,
             sharing: sharing?,
-            limits: Limits { cheats: (count - 1) / 3, slack: 7 * count / 32, has_enough_seats: count >= 16 },
+            limits: Limits {
+                cheats: (count - 1) / 3,
+                slack: 7 * count / 32,
+                has_enough_seats: count >= 16,
+            },
             seat: seats.iter().position(|seat| seat.0 == self.1).map(|seat| seat as WitnessId),
             keys: seats.iter().map(|seat| PublicKey([seat.0 as u8; 32])).collect(),
             pledges: seats.iter().map(|seat| seat.1.clone()).collect(),
@@ -114,7 +118,8 @@ impl World {
         self.start_count += 1;
         let config = self.chain.config(&format!("log-{}", self.start_count), &self.archives[node]);
         let config = Config { last_resort: Some(self.peers(node, false)), ..config };
-        let (state, peers, newest) = (self.state.clone(), self.peers(node, true), self.chain.at(LAST + 3));
+        let (state, peers, newest) =
+            (self.state.clone(), self.peers(node, true), self.chain.at(LAST + 3));
         let is_full_archive = self.full_archives.contains(&node);
         let process = self.context.child("node").spawn(move |context| async move {
             let history = History::open(context, config).await.unwrap();
@@ -133,7 +138,8 @@ impl World {
         Peers::new(0..count, move |peer, _, request| {
             let (history, is_cheat) = {
                 let (state, peer) = (state.lock(), usize::from(peer));
-                let node = if are_links { state.seats.get(peer).map(|it| it.0) } else { Some(peer) };
+                let node =
+                    if are_links { state.seats.get(peer).map(|it| it.0) } else { Some(peer) };
                 let is_cheat = node.is_some_and(|node| state.cheats.contains(&node));
                 let node = if is_cheat { Some(0) } else { node.filter(|&node| node != asker) };
                 (node.and_then(|node| state.running.get(&node).cloned()), is_cheat)
@@ -187,7 +193,12 @@ impl World {
     }
 
     /// Until each of these nodes has so many whole segments and files of fragments.
-    pub async fn until_each_has(&self, nodes: std::ops::Range<usize>, whole: usize, fragments: usize) {
+    pub async fn until_each_has(
+        &self,
+        nodes: std::ops::Range<usize>,
+        whole: usize,
+        fragments: usize,
+    ) {
         for node in nodes {
             let has = async || self.counts(node).await == (whole, fragments);
             self.until(&format!("node {node} has {whole} and {fragments} files"), has).await;
@@ -218,11 +229,37 @@ impl World {
         self.status(node).thinnest.map(|(_, slack)| slack)
     }
 
+    pub async fn until_whole(&self, node: usize) {
+        let is_whole = async || {
+            let mut reader = self.archives[node].read(&self.chain.committee.founding, Tick(1));
+            let mut count = 0;
+            while self.history(node).status().is_whole()
+                && matches!(reader.next().await, Ok(Some(_)))
+            {
+                count += 1;
+            }
+            count >= LAST
+        };
+        self.until("it has every tick whole", is_whole).await;
+    }
+
     /// After a restart, so that nothing comes from a cache.
     pub async fn reads_every_tick(&mut self, node: usize) {
         self.kill(node);
         self.start(node);
         self.tick().await;
-        assert_eq!(self.chain.absent(&self.history(node), 1..=LAST).await, NONE);
+        for tick in 1..=LAST {
+            let began_at = self.context.current();
+            assert_eq!(self.chain.absent(&self.history(node), tick..=tick).await, NONE);
+            let took = self.context.current().duration_since(began_at).unwrap();
+            assert!(took < Duration::from_secs(1), "tick {tick} took {took:?} of simulated time");
+        }
+    }
+}
+
+impl Drop for World {
+    /// Each node holds the state through its peers.
+    fn drop(&mut self) {
+        self.state.lock().running.clear();
     }
 }
