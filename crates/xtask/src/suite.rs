@@ -24,6 +24,7 @@ const LONG: &[&str] = &[
     "a_third_cheating_through_every_stage_of_a_succession_breaks_no_promise",
     "a_loss_of_power_at_any_moment_of_the_switch_beside_a_dead_third_keeps_every_promise",
     "a_world_outlives_all_its_founders",
+    "half_of_the_seats_lose_their_fragments_and_every_tick_still_replays",
     "operators_hand_a_living_seat_over_while_a_third_is_down",
     "all_four_founders_are_replaced_and_strangers_still_find_and_check_the_world",
 ];

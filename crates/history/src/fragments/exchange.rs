@@ -12,6 +12,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use futures::{
     StreamExt,
+    future::{join, ready},
     stream::{self, FuturesUnordered},
 };
 use hollowmere_host::{Budget, Tasks, time::Instant};
@@ -27,8 +28,8 @@ use std::{
     time::Duration,
 };
 
-/// Starts each of these requests on the history topic, where it would be a tick that never comes.
-const PREFIX: [u8; 8] = [0xff; 8];
+/// Starts each of these requests on the history topic, where it would be a tick that nobody asks for.
+const PREFIX: [u8; 8] = *b"HMSHARE1";
 /// In one request. The answer then has half a MB, and a rebuild gathers 8 MB in a world of 64.
 pub(super) const STRIPES_MAX: u32 = 8;
 const CERTIFICATES_MAX: usize = 1_000;
@@ -311,15 +312,22 @@ impl Fragments {
         let (sources, promising) = self.sources();
         let mut first = VecDeque::from_iter(sources.into_iter().map(|source| (source, 0)));
         let mut last = first.split_off(promising);
+        let start = |(source, count)| join(ready(source), ask(source, count));
         let (mut answers, mut prompt) = (FuturesUnordered::new(), BTreeSet::new());
-        while lacking() > 0 {
+        // Deadlines, which cheats cannot put off by failing one after another.
+        let (mut hedge_at, end_at) = (self.tasks.now() + HEDGE, self.tasks.now() + 2 * PATIENCE);
+        while lacking() > 0 && self.tasks.now() < end_at {
             while prompt.len() < lacking()
-                && let Some((source, count)) = first.pop_front().or_else(|| last.pop_front())
+                && let Some(next) = first.pop_front().or_else(|| last.pop_front())
             {
-                prompt.insert(source);
-                answers.push(futures::future::join(std::future::ready(source), ask(source, count)));
+                prompt.insert(next.0);
+                answers.push(start(next));
             }
-            match self.tasks.timeout(HEDGE, answers.next()).await {
+            match self
+                .tasks
+                .timeout(hedge_at - self.tasks.now().min(hedge_at), answers.next())
+                .await
+            {
                 Some(Some((source, (has_helped, again)))) => {
                     prompt.remove(&source);
                     if has_helped {
@@ -332,34 +340,39 @@ impl Fragments {
                 }
                 Some(None) => return,
                 None => {
-                    // Where some are silent, more will be. One more wait must do, so twice as many go out.
-                    let extra = first.drain(..first.len().min(2 * prompt.len() + 2));
-                    for (source, count) in extra {
-                        answers.push(futures::future::join(
-                            std::future::ready(source),
-                            ask(source, count),
-                        ));
-                    }
+                    // Where some are silent, more will be, so spare questions go out too.
+                    answers.extend(first.drain(..first.len().min(prompt.len() + 2)).map(start));
                     std::mem::take(&mut prompt).into_iter().for_each(|slow| self.note_miss(slow));
+                    hedge_at = self.tasks.now() + HEDGE;
                 }
             }
         }
     }
 
-    /// The first answer that passes `check`.
+    /// The first answer that passes `check`. Checks can be slow, so nobody is asked during one.
     pub(super) async fn ask_around<T, F: Future<Output = Option<T>>>(
         &self,
         request: Request,
         check: impl Fn(Bytes) -> F,
     ) -> Option<T> {
-        let found = Mutex::new(None);
-        let (place, check) = (&found, &check);
-        let ask = |source, _| async move {
-            let Some(answer) = self.ask(source, request).await else { return (false, None) };
-            (check(answer).await.map(|value| *place.lock() = Some(value)).is_some(), None)
-        };
-        self.canvass(|| usize::from(found.lock().is_none()), ask).await;
-        found.into_inner()
+        let mut liars = BTreeSet::new();
+        loop {
+            let found = Mutex::new(None);
+            let (place, skipped) = (&found, &liars);
+            let ask = |source, _| async move {
+                let answer =
+                    if skipped.contains(&source) { None } else { self.ask(source, request).await };
+                let answer = answer.filter(|answer| !answer.is_empty());
+                (answer.map(|answer| *place.lock() = Some((source, answer))).is_some(), None)
+            };
+            self.canvass(|| usize::from(found.lock().is_none()), ask).await;
+            let (source, answer) = found.into_inner()?;
+            if let Some(value) = check(answer).await {
+                return Some(value);
+            }
+            self.note_miss(source);
+            liars.insert(source);
+        }
     }
 
     async fn gather(&self, layout: Layout, stripes: Range<u32>) -> Option<Entries> {

@@ -171,13 +171,15 @@ impl Maker<'_> {
             return true;
         };
         let until = shared.tasks.now() + self.keeper.beat(terms);
+        // Each new chapter waits for the one before, so a whole one is always worth another try.
+        self.tried.retain(|&chapter| chapter < self.keeper.whole_from(terms));
         for (chapter, numbers) in plan.missing() {
-            if shared.tasks.now() >= until {
-                return false;
-            } else if !self.tried.contains(&chapter)
-                && self.make(terms, chapter, plan.code, &numbers).await.is_none()
-            {
+            if self.tried.contains(&chapter) {
+                continue;
+            } else if self.make(terms, chapter, plan.code, &numbers).await.is_none() {
                 self.tried.insert(chapter);
+            } else if self.tried.remove(&(chapter + 1)) || shared.tasks.now() >= until {
+                return false;
             }
         }
         true
@@ -209,7 +211,11 @@ impl Maker<'_> {
     ) -> Option<()> {
         self.keeper.let_ticks_go_first().await;
         let (first, last) = (terms.first_tick(chapter), terms.last_tick(chapter));
-        let has_ticks = self.keeper.history.held_through(first - 1) >= last;
+        let Keeper { shared, fragments, .. } = self.keeper;
+        let is_known =
+            |chapter| fragments.shelf.manifest(terms.first_tick(chapter), code).is_some();
+        (is_known(chapter) || chapter.checked_sub(1).is_none_or(is_known)).then_some(())?;
+        let has_ticks = first.through(last).all(|tick| shared.is_held(tick));
         if self.keeper.coded.lock().get(&chapter) == Some(&false) {
             return None;
         } else if has_ticks && chapter >= self.keeper.whole_from(terms) {

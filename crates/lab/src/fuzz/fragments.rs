@@ -39,10 +39,10 @@ pub fn fragments(mut script: Script) {
         stored.push((format!("4-{number}-000000000001.{world:.8}.fragment"), spoilt));
     }
     let requests = [
-        encode(&(u64::MAX, 0u8, 4u8, 1u64)),
-        encode(&(u64::MAX, 1u8, 1u64, 9u16)),
-        encode(&(u64::MAX, 2u8, 4u8, 1u64, 0u32, 1u32, 2u16)),
-        encode(&(u64::MAX, 3u8, 4u8, 1u64, 0u32, 1u32, 2u16)),
+        encode(&(b"HMSHARE1", 0u8, 4u8, 1u64)),
+        encode(&(b"HMSHARE1", 1u8, 1u64, 9u16)),
+        encode(&(b"HMSHARE1", 2u8, 4u8, 1u64, 0u32, 1u32, 2u16)),
+        encode(&(b"HMSHARE1", 3u8, 4u8, 1u64, 0u32, 1u32, 2u16)),
     ];
     let requests = requests.map(|request| script.spoil(&request));
     deterministic::Runner::default().start(|context| async move {

@@ -3,7 +3,7 @@
 use super::world::{LAST, TERMS, World};
 use crate::{Chain, peers_of, simulate};
 use commonware_runtime::Supervisor;
-use hollowmere_history::{Archive, CodedReader, fragments, lacks};
+use hollowmere_history::{Archive, CodedReader, fragments, lacks, newest_of};
 use hollowmere_host::Tasks;
 use hollowmere_protocol::{Domain, Tick, encode, pledge::Sharing};
 use std::{fs, path::Path};
@@ -50,6 +50,8 @@ fn cheats_and_losses(seats: usize, cheats: usize, losses: usize, slack: i32) {
         (honest - losses..honest).for_each(|node| world.wipe(node));
         world.reads_every_tick(1).await;
         assert_eq!(lacks(&peers_of(&[world.history(1)]), 0, Tick(5)).await, Some(false));
+        let (founding, peers) = (&world.chain.committee.founding, peers_of(&[world.history(1)]));
+        assert_eq!(newest_of(founding, &peers, 0, Tick(0)).await, Some(Tick(LAST + 3)));
         world.until("the loss shows", async || world.slack(0) == Some(slack - losses as i32)).await;
         assert!(!world.status(0).is_safe_since(Tick(0)));
         (honest - losses..honest).for_each(|node| world.start(node));
@@ -243,6 +245,25 @@ fn of_two_seats_in_one_archive_only_one_pledges() {
             matches!(&errors[..], [error] if error.contains("its own `archive`")),
             "{errors:?}"
         );
+    });
+}
+
+/// See `journal/bugs/sharing-stops-at-a-destroyed-tick.md`.
+#[test]
+#[should_panic(expected = "no later chapter is coded")]
+fn the_chapters_after_a_destroyed_tick_are_shared() {
+    simulate(|context| async move {
+        let mut world = World::stopped(context, 16).await;
+        for node in 0..16 {
+            let name = &world.files(node, "000000000001-").await[0];
+            world.archives[node].delete_file(name).await.unwrap();
+            world.start(node);
+        }
+        world.days(3).await;
+        assert!(world.status(0).kept_because.is_some());
+        let (whole, fragments) = world.counts(0).await;
+        assert!(fragments > 0 || whole == 2, "ticks are lost");
+        assert!(fragments > 0, "no later chapter is coded");
     });
 }
 
