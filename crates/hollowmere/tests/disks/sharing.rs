@@ -33,7 +33,12 @@ async fn half_of_the_seats_lose_their_fragments_and_every_tick_still_replays() {
     }
     let diary = players.finish().await;
 
-    // A start seals the log's last file, which would otherwise take 1,000 ticks.
+    // A start seals the log's last file, which would otherwise take 1,000 ticks. The players' last
+    // tick must be in that file at every seat.
+    for node in &world.nodes[SEATS] {
+        let has_it = async || (node.report().await?.status.saved > diary.last_tick()).then_some(());
+        until("the last tick", has_it).await;
+    }
     for ids in [0..4, 4..8, 8..12, 12..16] {
         ids.clone().for_each(|id| world.kill(id));
         ids.clone().for_each(|id| world.start(id));
