@@ -18,7 +18,9 @@ from packs import shared_ticks
 
 
 def first_whole_tick(archive: Path) -> int:
-    return min(int(path.name[:12]) for path in archive.glob("[0-9]*/[0-9]*"))
+    """A segment may reach back before the tick that the seat has noted. With none, the newest ticks are in its log."""
+    noted = [int.from_bytes(note.read_bytes()[-8:], "little") for note in archive.glob("fragments/whole-from.*.note")]
+    return min([int(path.name[:12]) for path in archive.glob("[0-9]*/[0-9]*")] + (noted or [0]))
 
 
 def chapters_before(archive: Path, end: int) -> list[Path]:

@@ -11,8 +11,7 @@ use std::{
 use anyhow::{Context, anyhow, ensure};
 use futures::future::join_all;
 use hollowmere_history::{
-    Archive, CodedReader, Fetch, ReadError, Reader, StateSource, fragments,
-    newest_of, read_log,
+    Archive, CodedReader, Fetch, ReadError, Reader, StateSource, fragments, newest_of, read_log,
 };
 use hollowmere_network::Peers;
 use hollowmere_protocol::{Founding, Tick, TickRecord};
