@@ -5,7 +5,7 @@
 
 use crate::{
     Storage, World,
-    ballot::{TAG, tagged, untagged},
+    ballot::{Records, TAG, tagged, untagged, voters_key},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
@@ -48,7 +48,9 @@ pub struct Statements {
 impl Statements {
     /// Those in a seat's `record` that were made by its holder in `tick`. A newcomer inherits none.
     pub fn of(record: Option<&[u8]>, seat: WitnessId, tick: Tick, founding: &Founding) -> Self {
-        let Some(Self { vote, pledge }) = record.and_then(untagged) else { return Self::default() };
+        let Some((_, Self { vote, pledge })) = record.and_then(untagged::<(u64, Self)>) else {
+            return Self::default();
+        };
         let since = seated_since(&founding.committees, seat, tick);
         Self {
             vote: vote.filter(|vote| vote.tick >= since),
@@ -56,22 +58,35 @@ impl Statements {
         }
     }
 
-    /// What `action` makes of its seat's `record` in `tick`, if it counts.
+    /// The record starts like a ballot's, with the sequence number of the last vote.
+    fn record(&self) -> Vec<u8> {
+        tagged(&(self.vote.as_ref().map_or(0, |vote| vote.sequence), self))
+    }
+
+    /// What `action` makes of its seat's record in `tick`, if it counts.
     pub fn after(
         action: &Action,
-        record: Option<&[u8]>,
+        records: &impl Records,
         tick: Tick,
         founding: &Founding,
     ) -> Option<Self> {
         let seat = WitnessId::try_from(action.citizen.checked_sub(IDS_MAX)?).ok()?;
-        let card = founding.committees.at(tick).cards().get(usize::from(seat))?;
-        if card.ed25519 != action.key || !action.life().contains(&tick) {
-            return None;
-        }
+        let committee = founding.committees.at(tick);
+        let is_witness = committee.cards().get(usize::from(seat))?.ed25519 == action.key;
         let (MARK, statement) = untagged::<([u8; 8], Statement)>(&action.verb)? else {
             return None;
         };
-        let (mut all, sequence) = (Self::of(record, seat, tick, founding), action.sequence);
+        // To choose deleting takes the key that votes on the rules. Either key can stop it.
+        let is_voter = || voters_key(records, committee, seat) == Some(action.key);
+        let is_signed = match statement {
+            Statement::Vote(Vote::Share(_)) => is_voter(),
+            Statement::Vote(Vote::Stop) => is_witness || is_voter(),
+            Statement::Pledge(_) => is_witness,
+        };
+        (is_signed && action.life().contains(&tick)).then_some(())?;
+        let record = records.read(action.citizen);
+        let (mut all, sequence) =
+            (Self::of(record.as_deref(), seat, tick, founding), action.sequence);
         let counts = match statement {
             Statement::Vote(value) => {
                 let last = all.vote.replace(Recorded { sequence, tick, value });
@@ -105,9 +120,9 @@ pub(crate) fn count(
 ) -> Vec<Option<Vec<u8>>> {
     let mut has_vote = false;
     let outcomes = Vec::from_iter(actions.iter().map(|action| {
-        let all = Statements::after(action, storage.record(action.citizen), tick, founding)?;
+        let all = Statements::after(action, storage, tick, founding)?;
         has_vote |= all.vote.as_ref().is_some_and(|vote| vote.tick == tick);
-        storage.set_record(action.citizen, tagged(&all));
+        storage.set_record(action.citizen, all.record());
         Some(vec![TAG])
     }));
     if has_vote && let Some(sharing) = chosen(storage, tick, founding) {

@@ -29,7 +29,7 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config.load()?;
     let founding = Arc::new(files::read_founding(&config.founding)?);
-    let voter = Voter::connect(&config, &founding, pledges::pledger_id).await?;
+    let mut voter = Voter::connect(&config, &founding, pledges::pledger_id).await?;
     let (now, chosen) = (voter.now, pledges::sharing_in(&voter.look_up(SHARING_ID).await?));
     let committee = founding.committees.at(now);
     let before = chosen.map_or(Terms::usual(founding.tick_ms), |chosen| chosen.terms);
