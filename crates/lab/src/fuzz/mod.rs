@@ -7,6 +7,7 @@
 
 mod archive;
 mod committee;
+mod fragments;
 mod game;
 mod hashes;
 mod honest;
@@ -18,7 +19,7 @@ use script::Script;
 
 type Target = fn(Script);
 
-const TARGETS: [(&str, Target); 14] = [
+const TARGETS: [(&str, Target); 15] = [
     ("values", game::values),
     ("ticks", game::ticks),
     ("founding", game::founding),
@@ -28,6 +29,7 @@ const TARGETS: [(&str, Target); 14] = [
     ("snapshot", storage::snapshot),
     ("checkpoint", storage::checkpoint),
     ("history", storage::history),
+    ("fragments", fragments::fragments),
     ("packs", archive::packs),
     ("states", archive::states),
     ("peer", committee::peer),
