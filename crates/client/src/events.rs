@@ -46,7 +46,7 @@ pub enum Trouble {
     Crowded,
     #[error("actions sent to it got no receipt")]
     Swallowing,
-    #[error("it held back the surroundings")]
+    #[error("it held back the surroundings, or what is named")]
     Withholding,
     #[error("{0}")]
     Goodbye(Goodbye),

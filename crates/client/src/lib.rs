@@ -31,6 +31,7 @@ pub use events::{Command, Event, Health, LinkId, Trouble};
 pub use hollowmere_protocol::{
     Fate,
     api::{Follow, Wait},
+    named::{BadNames, Name, NamedValues},
     time::{Instant, Now, UnixMs},
 };
 pub use join::{JoinError, Newcomer, join, join_in_line, made_citizen};

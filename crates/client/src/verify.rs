@@ -7,6 +7,7 @@ use hollowmere_protocol::{
     HandoverError, Hash, Header, Receipt, SCENE_DEPTH, Scene, SightKey, Tick,
     api::{Follow, SceneUpdate, SurroundingsUpdate, Update, YOUNG_TICKS},
     area_of,
+    named::NamedValues,
 };
 use std::sync::{Arc, PoisonError, RwLock};
 
@@ -23,6 +24,9 @@ pub struct Seen {
     pub is_record_behind: bool,
     /// `None` for a tick that came from history, and while the id is vacant.
     pub surroundings: Option<Surroundings>,
+    /// What the client [names](crate::Client::name), as this tick proves it. A name that is new may be missing,
+    /// and a tick from history has none.
+    pub named: NamedValues,
     /// The size of the frame that brought it.
     pub frame_bytes: usize,
     /// The boundary of the newest complete tick, in Unix milliseconds, and when that tick came.
@@ -65,9 +69,11 @@ pub enum Lie {
     Scenes,
     #[error("its scenes are of another place")]
     Elsewhere,
+    #[error("its named entities are not the certified ones")]
+    Named,
     /// Unlike the others this convicts nobody. It goes by the local clock, or by how another witness
     /// thinned a crowd.
-    #[error("it held back some or all of the surroundings of a young tick")]
+    #[error("it held back some or all of the surroundings of a young tick, or of what is named")]
     Withheld,
 }
 
@@ -146,6 +152,7 @@ impl Seen {
             record,
             is_record_behind,
             surroundings,
+            named: NamedValues::new(),
             frame_bytes,
             passed,
         };

@@ -23,6 +23,7 @@ mod http;
 mod joins;
 mod limits;
 mod line;
+mod named;
 mod occupancy;
 mod origin;
 mod places;

@@ -8,6 +8,7 @@ use crate::{
     doorkeeper::Doorkeeper,
     http,
     limits::{MB, OLD_TICKS_PER_ADDRESS_PER_S, PATIENCE},
+    named::SharedProofs,
     occupancy::{Occupancy, Visitor},
     shaper::Shaper,
     socket::UNSENT_BYTES_MAX,
@@ -74,6 +75,8 @@ pub struct Counters {
     /// Updates that were made ahead of their certificate, and those of them that were then sent.
     pub updates_prepared: AtomicU64,
     pub updates_released: AtomicU64,
+    /// Proofs that were made of entities that streams name.
+    pub named_proofs: AtomicU64,
     pub bytes_sent: AtomicU64,
     pub admitted: AtomicU64,
     pub refused: Mutex<BTreeMap<Reason, u64>>,
@@ -115,6 +118,7 @@ pub struct Gateway {
     pub(crate) old_ticks: Shaper,
     pub(crate) old_certificates: Shaper,
     pub(crate) certificates: Certificates,
+    pub(crate) named: SharedProofs,
     pub(crate) turns: Turns,
     /// Followers' requests in progress. Each answer may take megabytes.
     pub(crate) asks: Mutex<Fair<oneshot::Sender<()>>>,
@@ -154,6 +158,7 @@ impl Gateway {
                 bounds.follower_bytes_per_address_per_s,
             ),
             certificates: Certificates::default(),
+            named: SharedProofs::default(),
             turns: Turns::default(),
             asks: Mutex::default(),
             written_scenes: http::WrittenScenes::default(),

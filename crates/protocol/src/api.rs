@@ -1,10 +1,12 @@
 //! What a player and a gateway say to each other over a WebSocket: one binary frame for each message.
 //!
-//! Only an [`Update`], a [`Recalled`] and a [`Handover`] prove anything. A status, a refusal and a goodbye are one witness's advice.
+//! Only an [`Update`], a [`Named`], a [`Recalled`] and a [`Handover`] prove anything. A status, a refusal and a goodbye are one witness's advice.
 
 use crate::{
     Action, ActionId, Area, Certificate, EntityId, EntityProof, Handover, Hash, ReceiptsProof,
-    SceneDelta, Tick, Unseen, merkle::Proof,
+    SceneDelta, Tick, Unseen,
+    merkle::Proof,
+    named::{Name, Named},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -48,6 +50,8 @@ pub enum Request {
     /// Before the hello: the [id](crate::Committee::id) of the newest committee that the player knows, unless
     /// that is the founders'. A gateway that does not know it sends its whole chain, which shows a second one.
     Knows(Hash),
+    /// Replaces the list of entities and pages that each tick proves, before or after the hello.
+    Name(Vec<Name>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -122,6 +126,8 @@ pub enum Reply {
     Wait(Wait) = 8,
     /// The witness has more than its share of the players, and asks this one to move. The stream goes on.
     Crowded = 9,
+    /// What the stream names, in the tick of the next update.
+    Named(Named) = 10,
 }
 
 /// A place in a gateway's line. The gateway keeps it for the same address and the same [`Follow`].

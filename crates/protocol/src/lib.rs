@@ -18,6 +18,7 @@ mod hash;
 pub mod keys;
 mod listing;
 pub mod merkle;
+pub mod named;
 mod ordinal;
 pub mod packed;
 pub mod present;

@@ -2,7 +2,8 @@
 
 use super::{Client, small};
 use crate::{
-    Event, Lie, LinkId, Now, Seen, Trouble, UnixMs, policy::Input, verify::verify_certificate,
+    Event, Instant, Lie, LinkId, Now, Seen, Trouble, UnixMs, policy::Input,
+    verify::verify_certificate,
 };
 use hollowmere_protocol::{
     Epoch, Handover, HandoverError, Tick,
@@ -34,6 +35,9 @@ impl Client {
         let committee = self.founding.committees.newest();
         if committee.epoch() > Epoch(0) {
             self.request(link, &Request::Knows(committee.id()));
+        }
+        if !self.names.is_empty() {
+            self.send_names(link, Instant::default());
         }
         self.request(link, &Request::Hello(hello));
     }
@@ -82,6 +86,11 @@ impl Client {
                 self.tell(Input::Wait { link, ahead, return_ms }, now);
                 self.events.extend(self.place_in_line().map(Event::InLine));
                 return Ok(());
+            }
+            Reply::Named(named) => {
+                let naming = wire.naming.as_mut().ok_or(Trouble::Lied(Lie::Malformed))?;
+                naming.handle_named(named).map_err(Trouble::Lied)?;
+                Input::Heard { link }
             }
             Reply::Crowded => Input::Crowded { link },
             Reply::Goodbye(goodbye) => {
@@ -134,6 +143,9 @@ impl Client {
         let (follow, cache) = (self.config.follow, self.config.certificates.as_deref());
         let wire = self.wires.iter_mut().find(|wire| wire.id == link && wire.has_answered);
         let wire = wire.ok_or(Trouble::Lied(Lie::Malformed))?;
+        if let Some(naming) = &mut wire.naming {
+            naming.handle_update();
+        }
         if self.timekeeper == Some(link) {
             verify_certificate(update.certificate, &self.founding, cache)
                 .map_err(|error| Trouble::Lied(error.into()))?;
@@ -167,16 +179,17 @@ impl Client {
         let before = self.seen.as_deref().filter(|_| !is_after_gap);
         let told = Now { wall: UnixMs(now.wall.0.max(self.told_ms(now))), ..now };
         let seen = Seen::verify(update, frame_bytes, told, before, follow, &self.founding, cache)
+            .and_then(|seen| self.with_named(link, seen, told))
             .map_err(|lie| match lie {
-            Lie::Withheld => Trouble::Withholding,
-            lie => Trouble::Lied(lie),
-        })?;
+                Lie::Withheld => Trouble::Withholding,
+                lie => Trouble::Lied(lie),
+            })?;
         if last.is_none() {
             self.check_first(tick, now)?;
         } else if is_after_gap && !seen.is_complete(follow) {
             return Err(Trouble::Withholding);
         }
-        if seen.is_complete(follow) {
+        if seen.is_complete(follow) && seen.named.len() == self.names.len() {
             (self.withheld, self.told_time) = (0, None);
         }
         let input = input(!seen.is_complete(follow), seen.receipts.len() as i64);

@@ -4,6 +4,7 @@
 mod fates;
 mod frames;
 mod health;
+mod named;
 mod signing;
 
 pub(crate) use signing::is_join;
@@ -20,6 +21,7 @@ use hollowmere_protocol::{
     Action, ActionId, Founding, Tick,
     api::{Follow, Goodbye, Request, Wait},
     encode,
+    named::Name,
     packed::Packing,
 };
 use std::{
@@ -40,6 +42,8 @@ struct Wire {
     next: Option<Tick>,
     /// The number of the open ping.
     ping: Option<u64>,
+    /// `None` until it has been sent a list of names.
+    naming: Option<Box<named::Naming>>,
 }
 
 /// An action that has no fate yet.
@@ -102,6 +106,7 @@ pub struct Client {
     reached: Option<(Tick, Instant)>,
     /// What full gateways last said.
     places: BTreeMap<Gateway, Wait>,
+    names: Vec<Name>,
 }
 
 impl Client {
@@ -147,6 +152,7 @@ impl Client {
             stalled: BTreeSet::new(),
             reached: None,
             places: BTreeMap::new(),
+            names: Vec::new(),
         };
         client.handle_timeout(now);
         client
@@ -279,6 +285,7 @@ impl Client {
                     has_answered: false,
                     next,
                     ping,
+                    naming: None,
                 });
                 self.commands.push_back(Command::Connect { link: id, gateway });
             }

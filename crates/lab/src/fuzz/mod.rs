@@ -9,6 +9,7 @@ mod committee;
 mod game;
 mod hashes;
 mod honest;
+mod named;
 mod players;
 mod script;
 mod storage;
@@ -17,13 +18,14 @@ use script::Script;
 
 type Target = fn(Script);
 
-const TARGETS: [(&str, Target); 12] = [
+const TARGETS: [(&str, Target); 13] = [
     ("values", game::values),
     ("ticks", game::ticks),
     ("founding", game::founding),
     ("gateway", players::gateway),
     ("client", players::client),
     ("proofs", players::proofs),
+    ("named", named::named),
     ("snapshot", storage::snapshot),
     ("checkpoint", storage::checkpoint),
     ("history", storage::history),

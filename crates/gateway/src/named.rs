@@ -1,0 +1,164 @@
+//! Proves the entities and pages that a stream names, just before each of its updates.
+//!
+//! Within a tick, each entity is proved and each page is read once, for all streams that name it. The shared table
+//! holds only weak references, so all its memory belongs to some stream, and counts against that stream.
+
+use crate::{
+    Gateway, SavedTick,
+    occupancy::{Held, Visitor},
+};
+use bytes::Bytes;
+use hollowmere_protocol::{
+    EntityId, Hash, Tick,
+    api::{Goodbye, Reply},
+    named::{Name, NamedEntity, NamedState, Siblings, ids_of},
+};
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::{Arc, OnceLock, Weak, atomic::Ordering::Relaxed},
+};
+use tokio::{sync::OnceCell, task::spawn_blocking};
+
+/// In each tick, so many names count as one message.
+const NAMES_PER_MESSAGE: usize = 8;
+/// So do this many bytes of what is named, since they are copied and compared.
+const BYTES_PER_MESSAGE: usize = 32 << 10;
+/// A page that the stream did not hold may have to be read from the disk.
+const MESSAGES_PER_PAGE: usize = 4;
+/// An entity's siblings, its part of the stream's proof, and its places in the tables.
+const ENTITY_OVERHEAD_BYTES: usize = 3 << 10;
+
+/// What has been proved and read of the newest tick that any stream has asked about.
+#[derive(Default)]
+pub(crate) struct SharedProofs(Mutex<Tables>);
+
+#[derive(Default)]
+struct Tables {
+    tick: Tick,
+    /// By id, and whether with the hashes of its pages.
+    entities: HashMap<(EntityId, bool), Weak<OnceLock<Proved>>>,
+    pages: HashMap<Hash, Weak<OnceCell<Bytes>>>,
+}
+
+struct Proved {
+    entity: Arc<NamedEntity>,
+    siblings: Siblings,
+}
+
+impl SharedProofs {
+    /// A stream that is behind the others gets slots of its own.
+    fn entities(&self, tick: Tick, names: &[Name]) -> Vec<Arc<OnceLock<Proved>>> {
+        let mut tables = self.0.lock();
+        if tables.tick < tick {
+            *tables = Tables { tick, ..Tables::default() };
+        }
+        let is_shared = tables.tick == tick;
+        let slot = |key| if is_shared { share(&mut tables.entities, key) } else { Arc::default() };
+        ids_of(names).map(slot).collect()
+    }
+
+    fn page(&self, tick: Tick, hash: Hash) -> Arc<OnceCell<Bytes>> {
+        let mut tables = self.0.lock();
+        if tables.tick == tick { share(&mut tables.pages, hash) } else { Arc::default() }
+    }
+}
+
+fn share<K: std::hash::Hash + Eq, V: Default>(table: &mut HashMap<K, Weak<V>>, key: K) -> Arc<V> {
+    let weak = table.entry(key).or_default();
+    let slot = weak.upgrade().unwrap_or_default();
+    *weak = Arc::downgrade(&slot);
+    slot
+}
+
+/// What one stream names, and what its player holds of that.
+#[derive(Default)]
+pub(crate) struct Naming {
+    names: Vec<Name>,
+    sent: NamedState,
+    /// These keep the shared slots alive for the streams that come later in the tick.
+    entity_slots: Vec<Arc<OnceLock<Proved>>>,
+    page_slots: Vec<Arc<OnceCell<Bytes>>>,
+    memory: Option<(usize, Held)>,
+}
+
+impl Naming {
+    /// `None` if the stream names nothing from now on.
+    pub fn renamed(old: Option<Box<Self>>, names: Vec<Name>) -> Option<Box<Self>> {
+        let mut naming = old.unwrap_or_default();
+        naming.names = names;
+        Some(naming).filter(|naming| !naming.names.is_empty())
+    }
+
+    /// The reply to send before this tick's update. `None` for a tick that only history has.
+    pub async fn reply(
+        &mut self,
+        gateway: &Gateway,
+        visitor: &Visitor,
+        tick: Tick,
+    ) -> Option<Reply> {
+        let saved = gateway.recent().get(tick)?.clone();
+        let Some(state) = self.prove(gateway, saved).await else {
+            return Some(Reply::Goodbye(Goodbye::NotReady));
+        };
+        let (named, bytes) = (state.changes_since(&self.sent), memory_bytes(&state));
+        self.sent = state;
+        if self.memory.as_ref().is_none_or(|&(held, _)| held != bytes.next_power_of_two()) {
+            self.memory = None;
+            let held = bytes.next_power_of_two();
+            self.memory = Some((held, visitor.hold(held as u64, &[])));
+        }
+        let messages = self.names.len().div_ceil(NAMES_PER_MESSAGE)
+            + bytes / BYTES_PER_MESSAGE
+            + named.pages.len() * MESSAGES_PER_PAGE;
+        gateway.messages.pay_for_stream(visitor, messages as u64).await;
+        Some(Reply::Named(named))
+    }
+
+    /// `None` if a page is damaged.
+    async fn prove(&mut self, gateway: &Gateway, saved: Arc<SavedTick>) -> Option<NamedState> {
+        let tick = saved.certified.tick();
+        self.entity_slots = gateway.named.entities(tick, &self.names);
+        let (mut ids, mut siblings, mut entities) = (Vec::new(), Vec::new(), BTreeMap::new());
+        for ((id, has_pages), slot) in ids_of(&self.names).zip(&self.entity_slots) {
+            let proved = slot.get_or_init(|| {
+                gateway.counters.named_proofs.fetch_add(1, Relaxed);
+                let proof = saved.world.prove_entity(id);
+                let hashes = has_pages.then(|| saved.world.page_hashes(id));
+                let entity = NamedEntity::new(proof.record, proof.pages, hashes).into();
+                Proved { entity, siblings: Siblings::new(id, &proof.proof) }
+            });
+            ids.push(id);
+            siblings.push(&proved.siblings);
+            entities.insert(id, proved.entity.clone());
+        }
+        let proof = Siblings::join(&ids, |place| siblings[place]);
+
+        let mut pages = BTreeMap::new();
+        self.page_slots.clear();
+        for &Name { entity: id, page } in &self.names {
+            let Some(number) = page else { continue };
+            let Some(hash) = entities[&id].page_hash(number) else { continue };
+            if let Some(page) = self.sent.pages.get(&hash) {
+                pages.insert(hash, page.clone());
+                continue;
+            }
+            let (slot, saved) = (gateway.named.page(tick, hash), saved.clone());
+            let read = || async move {
+                let read = spawn_blocking(move || saved.world.page(id, number).ok()?).await;
+                read.ok().flatten().map(Bytes::from).ok_or(())
+            };
+            pages.insert(hash, slot.get_or_try_init(read).await.ok()?.clone());
+            self.page_slots.push(slot);
+        }
+        Some(NamedState { names: self.names.clone(), entities, pages, proof })
+    }
+}
+
+fn memory_bytes(state: &NamedState) -> usize {
+    let entities = state.entities.values().map(|entity| {
+        let hashes = entity.page_hashes.as_deref().map_or(0, size_of_val);
+        ENTITY_OVERHEAD_BYTES + entity.record.len() + hashes
+    });
+    entities.chain(state.pages.values().map(Bytes::len)).sum()
+}
