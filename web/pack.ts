@@ -8,7 +8,8 @@ import { join, resolve } from "node:path";
 const out = resolve(process.argv[2] ?? "../target/dist");
 const { name, version, type, license, engines, dependencies } = JSON.parse(readFileSync("package.json", "utf8"));
 const description = "A client for Hollowmere worlds that verifies everything it is told";
-const exports = { types: "./lib/index.d.ts", default: "./lib/index.js" };
+const entry = (file: string) => ({ types: `./lib/${file}.d.ts`, default: `./lib/${file}.js` });
+const exports = { ".": entry("index"), "./engine": entry("engine") };
 
 const stage = mkdtempSync(join(tmpdir(), "hollowmere-pack-"));
 try {

@@ -8,17 +8,20 @@ from .borsh import Lie
 from .client import Client, Closed, Lapsed
 from .founding import Founding, TwoChains
 from .gateways import Unreachable
-from .layouts import Area
+from .layouts import Account, Area, Entity, read_record
 from .verifier import Tick
-from .world import CannotEnter, World
+from .world import CannotEnter, JoinRefused, World
 
 __all__ = [
+    "Account",
     "Area",
     "CannotEnter",
     "Client",
     "Closed",
+    "Entity",
     "Fate",
     "Founding",
+    "JoinRefused",
     "Key",
     "Lapsed",
     "Lie",
@@ -26,4 +29,5 @@ __all__ = [
     "TwoChains",
     "Unreachable",
     "World",
+    "read_record",
 ]

@@ -10,7 +10,7 @@ from nacl.signing import SigningKey, VerifyKey
 
 from .borsh import Lie, check
 from .founding import Founding
-from .layouts import Action, ActionBody, FateProof, Receipt
+from .layouts import AccountOutcome, AccountResult, Action, ActionBody, FateProof, Receipt
 from .proofs import verify_receipts
 
 LIFE_TICKS = 100
@@ -53,6 +53,11 @@ class Fate:
     kind: Literal["applied", "displaced", "expired"]
     tick: int
     outcome: bytes = b""
+
+    @property
+    def engine_outcome(self) -> AccountResult | None:
+        """What came of a change of keys, or of an action that met a bug in the rules. Otherwise None."""
+        return AccountOutcome.decode(self.outcome).result if self.outcome[:1] == AccountOutcome.tag else None
 
 
 def fate_in(tick: int, receipts: list[Receipt], action: Action) -> Fate | None:

@@ -270,9 +270,12 @@ class ReplaceKey(Struct, tag=0x4E):
 
 
 AccountVerb = Join | AddKey | RevokeKey | ReplaceKey
+# fmt: off
 AccountResult = Literal[
-    "keys_changed", "malformed", "already_joined", "not_owner", "bad_key", "no_such_key", "too_many_keys", "last_owner"
+    "keys_changed", "malformed", "already_joined", "not_owner", "bad_key", "no_such_key", "too_many_keys",
+    "last_owner", "rules_panicked", "over_budget", "broken_limit", "settlement_failed",
 ]
+# fmt: on
 
 
 class AccountOutcome(Struct, tag=0xFE):
@@ -319,6 +322,15 @@ class Ping(Struct, tag=3):
 
 class Knows(Struct, tag=4):
     committee: Hash
+
+
+class Name(Struct):
+    entity: U32
+    page: U32 | None
+
+
+class Names(Struct, tag=5):
+    names: list[Name]
 
 
 class Delta(Struct, tag=0):
@@ -390,5 +402,30 @@ class Crowded(Struct, tag=9):
     pass
 
 
+class HashChange(Struct):
+    place: U16
+    hash: Hash
+
+
+class HashChanges(Struct):
+    count: U16
+    changed: list[HashChange]
+
+
+class EntityChange(Struct):
+    id: U32
+    record: bytes
+    pages: Hash
+    page_hashes: HashChanges | None
+
+
+class Named(Struct, tag=10):
+    names: list[Name] | None
+    entities: list[EntityChange]
+    pages: list[bytes]
+    present: bytes
+    siblings: HashChanges
+
+
 # This client does not recall, so the answer to that is no reply to it.
-Reply = Status | Update | Refusal | Goodbye | HandoverReply | Pong | Packed | Wait | Crowded
+Reply = Status | Update | Refusal | Goodbye | HandoverReply | Pong | Packed | Wait | Crowded | Named

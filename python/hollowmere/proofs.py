@@ -34,8 +34,12 @@ def verify_receipts(header: Header, citizen: int, proof: ReceiptsProof) -> list[
     return proof.receipts
 
 
+def entity_leaf(record: bytes, pages: bytes) -> bytes:
+    return digest("entity", pages + record) if record or pages != EMPTY else EMPTY
+
+
 def verify_entity(header: Header, entity: int, proof: EntityProof) -> bytes:
-    leaf = digest("entity", proof.pages + proof.record) if proof.record or proof.pages != EMPTY else EMPTY
+    leaf = entity_leaf(proof.record, proof.pages)
     verify_leaves(proof.proof, ID_DEPTH, {entity: leaf}, header.entities, "the record")
     return proof.record
 

@@ -9,7 +9,7 @@ from functools import partial
 from . import layouts
 from .actions import LIFE_TICKS
 from .gateways import Gateways, Unreachable
-from .layouts import Action, Follow, Refusal, Status, Wait, read_record
+from .layouts import Action, Follow, Name, Refusal, Status, Wait, read_record
 from .link import Event, Link
 from .policy import Input, Output, Policy, Settings
 from .verifier import Clock, Tick
@@ -37,11 +37,14 @@ class Stream:
         self.clock, self.has_withheld = Clock(), asyncio.Event()
         # For each witness that was sent an action, whether it has said that it takes no join from here.
         self.is_door_shut: dict[str, bool] = {}
+        # The witnesses that have called an action unauthorised. Of a join, that says that the game refuses it.
+        self.unauthorised_at: set[str] = set()
         self._last: Tick | None = None
         # The policy knows a gateway by its place in this list, and may dial those in the set.
         self._urls = sorted(gateways.all(), key=lambda url: url != first_url)
         self._usable = set(self._urls)
         self._links: dict[int, Link] = {}
+        self._names: list[Name] = []
         self._places: dict[int, Wait] = {}
         # By their sequence numbers, those that have no fate yet.
         self._actions: dict[int, Action] = {}
@@ -69,6 +72,12 @@ class Stream:
     def settle(self, action: Action, is_expired: bool) -> None:
         self._tell(Input("settled", action=action.body.sequence, is_expired=is_expired))
         del self._actions[action.body.sequence]
+
+    def name(self, names: list[Name]) -> None:
+        if names != self._names:
+            self._names = names
+            for link in self._links.values():
+                link.name(names)
 
     def close(self) -> None:
         self._is_closed, self._links = True, {}
@@ -113,6 +122,8 @@ class Stream:
             case Refusal():
                 if event.reason == "join_elsewhere" and link is self.own:
                     self.is_door_shut[link.url] = True
+                if event.reason == "unauthorised" and link is self.own:
+                    self.unauthorised_at.add(link.url)
                 action = next((key for key, it in self._actions.items() if it.body.id == event.action), -1)
                 self._tell(Input("refused", number, action=action, reason=event.reason))
             case Wait():
@@ -140,7 +151,7 @@ class Stream:
                 self.tasks.add(link.task)
                 link.task.add_done_callback(self.tasks.discard)
             case "hello":
-                self._links[output.link].greet(self._follow, self._last, self.clock, output.spare_ticks)
+                self._links[output.link].greet(self._follow, self._last, self.clock, output.spare_ticks, self._names)
             case "ping":
                 self._links[output.link].ping()
             case "submit":

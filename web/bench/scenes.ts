@@ -46,7 +46,7 @@ for (const size of [3, 100, 7_000, 12_000]) {
     const changes = delta(times(count, (at) => [keyOf((at * 7919) % size, 0), body(1)]));
     const verifying = micros(() => census(FILTER, [scene.apply(changes)], []));
     console.log(
-      `${count} of ${size}: ${verifying} to verify, ${micros(() => thingsIn([scene.apply(changes)]))} with decoding`,
+      `${count} of ${size}: ${verifying} to verify, ${micros(() => thingsIn(scene.apply(changes)))} with decoding`,
     );
   }
   console.log(`whole scene of ${size}: ${micros(() => new Scene(FILTER).apply(whole))}`);

@@ -29,7 +29,7 @@ for (const [form, name] of [0, 1, 0, 1, 0, 1].map((form) => [form, ["plain", "pa
       if (place === 0) timed("signature", () => founding.verify(update.certificate));
       else founding.verify(update.certificate);
       const { surroundings } = timed("proofs", () => verifier.verify(update, 0, 0));
-      timed("things", () => thingsIn(surroundings!.scenes.values()));
+      timed("things", () => [...surroundings!.scenes.values()].map(thingsIn));
     }
   }
   const parts = Object.keys(sums) as (keyof typeof sums)[];

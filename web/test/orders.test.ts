@@ -5,31 +5,25 @@ import type { Game } from "../src/page/game.ts";
 import { Orders } from "../src/page/orders.ts";
 
 test.each([
-  ["is cancelled", 1, false, 1],
-  ["does not cancel that of a citizen who was just chosen", 2, false, 0],
-  ["does not cancel that of a citizen whose ticks have come", 2, true, 0],
-])("an order that a slow lookup finds filled %s", async (_, citizen, hasTick, cancelCount) => {
-  let [tell, answer] = [(_tick: unknown) => {}, (_proved: unknown) => {}];
+  ["is cancelled once", 1, 10, 1],
+  ["does not cancel that of a citizen who was just chosen", 2, 11, 0],
+])("an order whose pool a tick shows filled %s", (_, citizen, pool, cancelCount) => {
+  let tell = (_tick: unknown) => {};
   const holding = (pool: number) => ({ dealings: { orders: [{ number: 0, pool, amount: 5, good: "wood" }] } });
   const game = {
-    now: 3,
     saved: { citizen: 1 },
     me: holding(10),
-    checker: { call: () => new Promise((resolve) => (answer = resolve)) },
     on: (_event: string, listener: typeof tell) => (tell = listener),
-    act: vi.fn(),
-    notify: vi.fn(),
-    changed: vi.fn(),
+    name: vi.fn(),
+    act: vi.fn(() => new Promise(() => {})),
   };
   new Orders(game as unknown as Game);
-  tell({ tick: 3, outcomes: [] });
-  game.saved.citizen = citizen;
-  if (hasTick) {
-    game.me = holding(11);
-    tell({ tick: 4, outcomes: [] });
-  }
-  answer({ value: { type: "pool", amount: 5, filled: 5 } });
-  await new Promise((resolve) => setTimeout(resolve));
+  tell({ tick: 3, outcomes: [], me: game.me, entities: new Map() });
+  expect(game.name).toHaveBeenLastCalledWith("orders", [10]);
+  [game.saved.citizen, game.me] = [citizen, holding(pool)];
+  const entities = new Map([[10, { type: "pool", amount: 5, filled: 5 }]]);
+  for (const tick of [4, 5]) tell({ tick, outcomes: [], me: game.me, entities });
+  expect(game.name).toHaveBeenLastCalledWith("orders", [pool]);
   expect(game.act).toHaveBeenCalledTimes(cancelCount);
 });
 
@@ -40,6 +34,7 @@ test("an offer that expires is announced once", () => {
     saved: { citizen: 1 },
     me,
     on: (_: string, listener: typeof tell) => (tell = listener),
+    name: vi.fn(),
     notify: vi.fn(),
   };
   new Orders(game as unknown as Game);

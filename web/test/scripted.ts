@@ -249,7 +249,7 @@ export class ScriptedWorld {
         if (request.type === "submit") return this.#knock(link, request.action.body);
         if (request.type === "recall") return this.#recall(link, request);
         if (request.type === "ping") return this.#pong(link, request.number);
-        if (request.type === "knows") return;
+        if (request.type === "knows" || request.type === "name") return;
         if (link.witness.is === "unsure" && !request.resume) {
           const goodbye = encode(Reply, { type: "goodbye", reason: "not_ready" });
           return void setTimeout(() => this.links.has(link) && handlers.frame(goodbye), 10);

@@ -9,7 +9,7 @@ import { arrayBuffer } from "node:stream/consumers";
 import { WebSocket, WebSocketServer } from "ws";
 import { decode, encode } from "../src/client/borsh.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
-import { Reply, Request, type Action, type Reason, type Update } from "../src/client/protocol/layouts.ts";
+import { Reply, Request, type Action, type Named, type Reason, type Update } from "../src/client/protocol/layouts.ts";
 import { Unpacker } from "../src/client/protocol/packed.ts";
 import { WEB } from "./dev-world.ts";
 
@@ -70,6 +70,8 @@ export async function startProxy(witness: string, delayMs = 0) {
     /** Its streams stay open, and bring nothing. */
     isMute: false,
     doctorUpdate: (_: Update) => {},
+    /** The reply is dropped if this returns null. */
+    doctorNamed: (named: Named): Named | null => named,
     doctorAnswer: (_: any) => {},
     passesAction: (_: Action, _passLater: () => void): boolean => true,
     /** What it says of an action that it does not pass on. */
@@ -103,7 +105,8 @@ export async function startProxy(witness: string, delayMs = 0) {
       const reply = structuredClone(unpacker.unpack(decode(Reply, frame)));
       if (proxy.isMute) return;
       if (reply.type === "update") proxy.doctorUpdate(reply);
-      late(() => player.send(encode(Reply, reply)));
+      const passed = reply.type === "named" ? proxy.doctorNamed(reply) : reply;
+      if (passed) late(() => player.send(encode(Reply, passed)));
     });
     player.on("close", () => upstream.terminate()).on("error", () => {});
     upstream.on("close", () => player.terminate()).on("error", () => {});

@@ -39,6 +39,9 @@ pub enum Error {
     Rejected(Fate),
     #[error("the world's rules are newer than this library")]
     Outdated,
+    /// The action met a bug in the rules.
+    #[error(transparent)]
+    Engine(client::AccountOutcome),
 }
 
 /// A citizen, resource, creature or plot that is in sight.
@@ -233,7 +236,10 @@ impl Bot {
         let (_, fate) = self.player.perform(verb.encode()).await?;
         self.read_record().await?;
         match fate {
-            Fate::Applied { outcome, .. } => Outcome::decode(&outcome).ok_or(Error::Outdated),
+            Fate::Applied { outcome, .. } => match client::AccountOutcome::decode(&outcome) {
+                Some(failure) => Err(Error::Engine(failure)),
+                None => Outcome::decode(&outcome).ok_or(Error::Outdated),
+            },
             rejected => Err(Error::Rejected(rejected)),
         }
     }

@@ -49,6 +49,9 @@ pub enum JoinError {
         "the witnesses take no more newcomers from your network for now: try later, or another"
     )]
     NoDoor,
+    /// The join has expired, and each door that was tried said that the rules do not let this newcomer in.
+    #[error("the game refused this join")]
+    Refused,
     #[error("the join expired: try again")]
     Expired,
     #[error(transparent)]
@@ -173,13 +176,14 @@ async fn fate_unless_taken(
     let (mut door, mut is_taken) = (player.client().gateway(), false);
     // One door's refusal may be a follower's, or a lie.
     let (mut tried, mut refusing) = (BTreeSet::from_iter(door), BTreeSet::new());
+    let mut why = JoinError::NoDoor;
     loop {
         match player.next().await {
             Event::Settled { fate, .. } if made_citizen(&fate) => return Ok(Some(fate)),
             Event::Settled { fate: Fate::Applied { .. }, .. } => return Ok(None),
             Event::Settled { .. } if is_taken => return Ok(None),
             Event::Settled { .. } if !tried.is_empty() && tried == refusing => {
-                return Err(JoinError::NoDoor);
+                return Err(why);
             }
             Event::Settled { .. } => return Err(JoinError::Expired),
             Event::Tick(seen) if !account::is_open(&world, record(&seen), seen.tick().next()) => {
@@ -196,6 +200,10 @@ async fn fate_unless_taken(
             }
             Event::Refused(refusal) if refusal.reason == Reason::JoinElsewhere => {
                 refusing.extend(door);
+            }
+            Event::Refused(refusal) if refusal.reason == Reason::Unauthorised => {
+                refusing.extend(door);
+                why = JoinError::Refused;
             }
             _ => {}
         }

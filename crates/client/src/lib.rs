@@ -29,8 +29,10 @@ pub use config::{Config, Gateway, random_jump};
 pub use discover::{DiscoverError, discover};
 pub use events::{Command, Event, Health, LinkId, Trouble};
 pub use hollowmere_protocol::{
-    Fate,
+    Entity, Fate,
+    account::AccountOutcome,
     api::{Follow, Wait},
+    keys::SecretKey,
     named::{BadNames, Name, NamedValues},
     time::{Instant, Now, UnixMs},
 };

@@ -3,6 +3,8 @@
 //! The world here is made by hand, of bytes that mean next to nothing, so that the game can change and these stay.
 //! Each case states its verdict, and the Rust must agree with it.
 
+mod named;
+
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use hollowmere_client::{Follow, Now, Seen, UnixMs};

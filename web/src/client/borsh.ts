@@ -25,6 +25,11 @@ export class Reader {
     return this.bytes.length - this.#at;
   }
 
+  /** The next byte, which stays unread. */
+  peek(): number | undefined {
+    return this.bytes[this.#at];
+  }
+
   take(length: number): Uint8Array {
     check(length <= this.left, "the bytes end too soon");
     return this.bytes.subarray(this.#at, (this.#at += length));
@@ -39,8 +44,11 @@ export class Reader {
   }
 }
 
-export interface Codec<T> {
+export interface Decoder<T> {
   read(reader: Reader): T;
+}
+
+export interface Codec<T> extends Decoder<T> {
   write(value: T, out: number[]): void;
 }
 
@@ -52,7 +60,7 @@ export function encode<T>(codec: Codec<T>, value: T): Uint8Array<ArrayBuffer> {
   return Uint8Array.from(out);
 }
 
-export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {
+export function decode<T>(codec: Decoder<T>, bytes: Uint8Array): T {
   const reader = new Reader(bytes);
   const value = codec.read(reader);
   check(reader.left === 0, "bytes follow the value");
@@ -93,11 +101,22 @@ export const bigU64: Codec<bigint> = {
     u32.write(Number(value >> 32n), out);
   },
 };
-export const i8 = mapped(
-  u8,
-  (byte) => (byte << 24) >> 24,
-  (value) => value & 255,
-);
+
+function signed(length: number): Codec<number> {
+  const half = 256 ** length / 2;
+  return mapped(
+    unsigned(length),
+    (bits) => (bits < half ? bits : bits - 2 * half),
+    (value) => {
+      if (value < -half || value >= half) throw new RangeError(`${value} is no i${8 * length}`);
+      return value < 0 ? value + 2 * half : value;
+    },
+  );
+}
+
+export const i8 = signed(1);
+export const i16 = signed(2);
+export const i32 = signed(4);
 
 /** An enum without fields. */
 export function oneOf<const T>(values: readonly T[], tags = values.map((_, at) => at)): Codec<T> {
@@ -138,6 +157,12 @@ export const sized = (length: Codec<number>): Codec<Uint8Array> => ({
 });
 
 export const bytes = sized(u32);
+
+/** All the bytes that are left, without a length. */
+export const rest: Codec<Uint8Array> = {
+  read: (reader) => reader.take(reader.left),
+  write: (value, out) => fixed(value.length).write(value, out),
+};
 
 const utf8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 export const toUtf8 = (text: string) => new TextEncoder().encode(text);

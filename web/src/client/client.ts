@@ -2,21 +2,22 @@
 
 import { decode, encode, Lie, toHex, type Hex } from "./borsh.ts";
 import { Emitter } from "./emitter.ts";
+import type { Game, Types } from "./game.ts";
 import { Gaps, type Numbered, type Ticks } from "./gaps.ts";
 import type { Gateways } from "./gateways.ts";
 import type { Health } from "./health.ts";
 import { leapFrom, RESTART_GAP } from "./leap.ts";
 import { OLD_MS, Present } from "./present.ts";
+import { isStillOf, liveKey, safeUntilOf } from "./protocol/accounts.ts";
 import { fateIn, LIFE_TICKS, VERB_BYTES_MAX, type Fate as RawFate, type Key } from "./protocol/actions.ts";
 import { TwoChains, type Certified, type Founding } from "./protocol/founding.ts";
 import { actionId } from "./protocol/hashes.ts";
 import { Action, type Follow, type Receipt } from "./protocol/layouts.ts";
-import type { Verified } from "./protocol/verifier.ts";
-import { asSeen } from "./rules/career.ts";
-import { Land, distance, walkPosition } from "./rules/land.ts";
-import { EntityRecord, Outcome, Verb, type Citizen, type Tile } from "./rules/layouts.ts";
-import { isStillOf, liveKey, safeUntilOf } from "./rules/tables.ts";
-import { thingsIn, type Thing } from "./rules/things.ts";
+import { listOf } from "./protocol/named.ts";
+import { areaIndex } from "./protocol/proofs.ts";
+import { accountVerbOf } from "./protocol/records.ts";
+import { areasAround } from "./protocol/scenes.ts";
+import type { Surroundings, Verified } from "./protocol/verifier.ts";
 import { Stream, type PlaceInLine, type StreamEvents, type StreamOptions } from "./stream.ts";
 
 /** Long enough for a halt of 3 s or a run of bad witnesses. No backlog can last longer than this either. */
@@ -40,45 +41,52 @@ const RECALL_STRIDE_TICKS = 32;
 /** The ids of voters, which can be followed as citizens are. */
 const [VOTERS_FROM, IDS_END] = [2 ** 24 - 1024, 2 ** 24];
 const LAPSED = "This citizen has lapsed: it earned nothing and stayed away, so its id is open to others. Join anew.";
-/** Sent before all else, since a thief may be using the old key. Adding too, or its revocation could overtake it. */
-const KEY_VERBS: Verb["type"][] = ["add_key", "revoke_key", "replace_key"];
+
+/** An entity by its id, or one of its pages. */
+export type Name = number | { entity: number; page: number };
 
 /** One certified tick, with all that it proved. */
-export interface Tick extends Certified {
+export interface Tick<T extends Types> extends Certified {
   /**
    * The followed citizen's record, and undefined in a tick that came from history. Null while its id is vacant, and
    * once a newcomer may have replaced the citizen that had our key.
    */
-  readonly me: Citizen | null | undefined;
+  readonly me: T["citizen"] | null | undefined;
   /** The tick that last proved the record: at most 15 before this one, unless this came from history. */
   readonly recordTick: number;
   /** What the citizen's actions did in this tick, whichever key signed them. */
-  readonly outcomes: Outcome[];
+  readonly outcomes: T["outcome"][];
   /** Everything visible in the 3 x 3 areas around, with nothing left out. Null for a tick that came from history. */
-  readonly things: Thing[] | null;
+  readonly things: T["thing"][] | null;
   /** How many citizens are there. `things` has those whose id differs from ours by a multiple of `oneIn`. */
   readonly crowd: { citizens: number; oneIn: number } | null;
+  /** What the client names, by id: null if that is vacant. A new name may be missing, and a tick from history has none. */
+  readonly entities: ReadonlyMap<number, T["entity"] | null>;
+  /** The same for pages, by id and then by number: null if there is no such page. */
+  readonly pages: ReadonlyMap<number, ReadonlyMap<number, T["page"] | null>>;
 }
 
 /** How an action ended. Each is proved and final. An action that failed in the game was still `applied`. */
-export type Fate = { id: Hex; signed: Hex; tick: number } & (
-  | { type: "applied"; outcome: Outcome }
+export type Fate<T extends Types> = { id: Hex; signed: Hex; tick: number } & (
+  | { type: "applied"; outcome: T["outcome"] }
   /** Another action took its sequence number, or its last tick passed. It changed nothing and never will. */
   | { type: "displaced" | "expired"; outcome?: undefined }
 );
 
-export function readFate(action: Action, tick: number, fate: RawFate): Fate {
+export function readFate<T extends Types>(game: Game<T>, action: Action, tick: number, fate: RawFate): Fate<T> {
   const common = { id: actionId(action.body), signed: toHex(encode(Action, action)), tick };
   return fate.type === "applied"
-    ? { ...common, type: "applied", outcome: decode(Outcome, fate.outcome) }
+    ? { ...common, type: "applied", outcome: decode(game.outcome, fate.outcome) }
     : { ...common, type: fate.type };
 }
 
 /** Refuses what no witness would stream, or what we could not read. */
-function checkFollow({ record: { game, world } }: Founding, follow: Follow): void {
+function checkFollow(known: string, { record: { game, world } }: Founding, follow: Follow): void {
   if (follow.type === "ticks") return;
-  if (game !== "hollowmere")
-    throw new Error(`This world plays the game ${JSON.stringify(game)}, and this client knows only Hollowmere.`);
+  if (game !== known)
+    throw new Error(
+      `This world plays the game ${JSON.stringify(game)}, and this client knows only ${JSON.stringify(known)}.`,
+    );
   const isIn = (value: number, end: number, from = 0) => Number.isInteger(value) && from <= value && value < end;
   if (follow.type === "area") {
     const { x, y } = follow.area;
@@ -88,11 +96,14 @@ function checkFollow({ record: { game, world } }: Founding, follow: Follow): voi
     throw new RangeError(`The id ${follow.citizen} is no citizen's: those are below ${world.citizen_slots}.`);
 }
 
-interface Promised {
+/** Sent before all else, since a thief may be using the old key. Adding too, or its revocation could overtake it. */
+const changesKeys = ([tag]: Uint8Array) => (accountVerbOf(tag) ?? "join") !== "join";
+
+interface Promised<T extends Types> {
   id: Hex;
   action: Action;
   giveUpAt: number;
-  resolve(fate: Fate): void;
+  resolve(fate: Fate<T>): void;
   reject(error: Error): void;
 }
 
@@ -116,32 +127,31 @@ export interface ActOptions {
   onSigned?: (signed: Hex) => void;
 }
 
-type ClientEvents = Omit<StreamEvents, "verified" | "recalled"> & {
-  tick: Tick;
+type ClientEvents<T extends Types> = Omit<StreamEvents, "verified" | "recalled"> & {
+  tick: Tick<T>;
   /** We were far behind, and will not be shown these ticks. */
   skipped: Ticks;
   /** What the citizen did in a skipped tick. Each skipped tick with a receipt comes once. */
-  recalled: { tick: number; outcomes: Outcome[] };
+  recalled: { tick: number; outcomes: T["outcome"][] };
   closed: undefined;
 };
 
-export class Client extends Emitter<ClientEvents> {
+export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
   readonly key: Key | undefined;
-  readonly land: Land;
   /** The newest verified tick. */
-  tick: Tick | null = null;
+  tick: Tick<T> | null = null;
   /** Once a record has shown the key: through this tick, no newcomer can replace the citizen. `rejoin` takes it. */
   safeUntil: number | undefined;
   #isReplaced = false;
   readonly #stream: Stream;
-  readonly #pending = new Set<Promised>();
+  readonly #pending = new Set<Promised<T>>();
   readonly #gaps: Gaps;
   /** Since when the present witness has been asked about gaps. */
   #recallingSince: number | null = null;
   /** The receipts that came without the record, in ticks from history. */
   #unrecorded: Numbered[] = [];
   /** As last proved. */
-  #me: Citizen | null = null;
+  #me: T["citizen"] | null = null;
   /** The fates of applied actions, each held until a record shows what it did. */
   #held: { tick: number; release(): void }[] = [];
   #tickAt = performance.now();
@@ -159,17 +169,17 @@ export class Client extends Emitter<ClientEvents> {
   #ending: Error | null = null;
 
   constructor(
+    readonly game: Game<T>,
     readonly founding: Founding,
     gateways: Gateways,
     readonly follow: Follow,
     { key, leaps = true, recallsOthers, onInLine, ...options }: ClientOptions = {},
   ) {
     super();
-    checkFollow(founding, follow);
+    checkFollow(game.name, founding, follow);
     this.key = key;
     this.#leaps = leaps;
     this.#gaps = new Gaps(recallsOthers);
-    this.land = new Land(founding.record.world);
     const stream = new Stream(founding, gateways, follow, options);
     this.#stream = stream;
     stream.on("verified", (verified) => this.#handleVerified(verified));
@@ -212,8 +222,19 @@ export class Client extends Emitter<ClientEvents> {
     return this.follow.citizen;
   }
 
+  /**
+   * Replaces the list of what each tick proves in `entities` and `pages`, wherever that is: at most 64 names, of which
+   * 16 may be pages. A new name shows a tick or two later.
+   */
+  name(names: Iterable<Name>): void {
+    const list = [...names].map((it) => (typeof it === "number" ? { entity: it, page: null } : { ...it }));
+    if (list.some(({ entity }) => entity >= VOTERS_FROM))
+      throw new RangeError(`A game's ids are below ${VOTERS_FROM}.`);
+    this.#stream.name(listOf(list));
+  }
+
   /** Waits for the next tick, or the next that passes the test. */
-  next(test: (tick: Tick) => unknown = () => true): Promise<Tick> {
+  next(test: (tick: Tick<T>) => unknown = () => true): Promise<Tick<T>> {
     return new Promise((resolve, reject) => {
       const fail = () => reject(this.#ending);
       if (this.#ending) return fail();
@@ -232,13 +253,13 @@ export class Client extends Emitter<ClientEvents> {
    * world is halted, it waits. It rejects only for a mistake in the call, a lapsed citizen, or when the client has ended.
    * An action that applied is reported once `me` shows what it did.
    */
-  async act(verb: Verb, { lifeTicks, onSigned }: ActOptions = {}): Promise<Fate> {
+  async act(verb: T["verb"], { lifeTicks, onSigned }: ActOptions = {}): Promise<Fate<T>> {
     const { key, citizen } = this;
     if (!key) throw new Error("this client has no key");
-    const bytes = encode(Verb, verb);
+    const bytes = encode(this.game.verb, verb);
     if (bytes.length > VERB_BYTES_MAX) throw new RangeError(`a verb has at most ${VERB_BYTES_MAX} bytes`);
     if (!this.tick || this.#ending) await this.next();
-    const isUrgent = KEY_VERBS.includes(verb.type);
+    const [kind, isUrgent] = [accountVerbOf(bytes[0]), changesKeys(bytes)];
     const wanted = Math.floor(lifeTicks ?? (isUrgent ? LIFE_TICKS_MAX : LIFE_TICKS_DEFAULT));
     const life = Math.min(LIFE_TICKS_MAX, Math.max(1, wanted));
     // Counting on from the last tick is safe, but too little if that tick was old. The wall clock may add as much as
@@ -246,11 +267,11 @@ export class Client extends Emitter<ClientEvents> {
     const { tick_ms } = this.founding.record;
     const [lastTick, giveUpAt] = [this.#present() + life, performance.now() + life * tick_ms];
     const turn = ++this.#calls;
-    if (verb.type === "add_key" || verb.type === "replace_key") this.#lastAddition = turn;
-    const revokes = verb.type === "revoke_key" || verb.type === "replace_key";
+    if (kind === "add_key" || kind === "replace_key") this.#lastAddition = turn;
+    const revokes = kind === "revoke_key" || kind === "replace_key";
     // It may be the world that is behind, and a thief would not wait for that.
     if (!isUrgent && (this.#catchingUp || this.#isFarBehind())) await (this.#catchingUp ??= this.#catchUp());
-    const sign = () => this.#signAndSend(key, citizen, verb, bytes, lastTick, giveUpAt, onSigned);
+    const sign = () => this.#signAndSend(key, citizen, bytes, lastTick, giveUpAt, onSigned);
     // If we were too far behind to give the action its whole life, a new one gets the rest. But it must not apply after
     // a later call that it could undo, and a revocation undoes only an added key. A join is its caller's to repeat.
     const hasLifeLeft = () =>
@@ -258,7 +279,7 @@ export class Client extends Emitter<ClientEvents> {
       performance.now() + LIFE_TICKS_USEFUL * tick_ms <= giveUpAt &&
       this.tick!.tick < (this.safeUntil ?? Infinity) &&
       turn >= (revokes ? this.#lastAddition : this.#calls) &&
-      verb.type !== "join";
+      kind !== "join";
     let fate = await sign();
     while (fate.type === "expired" && !this.#ending && hasLifeLeft()) fate = await sign();
     return fate;
@@ -267,16 +288,16 @@ export class Client extends Emitter<ClientEvents> {
   #signAndSend(
     key: Key,
     citizen: number,
-    verb: Verb,
     bytes: Uint8Array,
     lastTick: number,
     giveUpAt: number,
     onSigned: ActOptions["onSigned"],
   ) {
     if (this.#ending) throw this.#ending;
+    const kind = accountVerbOf(bytes[0]);
     // A witness could hold a later action back, take the lapsed id, add our key and let the action apply. It would then
     // pass for our citizen.
-    const expiryMax = verb.type === "join" ? Infinity : (this.safeUntil ?? Infinity);
+    const expiryMax = kind === "join" ? Infinity : (this.safeUntil ?? Infinity);
     if (this.tick!.tick >= expiryMax) throw new Error(LAPSED);
     const [now, waiting] = [performance.now(), [...this.#pending]];
     if (waiting.filter(({ giveUpAt }) => now < giveUpAt).length >= ALIVE_MAX || waiting.length >= PENDING_MAX) {
@@ -284,14 +305,14 @@ export class Client extends Emitter<ClientEvents> {
     }
     const expiry = Math.min(expiryMax, lastTick, this.#counted() + LIFE_TICKS_MAX);
     // No record has shown the key yet, but it may be live by the time that this arrives.
-    if (this.#sequence === 0n && this.#leaps && verb.type !== "join") this.#sequence = leapFrom(0n);
+    if (this.#sequence === 0n && this.#leaps && kind !== "join") this.#sequence = leapFrom(0n);
     const action = key.sign(this.founding.id, { citizen, sequence: this.#sequence++, expiry, verb: bytes });
     onSigned?.(toHex(encode(Action, action)));
     const [id, firstTick] = [actionId(action.body), expiry - LIFE_TICKS];
-    return new Promise<Fate>((resolve, reject) => {
+    return new Promise<Fate<T>>((resolve, reject) => {
       this.#pending.add({ id, action, giveUpAt, resolve, reject });
       this.#stream.submit(id, action, {
-        is_urgent: KEY_VERBS.includes(verb.type),
+        is_urgent: changesKeys(bytes),
         life_ms: Math.max(0, Math.floor(giveUpAt - now)),
         first_tick: firstTick <= this.#reached().tick + 1 ? 0 : firstTick,
       });
@@ -299,46 +320,10 @@ export class Client extends Emitter<ClientEvents> {
   }
 
   /** The citizen's record as last proved, in `tick.recordTick`. */
-  get me(): Citizen {
+  get me(): T["citizen"] {
     if (!this.tick) throw new Error("no tick has come yet: await next() first");
     if (!this.#me) throw new Error("the citizen is not in the world");
     return this.#me;
-  }
-
-  /**
-   * As `act`, but `claim` and `equip` apply only to the quest or the piece that `me` shows. A world whose rules are too
-   * old for that gets the plain verb, one action later.
-   */
-  async actAsSeen(verb: Verb, options?: ActOptions): Promise<Fate> {
-    const exact = asSeen(verb, this.me);
-    const fate = exact && (await this.act(exact, options));
-    const isUnknown = fate?.outcome?.type === "failed" && fate.outcome.failure === "malformed";
-    return fate && !isUnknown ? fate : this.act(verb, options);
-  }
-
-  /** Where the citizen is in the newest tick. */
-  get position(): Tile {
-    return walkPosition(this.me.walk, this.tick!.tick);
-  }
-
-  /** The closest thing in sight that passes the test, and its tile. */
-  nearest(test: (thing: Thing, now: number) => unknown): (Thing & { at: Tile }) | undefined {
-    const here = this.position;
-    const { things, tick } = this.tick!;
-    return (things ?? [])
-      .filter((thing) => test(thing, tick))
-      .map((thing) => ({ ...thing, at: this.land.position(thing, tick) }))
-      .sort((one, other) => distance(here, one.at) - distance(here, other.at))[0];
-  }
-
-  /** Walks around obstacles until the goal is `within` tiles. False if there is no way to get that close. */
-  async walkTo(goal: Tile, within = 0): Promise<boolean> {
-    while (distance(this.position, goal) > within) {
-      const to = this.land.nextLeg(this.position, goal);
-      if (!to || (await this.act({ type: "move", to })).type === "expired") return false;
-      await this.next(() => distance(this.position, goal) <= within || !distance(this.position, this.me.walk.to));
-    }
-    return true;
   }
 
   /** Pending actions may still apply: `World.fate` tells. */
@@ -393,30 +378,39 @@ export class Client extends Emitter<ClientEvents> {
   }
 
   /** Null if some of it cannot be decoded. The bytes are certified, so that is nobody's lie. */
-  #read({ certified, receipts, record, surroundings }: Verified): Tick | null {
+  #read({ certified, receipts, record, surroundings, named }: Verified): Tick<T> | null {
     try {
-      const proved = record?.length ? decode(EntityRecord, record) : null;
+      const proved = record?.length ? this.game.asCitizen(decode(this.game.entity, record)) : null;
       const isBare = this.follow.type === "citizen" && !surroundings;
-      const me = record
-        ? proved?.type === "citizen" && this.#isOurs(proved)
-          ? proved
-          : null
-        : isBare
-          ? undefined
-          : this.#me;
+      const me = record ? (proved && this.#isOurs(proved) ? proved : null) : isBare ? undefined : this.#me;
       const recordTick = record ? certified.tick : (this.tick?.recordTick ?? 0);
-      const outcomes = receipts.map(({ outcome }) => decode(Outcome, outcome));
-      const things = surroundings && thingsIn(surroundings.scenes.values());
+      const outcomes = receipts.map(({ outcome }) => decode(this.game.outcome, outcome));
+      const things = surroundings && this.#thingsIn(surroundings);
       const crowd = surroundings && { citizens: surroundings.citizenCount, oneIn: 2 ** surroundings.thinning };
-      return { ...certified, me, recordTick, outcomes, things, crowd };
+      return { ...certified, me, recordTick, outcomes, things, crowd, ...this.#readNamed(named) };
     } catch (error) {
       if (error instanceof Lie) return null;
       throw error;
     }
   }
 
+  #thingsIn({ centre, scenes }: Surroundings): T["thing"][] {
+    const areas = areasAround(centre, this.founding.record.world.areas_per_side);
+    return ([] as T["thing"][]).concat(...areas.map((area) => this.game.thingsIn(scenes.get(areaIndex(area))!, area)));
+  }
+
+  #readNamed(named: Verified["named"]): Pick<Tick<T>, "entities" | "pages"> {
+    const entities = new Map<number, T["entity"] | null>();
+    const pages = new Map<number, Map<number, T["page"] | null>>();
+    for (const { entity, page, bytes } of named) {
+      if (page === null) entities.set(entity, bytes && decode(this.game.entity, bytes));
+      else pages.set(entity, (pages.get(entity) ?? new Map()).set(page, bytes && decode(this.game.page, bytes)));
+    }
+    return { entities, pages };
+  }
+
   /** Given each record in turn. The first that shows the key is taken for ours. */
-  #isOurs(me: Citizen): boolean {
+  #isOurs(me: T["citizen"]): boolean {
     if (!this.key || (this.safeUntil === undefined && !liveKey(me, this.key.public))) return true;
     this.#isReplaced ||= !isStillOf(me, this.key.public, this.safeUntil ?? Infinity);
     if (!this.#isReplaced) this.safeUntil = safeUntilOf(me, this.founding.record.world.citizen_slots);
@@ -458,9 +452,9 @@ export class Client extends Emitter<ClientEvents> {
   }
 
   #handleRecalled({ from, tick, receipts }: StreamEvents["recalled"]): void {
-    let outcomes: Outcome[];
+    let outcomes: T["outcome"][];
     try {
-      outcomes = receipts.map(({ outcome }) => decode(Outcome, outcome));
+      outcomes = receipts.map(({ outcome }) => decode(this.game.outcome, outcome));
     } catch {
       return this.#endAsOutdated(tick);
     }
@@ -483,9 +477,9 @@ export class Client extends Emitter<ClientEvents> {
       const fate = fateIn(tick, receipts, action.body, id);
       // One tick proves no expiry after a gap.
       const hasReceipt = fate !== null && fate.type !== "expired";
-      if (hasReceipt) this.#held.push({ tick, release: () => resolve(readFate(action, tick, fate)) });
+      if (hasReceipt) this.#held.push({ tick, release: () => resolve(readFate(this.game, action, tick, fate)) });
       else if (action.body.expiry > this.tick!.tick || this.#gaps.mayHold(action.body)) continue;
-      else resolve(readFate(action, action.body.expiry, { type: "expired" }));
+      else resolve(readFate(this.game, action, action.body.expiry, { type: "expired" }));
       this.#pending.delete(promised);
       this.#stream.settle(id, !hasReceipt);
     }

@@ -8,7 +8,8 @@ import { getJson } from "./http.ts";
 import { TwoChains } from "./protocol/founding.ts";
 import type { Account } from "./protocol/records.ts";
 import { LAST_ID } from "./protocol/listing.ts";
-import type { Applied, Proved, World } from "./world.ts";
+import type { Applied, World } from "./stock.ts";
+import type { Proved } from "./world.ts";
 
 /** So many gateways are asked which indexes they know, and so many of those that each names are tried. */
 const GATEWAYS_ASKED = 8;

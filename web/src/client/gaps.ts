@@ -7,7 +7,7 @@
 import type { Hex } from "./borsh.ts";
 import { LIFE_TICKS } from "./protocol/actions.ts";
 import type { ActionBody } from "./protocol/layouts.ts";
-import type { Citizen } from "./rules/layouts.ts";
+import type { Account } from "./protocol/records.ts";
 
 /** A search of more ticks than this waits for all shorter ones, so that it holds up no action's fate. */
 const SHORT_TICKS_MAX = 256;
@@ -26,7 +26,7 @@ export interface Numbered {
   sequence: bigint;
 }
 
-type Keys = Citizen["keys"];
+type Keys = Account["keys"];
 type Window = Keys[number]["window"];
 
 /** A number that may have a receipt in these ticks. */

@@ -68,6 +68,10 @@ const FAILURES: Record<Failure, string> = {
   no_such_key: "There is no such key",
   too_many_keys: "Too many keys",
   last_owner: "The last owner's key must stay",
+  rules_panicked: "The game's rules crashed on that, so it was undone",
+  over_budget: "That needed more work than its price allows, so it was undone",
+  broken_limit: "The game's rules broke a limit, so that was undone",
+  settlement_failed: "That was done, but its settlement met a bug in the game's rules",
 };
 
 export function verbInWords(verb: Verb): string {

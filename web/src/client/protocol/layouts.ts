@@ -115,6 +115,12 @@ export type Action = b.Of<typeof Action>;
 export const Follow = b.union({ ticks: {}, area: { area: Area }, citizen: { citizen: b.u32 } });
 export type Follow = b.Of<typeof Follow>;
 
+export const Name = b.struct({ entity: b.u32, page: b.option(b.u32) });
+export type Name = b.Of<typeof Name>;
+
+export const HashChanges = b.struct({ count: b.u16, changed: b.list(b.struct({ place: b.u16, hash: b.fixed(32) })) });
+export type HashChanges = b.Of<typeof HashChanges>;
+
 export const Request = b.union({
   hello: {
     version: b.u16,
@@ -127,6 +133,7 @@ export const Request = b.union({
   recall: { from: b.u64, through: b.u64 },
   ping: { number: b.bigU64 },
   knows: { committee: Hash },
+  name: { names: b.list(Name) },
 });
 export type Request = b.Of<typeof Request>;
 
@@ -181,7 +188,15 @@ export const Reply = b.union({
   packed: { bytes: b.bytes },
   wait: { ahead: b.u32, estimate_s: b.option(b.u32), return_ms: b.u32 },
   crowded: {},
+  named: {
+    names: b.option(b.list(Name)),
+    entities: b.list(b.struct({ id: b.u32, record: b.bytes, pages: b.fixed(32), page_hashes: b.option(HashChanges) })),
+    pages: b.list(b.bytes),
+    present: b.bytes,
+    siblings: HashChanges,
+  },
 });
 export type Reply = b.Of<typeof Reply>;
 export type Update = Extract<Reply, { type: "update" }>;
+export type Named = Extract<Reply, { type: "named" }>;
 export type Recalled = Extract<Reply, { type: "recalled" }>;

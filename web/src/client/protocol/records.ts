@@ -13,10 +13,26 @@ const Key = b.struct({
 const Account = b.struct({ allowance: b.struct({ spent: b.u8, at: b.u64 }), has_earned: b.bool, keys: b.list(Key) });
 export type Account = b.Of<typeof Account>;
 
-/** What came of one of the engine's verbs. All but the first are failures. */
+export const ACCOUNT_VERB_TAGS = { join: 0xe0, add_key: 0x4c, revoke_key: 0x4d, replace_key: 0x4e };
+export const ACCOUNT_VERBS = {
+  join: { name: b.string },
+  add_key: { key: b.hex(32), owner: b.bool },
+  revoke_key: { key: b.hex(32) },
+  replace_key: { key: b.hex(32) },
+};
+export const AccountVerb = b.union(ACCOUNT_VERBS, ACCOUNT_VERB_TAGS);
+export type AccountVerb = b.Of<typeof AccountVerb>;
+
+/** Which of the engine's verbs begins with this byte, if any does. */
+export const accountVerbOf = (tag: number | undefined) =>
+  (Object.keys(ACCOUNT_VERB_TAGS) as AccountVerb["type"][]).find((type) => ACCOUNT_VERB_TAGS[type] === tag);
+
+export const ACCOUNT_OUTCOME_TAG = 0xfe;
+/** What came of one of the engine's verbs, or of an action that met a bug in the rules. All but the first are failures. */
 // prettier-ignore
 export const ACCOUNT_OUTCOMES = [
   "keys_changed", "malformed", "already_joined", "not_owner", "bad_key", "no_such_key", "too_many_keys", "last_owner",
+  "rules_panicked", "over_budget", "broken_limit", "settlement_failed",
 ] as const;
 
 /** Only a citizen has bytes left for an account. */

@@ -4,6 +4,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { check, Lie } from "../borsh.ts";
 import type { Certified, Founding } from "./founding.ts";
 import type { Area, Follow, Header, Recalled, Receipt, Request, Update } from "./layouts.ts";
+import type { NamedValue, Naming } from "./named.ts";
 import { areaIndex, verifyEntity, verifyReceipts, verifyScenes, type Leaf } from "./proofs.ts";
 import { areaOfRecord } from "./records.ts";
 import { areasAround, census, Meter, Scene } from "./scenes.ts";
@@ -19,7 +20,8 @@ export const maySkip = (next: number, skipFrom: bigint, tick: number) =>
   BigInt(tick - next) >= SKIP_TICKS && BigInt(tick) - skipFrom >= SKIP_TICKS;
 
 /**
- * A young tick came without some or all of its surroundings. Unlike other lies this goes by our own clock, or by how
+ * A young tick came without some or all of its surroundings, or of what is named.
+ * Unlike other lies this goes by our own clock, or by how
  * another witness thinned a crowd, so it convicts nobody.
  */
 export class Withheld extends Lie {}
@@ -41,6 +43,7 @@ export interface Verified {
   /** The citizen's record, if this update proved it. No bytes means that the id is vacant. */
   readonly record: Uint8Array | null;
   readonly surroundings: Surroundings | null;
+  readonly named: NamedValue[];
 }
 
 export class Verifier {
@@ -72,6 +75,7 @@ export class Verifier {
     monotonicMs = performance.now(),
     isSkip = false,
     proved?: Certified,
+    naming?: Naming,
   ): Verified {
     const { follow } = this;
     const { header } = update.certificate;
@@ -106,16 +110,15 @@ export class Verifier {
       const isFollowed = follow.type === "area" && areaIndex(follow.area) === areaIndex(surroundings.centre);
       check(isFollowed, "the surroundings are those of another place");
     }
+    const nowMs = Math.max(wallMs, monotonicMs + this.#offsetMs);
+    const isOld = !isSkip && nowMs >= this.founding.boundaryMs(header.tick + YOUNG_TICKS);
+    const named = naming ? naming.verify(header, monotonicMs, isOld && !record && !surroundings) : [];
+    if (!named) throw new Withheld("it held back what is named");
     const isNowhere = record && !areaOfRecord(record);
-    if (follow.type === "ticks" || surroundings || isNowhere) {
-      this.#offsetMs = certified.boundaryMs - monotonicMs;
-    } else if (
-      isSkip ||
-      Math.max(wallMs, monotonicMs + this.#offsetMs) < this.founding.boundaryMs(header.tick + YOUNG_TICKS)
-    ) {
-      throw new Withheld("it held back the surroundings");
-    }
-    return (this.#last = { certified, receipts, record, surroundings });
+    if (follow.type === "ticks") this.noteTime(certified, monotonicMs);
+    else if (surroundings || isNowhere) this.#offsetMs = certified.boundaryMs - monotonicMs;
+    else if (!isOld) throw new Withheld("it held back the surroundings");
+    return (this.#last = { certified, receipts, record, surroundings, named });
   }
 
   /** No tick is certified before its boundary, so any certificate shows how late it is at least. */

@@ -2,7 +2,7 @@
 
 import * as b from "../borsh.ts";
 import { Area } from "../protocol/layouts.ts";
-import { ACCOUNT_OUTCOMES, RawRecord, type Account } from "../protocol/records.ts";
+import { ACCOUNT_OUTCOMES, ACCOUNT_VERB_TAGS, ACCOUNT_VERBS, RawRecord, type Account } from "../protocol/records.ts";
 import { CREATURES, ITEMS, QUESTS, RECIPES, REGIONS, RESOURCES } from "./content.ts";
 
 /** A table's names, in the order of their tags. */
@@ -56,7 +56,6 @@ const Harm = b.struct({ taken: b.u8, health: b.u8, remedy: b.option(Good), coins
 export type Harm = b.Of<typeof Harm>;
 
 const Side = b.oneOf(["buy", "sell"]);
-const PublicKey = b.hex(32);
 
 const Tile = b.struct({ x: b.u16, y: b.u16 });
 export type Tile = b.Of<typeof Tile>;
@@ -86,13 +85,13 @@ const limit = { side: Side, good: Good, price: b.u32 };
 /** The top three bits of a tag, plus one, are the verb's price in units of work. Joins and keys are the engine's. */
 // prettier-ignore
 const VERB_TAGS = {
-  join: 0xe0, move: 0x01, travel: 0x22, say: 0x83, gather: 0x04, craft: 0x05, attack: 0x06, trade: 0x27,
-  cancel: 0x28, deposit: 0x89, withdraw: 0x8a, build: 0x8b, add_key: 0x4c, revoke_key: 0x4d, replace_key: 0x4e,
+  move: 0x01, travel: 0x22, say: 0x83, gather: 0x04, craft: 0x05, attack: 0x06, trade: 0x27,
+  cancel: 0x28, deposit: 0x89, withdraw: 0x8a, build: 0x8b, ...ACCOUNT_VERB_TAGS,
   equip: 0x10, mend: 0x11, claim: 0x12, offer: 0x33, accept: 0x34, retract: 0x15, finish: 0x16, swap: 0x17,
 };
 
 const verbs = {
-  join: { name: b.string },
+  ...ACCOUNT_VERBS,
   move: { to: Tile },
   travel: { area: Area },
   say: { text: b.string },
@@ -112,9 +111,6 @@ const verbs = {
   retract: {},
   finish: { quest: b.oneOf(namesOf(QUESTS)) },
   swap: { good: Good, worn: b.option(Good) },
-  add_key: { key: PublicKey, owner: b.bool },
-  revoke_key: { key: PublicKey },
-  replace_key: { key: PublicKey },
 };
 export const Verb = b.union(verbs, VERB_TAGS);
 export type Verb = b.Of<typeof Verb>;

@@ -1,5 +1,5 @@
 import { decode } from "../borsh.ts";
-import type { Scene } from "../protocol/scenes.ts";
+import { byLeaf } from "../game.ts";
 import { eachEntry, entityOf, type Leaf } from "../protocol/trie.ts";
 import {
   Sight,
@@ -29,17 +29,7 @@ export type Thing = { id: number } & (Person | Resource | Creature | Plot);
 
 const BARE: Look = { tool: null, weapon: null, armour: null };
 
-/** A leaf holds all parts of its entities, and is decoded once for as long as it does not change. */
-const decoded = new WeakMap<Leaf, Thing[]>();
-
-export function thingsIn(scenes: Iterable<Scene>): Thing[] {
-  const things: Thing[] = [];
-  for (const leaf of [...scenes].flatMap(({ leaves }) => leaves)) {
-    if (!decoded.has(leaf)) decoded.set(leaf, decodeLeaf(leaf));
-    things.push(...decoded.get(leaf)!);
-  }
-  return things;
-}
+export const thingsIn = byLeaf(decodeLeaf);
 
 function decodeLeaf({ bytes }: Leaf): Thing[] {
   const things: Thing[] = [];

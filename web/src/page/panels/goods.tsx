@@ -7,7 +7,6 @@ import { DAY_TICKS, isFree, spare } from "../../client/index.ts";
 import type { Good, Plot, Thing } from "../../client/index.ts";
 import { paint } from "../art/pen.ts";
 import { freePlot, house, HOUSE_STAGES, houseStage } from "../art/scenery.ts";
-import type { Game } from "../game.ts";
 import { exactly } from "../amendments.ts";
 import { levelOf, nextStep, skillFor } from "../quests.ts";
 import { count, figure, nameOf } from "../words.ts";
@@ -20,7 +19,7 @@ import {
   isCount,
   NumberField,
   ProvedAt,
-  useLookup,
+  useName,
   Waiting,
 } from "./parts.tsx";
 import { Meter, type Props } from "./parts.tsx";
@@ -40,9 +39,6 @@ function useOf(good: Good): string {
 }
 
 const entriesOf = <K extends string, V>(table: Partial<Record<K, V>>) => Object.entries(table) as [K, V][];
-
-/** The tick of the citizen's last action, by any key. A lookup from before it would seem to undo what was just done. */
-export const lastDeedTick = (game: Game) => game.me!.allowance.at;
 
 /** Putting a piece on throws away what was in its slot, so the button says so. */
 function PutOn({ game, good }: Props & { good: Good }) {
@@ -160,11 +156,10 @@ export function Bank({ game }: Props) {
   const [good, setGood] = useState<Good>("coin");
   const [amount, setAmount] = useState(10);
   const [vault, setVault] = useState(0);
-  const since = lastDeedTick(game);
-  const { found, trouble } = useLookup(`${vault}`, since, async () =>
-    vaults === 0 ? null : game.checker.call("page", game.saved.citizen!, 2 * vault, since),
-  );
-  const holds = found?.value.type === "vault" ? found.value.holds : undefined;
+  const name = { entity: game.saved.citizen!, page: 2 * vault };
+  useName(game, name);
+  const found = vaults === 0 ? null : game.tick!.pages.get(name.entity)?.get(name.page);
+  const holds = found?.type === "vault" ? found.holds : undefined;
   const verb = { vault, good, amount };
   const gift = game.me!.dealings.bound[good];
   return (
@@ -180,9 +175,9 @@ export function Bank({ game }: Props) {
       <h3>In the vault</h3>
       <div class="vault">
         {GOODS.map((kind) => (holds?.[kind] ? <Amount good={kind} amount={holds[kind]} /> : null))}
-        {found === undefined ? <Waiting trouble={trouble} /> : !GOODS.some((kind) => holds?.[kind]) && "Nothing yet."}
+        {found === undefined ? <Waiting /> : !GOODS.some((kind) => holds?.[kind]) && "Nothing yet."}
       </div>
-      {found && <ProvedAt certified={found.certified} />}
+      {found && <ProvedAt certified={game.tick!} />}
       <h3>In your bag</h3>
       <GoodPicker
         goods={GOODS.filter((kind) => kind === good || bag[kind] || holds?.[kind])}
@@ -257,15 +252,11 @@ function Claim({ game }: Props) {
 }
 
 function Home({ game, id }: Props & { id: number }) {
-  const since = lastDeedTick(game);
-  const seen = game.things.get(id);
-  const { found, trouble } = useLookup(`${id}`, seen ? "in sight" : since, () =>
-    game.checker.call("entity", id, since),
-  );
-  const plot = seen ?? found?.value;
+  useName(game, id);
+  const plot = game.things.get(id) ?? game.tick!.entities.get(id);
   const stage = plot?.type === "plot" ? houseStage(plot.size) : 0;
   const picture = useMemo(() => paint(house(stage, id), 3).toDataURL(), [id, stage]);
-  if (plot?.type !== "plot") return <Waiting trouble={trouble} />;
+  if (plot?.type !== "plot") return <Waiting />;
   const next = HOUSE_STAGES[stage + 1];
   const days = Math.ceil((plot.held_until - game.now) / DAY_TICKS);
   return (

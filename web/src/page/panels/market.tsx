@@ -1,7 +1,6 @@
 import { useState } from "preact/hooks";
 import { bookId, GOODS, ITEMS, limitFor, ORDERS_MAX, spare, type Good, type Level } from "../../client/index.ts";
 import { count, figure, nameOf } from "../words.ts";
-import { lastDeedTick } from "./goods.tsx";
 import {
   ActButton,
   Bound,
@@ -9,24 +8,22 @@ import {
   isCount,
   NumberField,
   ProvedAt,
-  useLookup,
+  useName,
   Waiting,
   type Props,
 } from "./parts.tsx";
 
 const PRICES_SHOWN = 5;
-const REFRESH_TICKS = 3;
 
 export function Market({ game }: Props) {
   const me = game.me!;
   const [good, setGood] = useState<Good>("wood");
   const [price, setPrice] = useState(5);
   const [amount, setAmount] = useState(1);
-  const since = lastDeedTick(game);
-  const { found, trouble } = useLookup(good, `${since} ${Math.floor(game.now / REFRESH_TICKS)}`, () =>
-    game.checker.call("entity", bookId(game.record, good), Math.max(since, game.now - REFRESH_TICKS)),
-  );
-  const book = found?.value?.type === "book" ? found.value : undefined;
+  const id = bookId(game.record, good);
+  useName(game, id);
+  const found = game.tick!.entities.get(id);
+  const book = found?.type === "book" ? found : undefined;
   const { orders } = me.dealings;
   const canOrder = isCount(price) && isCount(amount) && orders.length < ORDERS_MAX;
   const [bid, ask] = canOrder ? [limitFor("buy", price), limitFor("sell", price)] : [];
@@ -43,7 +40,7 @@ export function Market({ game }: Props) {
         <Side title={`Buyers of ${nameOf(good)}`} levels={book?.bids ?? []} choose={setPrice} />
         <Side title={`Sellers of ${nameOf(good)}`} levels={book?.asks ?? []} choose={setPrice} />
       </div>
-      {found ? <ProvedAt certified={found.certified} /> : <Waiting trouble={trouble} />}
+      {found === undefined ? <Waiting /> : <ProvedAt certified={game.tick!} />}
       <div class="row">
         <NumberField label="Amount" value={amount} set={setAmount} />
         <NumberField label="Price each" value={price} set={setPrice} />

@@ -1,8 +1,8 @@
 // Small pieces that the panels share.
 
 import type { ComponentChildren } from "preact";
-import { useEffect, useState } from "preact/hooks";
-import { spare, type Certified, type Good, type Verb } from "../../client/index.ts";
+import { useEffect, useLayoutEffect, useState } from "preact/hooks";
+import { spare, type Certified, type Good, type Name, type Verb } from "../../client/index.ts";
 import { iconUrl, type IconName } from "../art/icons.ts";
 import type { Game } from "../game.ts";
 import { compact, count, figure } from "../words.ts";
@@ -118,6 +118,14 @@ export const ProvedAt = ({ certified }: { certified: Certified }) => (
     ✓ Proved as of tick {figure(certified.tick)}, signed by {certified.signers.length}
   </p>
 );
+
+/** Has each tick prove this entity or page, for as long as the panel shows it. */
+export function useName(game: Game, name: Name): void {
+  useLayoutEffect(() => {
+    game.name("panel", [name]);
+    return () => game.name("panel", []);
+  }, [JSON.stringify(name)]);
+}
 
 /**
  * Looks `subject` up, and again whenever `round` changes or the last try failed: the witnesses may only be a tick
