@@ -42,6 +42,8 @@ class Naming:
     def __init__(self) -> None:
         # From when on the monotonic clock the witness owes each name.
         self._due_ms: dict[Name, float] = {}
+        # The names that a list has dropped, and until when that list may still be on its way.
+        self._dropped: dict[Name, float] = {}
         self._names: list[Name] = []
         self._entities: dict[int, _Held] = {}
         self._pages: dict[bytes, bytes] = {}
@@ -50,7 +52,8 @@ class Naming:
         self._is_fresh = False
 
     def ask(self, names: list[Name], due_ms: float) -> None:
-        """The connection is sent this list. The names that are new to it are due from `due_ms`."""
+        """The connection is sent this list. The names that are new to it are due from `due_ms` at the latest."""
+        self._dropped |= dict.fromkeys(self._due_ms.keys() - names, due_ms)
         self._due_ms = {name: self._due_ms.get(name, due_ms) for name in names}
 
     def handle_named(self, named: Named) -> None:
@@ -91,6 +94,9 @@ class Naming:
         names = [name for name in self._names if is_fresh and name in self._due_ms]
         if any(self._due_ms[name] <= monotonic_ms for name in self._due_ms.keys() - names):
             return None
+        # A witness that has proved a name must go on.
+        self._dropped = {name: until_ms for name, until_ms in self._dropped.items() if monotonic_ms < until_ms}
+        self._due_ms |= {name: monotonic_ms for name in names if name not in self._dropped}
         return dict(map(self._value, names))
 
     def _value(self, name: Name) -> tuple[NameKey, bytes | None]:

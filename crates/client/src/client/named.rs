@@ -14,13 +14,15 @@ use std::{
     time::Duration,
 };
 
-/// A name that is added to a running stream is due after this time, since updates may be on their way.
+/// A name that is added to a running stream is due after this time at the latest, since updates may be on their way.
 const GRACE: Duration = Duration::from_secs(5);
 
 /// One connection's part.
 #[derive(Default)]
 pub(super) struct Naming {
     due_at: BTreeMap<Name, Instant>,
+    /// The names that a list has dropped, and until when that list may still be on its way.
+    dropped: BTreeMap<Name, Instant>,
     state: NamedState,
     /// Whether `state` has come since the last update.
     is_fresh: bool,
@@ -67,25 +69,31 @@ impl Client {
     pub(super) fn send_names(&mut self, link: LinkId, due_at: Instant) {
         let names = self.names.clone();
         let naming = self.wire(link).expect("the link is open").naming.get_or_insert_default();
+        let dropped = naming.due_at.keys().filter(|name| !names.contains(name));
+        naming.dropped.extend(dropped.map(|&name| (name, due_at)));
         let due = |&name: &Name| (name, naming.due_at.get(&name).copied().unwrap_or(due_at));
         naming.due_at = names.iter().map(due).collect();
         self.request(link, &Request::Name(names));
     }
 
     /// Adds the named things to the tick that this link has just brought.
-    pub(super) fn with_named(&self, link: LinkId, mut seen: Seen, now: Now) -> Result<Seen, Lie> {
-        let wire = self.wires.iter().find(|wire| wire.id == link);
-        let Some(naming) = wire.and_then(|wire| wire.naming.as_ref()) else { return Ok(seen) };
+    pub(super) fn with_named(&mut self, link: LinkId, mut seen: Seen, now: Now) -> Result<Seen, Lie> {
+        let may_be_from_history = self.may_be_from_history(&seen, now);
+        let Some(naming) = self.wire(link).and_then(|wire| wire.naming.as_mut()) else { return Ok(seen) };
         let mut named = NamedValues::new();
         if naming.is_of_last_update {
             named = naming.state.verify(&seen.certified.header).map_err(|_| Lie::Named)?;
             named.retain(|name, _| naming.due_at.contains_key(name));
-        } else if self.may_be_from_history(&seen, now) {
+        } else if may_be_from_history {
             return Ok(seen);
         }
         if naming.due_at.iter().any(|(name, &at)| at <= now.instant && !named.contains_key(name)) {
             return Err(Lie::Withheld);
         }
+        // A witness that has proved a name must go on.
+        naming.dropped.retain(|_, until| now.instant < *until);
+        let proved = named.keys().filter(|name| !naming.dropped.contains_key(name));
+        naming.due_at.extend(proved.map(|&name| (name, now.instant)));
         seen.named = named;
         Ok(seen)
     }

@@ -187,6 +187,24 @@ async fn a_gateway_that_ignores_a_new_name_is_left_after_five_seconds() {
     assert_eq!(relay.pass(Some).await.unwrap_err(), Trouble::Withholding);
 }
 
+#[tokio::test]
+async fn a_new_name_is_due_once_it_is_proved_unless_a_list_without_it_may_be_on_its_way() {
+    let mut relay = Relay::open(Follow::Citizen(1), &[]).await;
+    relay.rename(&NAMES).await;
+    relay.change();
+    relay.pass(Some).await.unwrap();
+    relay.change();
+    assert_eq!(relay.pass(|_| None).await.unwrap_err(), Trouble::Withholding);
+
+    let mut relay = Relay::open(Follow::Citizen(1), &NAMES).await;
+    relay.client.name([], relay.now()).unwrap();
+    relay.client.name(NAMES, relay.now()).unwrap();
+    relay.change();
+    relay.pass(Some).await.unwrap();
+    relay.change();
+    assert_eq!(relay.pass(|_| None).await.unwrap().named, NamedValues::new());
+}
+
 async fn naming(backstage: &Backstage, serving: &Serving, names: Vec<Name>) -> Raw {
     let mut stream = Raw::open(serving).await;
     stream.send(Request::Name(names)).await;

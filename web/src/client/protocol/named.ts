@@ -47,6 +47,8 @@ function changed(old: Uint8Array[], { count, changed }: HashChanges): Uint8Array
 export class Naming {
   /** By its rank, from when on the monotonic clock the witness owes each name. */
   #dueAt = new Map<number, number>();
+  /** The names that a list has dropped, and until when that list may still be on its way. */
+  readonly #dropped = new Map<number, number>();
   #names: Name[] = [];
   #entities = new Map<number, Held>();
   #pages = new Map<Hex, Uint8Array>();
@@ -55,9 +57,11 @@ export class Naming {
   #isFresh = false;
   #isOfLastUpdate = false;
 
-  /** The connection is sent this list. The names that are new to it are due from `dueAt`. */
+  /** The connection is sent this list. The names that are new to it are due from `dueAt` at the latest. */
   ask(names: Name[], dueAt: number): void {
-    this.#dueAt = new Map(names.map(rankOf).map((rank) => [rank, this.#dueAt.get(rank) ?? dueAt]));
+    const old = this.#dueAt;
+    this.#dueAt = new Map(names.map(rankOf).map((rank) => [rank, old.get(rank) ?? dueAt]));
+    for (const rank of old.keys()) if (!this.#dueAt.has(rank)) this.#dropped.set(rank, dueAt);
   }
 
   /** Checks all but the proof, which needs the header that follows. What is kept is copied out of its frame. */
@@ -106,6 +110,9 @@ export class Naming {
     const names = this.#isOfLastUpdate ? this.#names.filter((name) => this.#dueAt.has(rankOf(name))) : [];
     const proved = new Set(names.map(rankOf));
     if ([...this.#dueAt].some(([rank, dueAt]) => dueAt <= monotonicMs && !proved.has(rank))) return null;
+    // A witness that has proved a name must go on.
+    for (const [rank, until] of this.#dropped) if (until <= monotonicMs) this.#dropped.delete(rank);
+    for (const rank of proved) if (!this.#dropped.has(rank)) this.#dueAt.set(rank, monotonicMs);
     return names.map((name) => ({ ...name, bytes: this.#bytesOf(name) }));
   }
 
