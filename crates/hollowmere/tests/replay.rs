@@ -1,5 +1,7 @@
 //! `hollowmere replay` and `verify` on made-up histories, true and false.
 
+mod export;
+
 use std::{fs, path::Path, process::Command};
 
 use futures::executor::block_on;

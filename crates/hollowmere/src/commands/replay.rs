@@ -7,7 +7,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::{
     Program,
-    replay::{Differs, Replay, Source, UnstableTicks},
+    replay::{Differs, Export, Replay, Source, UnstableTicks},
 };
 
 #[derive(clap::Args)]
@@ -26,6 +26,10 @@ pub struct Args {
     #[arg(long, value_name = "ID", value_delimiter = ',')]
     #[arg(value_parser = clap::value_parser!(u32).range(..1 << (2 * ENTITY_DEPTH)))]
     entity: Vec<EntityId>,
+    /// Write the verified ticks, actions and changed entities here, as Parquet tables for DuckDB or
+    /// pandas. A folder that holds an export gets the ticks that it lacks.
+    #[arg(long, value_name = "FOLDER")]
+    export: Option<PathBuf>,
     /// Keep the replayed state here, so that the next replay goes on from it [default: a folder in
     /// ~/.cache, kept only while a replay is unfinished].
     #[arg(long, value_name = "FOLDER")]
@@ -44,6 +48,8 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     ensure!(args.to.is_some() || newest > Tick(0), "there is no tick of this world in {from}");
     ensure!(source.may_have(to), "the newest tick in {from} is {newest}");
 
+    let open_export = |folder| Export::open(folder, &founding, program.game);
+    let export = args.export.as_deref().map(open_export).transpose()?;
     let work = args.work.clone().unwrap_or_else(|| default_work(&founding, &args));
     fs::create_dir_all(&work).with_context(|| format!("cannot make {}", work.display()))?;
     let lock = fs::File::open(&work)?;
@@ -62,6 +68,9 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     ensure!(start <= to, "{} is already at tick {start}; pass another --work", work.display());
     if start > Tick(0) {
         println!("Resuming after tick {start}, from {}.", work.display());
+    }
+    if let Some(export) = export {
+        replay.export_to(export)?;
     }
 
     let bar = progress_bar("replaying ticks").with_position(start.0);
@@ -106,7 +115,8 @@ fn default_work(founding: &Founding, args: &Args) -> PathBuf {
     let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
     let cache = cache.or_else(|| Some(env::home_dir()?.join(".cache")));
     let here = env::current_dir().unwrap_or_default().display().to_string();
-    let command = (founding.id(), here, &args.from, args.to);
+    let export = args.export.as_ref().map(|folder| folder.display().to_string());
+    let command = (founding.id(), here, &args.from, args.to, export);
     let name = Domain::named("hollowmere/replay").hash_encoded(&command);
     cache.unwrap_or_else(env::temp_dir).join(format!("hollowmere/replay-{name:.16}"))
 }

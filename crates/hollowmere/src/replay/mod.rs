@@ -4,10 +4,12 @@
 //! them, and writing checkpoints, which keep memory flat and let a replay resume.
 
 mod checked;
+mod export;
 mod rescued;
 mod retry;
 mod source;
 
+pub use export::Export;
 pub use source::Source;
 
 use std::{
@@ -36,6 +38,7 @@ pub struct Replay {
     world: World,
     certified: Certified,
     unstable: UnstableTicks,
+    export: Option<Export>,
 }
 
 /// The ticks that gave their certified hash only when they were executed again.
@@ -86,7 +89,23 @@ impl Replay {
         }
         let executor = Executor::new(founding.clone(), game, threads.clone());
         let unstable = UnstableTicks::default();
-        Ok(Self { founding: founding.clone(), game, executor, store, world, certified, unstable })
+        Ok(Self {
+            founding: founding.clone(),
+            game,
+            executor,
+            store,
+            world,
+            certified,
+            unstable,
+            export: None,
+        })
+    }
+
+    /// From now on, every tick that is found good is also written there.
+    pub fn export_to(&mut self, mut export: Export) -> anyhow::Result<()> {
+        export.begin(&self.world, &self.certified.header)?;
+        self.export = Some(export);
+        Ok(())
     }
 
     pub fn unstable(&self) -> &UnstableTicks {
@@ -109,7 +128,7 @@ impl Replay {
         to: Tick,
         mut each: impl FnMut(&TickRecord, &Executed),
     ) -> anyhow::Result<()> {
-        let Self { founding, game, executor, store, world, certified, unstable } = self;
+        let Self { founding, game, executor, store, world, certified, unstable, export } = self;
         let (founding, store, first) = (&**founding, &*store, certified.tick().next());
         // The source has checked every certificate. Only those that are kept are checked again.
         let certify = |last: &Certificate| last.clone().verify(founding).expect("it passed before");
@@ -127,7 +146,8 @@ impl Replay {
                 let (rescued, record, has_true_seed) = read?;
                 let tick = record.tick();
                 let (base, next) = ((world.clone(), last.header), &record.certificate.header);
-                let (base, parent) = rescued.execute((founding, executor), base, next)?;
+                let (base, parent) =
+                    rescued.execute((founding, executor), base, next, export.as_mut())?;
                 rescued::check_chain(founding, &base, &parent)?;
                 // Only now, since under a forged chain even a true seed fails.
                 ensure!(
@@ -162,6 +182,9 @@ impl Replay {
                 {
                     founding.learn(handover)?;
                 }
+                if let Some(export) = export {
+                    export.add_tick(&record.inputs, &executed)?;
+                }
                 each(&record, &executed);
                 *world = executed.world.clone();
                 last = record.certificate.clone();
@@ -178,7 +201,7 @@ impl Replay {
             saver.join().expect("it does not panic").context("cannot write a checkpoint")
         });
         *certified = certify(&last);
-        result
+        result.and(export.as_mut().map_or(Ok(()), Export::finish))
     }
 
     /// So that the next replay in this folder starts after the last good tick.

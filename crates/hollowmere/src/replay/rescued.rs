@@ -3,6 +3,7 @@
 //! Such inputs come with no certificate. But the next record's header holds the state hash of the
 //! tick before it, and that covers all earlier inputs. So they count only if they lead to that hash.
 
+use super::Export;
 use anyhow::{Context, anyhow, ensure};
 use hollowmere_protocol::{Founding, HandoverError, Header, Inputs};
 use hollowmere_state::{Execute, World, succession};
@@ -19,9 +20,12 @@ impl Rescued {
         (founding, executor): (&Founding, &impl Execute),
         base: (World, Header),
         next: &Header,
+        export: Option<&mut Export>,
     ) -> anyhow::Result<(World, Header)> {
-        let execute = |version: &Vec<Inputs>| {
-            let step = |parent, inputs| execute_one(founding, executor, parent, inputs);
+        let execute = |version: &Vec<Inputs>, mut export: Option<&mut Export>| {
+            let step = |parent, inputs| {
+                execute_one(founding, executor, parent, inputs, export.as_deref_mut())
+            };
             let (world, header) = version.iter().try_fold(base.clone(), step)?;
             ensure!(
                 header.state_hash() == next.previous,
@@ -35,9 +39,16 @@ impl Rescued {
             return Ok(base);
         }
         let none = Err(anyhow!("there are none"));
-        let passed = self.0.iter().fold(none, |passed, it| passed.or_else(|_| execute(it)));
-        let passed = passed
+        let passed = self
+            .0
+            .iter()
+            .fold(none, |passed, it| passed.or_else(|_| anyhow::Ok((it, execute(it, None)?))));
+        let (version, passed) = passed
             .with_context(|| format!("the rescued inputs of ticks {first} to {last} are bad"))?;
+        // Only now are they known to be true.
+        if export.is_some() {
+            execute(version, export)?;
+        }
         eprintln!(
             "Ticks {first} to {last} have no record. Tick {} proves their rescued inputs.",
             next.tick
@@ -51,6 +62,7 @@ fn execute_one(
     executor: &impl Execute,
     (world, parent): (World, Header),
     inputs: &Inputs,
+    export: Option<&mut Export>,
 ) -> anyhow::Result<(World, Header)> {
     let tick = parent.tick.next();
     check_chain(founding, &world, &parent)?;
@@ -59,6 +71,9 @@ fn execute_one(
         "tick {tick} has a false signature"
     );
     let executed = executor.execute(&world, &parent, inputs)?;
+    if let Some(export) = export {
+        export.add_tick(inputs, &executed)?;
+    }
     Ok((executed.world, executed.header))
 }
 

@@ -1,0 +1,245 @@
+//! Writes replayed ticks as Parquet tables. `docs/export.md` describes them.
+//!
+//! The three tables are cut into files at the same ticks, and the file of `ticks` is the last to get its name. So that
+//! table says how far the export has come, and a later run goes on from there.
+
+mod table;
+
+use anyhow::{Context, ensure};
+use hollowmere_game::{Game, Json};
+use hollowmere_protocol::{Action, Entity, EntityId, Founding, Header, Inputs, Tick, area_of};
+use hollowmere_state::{Describer, Executed, World};
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use rayon::prelude::*;
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+use table::{Cell, Table};
+
+const TICKS: &str = "message ticks {
+    required int64 tick;
+    required int64 time (TIMESTAMP(MILLIS, true));
+    required int64 actions;
+    required binary state_hash (STRING);
+}";
+const ACTIONS: &str = "message actions {
+    required int64 tick;
+    required int64 time (TIMESTAMP(MILLIS, true));
+    required int64 citizen;
+    required binary verb (STRING);
+    required binary outcome (STRING);
+    required binary id (STRING);
+    required binary key (STRING);
+    required int64 sequence (INTEGER(64, false));
+    required binary verb_bytes;
+    required binary outcome_bytes;
+}";
+const ENTITIES: &str = "message entities {
+    required int64 tick;
+    required int64 time (TIMESTAMP(MILLIS, true));
+    required int64 id;
+    optional int64 area_x;
+    optional int64 area_y;
+    optional binary entity (STRING);
+    optional binary entity_bytes;
+}";
+
+/// In all tables together. An interrupted export loses at most so many.
+const FILE_ROWS: usize = 4_000_000;
+const FIRST_IDS_AT_ONCE: usize = 100_000;
+
+pub struct Export {
+    folder: PathBuf,
+    _lock: File,
+    founding: Arc<Founding>,
+    game: &'static dyn Game,
+    ticks: Table,
+    actions: Table,
+    entities: Table,
+    /// The ticks of the files that are being written are `first..next`.
+    first: Tick,
+    next: Tick,
+    row_count: usize,
+    /// A write has failed, so those files may hold a part of a tick.
+    is_broken: bool,
+}
+
+impl Export {
+    pub fn open(
+        folder: &Path,
+        founding: &Arc<Founding>,
+        game: &'static dyn Game,
+    ) -> anyhow::Result<Self> {
+        let ticks = Table::open(folder.join("ticks"), TICKS)?;
+        let lock = File::open(&ticks.folder)?;
+        ensure!(lock.try_lock().is_ok(), "another replay exports to {}", folder.display());
+        let next = tick_count(&ticks.folder)?;
+        let (path, world) = (folder.join("world.txt"), format!("{}\n", founding.id()));
+        if next == Tick(0) {
+            fs::write(&path, &world)?;
+        }
+        let exported =
+            fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        ensure!(exported == world, "{} holds the export of another world", folder.display());
+        let actions = Table::open(folder.join("actions"), ACTIONS)?;
+        let entities = Table::open(folder.join("entities"), ENTITIES)?;
+        [&ticks, &actions, &entities].into_iter().try_for_each(|table| table.truncate(next))?;
+        Ok(Self {
+            folder: folder.into(),
+            _lock: lock,
+            founding: founding.clone(),
+            game,
+            ticks,
+            actions,
+            entities,
+            first: next,
+            next,
+            row_count: 0,
+            is_broken: false,
+        })
+    }
+
+    /// Takes the state from which the replay goes on.
+    pub(super) fn begin(&mut self, world: &World, header: &Header) -> anyhow::Result<()> {
+        ensure!(
+            header.tick == Tick(0) || header.tick < self.next,
+            "{} lacks tick {}, but the replay resumes after tick {}; pass another --work",
+            self.folder.display(),
+            self.next,
+            header.tick
+        );
+        self.add(header, 0, |export| {
+            let ids = Vec::from_iter(export.founding.world.first_ids().into_iter().flatten());
+            ids.chunks(FIRST_IDS_AT_ONCE).try_for_each(|ids| export.add_entities(world, ids))
+        })
+    }
+
+    /// Takes a tick that came out as certified. One that the folder already has is passed over.
+    pub(super) fn add_tick(&mut self, inputs: &Inputs, executed: &Executed) -> anyhow::Result<()> {
+        self.add(&executed.header, executed.receipts.iter().len(), |export| {
+            export.add_actions(inputs, executed)?;
+            export.add_entities(&executed.world, &executed.changed)
+        })
+    }
+
+    /// Makes all that was added readable.
+    pub(super) fn finish(&mut self) -> anyhow::Result<()> {
+        if self.first == self.next || self.is_broken {
+            return Ok(());
+        }
+        let (first, tables) =
+            (self.first, [&mut self.actions, &mut self.entities, &mut self.ticks]);
+        let finished = tables.into_iter().try_for_each(|table| table.finish(first));
+        (self.first, self.row_count) = (self.next, 0);
+        self.note(finished)
+    }
+
+    fn add(
+        &mut self,
+        header: &Header,
+        action_count: usize,
+        add_rows: impl FnOnce(&mut Self) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        if header.tick < self.next {
+            return Ok(());
+        }
+        assert_eq!(header.tick, self.next, "a replay leaves no tick out");
+        let row = self.row([Cell::Number(action_count as u64), text(header.state_hash())]);
+        let added = add_rows(self).and_then(|()| self.ticks.extend(vec![row]));
+        self.note(added)?;
+        self.next += 1;
+        self.row_count += 1;
+        if self.row_count >= FILE_ROWS { self.finish() } else { Ok(()) }
+    }
+
+    fn note(&mut self, written: anyhow::Result<()>) -> anyhow::Result<()> {
+        self.is_broken |= written.is_err();
+        written.with_context(|| format!("cannot export to {}", self.folder.display()))
+    }
+
+    /// An input without a receipt changed nothing, and gets no row.
+    fn add_actions(&mut self, inputs: &Inputs, executed: &Executed) -> anyhow::Result<()> {
+        let describer = Describer::new(Some(self.game), &self.founding, &executed.world);
+        let start = self.row_start();
+        let row = |action: &Action| {
+            let id = action.id();
+            let receipt = executed.receipts.of(action.citizen).iter().find(|it| it.action == id)?;
+            let cells = [
+                Cell::Number(action.citizen.into()),
+                json(&describer.page(&action.verb)),
+                json(&describer.outcome(&receipt.outcome)),
+                text(id),
+                text(action.key),
+                Cell::Number(action.sequence),
+                Cell::bytes_of(&action.verb[..]),
+                Cell::bytes_of(&receipt.outcome[..]),
+            ];
+            Some(row(start, cells))
+        };
+        let rows: Vec<_> = inputs.par_iter().filter_map(row).collect();
+        self.row_count += rows.len();
+        self.actions.extend(rows)
+    }
+
+    fn add_entities(&mut self, world: &World, ids: &[EntityId]) -> anyhow::Result<()> {
+        let describer = Describer::new(Some(self.game), &self.founding, world);
+        let (start, is_first) = (self.row_start(), self.next == Tick(0));
+        let row = |&id: &EntityId| {
+            let record = world.record(id).unwrap_or_default();
+            let area = area_of(&record);
+            let bytes =
+                Entity::split_record(&record).map(|(_, rest)| &record[..record.len() - rest.len()]);
+            let cells = [
+                Cell::Number(id.into()),
+                area.map_or(Cell::Null, |area| Cell::Number(area.x.into())),
+                area.map_or(Cell::Null, |area| Cell::Number(area.y.into())),
+                bytes.map_or(Cell::Null, |_| json(&describer.entity(&record))),
+                bytes.map_or(Cell::Null, Cell::bytes_of),
+            ];
+            (bytes.is_some() || !is_first).then(|| row(start, cells))
+        };
+        let games_ids = ids.par_iter().filter(|&&id| id < hollowmere_game::IDS_MAX);
+        let rows: Vec<_> = games_ids.filter_map(row).collect();
+        self.row_count += rows.len();
+        self.entities.extend(rows)
+    }
+
+    fn row<const N: usize>(&self, cells: [Cell; N]) -> Vec<Cell> {
+        row(self.row_start(), cells)
+    }
+
+    /// The tick that is being added, and its boundary.
+    fn row_start(&self) -> [u64; 2] {
+        [self.next.0, self.founding.boundary_ms(self.next)]
+    }
+}
+
+fn row<const N: usize>(start: [u64; 2], cells: [Cell; N]) -> Vec<Cell> {
+    start.into_iter().map(Cell::Number).chain(cells).collect()
+}
+
+fn text(value: impl ToString) -> Cell {
+    Cell::bytes_of(value.to_string())
+}
+
+fn json(value: &Json) -> Cell {
+    Cell::bytes_of(serde_json::to_vec(value).expect("writing to memory cannot fail"))
+}
+
+/// How many ticks the files of this table hold, which must follow each other from tick 0.
+fn tick_count(folder: &Path) -> anyhow::Result<Tick> {
+    let mut next = Tick(0);
+    loop {
+        let path = folder.join(table::file_name(next));
+        if !path.try_exists()? {
+            return Ok(next);
+        }
+        let read = || anyhow::Ok(SerializedFileReader::new(File::open(&path)?)?);
+        let reader = read().with_context(|| format!("cannot read {}", path.display()))?;
+        let count = reader.metadata().file_metadata().num_rows();
+        ensure!(count > 0, "{} has no tick", path.display());
+        next = next.saturating_add(count.cast_unsigned());
+    }
+}

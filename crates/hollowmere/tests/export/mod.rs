@@ -1,0 +1,66 @@
+//! `replay --export`, read back with the Parquet library's own reader.
+
+use crate::{Case, Lie};
+use hollowmere_protocol::{Tick, encode};
+use parquet::{
+    file::reader::SerializedFileReader,
+    record::{Row, RowAccessor},
+};
+use std::fs;
+
+fn table(case: &Case, path: &str) -> Vec<Row> {
+    let files = fs::read_dir(case.folder.path().join(path)).unwrap().map(|it| it.unwrap().path());
+    let mut files = Vec::from_iter(files.filter(|path| path.extension().is_some()));
+    files.sort();
+    let rows = files.iter().flat_map(|path| SerializedFileReader::try_from(&**path).unwrap());
+    rows.map(Result::unwrap).collect()
+}
+
+fn tables(case: &Case, folder: &str) -> [Vec<Row>; 3] {
+    ["ticks", "actions", "entities"].map(|name| table(case, &format!("{folder}/{name}")))
+}
+
+#[test]
+fn an_export_has_every_tick_action_and_change_once_however_it_was_made() {
+    let case = Case::new(None);
+    case.expect("replay --from whole --export once", true, &case.hash(20));
+    let [ticks, actions, entities] = tables(&case, "once");
+    assert_eq!([ticks.len(), actions.len(), entities.len()], [21, 100, 400 + 100]);
+    assert_eq!(*ticks[20].get_string(3).unwrap(), case.hash(20));
+    let (last, action) = (&actions[99], &case.records[19].inputs[4]);
+    assert_eq!([0, 2].map(|column| last.get_long(column).unwrap()), [20, 4]);
+    assert_eq!(*last.get_string(5).unwrap(), action.id().to_string());
+    assert_eq!(last.get_bytes(8).unwrap().data(), &action.verb[..]);
+    assert!(entities[499].get_string(5).unwrap().contains("\"tick 20\""));
+
+    case.expect("replay --from whole --to 7 --work kept --export steps", true, "Replayed 7");
+    // As if a run had been killed between naming two tables' files.
+    let actions = case.folder.path().join("steps/actions");
+    fs::copy(actions.join("000000000000.parquet"), actions.join("000000000009.parquet")).unwrap();
+    case.expect("replay --from whole --to 12 --work kept --export steps", true, "Replayed 5");
+    case.expect("replay --from whole --work kept --export other", false, "other lacks tick 0");
+    for _ in 0..2 {
+        case.expect("replay --from whole --export steps", true, "Replayed 20");
+        assert_eq!(tables(&case, "steps"), tables(&case, "once"));
+    }
+
+    case.archive("holed", (1..=7).chain(9..=20));
+    let inputs = case.folder.path().join("holed/inputs");
+    let name = format!("000000000008.{:.8}.inputs", case.committee.founding.id());
+    fs::create_dir(&inputs).unwrap();
+    fs::write(inputs.join(name), encode(&case.records[7].inputs)).unwrap();
+    case.expect("replay --from holed --export rescued", true, &case.hash(20));
+    assert_eq!(tables(&case, "rescued"), tables(&case, "once"));
+
+    case.write("once/world.txt", "another\n".into());
+    case.expect("replay --from whole --export once", false, "the export of another world");
+}
+
+#[test]
+fn an_export_ends_before_the_first_bad_tick() {
+    for lie in [Lie::State(Tick(9)), Lie::Signature(Tick(9))] {
+        let case = Case::new(Some(lie));
+        case.expect("replay --from whole --export out", false, "tick 9 is bad");
+        assert_eq!(tables(&case, "out").map(|rows| rows.last().unwrap().get_long(0).unwrap()), [8; 3]);
+    }
+}
