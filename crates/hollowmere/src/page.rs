@@ -19,8 +19,14 @@ const NOT_BUILT: &str = "This build of Hollowmere was made without the page. \
     `cargo xtask build` makes one with it.\n";
 
 pub fn routes() -> Router {
+    if FILES.is_empty() { Router::new().route("/", get(NOT_BUILT)) } else { serve(FILES) }
+}
+
+/// Serves each file under its path, and `/index.html` as `/`. A file under `/assets/` is cached for
+/// good, and one that ends in `.gz` is the compressed form of another.
+pub fn serve(files: &'static [(&str, &[u8])]) -> Router {
     let mut routes = Router::new();
-    for &(path, bytes) in FILES.iter().filter(|(path, _)| !path.ends_with(".gz")) {
+    for &(path, bytes) in files.iter().filter(|(path, _)| !path.ends_with(".gz")) {
         // The bundler puts a hash of its contents in each asset's name.
         let cache =
             if path.starts_with("/assets/") { "max-age=31536000, immutable" } else { "no-cache" };
@@ -33,7 +39,7 @@ pub fn routes() -> Router {
         ];
         let route = if path == "/index.html" { "/" } else { path };
         // The bundler has compressed the files, so that a request costs the witness no processor time.
-        let gzipped = FILES.iter().find(|(other, _)| other.strip_suffix(".gz") == Some(path));
+        let gzipped = files.iter().find(|(other, _)| other.strip_suffix(".gz") == Some(path));
         let answer = move |request: HeaderMap| async move {
             match gzipped.filter(|_| accepts_gzip(&request)) {
                 Some(&(_, small)) => (headers, [(CONTENT_ENCODING, "gzip")], small).into_response(),
@@ -42,7 +48,7 @@ pub fn routes() -> Router {
         };
         routes = routes.route(route, get(answer));
     }
-    if FILES.is_empty() { routes.route("/", get(NOT_BUILT)) } else { routes }
+    routes
 }
 
 fn accepts_gzip(request: &HeaderMap) -> bool {
