@@ -30,6 +30,7 @@ fn an_export_has_every_tick_action_and_change_once_however_it_was_made() {
     let (last, action) = (&actions[99], &case.records[19].inputs[4]);
     assert_eq!([0, 2].map(|column| last.get_long(column).unwrap()), [20, 4]);
     assert_eq!(*last.get_string(5).unwrap(), action.id().to_string());
+    assert_eq!(last.get_string(3).unwrap(), r#"{"say":{"text":"tick 20"}}"#);
     assert_eq!(last.get_bytes(8).unwrap().data(), &action.verb[..]);
     assert!(entities[499].get_string(5).unwrap().contains("\"tick 20\""));
 

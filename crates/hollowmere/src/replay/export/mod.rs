@@ -168,7 +168,7 @@ impl Export {
             let receipt = executed.receipts.of(action.citizen).iter().find(|it| it.action == id)?;
             let cells = [
                 Cell::Number(action.citizen.into()),
-                json(&describer.page(&action.verb)),
+                json(&describer.verb(&action.verb)),
                 json(&describer.outcome(&receipt.outcome)),
                 text(id),
                 text(action.key),
