@@ -77,9 +77,16 @@ impl Client {
     }
 
     /// Adds the named things to the tick that this link has just brought.
-    pub(super) fn with_named(&mut self, link: LinkId, mut seen: Seen, now: Now) -> Result<Seen, Lie> {
+    pub(super) fn with_named(
+        &mut self,
+        link: LinkId,
+        mut seen: Seen,
+        now: Now,
+    ) -> Result<Seen, Lie> {
         let may_be_from_history = self.may_be_from_history(&seen, now);
-        let Some(naming) = self.wire(link).and_then(|wire| wire.naming.as_mut()) else { return Ok(seen) };
+        let Some(naming) = self.wire(link).and_then(|wire| wire.naming.as_mut()) else {
+            return Ok(seen);
+        };
         let mut named = NamedValues::new();
         if naming.is_of_last_update {
             named = naming.state.verify(&seen.certified.header).map_err(|_| Lie::Named)?;

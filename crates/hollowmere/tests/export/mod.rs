@@ -62,6 +62,9 @@ fn an_export_ends_before_the_first_bad_tick() {
     for lie in [Lie::State(Tick(9)), Lie::Signature(Tick(9))] {
         let case = Case::new(Some(lie));
         case.expect("replay --from whole --export out", false, "tick 9 is bad");
-        assert_eq!(tables(&case, "out").map(|rows| rows.last().unwrap().get_long(0).unwrap()), [8; 3]);
+        assert_eq!(
+            tables(&case, "out").map(|rows| rows.last().unwrap().get_long(0).unwrap()),
+            [8; 3]
+        );
     }
 }
