@@ -1,4 +1,4 @@
-// Plays the template's page and that of Marches in Chromium: `node pages.mjs TEMPLATE_URL MARCHES_URL`
+// Plays the template's page or that of Marches in Chromium: `node pages.mjs template|marches URL`
 
 import assert from "node:assert";
 import { chromium } from "../../web/node_modules/playwright-core/index.mjs";
@@ -20,6 +20,9 @@ async function join(url, name) {
 
 async function template(url) {
   const { page, click, shows } = await join(url, "<b>Ada</b>");
+  // Away from the bot's trees.
+  await click("Walk");
+  await shows("#status", "at 1, 0");
   await click("Plant");
   await click("Pick");
   await shows("#board", "<b>Ada</b>");
@@ -43,7 +46,8 @@ async function marches(url) {
 const refused = async (url) => (await join(url, "Raider")).shows("#last", "The game refused this join");
 
 try {
-  await Promise.all([template(process.argv[2]), marches(process.argv[3]), refused(process.argv[3])]);
+  const [game, url] = process.argv.slice(2);
+  await Promise.all(game === "template" ? [template(url)] : [marches(url), refused(url)]);
   assert.deepEqual(lookups, []);
 } finally {
   await browser.close();

@@ -61,17 +61,16 @@ class Fort(Struct, tag=2):
     seals: list[Hash]
 
 
-async def act(me: Client, verb: Struct) -> int:
-    """Returns the id of what the action made, if anything."""
-    fate = await me.act(verb.encode())
-    if fate.kind != "applied" or fate.engine_outcome:
-        sys.exit(f"{verb}: {fate.engine_outcome or fate.kind}")
-    match decode(Done | Made | Refused, fate.outcome):
-        case Refused(why):
-            sys.exit(f"{verb}: {why}")
-        case Made(entity):
-            return entity
-    return 0
+async def act(me: Client, verb: Struct) -> Done | Made | Refused:
+    """An action that never applied is safe to send again."""
+    while (fate := await me.act(verb.encode())).kind != "applied":
+        pass
+    return Refused(fate.engine_outcome) if fate.engine_outcome else decode(Done | Made | Refused, fate.outcome)
+
+
+async def make(me: Client, verb: Struct) -> int:
+    outcome = await act(me, verb)
+    return outcome.id if isinstance(outcome, Made) else sys.exit(f"{verb}: {outcome}")
 
 
 async def main(url: str = "http://127.0.0.1:7700") -> None:
@@ -83,18 +82,17 @@ async def main(url: str = "http://127.0.0.1:7700") -> None:
             entity, _ = read_record(tick.named.get(fort_id) or b"")
             return Fort.decode(entity.body) if entity else None
 
-        guild, *_ = await asyncio.gather(act(me, Found("Pythons")), *(act(me, Work()) for _ in range(8)))
-        caravan = await act(me, Send(Area(2, 1), 5))
+        guild, caravan = await asyncio.gather(make(me, Found("Pythons")), make(me, Send(Area(2, 1), 5)))
         me.name([fort_id, caravan])
-
-        salt = secrets.token_bytes(16)
-        await act(me, Seal(blake3(Sealed(me.citizen, 9, salt).encode()).digest()))
-        await me.until(lambda tick: (it := fort(tick)) and tick.number + REVEAL_TICKS >= (it.siege_ends or 0))
-        await act(me, Reveal(HOME, 9, salt))
+        while not ((last := fort(me.tick)) and last.holder == guild):
+            await asyncio.gather(*(act(me, Work()) for _ in range(8)))
+            salt = secrets.token_bytes(16)
+            await act(me, Seal(blake3(Sealed(me.citizen, 9, salt).encode()).digest()))
+            await me.until(lambda tick: (it := fort(tick)) and tick.number + REVEAL_TICKS >= (it.siege_ends or 0))
+            print("Revealing the bid:", await act(me, Reveal(HOME, 9, salt)))
+            await me.until(lambda tick: (it := fort(tick)) and it.siege_ends is None)
         await me.until(lambda tick: tick.named.get(caravan, b"") is None)
-        print("The caravan has arrived.")
-        after = fort(await me.until(lambda tick: (it := fort(tick)) and it.siege_ends is None))
-        print("The fort is ours." if after and after.holder == guild else "The fort went to another guild.")
+        print("The fort is ours, and the caravan has arrived.")
 
 
 if __name__ == "__main__":
