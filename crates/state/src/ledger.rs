@@ -99,8 +99,12 @@ impl<'a, S: Storage> Guarded<'a, S> {
         Entity::split_record(self.storage.record(id)?).filter(|(_, account)| !account.is_empty())
     }
 
+    /// An entity that had its id before that became a slot keeps it until the game removes it.
     fn is_slot(&self, id: EntityId) -> bool {
-        id < self.context.world.citizen_slots
+        let Context { world, added_slots, .. } = *self.context;
+        id < world.citizen_slots
+            || world.is_slot(id, added_slots)
+                && (self.storage.record(id).is_none() || self.citizen(id).is_some())
     }
 
     fn check_id(&self, id: EntityId) -> Result<(), &'static str> {

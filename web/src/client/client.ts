@@ -17,6 +17,7 @@ import { listOf } from "./protocol/named.ts";
 import { areaIndex } from "./protocol/proofs.ts";
 import { accountVerbOf } from "./protocol/records.ts";
 import { areasAround } from "./protocol/scenes.ts";
+import { addedSlotsMax, IDS_MAX } from "./protocol/seats.ts";
 import type { Surroundings, Verified } from "./protocol/verifier.ts";
 import { Stream, type PlaceInLine, type StreamEvents, type StreamOptions } from "./stream.ts";
 
@@ -39,7 +40,7 @@ const RECALL_MS_MAX = 10_000;
 /** A long search gets that time anew for each so many ticks, which is more than the world makes meanwhile. */
 const RECALL_STRIDE_TICKS = 32;
 /** The ids of voters, which can be followed as citizens are. */
-const [VOTERS_FROM, IDS_END] = [2 ** 24 - 1024, 2 ** 24];
+const IDS_END = 2 ** 24;
 const LAPSED = "This citizen has lapsed: it earned nothing and stayed away, so its id is open to others. Join anew.";
 
 /** An entity by its id, or one of its pages. */
@@ -92,7 +93,10 @@ function checkFollow(known: string, { record: { game, world } }: Founding, follo
     const { x, y } = follow.area;
     if (!isIn(x, world.areas_per_side) || !isIn(y, world.areas_per_side))
       throw new RangeError(`The area ${x}, ${y} is off the map, whose x and y are below ${world.areas_per_side}.`);
-  } else if (!isIn(follow.citizen, world.citizen_slots) && !isIn(follow.citizen, IDS_END, VOTERS_FROM))
+  } else if (
+    !isIn(follow.citizen, world.citizen_slots) &&
+    !isIn(follow.citizen, IDS_END, IDS_MAX - addedSlotsMax(world))
+  )
     throw new RangeError(`The id ${follow.citizen} is no citizen's: those are below ${world.citizen_slots}.`);
 }
 
@@ -228,8 +232,8 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
    */
   name(names: Iterable<Name>): void {
     const list = [...names].map((it) => (typeof it === "number" ? { entity: it, page: null } : { ...it }));
-    if (list.some(({ entity }) => entity >= VOTERS_FROM))
-      throw new RangeError(`A game's ids are below ${VOTERS_FROM}.`);
+    if (list.some(({ entity }) => entity >= IDS_MAX))
+      throw new RangeError(`A game's ids are below ${IDS_MAX}.`);
     this.#stream.name(listOf(list));
   }
 

@@ -8,9 +8,11 @@ mod export;
 mod rescued;
 mod retry;
 mod source;
+mod start;
 
 pub use export::Export;
 pub use source::Source;
+pub use start::prepare;
 
 use std::{
     path::Path,

@@ -105,7 +105,7 @@ impl Export {
     pub(super) fn begin(&mut self, world: &World, header: &Header) -> anyhow::Result<()> {
         ensure!(
             header.tick == Tick(0) || header.tick < self.next,
-            "{} lacks tick {}, but the replay resumes after tick {}; pass another --work",
+            "{} lacks tick {}, but the replay begins after tick {}; pass another --work, and no --since",
             self.folder.display(),
             self.next,
             header.tick
