@@ -232,8 +232,7 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
    */
   name(names: Iterable<Name>): void {
     const list = [...names].map((it) => (typeof it === "number" ? { entity: it, page: null } : { ...it }));
-    if (list.some(({ entity }) => entity >= IDS_MAX))
-      throw new RangeError(`A game's ids are below ${IDS_MAX}.`);
+    if (list.some(({ entity }) => entity >= IDS_MAX)) throw new RangeError(`A game's ids are below ${IDS_MAX}.`);
     this.#stream.name(listOf(list));
   }
 
