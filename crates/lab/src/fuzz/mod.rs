@@ -20,7 +20,7 @@ use script::Script;
 
 type Target = fn(Script);
 
-const TARGETS: [(&str, Target); 15] = [
+const TARGETS: [(&str, Target); 16] = [
     ("values", game::values),
     ("ticks", game::ticks),
     ("founding", game::founding),
