@@ -109,6 +109,10 @@ impl<C: WallClock + Send + Sync + 'static> Tap<C> {
 }
 
 impl<C: WallClock + Send + Sync + 'static> Outbox for Tap<C> {
+    fn favor(&self, peer: hollowmere_protocol::WitnessId) {
+        self.inner.favor(peer);
+    }
+
     fn send(&self, to: To, channel: Channel, message: Bytes) {
         let (epoch, contents) = envelope::open(message.clone());
         let epoch = if channel == Channel::Votes { epoch } else { Epoch(0) };

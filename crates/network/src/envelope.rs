@@ -5,7 +5,7 @@
 
 use crate::{Channel, Outbox, To};
 use bytes::Bytes;
-use hollowmere_protocol::Epoch;
+use hollowmere_protocol::{Epoch, WitnessId};
 use std::sync::Arc;
 
 const MARK: [u8; 8] = [0xff; 8];
@@ -39,5 +39,9 @@ pub struct InEpoch(pub Epoch, pub Arc<dyn Outbox>);
 impl Outbox for InEpoch {
     fn send(&self, to: To, channel: Channel, message: Bytes) {
         self.1.send(to, channel, wrap(self.0, message));
+    }
+
+    fn favor(&self, peer: WitnessId) {
+        self.1.favor(peer);
     }
 }

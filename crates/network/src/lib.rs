@@ -70,6 +70,10 @@ pub enum To {
 pub trait Outbox: Send + Sync + 'static {
     /// Never waits.
     fn send(&self, to: To, channel: Channel, message: Bytes);
+
+    /// From now on this peer's copy of a message leaves first. All copies of a batch take tens of
+    /// milliseconds to leave, and the leader needs its own a hop sooner than anybody else.
+    fn favor(&self, _peer: WitnessId) {}
 }
 
 pub trait Deliver: Send + Sync + 'static {

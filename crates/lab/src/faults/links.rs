@@ -153,6 +153,10 @@ impl<C: Clock + Spawner> FaultyOutbox<C> {
 }
 
 impl<C: Clock> Outbox for FaultyOutbox<C> {
+    fn favor(&self, peer: WitnessId) {
+        self.inner.favor(peer);
+    }
+
     fn send(&self, to: To, channel: Channel, message: Bytes) {
         let peers = match &to {
             To::All => &self.others[..],

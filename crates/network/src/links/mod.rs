@@ -4,6 +4,7 @@
 //! time: a congestion window that only congestion shrinks (`window.rs`), a stream of their own for
 //! votes (`streams.rs`), and parity in place of resending (`parity.rs`). See `docs/network.md`.
 
+mod acks;
 mod callers;
 mod calls;
 #[cfg(test)]
@@ -39,7 +40,7 @@ use bytes::{Bytes, BytesMut};
 use callers::Callers;
 use hollowmere_host::{Budget, time};
 use hollowmere_protocol::{
-    Founding,
+    Founding, WitnessId,
     keys::{PublicKey, SecretKey},
 };
 use link::{Hello, Link};
@@ -135,8 +136,12 @@ pub struct Links {
     /// Anybody can offer a hand-over, and to check one takes milliseconds.
     false_handovers: Budget,
     lookups: Vec<(PublicKey, Address)>,
+    /// See [`crate::Outbox::favor`].
+    pub favored: Option<WitnessId>,
     chores_at: Instant,
     chore_count: u64,
+    /// The favored peer's link, if it has a new message to send.
+    first: Option<ConnectionHandle>,
     buffer: Vec<u8>,
 }
 
@@ -156,8 +161,10 @@ impl Links {
             twins: Twins::new(&world, setup.key.clone(), process),
             false_handovers: Budget::per_second(10, 1),
             lookups: Vec::new(),
+            favored: None,
             chores_at: now,
             chore_count: 0,
+            first: None,
             buffer: Vec::new(),
             setup,
         }
@@ -183,6 +190,9 @@ impl Links {
                 && let Some((handle, _)) = peer.contact.chosen
             {
                 self.table[handle].push(Class::of(channel), frame.clone());
+                if self.favored == Some(peer.seat) {
+                    self.first = Some(handle);
+                }
             }
         }
     }
@@ -218,7 +228,7 @@ impl Links {
                 link.connection.handle_event(event);
                 link.wake_at = None;
                 if let Some(id) = parity::connection_id(datagram).filter(|_| link.is_welcomed()) {
-                    link.restorer.handle_datagram(datagram);
+                    link.handle_datagram(datagram, now);
                     if link.id != Some(id) {
                         link.id.replace(id).and_then(|old| self.ids.remove(&old));
                         self.ids.insert(id, handle);
@@ -245,7 +255,13 @@ impl Links {
         if now >= self.chores_at {
             self.do_chores(now);
         }
-        for handle in self.table.find(|link| link.wake_at.is_none_or(|at| at <= now)) {
+        let mut due = self.table.find(|link| link.wake_at.is_none_or(|at| at <= now));
+        if let Some(first) = self.first.take()
+            && let Some(at) = due.iter().position(|&handle| handle == first)
+        {
+            due.rotate_left(at);
+        }
+        for handle in due {
             // Serving one link can end another.
             if self.table.0.contains_key(&handle)
                 && let Err(why) = self.serve(handle, now)

@@ -119,13 +119,22 @@ pub struct Reader {
     quotas: [Budget; Channel::ALL.len() + 1],
     /// A peer beyond its quota is read more slowly, which pushes a flood back to its sender.
     pub paused_until: Option<Instant>,
+    /// Until QUIC says that more has come.
+    pub is_drained: bool,
 }
 
 impl Reader {
     pub fn new(class: Class) -> Self {
         let mut quotas = [Budget::per_second(400, 256); _];
         quotas[Channel::ALL.len()] = Budget::per_second(30, 30);
-        Self { class, head: None, partial: Vec::new(), quotas, paused_until: None }
+        Self {
+            class,
+            head: None,
+            partial: Vec::new(),
+            quotas,
+            paused_until: None,
+            is_drained: false,
+        }
     }
 
     /// The next whole frame's kind and message.
@@ -136,7 +145,7 @@ impl Reader {
         now: Instant,
     ) -> Result<Option<(u8, Bytes)>, Breach> {
         self.paused_until.take_if(|until| *until <= now);
-        if self.paused_until.is_some() {
+        if self.is_drained || self.paused_until.is_some() {
             return Ok(None);
         }
         let stream = StreamId::new(!connection.side(), Dir::Uni, self.class as u64);
@@ -144,6 +153,7 @@ impl Reader {
         let mut chunks = stream.read(true).or(Err(Breach))?;
         let frame = self.read(&mut chunks, bytes_max);
         let _ = chunks.finalize();
+        self.is_drained = matches!(frame, Ok(None));
         if let Ok(Some((kind, _))) = frame {
             let debt = self.quotas[Channel::ALL.len().min(kind.into())].charge(1, coarse(now));
             self.paused_until = (!debt.is_zero()).then(|| now + debt);

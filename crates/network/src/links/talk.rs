@@ -13,7 +13,7 @@ use super::{
 use crate::{Channel, envelope};
 use bytes::Bytes;
 use hollowmere_protocol::{Epoch, Handover, decode};
-use quinn_proto::{ConnectionHandle, Event};
+use quinn_proto::{ConnectionHandle, Event, StreamEvent};
 use std::time::Instant;
 
 impl Links {
@@ -32,6 +32,12 @@ impl Links {
             match event {
                 Event::Connected => self.handle_connected(handle)?,
                 Event::ConnectionLost { reason } => return Err(reason.into()),
+                Event::Stream(StreamEvent::Opened { .. }) => {
+                    self.table[handle].handle_readable(None)
+                }
+                Event::Stream(StreamEvent::Readable { id }) => {
+                    self.table[handle].handle_readable(Some(id));
+                }
                 _ => {}
             }
         }

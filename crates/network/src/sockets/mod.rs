@@ -11,7 +11,7 @@ use crate::{
     links::{LinkReport, Links, Setup, Wire},
 };
 use bytes::Bytes;
-use hollowmere_protocol::keys::PublicKey;
+use hollowmere_protocol::{WitnessId, keys::PublicKey};
 use mio::{Events, Poll, Token, Waker};
 use parking_lot::Mutex;
 use std::{
@@ -32,7 +32,10 @@ const WAKER: Token = Token(usize::MAX);
 /// Messages on their way to the thread, which takes them all at each turn.
 const HANDED_MAX: usize = 16_384;
 /// After a turn in which something came, so that the next takes many peers' datagrams for one wake-up.
-const REST: Duration = Duration::from_millis(1);
+/// A message to send ends it.
+const REST: Duration = Duration::from_millis(2);
+/// A turn that took so many datagrams from one socket is followed by no rest, or the socket could overflow.
+const BUSY_DATAGRAMS: usize = 48;
 const REPORT_EVERY: Duration = Duration::from_millis(500);
 
 type Message = (To, Channel, Bytes);
@@ -42,6 +45,7 @@ type Lookup = (PublicKey, io::Result<Vec<SocketAddr>>);
 pub struct Network {
     messages: SyncSender<Message>,
     waker: Waker,
+    favored: Mutex<Option<WitnessId>>,
     reports: Mutex<Vec<LinkReport>>,
     sent_bytes: Arc<AtomicU64>,
 }
@@ -62,6 +66,10 @@ impl Outbox for Network {
         let _ = self.messages.try_send((to, channel, message));
         let _ = self.waker.wake();
     }
+
+    fn favor(&self, peer: WitnessId) {
+        *self.favored.lock() = Some(peer);
+    }
 }
 
 /// Keeps a link to every witness, as the founding record learns of them. A newcomer's links open
@@ -76,7 +84,8 @@ pub fn connect(
     let (messages, handed) = mpsc::sync_channel(HANDED_MAX);
     let waker = Waker::new(poll.registry(), WAKER)?;
     let (reports, sent_bytes) = (Mutex::default(), sockets.sent_bytes.clone());
-    let network = Arc::new(Network { messages, waker, reports, sent_bytes });
+    let network =
+        Arc::new(Network { messages, waker, favored: Mutex::default(), reports, sent_bytes });
     let links = Links::new(setup, wire, Instant::now());
     let driver = Driver { links, sockets, poll, handed, network: Arc::downgrade(&network) };
     thread::Builder::new().name("links".into()).spawn(move || driver.run())?;
@@ -98,14 +107,20 @@ impl Driver {
         // Sockets take turns, so that a flood on one holds up neither the others nor what we send.
         let mut readable = BTreeSet::new();
         let mut report_at = Instant::now();
-        while self.network.strong_count() > 0 {
-            let (now, has_received) = (Instant::now(), !readable.is_empty());
+        let mut interrupting = None;
+        while let Some(favored) = self.network.upgrade().map(|it| *it.favored.lock()) {
+            self.links.favored = favored;
+            let (now, mut most_received) = (Instant::now(), 0);
             readable.retain(|&socket| {
+                let mut received = 0;
                 self.sockets.receive(socket, &mut buffers, |from, to, datagram| {
                     self.links.handle_datagram(from, to, datagram, now);
+                    received += 1;
+                    most_received = received.max(most_received);
                 })
             });
-            for (to, channel, message) in self.handed.try_iter().take(HANDED_MAX) {
+            let handed = interrupting.take().into_iter().chain(self.handed.try_iter());
+            for (to, channel, message) in handed.take(HANDED_MAX) {
                 self.links.handle_message(to, channel, message, now);
             }
             lookups.try_iter().for_each(|(key, found)| self.links.handle_lookup(key, found, now));
@@ -117,10 +132,11 @@ impl Driver {
                 *network.reports.lock() = self.links.reports();
                 report_at = now + REPORT_EVERY;
             }
-            if has_received && readable.is_empty() {
-                thread::sleep(now + REST - Instant::now());
+            if (1..BUSY_DATAGRAMS).contains(&most_received) && readable.is_empty() {
+                interrupting = self.handed.recv_timeout(now + REST - Instant::now()).ok();
             }
-            let wait = if readable.is_empty() { wake_at - Instant::now() } else { Duration::ZERO };
+            let is_idle = readable.is_empty() && interrupting.is_none();
+            let wait = if is_idle { wake_at - Instant::now() } else { Duration::ZERO };
             if let Err(error) = self.poll.poll(&mut events, Some(wait)) {
                 assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot poll: {error}");
             }
