@@ -128,14 +128,16 @@ impl Claims {
             }
         }
         for claim in new {
-            self.by_batch.entry(claim.head).or_default().insert(from, claim.is_first_hand);
+            let holders = self.by_batch.entry(claim.head).or_default();
+            holders.insert(from, claim.is_first_hand);
+            holders.date_quorums(self.quorum, now);
+            self.may_be_lacking |=
+                holders.all.count() == self.faults_max + 1 && self.wide.insert(claim.head);
         }
-        for claim in old.iter().chain(new) {
+        for claim in &old {
             let Some(holders) = self.by_batch.get_mut(&claim.head) else { continue };
             holders.date_quorums(self.quorum, now);
-            if holders.all.count() > self.faults_max {
-                self.may_be_lacking |= self.wide.insert(claim.head);
-            } else {
+            if holders.all.count() <= self.faults_max {
                 self.wide.remove(&claim.head);
             }
             if holders.all.count() == 0 {
@@ -167,7 +169,7 @@ impl Claims {
             holders.insert(from, claim.is_first_hand);
             holders.date_quorums(self.quorum, now);
             self.may_be_lacking |=
-                holders.all.count() > self.faults_max && self.wide.insert(claim.head);
+                holders.all.count() == self.faults_max + 1 && self.wide.insert(claim.head);
             true
         });
         claims
