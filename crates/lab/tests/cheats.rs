@@ -144,6 +144,11 @@ fn a_silent_leader_is_replaced_and_withheld_batches_delay_no_tick() {
 }
 
 #[test]
+fn lies_in_packed_batches_and_their_dictionaries_delay_no_tick() {
+    Story::of("mispack").shows(&["mispacked a batch", "was asked for its keys"]);
+}
+
+#[test]
 fn a_censoring_leader_is_replaced_and_dropped_actions_get_through() {
     let story = Story::of("censor");
     story.shows(&["left out a batch", "dropped an action", "a quorum has long held"]);
