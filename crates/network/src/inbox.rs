@@ -1,6 +1,6 @@
 //! Messages that have arrived. Peers take turns and each has its own bound, so a flood costs only the flooder.
 
-use crate::{Channel, Deliver, MESSAGE_BYTES_MAX, URGENT_BYTES_MAX, envelope};
+use crate::{Awaited, Channel, Deliver, MESSAGE_BYTES_MAX, URGENT_BYTES_MAX, envelope};
 use bytes::Bytes;
 use hollowmere_protocol::{Epoch, WitnessId};
 use parking_lot::Mutex;
@@ -30,7 +30,9 @@ impl Inbox {
             let bytes_max =
                 if channel.is_urgent() { URGENT_BYTES_MAX } else { 4 * MESSAGE_BYTES_MAX };
             let peers = vec![Waiting::default(); witness_count];
-            (Mutex::new(Queue { peers, turns: VecDeque::new(), bytes_max }), Notify::new())
+            let queue =
+                Queue { peers, turns: VecDeque::new(), bytes_max, lacking: 0, counts: |_| true };
+            (Mutex::new(queue), Notify::new())
         });
         let (epochs, is_chain_loaded) = Default::default();
         Self { channels: Arc::new(channels), witness_count, epochs, is_chain_loaded }
@@ -59,8 +61,13 @@ impl Inbox {
 
     fn push(&self, from: WitnessId, channel: Channel, message: Bytes) {
         let (queue, arrived) = &self.channels[channel as usize];
-        queue.lock().push(from, message);
-        arrived.notify_one();
+        let mut queue = queue.lock();
+        queue.lacking = queue.lacking.saturating_sub((queue.counts)(&message).into());
+        queue.push(from, message);
+        if queue.lacking == 0 {
+            drop(queue);
+            arrived.notify_one();
+        }
     }
 
     /// Loses nothing if dropped while it waits. A channel has one reader at a time.
@@ -69,14 +76,19 @@ impl Inbox {
             if let Some(message) = self.try_recv(channel) {
                 return message;
             }
-            self.channels[channel as usize].1.notified().await;
+            self.ready(channel).await;
         }
     }
 
     /// Waits until [`Self::try_recv`] has something.
     pub async fn ready(&self, channel: Channel) {
+        self.gather(channel, Awaited::any(1)).await;
+    }
+
+    /// Waits until these messages are here. No other arrival wakes the reader.
+    pub(crate) async fn gather(&self, channel: Channel, awaited: Awaited) {
         let (queue, arrived) = &self.channels[channel as usize];
-        while queue.lock().turns.is_empty() {
+        while !queue.lock().has(awaited) {
             arrived.notified().await;
         }
     }
@@ -110,6 +122,9 @@ struct Queue {
     /// The peers that have messages waiting.
     turns: VecDeque<WitnessId>,
     bytes_max: usize,
+    /// The reader is woken once so many more messages have come that count.
+    lacking: usize,
+    counts: fn(&[u8]) -> bool,
 }
 
 #[derive(Clone, Default)]
@@ -125,6 +140,13 @@ impl Waiting {
 }
 
 impl Queue {
+    fn has(&mut self, Awaited { count, counts }: Awaited) -> bool {
+        let waiting = self.turns.iter().flat_map(|&from| &self.peers[usize::from(from)].messages);
+        self.lacking = count - waiting.filter(|message| counts(message)).take(count).count();
+        self.counts = counts;
+        self.lacking == 0
+    }
+
     /// When a peer's share is full its oldest message goes, since the newest says the most.
     fn push(&mut self, from: WitnessId, message: Bytes) {
         let Some(waiting) = self.peers.get_mut(usize::from(from)) else { return };

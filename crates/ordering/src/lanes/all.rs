@@ -119,7 +119,9 @@ impl Lanes {
             );
         }
         if is_admitted {
-            effects.push(Effect::Check(Arrival { batch, from, at: now, suspect }));
+            let claimed_count = lane.claims.holders(&batch.head).all.count();
+            let is_late = from != batch.lane || claimed_count > self.founding.faults_max();
+            effects.push(Effect::Check(Arrival { batch, from, at: now, suspect, is_late }));
         }
     }
 
@@ -164,7 +166,7 @@ impl Lanes {
 
     pub fn handle_valid(
         &mut self,
-        Arrival { batch, at, .. }: Arrival,
+        Arrival { batch, at, is_late, .. }: Arrival,
         wants: &mut Wants,
         effects: &mut Effects,
         now: Now,
@@ -183,7 +185,8 @@ impl Lanes {
             wants.want(wanted, false, Some(batch.lane), now.instant);
         }
         // Others claimed this batch long ago, and their quorum may lack only this witness's claim.
-        if lane.claims.holders(&batch.head).all.count() > self.founding.faults_max() {
+        // A slow check is no reason for a report, or busy machines would give each other more to do.
+        if is_late && lane.claims.holders(&batch.head).all.count() > self.founding.faults_max() {
             self.reports.owe(Owed::News);
             self.to_fetch.insert(batch.lane);
         }
@@ -277,6 +280,7 @@ impl Lanes {
         effects: &mut Effects,
         now: Instant,
     ) -> Instant {
+        self.reports.backlog = self.peers.backlog();
         self.reports.poll(me, borne, &mut self.lanes, effects, now)
     }
 
