@@ -1,6 +1,6 @@
 //! Messages that have arrived. Peers take turns and each has its own bound, so a flood costs only the flooder.
 
-use crate::{Awaited, Channel, Deliver, MESSAGE_BYTES_MAX, URGENT_BYTES_MAX, envelope};
+use crate::{Channel, Deliver, MESSAGE_BYTES_MAX, URGENT_BYTES_MAX, envelope};
 use bytes::Bytes;
 use hollowmere_protocol::{Epoch, WitnessId};
 use parking_lot::Mutex;
@@ -30,9 +30,7 @@ impl Inbox {
             let bytes_max =
                 if channel.is_urgent() { URGENT_BYTES_MAX } else { 4 * MESSAGE_BYTES_MAX };
             let peers = vec![Waiting::default(); witness_count];
-            let queue =
-                Queue { peers, turns: VecDeque::new(), bytes_max, lacking: 0, counts: |_| true };
-            (Mutex::new(queue), Notify::new())
+            (Mutex::new(Queue { peers, turns: VecDeque::new(), bytes_max }), Notify::new())
         });
         let (epochs, is_chain_loaded) = Default::default();
         Self { channels: Arc::new(channels), witness_count, epochs, is_chain_loaded }
@@ -61,13 +59,8 @@ impl Inbox {
 
     fn push(&self, from: WitnessId, channel: Channel, message: Bytes) {
         let (queue, arrived) = &self.channels[channel as usize];
-        let mut queue = queue.lock();
-        queue.lacking = queue.lacking.saturating_sub((queue.counts)(&message).into());
-        queue.push(from, message);
-        if queue.lacking == 0 {
-            drop(queue);
-            arrived.notify_one();
-        }
+        queue.lock().push(from, message);
+        arrived.notify_one();
     }
 
     /// Loses nothing if dropped while it waits. A channel has one reader at a time.
@@ -76,19 +69,14 @@ impl Inbox {
             if let Some(message) = self.try_recv(channel) {
                 return message;
             }
-            self.ready(channel).await;
+            self.channels[channel as usize].1.notified().await;
         }
     }
 
     /// Waits until [`Self::try_recv`] has something.
     pub async fn ready(&self, channel: Channel) {
-        self.gather(channel, Awaited::any(1)).await;
-    }
-
-    /// Waits until these messages are here. No other arrival wakes the reader.
-    pub(crate) async fn gather(&self, channel: Channel, awaited: Awaited) {
         let (queue, arrived) = &self.channels[channel as usize];
-        while !queue.lock().has(awaited) {
+        while queue.lock().turns.is_empty() {
             arrived.notified().await;
         }
     }
@@ -122,9 +110,6 @@ struct Queue {
     /// The peers that have messages waiting.
     turns: VecDeque<WitnessId>,
     bytes_max: usize,
-    /// The reader is woken once so many more messages have come that count.
-    lacking: usize,
-    counts: fn(&[u8]) -> bool,
 }
 
 #[derive(Clone, Default)]
@@ -140,13 +125,6 @@ impl Waiting {
 }
 
 impl Queue {
-    fn has(&mut self, Awaited { count, counts }: Awaited) -> bool {
-        let waiting = self.turns.iter().flat_map(|&from| &self.peers[usize::from(from)].messages);
-        self.lacking = count - waiting.filter(|message| counts(message)).take(count).count();
-        self.counts = counts;
-        self.lacking == 0
-    }
-
     /// When a peer's share is full its oldest message goes, since the newest says the most.
     fn push(&mut self, from: WitnessId, message: Bytes) {
         let Some(waiting) = self.peers.get_mut(usize::from(from)) else { return };

@@ -10,14 +10,12 @@ pub mod fetcher;
 mod inbox;
 pub mod links;
 mod peers;
-mod rest;
 mod sockets;
 
 pub use address::{Address, AddressError};
 pub use ask::{Asker, Peers, Topic};
 pub use inbox::Inbox;
 pub use peers::{Offence, PeerTable, Pong};
-pub use rest::{Awaited, Rest};
 pub use sockets::{Network, Sockets, connect, probe};
 
 use bytes::Bytes;

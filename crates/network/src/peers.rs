@@ -95,13 +95,7 @@ type Rows = BTreeMap<WitnessId, Peer>;
 /// One table for each node and epoch, so that no newcomer answers for its seat's last holder. All
 /// clones share it.
 #[derive(Clone, Default)]
-pub struct PeerTable(Arc<Mutex<Arc<Mutex<Known>>>>);
-
-#[derive(Default)]
-struct Known {
-    rows: Rows,
-    backlog: Duration,
-}
+pub struct PeerTable(Arc<Mutex<Arc<Mutex<Rows>>>>);
 
 impl PeerTable {
     /// A witness speaks to all in every tick, so this much silence is three messages lost in a row.
@@ -142,16 +136,6 @@ impl PeerTable {
         self.update(peer, |peer| peer.pong.replace(pong))
     }
 
-    pub fn handle_backlog(&self, backlog: Duration) {
-        self.0.lock().lock().backlog = backlog;
-    }
-
-    /// How much longer than usual a quorum takes to answer, because links or machines are full.
-    /// Nothing should be repeated sooner: the first copy is still in a queue, which a second lengthens.
-    pub fn backlog(&self) -> Duration {
-        self.0.lock().lock().backlog
-    }
-
     /// The last pong of each peer that has sent one.
     pub fn pongs(&self) -> Vec<Pong> {
         self.with_rows(|rows| rows.values().filter_map(|peer| peer.pong).collect())
@@ -165,11 +149,6 @@ impl PeerTable {
             // A peer that is starting reports less than its history holds.
             peer.tip = peer.tip.max(saved);
         });
-    }
-
-    /// The tick in the peer's last report.
-    pub fn saved(&self, peer: WitnessId) -> Tick {
-        self.get(peer).report.map_or(Tick(0), |(saved, _)| saved)
     }
 
     /// The newest tick that more than `count` peers have just reported. Old reports do not count,
@@ -228,7 +207,7 @@ impl PeerTable {
     }
 
     fn with_rows<T>(&self, work: impl FnOnce(&mut Rows) -> T) -> T {
-        work(&mut self.0.lock().lock().rows)
+        work(&mut self.0.lock().lock())
     }
 }
 

@@ -109,10 +109,10 @@ impl Chain {
         }
     }
 
-    /// A cut and its ancestors, as far back as a witness needs them that has `saved` this tick.
-    pub fn answer(&self, digest: &Hash, saved: Tick) -> Vec<Cut> {
+    /// A cut and its ancestors.
+    pub fn answer(&self, digest: &Hash) -> Vec<Cut> {
         let ancestors = std::iter::successors(self.get(digest), |cut| {
-            Some(self.kept.get(&cut.parent).filter(|_| cut.closed > saved)?.cut.clone())
+            Some(self.kept.get(&cut.parent)?.cut.clone())
         });
         ancestors.take(Self::ANSWER_MAX).map(|cut| (*cut).clone()).collect()
     }
@@ -133,19 +133,6 @@ impl Chain {
 mod tests {
     use super::*;
     use hollowmere_testing::TestCommittee;
-
-    #[test]
-    fn a_witness_that_missed_one_proposal_gets_no_old_cuts_with_it() {
-        let founding = TestCommittee::of(4).founding;
-        let founders = founding.committees.founders();
-        let (mut chain, mut cut) = (Chain::new(founders), Cut::first(founders));
-        for closed in (1..=40).map(Tick) {
-            cut = Cut { closed, parent: cut.digest(), ..cut };
-            chain.keep(cut.digest(), &Arc::new(cut.clone()), true, &mut Effects::default());
-        }
-        let counts = [39, 0].map(|saved| chain.answer(&cut.digest(), Tick(saved)).len());
-        assert_eq!(counts, [2, Chain::ANSWER_MAX]);
-    }
 
     #[test]
     fn an_answer_that_comes_again_and_again_pushes_out_no_proposal() {

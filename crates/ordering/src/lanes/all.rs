@@ -119,9 +119,7 @@ impl Lanes {
             );
         }
         if is_admitted {
-            let claimed_count = lane.claims.holders(&batch.head).all.count();
-            let is_late = from != batch.lane || claimed_count > self.founding.faults_max();
-            effects.push(Effect::Check(Arrival { batch, from, at: now, suspect, is_late }));
+            effects.push(Effect::Check(Arrival { batch, from, at: now, suspect }));
         }
     }
 
@@ -166,7 +164,7 @@ impl Lanes {
 
     pub fn handle_valid(
         &mut self,
-        Arrival { batch, at, is_late, .. }: Arrival,
+        Arrival { batch, at, .. }: Arrival,
         wants: &mut Wants,
         effects: &mut Effects,
         now: Now,
@@ -185,8 +183,7 @@ impl Lanes {
             wants.want(wanted, false, Some(batch.lane), now.instant);
         }
         // Others claimed this batch long ago, and their quorum may lack only this witness's claim.
-        // A slow check is no reason for a report, or busy machines would give each other more to do.
-        if is_late && lane.claims.holders(&batch.head).all.count() > self.founding.faults_max() {
+        if lane.claims.holders(&batch.head).all.count() > self.founding.faults_max() {
             self.reports.owe(Owed::News);
             self.to_fetch.insert(batch.lane);
         }
@@ -280,7 +277,6 @@ impl Lanes {
         effects: &mut Effects,
         now: Instant,
     ) -> Instant {
-        self.reports.backlog = self.peers.backlog();
         self.reports.poll(me, borne, &mut self.lanes, effects, now)
     }
 

@@ -33,8 +33,6 @@ pub struct Arrival {
     pub at: Instant,
     /// The lane had a bad batch lately, so this one is checked alone, and cannot spoil a pool.
     pub suspect: bool,
-    /// Whether it was fetched, or an honest witness's claim came before it.
-    pub is_late: bool,
 }
 
 impl Arrival {
@@ -156,7 +154,7 @@ mod tests {
             let [burst, honest] = [0, 1].map(|lane| scene.batch(lane, Head::default(), 400));
             for batch in std::iter::repeat_n(burst, 40).chain([honest]) {
                 let (from, at) = (batch.lane, Instant::default());
-                checker.push(Arrival { batch, from, at, suspect: false, is_late: false });
+                checker.push(Arrival { batch, from, at, suspect: false });
             }
             checker.poll(true, Instant::default());
             assert!(checker.next().await.iter().any(|(arrival, _)| arrival.from == 1));

@@ -8,10 +8,7 @@ use hollowmere_host::time::{Instant, Now, UnixMs};
 use hollowmere_protocol::{Founding, Tick};
 use std::{collections::VecDeque, time::Duration};
 
-/// A closing batch has a fifth of a tick's actions. If over one in 20 is late, those are the slowest 1%.
-const SAMPLES_MAX: usize = 64;
-/// The lead follows the median of so many of the newest samples.
-const RECENT_COUNT: usize = 16;
+const SAMPLES_MAX: usize = 16;
 const MARGIN_MS: i64 = 4;
 
 #[derive(Clone, Default)]
@@ -27,12 +24,10 @@ impl Lags {
 
     /// Covers all but the worst sample. One stall must not make every later action wait longer.
     pub fn lead_ms(&self) -> Option<i16> {
-        let mut lags: Vec<_> = self.0.iter().rev().copied().collect();
-        let recent_count = lags.len().min(RECENT_COUNT);
-        lags[..recent_count].sort_unstable();
-        let median = *lags.get(recent_count / 2)?;
+        let mut lags: Vec<_> = self.0.iter().copied().collect();
         lags.sort_unstable();
-        Some((lags[lags.len().saturating_sub(2)].min(median + 40) + MARGIN_MS) as i16)
+        let high = *lags.get(lags.len().saturating_sub(2))?;
+        Some((high.min(lags[lags.len() / 2] + 40) + MARGIN_MS) as i16)
     }
 }
 

@@ -8,13 +8,10 @@ use crate::{
     replica::{Event, Incident, Signer, SignerEffect, SignerEvent},
 };
 use futures::stream::{self, AbortHandle};
-use hollowmere_host::{Runtime, Tasks, watch};
-use hollowmere_network::{
-    Asker, Awaited, Channel, Inbox, Outbox, PeerTable, Rest, To, envelope::InEpoch,
-};
+use hollowmere_host::{Runtime, watch};
+use hollowmere_network::{Asker, Channel, Inbox, Outbox, PeerTable, To, envelope::InEpoch};
 use hollowmere_ordering::{self as ordering, Elsewhere, Mark};
 use hollowmere_protocol::{Committee, Epoch, Tick, keys::WitnessKey};
-use parking_lot::Mutex;
 use std::{collections::BTreeMap, future::pending, sync::Arc};
 use tokio::sync::oneshot;
 
@@ -23,8 +20,6 @@ const MESSAGES_AT_ONCE: usize = 64;
 
 pub struct Signing {
     pub log: AttestationLog,
-    /// How many messages end the [`Rest`] of their reader.
-    pub reports_awaited: Arc<Mutex<usize>>,
     key: WitnessKey,
     nonce: u64,
     elsewhere: watch::Receiver<Elsewhere>,
@@ -56,18 +51,8 @@ impl<E: Runtime> Driver<E> {
         let (log, log_writer) = AttestationLog::open(self.context.child("attestations")).await?;
         self.events.add(async { Err(Error::Log(log_writer.await?)) });
         let nonce = self.context.next_u64();
-        let (epochs, reports_awaited) = Default::default();
-        self.signing = Some(Signing {
-            log,
-            reports_awaited,
-            key,
-            nonce,
-            elsewhere,
-            outbox,
-            inbox,
-            asker,
-            epochs,
-        });
+        let epochs = BTreeMap::new();
+        self.signing = Some(Signing { log, key, nonce, elsewhere, outbox, inbox, asker, epochs });
         self.follow_chain().await
     }
 
@@ -104,7 +89,7 @@ impl<E: Runtime> Driver<E> {
     /// `is_first` if the epoch is open from the start of this run.
     fn start_epoch(&mut self, committee: &Arc<Committee>, table: PeerTable, is_first: bool) {
         let Config { founding, executor, threads, mark, standing_word, .. } = self.config.clone();
-        let Signing { log, reports_awaited, key, nonce, elsewhere, outbox, inbox, epochs, .. } =
+        let Signing { log, key, nonce, elsewhere, outbox, inbox, epochs, .. } =
             self.signing.as_mut().expect("it is a witness");
         let epoch = committee.epoch();
         if epochs.contains_key(&epoch) {
@@ -162,15 +147,11 @@ impl<E: Runtime> Driver<E> {
         events.add_watch(ordering.agenda, move |agenda| Event::Agenda(epoch, agenda));
         let status = ordering.status;
         events.add_watch(status.clone(), move |status| signer_event(SignerEvent::Ordering(status)));
-        let rest = Rest::new(Tasks::new(self.context.child("rest")), committee.size());
-        let reader = (inbox, rest, reports_awaited.clone());
-        events.add_stream(stream::unfold(reader, move |(inbox, rest, awaited)| async move {
-            let count = *awaited.lock();
-            rest.ready(&inbox, Channel::Attestations, Awaited::any(count)).await;
-            rest.begin();
+        events.add_stream(stream::unfold(inbox, move |inbox| async move {
+            inbox.ready(Channel::Attestations).await;
             let waiting = std::iter::from_fn(|| inbox.try_recv(Channel::Attestations));
             let messages = waiting.take(MESSAGES_AT_ONCE).collect();
-            Some((signer_event(SignerEvent::Messages(messages)), (inbox, rest, awaited)))
+            Some((signer_event(SignerEvent::Messages(messages)), inbox))
         }));
         let events = self.events.add_group(events);
         epochs.insert(epoch, OpenEpoch { outbox, table, status, events });

@@ -129,8 +129,6 @@ pub struct Probes {
     lease_until: Instant,
     wary_until: Instant,
     is_round_wanted: bool,
-    /// Probes that nobody waits for are at least so far apart.
-    pub backlog: Duration,
 }
 
 /// A nonce, and the root to sign if followers wait for the answer.
@@ -160,7 +158,6 @@ impl Probes {
             lease_until: Instant::default(),
             wary_until: Instant::default(),
             is_round_wanted: false,
-            backlog: Duration::ZERO,
         }
     }
 
@@ -178,7 +175,7 @@ impl Probes {
         if !std::mem::take(&mut self.is_round_wanted) && !is_due {
             return None;
         }
-        self.next_at = now.instant + PROBE_INTERVAL.max(self.backlog);
+        self.next_at = now.instant + PROBE_INTERVAL;
         let nonce = self.ask(now);
         if let Some(root) = self.root {
             self.challenges.insert(nonce, Challenge { root, answers: BTreeMap::new() });
