@@ -33,7 +33,7 @@ groups:
         annotations: { summary: "No state hash has a quorum." }
 
       - alert: HollowmereStopped
-        expr: hollowmere_phase{phase="stopped"} == 1
+        expr: hollowmere_phase{phase=~"stopped|stuck"} == 1
         labels: { severity: page }
         annotations: { summary: "This witness has stopped signing, and `hollowmere status` says why." }
 
@@ -78,7 +78,7 @@ groups:
           and hollowmere_witness_signing offset 1d == 0
           and hollowmere_witness_signing == 0
           and on (instance, job) hollowmere_is_witness == 1
-          unless on (instance, job) hollowmere_phase{phase=~"no_quorum|split_vote|forgot|unsure|stopped"} == 1
+          unless on (instance, job) hollowmere_phase{phase=~"no_quorum|split_vote|forgot|unsure|stuck|stopped"} == 1
         labels: { severity: warn }
         annotations: { summary: "{{ $labels.witness }} has not signed for a day: give its seat to a new card." }
 
@@ -137,6 +137,12 @@ groups:
         for: 5m
         labels: { severity: warn }
         annotations: { summary: "A file of the history log cannot be read." }
+
+      - alert: HollowmereSlotsRunOut
+        expr: hollowmere_citizen_slots_open < hollowmere_citizen_slots / 5
+        for: 5m
+        labels: { severity: warn }
+        annotations: { summary: "Four fifths of the slots for citizens are taken. A quorum can add more." }
 
       - alert: HollowmerePlayersRefused
         expr: rate(hollowmere_actions_refused_total{reason="busy"}[5m]) > 1

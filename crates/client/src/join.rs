@@ -51,6 +51,8 @@ pub enum JoinError {
     NoDoor,
     #[error("the join expired: try again")]
     Expired,
+    #[error("the join expired, and a witness says that the game does not admit this key or name")]
+    Refused,
     #[error(transparent)]
     Act(#[from] ActError),
     #[error("cannot save the join: {0}")]
@@ -124,12 +126,11 @@ pub async fn join_in_line(
 
 /// One of the slots of the witness at this address. If it lies about its seat, the join expires.
 async fn draw_at(founding: &Founding, address: &str) -> Option<EntityId> {
-    if founding.common_slots().end == founding.world.citizen_slots {
-        return None;
-    }
+    let committee = founding.committees.at(founding.tick_at_ms(crate::now_ms()));
+    committee.slots().own(0).next()?;
     let seat = timeout(SEAT_PATIENCE, seat_at(address)).await.ok()??;
-    let seat = founding.witness_ids().contains(&seat).then_some(seat)?;
-    founding.own_slots(seat).choose(&mut rand::rng())
+    let seat = committee.witness_ids().contains(&seat).then_some(seat)?;
+    committee.slots().own(seat).choose(&mut rand::rng())
 }
 
 /// Whether the join with this fate made a citizen, whose only key is then the join's. No record can tell:
@@ -173,6 +174,7 @@ async fn fate_unless_taken(
     let (mut door, mut is_taken) = (player.client().gateway(), false);
     // One door's refusal may be a follower's, or a lie.
     let (mut tried, mut refusing) = (BTreeSet::from_iter(door), BTreeSet::new());
+    let mut expiry = JoinError::Expired;
     loop {
         match player.next().await {
             Event::Settled { fate, .. } if made_citizen(&fate) => return Ok(Some(fate)),
@@ -181,7 +183,7 @@ async fn fate_unless_taken(
             Event::Settled { .. } if !tried.is_empty() && tried == refusing => {
                 return Err(JoinError::NoDoor);
             }
-            Event::Settled { .. } => return Err(JoinError::Expired),
+            Event::Settled { .. } => return Err(expiry),
             Event::Tick(seen) if !account::is_open(&world, record(&seen), seen.tick().next()) => {
                 is_taken = true;
                 let holder = record(&seen).and_then(Account::of_record);
@@ -196,6 +198,9 @@ async fn fate_unless_taken(
             }
             Event::Refused(refusal) if refusal.reason == Reason::JoinElsewhere => {
                 refusing.extend(door);
+            }
+            Event::Refused(refusal) if refusal.reason == Reason::Unauthorised => {
+                expiry = JoinError::Refused;
             }
             _ => {}
         }

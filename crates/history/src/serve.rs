@@ -2,7 +2,7 @@
 
 use crate::pieces::{self, Outline, PIECE_BYTES};
 use crate::segment::{self, Draft, FRAME_HEAD_BYTES};
-use crate::{NoFrame, Shared};
+use crate::{Shared, read::Frames, read::NoFrame, states};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_network::{Peers, Topic};
@@ -41,6 +41,8 @@ pub(crate) enum Form {
     Piece(Hash),
     /// That of `from`.
     Certificate,
+    /// Not of ticks, but of the archived state of `from`.
+    State(states::Question),
 }
 
 /// The inputs that followers last asked for before their certificate.
@@ -113,18 +115,19 @@ impl Shared {
     async fn first_held(&self, from: Tick) -> (Answer, usize) {
         let listed = |from| {
             let logged = self.log.lock().places.range(from..).next().map(|(tick, _)| *tick);
-            logged.into_iter().chain(self.inventory.lock().archived.first_from(from)).min()
+            logged.into_iter().chain(self.inventory.lock().first_held_from(from)).min()
         };
         let is_sure =
             Some(self.inventory.lock()).is_some_and(|it| it.listed && it.damaged.is_empty());
         let is_readable = Some(self.log.lock())
             .is_some_and(|log| !log.reach.may_hide(from) && !log.unread.contains_key(&from));
-        let (first, read_bytes) = if is_sure && is_readable {
+        let is_coded = self.inventory.lock().coded.contains(from);
+        let (first, read_bytes) = if is_coded || (is_sure && is_readable) {
             (listed(from), 0)
         } else {
             let _turn = self.serving.acquire().await;
             match self.read(from, 1, 0).await {
-                Ok((frames, _)) => (Some(from), frames[0].bytes.len()),
+                Ok(read) => (Some(from), read.frames[0].bytes.len() + read.extra_bytes),
                 Err(NoFrame::Unreadable) => (Some(from), 0),
                 Err(NoFrame::Absent) => (listed(from.saturating_add(1)), 0),
             }
@@ -136,14 +139,15 @@ impl Shared {
     /// The records, and how many bytes were read.
     async fn read_across_files(&self, from: Tick, count: u64) -> (Vec<Bytes>, usize) {
         let end = from.saturating_add(count).min(self.newest.borrow().saturating_add(1));
-        let (mut records, mut byte_count) = (Vec::new(), 0);
+        let (mut records, mut byte_count, mut extra_count) = (Vec::new(), 0, 0);
         for _ in 0..READS_MAX {
             let next = from + records.len() as u64;
             if next >= end || byte_count >= SHORT_BYTES {
                 break;
             }
             let read = self.read(next, end - next, ANSWER_BYTES_MAX - byte_count).await;
-            let Ok((frames, _)) = read else { break };
+            let Ok(Frames { frames, extra_bytes, .. }) = read else { break };
+            extra_count += extra_bytes;
             byte_count += frames.iter().map(|frame| frame.bytes.len()).sum::<usize>();
             // A record that is too large must come alone.
             if next > from && byte_count > ANSWER_BYTES_MAX {
@@ -151,7 +155,7 @@ impl Shared {
             }
             records.extend(frames.iter().map(|frame| frame.record_bytes()));
         }
-        (records, byte_count)
+        (records, byte_count + extra_count)
     }
 
     async fn read_for(&self, request: Request, form: Form) -> (Answer, usize) {
@@ -161,16 +165,18 @@ impl Shared {
         let (offset, length, hash) = match form {
             Form::Certificate => (0, inputs_at, None),
             Form::Piece(hash) => (inputs_at + number * PIECE_BYTES, PIECE_BYTES, Some(hash)),
+            Form::State(question) => return self.answer_on_state(request.from, question).await,
             _ => return self.read_records(request, form).await,
         };
         let fits = move |bytes: &[u8]| hash.is_none_or(|hash| pieces::hash(number, bytes) == hash);
-        let read = match self.read_within(request.from, offset, length, fits).await {
+        let (read, read_bytes) = self.read_within(request.from, offset, length, fits).await;
+        let read = match read {
             Some(piece) if hash.is_some() => {
                 Some(self.tasks.compute(move || pieces::pack(&piece)).await)
             }
             read => read,
         };
-        (Answer { newest: Tick(0), pieces: 1, records: Vec::from_iter(read) }, length)
+        (Answer { newest: Tick(0), pieces: 1, records: Vec::from_iter(read) }, read_bytes)
     }
 
     async fn read_records(&self, request: Request, form: Form) -> (Answer, usize) {

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, anyhow, ensure};
 use futures::future::join_all;
-use hollowmere_history::{Archive, Fetch, ReadError, Reader, newest_of, read_log};
+use hollowmere_history::{Archive, Fetch, ReadError, Reader, StateSource, newest_of, read_log};
 use hollowmere_network::Peers;
 use hollowmere_protocol::{Founding, Tick, TickRecord};
 use tokio::{runtime::Runtime, time::timeout};
@@ -143,6 +143,17 @@ impl Source {
             }
             tick += 1;
         }
+    }
+
+    pub(super) fn state_sources(&self) -> Vec<StateSource> {
+        let peers = self.peers.iter().flat_map(|peers| {
+            peers.ids().iter().map(|&id| StateSource::Peer(Tasks::on_tokio(), peers.clone(), id))
+        });
+        self.archives.iter().cloned().map(StateSource::Archive).chain(peers).collect()
+    }
+
+    pub(super) fn block_on<F: Future>(&self, work: F) -> F::Output {
+        self.runtime.block_on(work)
     }
 
     /// Copies every tick into one archive, and names the last.

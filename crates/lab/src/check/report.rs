@@ -102,6 +102,8 @@ pub struct PhaseReport {
     pub wait_ms: Waits,
     pub worst_10_s_wait_p99_ms: Option<u64>,
     pub worst_witness_wait_p99_ms: Option<u64>,
+    #[serde(default)]
+    pub legs: Vec<super::LegsReport>,
     pub crowd_wait_ms: Waits,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub follower: Option<FollowerReport>,
@@ -244,6 +246,11 @@ impl Report {
     }
 }
 
+impl SuccessionReport {
+    /// The `fault` of a change of size.
+    pub const RESIZE: &str = "resize";
+}
+
 impl From<&Histogram> for Waits {
     fn from(all: &Histogram) -> Self {
         Self { p50: all.per_mille(500), p99: all.per_mille(990), p999: all.per_mille(999) }
@@ -308,6 +315,10 @@ impl fmt::Display for Report {
         for SuccessionReport { witness, fault, begins_s, due_s, overdue, .. } in &self.successions {
             let [begins, due] = [begins_s, due_s].map(|s| or_never(s.map(|s| format!("{s} s"))));
             let verdict = if *overdue { ": OVERDUE" } else { "" };
+            if fault == SuccessionReport::RESIZE {
+                writeln!(f, "the world has {witness} seats from {begins} (due {due}){verdict}")?;
+                continue;
+            }
             writeln!(f, "after {fault}, seat {witness} begins anew {begins} (due {due}){verdict}")?;
         }
         for comeback in &self.comebacks {

@@ -131,6 +131,18 @@ impl Entities {
         indexes.filter(|&index| self.hash(level, index) != Hash::EMPTY).collect()
     }
 
+    /// The lowest id from this one on that is not vacant.
+    pub fn occupied_from(&self, mut id: EntityId) -> Option<EntityId> {
+        while id >> (2 * ENTITY_DEPTH) == 0 {
+            let is_empty = |level: &u8| self.hash(*level, id >> (2 * level)) == Hash::EMPTY;
+            let Some(level) = (0..ENTITY_DEPTH).take_while(is_empty).last() else {
+                return Some(id);
+            };
+            id = (id + 1).next_multiple_of(1 << (2 * level));
+        }
+        None
+    }
+
     /// Of every leaf, vacant or not, under one node within a shard.
     pub fn leaf_hashes(&self, level: u8, index: u32) -> Vec<Hash> {
         let parents = index << (2 * (level - 1))..(index + 1) << (2 * (level - 1));
@@ -166,6 +178,10 @@ impl Entities {
             });
             for batch in Vec::from_iter(unshared).chunks(BATCH) {
                 batch.iter().for_each(|(_, (old, new))| _ = [old.record, new.record].map(prefetch));
+                let paged =
+                    batch.iter().filter(|(_, (old, new))| !old.pages.is_shared_with(new.pages));
+                paged.clone().for_each(|(_, (old, _))| old.pages.prefetch());
+                Pages::prefetch_each(paged.map(|(_, (_, new))| new.pages));
                 for &(id, (old, new)) in batch {
                     if old.record != new.record || !old.pages.is_shared_with(new.pages) {
                         visit(id, old, new);
