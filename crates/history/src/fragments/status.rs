@@ -1,6 +1,6 @@
 //! What an operator and a leaver are told of shared history.
 
-use hollowmere_protocol::{Tick, WitnessId};
+use hollowmere_protocol::{Tick, WitnessId, safe_quorum};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +27,16 @@ impl SharingStatus {
     /// By how many seats the thinnest chapter falls short of its slack.
     pub fn shortfall(&self) -> u64 {
         self.thinnest.map_or(0, |(_, slack)| (self.slack_needed - slack).max(0) as u64)
+    }
+
+    /// Whether every shared chapter would still outlast the cheats after these seats were removed. The
+    /// fragments of a holder that moves into a gap do not count either.
+    pub fn can_spare(&self, removed: &[WitnessId], seat_count: usize) -> bool {
+        let rest = seat_count - removed.len();
+        let moved = removed.iter().filter(|&&seat| usize::from(seat) < rest).count();
+        let cheats = |count| (count - safe_quorum(count)) as i32;
+        let cost = (removed.len() + moved) as i32 + cheats(rest) - cheats(seat_count);
+        self.thinnest.is_none_or(|(_, slack)| slack >= cost)
     }
 
     /// For the operator.

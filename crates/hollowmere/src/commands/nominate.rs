@@ -104,6 +104,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let hash = hash_of(arrivals.iter().map(|arrival| &arrival.card));
     let change = args.change(arrivals, committee)?;
     founding.check_change(next_tick, &change)?;
+    super::share_history::check_change(&change, committee, &voter, &config).await?;
     // Before the vote, since a cheat would accept the seat at once.
     ensure!(
         args.hash.is_none_or(|told| told == hash),

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use clap::value_parser;
-use hollowmere_protocol::pledge::{Terms, Vote};
+use hollowmere_protocol::{
+    ChangeKind, Committee, Resize,
+    pledge::{Terms, Vote},
+};
 use hollowmere_state::pledges::{self, SHARING_ID, Statement};
 
 use super::voter::Voter;
@@ -60,6 +63,31 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     println!(
         "Counted in tick {tick}: {what}. It takes {needed} such votes, and then holds {when}."
+    );
+    Ok(())
+}
+
+/// Refuses a removal after which some shared chapter could depend on the leavers' goodwill.
+pub(super) async fn check_change(
+    change: &ChangeKind,
+    committee: &Committee,
+    voter: &Voter,
+    config: &config::Config,
+) -> anyhow::Result<()> {
+    let ChangeKind::Resize(Resize::Remove(seats)) = change else { return Ok(()) };
+    if pledges::sharing_in(&voter.look_up(SHARING_ID).await?).is_none() {
+        return Ok(());
+    }
+    let report = super::status::fetch(&config::local_url(config.listen_admin)).await;
+    let status = report
+        .ok()
+        .and_then(|report| report.sharing)
+        .filter(|it| it.tick >= committee.first_tick());
+    let status = status.context("this world shares its history, and only your running witness can tell whether these seats can be spared; try again once `hollowmere status` shows the slack")?;
+    ensure!(
+        status.can_spare(seats, committee.size()),
+        "without these seats, a chapter of shared history could be lost; remove fewer at once, \
+         and wait until `hollowmere status` shows its slack again"
     );
     Ok(())
 }

@@ -1,6 +1,9 @@
 //! Each row of the rules for deleting, by itself.
 
-use hollowmere_history::fragments::rules::{Evidence, Held, Keep, Limits, verdict};
+use hollowmere_history::fragments::{
+    SharingStatus,
+    rules::{Evidence, Held, Keep, Limits, verdict},
+};
 use hollowmere_protocol::{
     Hash, Tick,
     pledge::{Chapters, Code, Head, Holding, Pledge, Recorded, Sharing, Terms},
@@ -97,4 +100,13 @@ fn each_row_keeps_a_chapter_by_itself() {
         edit(&mut evidence);
         assert_eq!(verdict(&evidence, 0, Held::Whole), Err(why), "case {row}");
     }
+}
+
+#[test]
+fn seats_can_be_spared_while_the_rest_outlast_their_cheats() {
+    let status = SharingStatus { thinnest: Some((Tick(1), 7)), ..SharingStatus::default() };
+    // Of 12 seats, 8 keep their numbers and 3 may cheat. Of 11, only 6 keep them.
+    assert!(status.can_spare(&[0, 1, 2, 3], 16));
+    assert!(!status.can_spare(&[0, 1, 2, 3, 4], 16));
+    assert!(status.can_spare(&[11, 12, 13, 14, 15], 16));
 }

@@ -1,0 +1,49 @@
+# Shared history
+
+**Decision.** Old chapters are Reed-Solomon coded, so that any quarter of the seats restore them, and each seat keeps one fragment.
+One rule decides every deletion: no pledge may name the copy, and the pledges in a certified state must outlast 21 cheats and 14 more seats.
+**Reason.** At 139 TB a year no volunteer would take a seat. With one rule there is one safety argument, which a model checker can test on the shipped function.
+[docs/shared-history.md](../docs/shared-history.md) is the manual.
+
+## The problem
+
+Every witness kept 147 bytes for each action: 380 GB a day at 30,000 actions a second. Signatures are 64 of those bytes, so [packing](packing.md) cannot gain much over two times.
+
+## Options
+
+| How to store it, with 64 seats | A seat's year at peak | Seats that may be lost beside 21 cheats |
+| --- | ---: | ---: |
+| whole and packed | 80 TB | 42 |
+| four copies, by lot | 5 TB | none: the cheats alone hold all copies of about 50 chapters a year |
+| any 22 fragments, 43 pledges | 3.7 TB | 0 |
+| **any 16 fragments, 51 pledges of one or 43 of two** | **5.1 TB** | **14** |
+
+These are calculated. A prototype coded 16 of 128 at 458 MB/s with `reed-solomon-simd`, and `commonware-coding` was as fast. We took the first, which promises the same parity in every version.
+
+| Question | Chosen | Lost, and why |
+| --- | --- | --- |
+| When may a copy go? | One rule for whole chapters, second fragments and old codes: withdraw it, then delete it on a state that leaves the slack | A threshold for each kind. When the number of seats goes up and down, two seats can each drop the code that the other relies on |
+| How old must a chapter be? | Three days in ticks, and a pace on the monotonic clock | Three days of the process's own running time. A witness that restarts every other day would never delete |
+| How does a world choose? | A vote in the state. Founders' witnesses cast it in the first ticks | A field in the founding record, which released clients would refuse |
+| What does a block's proof lead to? | A root for each pack, through a root for each stripe | Stripe roots in the manifest: 480 KB for a chapter at peak. One flat tree: a peer that rebuilds a block could not prove it |
+| Who is asked for blocks? | Anybody, for any fragment that it has | The pledged holder. That needs a state, and finds no leaver |
+| A change in the number of seats | Recode with every fourth seat | One code of 1,024 fragments, which hashes 64 to 256 times the data, and still needs a new one when the world shrinks |
+
+## What attacks on the rules found
+
+Two reviews, both by models, read the rules before any world had deleted anything. All of this was wrong in the first draft:
+
+- A pledge with any higher sequence number counted, so a held-back one could undo a withdrawal. It is a compare-and-swap now, with a nonce for each start.
+- The listing that cleared an error ran just before the evidence was gathered, so the rule against errors almost never applied.
+- A seat whose ticks gave another manifest than the majority's repaired from the majority, and then deleted the only right copy.
+- Taking over the others' progress bypassed the pace. A full archive that started once without its setting would have deleted years in one round.
+- A note copied in from a cheat's archive made an honest seat the 22nd to claim that all history was deleted.
+- Stopping took a quorum, so 21 cheats and one dead seat could keep deletion going.
+- Nothing read a chapter back from the peers before its whole copy went.
+
+One finding is [still open](bugs/sharing-stops-at-a-destroyed-tick.md). The first run with processes found another bug: requests for fragments began like the question for a peer's newest tick.
+
+## The model
+
+It has three honest seats, one or two cheats and a slack of one. Its three worlds have 17,489, 159,380 and 51,480 states: stale pledges with halts and hand-overs, delayed pledges with restarts, and two codes with a changing committee.
+No world combines all of these. It finds each of seven planted mistakes. The arithmetic for 64 seats is tested apart, for every mix of single and double holders.
