@@ -11,6 +11,7 @@ mod fragments;
 mod game;
 mod hashes;
 mod honest;
+mod named;
 mod players;
 mod script;
 mod storage;
@@ -26,6 +27,7 @@ const TARGETS: [(&str, Target); 15] = [
     ("gateway", players::gateway),
     ("client", players::client),
     ("proofs", players::proofs),
+    ("named", named::named),
     ("snapshot", storage::snapshot),
     ("checkpoint", storage::checkpoint),
     ("history", storage::history),
