@@ -75,7 +75,7 @@ def succession(founding, cases):
         yield f"the hand-over: {case['name']}", (verdict, chain.committees[-1].id.hex()) == expected
     for case in cases["certificates"]:
         yield case["name"], promises.attempt("", chain.verify, decode(Certificate.read, bytes.fromhex(case["bytes"])))[0] == case["valid"]
-    yield "a hand-over in a stream", decode(protocol.read_reply, bytes.fromhex(cases["reply"])).verify().epoch == 2
+    yield "a hand-over in a stream", decode(protocol.read_reply, bytes.fromhex(cases["reply"])).verify().epoch == len(chain.committees) - 1
 
 
 def is_true_stream(founding, citizen, updates):
