@@ -6,7 +6,7 @@
 use crate::pool::Pool;
 use crate::segment::SEGMENT_BYTES_MAX;
 use bytes::Bytes;
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use object_store::{
     CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, RenameOptions, Result,
@@ -22,6 +22,10 @@ const BLOCK_BYTES: usize = 4096;
 /// Fits in a core's cache.
 const WRITE_BYTES: usize = 1 << 20;
 
+/// Among a read's extensions, this asks for the file bit by bit, so that it is never in memory whole.
+#[derive(Clone)]
+pub(crate) struct InChunks;
+
 #[derive(Debug)]
 pub(crate) struct DirectFolder {
     pub folder: LocalFileSystem,
@@ -34,18 +38,31 @@ impl ObjectStore for DirectFolder {
         if how != PutOptions::default() {
             return self.folder.put_opts(at, parts, how).await;
         }
-        let path = self.folder.path_to_filesystem(at)?;
-        self.pool.blocking(move || put(&path, &parts)).await.map_err(|error| failure(at, error))?;
+        let (path, depth) = (self.folder.path_to_filesystem(at)?, at.parts().count());
+        self.pool
+            .blocking(move || put(&path, depth, &parts))
+            .await
+            .map_err(|error| failure(at, error))?;
         Ok(PutResult { e_tag: None, version: None, extensions: Default::default() })
     }
 
     async fn get_opts(&self, at: &Path, how: GetOptions) -> Result<GetResult> {
         let is_whole = !how.head && how.range.is_none();
+        let is_in_chunks = how.extensions.get::<InChunks>().is_some();
         let object = self.folder.get_opts(at, how).await?;
         let length = object.meta.size;
         let payload = match object.payload {
+            GetResultPayload::File(file, _) if is_whole && is_in_chunks => {
+                let (file, pool, at) = (Arc::new(file), self.pool.clone(), at.clone());
+                let chunks = stream::iter((0..length).step_by(WRITE_BYTES)).then(move |start| {
+                    let (file, pool) = (file.clone(), pool.clone());
+                    let count = (length - start).min(WRITE_BYTES as u64) as usize;
+                    async move { pool.blocking(move || read(&file, count)).await }
+                });
+                GetResultPayload::Stream(chunks.map_err(move |error| failure(&at, error)).boxed())
+            }
             GetResultPayload::File(file, _) if is_whole && length <= SEGMENT_BYTES_MAX => {
-                let read = self.pool.blocking(move || read(file, length as usize)).await;
+                let read = self.pool.blocking(move || read(&file, length as usize)).await;
                 let bytes = read.map_err(|error| failure(at, error))?;
                 GetResultPayload::Stream(stream::iter([Ok(bytes)]).boxed())
             }
@@ -96,13 +113,14 @@ fn failure(at: &Path, error: io::Error) -> object_store::Error {
     object_store::Error::Generic { store: "folder", source: format!("{at}: {error}").into() }
 }
 
-/// The file appears whole or not at all, and is durable with its name once this succeeds.
-fn put(path: &std::path::Path, parts: &PutPayload) -> io::Result<()> {
+/// The file appears whole or not at all, and is durable with its name once this succeeds. It lies so
+/// many folders deep, with the archive's own.
+fn put(path: &std::path::Path, depth: usize, parts: &PutPayload) -> io::Result<()> {
     fs::create_dir_all(path.parent().expect("an object lies in a folder"))?;
     let (file, draft) = new_draft(path)?;
     let renamed = write(file, parts).and_then(|()| fs::rename(&draft, path));
     renamed.inspect_err(|_| drop(fs::remove_file(&draft)))?;
-    path.ancestors().skip(1).take(2).try_for_each(|folder| File::open(folder)?.sync_all())
+    path.ancestors().skip(1).take(depth).try_for_each(|folder| File::open(folder)?.sync_all())
 }
 
 /// `NAME#1`, or the next free number. The store lists no such name.
@@ -139,8 +157,8 @@ fn write(mut file: File, parts: &PutPayload) -> io::Result<()> {
 }
 
 /// Short if the file has shrunk.
-fn read(mut file: File, length: usize) -> io::Result<Bytes> {
-    bypass_cache(&file);
+fn read(mut file: &File, length: usize) -> io::Result<Bytes> {
+    bypass_cache(file);
     let room = length.next_multiple_of(BLOCK_BYTES);
     let ((mut memory, start), mut filled) = (aligned(room), 0);
     while filled < length {
@@ -179,9 +197,9 @@ mod tests {
             let bytes = Bytes::from_iter((0..length).map(|at| (at % 251) as u8));
             for part_bytes in [1_000, WRITE_BYTES + 1] {
                 let parts = bytes.chunks(part_bytes).map(|part| bytes.slice_ref(part));
-                put(&path, &parts.collect()).unwrap();
+                put(&path, 2, &parts.collect()).unwrap();
                 assert!(fs::read(&path).unwrap() == bytes);
-                assert!(read(File::open(&path).unwrap(), length).unwrap() == bytes);
+                assert!(read(&File::open(&path).unwrap(), length).unwrap() == bytes);
             }
         }
         assert_eq!(fs::read_dir(path.parent().unwrap()).unwrap().count(), 1);
