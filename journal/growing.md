@@ -42,13 +42,13 @@ A quorum's reports in an epoch that had not begun let a restarted witness serve.
 - The first stories, 4 to 9 and 7 to 4 with a third of each committee dead, passed at once.
 - Seed 1000000022 failed by the checker's new part. Two of five lost power in the old committee's last ticks, and it blamed the healthy four who stay for a first tick that they could not yet sign.
   A committee now owes ticks only once the one before has had a healthy quorum.
+- Clients of 93ed34e took the new record for a lie: `watch` said that the world had halted, and `join` said nothing in 80 s. The stream now has a version 3, and a resized world refuses version 2 by name.
 - The test of slots first found 101 of 101 open. With one slot a citizen lapses after 100 ticks, which is less than a notice.
 
 ## What remains
 
 - **A small past committee stays a weak point.** Three of four founders' keys can sign a second chain for ever, which [stops clients](../docs/threat-model.md#old-keys), although the world of 64 bears 21 cheats.
   That is the price of trusting the founding record alone. Founders should change and erase their keys after a growth.
-- **Clients of 93ed34e do not fail clearly.** They take the new record for a lie: `watch` says that the world has halted, and `join` said nothing in 80 s. They show no goodbye either, so a new version of the stream would not help.
 - After a large growth, lookups and logins wait until the newcomers have rejoined. That was argued, and not timed.
 - Each newcomer logs once that the world is halted, at a switch that is on time.
 - A gateway's default limits follow the size only at its next start. A change of size refills each door's reserve of joins.

@@ -109,3 +109,26 @@ fn a_client_that_is_shown_a_second_chain_stops_and_says_so() {
     );
     assert!(town.connects - connects <= 1);
 }
+
+#[test]
+fn a_released_client_is_told_that_it_is_too_old_once_the_size_changes_and_no_sooner() {
+    use hollowmere_protocol::{Tick, api, encode};
+    let mut world = hollowmere_testing::TestCommittee::of(4);
+    let founding = world.founding.clone();
+    let is_too_old = |version| {
+        let (world, follow) = (founding.id(), api::Follow::Ticks);
+        let hello = api::Hello { version, world, follow, resume: None, skip_from: Tick(0) };
+        let mut session = hollowmere_gateway::Session::new(founding.clone());
+        let reply = session.handle_frame(
+            &encode(&api::Request::Hello(hello)),
+            true,
+            &Default::default(),
+            |_| Ok(()),
+        );
+        reply == Some(api::Reply::Goodbye(api::Goodbye::Version))
+    };
+    world.hand_over(3, Tick(300));
+    assert_eq!([2, 3].map(is_too_old), [false, false]);
+    world.add_seats(1, Tick(600));
+    assert_eq!([2, 3].map(is_too_old), [true, false]);
+}

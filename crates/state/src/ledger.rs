@@ -100,14 +100,15 @@ impl<'a, S: Storage> Guarded<'a, S> {
     }
 
     /// An entity that had its id before that became a slot keeps it until the game removes it.
-    fn is_slot(&self, id: EntityId) -> bool {
+    fn is_slot(&mut self, id: EntityId) -> bool {
         let Context { world, added_slots, .. } = *self.context;
         id < world.citizen_slots
             || world.is_slot(id, added_slots)
-                && (self.storage.record(id).is_none() || self.citizen(id).is_some())
+                && (self.citizen(id).is_some()
+                    || self.storage.record(id).is_none() && self.storage.page_count(id) == 0)
     }
 
-    fn check_id(&self, id: EntityId) -> Result<(), &'static str> {
+    fn check_id(&mut self, id: EntityId) -> Result<(), &'static str> {
         let is_actor = self.terms.actor.is_some_and(|(actor, _)| actor == id);
         if id >= IDS_MAX {
             Err("that id is the engine's")
@@ -127,7 +128,8 @@ impl<'a, S: Storage> Guarded<'a, S> {
         self.check_id(id)?;
         let world = self.context.world;
         let entity = Entity { area: entity.area.filter(|&area| world.contains(area)), ..*entity };
-        let record = match self.terms.actor {
+        let actor = self.terms.actor;
+        let record = match actor {
             Some((actor, account)) if actor == id => {
                 self.has_written_actor = true;
                 account.record_with(&entity)

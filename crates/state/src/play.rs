@@ -122,16 +122,13 @@ impl<'a> Play<'a> {
         !matches!(ran, Ok(Ran { result: Ok(true), .. }))
     }
 
-    fn admit(&self, storage: &impl Storage, action: &ActionBody) -> Option<Admitted> {
-        let context = &self.context;
-        admit(
-            context.world,
-            context.added_slots,
-            storage.record(action.citizen),
-            action,
-            Tick(context.tick),
-        )
-        .ok()
+    fn admit(&self, storage: &mut impl Storage, action: &ActionBody) -> Option<Admitted> {
+        let (Context { world, added_slots, tick, .. }, id) = (self.context, action.citizen);
+        let admitted = admit(world, added_slots, storage.record(id), action, Tick(tick)).ok()?;
+        // An added slot may hold an entity of the game's that has pages and no record.
+        let is_taken =
+            id >= world.citizen_slots && storage.record(id).is_none() && storage.page_count(id) > 0;
+        (!is_taken).then_some(admitted)
     }
 
     /// Settles each entity that some action waits for. `results` has what came of each action, and

@@ -1,12 +1,17 @@
 //! How standing motions replace, add and remove seats, and all that must not.
 
 use super::{Story, newcomer};
-use hollowmere_protocol::{Action, Card, Committee, Epoch, HANDOVER_ID, Tick, WitnessId};
+use hollowmere_protocol::{
+    Action, Card, Committee, Entity, Epoch, HANDOVER_ID, IDS_MAX, Tick, WitnessId,
+    account::AccountVerb,
+};
 use hollowmere_state::{
+    Storage,
     election::{self, Consent, SETTLE_TICKS},
     motion::{Candidate, Motion, Subject, Vote},
     succession::{self, nominator_id},
 };
+use hollowmere_testing::MemoryStorage;
 use std::{ops::Range, sync::Arc};
 
 fn candidate(number: u8) -> Candidate {
@@ -178,4 +183,23 @@ fn no_vote_or_consent_counts_twice_after_its_withdrawal_after_a_month_or_for_a_r
     assert_eq!(story.consent(1..3), 0);
     assert_eq!(story.tick(vec![story.sign(&key, HANDOVER_ID, 0, Consent::verb(&rogue))]), 0);
     assert_eq!(story.committee.founding.committees.newest().epoch(), Epoch(0));
+}
+
+#[test]
+fn a_join_takes_an_added_slot_only_if_the_game_has_neither_a_record_nor_a_page_there() {
+    let (story, mut storage) = (Story::of(4), MemoryStorage::default());
+    let mut play = hollowmere_testing::play(&story.committee.founding.world, 1, 1);
+    play.context.added_slots = 3;
+    let ids @ [with_record, with_page, _vacant, _no_slot] = [1, 2, 3, 4].map(|it| IDS_MAX - it);
+    let record = Entity { body: b"thing", ..Entity::default() }.begin_record(0);
+    storage.set_record(with_record, record.clone());
+    storage.set_page(with_page, 0, b"page".into());
+    let has_joined = ids.map(|id| {
+        let join =
+            story.sign(&newcomer(1).0, id, 0, AccountVerb::Join { name: "Wren".into() }.encode());
+        play.apply(&mut storage, &join).unwrap().is_some()
+    });
+    assert_eq!(has_joined, [false, false, true, false]);
+    assert_eq!([storage.record(with_record), storage.record(with_page)], [Some(&record[..]), None]);
+    assert_eq!(storage.page(with_page, 0).unwrap().unwrap(), b"page");
 }
