@@ -7,9 +7,11 @@
 
 mod archive;
 mod committee;
+mod fragments;
 mod game;
 mod hashes;
 mod honest;
+mod named;
 mod players;
 mod script;
 mod storage;
@@ -18,16 +20,18 @@ use script::Script;
 
 type Target = fn(Script);
 
-const TARGETS: [(&str, Target); 14] = [
+const TARGETS: [(&str, Target); 15] = [
     ("values", game::values),
     ("ticks", game::ticks),
     ("founding", game::founding),
     ("gateway", players::gateway),
     ("client", players::client),
     ("proofs", players::proofs),
+    ("named", named::named),
     ("snapshot", storage::snapshot),
     ("checkpoint", storage::checkpoint),
     ("history", storage::history),
+    ("fragments", fragments::fragments),
     ("packs", archive::packs),
     ("states", archive::states),
     ("peer", committee::peer),

@@ -1,0 +1,402 @@
+//! A seat's part in sharing history: it looks at the certified state, deletes what [`rules`] lets go,
+//! and pledges what it holds.
+//!
+//! Only this loop pledges and deletes, one step after another. So nothing is pledged between a verdict
+//! and its deletion. Other tasks only add files, or find them damaged.
+
+use super::{
+    Fragments, SharingStatus, make,
+    plan::{self, Plan},
+    rules::{self, Evidence, Held, Keep, Limits},
+    shelf::Name,
+    watch::{self, Failure},
+};
+use crate::{History, Shared, ranges::Ranges};
+use futures::future::join3;
+use hollowmere_host::time::Instant;
+use hollowmere_protocol::{
+    Tick, WitnessId,
+    keys::PublicKey,
+    pledge::{Pledge, Recorded, Sharing, Terms},
+};
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    time::Duration,
+};
+use tokio::sync::Notify;
+
+const PAUSE: Duration = Duration::from_secs(1);
+/// A pledge that is not certified after so many ticks is signed anew.
+const AGAIN_TICKS: u64 = 12;
+
+/// What the keeper needs of its witness.
+pub trait Seat: Send + Sync {
+    /// The newest certified state. `None` without one, and until the world has chosen to share.
+    fn view(&self) -> Option<View>;
+    /// Signs a pledge for the ticks after `tick`, and hands it in. It may be lost.
+    fn pledge(&self, seat: WitnessId, tick: Tick, sequence: u64, pledge: Pledge);
+    fn leisure(&self) -> Leisure;
+}
+
+/// Runs blocking work on cores that ticks do not need, and returns when it is done.
+pub type Leisure = Box<dyn FnOnce(&mut (dyn FnMut() + Send)) + Send>;
+
+#[derive(Clone, Debug)]
+pub struct View {
+    pub tick: Tick,
+    pub sharing: Sharing,
+    pub limits: Limits,
+    pub seat: Option<WitnessId>,
+    /// For each seat, the key and the pledge of its present holder.
+    pub keys: Vec<PublicKey>,
+    pub pledges: Vec<Option<Recorded<Pledge>>>,
+    /// Whether the witness has caught up, and holds a lease.
+    pub is_current: bool,
+}
+
+pub(super) struct Keeper<'a> {
+    pub history: &'a History,
+    pub shared: &'a Shared,
+    pub fragments: &'a Fragments,
+    pub seat: &'a dyn Seat,
+    pub failures: Mutex<BTreeMap<WitnessId, Failure>>,
+    /// The chapter that should be read back next, and the last one that was.
+    pub to_rehearse: Mutex<Option<u32>>,
+    pub rehearsed: Mutex<Option<u32>>,
+    pub rehearsal_wanted: Notify,
+    /// The chapters that this process has coded from its own ticks, and whether each gave its manifest.
+    pub coded: Mutex<BTreeMap<u32, bool>>,
+    is_full_archive: bool,
+    whole_from: Mutex<Tick>,
+}
+
+/// What the loop remembers from one round to the next.
+#[derive(Default)]
+struct Rounds {
+    signed: Option<(u64, Pledge)>,
+    signed_in: Tick,
+    /// The tick of the round before.
+    tick: Tick,
+    listed_in: Tick,
+    /// A verdict of this process has let the whole chapters before this one go.
+    let_go_end: u32,
+    /// Of those, the ones before this are gone for good.
+    deleted_end: u32,
+    /// When the node started, or last let a chapter go.
+    paced_at: Instant,
+}
+
+impl History {
+    /// Codes, pledges, repairs and deletes, once the world has chosen to share. A full archive does all of
+    /// that too, but gives up no whole chapter. Call this once.
+    pub async fn share(&self, seat: &dyn Seat, is_full_archive: bool) -> Infallible {
+        let (shared, fragments) = (&*self.shared, &*self.shared.fragments);
+        self.read_coded_from(shared.fragments.clone());
+        shared.inventory.lock().refills_coded = is_full_archive;
+        let mut keeper = Keeper {
+            history: self,
+            shared,
+            fragments,
+            seat,
+            failures: Mutex::default(),
+            to_rehearse: Mutex::default(),
+            rehearsed: Mutex::default(),
+            rehearsal_wanted: Notify::new(),
+            coded: Mutex::default(),
+            is_full_archive,
+            whole_from: Mutex::new(Tick(1)),
+        };
+        // After an error, the pledges in the state tell the same a little later.
+        let noted = fragments.shelf.whole_from().await.unwrap_or(Tick(1));
+        keeper.set_whole_from(noted.min(self.newest().next()));
+        let View { tick, sharing: Sharing { terms, .. }, .. } = keeper.view().await;
+        // The note may have been copied in from a cheat's archive.
+        keeper.set_whole_from(noted.min(terms.first_tick(plan::old_end(tick, terms))));
+        keeper.is_full_archive = loop {
+            match fragments.shelf.is_full_archive(is_full_archive).await {
+                Some(is_full_archive) => break is_full_archive,
+                None => keeper.rest(1).await,
+            }
+        };
+        fragments.shelf.list_all().await;
+        let (keeper, paced_at) = (&keeper, shared.tasks.now());
+        let mut rounds = Rounds { tick, listed_in: tick, paced_at, ..Rounds::default() };
+        let keep = async {
+            loop {
+                keeper.round(&mut rounds).await;
+                keeper.rest(1).await;
+            }
+        };
+        let watch = join3(watch::challenge(keeper), watch::scrub(keeper), watch::rehearse(keeper));
+        join3(keep, make::run(keeper), watch).await.0
+    }
+
+    /// `None` unless this node shares history.
+    pub fn sharing_status(&self) -> Option<SharingStatus> {
+        self.shared.fragments.status.lock().clone()
+    }
+}
+
+impl Keeper<'_> {
+    pub async fn view(&self) -> View {
+        loop {
+            match self.seat.view() {
+                Some(view) => return view,
+                None => self.shared.tasks.sleep(PAUSE).await,
+            }
+        }
+    }
+
+    /// On the monotonic clock.
+    pub fn time_of(&self, ticks: u64) -> Duration {
+        Duration::from_millis(ticks.saturating_mul(self.shared.config.founding.tick_ms.into()))
+    }
+
+    /// The time between two rounds: a minute on the usual terms.
+    pub fn beat(&self, terms: Terms) -> Duration {
+        self.time_of((terms.day_ticks / 1_440).min(terms.chapter_ticks / 4).max(4).into())
+    }
+
+    pub async fn rest(&self, beats: u32) {
+        let beat = self.beat(self.view().await.sharing.terms);
+        self.shared.tasks.sleep(beats * beat).await;
+    }
+
+    pub fn whole_from(&self, terms: Terms) -> u32 {
+        terms.chapter_of(*self.whole_from.lock())
+    }
+
+    /// Enough to plan by. It lets nothing be deleted until [`Self::round`] has added what only it knows.
+    pub fn evidence(&self, view: View) -> Evidence {
+        let View { tick, sharing, limits, seat, pledges, .. } = view;
+        let holdings = pledges.iter().flatten().flat_map(|pledge| &pledge.value.holdings);
+        let heads = BTreeSet::from_iter(holdings.map(|holding| holding.head)).into_iter();
+        let known_heads = heads.filter_map(|head| {
+            match self.fragments.shelf.first_unknown(head, sharing.terms) {
+                Some(unknown) => (unknown != head).then(|| (head, unknown.chapter + 1)),
+                None => Some((head, 0)),
+            }
+        });
+        let (now, day) = (self.shared.tasks.now(), self.time_of(sharing.terms.days(1)));
+        let failures = self.failures.lock();
+        let failing = failures.iter().filter(|(_, failure)| now - failure.since >= day);
+        Evidence {
+            tick,
+            sharing,
+            limits,
+            seat,
+            known_heads: known_heads.collect(),
+            pledges,
+            failing: failing.map(|(&seat, _)| seat).collect(),
+            has_error: self.error().is_some(),
+            is_full_archive: self.is_full_archive,
+            signed: None,
+            is_live: false,
+            rehearsed_end: 0,
+            paced_end: 0,
+        }
+    }
+
+    fn error(&self) -> Option<String> {
+        let fork = self.shared.fork.borrow().as_ref().map(|_| "history has met a fork".into());
+        let disputed = self.coded.lock().iter().find(|(_, agrees)| !**agrees).map(|(chapter, _)| {
+            format!(
+                "chapter {chapter} has two different manifests. If you copied files into its folder \
+                 under fragments/, move that folder away and restart; otherwise report a bug"
+            )
+        });
+        let of_archive = self.shared.inventory.lock().archive_error.clone();
+        fork.or(disputed).or(self.fragments.shelf.error()).or(of_archive)
+    }
+
+    /// The earlier ticks are read from fragments where no whole copy is here. This deletes nothing.
+    fn set_whole_from(&self, tick: Tick) {
+        if std::mem::replace(&mut *self.whole_from.lock(), tick) != tick {
+            // First, so that no leaver is told of these ticks without a look at the pledges.
+            self.fragments.status.lock().get_or_insert_default().whole_from = tick;
+            let mut coded = Ranges::default();
+            if tick > Tick(1) {
+                coded.insert(Tick(1)..tick);
+            }
+            self.shared.inventory.lock().coded = coded;
+        }
+    }
+
+    fn give_up_before(&self, chapter: u32, terms: Terms) {
+        self.set_whole_from(terms.first_tick(chapter.max(self.whole_from(terms))));
+    }
+
+    async fn round(&self, rounds: &mut Rounds) {
+        let View { tick, sharing: Sharing { terms, .. }, .. } = self.view().await;
+        let had_error = self.fragments.shelf.error().is_some();
+        if had_error || tick.since(rounds.listed_in) >= terms.days(1) / 2 {
+            rounds.listed_in = tick;
+            self.fragments.shelf.list_all().await;
+        }
+        let is_owner = self.claim_archive().await.is_some();
+        let (view, now) = (self.view().await, self.shared.tasks.now());
+        let is_live = view.is_current && view.tick > std::mem::replace(&mut rounds.tick, view.tick);
+        self.shared.inventory.lock().refills_coded =
+            self.is_full_archive || !view.limits.has_enough_seats;
+        let evidence = self.evidence(view);
+        self.give_up_before(plan::given_up_end(&evidence), terms);
+
+        let next = self.next_whole_chapter(rounds, terms);
+        let is_due = now - rounds.paced_at >= self.time_of(u64::from(terms.chapter_ticks) / 2);
+        let evidence = Evidence {
+            signed: rounds.signed.clone(),
+            is_live,
+            has_error: evidence.has_error || had_error,
+            rehearsed_end: next + u32::from(*self.rehearsed.lock() == Some(next)),
+            paced_end: next + u32::from(is_due),
+            ..evidence
+        };
+        let kept = self.delete_chapters(&evidence, next, rounds).await;
+        self.delete_fragments(&evidence).await;
+        self.pledge(&evidence, is_owner, rounds);
+        self.report(&evidence, kept);
+    }
+
+    /// The first chapter that has still to go, and so waits for its rehearsal and for the pace.
+    fn next_whole_chapter(&self, rounds: &Rounds, terms: Terms) -> u32 {
+        let (whole_from, inventory) = (self.whole_from(terms), self.shared.inventory.lock());
+        match inventory.archived.first_from(terms.first_tick(rounds.let_go_end)) {
+            _ if !inventory.listed => rounds.let_go_end,
+            Some(tick) => terms.chapter_of(tick).min(whole_from),
+            None => whole_from,
+        }
+    }
+
+    /// Two seats in one archive would lose their fragments together, and delete each other's.
+    async fn claim_archive(&self) -> Option<()> {
+        let (View { seat, keys, .. }, shelf) = (self.view().await, &self.fragments.shelf);
+        let (own, owner) = (keys[usize::from(seat?)], shelf.owner().await?);
+        if owner == Some(own) {
+            return Some(());
+        }
+        let Some(other) = keys.iter().position(|&key| Some(key) == owner) else {
+            return shelf.put_owner(own).await;
+        };
+        shelf.note_error(format!(
+            "this archive is that of seat {other}; give each seat its own `archive`, or if it is a \
+             copy, remove fragments/owner.*.note"
+        ));
+        None
+    }
+
+    /// Says why the first chapter that stays does so, unless that takes only a moment.
+    async fn delete_chapters(
+        &self,
+        evidence: &Evidence,
+        next: u32,
+        rounds: &mut Rounds,
+    ) -> Option<Keep> {
+        let (terms, shelf) = (evidence.sharing.terms, &self.fragments.shelf);
+        let kept = |chapter| Some((chapter, rules::verdict(evidence, chapter, Held::Whole).err()?));
+        let (end, why) =
+            (rounds.deleted_end..).find_map(kept).expect("the newest chapter is young");
+        if end > rounds.let_go_end {
+            let whole_from = terms.first_tick(end.max(self.whole_from(terms)));
+            let Some(()) = shelf.put_whole_from(whole_from).await else { return Some(Keep::Error) };
+            rounds.let_go_end = end;
+            self.give_up_before(end, terms);
+        }
+        if end > next {
+            let (last, slack) = (terms.last_tick(next).0, evidence.slack(next));
+            tracing::info!(last, slack, "giving up a whole chapter, which the seats have pledged");
+            rounds.paced_at = self.shared.tasks.now();
+        }
+        // What is still in the log may yet reach the archive, and is judged again then.
+        let logged = self.shared.log.lock().places.keys().next().map(|&it| terms.chapter_of(it));
+        match self
+            .history
+            .drop_whole(terms.first_tick(rounds.deleted_end)..terms.first_tick(end))
+            .await
+        {
+            Ok(()) => rounds.deleted_end = logged.map_or(end, |logged| logged.min(end)),
+            Err(error) => shelf.note_error(error.to_string()),
+        }
+        if why == Keep::Unrehearsed {
+            self.rehearsal_wanted.notify_one();
+            return (self.to_rehearse.lock().replace(end) == Some(end)).then_some(why);
+        }
+        (why != Keep::PledgeOnItsWay).then_some(why)
+    }
+
+    async fn delete_fragments(&self, evidence: &Evidence) -> Option<()> {
+        let (terms, shelf) = (evidence.sharing.terms, &self.fragments.shelf);
+        let (stock, began_at) = (shelf.stock(terms), self.shared.tasks.now());
+        let plan = Plan::new(evidence, &stock, self.whole_from(terms))?;
+        for first in shelf.chapters() {
+            let chapter = terms.chapter_of(first);
+            for (name, ..) in shelf.files(first) {
+                if let Name::Fragment(code, number, _) = name
+                    && !plan.keeps(chapter, code, number)
+                    && rules::verdict(evidence, chapter, Held::Fragment(code, number)).is_ok()
+                {
+                    // The evidence must not grow old, however much there is to delete.
+                    let is_fresh = self.shared.tasks.now() - began_at < self.beat(terms);
+                    (is_fresh && self.error().is_none()).then_some(())?;
+                    shelf.delete(first, name).await?;
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// After each listing, and whenever what the seat holds has changed.
+    fn pledge(&self, evidence: &Evidence, is_owner: bool, rounds: &mut Rounds) -> Option<()> {
+        let (terms, shelf, seat) = (evidence.sharing.terms, &self.fragments.shelf, evidence.seat?);
+        let stock = if is_owner { shelf.stock(terms) } else { Default::default() };
+        let plan = Plan::new(evidence, &stock, self.whole_from(terms))?;
+        // Until a wiped seat has its manifests back, it names those that it knows to be true.
+        let mut heads = plan::true_heads(evidence);
+        heads.extend(shelf.heads(terms));
+        // Not the archive's note, which nobody has vouched for.
+        let whole_from = rounds.let_go_end.max(plan::given_up_end(evidence));
+        let pledge =
+            Pledge { nonce: self.shared.salt, whole_from, holdings: plan.holdings(&heads) };
+        let stands = match evidence.own_pledge() {
+            Some((_, signed)) => *signed == pledge && rounds.signed_in >= rounds.listed_in,
+            None => rounds.signed.is_some() && evidence.tick.since(rounds.signed_in) < AGAIN_TICKS,
+        };
+        if evidence.is_live && !stands {
+            let last = evidence.pledges[usize::from(seat)].as_ref();
+            let sequence = last.map_or(0, |last| last.sequence + 1);
+            self.seat.pledge(seat, evidence.tick, sequence, pledge.clone());
+            (rounds.signed, rounds.signed_in) = (Some((sequence, pledge)), evidence.tick);
+        }
+        Some(())
+    }
+
+    /// Without `kept`, the last reason stands.
+    fn report(&self, evidence: &Evidence, kept: Option<Keep>) {
+        let Sharing { terms, first_tick } = evidence.sharing;
+        let (stock, whole_from) = (self.fragments.shelf.stock(terms), self.whole_from(terms));
+        let shared = 0..whole_from.max(plan::given_up_end(evidence));
+        let slacks = shared.map(|chapter| (terms.first_tick(chapter), evidence.slack(chapter)));
+        let mut status = SharingStatus {
+            tick: evidence.tick,
+            deletes_from: (first_tick < Tick::MAX).then_some(first_tick),
+            whole_from: terms.first_tick(whole_from),
+            thinnest: slacks.min_by_key(|&(_, slack)| slack),
+            slack_needed: evidence.limits.slack,
+            lacking_chapters: Plan::new(evidence, &stock, whole_from)
+                .map_or(0, |it| it.missing().len()),
+            failing_seats: evidence.failing.clone(),
+            kept_because: None,
+            error: self.error(),
+        };
+        let last = &mut *self.fragments.status.lock();
+        status.kept_because = match kept {
+            None => last.take().and_then(|last| last.kept_because),
+            Some(why @ (Keep::Error | Keep::NoFragment | Keep::Thin | Keep::Unrehearsed)) => {
+                Some(why.to_string())
+            }
+            Some(_) => None,
+        };
+        *last = Some(status);
+    }
+}
