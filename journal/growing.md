@@ -42,7 +42,7 @@ A quorum's reports in an epoch that had not begun let a restarted witness serve.
 - The first stories, 4 to 9 and 7 to 4 with a third of each committee dead, passed at once.
 - Seed 1000000022 failed by the checker's new part. Two of five lost power in the old committee's last ticks, and it blamed the healthy four who stay for a first tick that they could not yet sign.
   A committee now owes ticks only once the one before has had a healthy quorum.
-- Clients of 93ed34e took the new record for a lie: `watch` said that the world had halted, and `join` said nothing in 80 s. The stream now has a version 3, and a resized world refuses version 2 by name.
+- Clients of 93ed34e took the new record for a lie: `watch` said that the world had halted, and `join` said nothing in 80 s. A resized world now refuses version 1 of the stream by name. The first fix refused version 2, on the unchecked guess that those clients spoke it.
 - The test of slots first found 101 of 101 open. With one slot a citizen lapses after 100 ticks, which is less than a notice.
 
 ## What remains

@@ -128,7 +128,7 @@ fn a_released_client_is_told_that_it_is_too_old_once_the_size_changes_and_no_soo
         reply == Some(api::Reply::Goodbye(api::Goodbye::Version))
     };
     world.hand_over(3, Tick(300));
-    assert_eq!([2, 3].map(is_too_old), [false, false]);
+    assert_eq!([1, 2].map(is_too_old), [false, false]);
     world.add_seats(1, Tick(600));
-    assert_eq!([2, 3].map(is_too_old), [true, false]);
+    assert_eq!([1, 2].map(is_too_old), [true, false]);
 }

@@ -12,9 +12,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 /// What a player says in its hello that it understands.
-pub const VERSION: u16 = 3;
-/// The same, but its clients take a change of the world's size for a lie, and the world for halted.
-pub const VERSION_OF_ONE_SIZE: u16 = 2;
+pub const VERSION: u16 = 2;
 /// The oldest that a gateway still serves.
 pub const VERSION_MIN: u16 = 1;
 pub const STREAM_PATH: &str = "/v1/stream";

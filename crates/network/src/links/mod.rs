@@ -190,7 +190,7 @@ impl Links {
                 && let Some((handle, _)) = peer.contact.chosen
             {
                 self.table[handle].push(Class::of(channel), frame.clone());
-                if self.favored == Some(peer.seat) {
+                if self.favored == Some(seat) {
                     self.first = Some(handle);
                 }
             }

@@ -65,7 +65,7 @@ export class Verifier {
     // A new witness does not know how a crowd was thinned.
     const centre = last?.surroundings?.thinning === 0 ? last.surroundings.centre : null;
     const resume = last && { after: last.certified.tick, centre };
-    return { type: "hello", version: 3, world: this.founding.id, follow: this.follow, resume, skip_from: skipFrom };
+    return { type: "hello", version: 2, world: this.founding.id, follow: this.follow, resume, skip_from: skipFrom };
   }
 
   /** Throws a `Lie` and changes nothing, unless every part of the update is proved. A skip must stand alone. */
