@@ -114,6 +114,16 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [model-checks](model-checks.md) | What can one cheat of four do to the rules of ordering, if every move is tried? |
 | [determinism](determinism.md) | Does every machine compute the same bits? |
 | [audit](audit.md) | What did a checker find that was written from the documents alone? |
+| [direct updates](direct-updates.md) | Why did a full gateway collapse, and what does an update cost now? |
+| [the cost of a peer](cost-of-a-peer.md) | What does each of 63 links cost, and which rules against overload failed? |
+| [windows](windows.md) | How does a tick run in parallel when its turns hang together? |
+| [packing](packing.md) | How does an action fit into 81 bytes without a compressor? |
+| [archived states](archived-states.md) | How can an audit start at any week? |
+| [shared history](shared-history.md) | When may a seat delete old history? |
+| [growing](growing.md) | How does a world add and remove seats and slots? |
+| [bugs in rules](bugs-in-rules.md) | How is one call undone, and how do timers and migrations run? |
+| [named entities](named-entities.md) | How does a stream follow what is far away? |
+| [game kit](game-kit.md) | What does a studio need to ship its own game? |
 | [outside runs](outside-runs.md) | What did each check of the shipped clients under faults show? |
 | [past runs](past-runs.md) | What did earlier programs measure? |
 
