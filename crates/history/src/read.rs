@@ -157,7 +157,7 @@ impl Shared {
 
     /// Whether only a certificate is wanted, which takes no unpacking.
     fn is_within_head(&self, stretch: Stretch) -> bool {
-        let head_bytes = || Draft::head_bytes(&self.config.founding);
+        let head_bytes = || Draft::head_bytes(&self.config.founding, stretch.from);
         stretch.window.is_some_and(|(offset, length)| offset + length <= head_bytes())
     }
 

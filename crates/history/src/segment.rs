@@ -6,8 +6,8 @@ use crate::packed::Opened;
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use hollowmere_protocol::{
-    Action, Certificate, Domain, Epoch, Founding, FoundingRecord, Hash, Header, Inputs, Seed, Tick,
-    TickRecord, decode, decode_first, encode, keys::Signature,
+    Action, Certificate, Domain, Epoch, Founding, FoundingRecord, Hash, Header, Inputs, Seed,
+    Signers, Tick, TickRecord, decode, decode_first, encode, keys::Signature,
 };
 use object_store::PutPayload;
 use std::collections::BTreeMap;
@@ -60,9 +60,11 @@ impl Draft {
         [&length, &checksum.as_bytes()[..16], &certificate].concat()
     }
 
-    /// The same for every tick of a world.
-    pub(crate) fn head_bytes(founding: &Founding) -> usize {
-        FRAME_HEAD_BYTES + encode(&Certificate::of_founding(founding)).len()
+    /// The same for every tick of one committee.
+    pub(crate) fn head_bytes(founding: &Founding, tick: Tick) -> usize {
+        let signers = Signers::new(founding.committees.at(tick), []);
+        FRAME_HEAD_BYTES
+            + encode(&Certificate { signers, ..Certificate::of_founding(founding) }).len()
     }
 }
 
@@ -152,10 +154,12 @@ pub(crate) fn scan(bytes: &Bytes, mut offset: usize, founding: &Founding) -> Vec
 /// A record starts with the world id. Its certificate is checked first, since a false length could
 /// make each try hash the whole file. That of tick 0 proves nothing, and no frame has that tick.
 fn find_after_damage(bytes: &Bytes, from: usize, founding: &Founding) -> Option<(usize, Frame)> {
-    let (world, head_bytes) = (founding.id(), Draft::head_bytes(founding));
+    let world = founding.id();
     let bodies = bytes.get(from + FRAME_HEAD_BYTES..)?.windows(32).zip(from..);
     bodies.filter(|(start, _)| *start == world.0).find_map(|(_, offset)| {
-        let head = bytes.get(offset + FRAME_HEAD_BYTES..offset + head_bytes)?;
+        let record = &bytes[offset + FRAME_HEAD_BYTES..];
+        let tick = decode_first::<Header>(&mut &record[..]).ok()?.tick;
+        let head = record.get(..Draft::head_bytes(founding, tick) - FRAME_HEAD_BYTES)?;
         let certificate: Certificate = decode(head).ok()?;
         certificate.verify(founding).ok().filter(|it| it.tick() > Tick(0))?;
         Some((offset, Frame::at(bytes, offset, &world).filter(|it| it.is_certified(founding))?))

@@ -160,7 +160,7 @@ impl Shared {
 
     async fn read_for(&self, request: Request, form: Form) -> (Answer, usize) {
         let _turn = self.serving.acquire().await;
-        let inputs_at = Draft::head_bytes(&self.config.founding) - FRAME_HEAD_BYTES;
+        let inputs_at = Draft::head_bytes(&self.config.founding, request.from) - FRAME_HEAD_BYTES;
         let number = usize::from(request.piece);
         let (offset, length, hash) = match form {
             Form::Certificate => (0, inputs_at, None),

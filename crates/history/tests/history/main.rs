@@ -9,6 +9,7 @@ mod log;
 mod minio;
 mod packs;
 mod pieces;
+mod resized;
 mod seams;
 
 use bytes::Bytes;
