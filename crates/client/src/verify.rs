@@ -3,10 +3,11 @@
 use crate::{Instant, Now};
 use bytes::Bytes;
 use hollowmere_protocol::{
-    Area, Certificate, CertificateError, Certified, CrowdFilter, CrowdMeter, EntityId, Founding,
-    HandoverError, Hash, Header, Receipt, SCENE_DEPTH, Scene, SightKey, Tick,
+    Area, Certificate, CertificateError, Certified, CrowdFilter, CrowdMeter, CrowdSize, EntityId,
+    Founding, HandoverError, Hash, Receipt, SCENE_DEPTH, Scene, SightKey, Tick,
     api::{Follow, SceneUpdate, SurroundingsUpdate, Update, YOUNG_TICKS},
     area_of,
+    merkle::Claim,
 };
 use std::sync::{Arc, PoisonError, RwLock};
 
@@ -98,17 +99,32 @@ impl Seen {
             return Err(Lie::Fork(header.tick));
         }
         let held = before.and_then(|before| before.surroundings.as_ref());
-        let surroundings = update
-            .surroundings
-            .map(|update| Surroundings::verify(update, held, follow.viewer(), header, founding))
-            .transpose()?;
+        let rebuild = |update| Surroundings::rebuild(update, held, follow.viewer(), founding);
+        let mut rebuilt = update.surroundings.as_ref().map(rebuild).transpose()?;
+        let (around, id) = (update.surroundings.as_ref(), follow.viewer());
+        let scenes_claim = around.zip(rebuilt.as_ref()).map(|(update, (rebuilt, _))| {
+            Claim::new(&update.proof, SCENE_DEPTH, &rebuilt.leaves, &header.scenes)
+        });
+        let [scenes_verdict, receipts_verdict, record_verdict] = Claim::verify_each([
+            scenes_claim,
+            update.receipts.as_ref().map(|receipts| receipts.claim(id, header)),
+            update.record.as_ref().map(|record| record.claim(id, header)),
+        ]);
+        scenes_verdict.map_err(|_| Lie::Scenes)?;
+        if let Some((update, (rebuilt, wider))) = around.zip(rebuilt.as_mut()) {
+            if !rebuilt.meter.allows(header.tick, update.thinning, *wider) {
+                return Err(Lie::Withheld);
+            }
+            rebuilt.meter.record(header.tick, update.thinning, *wider, &update.scenes);
+        }
+        let surroundings = rebuilt.map(|(surroundings, _)| surroundings);
 
         let mut receipts = Vec::new();
         let mut record = before.and_then(|before| before.record.clone());
         match (follow, &surroundings) {
-            (Follow::Citizen(citizen), _) => {
+            (Follow::Citizen(_), _) => {
                 if let Some(proof) = update.receipts {
-                    proof.verify(citizen, header).map_err(|_| Lie::Receipts)?;
+                    receipts_verdict.map_err(|_| Lie::Receipts)?;
                     receipts = proof.receipts;
                 } else {
                     // Every receipt uses a number, so a record that has not changed proves that there is none.
@@ -119,7 +135,7 @@ impl Seen {
                     }
                 }
                 if let Some(entity) = update.record {
-                    entity.verify(citizen, header).map_err(|_| Lie::Record)?;
+                    record_verdict.map_err(|_| Lie::Record)?;
                     record = Some((header.tick, entity.record));
                 } else if surroundings.is_some() {
                     // Another citizen can change the record, which leaves no receipt.
@@ -189,13 +205,13 @@ impl Surroundings {
         self.leaves.iter().map(|&(_, hash)| hash)
     }
 
-    fn verify(
-        update: SurroundingsUpdate,
+    /// The scenes' hashes are still to be proved. Also returns what one bit less of thinning would show.
+    fn rebuild(
+        update: &SurroundingsUpdate,
         held: Option<&Self>,
         viewer: EntityId,
-        header: &Header,
         founding: &Founding,
-    ) -> Result<Self, Lie> {
+    ) -> Result<(Self, CrowdSize), Lie> {
         let areas = update.centre.surroundings(founding.world.areas_per_side);
         let filter = CrowdFilter::new(viewer, update.thinning).ok_or(Lie::Scenes)?;
         if areas.len() != update.scenes.len() {
@@ -220,15 +236,10 @@ impl Surroundings {
         }
         let census = filter.census(&scenes, &update.unseen).map_err(|_| Lie::Scenes)?;
         let leaves: Vec<_> = areas.iter().map(|area| area.leaf()).zip(census.hashes).collect();
-        update.proof.verify(SCENE_DEPTH, &leaves, &header.scenes).map_err(|_| Lie::Scenes)?;
-        let mut meter = held.map_or_else(CrowdMeter::default, |held| held.meter);
-        if !meter.allows(header.tick, update.thinning, census.wider) {
-            return Err(Lie::Withheld);
-        }
-        meter.record(header.tick, update.thinning, census.wider, &update.scenes);
+        let meter = held.map_or_else(CrowdMeter::default, |held| held.meter);
         let (centre, citizen_count) = (update.centre, census.citizen_count);
         let scenes = areas.into_iter().zip(scenes).collect();
-        Ok(Self { centre, filter, citizen_count, scenes, leaves, meter })
+        Ok((Self { centre, filter, citizen_count, scenes, leaves, meter }, census.wider))
     }
 }
 

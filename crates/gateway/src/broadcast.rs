@@ -1,91 +1,126 @@
-//! The part of a tick's updates that is the same for all who stay in one area.
+//! What the usual updates of one tick have in common.
 
+use crate::{Gateway, Recent};
 use bytes::Bytes;
-use hollowmere_protocol::{Area, CrowdMeter, encode, merkle::Proof, packed};
+use foldhash::HashMap;
+use hollowmere_protocol::{
+    Area, ENTITY_DEPTH, EntityId, Header, SCENE_DEPTH, WorldParams,
+    packed::{self, Changes},
+};
 use hollowmere_state::Executed;
-use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use parking_lot::Mutex;
+use std::{
+    cell::OnceCell,
+    sync::{Arc, OnceLock},
 };
 
-/// One executed tick, certified or not, and the surroundings that have been encoded of it so far.
-/// Each delta is in sight from nine areas, so these take at most nine times the tick's deltas, and a
-/// proof for each area that has a player, in each of the two forms.
+/// Shorter deltas are quicker to pack again than to look up.
+const SHARED_BYTES_MIN: usize = 2 << 10;
+/// For every tick in memory, and the upcoming one.
+const SLOTS: usize = Recent::TICKS_MAX + 1;
+
+/// Holds no part of the tick's world, and so keeps none alive.
 pub(crate) struct Broadcast {
-    pub executed: Arc<Executed>,
-    areas_per_side: u32,
-    plain: ByCentre,
-    packed: ByCentre,
+    header: Header,
+    citizen_slots: u32,
+    pub entities: Changes,
+    pub scenes: Changes,
+    /// For each leaf of a changed area, the place of its delta among the tick's.
+    delta_places: Vec<u16>,
+    /// The packed deltas around each busy centre.
+    crowds: Mutex<HashMap<u32, Arc<OnceLock<Bytes>>>>,
 }
 
-/// By the centre's leaf.
-type ByCentre = OnceLock<Vec<OnceLock<Option<Box<SharedSurroundings>>>>>;
+#[derive(Default)]
+pub(crate) struct Broadcasts([Mutex<Option<Arc<Broadcast>>>; SLOTS]);
 
-pub(crate) struct SharedSurroundings {
-    /// As the last part of an update.
-    pub encoded: Bytes,
-    pub delta_bytes: usize,
-    pub proof: Arc<Proof>,
-    is_wanted: AtomicBool,
+/// One thread's view of the ticks in memory. Do not hold it while waiting, since it keeps their worlds alive.
+pub(crate) struct Ticks<'a> {
+    pub recent: Arc<Recent>,
+    gateway: &'a Gateway,
+    broadcasts: [OnceCell<Arc<Broadcast>>; SLOTS],
+}
+
+fn slot(executed: &Executed) -> usize {
+    (executed.header.tick.0 % SLOTS as u64) as usize
+}
+
+impl<'a> Ticks<'a> {
+    pub fn new(gateway: &'a Gateway) -> Self {
+        Self { recent: gateway.recent(), gateway, broadcasts: Default::default() }
+    }
+
+    /// Of one of these ticks.
+    pub fn broadcast(&self, executed: &Executed) -> &Broadcast {
+        self.broadcasts[slot(executed)].get_or_init(|| self.gateway.broadcast(executed))
+    }
+}
+
+impl Gateway {
+    pub(crate) fn broadcast(&self, executed: &Executed) -> Arc<Broadcast> {
+        let mut slot = self.broadcasts.0[slot(executed)].lock();
+        slot.take_if(|known| known.header != executed.header);
+        let new = || Broadcast::new(executed, &self.source.founding().world).into();
+        slot.get_or_insert_with(new).clone()
+    }
+}
+
+impl Broadcasts {
+    /// Called with each round, so that no more is kept than one round has sent.
+    pub fn forget_crowds(&self) {
+        for broadcast in self.0.iter().filter_map(|slot| slot.lock().clone()) {
+            broadcast.crowds.lock().clear();
+        }
+    }
 }
 
 impl Broadcast {
-    pub fn new(executed: Arc<Executed>, areas_per_side: u32) -> Self {
-        Self { executed, areas_per_side, plain: OnceLock::new(), packed: OnceLock::new() }
+    fn new(executed: &Executed, world: &WorldParams) -> Self {
+        let leaves = || executed.deltas.leaves().iter().copied();
+        let leaf_count = world.areas_per_side.next_power_of_two().pow(2);
+        let mut delta_places = vec![0; leaf_count as usize];
+        for (place, leaf) in (0..=u16::MAX).zip(leaves().take_while(|&leaf| leaf < leaf_count)) {
+            delta_places[leaf as usize] = place;
+        }
+        let changed = executed.changed.iter().copied();
+        Self {
+            header: executed.header,
+            citizen_slots: world.citizen_slots,
+            entities: Changes::new(ENTITY_DEPTH, world.citizen_slots, changed),
+            scenes: Changes::new(SCENE_DEPTH, leaf_count, leaves()),
+            delta_places,
+            crowds: Mutex::default(),
+        }
     }
 
-    /// For a player who holds the same centre of the tick before, and whose meter is calm.
-    /// `None` in a crowd that is thinned, of which each player sees another part.
-    ///
-    /// With `base`, which is that centre's proof in the tick before, they are packed.
-    pub fn surroundings(&self, centre: Area, base: Option<&Proof>) -> Option<&SharedSurroundings> {
-        self.encode(centre, base).inspect(|shared| shared.is_wanted.store(true, Relaxed))
+    pub fn is_idle(&self, citizen: EntityId) -> bool {
+        citizen < self.citizen_slots && !self.entities.has(citizen)
     }
 
-    /// The centres whose packed surroundings `next` will probably be asked for, each with its base.
-    ///
-    /// Neighbours share most of their scenes and of their proof, so in this order they are encoded from the
-    /// processor's cache. Players are served in the order of their ids, for the same reason.
-    pub fn centres_for(&self, next: &Self) -> Vec<(Area, Arc<Proof>)> {
-        let is_parent = self.executed.header.state_hash() == next.executed.header.previous;
-        let slots = (0..).zip(self.packed.get().filter(|_| is_parent).into_iter().flatten());
-        let wanted = slots.filter_map(|(leaf, slot)| {
-            let shared = slot.get()?.as_ref().filter(|shared| shared.is_wanted.load(Relaxed))?;
-            Some((Area::of_leaf(leaf), shared.proof.clone()))
-        });
-        wanted.collect()
+    /// A number that differs from tick to tick.
+    pub fn salt(&self) -> u32 {
+        u32::from_le_bytes(*self.header.previous.0.first_chunk().expect("a hash is longer"))
     }
 
-    pub fn has_begun(&self) -> bool {
-        self.packed.get().is_some()
+    /// `None` if nothing changed in this area, which must be on the map.
+    pub fn delta_place(&self, area: Area) -> Option<usize> {
+        self.scenes.has(area.leaf()).then(|| self.delta_places[area.leaf() as usize].into())
     }
 
-    pub fn encode(&self, centre: Area, base: Option<&Proof>) -> Option<&SharedSurroundings> {
-        let slots = if base.is_some() { &self.packed } else { &self.plain }.get_or_init(|| {
-            (0..self.areas_per_side.next_power_of_two().pow(2)).map(|_| OnceLock::new()).collect()
-        });
-        slots.get(centre.leaf() as usize)?.get_or_init(|| self.make(centre, base)).as_deref()
-    }
-
-    fn make(&self, centre: Area, base: Option<&Proof>) -> Option<Box<SharedSurroundings>> {
-        let Executed { world, deltas, .. } = &*self.executed;
-        let held = Some((centre, deltas));
-        let update =
-            world.surroundings((centre, self.areas_per_side), 0, held, &mut CrowdMeter::default());
-        if update.thinning > 0 {
+    /// Packs the deltas around `centre`: short ones into `out`, and long ones into bytes that all who are there share.
+    pub fn write_deltas(&self, out: &mut Vec<u8>, centre: Area, deltas: &[&[u8]]) -> Option<Bytes> {
+        let pack = |out: &mut _| packed::write_scenes(out, deltas.iter().map(|&it| (it, false)));
+        let length = deltas.iter().map(|delta| delta.len()).sum();
+        if length < SHARED_BYTES_MIN {
+            pack(out);
             return None;
         }
-        let delta_bytes = update.scenes.iter().map(|scene| scene.entries().0.len()).sum();
-        let encoded = match base {
-            Some(base) => {
-                let mut out =
-                    Vec::with_capacity(32 * (1 + update.proof.hashes.len()) + delta_bytes);
-                packed::write_surroundings(&mut out, base, &update);
-                out
-            }
-            None => encode(&Some(&update)),
-        };
-        let (encoded, proof) = (encoded.into(), update.proof.into());
-        Some(SharedSurroundings { encoded, delta_bytes, proof, is_wanted: false.into() }.into())
+        let shared = self.crowds.lock().entry(centre.leaf()).or_default().clone();
+        let shared = shared.get_or_init(|| {
+            let mut shared = Vec::with_capacity(length);
+            pack(&mut shared);
+            shared.into()
+        });
+        Some(shared.clone())
     }
 }

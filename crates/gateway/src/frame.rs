@@ -1,20 +1,23 @@
-//! Encoded replies, and updates that wait for their certificate.
+//! Encoded replies.
 
 use crate::occupancy::{Held, Visitor};
 use bytes::Bytes;
-use hollowmere_protocol::{Certified, Header, api::Reply, packed};
+use hollowmere_protocol::api::Reply;
 use std::io::{self, IoSlice, Write};
+use tokio_tungstenite::tungstenite::protocol::frame::{
+    FrameHeader,
+    coding::{Data, OpCode},
+};
 
 /// A smaller scene is quicker to copy than to share.
 const SHARED_BYTES_MIN: usize = 2 << 10;
-/// Enough for the tag and the certificate.
-const HEAD_BYTES: usize = 320;
-/// The first byte of an encoded [`Reply::Update`].
-const UPDATE_TAG: u8 = 1;
-/// That of a [`Reply::Packed`], which the length of the rest follows.
+/// The first byte of a [`Reply::Packed`], which the length of the rest follows.
 const PACKED_TAG: u8 = 7;
+/// Of a WebSocket message from 126 bytes to 64 KiB, which nearly every update is.
+const HEADER_BYTES_USUAL: usize = 4;
 
-/// An encoded reply, whose longer scenes stay in the buffers that all players share.
+/// Replies as they go on the wire, each a WebSocket message. Their longer scenes stay in buffers that players share.
+#[derive(Clone, Default)]
 pub(crate) struct Frame {
     own: Vec<u8>,
     shared: Vec<Bytes>,
@@ -22,64 +25,65 @@ pub(crate) struct Frame {
     gaps: Vec<usize>,
 }
 
-/// An update of a tick that is not certified yet. A socket takes only a [`Frame`], and the only way
-/// from here to one is [`Self::open`].
-pub(crate) struct Sealed {
-    header: Header,
-    is_packed: bool,
-    proofs: Vec<u8>,
-    surroundings: Bytes,
-}
-
-impl Sealed {
-    /// All must be of the tick that `header` commits to. `surroundings` is the update's last field, encoded.
-    pub fn plain(header: Header, proofs: Vec<u8>, surroundings: Bytes) -> Self {
-        Self { header, is_packed: false, proofs, surroundings }
-    }
-
-    /// The same with the second and the third part of a packed update.
-    pub fn packed(header: Header, proofs: Vec<u8>, surroundings: Bytes) -> Self {
-        Self { header, is_packed: true, proofs, surroundings }
-    }
-
-    pub fn is_opened_by(&self, certified: &Certified) -> bool {
-        self.header == certified.header
-    }
-
-    pub fn open(self, certified: &Certified) -> Frame {
-        assert!(self.is_opened_by(certified), "nothing uncertified leaves");
-        let mut own = Vec::with_capacity(HEAD_BYTES + self.proofs.len());
-        if self.is_packed {
-            own.extend([PACKED_TAG, 0, 0, 0, 0]);
-            packed::write_certificate(&mut own, certified);
-            let length = own[5..].len() + self.proofs.len() + self.surroundings.len();
-            own[1..5].copy_from_slice(&(length as u32).to_le_bytes());
-        } else {
-            let head = (UPDATE_TAG, certified.certificate());
-            borsh::to_writer(&mut own, &head).expect("writing to memory cannot fail");
-        }
-        own.extend_from_slice(&self.proofs);
-        Frame { gaps: vec![own.len()], own, shared: vec![self.surroundings] }
-    }
-}
-
 impl Frame {
     pub fn new(reply: &Reply) -> Self {
-        let mut shared = Vec::new();
-        if let Reply::Update(update) = reply {
-            for scene in update.surroundings.iter().flat_map(|around| &around.scenes) {
-                let scene = scene.entries();
-                if scene.0.len() >= SHARED_BYTES_MIN {
-                    shared.push(scene.0.clone());
+        let mut frame = Self::default();
+        frame.push_reply(reply);
+        frame
+    }
+
+    /// Keeps its own memory for the next replies.
+    pub fn clear(&mut self) {
+        self.own.clear();
+        self.shared.clear();
+        self.gaps.clear();
+    }
+
+    pub fn push_reply(&mut self, reply: &Reply) {
+        self.push_message(|frame| {
+            let mut length = borsh::object_length(reply).expect("a reply can be encoded");
+            if let Reply::Update(update) = reply {
+                let scenes = update.surroundings.iter().flat_map(|around| &around.scenes);
+                let scenes = scenes.map(|scene| &scene.entries().0);
+                for scene in scenes.filter(|scene| scene.len() >= SHARED_BYTES_MIN) {
+                    length -= scene.len();
+                    frame.shared.push(scene.clone());
                 }
             }
+            // The longest header takes six bytes more.
+            frame.own.reserve(length + 6);
+            borsh::to_writer(&mut *frame, reply).expect("writing to memory cannot fail");
+            frame.shared.truncate(frame.gaps.len());
+        });
+    }
+
+    /// A [`Reply::Packed`] of what `write` appends, followed by the shared bytes that it returns.
+    pub fn push_packed(&mut self, write: impl FnOnce(&mut Vec<u8>) -> Option<Bytes>) {
+        self.push_message(|frame| {
+            frame.own.extend([PACKED_TAG, 0, 0, 0, 0]);
+            let (start, before) = (frame.own.len(), frame.len());
+            if let Some(shared) = write(&mut frame.own) {
+                frame.gaps.push(frame.own.len());
+                frame.shared.push(shared);
+            }
+            let length = (frame.len() - before) as u32;
+            frame.own[start - 4..start].copy_from_slice(&length.to_le_bytes());
+        });
+    }
+
+    fn push_message(&mut self, write: impl FnOnce(&mut Self)) {
+        let (start, gap_count) = (self.own.len(), self.gaps.len());
+        self.own.extend([0; HEADER_BYTES_USUAL]);
+        let before = self.len();
+        write(self);
+        let header = FrameHeader { opcode: OpCode::Data(Data::Binary), ..FrameHeader::default() };
+        let (length, mut bytes) = ((self.len() - before) as u64, [0; 10]);
+        header.format(length, &mut &mut bytes[..]).expect("no header without a mask is longer");
+        let bytes = &bytes[..header.len(length)];
+        self.own.splice(start..start + HEADER_BYTES_USUAL, bytes.iter().copied());
+        for gap in &mut self.gaps[gap_count..] {
+            *gap = *gap + bytes.len() - HEADER_BYTES_USUAL;
         }
-        let length = borsh::object_length(reply).expect("a reply can be encoded");
-        let own = Vec::with_capacity(length - shared.iter().map(Bytes::len).sum::<usize>());
-        let mut frame = Self { own, shared, gaps: Vec::new() };
-        borsh::to_writer(&mut frame, reply).expect("writing to memory cannot fail");
-        frame.shared.truncate(frame.gaps.len());
-        frame
     }
 
     pub fn len(&self) -> usize {
@@ -91,10 +95,13 @@ impl Frame {
         visitor.hold(self.own.capacity() as u64, &self.shared)
     }
 
-    /// `header` is the WebSocket's.
-    pub fn slices<'a>(&'a self, header: &'a [u8]) -> Vec<IoSlice<'a>> {
-        let mut slices = Vec::with_capacity(2 * self.gaps.len() + 2);
-        slices.push(IoSlice::new(header));
+    /// All of it, if nothing is shared.
+    pub fn as_one_slice(&self) -> Option<&[u8]> {
+        self.shared.is_empty().then_some(&self.own)
+    }
+
+    pub fn slices(&self) -> Vec<IoSlice<'_>> {
+        let mut slices = Vec::with_capacity(2 * self.gaps.len() + 1);
         let mut from = 0;
         for (&gap, part) in self.gaps.iter().zip(&self.shared) {
             slices.extend([IoSlice::new(&self.own[from..gap]), IoSlice::new(part)]);

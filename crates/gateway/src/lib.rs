@@ -1,7 +1,7 @@
 //! A witness's public port. `docs/protocol.md` specifies what it says.
 //!
-//! The gateway shows certified ticks only. It makes updates while their certificate is on its way, but
-//! holds them in a type that only that certificate opens (`frame::Sealed`). [`Session`] and [`Door`] are its
+//! The gateway shows certified ticks only. Every update is made from a [`SavedTick`],
+//! whose certificate is synced. [`Session`] and [`Door`] are its
 //! logic, without I/O; [`Gateway`] serves them over WebSockets and HTTP, on threads of its own so that
 //! players cannot hold up a vote.
 //!
@@ -11,6 +11,7 @@
 
 mod audience;
 mod backlog;
+mod bearing;
 mod broadcast;
 mod certificates;
 mod clock;
@@ -23,9 +24,11 @@ mod http;
 mod joins;
 mod limits;
 mod line;
+mod nap;
 mod occupancy;
 mod origin;
 mod places;
+mod round;
 mod seat;
 mod server;
 mod session;
@@ -36,6 +39,7 @@ mod stream;
 mod turns;
 mod uplink;
 
+pub use bearing::Pace;
 pub use door::{Door, Refusals, Sender};
 pub use fair::Fair;
 pub use http::{FORWARDED_ACTIONS_MAX, json, refuse_query};

@@ -168,6 +168,12 @@ impl Limits {
         }
     }
 
+    /// What a stream may pay ahead at its address. All of one address's together take half a second of its rate.
+    pub(crate) fn stream_credit_bytes(&self) -> u64 {
+        let per_s = u64::from(self.player_mb_per_address_per_s) * MB;
+        per_s / 2 / u64::from(self.connections_per_address.max(1))
+    }
+
     pub(crate) fn frames(&self) -> Budget {
         let per_s = u64::from(self.frames_per_connection_per_s);
         Budget::per_second(per_s, 5 * per_s)

@@ -6,13 +6,16 @@
 //! Nobody loses a place to a newcomer, unless its network holds more than [`Bounds::network_places`]
 //! beyond the newcomer's. That keeps a few networks from holding all places, and leaves alone the phones
 //! that share a carrier's address.
+//!
+//! Both numbers shrink to what the gateway [bears](Bearing). If it has more streams than that, the newest must leave.
 
-use crate::{Bounds, Fair, Sender, crowding::Crowding, line::Line};
+use crate::{Bounds, Fair, Pace, Sender, bearing::Bearing, crowding::Crowding, line::Line};
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::api::{Follow, Goodbye, Hello, Reply};
 use hollowmere_witness::LaneLoad;
 use parking_lot::Mutex;
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -25,6 +28,12 @@ use tokio::sync::Notify;
 const VERSION_WITH_LINE: u16 = 2;
 /// A player who was asked to move and stayed is left alone for this long, and twice as long each time.
 const REST: Duration = Duration::from_secs(10);
+/// In hundredths of a tick: nobody is let in who would make a round longer than the first. Once rounds take longer than
+/// a tick, they are cut to the second. So the last who got in are not sent away for a round's usual ups and downs.
+const ROUND_PERCENT_OPEN: u64 = 92;
+const ROUND_PERCENT_KEPT: u64 = 95;
+/// A round of so few takes milliseconds on any machine that runs at all.
+const BORNE_MIN: u64 = 256;
 
 pub struct Places {
     bounds: Bounds,
@@ -38,6 +47,9 @@ pub struct Places {
 struct State {
     /// Each stream's call to leave.
     inside: Fair<Arc<Notify>>,
+    /// Their paths, by the numbers of their connections.
+    by_age: BTreeMap<u64, [u64; 3]>,
+    bearing: Bearing,
     line: Line,
     crowding: Crowding,
 }
@@ -66,11 +78,17 @@ pub struct Attendance {
 
 impl Places {
     pub fn new(bounds: Bounds, tick_length: Duration) -> Arc<Self> {
-        let crowding = Crowding::new(bounds.players_at_ease);
+        let state = State {
+            inside: Fair::default(),
+            by_age: BTreeMap::new(),
+            bearing: Bearing::new(tick_length, bounds.players_at_ease.max(BORNE_MIN)),
+            line: Line::default(),
+            crowding: Crowding::new(bounds.players_at_ease),
+        };
         Arc::new(Self {
             bounds,
             tick_ms: tick_length.as_millis() as u64,
-            state: State { inside: Fair::default(), line: Line::default(), crowding }.into(),
+            state: state.into(),
             review_at_ms: AtomicU64::new(0),
             to_ask: AtomicU64::new(0),
         })
@@ -86,8 +104,8 @@ impl Places {
         leave: Arc<Notify>,
         now: Instant,
     ) -> Result<(Place, Option<Reply>), Reply> {
-        let Bounds { players, streams, network_places, .. } = self.bounds;
-        let State { inside, line, crowding } = &mut *self.state.lock();
+        let State { inside, by_age, bearing, line, crowding } = &mut *self.state.lock();
+        let Bounds { players, streams, network_places, .. } = self.bounds_by(bearing);
         let citizen = if let Follow::Citizen(id) = hello.follow { Some(id) } else { None };
         let (path, waiter) = (sender.path(), (sender.origin, citizen));
         let (count, neighbours) = (inside.weight(&[]), inside.weight(&path[..1]));
@@ -110,6 +128,7 @@ impl Places {
         }
         line.admit(waiter);
         inside.push(&path, 1, leave);
+        by_age.insert(path[2], path);
         let can_move = knows_line && citizen.is_some();
         let rests_until = if can_move { now } else { Instant::MAX };
         let mut place = Place { places: self.clone(), path, rests_until, rest: REST };
@@ -118,14 +137,42 @@ impl Places {
         Ok((place, advice))
     }
 
-    pub fn attendance(&self, now: Instant) -> Attendance {
-        let State { inside, line, crowding } = &mut *self.state.lock();
+    /// Takes what a round has done in this time. Returns how many streams were told to leave for that.
+    pub fn handle_round(&self, pace: Pace, took: Duration) -> u64 {
+        let State { inside, by_age, bearing, .. } = &mut *self.state.lock();
+        bearing.handle_round(pace, took);
         let count = inside.weight(&[]);
-        let free = self.bounds.players as i64 - count as i64;
+        let kept = bearing.streams(ROUND_PERCENT_KEPT);
+        while count > bearing.streams(100) && inside.weight(&[]) > kept {
+            let leave = if inside.weight_max() > self.bounds.network_places {
+                inside.pop_heaviest()
+            } else {
+                inside.remove(&by_age.pop_last().expect("each stream has an age").1).pop()
+            };
+            leave.inspect(|leave| leave.notify_one());
+        }
+        count - inside.weight(&[])
+    }
+
+    /// How many streams a round is known to serve in a tick. It takes any beyond those last, by age, so that those who
+    /// may have to leave put none of the others behind.
+    pub fn proven_streams(&self) -> usize {
+        self.state.lock().bearing.proven_streams() as usize
+    }
+
+    fn bounds_by(&self, bearing: &Bearing) -> Bounds {
+        let (bounds, borne) = (self.bounds, bearing.streams(ROUND_PERCENT_OPEN));
+        Bounds { players: bounds.players.min(borne), streams: bounds.streams.min(borne), ..bounds }
+    }
+
+    pub fn attendance(&self, now: Instant) -> Attendance {
+        let State { inside, bearing, line, crowding, .. } = &mut *self.state.lock();
+        let (count, bounds) = (inside.weight(&[]), self.bounds_by(bearing));
+        let free = bounds.players as i64 - count as i64;
         line.sweep(free, now);
         Attendance {
-            places: self.bounds.players,
-            places_with_reserve: self.bounds.streams,
+            places: bounds.players,
+            places_with_reserve: bounds.streams,
             in_line: line.len() as u64,
             line_s: line.estimate_s(line.len(), free),
             excess: crowding.excess(count),
@@ -162,6 +209,8 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.places.state.lock().inside.remove(&self.path);
+        let mut state = self.places.state.lock();
+        state.inside.remove(&self.path);
+        state.by_age.remove(&self.path[2]);
     }
 }

@@ -1,21 +1,15 @@
 //! Where a stream that has nothing to do leaves its session and its socket, so that the audience can
-//! send the usual update without waking it.
+//! send light updates without waking it.
 //!
 //! Only one of the two can write at a time, since the stream takes both back before it does anything.
 
-use crate::{
-    Gateway, Recent, Session,
-    broadcast::Broadcast,
-    frame::Frame,
-    session::Prepared,
-    socket::{Unsent, Writer},
-};
+use crate::{Gateway, Session, broadcast::Ticks, frame::Frame, socket::Writer};
 use parking_lot::Mutex;
-use std::{
-    ops::{Deref, DerefMut},
-    sync::{Arc, Weak, atomic::Ordering::Relaxed},
-};
+use std::ops::{Deref, DerefMut};
 use tokio::sync::Notify;
+
+/// A stream that is behind gets updates in one write until they are this long, which the kernel takes at once.
+const WRITE_BYTES: usize = 48 << 10;
 
 pub(crate) struct Seat {
     /// Tells the stream to send what is due.
@@ -27,10 +21,17 @@ pub(crate) struct Seat {
 #[derive(Default)]
 struct State {
     lent: Option<(Box<Session>, Writer)>,
-    /// To be prepared as soon as the session is lent.
-    upcoming: Weak<Broadcast>,
-    prepared: Option<Prepared>,
     unsent: Option<Unsent>,
+    /// What the address has paid for ahead, since all seats share the lock that paying takes.
+    credit_bytes: u64,
+}
+
+/// Updates that were made, and that the stream must send before anything else.
+pub(crate) enum Unsent {
+    /// The address is over its rate.
+    Unpaid(Frame),
+    /// The kernel took only so many bytes.
+    Begun(Frame, usize),
 }
 
 /// A stream's session, which is away between [`Seat::lend`] and [`Seat::take_back`].
@@ -41,74 +42,45 @@ impl Seat {
         Self { wake: Notify::new(), address, state: Mutex::default() }
     }
 
-    pub fn lend(&self, gateway: &Gateway, session: &mut Lendable, writer: Writer) {
-        let state = &mut *self.state.lock();
-        state.lent = session.0.take().map(|session| (session, writer));
-        state.prepare(gateway);
+    pub fn lend(&self, session: &mut Lendable, writer: Writer) {
+        self.state.lock().lent = session.0.take().map(|session| (session, writer));
     }
 
-    /// Returns what the socket did not take of an update. That must be sent before anything else.
     pub fn take_back(&self, session: &mut Lendable) -> Option<Unsent> {
         let mut state = self.state.lock();
         session.0 = Some(state.lent.take()?.0);
         state.unsent.take()
     }
 
-    /// Makes the update of a tick that is not certified yet.
-    pub fn prepare(&self, gateway: &Gateway, upcoming: &Arc<Broadcast>) {
-        let state = &mut *self.state.lock();
-        state.upcoming = Arc::downgrade(upcoming);
-        state.prepare(gateway);
-    }
-
-    /// For a stream that was at work when its turn came.
-    pub fn take_prepared(&self, recent: &Recent) -> Option<Prepared> {
-        self.state.lock().prepared.take_if(|it| it.is_of_the_newest(recent))
-    }
-
-    /// Sends the usual update, or else wakes the stream. Returns the bytes that the caller has to pay for.
-    pub fn deliver(&self, gateway: &Gateway, newest: Option<&Broadcast>, recent: &Recent) -> u64 {
-        let state = &mut *self.state.lock();
-        let Some((frame, writer)) = state.release(self.address, gateway, newest, recent) else {
-            self.wake.notify_one();
-            return 0;
-        };
-        let length = frame.len() as u64;
-        state.unsent = writer.try_send(frame);
-        if state.unsent.is_some() {
+    /// Sends the light updates that are due, and wakes the stream for anything else. `frame` is room to work in.
+    /// Returns the number of updates, and the bytes for which the caller has to pay the rate in all.
+    pub fn deliver(&self, gateway: &Gateway, ticks: &Ticks, frame: &mut Frame) -> (u64, u64) {
+        let State { lent, unsent, credit_bytes } = &mut *self.state.lock();
+        let (mut count, mut bytes, mut is_served) = (0, 0, false);
+        if let Some((session, writer)) = lent.as_mut().filter(|_| unsent.is_none()) {
+            while frame.len() < WRITE_BYTES && session.push_light(frame, ticks) {
+                count += 1;
+            }
+            let length = frame.len() as u64;
+            if length > *credit_bytes {
+                let sum = length + gateway.config.limits.stream_credit_bytes();
+                let is_paid = gateway.player_bytes.try_pay_at_address(self.address, sum);
+                *credit_bytes += if is_paid { sum } else { 0 };
+            }
+            if length > *credit_bytes {
+                *unsent = Some(Unsent::Unpaid(frame.clone()));
+            } else if count > 0 {
+                (*credit_bytes, bytes) = (*credit_bytes - length, length);
+                let written = writer.try_send(frame);
+                *unsent = (written < frame.len()).then(|| Unsent::Begun(frame.clone(), written));
+                is_served = unsent.is_none() && !session.is_behind(&ticks.recent);
+            }
+            frame.clear();
+        }
+        if !is_served {
             self.wake.notify_one();
         }
-        length
-    }
-}
-
-impl State {
-    fn prepare(&mut self, gateway: &Gateway) {
-        if let Some((session, _)) = &self.lent
-            && let Some(upcoming) = std::mem::take(&mut self.upcoming).upgrade()
-        {
-            self.prepared = session.prepare(&upcoming);
-            gateway.counters.updates_prepared.fetch_add(self.prepared.is_some().into(), Relaxed);
-        }
-    }
-
-    fn release(
-        &mut self,
-        address: u64,
-        gateway: &Gateway,
-        newest: Option<&Broadcast>,
-        recent: &Recent,
-    ) -> Option<(Frame, &Writer)> {
-        let (session, writer) = self.lent.as_mut().filter(|_| self.unsent.is_none())?;
-        let ready = self.prepared.take().filter(|it| it.is_of_the_newest(recent));
-        let was_ready = ready.is_some();
-        let prepared = ready.or_else(|| session.prepare(newest?))?;
-        let pay = |length| gateway.player_bytes.try_pay_at_address(address, length as u64);
-        let frame = session.release(prepared, recent, pay)?;
-        gateway.counters.updates.fetch_add(1, Relaxed);
-        gateway.counters.updates_released.fetch_add(was_ready.into(), Relaxed);
-        gateway.counters.bytes_sent.fetch_add(frame.len() as u64, Relaxed);
-        Some((frame, writer))
+        (count, bytes)
     }
 }
 

@@ -2,13 +2,16 @@
 
 use crate::{
     Attendance, Bounds, Door, Fair, Limits, Origin, Places, Recent, Source, TickReceipts,
-    audience::{self, Audience},
+    audience::Audience,
+    broadcast::Broadcasts,
     certificates::{self, Certificates},
     clock::now,
     doorkeeper::Doorkeeper,
     http,
     limits::{MB, OLD_TICKS_PER_ADDRESS_PER_S, PATIENCE},
+    nap::Naps,
     occupancy::{Occupancy, Visitor},
+    round,
     shaper::Shaper,
     socket::UNSENT_BYTES_MAX,
     turns::Turns,
@@ -38,7 +41,7 @@ use std::{
 };
 use tokio::{
     net::{TcpListener, TcpStream},
-    runtime::Runtime,
+    runtime::{Handle, Runtime},
     sync::oneshot,
 };
 use tower::ServiceExt;
@@ -71,9 +74,6 @@ pub struct Counters {
     /// From being given the tick before the newest, until its last update was written.
     pub delivery_us: AtomicU64,
     pub updates: AtomicU64,
-    /// Updates that were made ahead of their certificate, and those of them that were then sent.
-    pub updates_prepared: AtomicU64,
-    pub updates_released: AtomicU64,
     pub bytes_sent: AtomicU64,
     pub admitted: AtomicU64,
     pub refused: Mutex<BTreeMap<Reason, u64>>,
@@ -83,6 +83,8 @@ pub struct Counters {
     /// Hellos that found no place, and players who were asked to move to another witness.
     pub told_to_wait: AtomicU64,
     pub asked_to_move: AtomicU64,
+    /// Streams that were ended since rounds took longer than a tick.
+    pub sent_away: AtomicU64,
     /// Streams that were cut off for not reading.
     pub slow_readers: AtomicU64,
     /// Requests that counted as the proxy's own, since their `X-Forwarded-For` could not be read.
@@ -109,6 +111,7 @@ pub struct Gateway {
     pub bounds: Bounds,
     pub(crate) places: Arc<Places>,
     pub(crate) audience: Audience,
+    pub(crate) broadcasts: Broadcasts,
     pub(crate) messages: Shaper,
     pub(crate) player_bytes: Shaper,
     pub(crate) follower_bytes: Shaper,
@@ -132,7 +135,7 @@ pub struct Gateway {
 pub struct Serving {
     pub gateway: Arc<Gateway>,
     pub address: SocketAddr,
-    runtime: Option<Runtime>,
+    runtimes: Vec<Runtime>,
 }
 
 impl Gateway {
@@ -144,6 +147,7 @@ impl Gateway {
             bounds,
             places: Places::new(bounds, source.founding().tick_length()),
             audience: Audience::default(),
+            broadcasts: Broadcasts::default(),
             messages: Shaper::new(bounds.messages_per_s, limits.messages_per_address_per_s.into()),
             player_bytes: Shaper::new(bounds.player_bytes_per_s, per_address)
                 .sharing(Uplink::new(limits.link_mbit_s, config.link_bytes.clone())),
@@ -168,7 +172,8 @@ impl Gateway {
         })
     }
 
-    /// Serves the API and `routes`, such as the game's page, on `threads` new threads and one for the door.
+    /// Serves the API and `routes`, such as the game's page, on new threads: `threads` for the rounds, half as many
+    /// for the connections, and one for the door.
     pub fn serve(
         self: &Arc<Self>,
         address: SocketAddr,
@@ -177,31 +182,24 @@ impl Gateway {
     ) -> io::Result<Serving> {
         let listener = listen(address)?;
         let address = listener.local_addr()?;
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
-        builder
-            .worker_threads(threads.max(1))
-            .max_blocking_threads(4)
-            .thread_name("gateway")
-            .on_thread_start(move || hollowmere_host::yield_to_voting(NICENESS))
-            .enable_all();
-        // A build that is refused a thread drops what it has made, which panics inside another runtime.
-        let building = thread::Builder::new().spawn(move || builder.build())?;
-        let runtime = building.join().expect("building returns its errors")?;
-        let serving = Serving { gateway: self.clone(), address, runtime: Some(runtime) };
+        let mut serving = Serving { gateway: self.clone(), address, runtimes: Vec::new() };
+        let (gateway, naps) = (self.clone(), Naps::default());
+        let readers = (threads / 2).max(threads.min(2));
+        let handle = serving.add_runtime(readers, move || naps.take(&gateway))?;
+        let rounds = serving.add_runtime(threads, || ())?;
         let gateway = self.clone();
         let door = thread::Builder::new().name("door".into()).spawn(move || {
             hollowmere_host::yield_to_voting(NICENESS);
             gateway.keep_door();
         })?;
         self.doorkeeper.thread.set(door.thread().clone()).expect("a gateway is served once");
-        let handle = serving.runtime.as_ref().expect("it was just set").handle().clone();
         let _entered = handle.enter();
         let listener = TcpListener::from_std(listener)?;
         handle.spawn(self.clone().accept(listener, http::router(self, routes)));
-        handle.spawn(certificates::collect(self.clone()));
-        handle.spawn(audience::announce(self.clone()));
+        rounds.spawn(certificates::collect(self.clone()));
+        rounds.spawn(round::announce(self.clone()));
         let gateway = self.clone();
-        handle.spawn(
+        rounds.spawn(
             async move { futures::future::join_all(gateway.shapers().map(Shaper::run)).await },
         );
         Ok(serving)
@@ -251,6 +249,11 @@ impl Gateway {
             &self.old_ticks,
             &self.old_certificates,
         ]
+    }
+
+    pub(crate) fn forget_idle(&self) {
+        self.shapers().into_iter().for_each(Shaper::forget_idle);
+        self.turns.forget_idle();
     }
 
     /// A tick from history, once the visitor's turn has come.
@@ -332,13 +335,34 @@ impl Gateway {
     }
 }
 
+impl Serving {
+    fn add_runtime(
+        &mut self,
+        threads: usize,
+        before_sleep: impl Fn() + Send + Sync + 'static,
+    ) -> io::Result<Handle> {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder
+            .worker_threads(threads.max(1))
+            .max_blocking_threads(4)
+            .thread_name("gateway")
+            .on_thread_start(move || hollowmere_host::yield_to_voting(NICENESS))
+            .on_thread_park(before_sleep)
+            .enable_all();
+        // A build that is refused a thread drops what it has made, which panics inside another runtime.
+        let building = thread::Builder::new().spawn(move || builder.build())?;
+        let runtime = building.join().expect("building returns its errors")?;
+        let handle = runtime.handle().clone();
+        self.runtimes.push(runtime);
+        Ok(handle)
+    }
+}
+
 impl Drop for Serving {
     fn drop(&mut self) {
         self.gateway.doorkeeper.close();
         // A plain drop would block, which is not allowed inside another runtime.
-        if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
-        }
+        self.runtimes.drain(..).for_each(Runtime::shutdown_background);
     }
 }
 

@@ -5,15 +5,13 @@
 //!
 //! Each rate is first split between running streams and all else. Anybody can ask for a crowd and
 //! hang up, at no cost, but to take from the streams' half it has to stay and read.
-//! The usual updates of a round are paid for together, and are a third class.
+//! The usual updates of a round are paid for together, and are a third class, which has most of the rate while it lasts.
 
 use crate::{Fair, clock::now, occupancy::Visitor, uplink::Uplink};
+use foldhash::HashMap;
 use hollowmere_host::{Budget, time::Instant};
 use parking_lot::Mutex;
-use std::{
-    collections::{BTreeSet, HashMap},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 use tokio::{
     sync::{Notify, oneshot},
     time::timeout,
@@ -25,6 +23,11 @@ type Path = [u64; 4];
 const STREAM: u64 = 0;
 const REQUEST: u64 = 1;
 const ROUND: u64 = 2;
+/// So a rush of logins makes a round a quarter longer at most.
+const ROUND_SHARES: u64 = 8;
+/// A round has nothing in the queue while it writes. Its turn is kept for this long, or a long piece could get between
+/// any two of its short ones.
+const ROUND_RETURN: Duration = Duration::from_millis(2);
 
 struct Schedule<T> {
     per_address_per_s: u64,
@@ -39,6 +42,7 @@ struct Line<T> {
     budget: Budget,
     uplink: Option<Box<Uplink>>,
     waiting: Fair<Piece<T>>,
+    round_back_by: Instant,
 }
 
 struct Piece<T> {
@@ -51,7 +55,7 @@ impl<T> Schedule<T> {
     fn new(per_s: u64, per_address_per_s: u64) -> Self {
         Self {
             per_address_per_s,
-            addresses: HashMap::new(),
+            addresses: HashMap::default(),
             due: BTreeSet::new(),
             all: Line::new(per_s),
         }
@@ -108,7 +112,12 @@ impl<T> Schedule<T> {
 impl<T> Line<T> {
     /// A second's worth may go at once, as when a tick is delivered.
     fn new(per_s: u64) -> Self {
-        Self { budget: Budget::per_second(per_s, per_s), uplink: None, waiting: Fair::default() }
+        Self {
+            budget: Budget::per_second(per_s, per_s),
+            uplink: None,
+            waiting: Fair::default(),
+            round_back_by: Instant::default(),
+        }
     }
 
     fn debt(&mut self, now: Instant) -> Duration {
@@ -137,18 +146,23 @@ impl<T> Line<T> {
 
     fn push(&mut self, piece: Piece<T>) {
         let Piece { path, cost, .. } = piece;
-        self.waiting.push(&path, cost, piece);
+        let shares = if path[0] == ROUND { ROUND_SHARES } else { 1 };
+        self.waiting.push(&path, cost.div_ceil(shares), piece);
     }
 
     fn pop(&mut self, now: Instant) -> Option<Piece<T>> {
-        if !self.debt(now).is_zero() {
-            return None;
+        self.due(now).filter(|&due| due <= now)?;
+        let piece = self.waiting.pop()?;
+        self.spend(piece.cost, now);
+        if piece.path[0] == ROUND {
+            self.round_back_by = now + ROUND_RETURN;
         }
-        self.waiting.pop().inspect(|piece| self.spend(piece.cost, now))
+        Some(piece)
     }
 
     fn due(&mut self, now: Instant) -> Option<Instant> {
-        (!self.waiting.is_empty()).then(|| now + self.debt(now))
+        let kept_until = if self.waiting.weight(&[ROUND]) == 0 { self.round_back_by } else { now };
+        (!self.waiting.is_empty()).then(|| kept_until.max(now + self.debt(now)))
     }
 }
 
@@ -176,14 +190,16 @@ impl Shaper {
         self.schedule.lock().address(address).try_pay(cost, now())
     }
 
-    /// Each `sender` pays one sum at a time.
-    pub async fn pay_for_round(&self, sender: u64, cost: u64) {
+    /// Each `sender` pays one sum at a time. Returns whether it had to wait.
+    pub async fn pay_for_round(&self, sender: u64, cost: u64) -> bool {
         let path = [ROUND, 0, 0, sender];
-        if !self.schedule.lock().all.try_pay(cost, now()) {
+        let must_wait = !self.schedule.lock().all.try_pay(cost, now());
+        if must_wait {
             let (item, paid) = oneshot::channel();
             self.schedule.lock().all.push(Piece { path, cost: cost.max(1), item });
             self.wait(path, paid).await;
         }
+        must_wait
     }
 
     /// Returns once a request, its answer or a whole scene is paid for. [`Self::run`] must be running.
@@ -321,6 +337,32 @@ mod tests {
             schedule.poll(Instant::from_ms(ms), |class| delivered += u64::from(class == STREAM));
         }
         assert_eq!(delivered, 200);
+    }
+
+    #[test]
+    fn long_answers_leave_a_round_most_of_the_link() {
+        let mut schedule = Schedule::new(1 << 30, 1 << 30);
+        schedule.all.uplink = Some(Uplink::new(500, Default::default()).into());
+        for asker in 0..500 {
+            schedule.push([REQUEST, asker, asker, asker], 1_000_000, REQUEST, Instant::default());
+        }
+        let (mut paid, mut is_round_queued) = ([0; 3], false);
+        // The timer is late, so the link has room for more than the round's piece.
+        for now in (0..1_000).step_by(2).map(Instant::from_ms) {
+            for _ in 0..4 {
+                if !std::mem::replace(&mut is_round_queued, true) {
+                    schedule.all.push(Piece { path: [ROUND, 0, 0, 0], cost: 64_000, item: ROUND });
+                }
+                schedule.poll(now, |class| {
+                    paid[class as usize] += 1;
+                    is_round_queued &= class != ROUND;
+                });
+            }
+        }
+        assert!(
+            paid[ROUND as usize] * 64_000 > 45_000_000 && paid[REQUEST as usize] > 0,
+            "{paid:?}"
+        );
     }
 
     #[test]

@@ -64,12 +64,6 @@ pub(crate) struct Socket {
 #[derive(Clone)]
 pub(crate) struct Writer(Arc<OwnedWriteHalf>);
 
-/// A frame of which the kernel took only the first `written` bytes, its header included.
-pub(crate) struct Unsent {
-    pub frame: Frame,
-    pub written: usize,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Ended {
     Closed,
@@ -146,8 +140,7 @@ impl Socket {
         written: usize,
         visitor: &Visitor,
     ) -> Result<(), Ended> {
-        let header = header(OpCode::Data(Data::Binary), frame.len());
-        let mut slices = frame.slices(&header);
+        let mut slices = frame.slices();
         let mut slices = &mut slices[..];
         IoSlice::advance_slices(&mut slices, written);
         let mut stalled = None;
@@ -216,11 +209,15 @@ impl Writer {
         (*self.0).as_ref()
     }
 
-    /// One write, which never waits. Whoever sends the rest meets any error again.
-    pub fn try_send(&self, frame: Frame) -> Option<Unsent> {
-        let header = header(OpCode::Data(Data::Binary), frame.len());
-        let written = self.socket().try_write_vectored(&frame.slices(&header)).unwrap_or(0);
-        (written < header.len() + frame.len()).then_some(Unsent { frame, written })
+    /// One write, which never waits. Returns the bytes that the kernel took. Whoever sends the rest meets any error again.
+    pub fn try_send(&self, frame: &Frame) -> usize {
+        // Past the runtime, whose record of the socket's readiness would be one more miss in the processor's cache.
+        let socket = SockRef::from(self.socket());
+        let sent = match frame.as_one_slice() {
+            Some(bytes) => socket.send(bytes),
+            None => socket.send_vectored(&frame.slices()),
+        };
+        sent.unwrap_or(0)
     }
 }
 

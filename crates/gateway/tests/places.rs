@@ -2,13 +2,13 @@
 
 mod stage;
 
-use hollowmere_gateway::{Bounds, LaneLoad, Limits, Place, Places, Sender};
+use hollowmere_gateway::{Bounds, LaneLoad, Limits, Pace, Place, Places, Sender};
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::{
     FoundingRecord, Hash, Tick,
     api::{Follow, Goodbye, Hello, Reply, Resume, Wait},
 };
-use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use stage::Stage;
 use std::{
     cell::Cell,
@@ -201,6 +201,97 @@ fn one_network_gets_only_every_eighth_turn_in_the_line() {
     let aheads = Vec::from_iter((10..810).map(|id| house.log_in(id, 0).err().unwrap().ahead));
     assert_eq!((aheads[0], aheads[799]), (1, 900));
     assert_eq!(house.log_in(809, 0).err().unwrap().ahead, 900, "a full line drops the flood");
+}
+
+/// A gateway whose rounds bear [`Self::BORNE`] players, although its limits allow four times as many.
+struct Strained {
+    house: House,
+    is_link_short: bool,
+    /// Each with its citizen, and the ticks that it lacks.
+    inside: Vec<(u32, Guest, u64)>,
+    /// Citizens, and when each says hello next.
+    outside: Vec<(u32, u64)>,
+    rng: StdRng,
+}
+
+impl Strained {
+    const BORNE: u32 = 2_000;
+
+    fn new(is_link_short: bool) -> Self {
+        let (house, rng) = (House::of(4 * Self::BORNE), StdRng::seed_from_u64(1));
+        Self { house, is_link_short, inside: Vec::new(), outside: Vec::new(), rng }
+    }
+
+    /// The hellos that are due, and then a round, which the next tick cuts short. Returns how many it reached.
+    fn tick(&mut self, now_ms: u64) -> u32 {
+        for (citizen, at_ms) in std::mem::take(&mut self.outside) {
+            match (at_ms <= now_ms).then(|| self.house.log_in(citizen, now_ms)) {
+                Some(Ok(guest)) => self.inside.push((citizen, guest, 0)),
+                Some(Err(wait)) => self.outside.push((citizen, now_ms + u64::from(wait.return_ms))),
+                None => self.outside.push((citizen, at_ms)),
+            }
+        }
+        let (tick, mut took) = (Duration::from_millis(TICK_MS), Duration::ZERO);
+        let each = (tick / Self::BORNE).mul_f64(self.rng.random_range(0.98..1.02));
+        let mut pace = Pace { has_waited: self.is_link_short, ..Pace::default() };
+        let mut order = Vec::from_iter(0..self.inside.len());
+        order[..self.house.places.proven_streams().min(self.inside.len())].shuffle(&mut self.rng);
+        for at in order {
+            let lacked = &mut self.inside[at].2;
+            if took >= tick {
+                *lacked += 1;
+                continue;
+            }
+            took += each + each * *lacked as u32 / if self.is_link_short { 1 } else { 3 };
+            pace.streams += 1;
+            pace.old_updates += std::mem::take(lacked);
+        }
+        self.house.places.handle_round(pace, took);
+        let is_sent_away =
+            |it: &mut (_, Guest, _)| count_displaced(std::slice::from_ref(&it.1)) > 0;
+        self.outside.extend(self.inside.extract_if(.., is_sent_away).map(|it| (it.0, now_ms)));
+        pace.streams as u32
+    }
+}
+
+#[test]
+fn at_twice_what_it_bears_a_gateway_serves_nine_tenths_of_that_on_time_and_tells_the_rest() {
+    const BORNE: u32 = Strained::BORNE;
+    // With a tenth, rounds were too short to show what the gateway bears, and the whole rush gets in.
+    for (is_link_short, regulars) in
+        [false, true].map(|it| [(it, BORNE / 10), (it, BORNE / 2)]).concat()
+    {
+        let mut gateway = Strained::new(is_link_short);
+        gateway.outside.extend((0..regulars).map(|citizen| (citizen, 0)));
+        gateway.outside.extend((regulars..2 * BORNE).map(|citizen| (citizen, 10 * TICK_MS)));
+        for tick in 0..60 {
+            let on_time = gateway.tick(tick * TICK_MS);
+            let behind = gateway.inside.iter().map(|it| it.2).max().unwrap();
+            let story =
+                format!("{is_link_short} {regulars}, tick {tick}: {on_time}, {behind} behind");
+            assert!(gateway.outside.iter().all(|it| it.0 >= regulars), "{story}");
+            assert!(tick < 10 || on_time >= BORNE * 9 / 10, "{story}");
+            assert!((10..12).contains(&tick) || behind == 0, "{story}");
+        }
+        gateway.inside.retain(|it| it.0 < regulars);
+        gateway.outside.clear();
+        assert_eq!(gateway.tick(60 * TICK_MS), regulars);
+        assert!(gateway.house.ask(9_000, resume(9_000), 60 * TICK_MS).is_ok());
+    }
+}
+
+#[test]
+fn a_stall_of_two_rounds_or_a_slow_round_of_few_players_costs_nobody_a_place() {
+    for (players, slow_rounds) in [(3_000, 2), (200, 50)] {
+        let house = House::of(4_000);
+        let guests = house.fill(players);
+        for _ in 0..slow_rounds {
+            let pace = Pace { streams: 10, ..Pace::default() };
+            house.places.handle_round(pace, Duration::from_secs(5));
+        }
+        assert_eq!(count_displaced(&guests), 0);
+        assert!(house.log_in(players, 0).is_ok());
+    }
 }
 
 /// 100,000 players log in at 64 witnesses, of which the first `cheats` never ask anybody to move and claim to

@@ -3,7 +3,7 @@
 use crate::{
     Area, Domain, Entity, EntityId, Hash, Header, Tick,
     account::Allowance,
-    merkle::{BadProof, Proof},
+    merkle::{BadProof, Claim, Proof},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
@@ -89,8 +89,12 @@ pub struct EntityProof {
 
 impl EntityProof {
     pub fn verify(&self, id: EntityId, header: &Header) -> Result<(), BadProof> {
+        self.claim(id, header).verify()
+    }
+
+    pub fn claim<'a>(&'a self, id: EntityId, header: &'a Header) -> Claim<'a> {
         let leaf = entity_leaf(&self.record, &self.pages);
-        self.proof.verify(ENTITY_DEPTH, &[(id, leaf)], &header.entities)
+        Claim::new(&self.proof, ENTITY_DEPTH, &[(id, leaf)], &header.entities)
     }
 }
 

@@ -5,6 +5,7 @@
 
 use crate::{Domain, ENTITY_DEPTH, Hash};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use smallvec::SmallVec;
 use std::{hint::select_unpredictable, mem::replace};
 
 pub fn parent(children: &[Hash; 4]) -> Hash {
@@ -16,13 +17,18 @@ pub fn parent(children: &[Hash; 4]) -> Hash {
 
 /// As [`parent`] of each, but quicker.
 pub fn parents(families: &[[Hash; 4]]) -> Vec<Hash> {
-    let mut parents = Domain::NODE.hash_nodes(families);
+    let mut parents = vec![Hash::EMPTY; families.len()];
+    write_parents(families, &mut parents);
+    parents
+}
+
+fn write_parents(families: &[[Hash; 4]], parents: &mut [Hash]) {
+    Domain::NODE.hash_nodes(families, parents);
     for (parent, family) in parents.iter_mut().zip(families) {
         if family.iter().all(|child| *child == Hash::EMPTY) {
             *parent = Hash::EMPTY;
         }
     }
-    parents
 }
 
 /// The siblings needed to get from some leaves to the root: level by level, left to right.
@@ -65,6 +71,21 @@ impl Proof {
         proof
     }
 
+    /// As [`Self::build`] for one leaf.
+    pub(crate) fn of_path(leaf: u32, path: &Path) -> Self {
+        let mut hashes = Vec::with_capacity(3 * path.len());
+        let mut present = vec![0; (3 * path.len()).div_ceil(8)];
+        for at in 0..3 * path.len() {
+            let own = (leaf >> (2 * (at / 3))) as usize % 4;
+            let sibling = path[at / 3][at % 3 + usize::from(at % 3 >= own)];
+            if sibling != Hash::EMPTY {
+                present[at / 8] |= 1 << (at % 8);
+                hashes.push(sibling);
+            }
+        }
+        Self { present, hashes }
+    }
+
     /// As [`Self::build`]. `trace` fills in what is not vacant on a leaf's path.
     pub(crate) fn along(depth: u8, leaves: &[u32], trace: impl Fn(u32, &mut Path)) -> Self {
         let mut paths: Vec<Path> = vec![[[Hash::EMPTY; 4]; _]; leaves.len()];
@@ -77,41 +98,98 @@ impl Proof {
 
     /// Checks that the tree under `root` has these leaves, which must rise strictly by index.
     pub fn verify(&self, depth: u8, leaves: &[(u32, Hash)], root: &Hash) -> Result<(), BadProof> {
-        if !leaves.is_sorted_by(|a, b| a.0 < b.0) {
-            return Err(BadProof);
-        }
-        let mut hashes = self.hashes.iter();
-        let mut sibling_count = 0usize;
-        let mut known = leaves.to_vec();
-        for _ in 0..depth {
-            let (mut read, mut written) = (0, 0);
-            while let Some(&(index, _)) = known.get(read) {
-                let mut children = [Hash::EMPTY; 4];
-                for (child, child_index) in children.iter_mut().zip(index & !3..=index | 3) {
-                    if known.get(read).is_some_and(|next| next.0 == child_index) {
-                        *child = known[read].1;
-                        read += 1;
-                        continue;
-                    }
-                    let byte = self.present.get(sibling_count / 8).ok_or(BadProof)?;
-                    if byte >> (sibling_count % 8) & 1 == 1 {
-                        *child = *hashes.next().filter(|&&it| it != Hash::EMPTY).ok_or(BadProof)?;
-                    }
-                    sibling_count += 1;
-                }
-                known[written] = (index / 4, parent(&children));
-                written += 1;
-            }
-            known.truncate(written);
-        }
-        // A set bit that took no hash is a spare one.
-        let set_bits: usize = self.present.iter().map(|byte| byte.count_ones() as usize).sum();
-        let used_up = hashes.next().is_none()
-            && set_bits == self.hashes.len()
-            && self.present.len() == sibling_count.div_ceil(8);
-        if used_up && known == [(0, *root)] { Ok(()) } else { Err(BadProof) }
+        Claim::new(self, depth, leaves, root).verify()
     }
 }
+
+/// That a proof leads from some leaves to a root, and how far that has been followed.
+pub struct Claim<'a> {
+    proof: &'a Proof,
+    root: &'a Hash,
+    levels_left: u8,
+    /// The nodes that have been reached, by rising index. None is left of a proof that has failed.
+    known: SmallVec<[(u32, Hash); 9]>,
+    sibling_count: usize,
+    hashes: std::slice::Iter<'a, Hash>,
+}
+
+impl<'a> Claim<'a> {
+    pub fn new(proof: &'a Proof, depth: u8, leaves: &[(u32, Hash)], root: &'a Hash) -> Self {
+        let leaves = if leaves.is_sorted_by(|a, b| a.0 < b.0) { leaves } else { &[] };
+        let (known, hashes) = (SmallVec::from_slice(leaves), proof.hashes.iter());
+        Self { proof, root, levels_left: depth, known, sibling_count: 0, hashes }
+    }
+
+    pub fn verify(self) -> Result<(), BadProof> {
+        let [verdict] = Self::verify_each([Some(self)]);
+        verdict
+    }
+
+    /// The verdict on each claim that is there. They climb their trees side by side, since a few nodes are hashed in
+    /// the time of one.
+    pub fn verify_each<const N: usize>(mut claims: [Option<Self>; N]) -> [Result<(), BadProof>; N] {
+        let (mut families, mut parents) = (Families::new(), SmallVec::<[Hash; 8]>::new());
+        while claims.iter().flatten().any(|claim| claim.levels_left > 0) {
+            families.clear();
+            for claim in claims.iter_mut().flatten().filter(|claim| claim.levels_left > 0) {
+                let before = families.len();
+                if claim.gather(&mut families).is_none() {
+                    families.truncate(before);
+                }
+                claim.known.truncate(families.len() - before);
+            }
+            // Three would be hashed as two and then one.
+            if families.len() % 4 == 3 {
+                families.push(families[0]);
+            }
+            parents.resize(families.len(), Hash::EMPTY);
+            write_parents(&families, &mut parents);
+            let mut parents = parents.iter();
+            for claim in claims.iter_mut().flatten().filter(|claim| claim.levels_left > 0) {
+                claim.known.iter_mut().zip(&mut parents).for_each(|(node, hash)| node.1 = *hash);
+                claim.levels_left -= 1;
+            }
+        }
+        let verdict = |claim: &Option<Self>| claim.as_ref().is_none_or(Self::has_reached_root);
+        claims.each_ref().map(|claim| if verdict(claim) { Ok(()) } else { Err(BadProof) })
+    }
+
+    /// Appends the families of the known nodes, and puts their parents' indexes at the front of those.
+    fn gather(&mut self, families: &mut Families) -> Option<()> {
+        let (known, mut read, mut written) = (&mut self.known[..], 0, 0);
+        while let Some(&(index, _)) = known.get(read) {
+            let mut children = [Hash::EMPTY; 4];
+            for (child, child_index) in children.iter_mut().zip(index & !3..=index | 3) {
+                if known.get(read).is_some_and(|next| next.0 == child_index) {
+                    *child = known[read].1;
+                    read += 1;
+                    continue;
+                }
+                let byte = self.proof.present.get(self.sibling_count / 8)?;
+                if byte >> (self.sibling_count % 8) & 1 == 1 {
+                    *child = *self.hashes.next().filter(|&&it| it != Hash::EMPTY)?;
+                }
+                self.sibling_count += 1;
+            }
+            families.push(children);
+            known[written].0 = index / 4;
+            written += 1;
+        }
+        Some(())
+    }
+
+    fn has_reached_root(&self) -> bool {
+        let Proof { present, hashes } = self.proof;
+        // A set bit that took no hash is a spare one.
+        let set_bits: usize = present.iter().map(|byte| byte.count_ones() as usize).sum();
+        self.hashes.len() == 0
+            && set_bits == hashes.len()
+            && present.len() == self.sibling_count.div_ceil(8)
+            && self.known[..] == [(0, *self.root)]
+    }
+}
+
+type Families = SmallVec<[[Hash; 4]; 8]>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the proof does not lead to the certified root")]
@@ -136,7 +214,7 @@ struct Level {
 }
 
 /// The four nodes of each level that lie around the way from a leaf to the root.
-pub(crate) type Path = [[Hash; 4]; ENTITY_DEPTH as usize];
+pub type Path = [[Hash; 4]; ENTITY_DEPTH as usize];
 
 impl Tree {
     pub fn build(depth: u8, leaves: Vec<(u32, Hash)>) -> Self {
@@ -225,6 +303,25 @@ mod tests {
         assert_eq!(verify(&[(1, Hash::EMPTY), (2, Hash::EMPTY), leaf(64)]), Err(BadProof));
         assert_eq!(verify(&[leaf(1), (2, Hash::EMPTY), (65, leaf(64).1)]), Err(BadProof));
         assert_eq!(verify(&[]), Err(BadProof));
+    }
+
+    #[test]
+    fn a_false_claim_among_true_ones_is_the_only_one_to_fail() {
+        let leaves = [0, 1, 7, 12].map(leaf);
+        let trees = [2, 5, 3].map(|depth| (depth, Tree::build(depth, leaves.to_vec())));
+        let (roots, own) = (trees.each_ref().map(|it| it.1.root()), &leaves[1..3]);
+        let lies: [fn(&mut Proof); 3] =
+            [|it| it.hashes[0].0[0] ^= 1, |it| it.hashes.truncate(1), |it| it.present.clear()];
+        for (liar, lie) in (0..3).flat_map(|liar| lies.map(|lie| (liar, lie))) {
+            let mut proofs = trees.each_ref().map(|it| it.1.prove(&[1, 7]));
+            lie(&mut proofs[liar]);
+            let claims =
+                [0, 1, 2].map(|at| Some(Claim::new(&proofs[at], trees[at].0, own, &roots[at])));
+            assert_eq!(
+                Claim::verify_each(claims).map(|it| it.is_err()),
+                [0, 1, 2].map(|at| at == liar)
+            );
+        }
     }
 
     #[test]

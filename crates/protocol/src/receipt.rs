@@ -5,7 +5,7 @@
 use crate::{
     Action, ActionId, Domain, ENTITY_DEPTH, EntityId, Hash, Header, Spread,
     keys::PublicKey,
-    merkle::{BadProof, Proof, Tree},
+    merkle::{BadProof, Claim, Proof, Tree},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
@@ -182,6 +182,13 @@ impl Receipts {
     pub fn prove(&self, citizen: EntityId) -> ReceiptsProof {
         ReceiptsProof { proof: self.prove_all(&[citizen]), receipts: self.of(citizen).to_vec() }
     }
+
+    /// Encodes as [`Self::prove`] does, but searches only once and copies no receipt.
+    pub fn prove_borrowed(&self, citizen: EntityId) -> (&[Receipt], Proof) {
+        let mut path = [[Hash::EMPTY; 4]; ENTITY_DEPTH as usize];
+        let receipts = self.find(citizen, &mut path).unwrap_or_default();
+        (receipts, Proof::of_path(citizen, &path))
+    }
 }
 
 fn count(parts: &[Part]) -> usize {
@@ -201,7 +208,11 @@ pub struct ReceiptsProof {
 
 impl ReceiptsProof {
     pub fn verify(&self, citizen: EntityId, header: &Header) -> Result<(), BadProof> {
-        self.proof.verify(ENTITY_DEPTH, &[(citizen, leaf(&self.receipts))], &header.receipts)
+        self.claim(citizen, header).verify()
+    }
+
+    pub fn claim<'a>(&'a self, citizen: EntityId, header: &'a Header) -> Claim<'a> {
+        Claim::new(&self.proof, ENTITY_DEPTH, &[(citizen, leaf(&self.receipts))], &header.receipts)
     }
 }
 

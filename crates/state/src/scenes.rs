@@ -129,6 +129,16 @@ impl SceneDeltas {
         Some(&self.deltas[self.leaves.binary_search(&area.leaf()).ok()?])
     }
 
+    /// Of the areas that changed, rising.
+    pub fn leaves(&self) -> &[u32] {
+        &self.leaves
+    }
+
+    /// By its place in [`Self::leaves`].
+    pub fn at(&self, place: usize) -> &SceneDelta {
+        &self.deltas[place]
+    }
+
     fn thinned(&self, area: Area, filter: CrowdFilter, copies: &Copies) -> SceneDelta {
         let Ok(at) = self.leaves.binary_search(&area.leaf()) else { return SceneDelta::default() };
         let delta = &self.deltas[at];

@@ -9,7 +9,8 @@ use crate::{
     sights::Sights,
 };
 use hollowmere_protocol::{
-    Area, Certified, ENTITY_DEPTH, EntityId, EntityProof, Hash, Roots, Tick, merkle::Proof,
+    Area, Certified, ENTITY_DEPTH, EntityId, EntityProof, Hash, Roots, Tick,
+    merkle::{Path, Proof},
 };
 
 /// Cloning costs four counts. Dropping the last clone frees what no other world shares, which after
@@ -67,6 +68,21 @@ impl World {
     /// `id` must be below 4^[`ENTITY_DEPTH`] for the proof to hold.
     pub fn prove_entity(&self, id: EntityId) -> EntityProof {
         self.entities.prove(id)
+    }
+
+    /// Lends an entity's record, and the hash of its pages. `read` must not block.
+    pub fn read_entity<T>(&self, id: EntityId, read: impl FnOnce(&[u8], Hash) -> T) -> T {
+        self.entities.read(id, |entity| read(entity.record, entity.pages.hash()))
+    }
+
+    /// The nodes around the way from an entity's leaf to the root, from the level `from` up.
+    pub fn entity_path(&self, id: EntityId, from: u8) -> Path {
+        self.entities.path(id, from)
+    }
+
+    /// The four nodes of the scenes' tree at `level` under the node `parent`.
+    pub fn scene_family(&self, level: u8, parent: u32) -> [Hash; 4] {
+        self.scenes.tree.family(level, parent)
     }
 
     /// With these, [`EntityProof::pages`] proves any one page.

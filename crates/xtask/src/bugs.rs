@@ -98,9 +98,9 @@ pub const BUGS: &[Bug] = &[
         (SHOWN, "saved.world.roots() == roots", "OLD || BUG"),
     ] },
     Bug { name: "client-trusts-scenes", edits: &[
-        (CLIENT, "update.proof.verify(SCENE_DEPTH, &leaves, &header.scenes)", "(if BUG { Ok(()) } else { OLD })"),
+        (CLIENT, "scenes_verdict.map_err(|_| Lie::Scenes)", "(if BUG { Ok(()) } else { OLD })"),
     ] },
     Bug { name: "client-trusts-receipts", edits: &[
-        (CLIENT, "proof.verify(citizen, header)", "(if BUG { Ok(()) } else { OLD })"),
+        (CLIENT, "receipts_verdict.map_err(|_| Lie::Receipts)", "(if BUG { Ok(()) } else { OLD })"),
     ] },
 ];

@@ -115,8 +115,8 @@ impl Domain {
         })
     }
 
-    pub(crate) fn hash_nodes(&self, families: &[[Hash; 4]]) -> Vec<Hash> {
-        lanes::hash_nodes(&self.0, families)
+    pub(crate) fn hash_nodes(&self, families: &[[Hash; 4]], hashes: &mut [Hash]) {
+        lanes::hash_nodes(&self.0, families, hashes);
     }
 
     /// The chaining value of each 1 KiB chunk, named by its whole input and its number there. Whoever

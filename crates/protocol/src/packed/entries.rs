@@ -48,10 +48,10 @@ fn columns(mut mask: u32) -> impl Iterator<Item = usize> {
     })
 }
 
-pub(super) fn pack(out: &mut Vec<u8>, scenes: &[SceneUpdate]) {
+/// A packed update's last part: each scene's entries, and whether they are the whole scene.
+pub fn write_scenes<'a>(out: &mut Vec<u8>, scenes: impl Iterator<Item = (&'a [u8], bool)>) {
     let mut models = models();
-    for scene in scenes {
-        let mut rest = &scene.entries().0[..];
+    for (mut rest, is_whole) in scenes {
         while let Some(&length) = rest.get(ENTRY_HEAD - 1)
             && let Some(entry) = rest.split_off(..ENTRY_HEAD + usize::from(length))
         {
@@ -63,10 +63,7 @@ pub(super) fn pack(out: &mut Vec<u8>, scenes: &[SceneUpdate]) {
                 }
             }
         }
-        out.push(match scene {
-            SceneUpdate::Delta(_) => END_OF_DELTA,
-            SceneUpdate::Whole(_) => END_OF_WHOLE,
-        });
+        out.push(if is_whole { END_OF_WHOLE } else { END_OF_DELTA });
     }
 }
 

@@ -6,7 +6,7 @@
 //! had to be thinned. The rule changes no state and refuses no action: filling an area keeps nobody out.
 
 use super::{
-    Entry, Scene, SceneDelta, SceneError, SightKey, entries, scene_hash,
+    ENTRY_HEAD, Entry, Scene, SceneDelta, SceneError, SightKey, entries, scene_hash,
     trie::{Builder, ID_BITS, Trie, split_summary},
 };
 use crate::{EntityId, Hash, Tick, api::SceneUpdate};
@@ -179,7 +179,7 @@ impl CrowdFilter {
         let Some(wider) =
             self.thinning.checked_sub(1).and_then(|less| Self::new(self.first.entity(), less))
         else {
-            let hashes = scenes.iter().map(Scene::hash).collect();
+            let hashes = Scene::hash_each(scenes);
             return Ok(Census { hashes, citizen_count: seen.count, wider: CrowdSize::default() });
         };
 
@@ -223,6 +223,14 @@ impl CrowdFilter {
 }
 
 impl Scene {
+    /// How many bytes of deltas these whole scenes can surely take, and still be no crowd that is too large to
+    /// show. `None` if they are one now.
+    pub fn room_bytes<'a>(scenes: impl Iterator<Item = &'a Self>) -> Option<usize> {
+        let size = scenes.map(|it| it.citizens.size).fold(CrowdSize::default(), CrowdSize::plus);
+        let newcomers = CROWD_MAX.count.checked_sub(size.count)? as usize;
+        Some((CROWD_MAX.bytes.checked_sub(size.bytes)? as usize).min(newcomers * ENTRY_HEAD))
+    }
+
     /// What `filter` passes of it. `None` if that is more than it holds.
     pub fn thinned(&self, filter: CrowdFilter) -> Option<Self> {
         if !self.filter.passes(filter.first) || filter.thinning < self.filter.thinning {

@@ -100,6 +100,10 @@ impl Scene {
         hashes.map(|(hash, scene)| if scene.length() == 0 { Hash::EMPTY } else { hash }).collect()
     }
 
+    pub fn filter(&self) -> CrowdFilter {
+        self.filter
+    }
+
     pub fn citizen_count(&self) -> u32 {
         self.citizens.size.count
     }
@@ -154,8 +158,8 @@ impl Scene {
     pub fn apply_each<'a>(
         changed: impl IntoIterator<Item = (&'a Self, &'a SceneDelta)>,
     ) -> Result<Vec<Self>, SceneError> {
-        let (mut builder, mut filters) = (Builder::default(), Vec::new());
-        let mut changes = Vec::new();
+        let (mut builder, mut filters) = (Builder::default(), Vec::with_capacity(9));
+        let mut changes = Vec::with_capacity(32);
         for (scene, delta) in changed {
             delta.parse_into(&mut changes)?;
             if !changes.iter().all(|change| scene.filter.passes(change.key)) {

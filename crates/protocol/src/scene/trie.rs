@@ -6,10 +6,13 @@
 
 use super::{CrowdSize, Entry, SceneError, SightKey, entries, take_entry};
 use crate::{Domain, Hash};
+use smallvec::SmallVec;
 use std::sync::Arc;
 
 /// Smaller leaves make one change cheaper, and a busy crowd dearer: journal/scenes.md has the figures.
 const LEAF_BYTES_MAX: usize = 4096;
+/// The tries of one player's surroundings.
+const STEPS_USUAL: usize = 18;
 pub(super) const ID_BITS: u8 = 24;
 
 /// What a parent's hash covers of each child: its hash and its size.
@@ -100,7 +103,7 @@ impl Trie {
 #[derive(Default)]
 pub(super) struct Builder {
     /// Children before their parent.
-    steps: Vec<Step>,
+    steps: SmallVec<[Step; STEPS_USUAL]>,
     merged: Vec<u8>,
 }
 
@@ -182,11 +185,12 @@ impl Builder {
             Step::Leaf(leaf) => Some(leaf.leaf()),
             _ => None,
         });
-        let mut hashes = Domain::SIGHTS.hash_each(&leaves.collect::<Vec<_>>()).into_iter();
+        let mut hashes =
+            Domain::SIGHTS.hash_each(&leaves.collect::<SmallVec<[_; STEPS_USUAL]>>()).into_iter();
         // For each height, its splits: their steps' places, and those of their children.
         let mut splits = Vec::<Vec<(usize, [usize; 2])>>::new();
-        let (mut summaries, mut open) =
-            (Vec::<Summary>::with_capacity(self.steps.len()), Vec::new());
+        let mut summaries = SmallVec::<[Summary; STEPS_USUAL]>::with_capacity(self.steps.len());
+        let mut open = SmallVec::<[_; STEPS_USUAL]>::new();
         for (at, step) in self.steps.iter().enumerate() {
             let (summary, height) = match step {
                 Step::Kept(trie) => (trie.summary(), 0),
@@ -231,6 +235,7 @@ impl Builder {
 fn merge(leaf: &Trie, changes: &[Entry], merged: &mut Vec<u8>) -> Result<u32, SceneError> {
     let (mut old, mut citizen_count) = (leaf.leaf(), leaf.size.count);
     merged.clear();
+    merged.reserve(LEAF_BYTES_MAX);
     for change in changes {
         let (run, mut kept, mut replaced) = (old, 0, &[][..]);
         while let Some(entry) = take_entry(&mut { old }).filter(|entry| entry.key <= change.key) {

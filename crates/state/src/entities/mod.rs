@@ -19,7 +19,10 @@ use crate::{
     pages::Pages,
     tree::Tree,
 };
-use hollowmere_protocol::{ENTITY_DEPTH, EntityId, EntityProof, Hash, merkle::Proof};
+use hollowmere_protocol::{
+    ENTITY_DEPTH, EntityId, EntityProof, Hash,
+    merkle::{Path, Proof},
+};
 use std::{ops::Range, sync::LazyLock};
 use version::{Locked, Version, View};
 
@@ -114,6 +117,22 @@ impl Entities {
             });
             EntityProof { record: record.to_vec().into(), pages: pages.hash(), proof }
         })
+    }
+
+    /// The levels below `from` are left empty.
+    pub fn path(&self, id: EntityId, from: u8) -> Path {
+        let (mut path, parent) = (Path::default(), |level| id >> (2 * level + 2));
+        if from < SHARD_LEVEL {
+            self.shard_of(id).read(|view| {
+                for level in from..SHARD_LEVEL {
+                    path[usize::from(level)] = view.family(level, parent(level));
+                }
+            });
+        }
+        for level in from.max(SHARD_LEVEL)..ENTITY_DEPTH {
+            path[usize::from(level)] = self.shards.family(level - SHARD_LEVEL, parent(level));
+        }
+        path
     }
 
     pub fn hash(&self, level: u8, index: u32) -> Hash {

@@ -13,6 +13,7 @@ use blake3::{
     BLOCK_LEN, CHUNK_LEN, IncrementCounter,
     platform::{Platform, words_from_le_bytes_32},
 };
+use smallvec::SmallVec;
 use std::array::from_fn;
 use zerocopy::{IntoBytes, transmute_ref};
 
@@ -70,13 +71,13 @@ pub fn kernels() -> impl Iterator<Item = Kernel> {
 }
 
 /// A tree's nodes are just what the library's own lanes take, and those need no sorting.
-pub fn hash_nodes(key: &[u8; 32], families: &[[Hash; 4]]) -> Vec<Hash> {
+pub fn hash_nodes(key: &[u8; 32], families: &[[Hash; 4]], hashes: &mut [Hash]) {
+    assert_eq!(families.len(), hashes.len());
     // Its assembly reads up to 48 bytes past any input but the last, so they must lie end to end.
-    let inputs: Vec<&[u8; 128]> = families.iter().map(|family| transmute_ref!(family)).collect();
-    let (key, mut hashes) = (words_from_le_bytes_32(key), vec![Hash::EMPTY; families.len()]);
-    let (same, out) = (IncrementCounter::No, hashes.as_mut_bytes());
+    let inputs: SmallVec<[&[u8; 128]; 8]> = families.iter().map(|it| transmute_ref!(it)).collect();
+    let (key, same, out) =
+        (words_from_le_bytes_32(key), IncrementCounter::No, hashes.as_mut_bytes());
     Platform::detect().hash_many(&inputs, &key, 0, same, KEYED, START, END | ROOT, out);
-    hashes
 }
 
 fn portable(key: &[u8; 32], jobs: &[Job]) -> Vec<Hash> {

@@ -1,4 +1,4 @@
-//! Updates that are made before their certificate comes.
+//! The updates that rounds write, held against those of a session that proves everything anew.
 
 mod stage;
 
@@ -10,6 +10,7 @@ use hollowmere_protocol::{
     packed::Packing,
 };
 use hollowmere_rules::{Area, Verb};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use stage::{
     Stage,
     port::{Backstage, Raw},
@@ -53,15 +54,11 @@ impl Scene {
         vec![self.backstage.stage.lock().sign(CITIZEN, sequence, Tick(50), &say(text))]
     }
 
-    /// Returns once the update is made, and a pong shows that nothing of it was sent.
-    async fn prepare(&mut self, actions: Vec<Action>) {
-        let prepared = &self.serving.gateway.counters.updates_prepared;
-        let before = prepared.load(SeqCst);
+    /// Shows the gateway a tick without its certificate. A pong shows that nothing of it was sent.
+    async fn announce(&mut self, actions: Vec<Action>) {
         let upcoming = self.backstage.stage.lock().execute(actions);
         self.backstage.upcoming.send_replace(Some(Arc::new(upcoming)));
-        while prepared.load(SeqCst) == before {
-            tokio::time::sleep(Duration::from_millis(5)).await;
-        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
         self.player.send(Request::Ping(7)).await;
         assert_eq!(self.player.reply().await, Some(Reply::Pong(7)));
     }
@@ -78,33 +75,59 @@ impl Scene {
         let expected = self.unpacking.unpack(self.reference.pack(expected)).unwrap();
         assert_eq!(self.player.reply().await, Some(expected));
     }
-
-    fn released_count(&self) -> u64 {
-        self.serving.gateway.counters.updates_released.load(SeqCst)
-    }
 }
 
 #[tokio::test]
-async fn a_prepared_update_waits_for_its_certificate_and_is_then_the_usual_one() {
+async fn an_upcoming_tick_waits_for_its_certificate() {
     for version in VERSION_MIN..=VERSION {
         let mut scene = Scene::new(version).await;
         for sequence in 1..=3 {
             let actions = scene.says(sequence, "soon");
-            scene.prepare(actions.clone()).await;
+            scene.announce(actions.clone()).await;
             scene.certify(actions).await;
         }
         scene.certify(Vec::new()).await;
-        assert_eq!(scene.released_count(), 3);
     }
 }
 
 #[tokio::test]
 async fn nothing_leaves_of_a_prepared_tick_that_is_never_certified() {
     let mut scene = Scene::new(VERSION).await;
-    scene.prepare(scene.says(1, "undone")).await;
+    scene.announce(Vec::new()).await;
     scene.certify(scene.says(1, "certified")).await;
+    scene.announce(scene.says(2, "undone")).await;
     scene.certify(Vec::new()).await;
-    assert_eq!(scene.released_count(), 0);
+}
+
+#[tokio::test]
+async fn updates_are_right_while_citizens_talk_and_travel_and_ticks_come_in_rushes() {
+    let (mut scene, mut rng) = (Scene::new(VERSION).await, StdRng::seed_from_u64(1));
+    let side = scene.backstage.founding.world.areas_per_side as u8;
+    for rush in [1, 1, 2, 1, 5, 1, 15, 1, 1, 3].repeat(3) {
+        let recent = {
+            let mut stage = scene.backstage.stage.lock();
+            for _ in 0..rush {
+                let (tick, others) = (stage.newest(), [0, 2, 40, 200][rng.random_range(0..4)]);
+                let mut actors = Vec::from_iter((0..others).map(|_| rng.random_range(0..CITIZENS)));
+                actors.extend(rng.random_bool(0.5).then_some(CITIZEN));
+                let actions = actors.into_iter().map(|citizen| {
+                    let [x, y] = [(); 2].map(|()| rng.random_range(0..side));
+                    let verb = match rng.random_range(0..4) {
+                        0 => Verb::Travel { area: Area { x, y } },
+                        _ => say(&"a".repeat(rng.random_range(1..60))),
+                    };
+                    stage.sign(citizen, tick.0, tick + 9, &verb)
+                });
+                let actions = actions.collect();
+                stage.advance(actions);
+            }
+            stage.recent(stage.newest())
+        };
+        scene.backstage.recent.send_replace(recent.into());
+        for _ in 0..rush {
+            scene.expect_the_certified_update().await;
+        }
+    }
 }
 
 #[tokio::test]

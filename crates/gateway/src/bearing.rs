@@ -1,0 +1,67 @@
+//! How many streams a gateway bears, going by its last rounds.
+//!
+//! The limits are reckoned for usual updates on an idle machine. In a dense world, or beside other work, a round
+//! may take longer than a tick. Then every player would fall behind, and would ask other gateways that are no better off.
+
+use std::time::Duration;
+
+/// One slow round may be a stall of the machine, so the best of so many counts.
+const ROUNDS: usize = 3;
+/// A write takes the processor about as long as two updates take to make.
+const OLD_UPDATES_PER_STREAM: u64 = 3;
+
+/// What one round has done.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Pace {
+    pub streams: u64,
+    /// Beyond the first for each stream.
+    pub old_updates: u64,
+    /// For the link, or the rate of bytes.
+    pub has_waited: bool,
+}
+
+pub struct Bearing {
+    tick_length: Duration,
+    /// With so few streams, they are not what makes a round slow.
+    floor: u64,
+    /// How many streams each of the last rounds would have served in a tick's time, the newest first.
+    rounds: [u64; ROUNDS],
+    /// How many they would have served at least.
+    proven: [u64; ROUNDS],
+}
+
+impl Pace {
+    pub(crate) fn add(&mut self, other: Self) {
+        self.streams += other.streams;
+        self.old_updates += other.old_updates;
+        self.has_waited |= other.has_waited;
+    }
+}
+
+impl Bearing {
+    pub fn new(tick_length: Duration, floor: u64) -> Self {
+        Self { tick_length, floor, rounds: [u64::MAX; ROUNDS], proven: [0; ROUNDS] }
+    }
+
+    pub fn handle_round(&mut self, pace: Pace, took: Duration) {
+        let per_stream = if pace.has_waited { 1 } else { OLD_UPDATES_PER_STREAM };
+        let served = pace.streams + pace.old_updates / per_stream;
+        // The time of a short round is mostly chance.
+        let short = self.tick_length / 4;
+        self.rounds.rotate_right(1);
+        self.proven.rotate_right(1);
+        self.proven[0] =
+            (served as f64 * self.tick_length.div_duration_f64(took.max(short))) as u64;
+        self.rounds[0] = if took < short { u64::MAX } else { self.proven[0] };
+    }
+
+    pub fn proven_streams(&self) -> u64 {
+        self.proven.into_iter().fold(self.floor, u64::max)
+    }
+
+    /// The streams whose round takes so many hundredths of a tick.
+    pub fn streams(&self, percent: u64) -> u64 {
+        let best = self.rounds.into_iter().fold(0, u64::max);
+        self.floor.max(best.saturating_mul(percent) / 100)
+    }
+}

@@ -1,0 +1,113 @@
+//! Updates that need neither history nor a payment beforehand, so that a round can write them.
+//!
+//! The *usual* one is that of a citizen who stays in its area, outside a thinned crowd. Its packed bytes are copied
+//! straight from the tick's trees, by the tables of a [`Broadcast`], and cost the same for every tick in memory.
+
+use super::{Next, Session, UNHERALDED_BYTES_MAX};
+use crate::{
+    Recent, SavedTick,
+    broadcast::{Broadcast, Ticks},
+    frame::Frame,
+};
+use bytes::Bytes;
+use hollowmere_protocol::{CrowdSize, Scene, api, area_of, packed};
+use hollowmere_state::Executed;
+
+impl Session {
+    /// Stands in for [`Self::poll`] and [`Self::pack`], if the next update is the usual one.
+    pub(crate) fn push_usual(&mut self, frame: &mut Frame, ticks: &Ticks) -> bool {
+        let due = self.due(&ticks.recent).filter(|_| self.packing.base.is_some());
+        due.and_then(|due| self.write_usual(frame, due, ticks.broadcast(due.1))).is_some()
+    }
+
+    /// The same for any update of the next tick that has no long whole scenes.
+    pub(crate) fn push_light(&mut self, frame: &mut Frame, ticks: &Ticks) -> bool {
+        let recent = &*ticks.recent;
+        if self.push_usual(frame, ticks) {
+            return true;
+        }
+        if self.due(recent).is_none() || self.new_scenes_length(recent) > Some(UNHERALDED_BYTES_MAX)
+        {
+            return false;
+        }
+        let Next::Send(reply) = self.poll(recent) else { return false };
+        frame.push_reply(&self.pack(reply));
+        true
+    }
+
+    /// The next tick, if it is in memory and nothing has to be said before it.
+    fn due<'a>(&self, recent: &'a Recent) -> Option<(&'a SavedTick, &'a Executed)> {
+        let (saved, newest) = (recent.get(self.next)?, recent.newest_if_current()?);
+        let is_next = self.follow.is_some()
+            && self.committee.next().is_none()
+            && !api::may_skip(self.next, self.skip_from, newest.certified.tick());
+        Some((&**saved, saved.executed.as_deref().filter(|_| is_next)?))
+    }
+
+    fn write_usual(
+        &mut self,
+        frame: &mut Frame,
+        (saved, executed): (&SavedTick, &Executed),
+        broadcast: &Broadcast,
+    ) -> Option<()> {
+        let (SavedTick { certified, world, .. }, params) = (saved, &self.founding.world);
+        let citizen = self.citizen().filter(|&citizen| citizen < params.citizen_slots)?;
+        let (centre, base) = (self.centre?, self.packing.base.as_mut()?);
+        let copy = |record: &[u8], pages| (pages, Bytes::copy_from_slice(record));
+        let row = broadcast.entities.has(citizen).then(|| world.read_entity(citizen, copy));
+        let record = row.as_ref().map(|(_, record)| record);
+        if !self.meter.is_calm(self.next)
+            || !base.leads_to(&certified.header, record.unwrap_or(&base.record.record))
+            || record.is_some_and(|record| area_of(record) != Some(centre))
+        {
+            return None;
+        }
+
+        let areas = centre.surroundings(params.areas_per_side);
+        let (mut leaves, mut deltas) = ([0; 9], [&[][..]; 9]);
+        for (at, &area) in areas.iter().enumerate() {
+            leaves[at] = area.leaf();
+            if let Some(place) = broadcast.delta_place(area) {
+                deltas[at] = &executed.deltas.at(place).0;
+            }
+        }
+        let delta_bytes = deltas.iter().map(|delta| delta.len()).sum();
+        let count_room = || Scene::room_bytes(areas.iter().map(|&area| world.scene(area)));
+        self.room_bytes = self.room_bytes.checked_sub(delta_bytes).or_else(count_room)?;
+
+        let has_receipts = record.is_some_and(|record| *record != base.record.record);
+        let receipts = has_receipts.then(|| executed.receipts.prove_borrowed(citizen));
+        let path = world.entity_path(citizen, broadcast.entities.lowest_level(citizen));
+        frame.push_packed(|out| {
+            packed::write_certificate(out, certified);
+            base.write_own(out, receipts, row.as_ref().map(|(pages, record)| (pages, &record[..])));
+            broadcast.entities.write_proof(out, &[citizen], |level, _| path[usize::from(level)]);
+            borsh::to_writer(&mut *out, &centre).expect("writing to memory cannot fail");
+            let family = |level, parent| world.scene_family(level, parent);
+            broadcast.scenes.write_proof(out, &leaves[..areas.len()], family);
+            broadcast.write_deltas(out, centre, &deltas[..areas.len()])
+        });
+
+        base.header = certified.header;
+        if let Some(row) = row {
+            (base.record.pages, base.record.record) = row;
+        }
+        self.lacks_proofs = true;
+        self.meter.record_bytes(self.next, 0, CrowdSize::default(), delta_bytes);
+        self.next += 1;
+        Some(())
+    }
+
+    /// Usual updates keep no proofs, but any other is packed against them. If their tick has left memory, it goes unpacked.
+    pub(super) fn restore_proofs(&mut self, recent: &Recent) {
+        if std::mem::take(&mut self.lacks_proofs) {
+            self.packing.base = self.packing.base.take().and_then(|mut base| {
+                let world = &recent.get(base.header.tick)?.world;
+                let areas = self.centre?.surroundings(self.founding.world.areas_per_side);
+                base.record = world.prove_entity(self.citizen()?);
+                base.scenes_proof = world.prove_scenes(&areas);
+                Some(base)
+            });
+        }
+    }
+}
