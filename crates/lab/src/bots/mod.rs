@@ -6,6 +6,7 @@
 mod address;
 mod bot;
 mod distance;
+mod frames;
 mod hostile;
 mod observers;
 mod plan;
@@ -133,7 +134,7 @@ pub struct Args {
     /// Each witness's gateway as host:port, in the order of the founding record.
     #[arg(long, value_delimiter = ',', required = true)]
     addresses: Vec<String>,
-    /// The same for every shard. By default, one for each 400 bots, and 16 at most.
+    /// The same for every shard. By default, one for each 400 bots, and among all shards two for each core at most.
     #[arg(long)]
     threads: Option<u32>,
     /// Afterwards, fetch the history from the witnesses and write this shard's verdict.
@@ -158,7 +159,9 @@ pub fn run(args: &Args) -> Result<()> {
         found.with_context(|| format!("{address} is not a host:port"))
     };
     let addresses = &args.addresses.iter().map(resolve).collect::<Result<Vec<_>>>()?;
-    let usual = plan.workload.most_online().div_ceil(shards * BOTS_PER_TROUPE).min(16);
+    // More threads would only be woken more often. With fewer, one that shares its core holds up too many bots.
+    let most = (2 * thread::available_parallelism()?.get() as u32).div_ceil(*shards);
+    let usual = plan.workload.most_online().div_ceil(shards * BOTS_PER_TROUPE).min(most);
     let threads = args.threads.unwrap_or(usual).max(1);
     let own = (0..threads).map(|thread| thread * shards + shard);
 

@@ -6,13 +6,14 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BinaryHeap, HashMap},
+    collections::BinaryHeap,
     io::{self, ErrorKind},
     net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs},
     time::Duration,
 };
 
 use anyhow::{Context, Result};
+use foldhash::HashMap;
 use hollowmere_protocol::api;
 use mio::{Events, Interest, Poll, Token, net::TcpStream};
 use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
@@ -21,7 +22,7 @@ use rustix::{
     net::{self, AddressFamily, SocketFlags, SocketType},
 };
 use tokio_tungstenite::tungstenite::{
-    ClientHandshake, ClientRequestBuilder, Error, HandshakeError, Message, WebSocket,
+    ClientHandshake, ClientRequestBuilder, Error, HandshakeError, WebSocket,
     client::client_with_config,
     handshake::{MidHandshake, client::Response},
     protocol::WebSocketConfig,
@@ -29,25 +30,33 @@ use tokio_tungstenite::tungstenite::{
 
 use super::{
     Link, Order, Players,
+    frames::Frames,
     record::{Record, What, Writer},
 };
 use crate::run::unix_ms;
 
 /// How often to look whether the run is over, and whether a slow reader reads again.
 const LOOK_MS: u64 = 100;
-const FRAMES_PER_TURN: usize = 8;
+/// What one link may have read in one turn.
+const BUFFER_BYTES: usize = 64 << 10;
+/// A thread with so many links has something to do in nearly every millisecond, and waking it for each thing would cost
+/// more than the work. So it naps instead of waiting for its sockets. The naps count as part of the bots' waits.
+const NAPPING_LINKS_MIN: usize = 256;
+const NAP: Duration = Duration::from_millis(3);
 
 struct Wire {
     stage: Stage,
     /// Since when it is in `ready`, or was last found in `stalled`.
     queued_ms: Option<u64>,
+    /// The gateway has closed it, which no further event will say.
+    is_ending: bool,
 }
 
 enum Stage {
     /// With the gateway's address, and the player's.
     Connecting(TcpStream, SocketAddr, IpAddr),
     Greeting(Box<MidHandshake<ClientHandshake<TcpStream>>>),
-    Open(Box<WebSocket<TcpStream>>),
+    Open(Frames),
 }
 
 struct Driver<'a, P> {
@@ -59,6 +68,7 @@ struct Driver<'a, P> {
     stalled: Vec<Link>,
     /// The longest that a link waited in `ready` since the last look.
     lag_ms: u64,
+    buffer: Vec<u8>,
 }
 
 /// Returns once the players are done and `may_end` agrees.
@@ -69,8 +79,8 @@ pub fn drive(
     may_end: impl Fn() -> bool,
 ) -> Result<()> {
     let (wires, ready, stalled) = Default::default();
-    let mut driver =
-        Driver { players, addresses, poll: Poll::new()?, wires, ready, stalled, lag_ms: 0 };
+    let (poll, buffer) = (Poll::new()?, vec![0; BUFFER_BYTES]);
+    let mut driver = Driver { players, addresses, poll, wires, ready, stalled, lag_ms: 0, buffer };
     let mut events = Events::with_capacity(1 << 14);
     let mut look_ms = 0;
     loop {
@@ -90,13 +100,19 @@ pub fn drive(
             }
         }
         let wait_ms = driver.players.poll_timeout().min(look_ms).saturating_sub(now_ms);
-        let wait_ms = if driver.ready.is_empty() { wait_ms } else { 0 };
+        let may_nap = driver.wires.len() >= NAPPING_LINKS_MIN;
+        let wait_ms = if driver.ready.is_empty() && !may_nap { wait_ms } else { 0 };
         match driver.poll.poll(&mut events, Some(Duration::from_millis(wait_ms))) {
             Err(error) if error.kind() == ErrorKind::Interrupted => continue,
             polled => polled?,
         }
-        events.iter().for_each(|event| driver.wake(link_of(event.token())));
+        for event in &events {
+            driver.wake(link_of(event.token()), event.is_read_closed() || event.is_error());
+        }
         driver.turn()?;
+        if may_nap && driver.ready.is_empty() && driver.players.poll_timeout() > now_ms {
+            std::thread::sleep(NAP);
+        }
     }
 }
 
@@ -104,24 +120,24 @@ impl<P: Players> Driver<'_, P> {
     fn turn(&mut self) -> Result<()> {
         let began_ms = unix_ms();
         self.players.handle_schedule(began_ms);
-        // With frames still unread, a client would take its own delay for the witness's silence.
-        if self.ready.is_empty() {
-            self.players.handle_timeout(began_ms);
-        }
         self.obey()?;
         let until_ms = unix_ms() + 2;
         while let Some(Reverse((_, link))) = self.ready.pop() {
             self.serve(link);
             self.obey()?;
             if unix_ms() >= until_ms {
-                break;
+                return Ok(());
             }
         }
-        Ok(())
+        // With frames still unread, a client would take its own delay for the witness's silence.
+        self.players.handle_timeout(began_ms);
+        self.obey()
     }
 
-    fn wake(&mut self, link: Link) {
-        if self.wires.get_mut(&link).is_some_and(|wire| wire.queued_ms.is_none()) {
+    fn wake(&mut self, link: Link, is_ending: bool) {
+        let Some(wire) = self.wires.get_mut(&link) else { return };
+        wire.is_ending |= is_ending;
+        if wire.queued_ms.is_none() {
             self.queue(link);
         }
     }
@@ -147,7 +163,7 @@ impl<P: Players> Driver<'_, P> {
                 Order::Close { link } => drop(self.wires.remove(&link)),
                 Order::Send { link, frame } => {
                     if let Some(Wire { stage: Stage::Open(socket), .. }) = self.wires.get_mut(&link)
-                        && socket.send(Message::Binary(frame)).is_err_and(|it| !would_block(&it))
+                        && socket.send(frame).is_err()
                     {
                         self.lose(link);
                     }
@@ -165,7 +181,7 @@ impl<P: Players> Driver<'_, P> {
                 let interest = Interest::READABLE | Interest::WRITABLE;
                 self.poll.registry().register(&mut stream, token_of(link), interest)?;
                 let stage = Stage::Connecting(stream, gateway, player);
-                self.wires.insert(link, Wire { stage, queued_ms: None });
+                self.wires.insert(link, Wire { stage, queued_ms: None, is_ending: false });
             }
             Err(error) if error.raw_os_error() == Some(EMFILE) => {
                 return Err(error).context("run more shards, with fewer bots each");
@@ -186,15 +202,13 @@ impl<P: Players> Driver<'_, P> {
         let Stage::Open(socket) = &mut wire.stage else { return self.greet(link) };
         // An error shows again on reading.
         let _ = socket.flush();
-        for _ in 0..FRAMES_PER_TURN {
-            match socket.read() {
-                Ok(Message::Binary(frame)) => self.players.handle_frame(link, &frame, &unix_ms),
-                Ok(Message::Ping(_) | Message::Pong(_)) => {}
-                Err(error) if would_block(&error) => return wire.queued_ms = None,
-                _ => return self.lose(link),
-            }
+        match socket
+            .read(&mut self.buffer, |frame| self.players.handle_frame(link, frame, &unix_ms))
+        {
+            Ok(false) if !wire.is_ending => wire.queued_ms = None,
+            Ok(_) => self.queue(link),
+            Err(_) => self.lose(link),
         }
-        self.queue(link);
     }
 
     fn greet(&mut self, link: Link) {
@@ -206,15 +220,16 @@ impl<P: Players> Driver<'_, P> {
             Stage::Open(_) => unreachable!("an open link is read"),
         };
         let stage = match greeted {
-            Ok((socket, _)) => Stage::Open(Box::new(socket)),
+            // A gateway says nothing before the player has, so the library holds no bytes.
+            Ok((socket, _)) => Stage::Open(Frames::new(socket.into_inner())),
             Err(HandshakeError::Interrupted(greeting)) => Stage::Greeting(Box::new(greeting)),
             Err(HandshakeError::Failure(_)) => return self.lose(link),
         };
         let is_open = matches!(stage, Stage::Open(_));
-        self.wires.insert(link, Wire { stage, queued_ms: None });
+        self.wires.insert(link, Wire { stage, queued_ms: None, is_ending: wire.is_ending });
         if is_open {
             self.players.handle_opened(link, unix_ms());
-            self.wake(link);
+            self.wake(link, false);
         }
     }
 }
@@ -243,21 +258,12 @@ fn begin_greeting(
     player: IpAddr,
 ) -> Result<(WebSocket<TcpStream>, Response), HandshakeError<ClientHandshake<TcpStream>>> {
     stream.set_nodelay(true).map_err(Error::Io)?;
-    // The read buffer is zeroed before every read, so it should be little more than a usual update.
-    let config = WebSocketConfig::default()
-        .read_buffer_size(16 << 10)
-        .max_write_buffer_size(1 << 20)
-        .max_frame_size(Some(api::REPLY_BYTES_MAX))
-        .max_message_size(Some(api::REPLY_BYTES_MAX));
+    let config = WebSocketConfig::default().read_buffer_size(0);
     let url =
         format!("ws://{gateway}{}", api::STREAM_PATH).parse().expect("an address makes a URL");
     // A trial's gateways take every peer for their proxy.
     let request = ClientRequestBuilder::new(url).with_header("X-Forwarded-For", player.to_string());
     client_with_config(request, stream, Some(config))
-}
-
-fn would_block(error: &Error) -> bool {
-    matches!(error, Error::Io(error) if error.kind() == ErrorKind::WouldBlock)
 }
 
 fn token_of(link: Link) -> Token {
