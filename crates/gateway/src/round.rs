@@ -36,7 +36,16 @@ struct Round {
     seats: Vec<Arc<Seat>>,
     /// The first seat that no task has taken.
     next: AtomicUsize,
-    pace: Mutex<Pace>,
+    /// The gateway's count when it began.
+    updates_before: u64,
+    done: Mutex<Done>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Done {
+    pace: Pace,
+    bytes: u64,
+    took: Duration,
 }
 
 impl Round {
@@ -44,18 +53,38 @@ impl Round {
         self.seats.get(self.next.fetch_add(SEATS_AT_ONCE, Relaxed)..)?.chunks(SEATS_AT_ONCE).next()
     }
 
-    /// Seats that it has not reached are left to the next round.
-    fn end(&self, gateway: &Gateway) {
+    /// Called as the next round begins, which takes over the seats that this one has not reached.
+    fn end(&self, gateway: &Gateway, is_cut_short: bool) {
         self.next.store(self.seats.len(), Relaxed);
-        let sent_away = gateway.places.handle_round(*self.pace.lock(), self.began.elapsed());
+        let Done { mut pace, bytes, took } = *self.done.lock();
+        let mut took = if is_cut_short { self.began.elapsed() } else { took };
+        let per_s = gateway.bounds.player_bytes_per_s.max(1);
+        let time_of = |bytes: u64| Duration::from_secs_f64(bytes as f64 / per_s as f64);
+        if time_of(gateway.player_bytes.stream_backlog())
+            > gateway.source.founding().tick_length() / 4
+        {
+            // The streams that it woke are still waiting to send, so it has lasted until now.
+            let streams = gateway.counters.updates.load(Relaxed) - self.updates_before;
+            (pace, took) = (Pace { streams, ..Pace::default() }, self.began.elapsed());
+        } else if time_of(bytes) > took {
+            // It was quick only by what the rate had saved up.
+            (pace.has_waited, took) = (true, time_of(bytes));
+        }
+        let sent_away = gateway.places.handle_round(pace, took);
         gateway.counters.sent_away.fetch_add(sent_away, Relaxed);
+    }
+
+    fn note(&self, pace: Pace, bytes: u64) {
+        let done = &mut *self.done.lock();
+        done.pace.add(pace);
+        (done.bytes, done.took) = (done.bytes + bytes, self.began.elapsed());
     }
 
     /// One of the round's tasks. `sender` is its own place in the queue for bytes.
     async fn deliver(self: Arc<Self>, gateway: Arc<Gateway>, sender: u64) {
         let (mut frame, mut owed_bytes, mut seat_count) = (Frame::default(), 0, 0);
         while let Some(few) = self.take() {
-            let (mut few, mut pace) = (few.iter(), Pace::default());
+            let (mut few, mut pace, mut sent_bytes) = (few.iter(), Pace::default(), 0);
             while few.len() > 0 {
                 // Each payment is for the writes before it, and returns when the link has room for more.
                 let owed = std::mem::take(&mut owed_bytes);
@@ -71,8 +100,9 @@ impl Round {
                 }
                 gateway.counters.updates.fetch_add(updates, Relaxed);
                 gateway.counters.bytes_sent.fetch_add(owed_bytes, Relaxed);
+                sent_bytes += owed_bytes;
             }
-            self.pace.lock().add(pace);
+            self.note(pace, sent_bytes);
             gateway.audience.note_delivery();
             // On one thread, the next round and the queues of other payers need a turn too.
             seat_count += SEATS_AT_ONCE;
@@ -100,19 +130,17 @@ pub(crate) async fn announce(gateway: Arc<Gateway>) {
             () = sleep_until(begin_at) => {}
             Some(_) = tasks.join_next() => {}
         }
-        if let Some(round) = round.take_if(|_| tasks.is_empty()) {
-            round.end(&gateway);
-        }
         let (recent, now) = (recents.borrow_and_update().clone(), Instant::now());
         let newest = recent.newest_if_current().map(|newest| newest.certified.tick());
         if newest.is_some_and(|tick| announced != Some(tick)) {
-            begin_at = begin_at.min(round.as_ref().map_or(now, |round| round.began + round_min));
+            let running = round.as_ref().filter(|_| !tasks.is_empty());
+            begin_at = begin_at.min(running.map_or(now, |round| round.began + round_min));
         }
         let proven = gateway.places.proven_streams();
         if now >= begin_at {
             (announced, begin_at, planned) = (newest, now + heartbeat, None);
             if let Some(round) = round.take() {
-                round.end(&gateway);
+                round.end(&gateway, !tasks.is_empty());
                 tasks.detach_all();
             }
             let executed = recent.newest().and_then(|newest| newest.executed.as_deref());
@@ -122,7 +150,8 @@ pub(crate) async fn announce(gateway: Arc<Gateway>) {
             gateway.broadcasts.forget_crowds();
             let threads = Handle::current().metrics().num_workers();
             let threads = seats.len().div_ceil(SEATS_PER_THREAD_MIN).clamp(1, threads);
-            let new = Arc::new(Round { began: now, seats, next: 0.into(), pace: Mutex::default() });
+            let (updates_before, done) = (gateway.counters.updates.load(Relaxed), Mutex::default());
+            let new = Arc::new(Round { began: now, seats, next: 0.into(), updates_before, done });
             for sender in senders.by_ref().take(threads) {
                 tasks.spawn(new.clone().deliver(gateway.clone(), sender));
             }

@@ -255,6 +255,11 @@ impl Shaper {
         waiting.weight(&[]) - waiting.weight(&[ROUND])
     }
 
+    /// The part of that which is streams' frames.
+    pub fn stream_backlog(&self) -> u64 {
+        self.schedule.lock().all.waiting.weight(&[STREAM])
+    }
+
     pub fn forget_idle(&self) {
         let now = now();
         self.schedule
