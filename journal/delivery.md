@@ -4,6 +4,7 @@
 The surroundings are encoded once for each area, and all who stay there are sent the same bytes. After the certificate, what is left for such a player is one write.
 **Reason.** A witness has about 250 ms between executing a tick and its certificate. With 18,000 players on 4 cores, preparing took 14 ms off the median wait and 64 ms off the 99th percentile, in one run each.
 Preparing only moves work, and sharing removes some: a gateway of that size had not kept up with the ticks.
+Making updates ahead, and sharing them by area, [have been replaced](direct-updates.md).
 
 ## The problem
 
