@@ -24,6 +24,7 @@ mod http;
 mod joins;
 mod limits;
 mod line;
+mod named;
 mod nap;
 mod occupancy;
 mod origin;

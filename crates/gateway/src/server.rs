@@ -9,6 +9,7 @@ use crate::{
     doorkeeper::Doorkeeper,
     http,
     limits::{MB, OLD_TICKS_PER_ADDRESS_PER_S, PATIENCE},
+    named::SharedProofs,
     nap::Naps,
     occupancy::{Occupancy, Visitor},
     round,
@@ -74,6 +75,8 @@ pub struct Counters {
     /// From being given the tick before the newest, until its last update was written.
     pub delivery_us: AtomicU64,
     pub updates: AtomicU64,
+    /// Proofs that were made of entities that streams name.
+    pub named_proofs: AtomicU64,
     pub bytes_sent: AtomicU64,
     pub admitted: AtomicU64,
     pub refused: Mutex<BTreeMap<Reason, u64>>,
@@ -118,6 +121,7 @@ pub struct Gateway {
     pub(crate) old_ticks: Shaper,
     pub(crate) old_certificates: Shaper,
     pub(crate) certificates: Certificates,
+    pub(crate) named: SharedProofs,
     pub(crate) turns: Turns,
     /// Followers' requests in progress. Each answer may take megabytes.
     pub(crate) asks: Mutex<Fair<oneshot::Sender<()>>>,
@@ -158,6 +162,7 @@ impl Gateway {
                 bounds.follower_bytes_per_address_per_s,
             ),
             certificates: Certificates::default(),
+            named: SharedProofs::default(),
             turns: Turns::default(),
             asks: Mutex::default(),
             written_scenes: http::WrittenScenes::default(),

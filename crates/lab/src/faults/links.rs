@@ -151,6 +151,10 @@ impl<C: Clock + Spawner> FaultyOutbox<C> {
 }
 
 impl<C: Clock> Outbox for FaultyOutbox<C> {
+    fn favor(&self, peer: WitnessId) {
+        self.inner.favor(peer);
+    }
+
     fn send(&self, to: To, channel: Channel, message: Bytes) {
         let seated = (0..).zip(self.faults.seatings().of(envelope::epoch_of(&message)));
         let peers = Vec::from_iter(seated.filter(|&(seat, &witness)| match to {
