@@ -49,10 +49,11 @@ pub enum JoinError {
         "the witnesses take no more newcomers from your network for now: try later, or another"
     )]
     NoDoor,
+    /// The join has expired, and each door that was tried said that the rules do not let this newcomer in.
+    #[error("the game refused this join")]
+    Refused,
     #[error("the join expired: try again")]
     Expired,
-    #[error("the join expired, and a witness says that the game does not admit this key or name")]
-    Refused,
     #[error(transparent)]
     Act(#[from] ActError),
     #[error("cannot save the join: {0}")]
@@ -174,16 +175,16 @@ async fn fate_unless_taken(
     let (mut door, mut is_taken) = (player.client().gateway(), false);
     // One door's refusal may be a follower's, or a lie.
     let (mut tried, mut refusing) = (BTreeSet::from_iter(door), BTreeSet::new());
-    let mut expiry = JoinError::Expired;
+    let mut why = JoinError::NoDoor;
     loop {
         match player.next().await {
             Event::Settled { fate, .. } if made_citizen(&fate) => return Ok(Some(fate)),
             Event::Settled { fate: Fate::Applied { .. }, .. } => return Ok(None),
             Event::Settled { .. } if is_taken => return Ok(None),
             Event::Settled { .. } if !tried.is_empty() && tried == refusing => {
-                return Err(JoinError::NoDoor);
+                return Err(why);
             }
-            Event::Settled { .. } => return Err(expiry),
+            Event::Settled { .. } => return Err(JoinError::Expired),
             Event::Tick(seen) if !account::is_open(&world, record(&seen), seen.tick().next()) => {
                 is_taken = true;
                 let holder = record(&seen).and_then(Account::of_record);
@@ -200,7 +201,8 @@ async fn fate_unless_taken(
                 refusing.extend(door);
             }
             Event::Refused(refusal) if refusal.reason == Reason::Unauthorised => {
-                expiry = JoinError::Refused;
+                refusing.extend(door);
+                why = JoinError::Refused;
             }
             _ => {}
         }

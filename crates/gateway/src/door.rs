@@ -25,6 +25,7 @@ use hollowmere_protocol::{
 use hollowmere_state::{
     Ballot,
     amendment::{self, Amendment},
+    pledges::Statements,
     succession,
 };
 use parking_lot::Mutex;
@@ -138,7 +139,8 @@ impl Door {
         if amendment::is_reserved(action.citizen) {
             let is_vote =
                 Ballot::<Amendment>::cast_by(&action, &newest.world, tick, &self.founding)
-                    .is_some();
+                    .is_some()
+                    || Statements::after(&action, &newest.world, tick, &self.founding).is_some();
             if !is_vote && !succession::admits(&action, &newest.world, tick, &self.founding) {
                 return Err(Reason::Unauthorised);
             }

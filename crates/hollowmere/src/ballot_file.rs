@@ -13,6 +13,7 @@ use hollowmere_state::{
     amendment::{Amendment, voter_id},
     cold_keys,
     motion::{Candidate, Subject, Vote},
+    pledges::{Statement, pledger_id},
     succession::nominator_id,
 };
 use serde::{Deserialize, Serialize};
@@ -65,7 +66,9 @@ impl BallotFile {
     /// All that a signature would do, read from the very bytes that are signed.
     pub fn describe(&self, founding: &Founding) -> anyhow::Result<String> {
         let committee = founding.committees.newest();
-        let has_id = |&seat: &WitnessId| [voter_id(seat), nominator_id(seat)].contains(&self.voter);
+        let has_id = |&seat: &WitnessId| {
+            [voter_id(seat), nominator_id(seat), pledger_id(seat)].contains(&self.voter)
+        };
         let seat = committee.witness_ids().find(has_id).context("this ballot is no seat's")?;
         let until = founding.boundary(self.expiry(self.stretch_count() - 1));
         let mut lines = vec![
@@ -76,6 +79,7 @@ impl BallotFile {
         for FiledVote { verb, .. } in &self.votes {
             let words = match self.voter == voter_id(seat) {
                 true => describe_amendment(verb),
+                false if self.voter == pledger_id(seat) => describe_sharing(verb),
                 false => describe_nomination(verb, founding),
             };
             lines.push(format!("vote   {}", words.context("this build cannot read that vote")?));
@@ -129,6 +133,18 @@ fn describe_amendment(verb: &[u8]) -> Option<String> {
         Amendment::NONE => "keep the rules in force".into(),
         _ => format!("{amendment} from tick {}", amendment.first_tick),
     })
+}
+
+fn describe_sharing(verb: &[u8]) -> Option<String> {
+    use hollowmere_protocol::pledge::Vote::{Share, Stop};
+    let (_, statement): ([u8; 9], Statement) = decode(verb).ok()?;
+    match Some(statement).filter(|it| it.verb() == verb)? {
+        Statement::Vote(Share(terms)) => {
+            Some(format!("share old history, and delete whole copies: {terms:?}"))
+        }
+        Statement::Vote(Stop) => Some("delete no more history".into()),
+        Statement::Pledge(_) => None,
+    }
 }
 
 fn describe_nomination(verb: &[u8], founding: &Founding) -> Option<String> {

@@ -3,7 +3,7 @@
 //!
 //! The card's key adopts it, so a thief of that key could adopt one too. An adoption therefore needs a
 //! notice, which any other word of the card's key begins again. A thief can block the owner, but cannot
-//! win while the owner's witness runs. Only in a seat's first minutes does an adoption count at once.
+//! win while the owner's witness has the seat's lane. Only in a seat's first minutes does an adoption count at once.
 //!
 //! All seats share one record, which is read only in ticks that have a ballot or begin an epoch.
 

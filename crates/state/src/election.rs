@@ -14,8 +14,8 @@ use crate::{
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
     Action, Arrival, Card, ChangeKind, Committee, Domain, EntityId, Epoch, Founding, HANDOVER_ID,
-    Hash, Resize, Tick, WitnessId, decode, encode,
-    keys::{BlsPublicKey, BlsSignature},
+    Hash, Resize, Tick, WitnessId, decode, decode_first, encode,
+    keys::{BlsPublicKey, BlsSignature, PublicKey},
     safe_quorum,
 };
 use std::collections::BTreeMap;
@@ -56,9 +56,17 @@ impl Consent {
         encode(&(VERB_TAG, Self { name, bls, possession }))
     }
 
+    /// Also consents to be this cold key's own choice of a card. Otherwise any seat could elect another's
+    /// candidate alone, and keep the seat's vote.
+    pub fn verb_under(card: &Card, cold_key: Option<PublicKey>) -> Vec<u8> {
+        [Self::verb(card), cold_key.map(|key| encode(&key)).unwrap_or_default()].concat()
+    }
+
     fn card_of(action: &Action, tick: Tick) -> Option<Card> {
-        let Self { name, bls, possession } = decode(action.verb.strip_prefix(&[VERB_TAG])?).ok()?;
+        let mut rest = action.verb.strip_prefix(&[VERB_TAG])?;
+        let Self { name, bls, possession } = decode_first(&mut rest).ok()?;
         let consents = action.citizen == HANDOVER_ID
+            && (rest.is_empty() || decode::<PublicKey>(rest).is_ok())
             && action.life().contains(&tick)
             && name.len() <= Acceptance::NAME_BYTES_MAX;
         consents.then_some(Card { name, ed25519: action.key, bls, possession })
@@ -139,6 +147,7 @@ pub(crate) fn count(
     let change = motions
         .enumerate()
         .filter_map(|(at, it)| Some((at, election.change_for(it)?)))
+        .filter(|(at, kind)| *at < by_quorum.len() || is_owners_card(kind, actions, storage, tick))
         .find(|(_, kind)| founding.check_change(tick, kind).is_ok());
     if change.as_ref().is_some_and(|(at, _)| *at >= by_quorum.len()) {
         election.rotation = committee.epoch().next();
@@ -147,6 +156,18 @@ pub(crate) fn count(
         storage.set_record(ELECTION_ID, tagged(&election));
     }
     change.map(|(_, kind)| kind)
+}
+
+/// Whether the card's consent, in this very tick, names the cold key of the seat that it would take.
+fn is_owners_card(
+    kind: &ChangeKind,
+    actions: &[Action],
+    records: &impl Records,
+    tick: Tick,
+) -> bool {
+    let ChangeKind::Replace(seat, Arrival { card, .. }) = kind else { return false };
+    let verb = Consent::verb_under(card, Custody::of(records, *seat).cold_key());
+    actions.iter().any(|it| it.verb == verb && Consent::card_of(it, tick).as_ref() == Some(card))
 }
 
 /// Each voter's record is read and written once, however many votes it has sent.

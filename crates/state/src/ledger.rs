@@ -50,7 +50,7 @@ impl<'a, S: Storage> Guarded<'a, S> {
 
     pub fn fault(&self, cause: String) -> Note {
         let (tick, call) = (Tick(self.context.tick), self.terms.occasion.to_string());
-        Note::Fault(Box::new(Fault { tick, call, cause }))
+        Note::Fault(Box::new(Fault { tick, entity: self.terms.occasion.entity(), call, cause }))
     }
 
     pub fn check_outcome(&mut self, outcome: &mut Vec<u8>) {
@@ -100,14 +100,15 @@ impl<'a, S: Storage> Guarded<'a, S> {
     }
 
     /// An entity that had its id before that became a slot keeps it until the game removes it.
-    fn is_slot(&self, id: EntityId) -> bool {
+    fn is_slot(&mut self, id: EntityId) -> bool {
         let Context { world, added_slots, .. } = *self.context;
         id < world.citizen_slots
             || world.is_slot(id, added_slots)
-                && (self.storage.record(id).is_none() || self.citizen(id).is_some())
+                && (self.citizen(id).is_some()
+                    || self.storage.record(id).is_none() && self.storage.page_count(id) == 0)
     }
 
-    fn check_id(&self, id: EntityId) -> Result<(), &'static str> {
+    fn check_id(&mut self, id: EntityId) -> Result<(), &'static str> {
         let is_actor = self.terms.actor.is_some_and(|(actor, _)| actor == id);
         if id >= IDS_MAX {
             Err("that id is the engine's")
@@ -127,7 +128,8 @@ impl<'a, S: Storage> Guarded<'a, S> {
         self.check_id(id)?;
         let world = self.context.world;
         let entity = Entity { area: entity.area.filter(|&area| world.contains(area)), ..*entity };
-        let record = match self.terms.actor {
+        let actor = self.terms.actor;
+        let record = match actor {
             Some((actor, account)) if actor == id => {
                 self.has_written_actor = true;
                 account.record_with(&entity)
@@ -138,7 +140,7 @@ impl<'a, S: Storage> Guarded<'a, S> {
                 record.extend_from_slice(account);
                 record
             }
-            _ if entity == Entity::default() => Vec::new(),
+            _ if is_default(&entity) => Vec::new(),
             _ => entity.begin_record(0),
         };
         self.storage.set_record(id, record);
@@ -170,6 +172,12 @@ impl<'a, S: Storage> Guarded<'a, S> {
         self.storage.set_record(CREATED_ID, tagged(&next));
         found
     }
+}
+
+/// `==` would call `memcmp` for each empty slice, and with AVX-512 its dangling pointer costs 200 ns.
+fn is_default(Entity { area, sights, body }: &Entity) -> bool {
+    let is_unseen = || sights.iter().all(|sight| sight.bytes.is_empty() && sight.until.is_none());
+    area.is_none() && body.is_empty() && is_unseen()
 }
 
 impl<S: Storage> Ledger for Guarded<'_, S> {

@@ -3,7 +3,10 @@
 use crate::Recent;
 use hollowmere_host::{Runtime, watch};
 use hollowmere_network::Peers;
-use hollowmere_protocol::{Action, Card, Epoch, Founding, HANDOVER_ID, keys::WitnessKey};
+use hollowmere_protocol::{
+    Action, Card, Epoch, Founding, HANDOVER_ID,
+    keys::{PublicKey, WitnessKey},
+};
 use hollowmere_state::{
     World,
     election::{self, Consent},
@@ -20,6 +23,8 @@ const AGAIN_TICKS: u64 = 8;
 pub struct Newcomer {
     /// The name on its card.
     pub name: String,
+    /// Its operator's. No seat with another cold key can take this card without a quorum.
+    pub cold_key: Option<PublicKey>,
     /// Whom it follows.
     pub peers: Peers,
     /// Hands an action to some witness. It may be lost.
@@ -50,7 +55,7 @@ impl Newcomer {
             let recent = recent.borrow_and_update().clone();
             if let Some(newest) = recent.newest_if_current()
                 && again_at <= Some(newest.certified.tick())
-                && let Some(verb) = acceptance(&newest.world, &card, &founding)
+                && let Some(verb) = acceptance(&newest.world, &card, self.cold_key, &founding)
             {
                 tracing::info!("accepting a seat");
                 again_at = Some(newest.certified.tick() + AGAIN_TICKS);
@@ -71,9 +76,14 @@ impl Newcomer {
 }
 
 /// The verb with which this card accepts, if it is elected.
-fn acceptance(world: &World, card: &Card, founding: &Founding) -> Option<Vec<u8>> {
+fn acceptance(
+    world: &World,
+    card: &Card,
+    cold_key: Option<PublicKey>,
+    founding: &Founding,
+) -> Option<Vec<u8>> {
     match succession::elected(world, founding).filter(|elected| elected.card == card.hash()) {
         Some(nomination) => Some(Acceptance::new(&nomination, card).verb()),
-        None => election::is_elected(world, card).then(|| Consent::verb(card)),
+        None => election::is_elected(world, card).then(|| Consent::verb_under(card, cold_key)),
     }
 }

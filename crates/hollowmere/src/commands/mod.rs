@@ -16,6 +16,7 @@ pub mod nominate;
 pub mod reopen;
 pub mod replay;
 pub mod retire;
+pub mod share_history;
 pub mod status;
 pub mod verify;
 pub mod version;
@@ -86,6 +87,8 @@ pub enum EngineCommand {
     Reopen(reopen::Step),
     /// Vote for a new version of the rules.
     Amend(amend::Args),
+    /// Vote that the seats share old history, instead of each keeping all of it.
+    ShareHistory(share_history::Args),
     /// Vote to give a seat to a new operator or a new key.
     Nominate(nominate::Args),
     /// Make a cold key, which votes for a seat from an offline machine, and sign and cast its ballots.
@@ -118,6 +121,7 @@ impl EngineCommand {
             Self::Vouch(args) => block_on(vouch::run(args)),
             Self::Reopen(step) => block_on(reopen::run(step)),
             Self::Amend(args) => block_on(amend::run(program, args)),
+            Self::ShareHistory(args) => block_on(share_history::run(args)),
             Self::Nominate(args) => block_on(nominate::run(args)),
             Self::Cold(step) => block_on(cold::run(step)),
             Self::Retire(args) => block_on(retire::run(args)),

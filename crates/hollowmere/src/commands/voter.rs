@@ -133,12 +133,15 @@ impl Voter {
         Ok(None)
     }
 
+    /// For a vote that either key may cast, and that should not wait for an offline machine.
+    pub fn prefer_hot_key(&mut self) {
+        if self.args.holder.is_none() {
+            self.custody = Custody::Hot;
+        }
+    }
+
     /// With the witness's own key. Returns the tick in which the last vote was counted.
-    pub async fn cast_hot(
-        &mut self,
-        first_sequence: u64,
-        verbs: Vec<Vec<u8>>,
-    ) -> anyhow::Result<Tick> {
+    async fn cast_hot(&mut self, first_sequence: u64, verbs: Vec<Vec<u8>>) -> anyhow::Result<Tick> {
         self.player.skip_to_sequence(first_sequence);
         let mut last = self.now;
         for verb in verbs {

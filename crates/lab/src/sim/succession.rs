@@ -105,7 +105,12 @@ impl PublicPorts {
                     source.submit(action.check(source.founding()).expect("a newcomer signs it"));
             }
         };
-        Newcomer { name: world::witness_name(faults.machine()), peers, submit: Arc::new(submit) }
+        Newcomer {
+            name: world::witness_name(faults.machine()),
+            cold_key: None,
+            peers,
+            submit: Arc::new(submit),
+        }
     }
 }
 

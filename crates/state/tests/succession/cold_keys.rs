@@ -1,10 +1,11 @@
 //! A cold key against a thief of the hot one, and against its own seat's cheating.
 
 use super::{Story, motions::replace, newcomer};
-use hollowmere_protocol::{Action, Epoch, Tick, WitnessId, keys::WitnessKey};
+use hollowmere_protocol::{Action, Epoch, HANDOVER_ID, Tick, WitnessId, keys::WitnessKey};
 use hollowmere_state::{
     amendment::{Amendment, voter_id},
     cold_keys::{self, Custody, FRESH_TICKS},
+    election::Consent,
     last_sequence,
     motion::{Motion, Vote},
     succession::nominator_id,
@@ -90,7 +91,14 @@ fn a_cheat_rotates_once_spoils_no_ballot_and_loses_its_cold_key_with_its_seat() 
     let rotate = |story: &mut Story, number| {
         let verb = Vote::For(replace(0, number)).verb(story.header.epoch);
         assert_eq!(story.tick(story.ballot(&cold(0), nominator_id(0), verb)), 1);
-        story.consent(number..number + 1) == 1
+        let (key, card) = newcomer(number);
+        let mut consent = |owner: Option<u8>| {
+            let verb = Consent::verb_under(&card, owner.map(|it| cold(it).ed25519().public()));
+            story.tick(vec![story.sign(&key, HANDOVER_ID, 0, verb)]);
+            story.in_office().next().is_some()
+        };
+        assert!(!consent(None) && !consent(Some(4)), "it took another's candidate");
+        consent(Some(0))
     };
     assert!(rotate(&mut story, 1));
     story.settle(1..2);

@@ -70,4 +70,8 @@ impl<T: Outbox> Outbox for Tapped<Arc<T>> {
         }
         self.1.send(to, channel, message);
     }
+
+    fn favor(&self, peer: WitnessId) {
+        self.1.favor(peer);
+    }
 }
