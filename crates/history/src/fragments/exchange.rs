@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::{Range, RangeInclusive},
-    sync::{Arc, OnceLock},
+    sync::Arc,
     time::Duration,
 };
 
@@ -81,7 +81,7 @@ pub(super) enum Source {
 /// The coded chapters, as one node or one reader of archives sees them.
 pub struct Fragments {
     pub(super) shelf: Shelf,
-    pub(crate) peers: OnceLock<Peers>,
+    peers: Mutex<Option<Peers>>,
     pub(super) ports: Option<Peers>,
     pub(super) status: Mutex<Option<super::SharingStatus>>,
     founding: Arc<Founding>,
@@ -118,7 +118,7 @@ pub async fn in_archives(
     });
     let mut readers = Vec::new();
     for reader in archives.iter().map(open) {
-        let _ = reader.peers.set(peers.clone());
+        *reader.peers.lock() = Some(peers.clone());
         if let Some(manifests) = reader.shelf.last_manifests_by(Tick::MAX).await {
             readers.push((reader, manifests.first().map_or(Tick(0), |it| it.last())));
         }
@@ -148,13 +148,27 @@ impl Shared {
     }
 }
 
+/// While this lives, [`Fragments`] may ask its peers. They may hold it in turn, which would keep both for ever.
+pub(crate) struct Loan(Arc<Fragments>);
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        let _peers = self.0.peers.lock().take();
+    }
+}
+
 impl Fragments {
+    pub(crate) fn borrow_peers(self: &Arc<Self>, peers: &Peers) -> Loan {
+        *self.peers.lock() = Some(peers.clone());
+        Loan(self.clone())
+    }
+
     pub(crate) fn new(tasks: &Tasks, config: &Config, salt: u64) -> Arc<Self> {
         let Config { founding, archive, mend_bytes_per_s, last_resort, .. } = config;
         let budget = Budget::per_second(mend_bytes_per_s.saturating_mul(2), BURST_BYTES);
         Arc::new(Self {
             shelf: Shelf::new(archive.clone(), founding.id()),
-            peers: OnceLock::new(),
+            peers: Mutex::default(),
             ports: last_resort.clone(),
             status: Mutex::default(),
             founding: founding.clone(),
@@ -257,7 +271,8 @@ impl Fragments {
     /// Everybody, the most promising first, and how many of them have not failed lately.
     pub(super) fn sources(&self) -> (Vec<Source>, usize) {
         let ids = |peers: Option<&Peers>| peers.map(|it| it.ids().to_vec()).unwrap_or_default();
-        let mut peers = Vec::from_iter(ids(self.peers.get()).into_iter().map(Source::Peer));
+        let mut peers =
+            Vec::from_iter(ids(self.peers.lock().as_ref()).into_iter().map(Source::Peer));
         let turn = &mut *self.turn.lock();
         // A prime above any number of peers, so that each comes first equally often.
         *turn = turn.wrapping_add(269);
@@ -276,9 +291,10 @@ impl Fragments {
     }
 
     pub(super) async fn ask(&self, source: Source, request: Request) -> Option<Bytes> {
+        let linked = self.peers.lock().clone();
         let (peers, id) = match source {
             Source::Own => return Some(self.answer_from_shelf(request).await?.0.into()),
-            Source::Peer(id) => (self.peers.get()?, id),
+            Source::Peer(id) => (linked.as_ref()?, id),
             Source::Port(id) => (self.ports.as_ref()?, id),
         };
         let answer = peers.ask(id, Topic::History, encode(&(PREFIX, request)).into());
