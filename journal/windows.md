@@ -7,7 +7,17 @@ Turns that all *write* one entity, and one book's settlement, are still serial. 
 
 ## The worst inputs
 
-RESULTS
+`hollowmere-lab bench ticks --pace-ms 0 --ticks 5 --online 200000 --only KIND`, in a small program around the lab's code, with freed memory kept for 30 s as in a witness.
+3 million entities on tmpfs, no network, and 8 threads of a busy virtual AMD EPYC. `85da0921` and the new engine ran in turn, with a new seed for each pair. The book and the star got only two pairs.
+
+| 160,000 units of | Median ms, before | After | Slowest, before | After |
+| --- | --- | --- | --- | --- |
+| `chain`: each attacks the next | 326, 378, 327, 361 | 128, 190, 167, 120 | 422 | 205 |
+| `star`: all attack one | 311, 256 | 113, 103 | 435 | 150 |
+| `book`: trades of one good | 171, 164 | 145, 147 | 260 | 237 |
+
+Windows take up to 23% more processor time than one thread did. The book runs in no windows: its settlement has fewer lookups and pays from a sorted array.
+On 2 threads a chain took 367 ms before its last two improvements, and the old engine 349 ms in a quieter minute, so no gain is shown there.
 
 ## Options
 
