@@ -4,10 +4,12 @@ mod archive;
 mod cold;
 mod errors;
 mod fetch;
+mod fragments;
 mod log;
 mod minio;
 mod packs;
 mod pieces;
+mod resized;
 mod seams;
 
 use bytes::Bytes;
