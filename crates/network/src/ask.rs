@@ -137,7 +137,7 @@ impl Peers {
 /// What one peer has been asking for.
 struct Account {
     in_flight: usize,
-    waiting: VecDeque<(Epoch, u64, Topic, Bytes)>,
+    waiting: VecDeque<(Request, Topic, Bytes)>,
     share: u64,
     bytes: Budget,
 }
@@ -268,11 +268,11 @@ impl Asker {
         loop {
             let asker = select! {
                 answered = or_never(answering.next()) => {
-                    let (epoch, asker, number, body): (_, (WitnessId, bool), _, Bytes) = answered;
+                    let ((epoch, peer, number), asker, body): (Request, (WitnessId, bool), Bytes) = answered;
                     let account = accounts.entry(asker).or_insert_with(new_account);
                     account.in_flight -= 1;
                     account.bytes.spend((body.len() as u64).saturating_sub(LEAST_BYTES), tasks.now());
-                    self.send((epoch, asker.0), ANSWER, number, &body);
+                    self.send((epoch, peer), ANSWER, number, &body);
                     asker
                 },
                 (peer, message) = inbox.recv(Channel::Asks) => {
@@ -285,7 +285,7 @@ impl Asker {
                         || account.waiting.len() < Peers::WAITING_MAX && body.len() <= WAITING_BYTES_MAX;
                     match topic {
                         Some(topic) if seated.is_none() || !has_room || is_refused(asker, topic) => {}
-                        Some(topic) => account.waiting.push_back((epoch, number, topic, body)),
+                        Some(topic) => account.waiting.push_back(((epoch, peer, number), topic, body)),
                         None => self.handle_answer((epoch, peer, number), body),
                     }
                     asker
@@ -296,12 +296,12 @@ impl Asker {
                 account.bytes = Budget::per_second(account.share, account.share);
             }
             if account.in_flight < Peers::IN_FLIGHT_MAX
-                && let Some((epoch, number, topic, body)) = account.waiting.pop_front()
+                && let Some((request, topic, body)) = account.waiting.pop_front()
             {
                 account.in_flight += 1;
                 let debt = account.bytes.charge(LEAST_BYTES, tasks.now());
                 let answer = in_turn(asker, debt, topic, body);
-                answering.push(answer.map(move |body| (epoch, asker, number, body)));
+                answering.push(answer.map(move |body| (request, asker, body)));
             }
         }
     }
@@ -339,6 +339,34 @@ mod tests {
 
     impl Outbox for Nobody {
         fn send(&self, _: To, _: Channel, _: Bytes) {}
+    }
+
+    struct Addressees(Mutex<Vec<(Epoch, To)>>);
+
+    impl Outbox for Addressees {
+        fn send(&self, to: To, _: Channel, message: Bytes) {
+            self.0.lock().push((envelope::epoch_of(&message), to));
+        }
+    }
+
+    #[test]
+    fn a_key_that_moves_into_a_gap_is_answered_at_the_seat_from_which_it_asked() {
+        for (open, epoch, seat) in [(Epoch(0), Epoch(1), 0), (Epoch(1), Epoch(0), 4)] {
+            deterministic::Runner::default().start(|context| async move {
+                let mut world = TestCommittee::of(5);
+                world.remove_seats(&[0], Tick(201));
+                let sent = Arc::new(Addressees(Mutex::default()));
+                let (asker, inbox) = (Asker::new(sent.clone(), 7), Inbox::new(5));
+                asker.handle_epoch(&world.founding.committees, open);
+                let request = [&[Topic::History as u8][..], &[0; 8]].concat();
+                inbox.deliver(seat, Channel::Asks, envelope::wrap(epoch, request.into()));
+                context.child("asks").spawn(|context| async move {
+                    asker.serve(&Tasks::new(context), 3, &inbox, async |_, _| Bytes::new()).await;
+                });
+                context.sleep(Duration::from_secs(1)).await;
+                assert_eq!(*sent.0.lock(), [(epoch, To::One(seat))]);
+            });
+        }
     }
 
     /// The leaver keeps its link, and can guess the number from the requests that it once got.

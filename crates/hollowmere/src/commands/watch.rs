@@ -32,10 +32,18 @@ pub async fn run(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result
         (None, None) => Follow::Ticks,
     };
     let world = &visit.founding.world;
+    let slots = || *visit.founding.committees.newest().slots();
+    let lacks_slot =
+        || matches!(follow, Follow::Citizen(id) if world.may_be_slot(id) && !slots().contains(id));
+    if lacks_slot() {
+        crate::chain::fetch(&visit.remotes, &visit.founding).await?;
+    }
+    let [founded, added] = slots().ids();
+    let or_added = if added.is_empty() { String::new() } else { format!(" or in {added:?}") };
     anyhow::ensure!(
-        follow.is_in(world),
-        "this world's citizens have ids below {}, and its areas have x and y below {}",
-        world.citizen_slots,
+        follow.is_in(world) && !lacks_slot(),
+        "this world's citizens have ids below {}{or_added}, and its areas have x and y below {}",
+        founded.end,
         world.areas_per_side
     );
     let mut player = visit.player(follow, None);
