@@ -47,3 +47,16 @@ One finding is [still open](bugs/sharing-stops-at-a-destroyed-tick.md). The firs
 
 It has three honest seats, one or two cheats and a slack of one. Its three worlds have 17,489, 159,380 and 51,480 states: stale pledges with halts and hand-overs, delayed pledges with restarts, and two codes with a changing committee.
 No world combines all of these. It finds each of seven planted mistakes. The arithmetic for 64 seats is tested apart, for every mix of single and double holders.
+
+## Trials
+
+`audit/run sharing`, with 16 witnesses and 1,300 bots on three cores of a busy machine: 1,000 actions a second, modelled round trips of 20 ms, chapters of 50 ticks, and the upper crates at opt-level 1. All three runs came before the change below.
+
+| Also on those cores | Wait p99, before and after half the seats lose their fragments | |
+| --- | --- | --- |
+| 16 other witnesses | 128 late ticks | The script failed before it destroyed anything |
+| nothing | 2.6 s | Too short: no segment had gone yet, so nothing was destroyed |
+| a compiler, at the lowest priority | 3.7 s and 6.4 s | A seat kept 1/7.3 of the plain bytes. Both decoders gave every tick from the other half, and old receipts took 148 to 384 ms. Repair had not ended after about 35 s, perhaps because it too runs at the lowest priority |
+
+**Two wrong guesses.** We thought that coding was too cheap to matter, but every long wait of the second run came just after a chapter's end, when all seats coded at once. They now take turns.
+Thinking that through showed that a pledge of a manifest which others lack counts for no chapter at all there, so a chapter is now pledged only when it is a day and a half old. Neither change has been timed, and no world of 64 processes has shared its history yet.

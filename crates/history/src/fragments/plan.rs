@@ -5,7 +5,7 @@
 use super::rules::{Evidence, FRESH_DAYS, Holders, WHOLE_DAYS};
 use hollowmere_protocol::{
     Tick, WitnessId,
-    pledge::{Chapters, Code, Head, Holding, Pledge, Terms},
+    pledge::{Chapters, Code, Head, Holding, Pledge, Sharing, Terms},
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -48,8 +48,11 @@ impl<'a> Plan<'a> {
 
     /// A world that has shrunk below 16 seats keeps up what it has shared, and shares no more.
     fn coded_end(&self) -> u32 {
-        let Evidence { tick, sharing, limits, .. } = self.evidence;
-        if limits.has_enough_seats { sharing.terms.chapter_of(*tick) } else { self.shared_end() }
+        let Evidence { tick, sharing: Sharing { terms, .. }, limits, pledges, .. } = self.evidence;
+        // Seats take turns, so that no quorum is busy coding in the same ticks.
+        let turns_ticks = u64::from(terms.chapter_ticks.min(terms.day_ticks));
+        let due = tick.saturating_sub(turns_ticks * u64::from(self.seat) / pledges.len() as u64);
+        if limits.has_enough_seats { terms.chapter_of(due) } else { self.shared_end() }
     }
 
     /// Of 64 seats, it begins at 52 holders and ends at 56, so that one seat's coming and going moves no data.
@@ -142,6 +145,12 @@ pub(super) fn given_up_end(evidence: &Evidence) -> u32 {
     let vouched = ends.into_iter().nth_back(evidence.limits.cheats as usize);
     let end = vouched.max(last_own_pledge(evidence).map(|own| own.whole_from));
     end.unwrap_or(0).min(old_end(evidence.tick, evidence.sharing.terms))
+}
+
+/// A pledge counts only where its newest manifest is known. So it names no chapter from this one on,
+/// which other seats may still have to code.
+pub(super) fn pledged_end(tick: Tick, terms: Terms) -> u32 {
+    terms.chapter_of(tick.saturating_sub(terms.days(3) / 2))
 }
 
 /// No chapter from this one on can have been deleted.

@@ -258,10 +258,10 @@ impl Shelf {
         self.chapters.lock().get(&chapter)?.manifests.get(&code).cloned()
     }
 
-    /// The newest manifest of each code.
-    pub fn heads(&self, terms: Terms) -> BTreeMap<Code, Head> {
+    /// The newest manifest of each code, among the chapters before `end`.
+    pub fn heads(&self, terms: Terms, end: u32) -> BTreeMap<Code, Head> {
         let mut heads = BTreeMap::new();
-        for (&first, chapter) in self.chapters.lock().iter() {
+        for (&first, chapter) in self.chapters.lock().range(..terms.first_tick(end)) {
             for (&code, &(manifest, _)) in &chapter.manifests {
                 heads.insert(code, Head { code, chapter: terms.chapter_of(first), manifest });
             }

@@ -137,6 +137,29 @@ fn second_fragments_come_when_seats_are_gone_and_go_when_they_are_back() {
     });
 }
 
+/// Or each new chapter would void the quicker seats' pledges of all the old ones.
+#[test]
+fn no_pledge_names_a_chapter_that_other_seats_may_not_have_coded() {
+    simulate(|context| async move {
+        let world = World::new(context, 16).await;
+        world.state.lock().tick = Tick(50);
+        let (mut coded_in, mut pledged_in) = (None, None);
+        for tick in 51..100 {
+            world.tick().await;
+            coded_in = coded_in.or((world.counts(15).await.1 == 3).then_some(tick));
+            let pledge = world.state.lock().seats[0].1.clone();
+            let names_all =
+                pledge.is_some_and(|it| it.value.holdings.iter().any(|it| it.head.chapter == 2));
+            pledged_in = pledged_in.or(names_all.then_some(tick));
+        }
+        let (coded_in, pledged_in) = (coded_in.unwrap(), pledged_in.unwrap());
+        println!(
+            "the last seat coded it in tick {coded_in}, and the first pledged it in {pledged_in}"
+        );
+        assert!(coded_in <= pledged_in && pledged_in >= LAST + TERMS.days(3) / 2);
+    });
+}
+
 #[test]
 fn too_few_seats_delete_nothing_and_say_why() {
     simulate(|context| async move {
