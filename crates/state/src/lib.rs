@@ -33,6 +33,7 @@ mod pace;
 mod pages;
 mod patch;
 mod play;
+pub mod pledges;
 mod portable;
 mod running;
 mod scenes;

@@ -191,4 +191,5 @@ async fn a_full_world_takes_newcomers_of_all_three_clients_once_slots_are_added(
             said.split_once(" as ").unwrap().1.split(' ').next().unwrap().parse().unwrap();
         assert!((IDS_MAX - 100..IDS_MAX).contains(&id));
     }
+    first.run("touch stop; until [ -e stopped ]; do sleep 0.2; done").await;
 }

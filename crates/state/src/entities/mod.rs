@@ -19,7 +19,10 @@ use crate::{
     pages::Pages,
     tree::Tree,
 };
-use hollowmere_protocol::{ENTITY_DEPTH, EntityId, EntityProof, Hash, merkle::Proof};
+use hollowmere_protocol::{
+    ENTITY_DEPTH, EntityId, EntityProof, Hash,
+    merkle::{Path, Proof},
+};
 use std::{ops::Range, sync::LazyLock};
 use version::{Locked, Version, View};
 
@@ -116,6 +119,22 @@ impl Entities {
         })
     }
 
+    /// The levels below `from` are left empty.
+    pub fn path(&self, id: EntityId, from: u8) -> Path {
+        let (mut path, parent) = (Path::default(), |level| id >> (2 * level + 2));
+        if from < SHARD_LEVEL {
+            self.shard_of(id).read(|view| {
+                for level in from..SHARD_LEVEL {
+                    path[usize::from(level)] = view.family(level, parent(level));
+                }
+            });
+        }
+        for level in from.max(SHARD_LEVEL)..ENTITY_DEPTH {
+            path[usize::from(level)] = self.shards.family(level - SHARD_LEVEL, parent(level));
+        }
+        path
+    }
+
     pub fn hash(&self, level: u8, index: u32) -> Hash {
         let in_shard = |view: View| view.family(level, index / 4)[index as usize % 4];
         match level.checked_sub(SHARD_LEVEL) {
@@ -178,6 +197,10 @@ impl Entities {
             });
             for batch in Vec::from_iter(unshared).chunks(BATCH) {
                 batch.iter().for_each(|(_, (old, new))| _ = [old.record, new.record].map(prefetch));
+                let paged =
+                    batch.iter().filter(|(_, (old, new))| !old.pages.is_shared_with(new.pages));
+                paged.clone().for_each(|(_, (old, _))| old.pages.prefetch());
+                Pages::prefetch_each(paged.map(|(_, (_, new))| new.pages));
                 for &(id, (old, new)) in batch {
                     if old.record != new.record || !old.pages.is_shared_with(new.pages) {
                         visit(id, old, new);
