@@ -8,4 +8,5 @@ and once waited 8 s for a tick and downloaded the state. Beside it, one from bef
 **Cause,** inferred. Such a connection carries about 160 kB/s. Many connections add up to any rate, but an outline and then a piece take over a second each, and a tick waits for its unluckiest.
 The model in `a_follower_on_lossy_connections_gains_on_the_target_with_four_sources` has the rate and not the bad luck.
 
-**A fix would** give followers the witnesses' links, or pieces small enough to leave in one window. There is no failing test.
+**Halved, not fixed.** With [links and stripes](../follower-links.md) a far follower keeps pace, also at 75,000 actions a second, but shows ticks after 1.5 to 2.4 s at the median and is not always ready.
+The rest of the delay was not traced. There is no failing test.

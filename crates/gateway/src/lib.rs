@@ -43,7 +43,7 @@ mod uplink;
 pub use bearing::Pace;
 pub use door::{Door, Refusals, Sender};
 pub use fair::Fair;
-pub use http::{FORWARDED_ACTIONS_MAX, json, refuse_query};
+pub use http::{FORWARDED_ACTIONS_MAX, LinkServer, Sentry, json, refuse_query};
 pub use limits::{Bounds, Limits};
 pub use origin::Origin;
 pub use places::{Attendance, Place, Places};

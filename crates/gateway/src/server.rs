@@ -1,7 +1,7 @@
 //! The listening socket, and what all connections share.
 
 use crate::{
-    Attendance, Bounds, Door, Fair, Limits, Origin, Places, Recent, Source, TickReceipts,
+    Attendance, Bounds, Door, Limits, Origin, Places, Recent, Source, TickReceipts,
     audience::Audience,
     broadcast::Broadcasts,
     certificates::{self, Certificates},
@@ -43,13 +43,12 @@ use std::{
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::{Handle, Runtime},
-    sync::oneshot,
 };
 use tower::ServiceExt;
 
 /// Behind execution, or in an overload the refusals would starve the ticks. But not far behind, or
 /// players would take a busy witness for a dead one.
-const NICENESS: i32 = 4;
+pub(crate) const NICENESS: i32 = 4;
 
 #[derive(Clone, Default)]
 pub struct Config {
@@ -63,6 +62,8 @@ pub struct Config {
     pub index: Option<Arc<hollowmere_index::Index>>,
     /// URLs of other nodes that keep an index.
     pub indexes: Vec<String>,
+    /// For a follower that stands in public for a private witness.
+    pub sentry: Option<Arc<crate::Sentry>>,
     /// Counts all that this process sends to other witnesses. Players get what that leaves of the link.
     pub link_bytes: Arc<AtomicU64>,
 }
@@ -124,10 +125,10 @@ pub struct Gateway {
     pub(crate) named: SharedProofs,
     pub(crate) turns: Turns,
     /// Followers' requests in progress. Each answer may take megabytes.
-    pub(crate) asks: Mutex<Fair<oneshot::Sender<()>>>,
+    pub(crate) asks: http::Asks,
     pub(crate) written_scenes: http::WrittenScenes,
     pub counters: Counters,
-    occupancy: Arc<Occupancy>,
+    pub(crate) occupancy: Arc<Occupancy>,
     recent: watch::Receiver<Arc<Recent>>,
     pub(crate) door: Door,
     /// A Unix time in milliseconds that had passed by this instant.
@@ -139,6 +140,7 @@ pub struct Gateway {
 pub struct Serving {
     pub gateway: Arc<Gateway>,
     pub address: SocketAddr,
+    pub(crate) router: Router,
     runtimes: Vec<Runtime>,
 }
 
@@ -164,7 +166,7 @@ impl Gateway {
             certificates: Certificates::default(),
             named: SharedProofs::default(),
             turns: Turns::default(),
-            asks: Mutex::default(),
+            asks: Arc::default(),
             written_scenes: http::WrittenScenes::default(),
             counters: Counters::default(),
             occupancy: Occupancy::new(limits, bounds.memory_bytes),
@@ -187,7 +189,8 @@ impl Gateway {
     ) -> io::Result<Serving> {
         let listener = listen(address)?;
         let address = listener.local_addr()?;
-        let mut serving = Serving { gateway: self.clone(), address, runtimes: Vec::new() };
+        let router = http::router(self, routes);
+        let mut serving = Serving { gateway: self.clone(), address, router, runtimes: Vec::new() };
         let (gateway, naps) = (self.clone(), Naps::default());
         let readers = (threads / 2).max(threads.min(2));
         let handle = serving.add_runtime(readers, move || naps.take(&gateway))?;
@@ -200,7 +203,7 @@ impl Gateway {
         self.doorkeeper.thread.set(door.thread().clone()).expect("a gateway is served once");
         let _entered = handle.enter();
         let listener = TcpListener::from_std(listener)?;
-        handle.spawn(self.clone().accept(listener, http::router(self, routes)));
+        handle.spawn(self.clone().accept(listener, serving.router.clone()));
         rounds.spawn(certificates::collect(self.clone()));
         rounds.spawn(round::announce(self.clone()));
         let gateway = self.clone();

@@ -127,6 +127,13 @@ impl Admin {
         let report = self.report();
         let (status, rows) = (&report.status, &report.witnesses);
         super::links::register(&report.links, &mut scrape.0);
+        super::seats::register(&report, &mut scrape.0);
+        for (name, remotes) in
+            [("sources_unlinked", &report.sources), ("sentries_down", &report.sentries)]
+        {
+            let count = remotes.iter().filter(|it| !it.has_link).count();
+            scrape.gauge(name, "Those with no link over UDP", count as u64);
+        }
         let phases = PHASES.each_ref().map(|phase| explain(phase).0);
         let phases = phases.map(|name| (name, (name == explain(&status.phase).0).into()));
         scrape.gauges("phase", "1 for the phase that it is in", "phase", phases);

@@ -10,6 +10,7 @@ mod calls;
 #[cfg(test)]
 mod cheats;
 mod contact;
+pub mod followers;
 mod link;
 mod loss;
 mod parity;
