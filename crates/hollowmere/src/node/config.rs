@@ -287,7 +287,7 @@ impl Config {
         };
         let cores = std::thread::available_parallelism().ok();
         let threads = flags.threads.or(file.threads).or(cores).map_or(2, NonZeroUsize::get);
-        let sentries = flags.sentries.or(file.sentries).unwrap_or_default();
+        let sentries = flags.sentries.clone().or(file.sentries.clone()).unwrap_or_default();
         let is_private = sentries.iter().any(|url| !url.trim().is_empty());
         let public = if is_private { "127.0.0.1:7601" } else { "0.0.0.0:7601" };
         macro_rules! limits {
