@@ -90,7 +90,9 @@ impl Statements {
         let counts = match statement {
             Statement::Vote(value) => {
                 let last = all.vote.replace(Recorded { sequence, tick, value });
-                last.is_none_or(|last| last.sequence < sequence)
+                // Or a thief of the witness's key could leave a number that no later vote exceeds.
+                let is_bounded = !is_witness || sequence <= tick.0;
+                is_bounded && last.is_none_or(|last| last.sequence < sequence)
             }
             // A compare-and-swap, so that a pledge which a cheat has held back cannot undo a withdrawal.
             Statement::Pledge(value) => {

@@ -108,12 +108,13 @@ impl History {
             is_full_archive,
             whole_from: Mutex::new(Tick(1)),
         };
-        // After an error, the pledges in the state tell the same a little later.
+        let evidence = keeper.evidence(keeper.view().await);
+        let (tick, terms) = (evidence.tick, evidence.sharing.terms);
+        // The note may have been copied in from a cheat's archive. A true one is at most one chapter
+        // ahead of the pledges, since each deletion waits for the pledge that followed the last.
+        let end_max = (plan::given_up_end(&evidence) + 1).min(plan::old_end(tick, terms));
         let noted = fragments.shelf.whole_from().await.unwrap_or(Tick(1));
-        keeper.set_whole_from(noted.min(self.newest().next()));
-        let View { tick, sharing: Sharing { terms, .. }, .. } = keeper.view().await;
-        // The note may have been copied in from a cheat's archive.
-        keeper.set_whole_from(noted.min(terms.first_tick(plan::old_end(tick, terms))));
+        keeper.set_whole_from(noted.min(terms.first_tick(end_max)));
         keeper.is_full_archive = loop {
             match fragments.shelf.is_full_archive(is_full_archive).await {
                 Some(is_full_archive) => break is_full_archive,

@@ -98,3 +98,12 @@ fn a_newcomer_inherits_no_pledge_and_the_other_seats_keep_theirs() {
     };
     assert_eq!([counts(2, 200), counts(2, 201), counts(1, 201)], [true, false, true]);
 }
+
+#[test]
+fn the_key_of_a_witness_cannot_use_up_its_seats_sequence_numbers() {
+    let mut story = Story::of(4);
+    for (sequence, counted) in [(u64::MAX, 0), (2, 1)] {
+        let stop = story.sign(0, 0, sequence, Statement::Vote(Vote::Stop).verb());
+        assert_eq!(story.tick(vec![stop]), counted);
+    }
+}

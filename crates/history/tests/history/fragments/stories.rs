@@ -247,9 +247,19 @@ fn a_false_note_in_one_archive_reaches_no_pledge() {
         let mut world = World::stopped(context, 16).await;
         let name = format!("fragments/whole-from.{:.8}.note", world.chain.committee.founding.id());
         world.archives[0].put_file(&name, sealed(&encode(&Tick(1 << 40))).into()).await.unwrap();
+        let segment = &world.files(0, "000000000001-").await[0];
+        world.archives[0].delete_file(segment).await.unwrap();
+        let sharing = world.state.lock().sharing.take();
         world.start(0);
+        world.days(3).await;
+        assert_eq!(lacks(&peers_of(&[world.history(0)]), 0, Tick(5)).await, Some(true));
+        world.state.lock().sharing = sharing;
         world.days(1).await;
-        assert_eq!(world.status(0).whole_from, Tick(10), "no younger chapter can have gone");
+        assert_eq!(
+            world.status(0).whole_from,
+            Tick(10),
+            "one chapter ahead of the pledges, at most"
+        );
         assert_eq!(world.state.lock().seats[0].1.as_ref().unwrap().value.whole_from, 0);
     });
 }
