@@ -42,6 +42,14 @@ Nor were a cheaper reading of claims, or sending the leader's copy of a batch fi
 
 The price is that a last packet which parity cannot restore may be resent 125 ms later. We did not measure that under outages.
 
+With real packets, seven witnesses on 8 cores carried 3,300 actions a second at 1% loss, and then two died. No tick was late. These are the waits' p99 in ms, before and after the deaths:
+
+| 85da0921 | Held acknowledgements | The same, on cores shared with a test suite | With the rules of 0255d9a4 |
+| --- | --- | --- | --- |
+| 1,158 and 1,220; 1,164 and 1,227 | 1,174 and 1,170 | 1,317 and 1,289; 1,276 and 1,245 | 1,194 and 1,501 |
+
+The shared runs have no counterpart with 85da0921. The 1,501 ms were not traced.
+
 ## What was taken out again
 
 | In 0255d9a4 | Result |
