@@ -26,6 +26,9 @@ const GATHER: Duration = Duration::from_millis(135);
 const GATHER_BUSY: Duration = Duration::from_millis(335);
 /// Closing batches come just before the boundary, and are needed one hop after it.
 const GATHER_CLOSING: Duration = Duration::from_millis(25);
+/// So long before a boundary the middle batches have come. From then on a full pool waits for nothing,
+/// or it would be checked with the closing batches, while the vote waits.
+const BEFORE_BOUNDARY: Duration = Duration::from_millis(120);
 
 pub struct Arrival {
     pub batch: Arc<Batch>,
@@ -79,13 +82,16 @@ impl<E: Runtime> Checker<E> {
         self.waiting.insert(at, (place, arrival));
     }
 
-    /// Starts the checks that are due, and says when the next will be.
-    pub fn poll(&mut self, hurry: bool, now: Instant) -> Option<Instant> {
+    /// Starts the checks that are due, and says when the next will be. `boundary` is the next tick's.
+    pub fn poll(&mut self, hurry: bool, boundary: Instant, now: Instant) -> Option<Instant> {
         while self.running.len() < self.threads {
             let waiting: usize = self.waiting.iter().map(|(_, one)| one.batch.actions.len()).sum();
             let is_busy = waiting >= self.threads * POOL_ACTIONS_MAX;
             let gather = if is_busy { GATHER_BUSY } else { GATHER };
-            let due = self.waiting.iter().map(|(_, arrival)| arrival.due(gather)).min()?;
+            let mut due = self.waiting.iter().map(|(_, arrival)| arrival.due(gather)).min()?;
+            if waiting >= POOL_ACTIONS_MIN_AT_LEISURE {
+                due = due.min(now + (boundary - now).saturating_sub(BEFORE_BOUNDARY));
+            }
             if !hurry && now < due {
                 return Some(due);
             }
@@ -146,6 +152,21 @@ mod tests {
     use commonware_runtime::{Runner, deterministic};
 
     #[test]
+    fn a_full_pool_of_middle_batches_does_not_wait_for_the_closing_ones() {
+        deterministic::Runner::default().start(|context| async move {
+            let (scene, ms) = (Scene::with_share(4, 4_096), Instant::from_ms);
+            let committee = scene.founding.committees.newest().clone();
+            let mut checker = Checker::new(context, scene.founding.clone(), committee, 1);
+            let (batch, at) = (scene.batch(0, Head::default(), 700), ms(470));
+            let due = [(); 3].map(|()| {
+                checker.push(Arrival { batch: batch.clone(), from: 0, at, suspect: false });
+                checker.poll(false, ms(600), at).unwrap()
+            });
+            assert!(due[1] > ms(480) && due[2] == ms(480), "{due:?}");
+        });
+    }
+
+    #[test]
     fn a_burst_in_one_lane_keeps_no_other_lane_waiting() {
         deterministic::Runner::default().start(|context| async move {
             let scene = Scene::with_share(4, 4_096);
@@ -156,7 +177,7 @@ mod tests {
                 let (from, at) = (batch.lane, Instant::default());
                 checker.push(Arrival { batch, from, at, suspect: false });
             }
-            checker.poll(true, Instant::default());
+            checker.poll(true, Instant::MAX, Instant::default());
             assert!(checker.next().await.iter().any(|(arrival, _)| arrival.from == 1));
         });
     }
