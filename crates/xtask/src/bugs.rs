@@ -38,7 +38,7 @@ pub const BUGS: &[Bug] = &[
         ("witness/src/replica/execution.rs", "take_while(|run| run.tentative.is_none())", "take_while(|run| run.tentative.is_none() || BUG)"),
     ] },
     Bug { name: "signs-without-comparing", edits: &[
-        (ATTESTER, "!round.is_agreed(&self.founding)", "OLD && !BUG"),
+        (ATTESTER, "!round.is_agreed(&self.committee)", "OLD && !BUG"),
     ] },
     Bug { name: "signs-before-the-sync", edits: &[
         ("witness/src/driver/attestation_log.rs", "self.log.after_sync(then);", "if BUG { then(); self.log.after_sync(|| ()) } else { OLD }"),

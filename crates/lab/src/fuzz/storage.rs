@@ -124,9 +124,19 @@ pub fn checkpoint(mut script: Script) {
         }
     }
 
+    let files = disk.list().unwrap();
     let (store, opened) = open(&disk);
     let is_whole = matches!(&opened, Opened::Whole(snapshot) if check_pages(snapshot));
     assert!(is_whole || !is_honest);
+    // A certificate of an unknown epoch may be true, so such a state is set aside, and never overwritten.
+    let (store, opened) = match store.read_error() {
+        None => (store, opened),
+        Some(_) => {
+            assert_eq!(disk.list().unwrap(), files);
+            store.set_aside().unwrap();
+            open(&disk)
+        }
+    };
     let (store, mended) = download(store, opened.world().clone(), &mut Script(&[]));
     store.checkpoint(mended.world(), mended.certified()).unwrap();
     store.close();
