@@ -150,11 +150,16 @@ test.each(["dead", "silent"] as const)(
   },
 );
 
-test("a link that lags makes no client skip that the other has kept close", async () => {
+const LUCKS = Array.from({ length: 10 }, (_, tenth) => (tenth + 0.5) / 10);
+
+test.each(LUCKS)("a link that lags makes no client skip that the other has kept close, at luck %f", async (luck) => {
+  vi.spyOn(Math, "random").mockReturnValue(luck);
   await play();
   await pass(25);
   const [own, last] = [script.witnesses[0]!, script.newest];
   await pass(20, { isHalted: true });
+  // The second link may still await the pong before which it says no hello.
+  script.serve();
   for (let i = 0; i < 20; i++) script.certify();
   // The own witness wakes to the whole backlog, of which the second has had the first part.
   for (const witness of script.witnesses) witness.stuckAt = witness === own ? last : last + 8;
