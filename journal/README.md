@@ -121,6 +121,8 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [archived states](archived-states.md) | How can an audit start at any week? |
 | [shared history](shared-history.md) | When may a seat delete old history? |
 | [growing](growing.md) | How does a world add and remove seats and slots? |
+| [cold keys](cold-keys.md) | How does an offline key vote, and replace a stolen hot one? |
+| [follower links](follower-links.md) | How does a far follower keep up, and a witness hide behind one? |
 | [bugs in rules](bugs-in-rules.md) | How is one call undone, and how do timers and migrations run? |
 | [named entities](named-entities.md) | How does a stream follow what is far away? |
 | [game kit](game-kit.md) | What does a studio need to ship its own game? |
@@ -297,11 +299,15 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [following](bugs/clients-following-what-is-not-there.md) | clients waited for what no witness would stream, and joined games that they could not read | fixed |
 | [links](bugs/links-six-flaws.md) | six flaws of the first QUIC links | fixed |
 | [unreadable report](bugs/faultcheck-unreadable-report.md) | an unreadable report let unstable rules sign again | fixed |
-| [lost report](bugs/faultcheck-report-not-written.md) | a finding of unstable rules is lost if its report cannot be created | open |
+| [lost report](bugs/faultcheck-report-not-written.md) | a finding of unstable rules is lost if its report cannot be created | fixed |
 | [true log](bugs/restarts-true-log-taken-for-old.md) | a true log was taken for an old one after a kill | fixed |
 | [second reopening](bugs/reopening-beside-a-hand-over.md) | a reopening beside a hand-over is slow, and can need a second one | open |
 | [seed 6610218](bugs/seed-6610218.md) | a killed witness signs again after 11.3 s | open |
-| [skipped seam](bugs/faultcheck-seam-skipped.md) | a failed read skips the comparison of branches beside a hole | open |
-| [unreadable label](bugs/faultcheck-unreadable-label.md) | a folder whose label cannot be read is not checked | open |
-| [false claims](bugs/faultcheck-unreadable-file-claims-all.md) | one unreadable history file makes a node claim every tick | open |
-| [older checkpoint](bugs/faultcheck-older-checkpoint-wins.md) | the state for a fixed build can be replaced by an older one | open |
+| [skipped seam](bugs/faultcheck-seam-skipped.md) | a failed read skips the comparison of branches beside a hole | fixed |
+| [unreadable label](bugs/faultcheck-unreadable-label.md) | a folder whose label cannot be read is not checked | fixed |
+| [false claims](bugs/faultcheck-unreadable-file-claims-all.md) | one unreadable history file makes a node claim every tick | fixed |
+| [older checkpoint](bugs/faultcheck-older-checkpoint-wins.md) | the state for a fixed build can be replaced by an older one | fixed |
+| [copy after a storm](bugs/peers-copy-stalls-after-a-storm.md) | a download can wait 12 s for records | open |
+| [destroyed tick](bugs/sharing-stops-at-a-destroyed-tick.md) | no chapter after a destroyed tick is shared | open |
+| [second reading](bugs/second-reading-of-seats.md) | twelve faults in seats, cold keys and shared history | half fixed |
+| [two web tests](bugs/two-web-tests-under-load.md) | two tests each failed once on a busy machine | open |

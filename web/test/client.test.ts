@@ -159,7 +159,8 @@ test.each(LUCKS)("a link that lags makes no client skip that the other has kept 
   const [own, last] = [script.witnesses[0]!, script.newest];
   await pass(20, { isHalted: true });
   // The second link may still await the pong before which it says no hello.
-  script.serve();
+  const isGreeting = () => [...script.links].some((link) => link.next === undefined);
+  for (let ms = 0; ms < 100 && isGreeting(); ms++) await vi.advanceTimersByTimeAsync(1);
   for (let i = 0; i < 20; i++) script.certify();
   // The own witness wakes to the whole backlog, of which the second has had the first part.
   for (const witness of script.witnesses) witness.stuckAt = witness === own ? last : last + 8;
