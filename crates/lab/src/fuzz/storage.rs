@@ -26,6 +26,15 @@ fn open(disk: &Arc<MemoryDisk>) -> (Store, Opened) {
     Store::open(disk.clone(), &HONEST.founding, &Threads::ONE).expect("damage is no error")
 }
 
+fn contents(disk: &MemoryDisk) -> Vec<(String, Vec<u8>)> {
+    let read = |(name, length): (String, u64)| {
+        let mut bytes = vec![0; length as usize];
+        disk.read(&name, 0, &mut bytes).unwrap();
+        (name, bytes)
+    };
+    disk.list().unwrap().into_iter().map(read).collect()
+}
+
 /// Downloads the newest tick from three peers, of whom the first spoils requests and answers.
 fn download(store: Store, local: World, script: &mut Script) -> (Arc<Store>, Snapshot) {
     let (newest, mut shelf) = (HONEST.newest(), Shelf::default());
@@ -92,9 +101,7 @@ pub fn checkpoint(mut script: Script) {
             records.iter().for_each(|record| drop(replica.advance(&record.inputs)));
             store.checkpoint(&replica.world, &tick.certified).unwrap();
         }
-        let read = |(name, length): (String, u64)| {
-            let mut bytes = vec![0; length as usize];
-            disk.read(&name, 0, &mut bytes).unwrap();
+        let read = |(name, bytes): (String, Vec<u8>)| {
             let (mut parts, mut start) = (Vec::new(), 0);
             for end in (0..bytes.len().saturating_sub(32)).filter(|_| name.starts_with("check")) {
                 if end > start && CHECKSUM.hash(&bytes[start..end]).0 == bytes[end..end + 32] {
@@ -103,7 +110,7 @@ pub fn checkpoint(mut script: Script) {
             }
             File { name, bytes, parts }
         };
-        let files: Vec<_> = disk.list().unwrap().into_iter().map(read).collect();
+        let files: Vec<_> = contents(&disk).into_iter().map(read).collect();
         assert!(files.iter().any(|file| file.parts.len() > 1), "the checksums were found");
         files
     });
@@ -124,15 +131,16 @@ pub fn checkpoint(mut script: Script) {
         }
     }
 
-    let files = disk.list().unwrap();
+    let files = contents(&disk);
     let (store, opened) = open(&disk);
     let is_whole = matches!(&opened, Opened::Whole(snapshot) if check_pages(snapshot));
     assert!(is_whole || !is_honest);
     // A certificate of an unknown epoch may be true, so such a state is set aside, and never overwritten.
     let (store, opened) = match store.read_error() {
         None => (store, opened),
-        Some(_) => {
-            assert_eq!(disk.list().unwrap(), files);
+        Some(error) => {
+            assert!(error.contains("the hand-over to epoch"), "{error}");
+            assert!(contents(&disk) == files);
             store.set_aside().unwrap();
             open(&disk)
         }
