@@ -310,4 +310,4 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [copy after a storm](bugs/peers-copy-stalls-after-a-storm.md) | a download can wait 12 s for records | open |
 | [destroyed tick](bugs/sharing-stops-at-a-destroyed-tick.md) | no chapter after a destroyed tick is shared | open |
 | [second reading](bugs/second-reading-of-seats.md) | twelve faults in seats, cold keys and shared history | half fixed |
-| [web tests](bugs/web-tests-under-load.md) | four tests have failed on a busy machine | open |
+| [web tests](bugs/web-tests-under-load.md) | tests that have failed on a busy machine | open |

@@ -40,6 +40,9 @@ Nor were a cheaper reading of claims, or sending the leader's copy of a batch fi
 - A narrow window opened less often, and votes took 282 ms beside a TCP flow, against 224. A vote now passes a full window after 25 ms.
 - One vote on a full link of 4 Mbit/s took over 150 ms. Part of a message is now acknowledged after 25 ms.
 
+We also asked for gaps to be reported at once. `votes_pass_two_streams_that_are_both_full` then failed in about a tenth of its runs, against none in 100 before. Without that it fails in none of 320, and we do not know why.
+Sooner acknowledgements after a vote, more probes beyond the window and a hold of 25 ms did not help.
+
 The price is that a last packet which parity cannot restore may be resent 125 ms later. We did not measure that under outages.
 
 With real packets, seven witnesses on 8 cores carried 3,300 actions a second at 1% loss, and then two died. No tick was late. These are the waits' p99 in ms, before and after the deaths:

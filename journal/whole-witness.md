@@ -1,8 +1,7 @@
 # What the parts gained together
 
-**Finding.** With flat state, patches, packed batches and updates, and the pooled door, `box-deep` takes 0.71 of 93ed34e's processor time, where we want 0.5. The wait is a little shorter.
-The gateway is now the largest cost, and over half of that is the kernel. `box-city` and `box-peak` still collapse on a machine that they fill.
-Next are the path of a stream that has fallen behind, the bots' own cost, and the cost of each peer.
+**Finding.** `box-deep` takes [0.58 of 93ed34e's processor time](#after-direct-updates-and-held-acknowledgements), where we want 0.5, and its wait is no shorter. `box-city` and `box-peak` no longer collapse, but miss their waits.
+Next is the time that an action loses before its tick's boundary. The first sections are of an earlier build, which took 0.71.
 
 All runs had one machine of 32 cores without IFMA, modelled links, and 3 GB of state where the workload has 6. Phases were cut to 15 to 25 s, except in `box-full-house`. `bench/brief` prints these figures. The reports were not kept.
 
@@ -53,3 +52,27 @@ Its first version mixed a witness's monotonic clock with the bots' wall clock, a
 
 One run each at e61b0481, on 16 cores without IFMA, with CUBIC and new seeds. `wire-peak` waited 1,187 and 1,180 ms at the p99, and `wire-harsh` 1,196, 1,553 and 1,210. No tick was late.
 About half of the players moved in each, which is more than spreading should need. We did not trace that.
+
+## After direct updates and held acknowledgements
+
+83a8c634 in turn with 93ed34e, on 32 cores without IFMA, with modelled links, 3 GB of state, measured phases of 18 s and new seeds. The first run of 93ed34e had a noisy host. The archive is now packed, which costs processor time.
+
+| | 93ed34e | 83a8c634 |
+| --- | --- | --- |
+| `box-deep`: cores of all witnesses | 10.55, 9.46, 9.29 | 5.65, 5.50, 5.41 |
+| Wait p99, ms | 1,416, 1,313, 1,260 | 1,286, 1,303, 1,283 |
+| Wait p50, ms | 1,017, 984, 974 | 1,029, 1,020, 1,015 |
+| Tick p99, ms | 612, 503, 510 | 484, 482, 467 |
+| `box-peak`, one run: wait p99; late ticks; cores | never; 24; 24.6 | 1,569; 0; 25.5 |
+| `box-city`: wait p99, with no late tick | not run | 1,705, 1,588 |
+
+So `box-deep` takes 0.58 of the processor time, but **its median wait is now 40 ms worse, and its p99 no better.** The report's `legs` say where to look.
+
+| p50; p99, ms | Until the tick's boundary | From there to the receipt |
+| --- | --- | --- |
+| The floor, for actions at random times | 400; 694 | 400 |
+| `box-deep` | 540 to 550; 780 to 820 | 480 to 490; 560 to 570 |
+| `box-city` | 540 to 570; 1,020 to 1,080 | 580 to 610; 740 to 790 |
+
+More is lost before the boundary than we had assumed: in `box-city` over 300 ms at the p99. We have not split that among the bots' own delay, the door's naps and the lane's lead.
+Bots still leave frames unread for 230 to 260 ms there. Checking full pools of middle batches at once probably moved the proposal from 185 and 207 ms to 150 and 161, but was not measured alone.

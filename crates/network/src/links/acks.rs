@@ -29,8 +29,8 @@ const ANNOUNCED: [(u32, u32); 2] =
 
 pub fn frequency() -> AckFrequencyConfig {
     let mut config = AckFrequencyConfig::default();
-    // A gap is reported at once.
-    config.ack_eliciting_threshold(HELD_PACKETS_MAX.into()).reordering_threshold(1u32.into());
+    // Reporting gaps at once made votes late on a full link: journal/cost-of-a-peer.md.
+    config.ack_eliciting_threshold(HELD_PACKETS_MAX.into()).reordering_threshold(0u32.into());
     config
 }
 
