@@ -60,15 +60,14 @@ class Facts:
             self.harm[event["life"]].append(event)
         answers = {event["call"]: event for event in self.of["answer"]}
         self.commands = [command | {"sent": command["at"]} | answers.get(command["call"], {"code": None, "answer": None, "at": self.end}) for command in self.of["command"]]
-        seats, self.left_at = {seat: f"w{seat}" for seat in range(self.count)}, {}
-        for handover in (it for event in self.of["handovers"] for it in event["chain"]):
-            self.left_at[seats[handover["seat"]]], seats[handover["seat"]] = handover["first_tick"], handover["name"]
+        self.left_at = {card["name"]: after.first_tick for before, after in pairwise(self.chain.committees) for card in before.cards if card not in after.cards}
         self.read_faults()
 
     def read_histories(self, histories):
         chain, self.bad_history, self.hashes_by_node = Chain(self.founding), [], {}
         for handover in (it for event in self.of["handovers"] for it in event["chain"]):
             chain.learn(protocol.decode(protocol.Handover.read, bytes.fromhex(handover["proof"])))
+        self.chain = chain
         self.hashes, self.receipts, self.applied, self.inputs = {0: protocol.first_header(self.founding).state_hash().hex()}, {}, defaultdict(list), {}
         for node, records in sorted(histories.items(), key=lambda it: -len(it[1])):
             self.hashes_by_node[node] = hashes = [self.hashes[0]]
@@ -165,15 +164,16 @@ class Facts:
             last = polls[index - 1] if (index := bisect_right(polls, at - 3, key=lambda it: it["at"])) else None
             if all(node in spell[2] for spell in spells) and last and last["phase"] == "signing" and last["asked"] > at - 5 and last["tick"] >= self.due(last["asked"]) - 2:
                 sides = [*sides, [node], *(side + [node] for side in sides if not any((node, it) in shut or (it, node) in shut for it in side))]
-        return any(map(self.is_quorum, sides))
+        return any(self.is_quorum(side, tick) for side in sides)
 
-    def is_quorum(self, nodes):
-        """Twins count once."""
-        return len({self.originals.get(node, node) for node in nodes}) >= self.founding["quorum"]
+    def is_quorum(self, nodes, tick):
+        """By the size of that tick's committee. Twins count once."""
+        seats = len(self.chain.committees[self.chain.epoch_of(tick)].cards)
+        return len({self.originals.get(node, node) for node in nodes}) >= seats - (seats - 1) // 3
 
     def is_struck(self, node, at):
         """In the last 2 s it did not run, or could not talk with a quorum."""
-        return any(node not in up or not self.is_quorum([it for it in up if it != self.count and not {(node, it), (it, node)} & shut]) for _, _, up, shut, _ in self.during(at - STALE_S, at))
+        return any(node not in up or not self.is_quorum([it for it in up if it != self.count and not {(node, it), (it, node)} & shut], self.newest_seen(at) + 1) for _, _, up, shut, _ in self.during(at - STALE_S, at))
 
     def boundary(self, tick):
         return protocol.boundary(self.founding, tick)
@@ -249,9 +249,10 @@ def halts_without_a_quorum(f):
         for node in voters:
             touching = [side for side in sides if any((node, it) not in shut or (it, node) not in shut for it in side)]
             sides = [side for side in sides if side not in touching] + [[node, *sum(touching, [])]]
-        if clocks_are_right and not any(map(f.is_quorum, sides)) and not any(event["fault"] == "set clock" for event in f.of["fault"]):
+        if clocks_are_right and not any(event["fault"] == "set clock" for event in f.of["fault"]):
             for tick in range(max(1, f.due(start + 0.2) + 1), f.due(min(end, f.end)) + 1):
-                yield None if f.first_seen(tick) >= min(end, f.end) else f"tick {tick} was certified without a quorum"
+                if not any(f.is_quorum(side, tick) for side in sides):
+                    yield None if f.first_seen(tick) >= min(end, f.end) else f"tick {tick} was certified without a quorum"
 
 
 @check("P6 P13 P89")
@@ -304,8 +305,8 @@ def help_is_predicted(f):
     for wait in f.of["wait"]:
         for it in wait["helps"]:
             absent, lost, sure = f.standing(it)
-            lacks_logs = f.count - len(absent | lost) < f.founding["quorum"]
-            is_predicted = lacks_logs or it["step"] == "vouch" and 3 * len(sure) <= f.count
+            lacks_logs = len(absent | lost) > (len(it["seats"]) - 1) // 3
+            is_predicted = lacks_logs or it["step"] == "vouch" and 3 * len(sure) <= len(it["seats"])
             yield None if is_predicted else f"at {it['looked'] - f.began:.0f} s `{it['step']}` was needed at {it['nodes']}. Of {it['seats']}, {[*absent]} were absent, {[*lost]} had old or lost logs, and {[*sure]} had to be sure"
 
 

@@ -16,11 +16,13 @@ import attacks  # noqa: F401
 import crowds  # noqa: F401
 import doubles  # noqa: F401
 import freshness  # noqa: F401
+import growth  # noqa: F401
 import handovers  # noqa: F401
 import images  # noqa: F401
 import losses  # noqa: F401
 import operators  # noqa: F401
 import releases  # noqa: F401
+import rotations  # noqa: F401
 import slips  # noqa: F401
 from plots import PLOTS
 

@@ -17,6 +17,10 @@ class ReleasedStage(Stage):
         super().__init__(Path(os.environ["RELEASED"]), folder, witness_count, seed)
         self.next_binary = binary
 
+    def script(self, name: str) -> str:
+        """The release's guide had no cold keys."""
+        return super().script(name).replace(' --cold-key "${COLD_KEY:-none}"', "")
+
     async def list_founders(self, a: int) -> None:
         await super().list_founders(a)
         for b in {*self.founders} - {a}:

@@ -127,8 +127,11 @@ class Stage(audit.World):
     async def command(self, node, *arguments):
         return await self.shell(node, shlex.join(["hollowmere", *map(str, arguments)]))
 
+    def script(self, name: str) -> str:
+        return GUIDE.split(f"<!-- step: {name} -->\n```sh\n")[1].split("```")[0]
+
     async def step(self, node, name, must=False, **options):
-        code, output = await self.shell(node, GUIDE.split(f"<!-- step: {name} -->\n```sh\n")[1].split("```")[0], **options)
+        code, output = await self.shell(node, self.script(name), **options)
         self.note("step", node=node, name=name, code=code, output=output)
         assert code == 0 or not must, f"the guide's step `{name}` failed: {output}"
         return code, output
@@ -189,6 +192,7 @@ class Stage(audit.World):
         for successor, leaver in self.leavers.items():
             if self.first_ticks[successor] <= newest + 1:
                 seats[seats.index(leaver)] = successor
+        seats += [node for node, first in self.first_ticks.items() if node not in self.leavers and first <= newest + 1]
         return {"looked": time.time(), "newest": newest, "seats": seats, "phases": [(node, it.get("phase")) for node, it in zip(self.nodes, answers)],
                 "statuses": [(node, words) for node, (_, words) in zip(nodes, statuses)]}
 
