@@ -978,3 +978,25 @@ These were first run at 3dae2bfd. The last two need the file of the last release
 | `faults_in_a_flood` | a pause, a cut, a wipe and a kill of all, while twice the cap is sent | P3, P6, P18 to P21, P66 | 3 |
 | `released_commands` | the storms, with the released command line | those of the storms, P94 | as `--minutes` |
 | `upgrade` | the released program founds a world, which is upgraded and meets the storms | the same, P95 | 1.5 more |
+
+## After growth, packing and cold keys
+
+Program `ba8616f71df1e135`, on loopback of a busy 32-core machine. Each plot ran once, with a new seed. No run showed a wrong answer, a lost tick or a late one: the slowest healthy tick took 0.70 s.
+`audit/run --short` passed all 253 checks.
+
+| Plot | Seed | Seconds | Result |
+| --- | --- | --- | --- |
+| `upgrade`, one storm | 660623 | 305 | back 4.4 s after the upgrade. P26, P76 and P77 broken: the storm needed three vouches |
+| `nemesis4`, two storms | 91945 | 244 | P26, P76 and P77 broken: the second needed two vouches |
+| `released_commands`, three storms | 581208 | 246 | kept |
+| `full_gateways` | 989858 | 199 | kept |
+| `faults_in_a_flood` | 22740 | 114 | kept |
+| `liars` | 494662 | 167 | kept, against 1,445 lies |
+| `growth`, new: four seats become nine, all are killed at the switch, then old and empty disks | 345288 | 159 | kept |
+| `cold_rotation`, new: a cold key alone replaces a dead witness, and all are killed at the acceptance and the switch | 480440 | 160 | kept |
+
+Both waits are the price of S2's guard: `help_is_predicted` held, and the commands that `status` named ended them.
+A first start of `upgrade` ended before its founding, since the guide's `init` now has `--cold-key`, which the release lacks.
+
+The judge now takes each tick's quorum from its committee. `--doctor` has not been run since. The judge still counts a running newcomer towards a possible quorum before its first tick, so P5 is checked loosely then.
+`cold_rotation` does not try the old key afterwards. Of P101 to P120, only P101, P110 and P114 were tried. There is no plot yet for a removal, for named entities, for a kill while an archive is converted, or for shared history, and `nemesis_seats` was not run.
