@@ -1,7 +1,7 @@
 # The cost of a peer
 
-**Decision.** Acknowledgements wait up to 150 ms and ride with the link's next message, because they were half of all sends between witnesses.
-In one pair of runs that took the links' thread to 0.62 of its processor time, and whole witnesses to 0.92.
+**Decision.** Acknowledgements are not held, although they are half of all sends between witnesses. Holding them for 150 ms made either votes on a full link or batches after an outage late. 104119f6 has that design.
+In one pair of runs it took the links' thread to 0.62 of its processor time, and whole witnesses to 0.92.
 Rules against overload were built too. They end the halt on full links and mend N74, but four fault tests fail with them, so they are only in 0255d9a4.
 
 All trials had modelled links of 200 ms, IFMA and a busy virtual machine, and `perf` sampled six of their witnesses. Each figure is one run.
@@ -43,7 +43,7 @@ Nor were a cheaper reading of claims, or sending the leader's copy of a batch fi
 We also asked for gaps to be reported at once. `votes_pass_two_streams_that_are_both_full` then failed in about a tenth of its runs, against none in 100 before. Without that it fails in none of 320, and we do not know why.
 Sooner acknowledgements after a vote, more probes beyond the window and a hold of 25 ms did not help.
 
-The price is that a last packet which parity cannot restore may be resent 125 ms later. We did not measure that under outages.
+But without prompt reports, outages of 50 ms delayed 5% of the batches, where the lab's model has 2%, and `the_model_delays_as_many_messages_as_the_links_that_ship` failed. No setting passed both tests, so the hold was taken out.
 
 With real packets, seven witnesses on 8 cores carried 3,300 actions a second at 1% loss, and then two died. No tick was late. These are the waits' p99 in ms, before and after the deaths:
 

@@ -76,3 +76,7 @@ So `box-deep` takes 0.58 of the processor time, but **its median wait is now 40 
 
 More is lost before the boundary than we had assumed: in `box-city` over 300 ms at the p99. We have not split that among the bots' own delay, the door's naps and the lane's lead.
 Bots still leave frames unread for 230 to 260 ms there. Checking full pools of middle batches at once probably moved the proposal from 185 and 207 ms to 150 and 161, but was not measured alone.
+
+Those runs had held acknowledgements, which [were taken out afterwards](cost-of-a-peer.md). `box-peak` probably owed part of its gain to them.
+
+One run each with real packets, at 104119f6, which had them too: `wire-peak` waited 1,237 and 1,188 ms, and `wire-harsh` 1,232, 1,207 and 1,199. 85da0921 had 1,214 and 1,188, and 1,256, 1,545 and 1,190.

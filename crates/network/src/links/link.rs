@@ -2,7 +2,6 @@
 
 use super::{
     Datagrams, Wire,
-    acks::HOLD_IN_MID_MESSAGE,
     loss::{Counts, Loss},
     parity::{ConnectionId, Protector, Restorer},
     quic::{DATAGRAM_BYTES, KEEP_ALIVE},
@@ -19,8 +18,6 @@ use std::time::{Duration, Instant};
 /// QUIC would wait ever longer to call again, or to send beyond a window that is full of lost
 /// packets, and so keep a healed network halted.
 const CALL_EVERY: Duration = Duration::from_millis(250);
-/// A narrow window opens only now and then, since acknowledgements are held. A vote does not wait for that.
-const URGENT_WAIT_MAX: Duration = Duration::from_millis(25);
 /// On a shorter path a resend is as quick as parity.
 pub const PARITY_ROUND_TRIP_MIN: Duration = Duration::from_millis(10);
 /// At least so much of a full datagram is messages.
@@ -73,10 +70,6 @@ pub struct Link {
     greeting: Option<(Vec<u8>, Instant)>,
     /// When QUIC last gave a datagram.
     sent_at: Instant,
-    /// Whether it has taken an urgent message since.
-    has_urgent: bool,
-    /// When to acknowledge, if that is sooner than QUIC would.
-    ack_at: Option<Instant>,
     /// By class. Empty until the handshake has ended.
     streams: Vec<(Writer, Reader)>,
     /// Upper estimates of what QUIC has taken and not yet sent: all of it, and all but the asks.
@@ -108,8 +101,6 @@ impl Link {
             acknowledged: (0, now),
             greeting: None,
             sent_at: now,
-            has_urgent: false,
-            ack_at: None,
             streams: Vec::new(),
             unsent_bytes: 0,
             unsent_live_bytes: 0,
@@ -181,9 +172,7 @@ impl Link {
     }
 
     /// QUIC has been given this datagram.
-    pub fn handle_datagram(&mut self, datagram: &[u8], now: Instant) {
-        let is_full = datagram.len() >= PAYLOAD_BYTES_MIN;
-        self.ack_at = is_full.then(|| self.ack_at.unwrap_or(now + HOLD_IN_MID_MESSAGE));
+    pub fn handle_datagram(&mut self, datagram: &[u8]) {
         // The two ends measure the path a little differently.
         if self.connection.min_rtt() >= PARITY_ROUND_TRIP_MIN / 2 {
             self.restorer.handle_datagram(datagram);
@@ -220,7 +209,6 @@ impl Link {
         for (class, (writer, _)) in Class::ALL.into_iter().zip(&mut self.streams) {
             let bytes = writer.flush(&mut self.connection)?;
             self.unsent_bytes += bytes;
-            self.has_urgent |= class == Class::Urgent && bytes > 0;
             self.unsent_live_bytes += if class == Class::Asks { 0 } else { bytes };
         }
         Ok(())
@@ -228,10 +216,6 @@ impl Link {
 
     /// Sends all that is due, and notes when more will be.
     pub fn transmit(&mut self, wire: &dyn Wire, buffer: &mut Vec<u8>, now: Instant) {
-        if self.ack_at.take_if(|at| *at <= now).is_some() {
-            // The acknowledgement rides with it.
-            self.connection.ping();
-        }
         let mut stats = self.connection.stats();
         buffer.clear();
         while let Some(transmit) = self.poll_transmit(buffer, now) {
@@ -241,7 +225,6 @@ impl Link {
             if before.udp_tx.datagrams == 0 && self.connection.side().is_client() {
                 self.greeting = Some((buffer.clone(), now + CALL_EVERY));
             }
-            self.ack_at.take_if(|_| stats.frame_tx.acks > before.frame_tx.acks);
             if stats.frame_tx.stream > before.frame_tx.stream {
                 buffer.chunks(each_bytes).for_each(|datagram| self.protect(datagram, now));
             }
@@ -259,13 +242,7 @@ impl Link {
         }
         let greeting = self.greeting.as_ref().map(|(_, due)| *due);
         let overdue = Some(self.overdue_at()).filter(|&at| at > now);
-        let timers = [
-            self.connection.poll_timeout(),
-            self.protector.next_due(),
-            greeting,
-            overdue,
-            self.ack_at,
-        ];
+        let timers = [self.connection.poll_timeout(), self.protector.next_due(), greeting, overdue];
         let pauses = self.streams.iter().map(|(_, reader)| reader.paused_until);
         self.wake_at = Some(pauses.chain(timers).flatten().fold(now + KEEP_ALIVE, Instant::min));
     }
@@ -275,12 +252,12 @@ impl Link {
         if transmit.is_none() && now >= self.overdue_at() {
             transmit = window::poll_beyond(&mut self.connection, buffer, now);
         }
-        transmit.inspect(|_| (self.sent_at, self.has_urgent) = (now, false))
+        transmit.inspect(|_| self.sent_at = now)
     }
 
     /// When one datagram may pass a full window.
     fn overdue_at(&self) -> Instant {
-        self.sent_at + if self.has_urgent { URGENT_WAIT_MAX } else { CALL_EVERY }
+        self.sent_at + CALL_EVERY
     }
 
     /// Downloads get no parity. QUIC does not say what a datagram holds, but it sends asks last, and

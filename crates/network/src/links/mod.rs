@@ -4,7 +4,6 @@
 //! time: a congestion window that only congestion shrinks (`window.rs`), a stream of their own for
 //! votes (`streams.rs`), and parity in place of resending (`parity.rs`). See `docs/network.md`.
 
-mod acks;
 mod callers;
 mod calls;
 #[cfg(test)]
@@ -229,7 +228,7 @@ impl Links {
                 link.connection.handle_event(event);
                 link.wake_at = None;
                 if let Some(id) = parity::connection_id(datagram).filter(|_| link.is_welcomed()) {
-                    link.handle_datagram(datagram, now);
+                    link.handle_datagram(datagram);
                     if link.id != Some(id) {
                         link.id.replace(id).and_then(|old| self.ids.remove(&old));
                         self.ids.insert(id, handle);

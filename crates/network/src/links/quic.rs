@@ -1,7 +1,6 @@
 //! QUIC's settings.
 
 use super::{
-    acks::{self, Patient},
     streams::{Class, STRANGER_BYTES_MAX, STREAM_WINDOW_BYTES, WINDOW_BYTES},
     tls,
     window::Windows,
@@ -12,8 +11,8 @@ use hollowmere_protocol::{
     keys::{Namespace, SecretKey},
 };
 use quinn_proto::{
-    ClientConfig, Endpoint, EndpointConfig, RandomConnectionIdGenerator, ServerConfig, TimeSource,
-    TransportConfig,
+    AckFrequencyConfig, ClientConfig, Endpoint, EndpointConfig, RandomConnectionIdGenerator,
+    ServerConfig, TimeSource, TransportConfig,
     crypto::rustls::{QuicClientConfig, QuicServerConfig},
 };
 use std::{
@@ -27,17 +26,15 @@ pub const CONNECTION_ID_BYTES: usize = 8;
 /// A link that is silent for so long is dropped, and the peer is dialled anew.
 pub const SILENCE_MAX: Duration = Duration::from_secs(5);
 pub const KEEP_ALIVE: Duration = Duration::from_millis(500);
-/// Until one is measured.
-pub const FIRST_ROUND_TRIP: Duration = Duration::from_millis(100);
 
 pub fn endpoint(key: &SecretKey, world: &Hash, versions: &[&str]) -> (Endpoint, ClientConfig) {
     let (client, server) = tls::configs(key, Namespace::new("hollowmere/link", world), versions);
     let transport = Arc::new(transport());
     let client = QuicClientConfig::try_from(client).expect("the cipher is QUIC's first");
-    let mut client = ClientConfig::new(Arc::new(Patient(Arc::new(client))));
+    let mut client = ClientConfig::new(Arc::new(client));
     client.transport_config(transport.clone());
     let server = QuicServerConfig::try_from(server).expect("the cipher is QUIC's first");
-    let mut server = ServerConfig::with_crypto(Arc::new(Patient(Arc::new(server))));
+    let mut server = ServerConfig::with_crypto(Arc::new(server));
     // A peer that could move its link could aim our traffic at somebody else.
     server.transport_config(transport).migration(false);
     server.time_source(Arc::new(Since(Instant::now())));
@@ -64,6 +61,8 @@ pub fn shorten_reset(response: &mut Vec<u8>) {
 }
 
 fn transport() -> TransportConfig {
+    let mut acks = AckFrequencyConfig::default();
+    acks.ack_eliciting_threshold(10u32.into()).reordering_threshold(0u32.into());
     let mut config = TransportConfig::default();
     config
         .max_concurrent_bidi_streams(0u32.into())
@@ -74,9 +73,9 @@ fn transport() -> TransportConfig {
         .send_window(WINDOW_BYTES.into())
         .max_idle_timeout(Some(SILENCE_MAX.try_into().expect("it is a few seconds")))
         .keep_alive_interval(Some(KEEP_ALIVE))
-        .initial_rtt(FIRST_ROUND_TRIP)
+        .initial_rtt(Duration::from_millis(100))
         .mtu_discovery_config(None)
-        .ack_frequency_config(Some(acks::frequency()))
+        .ack_frequency_config(Some(acks))
         // A datagram that parity restores comes late, so only time may declare one lost.
         .packet_threshold(u32::MAX)
         .congestion_controller_factory(Arc::new(Windows));

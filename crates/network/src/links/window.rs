@@ -9,7 +9,7 @@
 //!
 //! Either sign shrinks the window to below what the path carried, down to a floor.
 
-use super::{acks::Samples, quic::DATAGRAM_BYTES};
+use super::quic::DATAGRAM_BYTES;
 use quinn_proto::{
     Connection, RttEstimator, Transmit,
     congestion::{Controller, ControllerFactory},
@@ -32,7 +32,7 @@ const FLOOR_BYTES_PER_S: f64 = 250e3;
 /// More than a receiver waits for before it acknowledges.
 const FLOOR_BYTES_MIN: f64 = 16.0 * PACKET;
 const CEILING_BYTES: f64 = 8e6;
-/// Above the jitter of an ordinary path.
+/// Above the 25 ms for which an acknowledgement may be held back.
 const QUEUE_MAX: Duration = Duration::from_millis(40);
 /// A loss beside such a queue is what a TCP flow yields to, so we yield to it too.
 const QUEUE_WITH_LOSS_MAX: Duration = Duration::from_millis(15);
@@ -51,7 +51,6 @@ impl ControllerFactory for Windows {
             round: Round::new(now),
             least: [Duration::MAX; 2],
             least_since: now,
-            samples: Samples::default(),
             drained_at: now,
             shrunk_at: None,
             is_lifted: Arc::default(),
@@ -80,7 +79,6 @@ struct Window {
     /// The least round trips of this span and the one before.
     least: [Duration; 2],
     least_since: Instant,
-    samples: Samples,
     /// The end of the last round that met no queue.
     drained_at: Instant,
     shrunk_at: Option<Instant>,
@@ -156,20 +154,18 @@ impl Window {
 }
 
 impl Controller for Window {
-    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
-        let took = self.samples.poll(rtt).unwrap_or(Duration::MAX).min(now - sent);
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
         if self.is_news(sent) {
             if self.round.acked_bytes == 0.0 {
                 self.round.began_at = now;
             }
-            self.round.quickest = self.round.quickest.min(took);
+            self.round.quickest = self.round.quickest.min(now - sent);
             self.round.acked_bytes += bytes as f64;
             self.round.is_over |= sent >= self.round.began_at;
         }
     }
 
     fn on_end_acks(&mut self, now: Instant, _: u64, _: bool, _: Option<u64>) {
-        self.samples.handle_ack_end();
         if self.round.is_over {
             self.end_round(now);
         }

@@ -139,25 +139,6 @@ fn votes_pass_two_streams_that_are_both_full() {
     }
 }
 
-#[test]
-fn acknowledgements_ride_with_votes_and_their_wait_is_not_taken_for_a_queue() {
-    for hop_ms in [1, 20, 100] {
-        let (mut net, _) = pair(hops_of(hop_ms), 1);
-        // By then a clean path has no parity.
-        net.play(150, 1, |_| {});
-        let window_bytes = net.links(0).reports()[0].window_bytes;
-        net.sent.clear();
-        for _ in 0..100 {
-            (0..2).for_each(|machine| net.send(machine, To::All, Channel::Votes, "vote"));
-            net.run_ms(130);
-        }
-        let (packet_count, _) = net.sent[&(0, 1)];
-        assert!(packet_count <= 105, "{hop_ms}: {packet_count} packets");
-        net.run_ms(5_000);
-        assert!(net.links(0).reports()[0].window_bytes >= window_bytes, "{hop_ms}");
-    }
-}
-
 /// The players' updates fill the uplink for 40% of each tick, and the lane for 30%.
 #[test]
 fn a_queue_that_drains_in_every_tick_does_not_slow_the_lane() {
