@@ -7,7 +7,7 @@
 - `nothing covers the citizen, the arrow or the purse at the fourth quest`: on a phone, a notice covered the arrow.
 - After `logging out also ends a tab that is still waiting for its first tick`, the browser did not close its pages in 240 s.
 
-In that second run, Python's `test_a_second_witness_cannot_turn_the_citizen_s_record_back` also waited 240 s for a tick from its second proxy, and did so again later. That proxy made the mistake that is described below, and was mended likewise.
+In that second run, Python's `test_a_second_witness_cannot_turn_the_citizen_s_record_back` also waited 240 s for a tick from its second proxy, and did so again later. By reading, that proxy made the mistake that is described below, and it was mended likewise. Its hang was not reproduced, and it has passed four runs since.
 
 **One was traced.** `a join does not end in a citizen that a witness owns too` hung in 4 of 8 runs side by side. Its proxy took the record out of ticks that had no proof of receipts, which is a lie that the client can prove. The client rightly dropped its only witness, and waited.
 The proxy now sends those ticks with their receipts, so the attack is the one that the test means. It then passed in 10 of 10.
