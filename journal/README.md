@@ -18,6 +18,8 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [orderer](orderer.md) | How is ordering tested without a runtime, a log or an engine? |
 | [cometbft](cometbft.md) | Would an engine off the shelf have done? |
 | [execution](execution.md) | How do 18,000 actions run in 100 ms? |
+| [tick-budget](tick-budget.md) | Where does a tick's time go, beside the prototype and the roofline? |
+| [allocator](allocator.md) | Why is there a cache in front of mimalloc? |
 | [flat-state](flat-state.md) | How do entities change in place, while a world stays a value? |
 | [hashing-in-lanes](hashing-in-lanes.md) | How are thousands of short inputs hashed side by side? |
 | [an-actions-own-cost](an-actions-own-cost.md) | What do sorting, receipts, the rules and a signature cost for one action? |
@@ -26,6 +28,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [witness-core](witness-core.md) | How is the running witness built, so that it can be tested directly, and what does a failed assertion do? |
 | [delivery](delivery.md) | What is left to do for a player when the certificate comes? |
 | [packed-updates](packed-updates.md) | What can an update leave out, if every proof stays? |
+| [slowest waits](slowest-waits.md) | When does a lane seal, and whose update goes first? |
 | [rounds](rounds.md) | Who writes the updates, and at what pace? |
 | [showing](showing.md) | What must be on the disk before a player sees a tick? |
 | [receipts](receipts.md) | How is it proved that an action never applied? |
@@ -81,6 +84,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [fetcher](fetcher.md) | Whom does it ask for ticks and state, so that cheats cost little time? |
 | [replay](replay.md) | How does a witness that slept gain on the world? |
 | [pieces](pieces.md) | How does one tick come from many peers at once? |
+| [asking-less](asking-less.md) | Why did witnesses that came back fill their own links, and never catch up? |
 | [replay-speed](replay-speed.md) | How fast can all signatures of history be checked? |
 | [signing-again](signing-again.md) | Where do the seconds go after a restart or a pause, and when is a checkpoint due? |
 | [followers](followers.md) | How are more players served without more votes? |
@@ -99,6 +103,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [release-profile](release-profile.md) | Does link-time optimization help? |
 | [slow-machines](slow-machines.md) | What if the leader, or over a third of the machines, is slow? |
 | [whole-witness](whole-witness.md) | What did the quicker parts gain together, and what gives way now? |
+| [the-target](the-target.md) | What did 100,000 players on 64 machines show, and where does the world give way? |
 | [half-a-core](half-a-core.md) | How do 64 witnesses fit on one machine? |
 | [full-size](full-size.md) | What holds on 64 machines, and what gives way first? |
 | **How we know** | |
@@ -115,6 +120,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [determinism](determinism.md) | Does every machine compute the same bits? |
 | [audit](audit.md) | What did a checker find that was written from the documents alone? |
 | [direct updates](direct-updates.md) | Why did a full gateway collapse, and what does an update cost now? |
+| [trailing](trailing.md) | What does a player get whose updates the link cannot carry? |
 | [the cost of a peer](cost-of-a-peer.md) | What does each of 63 links cost, and which rules against overload failed? |
 | [windows](windows.md) | How does a tick run in parallel when its turns hang together? |
 | [packing](packing.md) | How does an action fit into 81 bytes without a compressor? |
@@ -267,7 +273,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [N71](bugs/N71-cookies-under-one-domain.md) | a witness's cookies can lock a browser out of others under its domain | fixed in Chromium |
 | [N72](bugs/N72-a-clock-that-is-ahead.md) | a client whose clock is ahead never says that it is live | fixed |
 | [N73](bugs/N73-late-after-a-long-halt.md) | after a long halt, new ticks are late until the overdue ones are certified | open |
-| [N74](bugs/N74-short-split-on-far-links.md) | on far links, a bare quorum can miss its allowance after a short split | open |
+| [N74](bugs/N74-short-split-on-far-links.md) | on far links, a bare quorum can miss its allowance after a short split | fixed |
 | [N75](bugs/N75-sent-away-with-a-spent-budget.md) | soon after a halt, players whom a leaver sends away can wait for seconds | fixed |
 | [N76](bugs/N76-held-up-answers-slow-a-download.md) | after answers that were held up, a download can wait twice for 6 s | fixed |
 | [N77](bugs/N77-newcomer-on-far-links.md) | on far links, a newcomer does not take its seat while the world moves | fixed |
@@ -302,12 +308,17 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [lost report](bugs/faultcheck-report-not-written.md) | a finding of unstable rules is lost if its report cannot be created | fixed |
 | [true log](bugs/restarts-true-log-taken-for-old.md) | a true log was taken for an old one after a kill | fixed |
 | [second reopening](bugs/reopening-beside-a-hand-over.md) | a reopening beside a hand-over is slow, and can need a second one | open |
-| [seed 6610218](bugs/seed-6610218.md) | a killed witness signs again after 11.3 s | open |
+| [seed 6610218](bugs/seed-6610218.md) | a killed witness signs again after 11.3 s | fixed |
 | [skipped seam](bugs/faultcheck-seam-skipped.md) | a failed read skips the comparison of branches beside a hole | fixed |
 | [unreadable label](bugs/faultcheck-unreadable-label.md) | a folder whose label cannot be read is not checked | fixed |
 | [false claims](bugs/faultcheck-unreadable-file-claims-all.md) | one unreadable history file makes a node claim every tick | fixed |
 | [older checkpoint](bugs/faultcheck-older-checkpoint-wins.md) | the state for a fixed build can be replaced by an older one | fixed |
-| [copy after a storm](bugs/peers-copy-stalls-after-a-storm.md) | a download can wait 12 s for records | open |
-| [destroyed tick](bugs/sharing-stops-at-a-destroyed-tick.md) | no chapter after a destroyed tick is shared | open |
+| [copy after a storm](bugs/peers-copy-stalls-after-a-storm.md) | a download can wait 12 s for records | fixed |
+| [evidence set aside](bugs/outside-state-set-aside-in-a-halt.md) | false vouches let a witness set aside the state that told against its log | fixed |
+| [destroyed tick](bugs/sharing-stops-at-a-destroyed-tick.md) | no chapter after a destroyed tick was shared | fixed |
 | [second reading](bugs/second-reading-of-seats.md) | twelve faults in seats, cold keys and shared history | half fixed |
-| [web tests](bugs/web-tests-under-load.md) | tests that have failed on a busy machine | open |
+| [kept chain](bugs/kit-kept-chain.md) | a user's clients could forget a hand-over | fixed |
+| [web tests](bugs/web-tests-under-load.md) | tests that have failed on a busy machine | half fixed |
+| [flapping disk](bugs/outside-exit-on-a-flapping-disk.md) | a witness exits if its disk fails again just as it starts afresh | open |
+| [stalled links](bugs/outside-late-after-stalled-links.md) | in one flood, the world stood still for 9 s after short stalls of its links | open |
+| [six seeds](bugs/six-seeds.md) | random simulations that fail on time, three of them through the lab's operators | open |

@@ -46,7 +46,7 @@ Time alone would accuse it before the first tick, and ticks alone in the rush af
 
 **Wrong guess:** the first test delayed `fdatasync`, and nothing happened. The lanes' log writes with `pwritev2` and `RWF_DSYNC`.
 
-**Still open:** [a hung state disk](bugs/operators-hung-state-disk.md).
+[A hung state disk](bugs/operators-hung-state-disk.md) has a report of its own.
 
 ## The key
 
@@ -55,11 +55,25 @@ A group may read the key only if the file is read-only or another user's, as mou
 Linux ignores `LimitCORE=0` when it pipes a dump to a handler. The witness makes itself undumpable, but only under that hard limit: doing so always would also hide
 `/proc/PID/fd` from the same user, and the lab and the audit read it.
 
+## A mark folder that only the witness is told of
+
+`found endorse` leaves the founding's word in the `mark_folder`. Founders who gave `--mark-folder` only to `hollowmere witness`, which was enough under 93ed34e, were all unsure, and their world waited for vouches.
+A witness whose folder has no mark now moves one there from the default folder, if that bears the present seal. It trusts nothing that a start with the default folder would not have trusted.
+Keeping the word beside the key was rejected, since a snapshot of the file system would bring it back.
+
+A first start under another user, or over ten minutes after the first tick was due, still needs a vouch. That is [by design](restarts.md#wrong-guesses): a late start cannot be told from a restored folder.
+
 ## Building without our lock file
 
 Commonware's crates accept later versions of each other, and 2026.10.0 does not compile with the macros of 2026.12.0. All 20 are now pinned.
 The indirect ones are named under `cfg(any())`, which Cargo resolves and never builds, so no feature changes. `.ci/outside` fails on a crate that is not pinned, even while it still compiles.
 It builds without the optimiser: 16 minutes of processor time on idle cores, and then 66 s for the two worlds.
+
+## Two builds together
+
+In CI the two builds of `two_builds_run_together_…` differ only in their hash. It was run once with two real ones: `EARLIER_BUILD` named the program of d66bea8a, beside one with the fixes of [the second reading](bugs/second-reading-of-seats.md).
+Four witnesses ran on loopback under 20 players. Three were upgraded in turn, and ticks went on in each absence, twice on the signatures of both builds. It passed in 30 s.
+Those two builds send the same messages, so the run says nothing of an upgrade that changes them.
 
 ## A stored world
 

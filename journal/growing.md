@@ -43,13 +43,27 @@ A quorum's reports in an epoch that had not begun let a restarted witness serve.
 - Seed 1000000022 failed by the checker's new part. Two of five lost power in the old committee's last ticks, and it blamed the healthy four who stay for a first tick that they could not yet sign.
   A committee now owes ticks only once the one before has had a healthy quorum.
 - Clients of 93ed34e took the new record for a lie: `watch` said that the world had halted, and `join` said nothing in 80 s. A resized world now refuses version 1 of the stream by name. The first fix refused version 2, on the unchecked guess that those clients spoke it.
+- In `box-growth`, one player skipped 45 ticks after seats 3 to 23 were killed, and opened 25 connections. Clients had put newcomers at the end of their order, by seat, so all 21 dead ones came in a row.
+  Each now gets a place by the client's luck. Over all 1,000 lucks, the run of dead ones is then 1.4 long on average and 5 at most. The trial was not repeated with that change.
 - The test of slots first found 101 of 101 open. With one slot a citizen lapses after 100 ticks, which is less than a notice.
+
+## Removals and shared history
+
+`nominate --remove` asks the voter's witness whether the thinnest chapter can spare the seats. That answer aged with the vote, for up to 30 days. The options were reasoned, not built.
+
+| Option | |
+| --- | --- |
+| A shorter life for such votes | Slack can fall in any span, and a cold key's ballot may take a week |
+| Each witness withdraws its vote when the slack falls | A cold key's vote cannot be withdrawn by the witness, and a passing dip would undo all votes |
+| **The state counts the certified pledges** | It knows no manifests and no challenges, so it may count a cheat's pledge. The bound on cheats covers that |
+
+The command's check stays, since it is the stricter one and tells the operator at once. Nothing is counted in a tick without a vote, so a removal that had to wait needs one vote more.
+Seats can still lose fragments in the 200 ticks of the notice, which is why leavers wait for `holders`.
 
 ## What remains
 
 - **A small past committee stays a weak point.** Three of four founders' keys can sign a second chain for ever, which [stops clients](../docs/threat-model.md#old-keys), although the world of 64 bears 21 cheats.
   That is the price of trusting the founding record alone. Founders should change and erase their keys after a growth.
 - After a large growth, lookups and logins wait until the newcomers have rejoined. That was argued, and not timed.
-- Each newcomer logs once that the world is halted, at a switch that is on time.
-- A gateway's default limits follow the size only at its next start. A change of size refills each door's reserve of joins.
+- A change of size refills each door's reserve of joins.
 - The model adds and removes one seat. Larger steps and renumbering are left to the simulator.

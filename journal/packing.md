@@ -51,6 +51,34 @@ The players' wait was not compared with and without packing.
 A wrong guess: that packing would be the largest new cost. At first the kernel spent 30% of all time on clearing pages, twice the packer's own share, and a pack was read back into one buffer of 87 MB. Files are now compared a MiB at a time.
 The kernel's time was 492 ns before that, in one run, so the gain is within the noise; the saved memory is certain.
 
+## Making it cheaper
+
+Packing and its round trip alone, for two packs of 24 ticks with 45,000 actions of 100,000 bots, in turn on one core of a virtual machine whose other 31 were compiling. Each figure is the median of a run's last five packs, in ns an action.
+
+| | Packing | Round trip |
+| --- | --- | --- |
+| Before | 177, 175, 190 | 75, 99, 89 |
+| Zeros taken out eight bytes at a time, shapes hashed as three numbers, a read ahead in the walk to the outcomes, and the round trip hashed in the cache | 133, 187, 162 | 78, 115, 98 |
+| Also keys read ahead 128 at a time, and one map of 8 bytes an entry for new keys in place of two larger ones | **91, 119, 102** | **67, 82, 77** |
+
+The steps within a row were not timed apart. In profiles, the walk fell from 40 ns to 10. Both packs came out the same as before, bit for bit.
+A wrong guess: that reading one key ahead for each action would hide its cache miss. The loop has over 500 instructions, so the stall only moved to that read. Misses overlap only where they come together, and a real prefetch would need unsafe code.
+The floor is about 60 ns: two hashes of 146 bytes, and moving 230. What is left above it is spread evenly over the loop, and is under 1% of a core at 75,000 actions a second, so we stopped.
+
+`measure FOLDER 97 45000 1` on the same core, in turn:
+
+| ns an action | Plain | Packed, before | Packed, after |
+| --- | --- | --- | --- |
+| Log and archive, own time | 178, 183, 231 | 515, 469, 419 | 373, 357, 297 |
+| The kernel's time | 279, 242, 355 | 359, 467, 176 | 137, 345, 336 |
+| An append's p99, ms | 34, 56, 70 | 105, 100, 69 | 14, 50, 98 |
+
+So packing now adds about 0.15 µs an action, or 1% of a core at the target. It is still dearer than not packing. The scrub was not timed: by arithmetic it unpacks three actions for each new one at the target, which is 2% of a core.
+
+**Bursts.** Closing a pack took a core for a tenth of a second at the ticks' own priority, and so did each pack in the scrub, which no trial of under ten minutes ever starts. The scrub also read 87 MB in one call, which fills the disk's queue.
+That work now has two threads with a niceness of 10, and a folder gets one MiB at a time, with rests. The lowest priority would leave it 1.5% of a busy core, which is less than it needs.
+No gain in the wait is shown for either, since we have only a fast disk. A bucket still gets each pack in one request: pacing that needs multipart uploads, whose remains after a kill cost money.
+
 ## Converting
 
 The converter keeps no journal. A segment is *loose* if it is plain or overlaps another, and a kill leaves only overlaps, so the next pass does the same again.

@@ -120,3 +120,9 @@ Before we had 64 machines we ran [these](../bench/workloads), each witness on it
 Later, [`cold-links`](history.md#new-connections) restarted 10 of 31 witnesses on 2-core machines. They signed again after 8.2 to 12.2 s, so one **missed** its 10.5 (83407f8). At 3a4dc7d three did.
 
 [The journal](cometbft.md) has CometBFT beside Hollowmere on one machine.
+
+## The wait against the load, in 0.1.0
+
+On a network without loss. CometBFT's validators shared one machine.
+
+![The slowest 1%'s wait for a verified receipt, against the load](../bench/latency.svg)

@@ -20,7 +20,7 @@ A minute of the target has 4.5 million actions. Of 500 Mbit/s, about 52 MB/s are
 
 First reports and requests add 1.5 s. Executing takes 13.5 s of processor time at 3 µs an action, which overlaps with the fetch.
 **So a minute's pause at the target costs 11 to 12 s on 500 Mbit/s, and misses its 10 s.** On 1 Gbit/s the bytes take under 5 s. A download is never quicker unless execution is the limit,
-so a witness now weighs its replay against 5 µs for each action, as well as against 12 s.
+so a witness now weighs its replay against 5 µs for each action ([now 8](asking-less.md#the-download)), as well as against 12 s.
 
 Signatures are 64 of the 110 bytes, and executing does not read them. A witness could sign again after about 4 s and fill them in later. But it may not let a tick go before its history holds the record,
 so it would have to keep 100 executed states until then, or give up the rule that lets a tick outlive a lost disk beside a cheat. Leaving out the keys is the next step that costs no promise.

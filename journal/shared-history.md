@@ -41,12 +41,26 @@ Two reviews, both by models, read the rules before any world had deleted anythin
 - Stopping took a quorum, so 21 cheats and one dead seat could keep deletion going.
 - Nothing read a chapter back from the peers before its whole copy went.
 
-One finding is [still open](bugs/sharing-stops-at-a-destroyed-tick.md). The first run with processes found another bug: requests for fragments began like the question for a peer's newest tick.
+A [destroyed tick](bugs/sharing-stops-at-a-destroyed-tick.md) also stopped all later sharing. The first run with processes found another bug: requests for fragments began like the question for a peer's newest tick.
 
 ## The model
 
 It has three honest seats, one or two cheats and a slack of one. Its three worlds have 17,489, 159,380 and 51,480 states: stale pledges with halts and hand-overs, delayed pledges with restarts, and two codes with a changing committee.
 No world combines all of these. It finds each of seven planted mistakes. The arithmetic for 64 seats is tested apart, for every mix of single and double holders.
+
+## What coding costs
+
+`measure FOLDER 97 45000 1`, in turn on one core of a busy virtual machine, in ns an action with 64 seats:
+
+| | Verifying and packing a chapter again | Coding it |
+| --- | --- | --- |
+| At first | 1,027, 939, 935 | 837, 638, 745 |
+| Now | 1,166, 768, 810 | 356, 277, 277 |
+
+In a profile, about half of the coding was restoring every stripe from parity as a test, and a sixth was copying the pack byte by byte. The test guards against a bug that all seats share, and the code is linear, so the first stripe of each pack is enough.
+All seats must test the same stripe: if each took another, only four would fail, and the rest could still delete. A fault of one machine gives a root that nobody else counts.
+
+Most of the first column is rebuilding each tick's receipts, and its gain is within the noise. Trusting the checksum would save about 0.6 µs. But a bit that flipped before the checksum was made would then give a false manifest, which needs an operator, where now the tick is fetched again.
 
 ## Trials
 
@@ -59,4 +73,24 @@ No world combines all of these. It finds each of seven planted mistakes. The ari
 | a compiler, at the lowest priority | 3.7 s and 6.4 s | A seat kept 1/7.3 of the plain bytes. Both decoders gave every tick from the other half, and old receipts took 148 to 384 ms. Repair had not ended after about 35 s, perhaps because it too runs at the lowest priority |
 
 **Two wrong guesses.** We thought that coding was too cheap to matter, but every long wait of the second run came just after a chapter's end, when all seats coded at once. They now take turns.
-Thinking that through showed that a pledge of a manifest which others lack counts for no chapter at all there, so a chapter is now pledged only when it is a day and a half old. Neither change has been timed, and no world of 64 processes has shared its history yet.
+Thinking that through showed that a pledge of a manifest which others lack counts for no chapter at all there, so a chapter is now pledged only when it is a day and a half old. Neither change has been timed by itself.
+
+### With 64 seats
+
+`audit/run sharing target/release workloads/box-share.toml OUT` on 32 quiet cores: 4,000 bots, 3,000 actions a second, modelled round trips of 200 ms, and disks in memory. 35 seats lose all fragments for the last 60 s.
+Every run passed, with no late tick. In each, the fullest seat kept 1/28.5 of the plain bytes of ticks 1 to 149, and both decoders gave every tick that they were asked for.
+
+| | d66bea8a | 742b0072, three runs |
+| --- | --- | --- |
+| Ticks replayed from the 29 other seats | 149 | 299 each: all that were shared |
+| Seconds until the lost fragments of those ticks were back | 20 | 20, 18, 20 |
+| Seconds until all 64 seats had pledged them anew | not checked | 40, 34, 41 |
+| Wait p99 before the loss, ms | 1,311 | 1,380, 1,425, 1,339 |
+| Wait p99 after it, ms | 1,330 | 1,308, 1,430, 1,313 |
+| The same programs without sharing, in turn, for 60 s | | 1,386, 1,308, 1,336 |
+| The slowest of eight old receipts just after the loss, ms | 907 | 1,137, 603, 594 |
+
+The loss and its repair do not lengthen the wait. Sharing itself may: its median is 44 ms higher, but runs of either kind differ by about 80 ms, so three cannot tell.
+The busiest witness used 0.30 cores and 35 Mbit/s, against 0.22 to 0.27 and 24 without sharing. A day lasts 24 s here, so seats challenge each other 250 times as often as on the usual terms.
+
+The first run showed less than it seemed to. The script read no pledge, did not compare the waits, and skipped every shared tick of which some seat still had a segment. It does all three now.

@@ -1,7 +1,7 @@
 # What the parts gained together
 
 **Finding.** `box-deep` takes [0.58 of 93ed34e's processor time](#after-direct-updates-and-held-acknowledgements), where we want 0.5, and its wait is no shorter. `box-city` and `box-peak` no longer collapse, but miss their waits.
-Next is the time that an action loses before its tick's boundary. The first sections are of an earlier build, which took 0.71.
+[Later runs](the-target.md) have a shorter wait. The first sections are of an earlier build, which took 0.71.
 
 All runs had one machine of 32 cores without IFMA, modelled links, and 3 GB of state where the workload has 6. Phases were cut to 15 to 25 s, except in `box-full-house`. `bench/brief` prints these figures. The reports were not kept.
 

@@ -7,7 +7,7 @@
 **Cause.** The runtime calls `syncfs` at its start, so that what a killed process wrote is durable before it is read, and has no setting for that. After a pause the witness executed every tick that it had missed, up to 400, however slow that was.
 
 **Fix.** The program defines `syncfs` itself. A start syncs each file and folder of the log and the folders above it. Where they share its file system, it also syncs the state, the key, the founding record, the addresses, `hollowmere.toml`, and the archive's 64 folders that changed last. If any of that fails, it syncs the whole file system as before.
-A witness that is 50 ticks behind, and has not just downloaded, times four of them. If its replay would take over 12 s, and over 5 µs for each action, it downloads the difference of the states, which is checked against a certificate like any download.
+A witness that is 50 ticks behind, and has not just downloaded, times four of them. If its replay would take over 12 s, and over 8 µs for each action, it downloads the difference of the states, which is checked against a certificate like any download.
 
 | Signing again after 60 s; one run each, on a busy machine | Replay | Download |
 | --- | --- | --- |
@@ -20,6 +20,7 @@ A witness that is 50 ticks behind, and has not just downloaded, times four of th
 **What remains.** A witness cannot sign a state that it does not hold, so it must fetch either the inputs or the difference, and neither is bounded by 10 s of its link. A minute of full ticks has up to 1.7 GB of inputs, which take 14 s at 1 Gbit/s, and the allowance is the same after any pause.
 A download needs the last 128 records too, or a tick could be lost, so it saves processor time and no bytes. The peak's 10.3 s lie under the bound, and stand. Hashing once for several ticks would meet that case, and [was not built](../signing-again.md#after-a-pause). Nothing was measured again at full size.
 At the target, a minute's inputs alone [take 9.5 s of the link](../pieces.md#the-roofline).
+Since a witness [asks for fewer batches](../asking-less.md), a fifth of that load on a fifth of that link takes 10.2 s, and the table's last row 12.3 s. On 64 machines a replayed tick of the target took about 125 ms, at which a minute needs 17 s. The pages of three ticks are now read at once, which may shorten that.
 
 **Cost.** One function of the C library is replaced, in `unsafe` code. Files that an operator copies into the archive are no longer synced by a start. A download costs peers the difference, and a short slow spell can set off one that takes longer than the replay would have.
 

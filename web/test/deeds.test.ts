@@ -131,7 +131,14 @@ test("a key's link signs in a tab that is open, and the last citizen's actions a
   expect(await listed.count()).toBe(0);
 });
 
-test("a click sends no claim while another tab's claim is on its way", async () => {
+const TELLERS = {
+  // A page has no locks unless it comes over https or from localhost.
+  storage: () => void delete (Navigator.prototype as { locks?: unknown }).locks,
+  // On a busy machine, what one tab stores reaches another late.
+  "a lock": () => void (Storage.prototype.setItem = () => {}),
+};
+
+test.each(Object.entries(TELLERS))("a click sends no claim while %s shows another tab's", async (_, removeOther) => {
   const { url, proxy } = await stage.behindProxy();
   const ada = await stage.enter("Ada", url);
   const tab = await ada.openTab(url);
@@ -140,6 +147,7 @@ test("a click sends no claim while another tab's claim is on its way", async () 
   await twin.act({ type: "travel", area: { ...twin.land.middle, x: twin.land.middle.x + 1 } });
   for (const each of [ada, tab]) await each.sees("Finish the quest");
   await stage.halt(ada);
+  for (const { page } of [ada, tab]) await page.evaluate(removeOther);
   const [claims, others] = [new Set<bigint>(), new Set<bigint>()];
   proxy.passesAction = ({ body }) =>
     Boolean((decode(Verb, body.verb).type === "finish" ? claims : others).add(body.sequence));

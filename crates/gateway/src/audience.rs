@@ -1,8 +1,9 @@
 //! All streams that said hello, and the fair order in which a [round](crate::round) serves them.
 
-use crate::{broadcast::Broadcast, clock::now_us, seat::Seat};
+use crate::{clock::now_us, seat::Seat};
 use foldhash::HashMap;
-use hollowmere_protocol::{EntityId, api::Follow};
+use hollowmere_protocol::{Receipts, api::Follow};
+use hollowmere_state::Executed;
 use parking_lot::Mutex;
 use slab::Slab;
 use std::sync::{
@@ -10,8 +11,10 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::SeqCst},
 };
 
-/// The head start over idle citizens: more than 200 players of one address have receipts at one witness.
-const IDLE_TURNS: u32 = 64;
+/// So many of a network's streams can go first: more than 200 players of one address have receipts at one witness.
+const FIRST_TURNS: u32 = 64;
+/// Actions that came within one such span count as equally old.
+const SPAN_MS: u64 = 16;
 
 #[derive(Default)]
 pub(crate) struct Audience {
@@ -56,7 +59,7 @@ impl Audience {
     }
 
     /// Returns the round's order, and how long the round before it took until its last write.
-    pub fn begin_round(&self, newest: Option<&Broadcast>, proven: usize) -> (Vec<Arc<Seat>>, u64) {
+    pub fn begin_round(&self, newest: Option<&Executed>, proven: usize) -> (Vec<Arc<Seat>>, u64) {
         self.round_began_us.store(now_us(), SeqCst);
         let mut members = self.members.lock();
         let order = members.next_order.take().unwrap_or_else(|| members.rank(newest, proven));
@@ -64,74 +67,102 @@ impl Audience {
     }
 
     /// Works out the order of the next round while its tick waits for the certificate.
-    pub fn plan_round(&self, upcoming: &Broadcast, proven: usize) {
+    pub fn plan_round(&self, upcoming: &Executed, proven: usize) {
         let mut members = self.members.lock();
         members.next_order = Some(members.rank(Some(upcoming), proven));
     }
 }
 
 impl Members {
-    /// All streams in the order of their turns. A citizen is idle if the tick has not changed it.
-    ///
-    /// Networks take turns, so that one network's thousands of streams delay only its own. Those who
-    /// wait for a receipt start before those who do not, and all come before their own network's idle ones.
-    /// Within a turn, neighbours in the trees follow each other,
-    /// so that their proofs are in the processor's cache. Which come first changes with the tick.
-    /// All that holds for the `proven` oldest streams. The others follow by age.
-    fn rank(&self, tick: Option<&Broadcast>, proven: usize) -> Vec<Arc<Seat>> {
-        let is_idle = |citizen| tick.is_some_and(|tick| tick.is_idle(citizen));
-        let ranked = self.rank_by(tick.map_or(0, Broadcast::salt), proven, is_idle);
-        ranked.into_iter().map(|(_, seat)| seat.clone()).collect()
+    fn rank(&self, tick: Option<&Executed>, proven: usize) -> Vec<Arc<Seat>> {
+        let salt = tick.and_then(|tick| tick.header.previous.0.first_chunk().copied());
+        self.rank_by(salt.map_or(0, u32::from_le_bytes), proven, tick.map(|tick| &tick.receipts))
     }
 
-    fn rank_by(
-        &self,
-        salt: u32,
-        proven: usize,
-        is_idle: impl Fn(EntityId) -> bool,
-    ) -> Vec<(bool, &Arc<Seat>)> {
+    /// All streams in the order of their turns.
+    ///
+    /// Those whose actions have receipts go first, from the oldest action on. Their actions came over a whole
+    /// tick, so a round that is shorter than that adds nothing to the longest wait. Among the others, networks
+    /// take turns, so that one network's thousands of streams delay only its own.
+    ///
+    /// Among equals, neighbours in the trees follow each other, so that their proofs are in the processor's
+    /// cache. The `salt` decides which come first. All that holds for the `proven` oldest streams, and the others
+    /// follow by age.
+    fn rank_by(&self, salt: u32, proven: usize, receipts: Option<&Receipts>) -> Vec<Arc<Seat>> {
         let mut members = Vec::from_iter(self.all.iter().map(|(_, member)| member));
         if members.len() > proven {
             members.sort_unstable_by_key(|member| member.number);
         }
         let newest = members.split_off(proven.min(members.len()));
         members.sort_by_cached_key(|member| member.follow.viewer() ^ salt);
-        let (idle, waiting): (Vec<_>, _) = members
-            .into_iter()
-            .partition(|it| matches!(it.follow, Follow::Citizen(id) if is_idle(id)));
-        let (mut turns, mut ranked) =
-            (HashMap::<_, u32>::default(), Vec::with_capacity(self.all.len()));
-        for (is_idle, first_turn, members) in [(false, 0, waiting), (true, IDLE_TURNS, idle)] {
-            for member in members {
-                let turn = turns.entry(member.network).or_default();
-                *turn = first_turn.max(*turn) + 1;
-                ranked.push((*turn, (is_idle, &member.seat)));
-            }
-        }
-        ranked.sort_by_key(|&(rank, _)| rank);
-        let newest = newest.into_iter().map(|member| (false, &member.seat));
-        ranked.into_iter().map(|(_, member)| member).chain(newest).collect()
+        let span = |member: &Member| receipts.and_then(|it| member.oldest_span(it));
+        let mut members = Vec::from_iter(members.into_iter().map(|it| (span(it), it)));
+        members.sort_by_key(|&(span, _)| span.unwrap_or(u64::MAX));
+
+        let mut turns = HashMap::<_, u32>::default();
+        let mut ranked = Vec::from_iter(members.into_iter().map(|(span, member)| {
+            let turn = turns.entry(member.network).or_default();
+            *turn = (*turn).max(if span.is_some() { 0 } else { FIRST_TURNS }) + 1;
+            (FIRST_TURNS.max(*turn), member)
+        }));
+        ranked.sort_by_key(|&(turn, _)| turn);
+        let ranked = ranked.into_iter().map(|(_, member)| member).chain(newest);
+        ranked.map(|member| member.seat.clone()).collect()
+    }
+}
+
+impl Member {
+    /// When the oldest of its actions came that have a receipt among these.
+    fn oldest_span(&self, receipts: &Receipts) -> Option<u64> {
+        let Follow::Citizen(citizen) = self.follow else { return None };
+        Some(self.seat.arrivals.earliest(receipts.of(citizen))?.as_ms() / SPAN_MS)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use hollowmere_host::time::Instant;
+    use hollowmere_protocol::{Hash, Receipt, keys::SecretKey};
+
+    /// Each stream has its network, and the time of its action if that has a receipt. Returns their order.
+    fn order(streams: &[(u64, Option<u64>)]) -> Vec<usize> {
+        let (audience, mut seats, mut receipts) = (Audience::default(), Vec::new(), Vec::new());
+        let key = SecretKey::of_founding_citizen(0, 0).public();
+        let receipt =
+            Receipt { action: Hash::EMPTY, key, sequence: 5, outcome: [].as_slice().into() };
+        for (citizen, &(network, acted_ms)) in (0..).zip(streams) {
+            let seat = Arc::new(Seat::new(0));
+            // One that was settled long ago.
+            seat.arrivals.record(4, Instant::default());
+            if let Some(ms) = acted_ms {
+                seat.arrivals.record(5, Instant::from_ms(ms));
+                seat.arrivals.record(5, Instant::MAX);
+                receipts.push((citizen, receipt.clone()));
+            }
+            audience.join(Follow::Citizen(citizen), [network; 3], seat.clone());
+            seats.push(seat);
+        }
+        let ranked = audience.members.lock().rank_by(7, usize::MAX, Some(&Receipts::new(receipts)));
+        let number = |seat| seats.iter().position(|it| Arc::ptr_eq(it, seat)).unwrap();
+        ranked.iter().map(number).collect()
+    }
+
+    #[test]
+    fn the_longest_wait_is_served_first_also_where_players_share_a_network() {
+        let streams = [(0, None), (1, Some(500)), (2, Some(200)), (2, Some(100)), (3, Some(300))];
+        assert_eq!(order(&streams), [3, 2, 4, 1, 0]);
+    }
 
     #[test]
     fn all_of_a_network_who_have_a_receipt_come_before_its_idle_ones_and_delay_no_other_network() {
-        let audience = Audience::default();
-        for citizen in 0..3_000 {
-            audience.join(Follow::Citizen(citizen), [0; 3], Seat::new(0).into());
-        }
-        let elsewhere = Arc::new(Seat::new(1));
-        audience.join(Follow::Citizen(1), [1; 3], elsewhere.clone());
-        let members = audience.members.lock();
-        let mut ranked = members.rank_by(7, 4_000, |citizen| citizen % 3 != 0);
-        let place = ranked.iter().position(|it| Arc::ptr_eq(it.1, &elsewhere)).unwrap();
-        assert!(place <= IDLE_TURNS as usize + 1);
-        ranked.remove(place);
-        assert!(ranked.is_sorted_by_key(|&(is_idle, _)| is_idle));
+        let mut streams = Vec::from_iter((0..3_000).map(|at| (0, (at % 3 == 0).then_some(100))));
+        streams.extend([(1, None), (2, Some(500))]);
+        let mut order = order(&streams);
+        let place = order.iter().rposition(|&at| at >= 3_000).unwrap();
+        assert!(place <= FIRST_TURNS as usize + 2);
+        order.retain(|&at| at < 3_000);
+        assert!(order.is_sorted_by_key(|&at| streams[at].1.is_none()));
     }
 
     #[test]

@@ -4,7 +4,7 @@ use crate::{Gateway, Recent};
 use bytes::Bytes;
 use foldhash::HashMap;
 use hollowmere_protocol::{
-    Area, ENTITY_DEPTH, EntityId, Header, SCENE_DEPTH, WorldParams,
+    Area, ENTITY_DEPTH, Header, SCENE_DEPTH, WorldParams,
     packed::{self, Changes},
 };
 use hollowmere_state::Executed;
@@ -22,7 +22,6 @@ const SLOTS: usize = Recent::TICKS_MAX + 1;
 /// Holds no part of the tick's world, and so keeps none alive.
 pub(crate) struct Broadcast {
     header: Header,
-    citizen_slots: u32,
     pub entities: Changes,
     pub scenes: Changes,
     /// For each leaf of a changed area, the place of its delta among the tick's.
@@ -85,21 +84,11 @@ impl Broadcast {
         let changed = executed.changed.iter().copied();
         Self {
             header: executed.header,
-            citizen_slots: world.citizen_slots,
             entities: Changes::new(ENTITY_DEPTH, world.citizen_slots, changed),
             scenes: Changes::new(SCENE_DEPTH, leaf_count, leaves()),
             delta_places,
             crowds: Mutex::default(),
         }
-    }
-
-    pub fn is_idle(&self, citizen: EntityId) -> bool {
-        citizen < self.citizen_slots && !self.entities.has(citizen)
-    }
-
-    /// A number that differs from tick to tick.
-    pub fn salt(&self) -> u32 {
-        u32::from_le_bytes(*self.header.previous.0.first_chunk().expect("a hash is longer"))
     }
 
     /// `None` if nothing changed in this area, which must be on the map.

@@ -9,6 +9,7 @@
 //! the lane's room and signature checks in `door`, rates in `shaper`, connections and memory in `occupancy`,
 //! and the right to a stream in `places`.
 
+mod arrivals;
 mod audience;
 mod backlog;
 mod bearing;

@@ -13,6 +13,8 @@ use std::{collections::VecDeque, time::Duration};
 /// About 10 MB.
 const LENGTH_MAX: usize = 1 << 16;
 const SPACING: u64 = 8;
+/// However long a waiter has still to wait. The turn of one who has given up keeps a place empty for up to this long.
+const BACKOFF_MS_MAX: u32 = 30_000;
 const SWEEP: Duration = Duration::from_secs(1);
 /// An estimate goes by about so many of the last seconds.
 const MEMORY_S: f64 = 60.0;
@@ -23,12 +25,18 @@ pub type Waiter = (Origin, Option<EntityId>);
 /// A stamp of [`Line::clock`], then the number of the arrival.
 type Turn = (u64, u64);
 
+#[derive(Clone, Copy)]
+struct Ticket {
+    turn: Turn,
+    came_at: Instant,
+    lapses_at: Instant,
+}
+
 #[derive(Default)]
 pub struct Line {
     /// Sorted.
     order: VecDeque<(Turn, Waiter)>,
-    /// Each waiter's turn, and when that lapses.
-    turns: HashMap<Waiter, (Turn, Instant)>,
+    turns: HashMap<Waiter, Ticket>,
     /// Counts the arrivals that were not put back for their network.
     clock: u64,
     arrivals: u64,
@@ -57,9 +65,13 @@ impl Line {
     pub fn wait(&mut self, waiter: Waiter, goes_first: bool, free: i64, now: Instant) -> Wait {
         let turn = self.turn_of(waiter, goes_first);
         let ahead = self.rank(turn);
-        let return_ms = return_ms(ahead as u32);
+        let came_at = self.turns.get(&waiter).map_or(now, |ticket| ticket.came_at);
+        let estimate_s = self.estimate_s(ahead, free);
+        // Players who were sent away should be back soon after the overload.
+        let waited = if goes_first { Duration::ZERO } else { now - came_at };
+        let return_ms = return_ms(ahead as u32, waited, estimate_s);
         let lapses_at = now + Duration::from_millis((return_ms + Wait::GRACE_MS).into());
-        if self.turns.insert(waiter, (turn, lapses_at)).is_none() {
+        if self.turns.insert(waiter, Ticket { turn, came_at, lapses_at }).is_none() {
             self.order.insert(ahead, (turn, waiter));
             self.arrivals += 1;
             self.clock += u64::from(turn.0 == self.clock + 1);
@@ -69,12 +81,12 @@ impl Line {
                 self.turns.remove(&last);
             }
         }
-        Wait { ahead: ahead as u32, estimate_s: self.estimate_s(ahead, free), return_ms }
+        Wait { ahead: ahead as u32, estimate_s, return_ms }
     }
 
     /// The waiter has a place, whether or not it stood in line.
     pub fn admit(&mut self, waiter: Waiter) {
-        if let Some((turn, _)) = self.turns.remove(&waiter) {
+        if let Some(Ticket { turn, .. }) = self.turns.remove(&waiter) {
             let rank = self.rank(turn);
             self.order.remove(rank);
             if rank == 0 {
@@ -104,7 +116,7 @@ impl Line {
         let freed = free - std::mem::replace(&mut self.free_before, free);
         self.freed = (self.freed + freed as f64).max(0.0) * kept;
         self.freed_in_s = (self.freed_in_s + elapsed_s) * kept;
-        self.turns.retain(|_, (_, lapses_at)| now < *lapses_at);
+        self.turns.retain(|_, ticket| now < ticket.lapses_at);
         self.order.retain(|(_, waiter)| self.turns.contains_key(waiter));
         self.stamps.clear();
         for &(turn, waiter) in &self.order {
@@ -113,7 +125,7 @@ impl Line {
     }
 
     fn turn_of(&self, waiter: Waiter, goes_first: bool) -> Turn {
-        if let Some(&(turn, _)) = self.turns.get(&waiter) {
+        if let Some(&Ticket { turn, .. }) = self.turns.get(&waiter) {
             return turn;
         }
         let earliest = if goes_first { 0 } else { self.clock + 1 };
@@ -132,8 +144,11 @@ fn note_stamp(stamps: &mut HashMap<u64, u64>, (origin, _): Waiter, (stamp, _): T
     *latest = stamp.max(*latest);
 }
 
-/// The front asks often, so that no place stays empty for long. A line of 5,000 opens 700 connections
-/// a second, and the longest 3,200.
-fn return_ms(ahead: u32) -> u32 {
-    (Wait::RETURN_MS_MIN + 5 * ahead).min(8_000).max(ahead).min(Wait::RETURN_MS_MAX)
+/// The front asks often, so that no place stays empty for long. A new line of 5,000 opens 700 connections a second, and
+/// the longest 3,200. Those whose turn is far off then back off, but never by more than they have waited already.
+fn return_ms(ahead: u32, waited: Duration, estimate_s: Option<u32>) -> u32 {
+    let usual_ms = (Wait::RETURN_MS_MIN + 5 * ahead).min(8_000).max(ahead);
+    let waited_ms = waited.as_millis().min(BACKOFF_MS_MAX.into()) as u32;
+    let half_way_ms = estimate_s.map_or(u32::MAX, |s| s.saturating_mul(500));
+    usual_ms.max(waited_ms.min(half_way_ms).min(50 * ahead)).min(Wait::RETURN_MS_MAX)
 }

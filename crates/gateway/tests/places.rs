@@ -164,6 +164,28 @@ fn estimates_are_within_a_quarter_of_the_wait_and_a_few_seconds() {
     assert!(judged > 1_500 && inside.len() > 2_970, "{judged} got in, {} play", inside.len());
 }
 
+/// Five players leave in each second, so the last of the line would wait for over a quarter of an hour.
+#[test]
+fn a_long_line_asks_ever_more_seldom_and_its_front_still_fills_every_place() {
+    let house = House::of(3_000);
+    let mut inside = VecDeque::from(house.fill(3_000));
+    let (mut due, mut hellos) = (BTreeMap::from_iter((10_000..15_000).map(|it| ((0, it), ()))), 0);
+    for now_ms in (0..120_000).step_by(200) {
+        while let Some(entry) = due.first_entry().filter(|entry| entry.key().0 <= now_ms) {
+            let ((_, citizen), ()) = entry.remove_entry();
+            match house.log_in(citizen, now_ms) {
+                Ok(guest) => inside.push_back(guest),
+                Err(wait) => _ = due.insert((now_ms + u64::from(wait.return_ms), citizen), ()),
+            }
+            hellos += 1;
+        }
+        assert!(inside.len() > 2_970, "{} play at {now_ms} ms", inside.len());
+        inside.pop_front();
+    }
+    println!("{hellos} hellos");
+    assert!(hellos < 36_000, "{hellos} hellos");
+}
+
 #[test]
 fn the_players_of_a_dead_witness_pass_the_line() {
     let house = House::of(900);
@@ -244,7 +266,7 @@ impl Strained {
             }
             took += each + each * *lacked as u32 / if self.is_link_short { 1 } else { 3 };
             pace.streams += 1;
-            pace.old_updates += std::mem::take(lacked);
+            pace.extra_updates += std::mem::take(lacked);
         }
         self.house.places.handle_round(pace, took);
         let is_sent_away =
@@ -364,5 +386,24 @@ fn the_bounds_have_room_for_the_targets_and_stay_within_the_link() {
         let follower = it.follower_bytes_per_s.min(it.follower_bytes_per_address_per_s);
         assert!(follower >= actions * 146 * 5 / 4, "{it:?}");
         assert!(it.player_bytes_per_s + it.follower_bytes_per_s < link, "{it:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_running_gateway_takes_up_the_limits_of_a_new_number_of_seats() {
+    let limits = Limits::default();
+    let (backstage, serving) = stage::port::Backstage::serve(Stage::new(4, 4, 0), limits, 1);
+    let places = || serving.gateway.load().attendance.places;
+    let before = places();
+    backstage.stage.lock().committee.add_seats(1, Tick(600));
+    let wanted = limits.bounds(&backstage.founding).players;
+    assert_ne!(before, wanted);
+    for round in 0.. {
+        if places() == wanted {
+            break;
+        }
+        assert!(round < 200, "it still has {} places", places());
+        backstage.advance();
+        tokio::time::sleep(Duration::from_millis(50)).await;
     }
 }

@@ -1,12 +1,14 @@
 //! What keeping history costs on a real disk: `measure FOLDER TICKS ACTIONS_PER_TICK IN_FLIGHT [plain]`.
+//!
+//! The ticks take minutes to play, so they stay in the folder for the next run.
 
 use commonware_runtime::{Clock, Runner, Supervisor, tokio as runtime};
 use futures::{StreamExt, stream};
-use hollowmere_history::{Archive, Config, History};
+use hollowmere_history::{Archive, Config, History, fragments::code::Layout};
 use hollowmere_host::time::Monotonic;
-use hollowmere_protocol::{Tick, TickRecord};
+use hollowmere_protocol::{Tick, TickRecord, encode, pledge::Code};
 use hollowmere_testing::{Load, Town, Traffic};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,18 +23,37 @@ fn processor_ns() -> [u64; 2] {
 }
 
 /// Bots play the real game, each at 0.75 actions a second, as at peak.
-fn play(ticks: u64, actions: u64) -> (Town, Vec<Arc<TickRecord>>) {
+fn play(folder: &Path, ticks: u64, actions: u64) -> (Town, Vec<Arc<TickRecord>>) {
     let online = (actions as u32 * 20 / 9).max(50);
     let params = Town::params(4 * online, 1);
     let mut town = Town::new(4, &params, hollowmere_testing::first_world(&params));
-    town.traffic = Traffic::new(&town.world, &params, Load::uneven(online, actions as usize), 1);
-    let record = |_| {
-        let (inputs, executed) = town.tick();
-        let certificate = town.certified().certificate().clone();
-        Arc::new(TickRecord::new(certificate, inputs, &executed.receipts))
-    };
-    let records = (0..ticks).map(record).collect();
-    (town, records)
+    let path = |tick| folder.join(format!("{actions}-{tick}.record"));
+    if !path(ticks).exists() {
+        town.traffic =
+            Traffic::new(&town.world, &params, Load::uneven(online, actions as usize), 1);
+        for tick in 1..=ticks {
+            let (inputs, executed) = town.tick();
+            let certificate = town.certified().certificate().clone();
+            let record = TickRecord::new(certificate, inputs, &executed.receipts);
+            std::fs::write(path(tick), encode(&record)).unwrap();
+        }
+    }
+    let read = |tick| TickRecord::decode(std::fs::read(path(tick)).unwrap().into()).unwrap();
+    (town, (1..=ticks).map(read).map(Arc::new).collect())
+}
+
+/// What a seat of 64 does to share these ticks.
+async fn share(history: &History, last: Tick, actions: u64) {
+    let now = || processor_ns().iter().sum::<u64>();
+    let (mut first, mut spent) = (Tick(1), [0, 0]);
+    while first <= last {
+        let (began, pack, packed) = (now(), history.pack(first, last).await.unwrap(), now());
+        Layout::encode(Code(16), first..=pack.last, &pack.parts, &[63]).unwrap();
+        spent = [spent[0] + packed - began, spent[1] + now() - packed];
+        first = pack.last.next();
+    }
+    let [packing, coding] = spent.map(|ns| ns / (last.0 * actions).max(1));
+    println!("sharing an action: {packing} ns to verify and pack it, and {coding} ns to code it");
 }
 
 fn report(what: &str, mut times: Vec<Duration>) {
@@ -45,10 +66,14 @@ fn main() {
     let arguments: Vec<String> = std::env::args().collect();
     let folder = PathBuf::from(&arguments[1]);
     let [ticks, actions, in_flight] = [2, 3, 4].map(|at| arguments[at].parse::<u64>().unwrap());
-    let (town, records) = play(ticks, actions);
+    std::fs::create_dir_all(&folder).unwrap();
+    let (town, records) = play(&folder, ticks, actions);
+    let disk = tempfile::tempdir_in(folder).unwrap();
+    let folder = disk.path();
     let founding = town.committee.founding;
     let archive = Archive::folder(&folder.join("archive")).unwrap();
     let mut config = Config::new(founding.clone(), archive.clone());
+    config.mend_bytes_per_s = 1 << 30;
     if arguments.get(5).is_some_and(|it| it == "plain") {
         config.pack_file_bytes = u64::MAX;
     }
@@ -97,5 +122,6 @@ fn main() {
         }
         report("an old tick's receipts", first);
         report("the same again", again);
+        share(history, Tick(ticks.min(48)), actions).await;
     });
 }

@@ -1,6 +1,6 @@
 //! Sealed segments in an object store. Segments may overlap, and any of them may be damaged.
 
-use crate::direct::{DirectFolder, InChunks};
+use crate::direct::{DirectFolder, InChunks, Rest};
 use crate::pool::Pool;
 use crate::segment::{self, CHAPTER_TICKS, Frame, Kind, SEGMENT_BYTES_MAX, Span, Stretch};
 use crate::{bucket, folder, pack::Tables, packed};
@@ -10,8 +10,8 @@ use hollowmere_protocol::{
     Domain, Epoch, Founding, Handover, HandoverError, Hash, Inputs, Tick, decode, encode,
 };
 use object_store::{
-    GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload, aws::AmazonS3Builder,
-    local::LocalFileSystem, memory::InMemory, path::Path,
+    GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutOptions, PutPayload,
+    aws::AmazonS3Builder, local::LocalFileSystem, memory::InMemory, path::Path,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -178,13 +178,25 @@ pub(crate) struct WorldArchive {
     chapters: Mutex<VecDeque<(u64, BTreeSet<Span>)>>,
     /// Linux reports a failed sync only once. These files must be written anew before they count.
     unsynced: parking_lot::Mutex<BTreeSet<Path>>,
+    rest: parking_lot::Mutex<Rest>,
 }
 
 impl WorldArchive {
     pub fn new(archive: &Archive, world: Hash) -> Self {
         let Archive { store, uploads, pool, root, .. } = archive.clone();
-        let (chapters, unsynced) = Default::default();
-        Self { store, uploads, pool, root, world, chapters, unsynced }
+        let (chapters, unsynced, rest) = Default::default();
+        Self { store, uploads, pool, root, world, chapters, unsynced, rest }
+    }
+
+    /// From now on, no whole file of a folder is written or read faster than this.
+    pub fn set_pace(&self, bytes_per_s: u64) {
+        *self.rest.lock() = Rest::for_pace(bytes_per_s);
+    }
+
+    fn paced_read(&self) -> GetOptions {
+        let mut how = GetOptions::default();
+        how.extensions.insert(*self.rest.lock());
+        how
     }
 
     pub fn is_folder(&self) -> bool {
@@ -273,9 +285,12 @@ impl WorldArchive {
 
     /// Removes what interrupted writes have left in a folder. Their sources were kept.
     pub async fn sweep_drafts(&self, chapters: BTreeSet<u64>) -> Result<(), ArchiveError> {
-        let tag = format!(".{:.8}.", self.world);
-        let mut folders =
-            chapters.into_iter().map(chapter_name).chain([HANDOVERS.into(), INPUTS.into()]);
+        let folders = chapters.into_iter().map(chapter_name);
+        self.sweep_folders(folders.chain([HANDOVERS.into(), INPUTS.into()]).collect()).await
+    }
+
+    async fn sweep_folders(&self, folders: Vec<String>) -> Result<(), ArchiveError> {
+        let (tag, mut folders) = (format!(".{:.8}.", self.world), folders.into_iter());
         self.in_folder(move |root| {
             folders
                 .try_for_each(|it| folder::sweep_drafts(&root.join(it), |name| name.contains(&tag)))
@@ -323,7 +338,7 @@ impl WorldArchive {
     }
 
     async fn get(&self, path: &Path) -> Result<Option<(ObjectMeta, Bytes)>, ArchiveError> {
-        match self.pool.run(self.store.get(path)).await {
+        match self.pool.run(self.store.get_opts(path, self.paced_read())).await {
             Ok(object) if object.meta.size <= SEGMENT_BYTES_MAX => {
                 Ok(Some((object.meta.clone(), self.pool.run(object.bytes()).await?)))
             }
@@ -424,7 +439,8 @@ impl WorldArchive {
                 }
             }
         }
-        let put = self.pool.run(self.uploads.put(&path, parts.clone())).await;
+        let how = PutOptions { extensions: self.paced_read().extensions, ..PutOptions::default() };
+        let put = self.pool.run(self.uploads.put_opts(&path, parts.clone(), how)).await;
         if put.is_ok() {
             self.unsynced.lock().remove(&path);
         } else if self.is_folder() {
@@ -439,7 +455,7 @@ impl WorldArchive {
         // Before the read, so that the stamp is void if the file changes meanwhile.
         let of_file = self.stamp_of_file(path).await?;
         self.forget_cached(path).await?;
-        let mut how = GetOptions::default();
+        let mut how = self.paced_read();
         how.extensions.insert(InChunks);
         let object = self.pool.run(self.store.get_opts(path, how)).await?;
         let stamp = of_file.unwrap_or_else(|| stamp_of_object(&object.meta));
@@ -488,7 +504,7 @@ impl WorldArchive {
     }
 
     pub async fn put(&self, span: Span, parts: PutPayload) -> Result<Stamp, ArchiveError> {
-        let is_intact = |old: &Bytes| segment::headers(span, old, &self.world, |_| true).is_some();
+        let is_intact = |old: &Bytes| segment::headers(span, old, &self.world, None).is_some();
         let stamp = self.put_object(self.path(span), parts, is_intact).await?;
         let mut chapters = self.chapters.lock().await;
         if let Some((_, spans)) = chapters.iter_mut().find(|(it, _)| *it == span.chapter()) {

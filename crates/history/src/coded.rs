@@ -7,16 +7,13 @@ use crate::mend::TICK_COST_BYTES;
 use crate::pack::{Pack, Packer, Tables};
 use crate::read::TABLES_CACHE_BYTES;
 use crate::segment::{self, CHAPTER_TICKS, Kind, Span};
-use crate::{History, Shared, seal};
+use crate::{History, Shared, packed, seal};
 use bytes::Bytes;
 use futures::future::join3;
-use hollowmere_host::Tasks;
-use hollowmere_protocol::{Certificate, Domain, Hash, Tick, TickRecord, encode};
+use hollowmere_protocol::{Certificate, Tick, TickRecord};
 use parking_lot::Mutex;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-
-const ROUND_TRIP: Domain = Domain::named("hollowmere/round-trip");
 
 /// Packs that are kept in pieces. `None` means "not now", and is never taken for absence.
 #[async_trait::async_trait]
@@ -98,27 +95,24 @@ impl History {
     pub async fn pack(&self, first: Tick, last: Tick) -> Option<Pack> {
         let shared = &*self.shared;
         let (mut packer, mut budget) = (Packer::default(), shared.mend_budget());
-        let (mut certificates, mut hashes) = (Vec::<Certificate>::new(), Vec::new());
+        let (mut certificates, mut heads) = (Vec::<Certificate>::new(), Vec::new());
         for tick in first.through(last) {
             let read = shared.read(tick, 1, 0).await.ok()?;
-            let bytes = read.frames[0].record_bytes();
-            let certificate = shared.verify(read).await?.0.certificate;
+            let (bytes, frame) = (read.frames[0].record_bytes(), read.frames[0].bytes.clone());
+            let certificate = shared.verify_at_leisure(read).await?;
             if certificates.last().is_some_and(|before| shared.is_fork(before, &certificate)) {
                 return None;
             }
             certificates.push(certificate);
             shared.pay(&mut budget, bytes.len() + TICK_COST_BYTES).await;
-            let push = move || {
-                packer.push_encoded(&[], &bytes).map(|()| (packer, ROUND_TRIP.hash(&bytes)))
-            };
-            let hash;
-            (packer, hash) = shared.tasks.compute(push).await?;
-            hashes.push(hash);
+            heads.push(packed::split_entry(&frame)?.0.to_vec());
+            let push = move || packer.push_encoded(&[], &bytes).map(|()| packer);
+            packer = shared.at_leisure(push).await?;
             if packer.is_full() {
                 break;
             }
         }
-        finish_and_check(&shared.tasks, packer, certificates, hashes).await
+        finish_and_check(shared, packer, certificates, heads).await
     }
 
     /// Call this once.
@@ -157,21 +151,18 @@ impl History {
 }
 
 async fn finish_and_check(
-    tasks: &Tasks,
+    shared: &Shared,
     packer: Packer,
     certificates: Vec<Certificate>,
-    hashes: Vec<Hash>,
+    heads: Vec<Vec<u8>>,
 ) -> Option<Pack> {
     let (first, last) = (certificates.first()?.header.tick, certificates.last()?.header.tick);
     let finish = move || {
         let parts = packer.finish();
         let tables = Tables::parse(&parts[1])?;
-        for ((certificate, hash), packed) in certificates.iter().zip(hashes).zip(&parts[2..]) {
-            let mut record = encode(certificate);
-            tables.unpack(certificate.header.tick, packed, &mut record)?;
-            (ROUND_TRIP.hash(&record) == hash).then_some(())?;
-        }
+        let mut entries = parts[2..].iter().zip(&heads);
+        entries.all(|(entry, head)| packed::unpacks_to(&tables, entry, head)).then_some(())?;
         Some(Pack { first, last, parts, certificates })
     };
-    tasks.compute(finish).await
+    shared.at_leisure(finish).await
 }

@@ -116,7 +116,7 @@ async fn convert(shared: &Shared, chapter: u64) -> Result<(), Failure> {
         let cost = bytes.len() + span.tick_count() * TICK_COST_BYTES;
         let founding = shared.config.founding.clone();
         let take = move || pass.take(span, &bytes, &founding).map(|()| pass);
-        pass = shared.tasks.compute(take).await?;
+        pass = shared.at_leisure(take).await?;
         if pass.builder.is_full() {
             pass.flush(shared).await?;
         }
@@ -127,8 +127,7 @@ async fn convert(shared: &Shared, chapter: u64) -> Result<(), Failure> {
 
 impl Pass {
     fn take(&mut self, span: Span, bytes: &Bytes, founding: &Founding) -> Result<(), Failure> {
-        let certified =
-            segment::headers(span, bytes, &founding.id(), |it| it.is_certified(founding));
+        let certified = segment::headers(span, bytes, &founding.id(), Some(founding));
         let Some(headers) = certified else { return Ok(()) };
         let contents = Contents::new(span, bytes, founding);
         for header in headers {
@@ -148,7 +147,7 @@ impl Pass {
     async fn flush(&mut self, shared: &Shared) -> Result<(), Failure> {
         let builder =
             std::mem::replace(&mut self.builder, PackedBuilder::new(shared.config.founding.id()));
-        let packs = shared.tasks.compute(move || builder.finish()).await?;
+        let packs = shared.at_leisure(move || builder.finish()).await?;
         let removal_count = shared.removals.lock().await;
         if *removal_count != self.removal_count {
             return Err(Failure::Mended);

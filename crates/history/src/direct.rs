@@ -15,16 +15,32 @@ use object_store::{
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::PathBuf;
-use std::{fmt, sync::Arc};
+use std::{fmt, sync::Arc, thread::sleep, time::Duration};
 
 /// Buffers, offsets and lengths are multiples of this.
 const BLOCK_BYTES: usize = 4096;
-/// Fits in a core's cache.
-const WRITE_BYTES: usize = 1 << 20;
+/// Fits in a core's cache, and is all that a tick's write can find before it in the disk's queue.
+const CHUNK_BYTES: usize = 1 << 20;
 
 /// Among a read's extensions, this asks for the file bit by bit, so that it is never in memory whole.
 #[derive(Clone)]
 pub(crate) struct InChunks;
+
+/// Among a call's extensions, this leaves the disk to others for so long after each whole chunk.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Rest(Duration);
+
+impl Rest {
+    pub fn for_pace(bytes_per_s: u64) -> Self {
+        Self(Duration::from_micros(1_000_000 * CHUNK_BYTES as u64 / bytes_per_s.max(1)))
+    }
+
+    fn after(self, bytes: usize) {
+        if bytes == CHUNK_BYTES {
+            sleep(self.0);
+        }
+    }
+}
 
 #[derive(Debug)]
 pub(crate) struct DirectFolder {
@@ -39,8 +55,9 @@ impl ObjectStore for DirectFolder {
             return self.folder.put_opts(at, parts, how).await;
         }
         let (path, depth) = (self.folder.path_to_filesystem(at)?, at.parts().count());
+        let rest = how.extensions.get().copied().unwrap_or_default();
         self.pool
-            .blocking(move || put(&path, depth, &parts))
+            .blocking(move || put(&path, depth, &parts, rest))
             .await
             .map_err(|error| failure(at, error))?;
         Ok(PutResult { e_tag: None, version: None, extensions: Default::default() })
@@ -49,20 +66,21 @@ impl ObjectStore for DirectFolder {
     async fn get_opts(&self, at: &Path, how: GetOptions) -> Result<GetResult> {
         let is_whole = !how.head && how.range.is_none();
         let is_in_chunks = how.extensions.get::<InChunks>().is_some();
+        let rest = how.extensions.get().copied().unwrap_or_default();
         let object = self.folder.get_opts(at, how).await?;
         let length = object.meta.size;
         let payload = match object.payload {
             GetResultPayload::File(file, _) if is_whole && is_in_chunks => {
                 let (file, pool, at) = (Arc::new(file), self.pool.clone(), at.clone());
-                let chunks = stream::iter((0..length).step_by(WRITE_BYTES)).then(move |start| {
+                let chunks = stream::iter((0..length).step_by(CHUNK_BYTES)).then(move |start| {
                     let (file, pool) = (file.clone(), pool.clone());
-                    let count = (length - start).min(WRITE_BYTES as u64) as usize;
-                    async move { pool.blocking(move || read(&file, count)).await }
+                    let count = (length - start).min(CHUNK_BYTES as u64) as usize;
+                    async move { pool.blocking(move || read(&file, count, rest)).await }
                 });
                 GetResultPayload::Stream(chunks.map_err(move |error| failure(&at, error)).boxed())
             }
             GetResultPayload::File(file, _) if is_whole && length <= SEGMENT_BYTES_MAX => {
-                let read = self.pool.blocking(move || read(&file, length as usize)).await;
+                let read = self.pool.blocking(move || read(&file, length as usize, rest)).await;
                 let bytes = read.map_err(|error| failure(at, error))?;
                 GetResultPayload::Stream(stream::iter([Ok(bytes)]).boxed())
             }
@@ -115,10 +133,10 @@ fn failure(at: &Path, error: io::Error) -> object_store::Error {
 
 /// The file appears whole or not at all, and is durable with its name once this succeeds. It lies so
 /// many folders deep, with the archive's own.
-fn put(path: &std::path::Path, depth: usize, parts: &PutPayload) -> io::Result<()> {
+fn put(path: &std::path::Path, depth: usize, parts: &PutPayload, rest: Rest) -> io::Result<()> {
     fs::create_dir_all(path.parent().expect("an object lies in a folder"))?;
     let (file, draft) = new_draft(path)?;
-    let renamed = write(file, parts).and_then(|()| fs::rename(&draft, path));
+    let renamed = write(file, parts, rest).and_then(|()| fs::rename(&draft, path));
     renamed.inspect_err(|_| drop(fs::remove_file(&draft)))?;
     path.ancestors().skip(1).take(depth).try_for_each(|folder| File::open(folder)?.sync_all())
 }
@@ -136,10 +154,10 @@ fn new_draft(path: &std::path::Path) -> io::Result<(File, PathBuf)> {
     }
 }
 
-fn write(mut file: File, parts: &PutPayload) -> io::Result<()> {
+fn write(mut file: File, parts: &PutPayload, rest: Rest) -> io::Result<()> {
     bypass_cache(&file);
     let length = parts.content_length();
-    let room = length.next_multiple_of(BLOCK_BYTES).min(WRITE_BYTES);
+    let room = length.next_multiple_of(BLOCK_BYTES).min(CHUNK_BYTES);
     let (mut memory, start) = aligned(room);
     let (buffer, mut filled) = (&mut memory[start..start + room], 0);
     for mut part in parts.iter().map(|part| &part[..]) {
@@ -147,6 +165,7 @@ fn write(mut file: File, parts: &PutPayload) -> io::Result<()> {
             filled += part.read(&mut buffer[filled..])?;
             if filled == room {
                 file.write_all(buffer)?;
+                rest.after(room);
                 filled = 0;
             }
         }
@@ -157,14 +176,17 @@ fn write(mut file: File, parts: &PutPayload) -> io::Result<()> {
 }
 
 /// Short if the file has shrunk.
-fn read(mut file: &File, length: usize) -> io::Result<Bytes> {
+fn read(mut file: &File, length: usize, rest: Rest) -> io::Result<Bytes> {
     bypass_cache(file);
     let room = length.next_multiple_of(BLOCK_BYTES);
     let ((mut memory, start), mut filled) = (aligned(room), 0);
     while filled < length {
-        match file.read(&mut memory[start + filled..start + room]) {
+        match file.read(&mut memory[start + filled..start + room.min(filled + CHUNK_BYTES)]) {
             Ok(0) => break,
-            Ok(count) => filled += count,
+            Ok(count) => {
+                filled += count;
+                rest.after(count);
+            }
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             Err(error) => return Err(error),
         }
@@ -193,13 +215,15 @@ mod tests {
     fn a_file_of_any_length_has_just_its_bytes_however_they_are_cut_into_parts() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("chapter/segment");
-        for length in [0, 1, BLOCK_BYTES, BLOCK_BYTES + 1, WRITE_BYTES, 2 * WRITE_BYTES + 5, 7] {
+        for length in [0, 1, BLOCK_BYTES, BLOCK_BYTES + 1, CHUNK_BYTES, 2 * CHUNK_BYTES + 5, 7] {
             let bytes = Bytes::from_iter((0..length).map(|at| (at % 251) as u8));
-            for part_bytes in [1_000, WRITE_BYTES + 1] {
+            for part_bytes in [1_000, CHUNK_BYTES + 1] {
                 let parts = bytes.chunks(part_bytes).map(|part| bytes.slice_ref(part));
-                put(&path, 2, &parts.collect()).unwrap();
+                put(&path, 2, &parts.collect(), Rest::default()).unwrap();
                 assert!(fs::read(&path).unwrap() == bytes);
-                assert!(read(&File::open(&path).unwrap(), length).unwrap() == bytes);
+                assert!(
+                    read(&File::open(&path).unwrap(), length, Rest::default()).unwrap() == bytes
+                );
             }
         }
         assert_eq!(fs::read_dir(path.parent().unwrap()).unwrap().count(), 1);

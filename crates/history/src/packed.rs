@@ -4,7 +4,7 @@
 use crate::pack::{Packer, Tables};
 use crate::segment::{self, CHAPTER_TICKS, FRAME_HEAD_BYTES, Frame, Kind, MAGIC_BYTES, Span};
 use bytes::Bytes;
-use hollowmere_protocol::{Certificate, Hash, Tick, decode_first};
+use hollowmere_protocol::{Certificate, Hash, Header, Tick, decode_first};
 use object_store::PutPayload;
 
 const MAGIC: &[u8; MAGIC_BYTES] = b"HMPACKS1";
@@ -53,7 +53,7 @@ impl PackedBuilder {
         let tables = Tables::parse(&parts[1]).ok_or(Unpackable(span.first))?;
         let opened = Opened { first: span.first, tables, entries: parts[2..].to_vec() };
         for tick in span.first.through(span.last) {
-            opened.frame(tick, &self.world).ok_or(Unpackable(tick))?;
+            opened.header(tick, &self.world).ok_or(Unpackable(tick))?;
         }
         self.sealed.push((span, parts.into_iter().collect()));
         Ok(())
@@ -80,6 +80,14 @@ impl Opened {
             && end.is_some_and(|end| end.starts_with(&(bytes.len() as u32).to_le_bytes()))
     }
 
+    /// That of [`Self::frame`], for less work.
+    pub fn header(&self, tick: Tick, world: &Hash) -> Option<Header> {
+        let (head, header, packed) = split_entry(self.entries.get((tick - self.first) as usize)?)?;
+        let is_sound =
+            (header.tick, header.world) == (tick, *world) && unpacks_to(&self.tables, packed, head);
+        is_sound.then_some(header)
+    }
+
     pub fn frame(&self, tick: Tick, world: &Hash) -> Option<Frame> {
         let mut bytes = Vec::new();
         unpack_entry(&self.tables, self.entries.get((tick - self.first) as usize)?, &mut bytes)?;
@@ -100,9 +108,26 @@ pub(crate) fn unpack_entries(tables: &Tables, entries: &[Bytes], bytes_max: usiz
     frames.into()
 }
 
+/// Whether the packed tick gives the frame that starts with `head`: its length, checksum and certificate.
+/// The frame is hashed as it comes, so that it never leaves the core's cache.
+pub(crate) fn unpacks_to(tables: &Tables, packed: &[u8], head: &[u8]) -> bool {
+    const STEP_BYTES: usize = 64 << 10;
+    let Some((_, header, [])) = split_entry(head) else { return false };
+    let (mut hasher, mut unhashed) = (segment::FRAME.hasher(), head[FRAME_HEAD_BYTES..].to_vec());
+    let unpacked = tables.unpack_through(header.tick, packed, &mut unhashed, |unhashed| {
+        if unhashed.len() >= STEP_BYTES {
+            hasher.update(unhashed.drain(..STEP_BYTES).as_slice());
+        }
+    });
+    let length = u32::try_from(hasher.update(&unhashed).count()).ok();
+    unpacked.and(length).is_some_and(|length| {
+        head.starts_with(&[&length.to_le_bytes(), &hasher.finalize().as_bytes()[..16]].concat())
+    })
+}
+
 /// Appends a frame, whose length is checked and whose checksum is not.
 fn unpack_entry(tables: &Tables, entry: &[u8], out: &mut Vec<u8>) -> Option<()> {
-    let ((head, tick, packed), start) = (split_entry(entry)?, out.len());
+    let ((head, Header { tick, .. }, packed), start) = (split_entry(entry)?, out.len());
     out.extend_from_slice(head);
     tables.unpack(tick, packed, out).filter(|()| Some(out.len() - start) == frame_bytes(entry))
 }
@@ -112,9 +137,9 @@ fn frame_bytes(entry: &[u8]) -> Option<usize> {
     FRAME_HEAD_BYTES.checked_add(u32::from_le_bytes(*entry.first_chunk()?) as usize)
 }
 
-/// Splits a frame or an entry after its certificate, and names its tick.
-fn split_entry(entry: &[u8]) -> Option<(&[u8], Tick, &[u8])> {
+/// Splits a frame or an entry after its certificate, and gives its header.
+pub(crate) fn split_entry(entry: &[u8]) -> Option<(&[u8], Header, &[u8])> {
     let mut rest = entry.get(FRAME_HEAD_BYTES..)?;
     let certificate: Certificate = decode_first(&mut rest).ok()?;
-    Some((&entry[..entry.len() - rest.len()], certificate.header.tick, rest))
+    Some((&entry[..entry.len() - rest.len()], certificate.header, rest))
 }

@@ -6,26 +6,36 @@ use crate::pack::Tables;
 use crate::segment::{self, Draft, FRAME_HEAD_BYTES, Frame, Kind, Span, Stretch};
 use crate::{ARCHIVE_TIME_MAX, Shared, packed};
 use bytes::Bytes;
-use hollowmere_protocol::{Certified, Inputs, Receipts, Tick, TickRecord, encode};
+use hollowmere_protocol::{Certificate, Certified, Inputs, Receipts, Tick, TickRecord, encode};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use tokio::sync::oneshot;
 
 /// A pack's tables have 4 MB at peak.
 pub(crate) const TABLES_CACHE_BYTES: usize = 16 << 20;
-const FRAMES_CACHE_BYTES: usize = 32 << 20;
+const FRAMES_CACHE_BYTES: usize = 64 << 20;
 
 pub(crate) struct Unpacked {
     /// By their segment's first tick.
     tables: Mutex<Cache<(Span, Arc<Tables>)>>,
     /// Frames with good checksums, since peers ask for a tick piece by piece.
     frames: Mutex<Cache<Bytes>>,
+    /// By a tick's last bits. Requests for its pieces come together, and only the first must unpack it.
+    turns: [tokio::sync::Mutex<()>; 16],
 }
 
 impl Default for Unpacked {
     fn default() -> Self {
         let (tables, frames) = (Cache::new(TABLES_CACHE_BYTES), Cache::new(FRAMES_CACHE_BYTES));
-        Self { tables: Mutex::new(tables), frames: Mutex::new(frames) }
+        Self { tables: Mutex::new(tables), frames: Mutex::new(frames), turns: Default::default() }
+    }
+}
+
+impl Unpacked {
+    /// Only the read of a piece waits for one.
+    async fn turn(&self, stretch: Stretch) -> Option<tokio::sync::MutexGuard<'_, ()>> {
+        stretch.window?;
+        Some(self.turns[stretch.from.0 as usize % self.turns.len()].lock().await)
     }
 }
 
@@ -68,7 +78,7 @@ impl Shared {
     }
 
     /// Holds the first frame against its certificate.
-    pub(crate) async fn verify(
+    async fn verify(
         &self,
         Frames { frames, origin, .. }: Frames,
     ) -> Option<(TickRecord, Certified, Receipts)> {
@@ -83,6 +93,16 @@ impl Shared {
             self.note_bad(tick, origin);
         }
         verified
+    }
+
+    /// The same, for one who keeps only the certificate. So no verb or outcome need be copied.
+    pub(crate) async fn verify_at_leisure(&self, read: Frames) -> Option<Certificate> {
+        let (founding, frame) = (self.config.founding.clone(), read.frames[0].clone());
+        if !self.at_leisure(move || frame.is_certified(&founding)).await {
+            self.note_bad(read.frames[0].tick, read.origin);
+            return None;
+        }
+        read.frames[0].certificate()
     }
 
     /// At least one frame, of `from` and the ticks after it, with good checksums.
@@ -143,6 +163,7 @@ impl Shared {
                 0,
             ));
         }
+        let _turn = self.unpacked.turn(stretch).await;
         if let Some(frame) =
             self.unpacked.frames.lock().get(stretch.from).filter(|_| stretch.window.is_some())
         {
@@ -180,6 +201,7 @@ impl Shared {
                 .in_turn(async move { Ok((archive.read_part(span, stretch).await?, 0)) })
                 .await;
         }
+        let _turn = self.unpacked.turn(stretch).await;
         let cached = stretch.window.and_then(|_| self.unpacked.frames.lock().get(stretch.from));
         if let Some(frame) = cached {
             return Some(Ok((stretch.cut(&frame), 0)));

@@ -13,7 +13,7 @@ use object_store::PutPayload;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-const FRAME: Domain = Domain::named("hollowmere/frame");
+pub(crate) const FRAME: Domain = Domain::named("hollowmere/frame");
 /// The record's length, then its checksum.
 pub(crate) const FRAME_HEAD_BYTES: usize = 4 + 16;
 pub(crate) const MAGIC_BYTES: usize = 8;
@@ -100,8 +100,12 @@ impl Frame {
         Some(self.certificate()?.header.epoch)
     }
 
+    /// Copies no verb and no outcome. These are counted first, as in [`decode_record`].
     pub fn is_certified(&self, founding: &Founding) -> bool {
-        decode_record(&self.record_bytes()).is_some_and(|it| it.verify(founding).is_ok())
+        let record = self.record_bytes();
+        split_record(&record)
+            .is_some_and(|[_, inputs, outcomes]| outcomes.starts_with(&inputs[..4]))
+            && TickRecord::decode(record).is_ok_and(|it| it.verify(founding).is_ok())
     }
 }
 
@@ -114,6 +118,12 @@ pub(crate) fn decode_record(mut bytes: &[u8]) -> Option<TickRecord> {
     Some(TickRecord { certificate, inputs, outcomes: decode(bytes).ok()? })
 }
 
+/// The same without an allocation for each verb and outcome. They keep the whole buffer alive.
+pub(crate) fn decode_record_in_place(bytes: Bytes) -> Option<TickRecord> {
+    let [_, inputs, outcomes] = split_record(&bytes)?.map(<[u8]>::first_chunk::<4>);
+    if inputs == outcomes { TickRecord::decode(bytes).ok() } else { None }
+}
+
 /// A record's encoded certificate, inputs and outcomes. Of each action only its verb's length is read.
 pub(crate) fn split_record(record: &[u8]) -> Option<[&[u8]; 3]> {
     const LENGTH_AT: usize = Action::HEAD_BYTES - size_of::<Signature>() - size_of::<u32>();
@@ -121,6 +131,8 @@ pub(crate) fn split_record(record: &[u8]) -> Option<[&[u8]; 3]> {
     decode_first::<Certificate>(&mut rest).ok()?;
     let (certificate, body) = record.split_at(record.len() - rest.len());
     for _ in 0..decode_first::<u32>(&mut rest).ok()? {
+        // Each step depends on the last, so without this the walk would wait for one cache line after another.
+        std::hint::black_box([2_048, 2_112].map(|ahead| rest.get(ahead).copied()));
         let verb_bytes = u32::from_le_bytes(*rest.get(LENGTH_AT..)?.first_chunk()?);
         rest = rest.get(Action::HEAD_BYTES..)?.get(verb_bytes as usize..)?;
     }
@@ -321,19 +333,24 @@ fn open(span: Span, bytes: &Bytes, world: &Hash) -> Option<Vec<Frame>> {
     (is_whole && table_of(&frames) == (span, bytes.slice(..start))).then_some(frames)
 }
 
-/// A segment's headers, if every byte is as it was sealed and each frame `passes`.
+/// A segment's headers, if every byte is as it was sealed and, given a founding record, each frame is certified.
 pub(crate) fn headers(
     span: Span,
     bytes: &Bytes,
     world: &Hash,
-    passes: impl Fn(&Frame) -> bool,
+    founding: Option<&Founding>,
 ) -> Option<Vec<Header>> {
+    let passes = |frame: &Frame| founding.is_none_or(|founding| frame.is_certified(founding));
     let header = |frame: Frame| Some(frame.certificate().filter(|_| passes(&frame))?.header);
     if span.kind == Kind::Plain {
         return open(span, bytes, world)?.into_iter().map(header).collect();
     }
     let opened = Opened::new(span, bytes).filter(|_| Opened::has_sound_ends(span, bytes))?;
-    span.first.through(span.last).map(|tick| header(opened.frame(tick, world)?)).collect()
+    let header = |tick| match founding {
+        Some(_) => header(opened.frame(tick, world)?),
+        None => opened.header(tick, world),
+    };
+    span.first.through(span.last).map(header).collect()
 }
 
 /// The frames that can be had from a segment, which may be damaged.

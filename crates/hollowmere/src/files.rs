@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use hollowmere_client::durable::{self, Readers};
 use hollowmere_protocol::Founding;
 use rustix::fs::{Mode, OFlags};
 use serde::{Serialize, de::DeserializeOwned};
@@ -59,17 +60,13 @@ pub fn write_output(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
 /// Follows no link, since a stranger may have put one into a shared folder, and aimed it at a key.
 pub fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     let json = serde_json::to_string_pretty(value)? + "\n";
-    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::NOFOLLOW;
-    let write = || {
-        let file = rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?;
-        let mut file = fs::File::from(file);
-        file.write_all(json.as_bytes())?;
-        // A pipe or a device cannot be synced, and must not be replaced.
-        if file.metadata()?.is_file() {
-            file.sync_all()?;
-            hollowmere_client::durable::sync_parent(path)?;
+    let write = || match fs::symlink_metadata(path) {
+        // A pipe or a device must not be replaced.
+        Ok(about) if !about.is_file() => {
+            let flags = OFlags::WRONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            fs::File::from(rustix::fs::open(path, flags, Mode::empty())?).write_all(json.as_bytes())
         }
-        io::Result::Ok(())
+        _ => durable::replace(path, json.as_bytes(), Readers::All),
     };
     write().with_context(|| match path.is_symlink() {
         true => format!("cannot write {}, which is a link; remove it", path.display()),

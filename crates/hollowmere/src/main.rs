@@ -3,7 +3,7 @@ use std::process::ExitCode;
 use hollowmere::commands::Command;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: hollowmere::memory::Allocator = hollowmere::memory::Allocator;
 
 fn main() -> ExitCode {
     hollowmere::main(Command::run)

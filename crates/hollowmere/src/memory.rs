@@ -1,6 +1,10 @@
 //! A witness frees and needs much the same memory in every tick. The allocator would give it back
 //! after a second, and the kernel would then clear it again, page by page.
 
+mod allocator;
+
+pub use allocator::Allocator;
+
 use libmimalloc_sys::{mi_option_set, mi_option_t};
 
 /// `mi_option_purge_delay` in `mimalloc.h`. The bindings have no name for it.

@@ -4,6 +4,7 @@ use hollowmere_protocol::{ChangeKind, Committee, Founding, Resize, Tick, Witness
 use hollowmere_state::{
     World, election,
     motion::{Candidate, Motion},
+    removal::spares_history,
 };
 
 /// What the motion would do, as in "votes to ...".
@@ -33,11 +34,24 @@ pub fn motion(motion: &Motion, committee: &Committee) -> String {
 }
 
 /// The lines of `hollowmere status` for the change that is accepted, and for each standing motion.
-pub fn lines(world: Option<&World>, committee: &Committee, tick: Tick) -> Vec<String> {
+pub fn lines(
+    world: Option<&World>,
+    founding: &Founding,
+    committee: &Committee,
+    tick: Tick,
+) -> Vec<String> {
     let tally = world.into_iter().flat_map(|world| election::tally(world, committee, tick));
+    let thins_history = |motion: &Motion| {
+        let (Motion::Remove { seats }, Some(world)) = (motion, world) else { return false };
+        !spares_history(world, &Vec::from_iter(seats.iter().map(|&it| it.into())), tick, founding)
+    };
     let nominees = tally.map(|(it, voters)| {
         let (count, quorum, deed) = (voters.len(), committee.quorum(), motion(&it, committee));
         match election::stayers_lacking(&it, &voters, committee.size()) {
+            _ if thins_history(&it) => format!(
+                "nominee  {count} of {quorum} votes {deed}; shared history cannot spare them, so \
+                 vote again once it has its slack"
+            ),
             0 => format!("nominee  {count} of {quorum} votes {deed}"),
             more => format!(
                 "nominee  {count} of {quorum} votes {deed}; {more} more of those who stay must vote"

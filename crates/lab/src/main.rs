@@ -5,14 +5,14 @@ use std::{io::IsTerminal, path::PathBuf, process::ExitCode};
 use anyhow::Result;
 use clap::Parser;
 use hollowmere_lab::{
-    bots, sim,
+    sim,
     trial::{self, many},
     workload::Workload,
 };
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: hollowmere::memory::Allocator = hollowmere::memory::Allocator;
 
 /// Trials, simulations and checks of Hollowmere's promises.
 #[derive(Parser)]
@@ -33,7 +33,7 @@ enum Command {
     /// The shipped program's commands, for a test that cannot name that program.
     #[command(subcommand, hide = true)]
     Shipped(Box<hollowmere::commands::Command>),
-    Bots(bots::Args),
+    Bots(trial::shard::Shard),
     /// Judges the records in a run's folder again, also those gathered from many machines.
     Check {
         dir: PathBuf,
@@ -56,7 +56,7 @@ fn run(command: Command) -> Result<bool> {
         }
         Command::Attack(args) => hollowmere_lab::attacks::run(&args),
         Command::Shipped(command) => command.run().map(|()| true),
-        Command::Bots(args) => bots::run(&args).map(|()| true),
+        Command::Bots(shard) => shard.run().map(|()| true),
         Command::Trial(args) => trial::run(&args),
         Command::Sim(args) => sim::run(&args),
         Command::Leaders(args) => sim::leaders::run(&args).map(|()| true),

@@ -9,8 +9,6 @@ use std::{
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::check::Excuses;
-
 pub const WORKLOAD: &str = "workload.toml";
 pub const FOUNDING: &str = "founding.json";
 pub const RUN: &str = "run.json";
@@ -30,7 +28,7 @@ pub const FOLLOWER: &str = "follower";
 /// What the processes share of [the witnesses' links](crate::faults::cards) while they run.
 pub const CARDS: &str = "cards";
 pub const ARCHIVE: &str = "archive";
-/// The [`Inside`] of a simulated run.
+/// What the simulator saw inside its witnesses.
 pub const INSIDE: &str = "inside.json";
 
 /// The contents of [`RUN`].
@@ -89,38 +87,6 @@ pub struct Crash {
     pub at_ms: u64,
     pub witness: usize,
     pub status: String,
-}
-
-/// What was seen inside the witnesses. Of a trial's, only their logs tell.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Inside {
-    /// A world outlives a witness that panics, so no other record need show it.
-    /// A process that ended by itself is listed here too.
-    pub panics: Vec<String>,
-    /// Whether the world stood still after the last act, a loss of power everywhere at once.
-    pub stalled_after_blackout: bool,
-    /// Those that the simulator's own checks granted.
-    pub excuses: Excuses,
-}
-
-impl Inside {
-    pub fn read(run: &Path) -> Result<Self> {
-        let simulated = run.join(INSIDE);
-        let mut inside = if simulated.exists() { read_json(&simulated)? } else { Self::default() };
-        for path in ["log", "log.end"].into_iter().flat_map(|name| witness_files(run, name)) {
-            let log = fs::read(path)?;
-            // The place of a panic ends its line, and its message is on the next.
-            for panic in String::from_utf8_lossy(&log).split(" panicked at ").skip(1) {
-                inside.panics.push(Vec::from_iter(panic.lines().take(2)).join(" "));
-            }
-        }
-        if run.join(CRASHES).exists() {
-            for Crash { witness, status, .. } in read_json::<Vec<Crash>>(&run.join(CRASHES))? {
-                inside.panics.push(format!("witness {witness} stopped by itself ({status})"));
-            }
-        }
-        Ok(inside)
-    }
 }
 
 /// Where the records about one witness are kept.

@@ -62,7 +62,14 @@ fn fates_of_those_inside(played: &Played) -> (u64, usize, usize) {
 
 #[test]
 fn those_who_are_playing_notice_nothing_of_a_rush() {
-    let (wait_ms, left, all) = fates_of_those_inside(&rush(""));
+    let played = rush("");
+    let (wait_ms, left, all) = fates_of_those_inside(&played);
+    let phases = sim::judge(&played).unwrap().report.phases;
+    let reported = Vec::from_iter(phases.iter().map(|it| it.already_playing_wait_ms?.p999));
+    assert!(
+        matches!(reported[..], [None, Some(ms), None] if ms.abs_diff(wait_ms) < 20),
+        "{reported:?}"
+    );
     assert!(wait_ms <= 1_400, "one waited {wait_ms} ms");
     assert!(left == 0 && (220..=240).contains(&all), "{left} left, and {all} played");
 }

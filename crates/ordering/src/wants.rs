@@ -6,6 +6,10 @@
 //! different batch. A peer answers in order until its budget is spent. So a few small batches come
 //! from every honest holder at once, and of a large backlog each sends a different part.
 //!
+//! Answers share each link with its owner's own batches, and links lose nothing. So asking again on a
+//! full link only makes more batches late, which are then asked for too. A peer whose own batches come
+//! late is therefore asked for no batch until they are on time again. A cheat can so excuse only itself.
+//!
 //! Whoever needs something says so again and again while it does. A want that nobody repeats lapses.
 
 use crate::{engine::View, lanes::Head, message::Wanted, witness_set::WitnessSet};
@@ -13,7 +17,7 @@ use hollowmere_host::time::Instant;
 use hollowmere_protocol::{Hash, WitnessId};
 use rand::{
     Rng,
-    seq::{IndexedRandom, SliceRandom},
+    seq::{IndexedRandom, IteratorRandom, SliceRandom},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,6 +27,17 @@ use std::{
 /// A missing batch is often just behind the message that names it.
 const GRACE: Duration = Duration::from_millis(15);
 const LAPSE: Duration = Duration::from_millis(1_500);
+/// A batch that its owner sent to all is late once it has been wanted for so long: more than a resend.
+const LATE: Duration = Duration::from_millis(300);
+/// A full link has drained once it has brought no batch for so long.
+const FULL_MEMORY: Duration = Duration::from_secs(1);
+/// If most peers' own batches came late within this time, a sweep asks for each batch only once. The
+/// copies would otherwise fill the link again as soon as it has drained.
+const LATE_MEMORY: Duration = Duration::from_secs(3);
+/// A batch that has been needed for so long may be asked of any holder, whatever its link seems like.
+const OVERDUE: Duration = Duration::from_secs(3);
+/// After so long without them, the answers to a sweep have ended.
+const LULL: Duration = Duration::from_millis(70);
 /// A cut is small, and a bid, a vote or a certificate waits for it. If only the honest third of its
 /// quorum holds it, so many peers include one of those in all but one case of 25,000.
 const CUT_PEERS: usize = 25;
@@ -56,6 +71,10 @@ pub struct Want {
 }
 
 impl Want {
+    pub fn is_late(&self, now: Instant) -> bool {
+        now >= self.since + LATE
+    }
+
     fn is_needed_batch(&self) -> bool {
         self.needed && matches!(self.wanted, Wanted::Batches { .. })
     }
@@ -65,6 +84,7 @@ impl Want {
     }
 }
 
+#[derive(Default)]
 pub struct Wants {
     lane_count: usize,
     wants: BTreeMap<Name, Want>,
@@ -73,6 +93,14 @@ pub struct Wants {
     is_hurried: bool,
     /// When each peer last sent a batch that was needed.
     helped_at: BTreeMap<WitnessId, Instant>,
+    /// The peers whose own last batch came late, and when their links last brought any.
+    full_links: BTreeMap<WitnessId, Instant>,
+    /// When each peer's own batch last came late, within [`LATE_MEMORY`].
+    late_at: BTreeMap<WitnessId, Instant>,
+    /// Since a sweep that asked for few copies: when each peer last answered.
+    answered_at: Option<BTreeMap<WitnessId, Instant>>,
+    /// No batch is asked for, though one that is wanted is still let in.
+    pub is_left_to_history: bool,
 }
 
 /// A batch's lane and height are part of its name. With the digest alone, a cheat could announce a
@@ -85,8 +113,7 @@ pub enum Name {
 
 impl Wants {
     pub fn new(lane_count: usize) -> Self {
-        let (wants, sweep_at, is_hurried, helped_at) = Default::default();
-        Self { lane_count, wants, sweep_at, is_hurried, helped_at }
+        Self { lane_count, ..Self::default() }
     }
 
     pub fn want(&mut self, wanted: Wanted, needed: bool, holder: Option<WitnessId>, now: Instant) {
@@ -164,6 +191,25 @@ impl Wants {
         Some(want)
     }
 
+    /// A batch has come from this peer. Only of one that the peer sent to all is it known whether it `is_late`.
+    pub fn handle_arrival(&mut self, from: WitnessId, is_late: Option<bool>, now: Instant) {
+        if is_late == Some(true) {
+            self.late_at.insert(from, now);
+        }
+        let was_full = self.full_links.remove(&from).is_some();
+        if is_late.unwrap_or(was_full) {
+            self.full_links.insert(from, now);
+        }
+        // While more peers than may cheat are still answering, the next sweep would only queue behind them.
+        if let Some(answered_at) = self.answered_at.as_mut().filter(|_| is_late.is_none()) {
+            answered_at.insert(from, now);
+            answered_at.retain(|_, at| now < *at + LULL);
+            if 3 * answered_at.len() > self.lane_count {
+                self.sweep_at = self.sweep_at.max(now + LULL);
+            }
+        }
+    }
+
     /// Narrows a want for a chain to its head, and wants the rest from `next_missing` down, which
     /// is given the height that the chain ends above.
     pub fn split(&mut self, name: Name, next_missing: impl FnOnce(u64) -> Option<Head>) {
@@ -204,9 +250,15 @@ impl Wants {
         let is_hurried = now >= self.sweep_at && std::mem::take(&mut self.is_hurried);
         let mut asks = BTreeMap::<_, Vec<_>>::new();
         let (mut swept, mut lacking_lanes) = (Vec::new(), WitnessSet::default());
+        self.full_links.retain(|_, at| now < *at + FULL_MEMORY);
         for want in self.wants.values_mut() {
+            let is_cut = matches!(want.wanted, Wanted::Cut(_));
+            let may_ask = |peer: &WitnessId| {
+                is_cut || !self.is_left_to_history && !self.full_links.contains_key(peer)
+            };
+            let likely_holders = |wanted| likely_holders(wanted).into_iter().filter(may_ask);
             let is_due = now >= want.ask_at && (!want.awaits_sweep() || now >= self.sweep_at);
-            let mut peers = BTreeSet::from_iter(want.holder);
+            let mut peers = BTreeSet::from_iter(want.holder.filter(may_ask));
             if is_hurried && want.is_needed_batch() || is_due && want.awaits_sweep() {
                 peers.extend(likely_holders(&want.wanted));
                 swept.push((want.since, want.wanted, WitnessSet::from_iter(peers)));
@@ -217,7 +269,8 @@ impl Wants {
                 }
             } else if is_due {
                 if want.needed && (want.is_asked || want.holder.is_none()) {
-                    let (mut likely, mut count) = (likely_holders(&want.wanted), CUT_PEERS);
+                    let (mut likely, mut count) =
+                        (Vec::from_iter(likely_holders(&want.wanted)), CUT_PEERS);
                     if let Wanted::Batches { lane, .. } = want.wanted {
                         // The owner has failed to deliver this batch once, so it does not get the single try.
                         likely.retain(|&peer| peer != lane);
@@ -240,7 +293,20 @@ impl Wants {
             let is_helper =
                 |peer| self.helped_at.get(&peer).is_some_and(|&at| now < at + 2 * retry);
             let is_behind = lacking_lanes.count() > self.lane_count / 2;
-            Self::sweep(swept, is_behind, is_helper, rng, &mut asks);
+            self.late_at.retain(|_, at| now < *at + LATE_MEMORY);
+            let is_short = 2 * self.late_at.len() >= self.lane_count;
+            let copies = if is_short { Some(1) } else { is_behind.then_some(BEHIND_COPIES) };
+            self.answered_at = copies.map(|_| BTreeMap::new());
+            // Cheats can draw every scarce copy to themselves, so one request goes by lot.
+            if !self.is_left_to_history && (is_short || !self.full_links.is_empty()) {
+                let overdue = swept.iter().filter(|(since, ..)| now >= *since + OVERDUE);
+                if let Some(&(_, wanted, _)) = overdue.choose(rng)
+                    && let Some(&peer) = likely_holders(&wanted).choose(rng)
+                {
+                    asks.entry(peer).or_default().push(wanted);
+                }
+            }
+            Self::sweep(swept, copies, is_helper, rng, &mut asks);
         }
         asks
     }
@@ -249,7 +315,7 @@ impl Wants {
     /// peer is asked for its own hand, and then for its neighbours'.
     fn sweep(
         mut swept: Vec<(Instant, Wanted, WitnessSet)>,
-        is_behind: bool,
+        copies: Option<usize>,
         is_helper: impl Fn(WitnessId) -> bool,
         rng: &mut impl Rng,
         asks: &mut BTreeMap<WitnessId, Vec<Wanted>>,
@@ -260,7 +326,7 @@ impl Wants {
         });
         let holders = swept.iter().fold(WitnessSet::default(), |all, (.., some)| all | *some);
         let mut peers = Vec::from_iter(holders.iter());
-        let mut copies_left = vec![if is_behind { BEHIND_COPIES } else { usize::MAX }; swept.len()];
+        let mut copies_left = vec![copies.unwrap_or(usize::MAX); swept.len()];
         peers.shuffle(rng);
         peers.sort_by_key(|&peer| !is_helper(peer));
         let helper_count = peers.partition_point(|&peer| is_helper(peer));
@@ -271,8 +337,8 @@ impl Wants {
             let hands = (place..place + hand_count).map(|hand| hand % hand_count);
             let dealt = hands.flat_map(|hand| (hand..swept.len()).step_by(hand_count));
             let held = dealt.filter(|&at| swept[at].2.contains(peer) && copies_left[at] > 0);
-            let even_count = (BEHIND_COPIES * swept.len()).div_ceil(peers.len());
-            let count = if is_behind { even_count.min(SWEEP_WANTS_MAX) } else { SWEEP_WANTS_MAX };
+            let even_count = copies.map(|copies| (copies * swept.len()).div_ceil(peers.len()));
+            let count = even_count.unwrap_or(usize::MAX).min(SWEEP_WANTS_MAX);
             for at in Vec::from_iter(held.take(count.max(swept.len().div_ceil(hand_count)))) {
                 copies_left[at] -= 1;
                 asks.entry(peer).or_default().push(swept[at].1);
@@ -304,6 +370,65 @@ mod tests {
             });
             assert_eq!(tries, counts);
         }
+    }
+
+    #[test]
+    fn a_link_stays_full_while_answers_come_and_until_its_owners_batch_is_on_time() {
+        let (mut wants, rng) = (Wants::new(4), &mut StdRng::seed_from_u64(1));
+        let arrivals = [Some(true), None, None, None, Some(false), None];
+        let asked = arrivals.into_iter().zip((0..).step_by(700)).map(|(is_late, ms)| {
+            let now = Instant::from_ms(ms);
+            wants.want(batch(1), true, Some(0), now);
+            wants.handle_arrival(0, is_late, now);
+            wants.poll(now + GRACE, RETRY, rng, |_| vec![0, 2]).contains_key(&0)
+        });
+        assert_eq!(Vec::from_iter(asked), [false, false, false, false, true, true]);
+    }
+
+    #[test]
+    fn every_holder_is_asked_in_the_end_though_its_link_seems_full_and_a_cheat_takes_each_copy() {
+        let (mut wants, rng) = (Wants::new(4), &mut StdRng::seed_from_u64(1));
+        let mut asked = BTreeSet::new();
+        for now in (0..40).map(|sweep| Instant::default() + RETRY * sweep) {
+            wants.want(batch(1), true, None, now);
+            wants.handle_arrival(0, Some(true), now);
+            [true, false]
+                .into_iter()
+                .for_each(|is_late| wants.handle_arrival(2, Some(is_late), now));
+            asked.extend(wants.poll(now + GRACE, RETRY, rng, |_| vec![0, 2]).into_keys());
+        }
+        assert_eq!(asked, [0, 2].into());
+    }
+
+    #[test]
+    fn a_witness_that_lacks_most_lanes_sweeps_again_only_once_the_honest_have_answered() {
+        let sweeps_again = |answering_count| {
+            let (mut wants, rng) = (Wants::new(64), &mut StdRng::seed_from_u64(1));
+            (0..50).for_each(|lane| wants.want(batch(lane), true, Some(0), Instant::default()));
+            wants.hurry();
+            wants.poll(Instant::default(), RETRY, rng, |_| (0..63).collect());
+            let now = Instant::default() + RETRY;
+            (0..answering_count).for_each(|peer| wants.handle_arrival(peer, None, now));
+            !wants.poll(now, RETRY, rng, |_| (0..63).collect()).is_empty()
+        };
+        assert_eq!([21, 22].map(sweeps_again), [true, false]);
+    }
+
+    #[test]
+    fn a_link_that_has_just_drained_is_not_filled_with_copies_and_no_third_can_feign_that() {
+        let copy_count = |late_count, ms| {
+            let (mut wants, rng) = (Wants::new(64), &mut StdRng::seed_from_u64(1));
+            let now = Instant::from_ms(ms);
+            (0..late_count)
+                .for_each(|peer| wants.handle_arrival(peer, Some(true), Instant::default()));
+            wants.want(batch(1), true, Some(0), now);
+            wants.hurry();
+            wants.poll(now, RETRY, rng, |_| (0..43).collect()).len()
+        };
+        assert_eq!(
+            [copy_count(32, 2_000), copy_count(21, 2_000), copy_count(32, 3_000)],
+            [1, 43, 43]
+        );
     }
 
     #[test]

@@ -10,10 +10,15 @@ pub(crate) const BATCH: usize = 32;
 /// Starts to bring all of `value` into the cache, and does not wait for it.
 #[inline]
 pub(crate) fn prefetch<T: ?Sized>(value: &T) {
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// Starts to bring these bytes into the processor's cache. Their addresses need not be valid.
+#[inline]
+pub fn prefetch_bytes(start: *const u8, length: usize) {
     const LINE_BYTES: usize = 64;
-    let start = std::ptr::from_ref(value).cast::<u8>();
     let mut line = start.wrapping_sub(start.addr() % LINE_BYTES);
-    while line < start.wrapping_add(size_of_val(value)) {
+    while line < start.wrapping_add(length) {
         prefetch_line(line);
         line = line.wrapping_add(LINE_BYTES);
     }

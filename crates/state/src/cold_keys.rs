@@ -3,7 +3,7 @@
 //!
 //! The card's key adopts it, so a thief of that key could adopt one too. An adoption therefore needs a
 //! notice, which any other word of the card's key begins again. A thief can block the owner, but cannot
-//! win while the owner's witness has the seat's lane. Only in a seat's first minutes does an adoption count at once.
+//! win while the owner's witness reaches an honest door. Only in a seat's first minutes does an adoption count at once.
 //!
 //! All seats share one record, which is read only in ticks that have a ballot or begin an epoch.
 
@@ -11,6 +11,7 @@ use crate::{
     Records, Storage,
     amendment::voter_id,
     ballot::{TAG, is_cast, tagged, untagged},
+    pledges,
     succession::nominator_id,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -117,6 +118,11 @@ pub fn of_verb(verb: &[u8]) -> Option<Option<PublicKey>> {
     decode(verb.strip_prefix(&[VERB_TAG])?).ok()
 }
 
+/// Whether `action` names a cold key, and lives long enough to count if a door admits it for `tick`.
+pub fn is_lasting_word(action: &Action, tick: Tick) -> bool {
+    of_verb(&action.verb).is_some() && action.expiry > tick + Action::LIFE_TICKS / 4
+}
+
 /// The seat whose custody `action` changes in `tick`, and what that becomes.
 pub(crate) fn after(
     action: &Action,
@@ -163,6 +169,10 @@ pub(crate) fn count(
         let same_holders_since = founding.committees.at(tick).epoch();
         let mut keys =
             ColdKeys::of(storage).unwrap_or(ColdKeys { same_holders_since, seats: Vec::new() });
+        // A founder's witness votes on sharing just before an adoption that needs no notice.
+        if custody.cold_key().is_some() && keys.custody(seat) != Custody::Hot {
+            pledges::forget_vote(storage, seat, tick, founding);
+        }
         keys.set(seat, custody);
         storage.set_record(COLD_KEYS_ID, tagged(&keys));
         // The last key's ballots may be a thief's. Numbers start high, so that no ballot counts again

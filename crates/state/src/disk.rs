@@ -35,6 +35,14 @@ pub trait Disk: Send + Sync + 'static {
     /// Atomic, and durable when it returns.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove(&self, name: &str) -> io::Result<()>;
+    /// A kill or a loss of power leaves the file's old contents or these. Durable when it returns.
+    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let draft = format!("{name}.new");
+        let _ = self.remove(&draft);
+        self.write(&draft, 0, bytes)?;
+        self.sync(&draft)?;
+        self.rename(&draft, name)
+    }
     /// Leaves the disk to others for a moment.
     fn rest(&self) {}
 }

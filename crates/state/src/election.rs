@@ -9,6 +9,7 @@ use crate::{
     ballot::{TAG, is_cast, last_sequence, tagged, untagged},
     cold_keys::{ColdKeys, Custody},
     motion::{Candidate, Motion, Motions, VERB_TAG, Vote},
+    removal::spares_history,
     succession::{Acceptance, nominator_id},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -148,6 +149,12 @@ pub(crate) fn count(
         .enumerate()
         .filter_map(|(at, it)| Some((at, election.change_for(it)?)))
         .filter(|(at, kind)| *at < by_quorum.len() || is_owners_card(kind, actions, storage, tick))
+        .filter(|(_, kind)| match kind {
+            ChangeKind::Resize(Resize::Remove(seats)) => {
+                spares_history(storage, seats, tick, founding)
+            }
+            _ => true,
+        })
         .find(|(_, kind)| founding.check_change(tick, kind).is_ok());
     if change.as_ref().is_some_and(|(at, _)| *at >= by_quorum.len()) {
         election.rotation = committee.epoch().next();

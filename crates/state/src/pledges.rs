@@ -104,6 +104,20 @@ impl Statements {
     }
 }
 
+/// Deletes a seat's vote to share. Its pledge stays, and so does a vote to stop, which deletes nothing.
+pub(crate) fn forget_vote(
+    storage: &mut impl Storage,
+    seat: WitnessId,
+    tick: Tick,
+    founding: &Founding,
+) {
+    let all = Statements::of(storage.record(pledger_id(seat)), seat, tick, founding);
+    let Some(vote) = all.vote else { return };
+    // A thief may have left a number that no later vote exceeds.
+    let vote = (vote.value == Vote::Stop).then_some(Recorded { sequence: 0, ..vote });
+    storage.set_record(pledger_id(seat), Statements { vote, ..all }.record());
+}
+
 pub fn sharing(world: &World) -> Option<Sharing> {
     sharing_in(&world.record(SHARING_ID)?)
 }

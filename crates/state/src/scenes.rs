@@ -25,9 +25,6 @@ const LOOK_TICKS: u64 = 1 << LOOK_BITS;
 /// Enough for their new leaves to be hashed side by side.
 const SCENES_AT_ONCE: usize = 64;
 
-/// More than any tick has. A whole world's sights are sorted in rounds, which bounds their memory.
-const CHANGES_AT_ONCE: usize = 1 << 20;
-
 /// Less is quicker to copy than to look up.
 const SHARED_BYTES_MIN: usize = 16 << 10;
 
@@ -167,24 +164,13 @@ pub(crate) fn follow(
 ) -> (Scenes, SceneDeltas) {
     sights.extend(fade(scenes, (entities, tick), changed, threads));
     let change_areas = || {
-        let count: usize = sights.iter().map(|sights| sights.changes().len()).sum();
-        let round_count = count.div_ceil(CHANGES_AT_ONCE).next_power_of_two();
-        let (mut changes, mut changed) = (Vec::with_capacity(count / round_count), Vec::new());
-        for round in 0..round_count {
-            changes.clear();
-            for sights in &sights {
-                changes.extend(
-                    sights.changes().filter(|it| it.leaf as usize & (round_count - 1) == round),
-                );
-            }
-            threads.sort(&mut changes, |it| u64::from(it.leaf) << 32 | u64::from(it.key.0));
-            let areas = Vec::from_iter(changes.chunk_by(|a, b| a.leaf == b.leaf));
-            let batches = areas.chunks(SCENES_AT_ONCE).collect();
+        let mut changed = Vec::new();
+        Sights::by_area(&sights, |areas| {
             changed.reserve(areas.len());
+            let batches = areas.chunks_mut(SCENES_AT_ONCE).collect();
             changed
                 .extend(threads.map(batches, |it| next_scenes(scenes, it)).into_iter().flatten());
-        }
-        changed.sort_unstable_by_key(|(leaf, _)| leaf.index);
+        });
         let (changed, deltas): (Vec<_>, _) = changed.into_iter().unzip();
         let leaves = Vec::from_iter(changed.iter().map(|leaf| leaf.index));
         let starts = vec![OnceLock::new(); leaves.len()];
@@ -194,12 +180,19 @@ pub(crate) fn follow(
     (Scenes { tree, tick, visible, copies: Arc::default() }, deltas)
 }
 
-/// Takes the sorted changes of each of some areas.
-fn next_scenes(scenes: &Scenes, areas: &[&[SightChange]]) -> Vec<(Leaf<Scene>, SceneDelta)> {
+/// Takes the changes of each of some areas.
+fn next_scenes(
+    scenes: &Scenes,
+    areas: &mut [&mut [SightChange]],
+) -> Vec<(Leaf<Scene>, SceneDelta)> {
     let leaves = Vec::from_iter(areas.iter().map(|changes| changes[0].leaf));
     let olds = scenes.tree.get_many(&leaves).into_iter().map(|old| old.unwrap_or(&NO_SCENE));
     let olds = Vec::from_iter(olds.inspect(|&old| prefetch(old)));
-    areas.iter().copied().flatten().for_each(|change| prefetch(change.sight));
+    for changes in &mut *areas {
+        changes.iter().for_each(|change| prefetch(change.sight));
+        changes.sort_unstable_by_key(|change| change.key);
+    }
+    let areas = &*areas;
     olds.iter().flat_map(|old| old.allocations()).for_each(prefetch_counts_before);
     let changes = areas.iter().map(|changes| changes.iter().map(|it| (it.key, it.sight)));
     let deltas = SceneDelta::new_each(changes);

@@ -3,6 +3,9 @@
 use crate::last_look;
 use hollowmere_protocol::{Entity, EntityId, SightKey, Tick, for_each_sight};
 
+/// More than any tick has. A whole world's sights are sorted in rounds, which bounds their memory.
+const CHANGES_AT_ONCE: u32 = 1 << 20;
+
 /// How some entities' sights changed from one tick to another.
 #[derive(Clone, Default)]
 pub(crate) struct Sights {
@@ -24,7 +27,7 @@ struct Seen {
 }
 
 /// An empty sight removes the key.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct SightChange<'a> {
     /// Of the area.
     pub leaf: u32,
@@ -88,11 +91,56 @@ impl Sights {
         }
     }
 
-    pub fn changes(&self) -> impl ExactSizeIterator<Item = SightChange<'_>> {
+    /// Lends `take` the changes of each area that has any, by rising leaf, for many areas at a time.
+    pub fn by_area(all: &[Self], mut take: impl FnMut(&mut [&mut [SightChange]])) {
+        // A counting sort: for each leaf, where its next change goes.
+        let leaves = || all.iter().flat_map(|it| &it.changes).map(|it| usize::from(it.leaf));
+        let mut places = vec![0_u32; leaves().max().map_or(1, |last| last + 2)];
+        leaves().for_each(|leaf| places[leaf + 1] += 1);
+        (1..places.len()).for_each(|leaf| places[leaf] += places[leaf - 1]);
+
+        let (mut sorted, mut first) = (Vec::new(), 0);
+        while first + 1 < places.len() {
+            let start = places[first];
+            let fitting = places[first + 1..].partition_point(|end| end - start <= CHANGES_AT_ONCE);
+            let (own, later) = places[first..].split_at_mut(fitting.max(1));
+            sorted.resize((later[0] - start) as usize, SightChange::default());
+            all.iter().flat_map(Self::changes).for_each(|change| {
+                if let Some(place) = own.get_mut((change.leaf as usize).wrapping_sub(first)) {
+                    sorted[(*place - start) as usize] = change;
+                    *place += 1;
+                }
+            });
+            take(&mut Vec::from_iter(sorted.chunk_by_mut(|a, b| a.leaf == b.leaf)));
+            first += own.len();
+        }
+    }
+
+    fn changes(&self) -> impl ExactSizeIterator<Item = SightChange<'_>> {
         let mut bytes = &self.bytes[..];
         self.changes.iter().map(move |&Seen { leaf, key, length }| {
             let sight = bytes.split_off(..length.into()).expect("it was appended");
             SightChange { leaf: leaf.into(), key, sight }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_area_comes_once_and_whole_also_if_it_alone_has_more_changes_than_a_round() {
+        let round = CHANGES_AT_ONCE as usize;
+        let counts = [(0, 5), (3, round + 1), (4, round - 1), (9, 2), (u16::MAX, 1)];
+        let all = counts.map(|(leaf, count)| {
+            let changes = vec![Seen { leaf, key: SightKey(1), length: 0 }; count];
+            Sights { changes, ..Sights::default() }
+        });
+        let mut given = Vec::new();
+        Sights::by_area(&Vec::from_iter(all.into_iter().rev()), |areas| {
+            given.extend(areas.iter().map(|own| (own[0].leaf as u16, own.len())));
+        });
+        assert_eq!(given, counts);
     }
 }

@@ -19,7 +19,6 @@ use hollowmere_state::{Disk, unreadable_prefix};
 use std::{io, sync::Arc, time::Duration};
 
 const FILE: &str = "handovers";
-const NEW_FILE: &str = "handovers.new";
 /// About 1 MB. Whoever needs more asks again.
 const ANSWER_MAX: usize = 512;
 /// Longer than a tick, and than the time between two reports.
@@ -56,10 +55,7 @@ pub(crate) fn save(disk: &dyn Disk, founding: &Founding) -> io::Result<Epoch> {
         tracing::warn!(%error, file, "the unreadable hand-overs are set aside");
     }
     let chain = founding.committees.handovers_after(Epoch(0));
-    let _ = disk.remove(NEW_FILE);
-    disk.write(NEW_FILE, 0, &encode(&chain))?;
-    disk.sync(NEW_FILE)?;
-    disk.rename(NEW_FILE, FILE)?;
+    disk.replace(FILE, &encode(&chain))?;
     Ok(Epoch(chain.len() as u64))
 }
 

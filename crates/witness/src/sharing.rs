@@ -6,17 +6,18 @@ use crate::{
     handle::{Stores, while_open},
 };
 use futures::future::join;
-use hollowmere_history::fragments::{Leisure, Seat, SharingStatus, View, rules::Limits};
+use hollowmere_history::fragments::{Seat, SharingStatus, View, rules::Limits};
 use hollowmere_protocol::{
     Action, CheckedAction, Tick, WitnessId,
     keys::SecretKey,
     pledge::{Pledge, Terms, Vote},
 };
 use hollowmere_state::{
-    Threads, World,
+    World,
+    cold_keys::Custody,
     pledges::{self, Statement, Statements, pledger_id},
 };
-use std::{convert::Infallible, sync::LazyLock, time::Duration};
+use std::{convert::Infallible, time::Duration};
 
 const PAUSE: Duration = Duration::from_millis(100);
 const VOTE_PAUSE: Duration = Duration::from_secs(3);
@@ -32,15 +33,12 @@ pub struct SharingConfig {
 struct Sharer<'a> {
     handle: &'a Handle,
     key: &'a SecretKey,
-    /// A world that does not share starts none.
-    leisure: LazyLock<Threads>,
 }
 
 impl Handle {
     /// Does this witness's part in sharing history, which is nothing until the world has chosen to.
     pub async fn share_history(&self, key: &SecretKey, config: SharingConfig) -> Infallible {
-        let leisure: LazyLock<Threads> = LazyLock::new(|| Threads::new(1).at_leisure());
-        let sharer = &Sharer { handle: self, key, leisure };
+        let sharer = &Sharer { handle: self, key };
         let keep = async {
             loop {
                 let share = |stores: Stores| async move {
@@ -70,7 +68,10 @@ impl Sharer<'_> {
         let newest = self.handle.recent().newest_if_current()?.clone();
         let (tick, world) = (newest.certified.tick(), &newest.world);
         let seat = self.handle.founding.committees.at(tick).witness_with(&self.key.public())?;
-        if pledges::sharing(world).is_some() || self.statements(world, seat, tick).vote.is_some() {
+        if pledges::sharing(world).is_some()
+            || self.statements(world, seat, tick).vote.is_some()
+            || Custody::of(world, seat).cold_key().is_some()
+        {
             return Some(());
         }
         self.submit(seat, tick, 0, Statement::Vote(Vote::Share(terms)));
@@ -111,10 +112,5 @@ impl Seat for Sharer<'_> {
 
     fn pledge(&self, seat: WitnessId, tick: Tick, sequence: u64, pledge: Pledge) {
         self.submit(seat, tick, sequence, Statement::Pledge(pledge));
-    }
-
-    fn leisure(&self) -> Leisure {
-        let threads = self.leisure.clone();
-        Box::new(move |work| threads.run(work))
     }
 }

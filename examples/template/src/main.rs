@@ -4,7 +4,7 @@ use hollowmere::{Program, page};
 
 /// With the system's allocator, a witness takes 30 to 50% more processor time.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: hollowmere::memory::Allocator = hollowmere::memory::Allocator;
 
 /// `npm run build` in web/ makes the script.
 const PAGE: &[(&str, &[u8])] = &[

@@ -22,9 +22,12 @@ class Choice:
         # Whether the next try goes by nearness. Only one in a row does.
         self._prefers_near = False
 
-    def add(self, gateway: int) -> None:
+    def add(self, gateway: int, luck: int) -> None:
+        """Newcomers come by seat, and neighbours may fail together. So in a long order, `luck` gives each its turn."""
         if gateway not in self.order:
-            self.order.append(gateway)
+            count = len(self.order)
+            lot = (512 * (luck + 1) + count) ** 2 % 65_521
+            self.order.insert(count if count < 8 else 1 + lot % count, gateway)
         self.liars.discard(gateway)
         self._left.discard(gateway)
         self.round_trips_ms.pop(gateway, None)

@@ -119,7 +119,7 @@ class Links:
 
     def add(self, gateway: int) -> None:
         """Leavers' addresses stay among those to try, so each newcomer brings one more free try."""
-        self.choice.add(gateway)
+        self.choice.add(gateway, self._settings.luck)
         self._redials.free = clamp(len(self.choice.order), self._redials.free, 8)
 
     @property

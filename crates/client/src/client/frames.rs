@@ -2,7 +2,7 @@
 
 use super::{Client, small};
 use crate::{
-    Event, Instant, Lie, LinkId, Now, Seen, Trouble, UnixMs, policy::Input,
+    Event, Health, Instant, Lie, LinkId, Now, Seen, Trouble, UnixMs, policy::Input,
     verify::verify_certificate,
 };
 use hollowmere_protocol::{
@@ -114,7 +114,7 @@ impl Client {
             Err(error) => return Err(error.into()),
         };
         if is_second_chain {
-            self.handle_second_chain();
+            self.end(Health::TwoChains);
         }
         Ok(())
     }

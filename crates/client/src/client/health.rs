@@ -2,7 +2,7 @@
 
 use super::{Client, small};
 use crate::{Event, Health, Instant, Now, UnixMs, present::Present};
-use hollowmere_protocol::Tick;
+use hollowmere_protocol::{Tick, api::Follow};
 use std::time::Duration;
 
 /// The world's own promise: with a quorum, no tick takes longer.
@@ -25,9 +25,19 @@ impl Client {
             None if is_turned_away && now.instant >= self.seen_at + LATE => Health::Halted,
             _ => Health::Connecting,
         };
-        if std::mem::replace(&mut self.health, health) != health {
-            self.events.push_back(Event::Health(health));
+        if std::mem::replace(&mut self.health, health) == health {
+            return;
         }
+        // Only a current tick shows that the client knows of every slot that was added.
+        if health == Health::Live && self.lacks_slot() {
+            return self.end(Health::NotInWorld);
+        }
+        self.events.push_back(Event::Health(health));
+    }
+
+    fn lacks_slot(&self) -> bool {
+        matches!(self.follow(), Follow::Citizen(id) if self.founding.world.may_be_slot(id)
+            && !self.founding.committees.newest().slots().contains(id))
     }
 
     /// Whether ticks keep coming at the world's pace and are all old by the wall clock. Either that clock is ahead or
@@ -73,7 +83,9 @@ impl Client {
         match self.health {
             Health::Live => self.live_until(),
             Health::CatchingUp => self.seen_at + LATE,
-            Health::Connecting | Health::Halted | Health::TwoChains => Instant::MAX,
+            Health::Connecting | Health::Halted | Health::TwoChains | Health::NotInWorld => {
+                Instant::MAX
+            }
         }
     }
 

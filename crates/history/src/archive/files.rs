@@ -78,6 +78,15 @@ impl Archive {
         Ok(names)
     }
 
+    /// Removes what interrupted writes of this world's files have left in a folder.
+    pub(crate) async fn sweep_drafts(
+        &self,
+        folder: String,
+        world: &Hash,
+    ) -> Result<(), ArchiveError> {
+        WorldArchive::new(self, *world).sweep_folders(vec![folder]).await
+    }
+
     pub async fn delete_file(&self, name: &str) -> Result<(), ArchiveError> {
         self.of_no_world().delete_object(&name.into()).await
     }

@@ -12,7 +12,7 @@ use super::{
     watch::{self, Failure},
 };
 use crate::{History, Shared, ranges::Ranges};
-use futures::future::join3;
+use futures::{StreamExt, TryStreamExt, future::join3, stream};
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::{
     Tick, WitnessId,
@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
+    ops::Range,
     time::Duration,
 };
 use tokio::sync::Notify;
@@ -37,11 +38,7 @@ pub trait Seat: Send + Sync {
     fn view(&self) -> Option<View>;
     /// Signs a pledge for the ticks after `tick`, and hands it in. It may be lost.
     fn pledge(&self, seat: WitnessId, tick: Tick, sequence: u64, pledge: Pledge);
-    fn leisure(&self) -> Leisure;
 }
-
-/// Runs blocking work on cores that ticks do not need, and returns when it is done.
-pub type Leisure = Box<dyn FnOnce(&mut (dyn FnMut() + Send)) + Send>;
 
 #[derive(Clone, Debug)]
 pub struct View {
@@ -114,7 +111,7 @@ impl History {
         // ahead of the pledges, since each deletion waits for the pledge that followed the last.
         let end_max = (plan::given_up_end(&evidence) + 1).min(plan::old_end(tick, terms));
         let noted = fragments.shelf.whole_from().await.unwrap_or(Tick(1));
-        keeper.set_whole_from(noted.min(terms.first_tick(end_max)));
+        keeper.set_whole_from(noted.min(terms.first_tick(end_max)), terms);
         keeper.is_full_archive = loop {
             match fragments.shelf.is_full_archive(is_full_archive).await {
                 Some(is_full_archive) => break is_full_archive,
@@ -189,6 +186,7 @@ impl Keeper<'_> {
             limits,
             seat,
             known_heads: known_heads.collect(),
+            blanks: self.blanks(sharing.terms),
             pledges,
             failing: failing.map(|(&seat, _)| seat).collect(),
             has_error: self.error().is_some(),
@@ -213,20 +211,27 @@ impl Keeper<'_> {
     }
 
     /// The earlier ticks are read from fragments where no whole copy is here. This deletes nothing.
-    fn set_whole_from(&self, tick: Tick) {
+    fn set_whole_from(&self, tick: Tick, terms: Terms) {
         if std::mem::replace(&mut *self.whole_from.lock(), tick) != tick {
             // First, so that no leaver is told of these ticks without a look at the pledges.
             self.fragments.status.lock().get_or_insert_default().whole_from = tick;
-            let mut coded = Ranges::default();
-            if tick > Tick(1) {
-                coded.insert(Tick(1)..tick);
-            }
-            self.shared.inventory.lock().coded = coded;
         }
+        self.note_coded(terms);
+    }
+
+    /// Tells history which ticks are no holes.
+    pub fn note_coded(&self, terms: Terms) {
+        let (ticks, mut coded) = (Tick(1)..*self.whole_from.lock(), Ranges::default());
+        outside(&self.blanks(terms), ticks, terms).into_iter().for_each(|it| coded.insert(it));
+        self.shared.inventory.lock().coded = coded;
+    }
+
+    fn blanks(&self, terms: Terms) -> BTreeSet<u32> {
+        self.fragments.shelf.blanks(terms).into_iter().map(|(chapter, _)| chapter).collect()
     }
 
     fn give_up_before(&self, chapter: u32, terms: Terms) {
-        self.set_whole_from(terms.first_tick(chapter.max(self.whole_from(terms))));
+        self.set_whole_from(terms.first_tick(chapter.max(self.whole_from(terms))), terms);
     }
 
     async fn round(&self, rounds: &mut Rounds) {
@@ -296,8 +301,8 @@ impl Keeper<'_> {
     ) -> Option<Keep> {
         let (terms, shelf) = (evidence.sharing.terms, &self.fragments.shelf);
         let kept = |chapter| Some((chapter, rules::verdict(evidence, chapter, Held::Whole).err()?));
-        let (end, why) =
-            (rounds.deleted_end..).find_map(kept).expect("the newest chapter is young");
+        let mut kept = (rounds.deleted_end..).filter_map(kept);
+        let (end, why) = kept.find(|it| it.1 != Keep::Blank).expect("the newest chapter is young");
         if end > rounds.let_go_end {
             let whole_from = terms.first_tick(end.max(self.whole_from(terms)));
             let Some(()) = shelf.put_whole_from(whole_from).await else { return Some(Keep::Error) };
@@ -306,16 +311,20 @@ impl Keeper<'_> {
         }
         if end > next {
             let (last, slack) = (terms.last_tick(next).0, evidence.slack(next));
-            tracing::info!(last, slack, "giving up a whole chapter, which the seats have pledged");
+            if !evidence.blanks.contains(&next) {
+                tracing::info!(
+                    last,
+                    slack,
+                    "giving up a whole chapter, which the seats have pledged"
+                );
+            }
             rounds.paced_at = self.shared.tasks.now();
         }
         // What is still in the log may yet reach the archive, and is judged again then.
         let logged = self.shared.log.lock().places.keys().next().map(|&it| terms.chapter_of(it));
-        match self
-            .history
-            .drop_whole(terms.first_tick(rounds.deleted_end)..terms.first_tick(end))
-            .await
-        {
+        let ticks = terms.first_tick(rounds.deleted_end)..terms.first_tick(end);
+        let let_go = stream::iter(outside(&evidence.blanks, ticks, terms)).map(Ok);
+        match let_go.try_for_each(|ticks| self.history.drop_whole(ticks)).await {
             Ok(()) => rounds.deleted_end = logged.map_or(end, |logged| logged.min(end)),
             Err(error) => shelf.note_error(error.to_string()),
         }
@@ -350,11 +359,18 @@ impl Keeper<'_> {
     /// After each listing, and whenever what the seat holds has changed.
     fn pledge(&self, evidence: &Evidence, is_owner: bool, rounds: &mut Rounds) -> Option<()> {
         let (terms, shelf, seat) = (evidence.sharing.terms, &self.fragments.shelf, evidence.seat?);
-        let stock = if is_owner { shelf.stock(terms) } else { Default::default() };
-        let plan = Plan::new(evidence, &stock, self.whole_from(terms))?;
+        let mut stock = if is_owner { shelf.stock(terms) } else { Default::default() };
         // Until a wiped seat has its manifests back, it names those that it knows to be true.
         let mut heads = plan::true_heads(evidence);
         heads.extend(shelf.heads(terms, plan::pledged_end(evidence.tick, terms)));
+        // In any other chain than the one that leads to a blank here, its chapter may have fragments.
+        for (chapter, code) in shelf.blanks(terms) {
+            let unknown = heads.get(&code).and_then(|&head| shelf.first_unknown(head, terms));
+            if unknown.is_some_and(|unknown| unknown.chapter >= chapter) {
+                stock.retain(|held| (held.0, held.1) != (chapter, code));
+            }
+        }
+        let plan = Plan::new(evidence, &stock, self.whole_from(terms))?;
         // Not the archive's note, which nobody has vouched for.
         let whole_from = rounds.let_go_end.max(plan::given_up_end(evidence));
         let pledge =
@@ -377,6 +393,7 @@ impl Keeper<'_> {
         let Sharing { terms, first_tick } = evidence.sharing;
         let (stock, whole_from) = (self.fragments.shelf.stock(terms), self.whole_from(terms));
         let shared = 0..whole_from.max(plan::given_up_end(evidence));
+        let shared = shared.filter(|chapter| !evidence.blanks.contains(chapter));
         let slacks = shared.map(|chapter| (terms.first_tick(chapter), evidence.slack(chapter)));
         let mut status = SharingStatus {
             tick: evidence.tick,
@@ -386,6 +403,7 @@ impl Keeper<'_> {
             slack_needed: evidence.limits.slack,
             lacking_chapters: Plan::new(evidence, &stock, whole_from)
                 .map_or(0, |it| it.missing().len()),
+            unshared: evidence.blanks.iter().map(|&chapter| terms.first_tick(chapter)).collect(),
             failing_seats: evidence.failing.clone(),
             kept_because: None,
             error: self.error(),
@@ -400,4 +418,11 @@ impl Keeper<'_> {
         };
         *last = Some(status);
     }
+}
+
+/// Those of the ticks that lie in none of these chapters.
+fn outside(chapters: &BTreeSet<u32>, ticks: Range<Tick>, terms: Terms) -> Vec<Range<Tick>> {
+    let mut inside = Ranges::default();
+    chapters.iter().for_each(|&it| inside.insert(terms.first_tick(it)..terms.last_tick(it).next()));
+    inside.holes(ticks)
 }

@@ -37,7 +37,8 @@ impl<'a> Plan<'a> {
         let (numbers, seconds) = (code.fragments_of(seat)?, Chapters::default());
         let plan = Self { evidence, stock, seat, code, numbers, whole_from, seconds };
         let shared_end = plan.shared_end();
-        let wanted = (0..plan.coded_end()).filter(|&it| plan.wants_second(it, it < shared_end));
+        let coded = (0..plan.coded_end()).filter(|it| !evidence.blanks.contains(it));
+        let wanted = coded.filter(|&it| plan.wants_second(it, it < shared_end));
         Some(Self { seconds: hull(wanted), ..plan })
     }
 
@@ -75,13 +76,14 @@ impl<'a> Plan<'a> {
 
     /// The fragments to make, by chapter, the most urgent first. A chapter that is whole here is cheap to
     /// code, and each manifest needs the one before. Shared ones are repaired from the newest back, so
-    /// that what the seat holds is one range, which it can pledge.
+    /// that what the seat holds is one range, which it can pledge. Their second fragments come after all first ones.
     pub fn missing(&self) -> Vec<(u32, Vec<u16>)> {
         let whole = self.whole_from..self.coded_end();
         let lacking = |chapter| {
             let wanted = &self.numbers[..1 + usize::from(self.seconds.contains(chapter))];
             let is_lacking = |&number: &u16| !self.stock.contains(&(chapter, self.code, number));
-            let numbers = Vec::from_iter(wanted.iter().copied().filter(is_lacking));
+            let at_once = if chapter < self.whole_from { 1 } else { 2 };
+            let numbers = Vec::from_iter(wanted.iter().copied().filter(is_lacking).take(at_once));
             (!numbers.is_empty()).then_some((chapter, numbers))
         };
         let chapters = whole.chain((0..self.whole_from).rev());
@@ -140,9 +142,7 @@ fn last_own_pledge(evidence: &Evidence) -> Option<&Pledge> {
 /// An honest seat has given up its whole copies of the chapters before this one, so a seat that lacks
 /// them need not fetch them.
 pub(super) fn given_up_end(evidence: &Evidence) -> u32 {
-    let mut ends = Vec::from_iter(pledges(evidence).map(|pledge| pledge.whole_from));
-    ends.sort_unstable();
-    let vouched = ends.into_iter().nth_back(evidence.limits.cheats as usize);
+    let vouched = Pledge::vouched_whole_from(pledges(evidence), evidence.limits.cheats as usize);
     let end = vouched.max(last_own_pledge(evidence).map(|own| own.whole_from));
     end.unwrap_or(0).min(old_end(evidence.tick, evidence.sharing.terms))
 }

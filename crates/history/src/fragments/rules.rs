@@ -5,16 +5,15 @@
 //! witness has deleted: no honest witness has deleted a fragment that this state names, so the chapter
 //! survives. `tests/history/fragments/model.rs` checks that argument on these functions.
 
+pub use hollowmere_protocol::pledge::{FRESH_DAYS, Holders};
 use hollowmere_protocol::{
     Committee, Tick, WitnessId,
     pledge::{Code, Head, Pledge, Recorded, Sharing, Terms},
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A chapter stays whole everywhere for so many days after its last tick.
 pub const WHOLE_DAYS: u64 = 3;
-/// An older pledge lets nobody delete.
-pub const FRESH_DAYS: u64 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
@@ -50,6 +49,8 @@ pub struct Evidence {
     pub signed: Option<(u64, Pledge)>,
     /// The heads that match a manifest here, each with the first chapter to which its chain leads back.
     pub known_heads: BTreeMap<Head, u32>,
+    /// The chapters that have a blank manifest here.
+    pub blanks: BTreeSet<u32>,
     /// The seats that have failed this witness's challenges for a day.
     pub failing: Vec<WitnessId>,
     pub is_live: bool,
@@ -92,6 +93,8 @@ pub enum Keep {
     Pace,
     #[error("it has not been read back from the seats' fragments")]
     Unrehearsed,
+    #[error("one of its ticks is destroyed, so it has no fragments")]
+    Blank,
 }
 
 /// The one decision to delete.
@@ -111,34 +114,19 @@ pub fn verdict(evidence: &Evidence, chapter: u32, copy: Held) -> Result<(), Keep
     let has_fragment = |code| evidence.count_of(seat, chapter, code, FRESH_DAYS) > 0;
     require(codes.any(has_fragment), Keep::NoFragment)?;
     require(evidence.slack(chapter) >= limits.slack, Keep::Thin)?;
+    let is_blank = evidence.blanks.contains(&chapter);
     if copy == Held::Whole {
-        require(chapter < evidence.rehearsed_end, Keep::Unrehearsed)?;
+        require(chapter < evidence.rehearsed_end || is_blank, Keep::Unrehearsed)?;
         require(chapter < evidence.paced_end, Keep::Pace)?;
     }
-    Ok(())
+    // Last, since on this answer the next chapter gets its turn.
+    require(!is_blank, Keep::Blank)
 }
 
 fn names(pledge: &Pledge, seat: WitnessId, chapter: u32, copy: Held) -> bool {
     let Held::Fragment(code, number) = copy else { return false };
     let count = pledge.holding(code).map_or(0, |holding| holding.fragment_count(chapter));
     code.fragments_of(seat).is_some_and(|numbers| numbers[..count].contains(&number))
-}
-
-/// The seats whose pledges count for one code of one chapter. A fragment's number follows from its
-/// seat, so no two of them have pledged the same fragment.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Holders {
-    pub all: usize,
-    /// Those among them that hold two fragments.
-    pub double: usize,
-}
-
-impl Holders {
-    /// The most seats that can be lost, whichever they are. Negative if all together are too few.
-    pub fn spare(self, code: Code) -> i32 {
-        let single = (self.all - self.double).min(code.needed());
-        self.all as i32 - (single + (code.needed() - single).div_ceil(2)) as i32
-    }
 }
 
 impl Evidence {

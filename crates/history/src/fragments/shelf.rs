@@ -173,6 +173,13 @@ impl Shelf {
         self.put_note(self.note_path("owner"), key).await
     }
 
+    /// For the seat alone, since a reader of archives changes nothing. What cannot be removed does no harm.
+    pub async fn sweep_drafts(&self) {
+        for chapter in self.chapters() {
+            let _ = self.archive.sweep_drafts(Self::folder(chapter), &self.world).await;
+        }
+    }
+
     /// Lists every folder anew. What lies in a folder that cannot be listed is not held.
     pub async fn list_all(&self) {
         *self.error.lock() = None;
@@ -282,8 +289,25 @@ impl Shelf {
         }
     }
 
+    /// The chapters whose manifest in a code is blank.
+    pub fn blanks(&self, terms: Terms) -> Vec<(u32, Code)> {
+        let chapters = self.chapters.lock();
+        let manifests = chapters.values().flat_map(|chapter| chapter.manifests.values());
+        let blanks = manifests.filter(|(_, it)| it.is_blank()).filter_map(|(_, blank)| {
+            let chapter = terms.chapter_of(blank.first());
+            (blank.first() == terms.first_tick(chapter)).then_some((chapter, blank.code))
+        });
+        blanks.collect()
+    }
+
+    /// Whoever has a blank manifest has all of its fragments, since they have no bytes.
     pub fn stock(&self, terms: Terms) -> Stock {
         let mut stock = Stock::new();
+        for (chapter, code) in self.blanks(terms) {
+            if self.health(terms.first_tick(chapter), Name::Manifest(code)) == Some(Health::Sound) {
+                stock.extend((0..code.fragment_count()).map(|number| (chapter, code, number)));
+            }
+        }
         for (&first, chapter) in self.chapters.lock().iter() {
             for name in chapter.files.keys().filter(|_| chapter.is_sound(Name::Certificates)) {
                 if let &Name::Fragment(code, number, pack) = name

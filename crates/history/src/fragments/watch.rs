@@ -14,10 +14,12 @@ use futures::future::join_all;
 use hollowmere_host::{Budget, time::Instant};
 use hollowmere_protocol::{Certificate, Tick, WitnessId, decode, pledge::Code};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
-use std::convert::Infallible;
+use std::{convert::Infallible, time::Duration};
 
 /// A seat is challenged so often in a day, or else once in each round.
 const CHALLENGES_PER_DAY: u32 = 144;
+/// Between the challenges of two seats, whose answers would otherwise fill the link before the lanes' batches.
+const CHALLENGE_GAP: Duration = Duration::from_millis(25);
 
 /// One block that a seat has pledged.
 #[derive(Clone, Copy)]
@@ -39,7 +41,7 @@ pub(super) async fn challenge(keeper: &Keeper<'_>) -> Infallible {
     let (tasks, fragments) = (&keeper.shared.tasks, keeper.fragments);
     let mut chance = StdRng::seed_from_u64(keeper.shared.salt);
     loop {
-        let evidence = keeper.evidence(keeper.view().await);
+        let (evidence, began_at) = (keeper.evidence(keeper.view().await), tasks.now());
         let (seat_count, terms) = (evidence.pledges.len() as WitnessId, evidence.sharing.terms);
         let others = (0..seat_count).filter(|&seat| evidence.seat.is_some_and(|own| own != seat));
         let drawn = others.filter_map(|it| Some((it, draw(keeper, &evidence, it, &mut chance)?)));
@@ -48,6 +50,8 @@ pub(super) async fn challenge(keeper: &Keeper<'_>) -> Infallible {
             let Challenge { layout, stripe, place, .. } = challenge;
             let number = layout.code.fragments_of(seat)?[place];
             let request = Request::Blocks(Run::of(&layout, stripe..stripe + 1), number);
+            let turn = (seat + seat_count - evidence.seat?) % seat_count;
+            tasks.sleep(CHALLENGE_GAP * u32::from(turn)).await;
             match fragments.ask_for_blocks(Source::Peer(seat), layout, request).await {
                 Some((given, Some(_))) if given == number => None,
                 _ => Some((seat, challenge)),
@@ -63,7 +67,7 @@ pub(super) async fn challenge(keeper: &Keeper<'_>) -> Infallible {
             }
         }
         let period = keeper.time_of(terms.days(1)) / CHALLENGES_PER_DAY;
-        tasks.sleep(period.max(keeper.beat(terms))).await;
+        tasks.sleep(period.max(keeper.beat(terms)).saturating_sub(tasks.now() - began_at)).await;
     }
 }
 
@@ -102,6 +106,7 @@ pub(super) async fn scrub(keeper: &Keeper<'_>) -> Infallible {
     let mut budget = Budget::per_second(config.scrub_bytes_per_s, 0);
     loop {
         tasks.sleep(config.scrub_pause).await;
+        fragments.shelf.sweep_drafts().await;
         let (mut chapters, began_at) = (fragments.shelf.chapters(), tasks.now());
         // A witness that often restarts must not always check the same first chapters.
         let start = shared.salt as usize % chapters.len().max(1);
@@ -142,7 +147,7 @@ async fn read_back(keeper: &Keeper<'_>, number: u32) -> Option<()> {
     let tick_count = shelf.manifests_at(chapter).await.first()?.last() - chapter + 1;
     let tick = chapter + shared.salt % tick_count;
     let fetched = CodedReader::new(shared.fragments.clone()).fetch(tick).await?;
-    keeper.at_leisure(move || fetched.record()?.receipts().ok()).await?;
+    keeper.shared.at_leisure(move || fetched.record()?.receipts().ok()).await?;
     let mut budget = shared.mend_budget();
     for (name, stamp, health) in shelf.files(chapter) {
         if health == Health::Sound {
@@ -176,7 +181,7 @@ pub(super) async fn check(keeper: &Keeper<'_>, chapter: Tick, name: Name, stamp:
             layout.pack.first == pack && layout.proves(number, layout.stripes(), &read)
         }),
     };
-    if !keeper.at_leisure(is_sound).await {
+    if !keeper.shared.at_leisure(is_sound).await {
         shelf.condemn(chapter, name, stamp).await;
     } else if !was_sound {
         // What somebody else has put here may be in the page cache alone.

@@ -4,10 +4,12 @@
 //! stored once in a pack, and so is each *shape*: what many actions have in common, such as their
 //! lengths, first bytes and zero bytes. Any one tick can be read with those two tables alone.
 
+mod cursor;
 mod numbers;
 mod packer;
 mod shape;
 mod tables;
+mod words;
 
 pub use packer::Packer;
 pub(crate) use tables::Tables;

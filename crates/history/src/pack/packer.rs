@@ -1,7 +1,8 @@
 //! Packs ticks one after another, straight from their encoded records.
 
+use super::cursor::Cursor;
 use super::numbers::{put, put_near, take_array};
-use super::shape::{EXPIRY_BASE_TICKS, Pattern, Shape};
+use super::shape::{EXPIRY_BASE_TICKS, Pattern, Shape, ShapeId};
 use crate::segment::{self, MAGIC_BYTES};
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -17,7 +18,7 @@ const BYTES_MAX: usize = 256 << 20;
 #[derive(Default)]
 pub struct Packer {
     keys: Keys,
-    shape_numbers: HashMap<Shape, u32>,
+    shape_numbers: HashMap<ShapeId, u32>,
     shapes: Vec<u8>,
     entries: Vec<Bytes>,
     action_count: usize,
@@ -40,32 +41,31 @@ impl Packer {
         let mut out = Vec::with_capacity(head.len() + record.len() * 9 / 16);
         out.extend_from_slice(head);
         put(&mut out, count.into());
-        let (mut last_citizen, mut rest) = (0, Vec::new());
+        let mut last_citizen = 0;
         for _ in 0..count {
             let (world, citizen) = (*take_array(&mut inputs)?, take_u32(&mut inputs)?);
             let key = take_array(&mut inputs)?;
             let sequence = u64::from_le_bytes(*take_array(&mut inputs)?);
             let expiry = u64::from_le_bytes(*take_array(&mut inputs)?);
-            rest.clear();
-            let verb = Pattern::split(take_string(&mut inputs)?, &mut rest);
+            let (verb, others) = Pattern::split(&mut inputs)?;
             let outcome = match outcomes.split_off_first()? {
                 0 => None,
-                1 => Some(Pattern::split(take_string(&mut outcomes)?, &mut rest)),
+                1 => Some(Pattern::split(&mut outcomes)?),
                 _ => return None,
             };
             let (key_number, first_sequence) = self.keys.find_or_add(citizen, key, sequence);
-            let shape = Shape { world, key_number, verb, outcome };
-            let shape_count = self.shape_numbers.len() as u32;
-            let shape_number = *self.shape_numbers.entry(shape).or_insert_with(|| {
-                shape.put(&mut self.shapes);
-                shape_count
-            });
+            let shape = Shape { world, key_number, verb, outcome: outcome.map(|it| it.0) };
+            let known = self.shape_numbers.get(&shape.id()).copied();
+            let shape_number = known.unwrap_or_else(|| self.add_shape(shape));
             put(&mut out, shape_number.into());
             put(&mut out, citizen.wrapping_sub(last_citizen).into());
             put_near(&mut out, sequence, first_sequence);
             put_near(&mut out, expiry, tick.0.wrapping_add(EXPIRY_BASE_TICKS));
             out.extend_from_slice(take_array::<64>(&mut inputs)?);
-            out.extend_from_slice(&rest);
+            verb.put_rest(others, &mut out);
+            if let Some((outcome, others)) = outcome {
+                outcome.put_rest(others, &mut out);
+            }
             last_citizen = citizen;
         }
         // What is left is the seed.
@@ -73,6 +73,14 @@ impl Packer {
         self.entries.push(out.into());
         self.keys.sort_if_due();
         outcomes.is_empty().then_some(())
+    }
+
+    #[cold]
+    fn add_shape(&mut self, shape: Shape) -> u32 {
+        let number = self.shape_numbers.len() as u32;
+        self.shape_numbers.insert(shape.id(), number);
+        shape.put(&mut self.shapes);
+        number
     }
 
     /// Whether a canonical pack ends here.
@@ -119,27 +127,35 @@ struct Keys {
     /// The first are sorted by citizen, and those are their citizens.
     all: Vec<Key>,
     sorted: Vec<EntityId>,
-    cursor: usize,
-    known: HashMap<(EntityId, [u8; 32]), (u32, u64)>,
-    counts: HashMap<EntityId, u32>,
+    cursor: Cursor,
+    /// The place in `all` of each other citizen's first key.
+    unsorted: HashMap<EntityId, u32>,
+    /// The keys that are not their citizen's first, and how many each citizen has of those.
+    later: HashMap<(EntityId, [u8; 32]), (u32, u64)>,
+    later_counts: HashMap<EntityId, u32>,
 }
 
 impl Keys {
     /// The key's number and its first sequence number.
     #[inline(always)]
     fn find_or_add(&mut self, citizen: EntityId, bytes: &[u8; 32], sequence: u64) -> (u32, u64) {
-        self.cursor = super::tables::seek(&self.sorted, self.cursor, citizen);
-        match self.all.get(self.cursor) {
-            Some(key) if key.citizen == citizen && key.bytes == *bytes => {
-                (key.number, key.first_sequence)
-            }
-            _ => *self.known.entry((citizen, *bytes)).or_insert_with(|| {
-                let count = self.counts.entry(citizen).or_default();
-                let number = std::mem::replace(count, *count + 1);
-                self.all.push(Key { citizen, number, first_sequence: sequence, bytes: *bytes });
-                (number, sequence)
-            }),
+        let key = |number| Key { citizen, number, first_sequence: sequence, bytes: *bytes };
+        let mut at = self.cursor.seek(&self.sorted, citizen, |at| self.all[at].first_sequence);
+        if self.sorted.get(at) != Some(&citizen) {
+            at = *self.unsorted.entry(citizen).or_insert_with(|| {
+                self.all.push(key(0));
+                self.all.len() as u32 - 1
+            }) as usize;
         }
+        if self.all[at].bytes == *bytes {
+            return (0, self.all[at].first_sequence);
+        }
+        *self.later.entry((citizen, *bytes)).or_insert_with(|| {
+            let count = self.later_counts.entry(citizen).or_default();
+            *count += 1;
+            self.all.push(key(*count));
+            (*count, sequence)
+        })
     }
 
     fn sort_if_due(&mut self) {
@@ -151,16 +167,11 @@ impl Keys {
     fn sort(&mut self) {
         self.all.sort_by_key(|key| (key.citizen, key.number));
         self.sorted = self.all.iter().map(|key| key.citizen).collect();
+        self.unsorted.clear();
     }
 }
 
 #[inline(always)]
 fn take_u32(bytes: &mut &[u8]) -> Option<u32> {
     take_array(bytes).map(|it| u32::from_le_bytes(*it))
-}
-
-#[inline(always)]
-fn take_string<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let length = take_u32(bytes)?;
-    bytes.split_off(..length as usize)
 }

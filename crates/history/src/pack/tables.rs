@@ -1,5 +1,6 @@
 //! Unpacks single ticks. The bytes may be anybody's: they can make a wrong record, but nothing worse.
 
+use super::cursor::Cursor;
 use super::numbers::{take, take_array, take_near};
 use super::shape::{EXPIRY_BASE_TICKS, Shape};
 use crate::segment;
@@ -36,19 +37,30 @@ impl Tables {
     }
 
     /// Appends the tick's inputs and outcomes, encoded as in its record.
-    pub fn unpack(&self, tick: Tick, mut packed: &[u8], out: &mut Vec<u8>) -> Option<()> {
+    pub fn unpack(&self, tick: Tick, packed: &[u8], out: &mut Vec<u8>) -> Option<()> {
         out.reserve(2 * packed.len());
+        self.unpack_through(tick, packed, out, |_| {})
+    }
+
+    /// The same, but `drain` may take bytes off the front of `out` after each action.
+    pub fn unpack_through(
+        &self,
+        tick: Tick,
+        mut packed: &[u8],
+        out: &mut Vec<u8>,
+        mut drain: impl FnMut(&mut Vec<u8>),
+    ) -> Option<()> {
         let mut outcomes = Vec::with_capacity(packed.len() / 4);
         let packed = &mut packed;
         let count = u32::try_from(take(packed)?).ok()?;
         out.extend(count.to_le_bytes());
         outcomes.extend(count.to_le_bytes());
-        let (mut citizen, mut cursor) = (0u32, 0);
+        let (mut citizen, mut cursor) = (0u32, Cursor::default());
         for _ in 0..count {
             let shape = self.shapes.get(usize::try_from(take(packed)?).ok()?)?;
             citizen = citizen.wrapping_add(take(packed)?.try_into().ok()?);
-            cursor = seek(&self.citizens, cursor, citizen);
-            let at = cursor.checked_add(shape.key_number as usize)?;
+            let first = cursor.seek(&self.citizens, citizen, |at| self.keys[at].1);
+            let at = first.checked_add(shape.key_number as usize)?;
             let (key, first_sequence) =
                 self.keys.get(at).filter(|_| self.citizens[at] == citizen)?;
             let expiry_base = tick.0.wrapping_add(EXPIRY_BASE_TICKS);
@@ -66,25 +78,10 @@ impl Tables {
             if let Some(outcome) = &shape.outcome {
                 outcome.join(packed, &mut outcomes)?;
             }
+            drain(out);
         }
         out.extend_from_slice(packed);
         out.extend_from_slice(&outcomes);
         Some(())
     }
-}
-
-/// The first place in `sorted` with `citizen` or a later one. Quick if that is a little after `near`.
-#[inline(always)]
-pub(super) fn seek(sorted: &[EntityId], near: usize, citizen: EntityId) -> usize {
-    const WINDOW: usize = 16;
-    if let Some(window) = sorted.get(near..).and_then(<[_]>::first_chunk::<WINDOW>) {
-        let before_count = window.iter().filter(|&&it| it < citizen).count();
-        if (1..WINDOW).contains(&before_count) {
-            return near + before_count;
-        }
-        if window[0] == citizen && (near == 0 || sorted[near - 1] < citizen) {
-            return near;
-        }
-    }
-    sorted.partition_point(|&it| it < citizen)
 }

@@ -245,6 +245,7 @@ impl Admin {
             ("told_to_wait", "Hellos that found no place", &counters.told_to_wait),
             ("asked_to_move", "Players asked to use another witness", &counters.asked_to_move),
             ("sent_away", "Streams ended since updates fell behind the ticks", &counters.sent_away),
+            ("trailing_updates", "Sent late, since the link was full", &counters.trailing_updates),
             ("slow_readers", "Streams cut off for not reading", &counters.slow_readers),
             (
                 "bad_forwarded_for",

@@ -30,7 +30,8 @@ impl Node {
         wrap: impl FnOnce(Arc<dyn Wire>) -> Arc<dyn Wire>,
     ) -> anyhow::Result<Arc<dyn Outbox>> {
         let listen = self.config.listen_witnesses;
-        let sockets = Sockets::bind(listen, self.founding.committees.newest().size())
+        // Sockets cannot be added later, and the committee may grow.
+        let sockets = Sockets::bind(listen, self.founding.seats_max())
             .with_context(|| cannot_listen(listen, "listen_witnesses"))?;
         let addresses = self.listed.iter().map(|(name, at)| (name.clone(), at.witness.clone()));
         let setup = Setup {

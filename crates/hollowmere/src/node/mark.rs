@@ -100,6 +100,30 @@ impl SealedMark {
         Ok(Self { file, found, was_sealed, seal, first_use: Once::new() })
     }
 
+    /// Like [`Self::open`], but a `folder` without a mark first takes the sealed one out of the `usual`
+    /// folder, where `found endorse` leaves it if only the witness is told of another.
+    pub fn open_or_fetch(
+        [folder, usual]: [&Path; 2],
+        key_file: &Path,
+        world: Hash,
+        key: PublicKey,
+    ) -> anyhow::Result<Self> {
+        let open = |folder| Self::open(folder, key_file, world, key);
+        let (own, name) = (open(folder)?, file_name(world, key));
+        let (from, to) = (usual.join(&name), folder.join(&name));
+        let is_empty = own.file.is_some() && own.found.is_none();
+        if !is_empty || !from.exists() || !open(usual).is_ok_and(|it| it.was_sealed) {
+            return Ok(own);
+        }
+        // A kill between these steps leaves no mark, and never two that bear the seal.
+        let (bytes, new) = (fs::read(&from)?, to.with_added_extension("new"));
+        fs::remove_file(&from)
+            .and_then(|()| fs::write(&new, bytes))
+            .and_then(|()| fs::rename(&new, &to))
+            .with_context(|| format!("cannot move {} to the `mark_folder`", from.display()))?;
+        open(folder)
+    }
+
     fn change_seal(&self) {
         let path = self.seal.path.display();
         if let Err(error) = self.seal.remove() {
@@ -318,6 +342,24 @@ mod tests {
             machine.sign(other);
             assert!(!machine.is_sealed("first"));
         }
+    }
+
+    #[test]
+    fn an_empty_folder_fetches_only_a_sealed_mark_and_leaves_no_copy() {
+        let machine = Machine::new();
+        let fetches = |marks| {
+            machine.with(marks, |folder, file, founding, key| {
+                let folders = [folder, &folder.with_file_name("usual")];
+                SealedMark::open_or_fetch(folders, file, founding.id(), key).unwrap().is_sealed()
+            })
+        };
+        machine.sign("usual");
+        machine.sign("second");
+        assert!(!fetches("third") && machine.start("third").unwrap().read().is_none());
+        machine.sign("usual");
+        assert!(!fetches("second"), "its own mark may show a log to be old");
+        assert!(!fetches("no/such/folder") && fetches("third"));
+        assert_eq!(machine.start("usual").unwrap().read(), None);
     }
 
     #[test]

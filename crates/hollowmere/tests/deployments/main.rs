@@ -21,12 +21,18 @@ use tempfile::TempDir;
 
 /// Four operators with a sealed record. Nothing runs yet.
 async fn founded() -> (TempDir, [Person; 4]) {
+    founded_with(step("assemble")).await
+}
+
+async fn founded_with(assemble: &str) -> (TempDir, [Person; 4]) {
     let home = tempfile::tempdir().unwrap();
     let mut operators = ["ada", "bram", "cleo", "dag"].map(|name| Person::new(home.path(), name));
     operators[0].set("STARTS", "1s");
     operators[0].set("NOTICE", "3s");
-    for (name, count) in [("card", 4), ("assemble", 1), ("endorse", 4), ("seal", 4)] {
-        join_all(operators[..count].iter().map(|operator| operator.run(step(name)))).await;
+    for (script, count) in
+        [(step("card"), 4), (assemble, 1), (step("endorse"), 4), (step("seal"), 4)]
+    {
+        join_all(operators[..count].iter().map(|operator| operator.run(script))).await;
     }
     (home, operators)
 }

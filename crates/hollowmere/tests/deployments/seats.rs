@@ -113,3 +113,25 @@ async fn a_key_from_a_pipe_or_a_credential_signs_and_is_sure_of_its_log_after_a_
         .is_refused("hollowmere witness --key <(true)", "nothing came through the pipe")
         .await;
 }
+
+#[tokio::test]
+async fn founders_need_no_vouch_if_only_their_witnesses_are_told_of_a_mark_folder() {
+    let home = tempfile::tempdir().unwrap();
+    let mut operators = ["ada", "bram", "cleo", "dag"].map(|name| Person::new(home.path(), name));
+    for (name, count) in [("card", 4), ("assemble", 1), ("endorse", 4), ("seal", 4)] {
+        let script = format!("unset HOLLOWMERE_MARK_FOLDER; STARTS=1s NOTICE=3s\n{}", step(name));
+        join_all(operators[..count].iter().map(|operator| operator.run(&script))).await;
+    }
+    start(&mut operators, step("run")).await;
+}
+
+/// With fewer, the batches of a committee that has grown would overflow their buffers.
+#[tokio::test]
+async fn one_of_four_founders_listens_on_as_many_sockets_as_64_seats_need() {
+    let (_home, [mut ada, ..]) = founded().await;
+    ada.start(step("run"));
+    until("the start", async || ada.admin("/health").await).await;
+    let port: u16 = ada.get("ADDRESS").rsplit(':').next().unwrap().parse().unwrap();
+    let sockets = std::fs::read_to_string("/proc/net/udp").unwrap();
+    assert!(sockets.matches(&format!(": 0100007F:{port:04X} ")).count() > 16);
+}

@@ -101,3 +101,15 @@ async fn a_newcomer_can_print_the_whole_hash_of_its_card_again() {
     let hash = world.run("hollowmere nominate --hash-of ada/ada.card.json").await.unwrap();
     assert!(hash.trim().len() == 64 && first.contains(hash.trim()), "{first}{hash}");
 }
+
+#[tokio::test]
+async fn a_write_that_fails_leaves_the_old_file_whole() {
+    let world = World::start().await;
+    let assemble =
+        "hollowmere found assemble ?/?.card.json --name W --starts 1h --entities 200 --state-mb 0";
+    let cards = "for name in a b c d; do hollowmere init $name --dir $name; done";
+    world.run(&format!("{cards}; {assemble}; cp draft.json before")).await.unwrap();
+    let refused = world.run(&format!("trap '' XFSZ; ulimit -f 1; {assemble}")).await.unwrap_err();
+    assert!(refused.contains("cannot write draft.json"), "{refused}");
+    world.run("cmp draft.json before").await.unwrap();
+}

@@ -36,7 +36,6 @@ use record::{Record, What, Writer};
 pub use troupe::Troupe;
 
 use crate::{
-    check,
     faults::cards::Cards,
     run::{self, unix_ms},
     workload::Workload,
@@ -118,14 +117,13 @@ pub trait Players {
     fn finish(&mut self, now_ms: u64);
 }
 
-/// Plays one shard of a workload's bots against running witnesses. Shard 0 also observes.
 #[derive(clap::Args)]
 pub struct Args {
     /// Holds founding.json and workload.toml. The records go to its clients/.
     #[arg(long)]
-    dir: PathBuf,
+    pub dir: PathBuf,
     #[arg(long, default_value_t = 0)]
-    shard: u32,
+    pub shard: u32,
     #[arg(long, default_value_t = 1)]
     shards: u32,
     /// When the first phase begins, in Unix milliseconds. Bots log on at once: allow them 3 s.
@@ -133,21 +131,19 @@ pub struct Args {
     start_ms: u64,
     /// Each witness's gateway as host:port, in the order of the founding record.
     #[arg(long, value_delimiter = ',', required = true)]
-    addresses: Vec<String>,
+    pub addresses: Vec<String>,
     /// The same for every shard. By default, one for each 400 bots, and among all shards two for each core at most.
     #[arg(long)]
     threads: Option<u32>,
-    /// Afterwards, fetch the history from the witnesses and write this shard's verdict.
-    #[arg(long)]
-    judge: bool,
     /// The witnesses are as far away as they should be, so the workload's regions add no delay.
     #[arg(long)]
     real_network: bool,
 }
 
-pub fn run(args: &Args) -> Result<()> {
+/// Returns what was played, and the files of its records.
+pub fn run(args: &Args) -> Result<(Arc<Plan>, Vec<PathBuf>)> {
     let Args { dir, shard, shards, .. } = args;
-    let plan = Arc::new(check::read_plan(dir, args.start_ms)?);
+    let plan = Arc::new(Plan::read(dir, args.start_ms)?);
     ensure!(shard < shards, "shards are numbered from 0 to --shards less one");
     let count = plan.workload.world.witnesses + usize::from(plan.workload.follower.is_some());
     ensure!(
@@ -197,12 +193,6 @@ pub fn run(args: &Args) -> Result<()> {
         played.into_iter().chain(observers.map(join)).collect::<Result<()>>()
     })?;
 
-    if args.judge {
-        let files = own.map(|troupe| record::troupe_file(dir, troupe));
-        let files: Vec<_> =
-            files.chain((*shard == 0).then(|| record::observers_file(dir))).collect();
-        check::judge_shard(&plan, &files, &args.addresses)?
-            .write(&check::verdict_file(dir, *shard))?;
-    }
-    Ok(())
+    let files = own.map(|troupe| record::troupe_file(dir, troupe));
+    Ok((plan, files.chain((*shard == 0).then(|| record::observers_file(dir))).collect()))
 }

@@ -1,13 +1,15 @@
 //! What all bots of a run agree on without talking: the clock, the shares and the popular places.
 
-use std::{ops::Range, sync::Arc};
+use std::{fs, ops::Range, path::Path, sync::Arc};
 
+use anyhow::{Context, Result};
 use hollowmere_protocol::{Founding, Tick};
 use hollowmere_rules::{Area, Params, play};
 use rand::{Rng, RngExt, seq::SliceRandom};
 use rand_distr::Zipf;
 
 use crate::{
+    run,
     schedule::shuffled,
     workload::{Mix, Phase, Workload},
 };
@@ -36,6 +38,14 @@ pub struct Share {
 }
 
 impl Plan {
+    /// Of the run in `dir`.
+    pub fn read(dir: &Path, start_ms: u64) -> Result<Self> {
+        let path = dir.join(run::FOUNDING);
+        let json = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let workload = Workload::read(&dir.join(run::WORKLOAD))?;
+        Ok(Self::new(workload, Arc::new(Founding::from_json(&json)?), start_ms))
+    }
+
     pub fn new(workload: Workload, founding: Arc<Founding>, start_ms: u64) -> Self {
         let params = Params(founding.world);
         let spans = workload.timeline().map(|(span, _)| start_ms + span.start..start_ms + span.end);

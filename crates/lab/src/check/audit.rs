@@ -54,6 +54,8 @@ pub struct Audit<'a> {
 struct Session {
     /// Until its first tick arrives.
     logging_on_since_ms: Option<u64>,
+    /// When that was.
+    playing_since_ms: Option<u64>,
     seen: Option<Tick>,
     /// When it stopped reading its present connection. What it reads later may be as old as that.
     stalled_at_ms: Option<u64>,
@@ -81,6 +83,8 @@ struct Tracked {
     kind: Kind,
     phase: u32,
     in_crowd: bool,
+    /// Whether its bot was playing when the phase began.
+    was_playing: bool,
     sequence: u64,
     expiry: Tick,
     scheduled_ms: u64,
@@ -264,6 +268,7 @@ impl<'a> Audit<'a> {
     fn saw(&mut self, citizen: EntityId, at_ms: u64, tick: Tick, state: Tag, view: Option<View>) {
         let session = self.sessions.entry(citizen).or_default();
         let logging_on_since_ms = session.logging_on_since_ms.take();
+        session.playing_since_ms.get_or_insert(at_ms);
         session.woke_ms = session.woke_ms.map(|woke_ms| woke_ms.min(at_ms));
         match session.seen.replace(tick) {
             Some(before) if tick <= before => {
@@ -338,6 +343,8 @@ impl<'a> Audit<'a> {
         }
         let Entry::Vacant(place) = place else { return };
         place.insert(self.actions.len());
+        let session = self.sessions.get(&citizen);
+        let since_ms = session.and_then(|session| session.playing_since_ms);
         self.actions.push(Tracked {
             id,
             citizen,
@@ -345,10 +352,11 @@ impl<'a> Audit<'a> {
             kind,
             phase,
             in_crowd,
+            was_playing: since_ms.zip(self.plan.span(phase)).is_some_and(|(ms, it)| ms <= it.start),
             sequence,
             expiry,
             scheduled_ms: at_ms.saturating_sub(behind_ms.into()),
-            seen_when_sent: self.sessions.get(&citizen).and_then(|session| session.seen),
+            seen_when_sent: session.and_then(|session| session.seen),
             told: None,
             applied: None,
         });
@@ -558,6 +566,9 @@ impl<'a> Audit<'a> {
         if let Some((due_ms, at_ms)) = due_and_verified_ms {
             legs.inclusion_ms.add_coarsely(Some(due_ms.saturating_sub(action.scheduled_ms)));
             legs.delivery_ms.add_coarsely(Some(at_ms.saturating_sub(due_ms)));
+        }
+        if action.was_playing {
+            tally.already_playing_wait_ms.add(wait_ms);
         }
         if action.in_crowd {
             tally.crowd_wait_ms.add(wait_ms);

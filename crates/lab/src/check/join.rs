@@ -9,13 +9,13 @@ use anyhow::{Context, Result, ensure};
 use hollowmere_protocol::Tick;
 
 use super::{
-    Excuse, Excuses, Findings, Histogram, Legs, PhaseTally, Promise, Verdict, growth::growths,
-    report::*,
+    Excuse, Excuses, Findings, Histogram, Inside, Legs, PhaseTally, Promise, Verdict,
+    growth::growths, report::*,
 };
 use crate::{
     bots::{Plan, record::Kind},
     cheats::RUSH_MS,
-    run::{Inside, Run, Usage},
+    run::{Run, Usage},
     schedule::{FaultLog, Health, Injected, Recovery},
     tap::{self, CHEATING_LINGERS_MS, Signed},
     workload::{Cheat, Harm, Phase},
@@ -178,7 +178,7 @@ impl Evidence<'_> {
     }
 
     /// Nothing is certified before its boundary, or while no side holds a quorum.
-    fn judge_early_certificates(
+    pub(super) fn judge_early_certificates(
         &self,
         health: &Health,
         findings: &mut Findings,
@@ -210,7 +210,9 @@ impl Evidence<'_> {
                 continue;
             }
             // Those whose clocks can have shown this boundary in time, and before their fault ended.
-            let hurried = (0..founding.witnesses.len()).filter(|&witness| {
+            let committee = founding.committees.at(tick);
+            let seated = self.plan.workload.seatings.of(committee.epoch());
+            let hurried = seated.iter().copied().filter(|&witness| {
                 let ahead = || {
                     self.faults_on(witness).filter(|it| it.started_ms <= held_ms && lead_ms(it) > 0)
                 };
@@ -220,7 +222,7 @@ impl Evidence<'_> {
                         it.ended_ms.is_none_or(|ended_ms| boundary_ms <= ended_ms + most_ms)
                     })
             });
-            if hurried.count() >= founding.committees.founders().quorum() {
+            if hurried.count() >= committee.quorum() {
                 excuses.grant(Excuse::EarlyByAQuorumsClocks);
                 continue;
             }
@@ -335,6 +337,8 @@ impl Evidence<'_> {
         let sent = tally.sent.get(&Kind::Honest).copied().unwrap_or(0);
         let hostile = tally.sent.iter().filter(|(kind, _)| **kind != Kind::Honest);
         let per_s = |count: u64| round(count as f64 / phase.for_s.max(f64::MIN_POSITIVE));
+        let before = self.plan.workload.phases[..at as usize].last();
+        let is_rush = before.is_some_and(|before| before.online < phase.online);
         PhaseReport {
             measured: phase.measured,
             from_s,
@@ -356,6 +360,7 @@ impl Evidence<'_> {
                 tally.by_witness.values().map(|it| it.wait_ms.clone()),
             ),
             legs: Legs::report(&tally.by_witness),
+            already_playing_wait_ms: is_rush.then(|| (&tally.already_playing_wait_ms).into()),
             crowd_wait_ms: (&tally.crowd_wait_ms).into(),
             follower: self.plan.workload.follower.map(|_| FollowerReport {
                 actions: tally.follower_wait_ms.count(),

@@ -9,30 +9,33 @@ mod excuses;
 mod forgetting;
 mod growth;
 mod histogram;
+mod inside;
 mod join;
 mod legs;
 mod players;
 mod replay;
 mod report;
+#[cfg(test)]
+mod resized;
 mod succession;
 #[cfg(test)]
 mod tests;
 mod verdict;
 
 use std::{
-    fs,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 pub use audit::Audit;
 pub use excuses::{Excuse, Excuses};
 use futures::executor::block_on;
 pub use histogram::Histogram;
 use hollowmere::replay::Source;
 use hollowmere_history::Archive;
-use hollowmere_protocol::{Founding, Tick, TickRecord};
+use hollowmere_protocol::{Tick, TickRecord};
+pub use inside::Inside;
 pub use join::{Evidence, judge};
 pub use legs::{Legs, LegsReport};
 pub use players::NORMAL_WAIT_MS;
@@ -43,9 +46,8 @@ pub use verdict::{Breaches, Findings, PhaseTally, Promise, Verdict};
 
 use crate::{
     bots::{Plan, record},
-    run::{self, Inside, Run, read_json},
+    run::{self, Run, read_json},
     tap,
-    workload::Workload,
 };
 
 pub const REPORT: &str = "report.json";
@@ -55,17 +57,10 @@ pub fn verdict_file(dir: &Path, shard: u32) -> PathBuf {
     dir.join(VERDICTS).join(format!("shard-{shard}.zst"))
 }
 
-pub fn read_plan(dir: &Path, start_ms: u64) -> Result<Plan> {
-    let path = dir.join(run::FOUNDING);
-    let json = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    let workload = Workload::read(&dir.join(run::WORKLOAD))?;
-    Ok(Plan::new(workload, Arc::new(Founding::from_json(&json)?), start_ms))
-}
-
 /// Judges all that is in `dir`, replays its archive if it has one, and writes the report.
 pub fn run(dir: &Path) -> Result<Report> {
     let run: Run = read_json(&dir.join(run::RUN))?;
-    let plan = read_plan(dir, run.start_ms)?;
+    let plan = Plan::read(dir, run.start_ms)?;
     let mut verdict = Verdict::default();
     for path in run::files_in(&dir.join(VERDICTS), "zst") {
         verdict.merge(Verdict::read(&path)?);

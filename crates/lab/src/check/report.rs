@@ -104,6 +104,9 @@ pub struct PhaseReport {
     pub worst_witness_wait_p99_ms: Option<u64>,
     #[serde(default)]
     pub legs: Vec<super::LegsReport>,
+    /// Of the bots that were playing when the phase began, if it has more than the phase before it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub already_playing_wait_ms: Option<Waits>,
     pub crowd_wait_ms: Waits,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub follower: Option<FollowerReport>,
@@ -303,6 +306,9 @@ impl fmt::Display for Report {
                 figures([wait.p50, wait.p99, wait.p999]),
                 figures([tick.p50, tick.p99, tick.max]),
             )?;
+            if let Some(Waits { p50, p99, p999 }) = phase.already_playing_wait_ms {
+                writeln!(f, "  those who were already playing {} ms", figures([p50, p99, p999]))?;
+            }
             if let Some(FollowerReport { actions, wait_ms, direct_wait_ms }) = phase.follower {
                 let [through, direct] =
                     [wait_ms, direct_wait_ms].map(|wait| figures([wait.p50, wait.p99, wait.p999]));

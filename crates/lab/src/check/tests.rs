@@ -1,5 +1,7 @@
 //! A short, true run is built by hand. Each test then plants one violation in its records.
 
+use std::fs;
+
 use hollowmere_protocol::{
     Action, Area, Epoch, Hash, Header, Inputs, Receipt, Receipts, WorldParams, keys::SecretKey,
 };

@@ -149,6 +149,7 @@ pub struct PhaseTally {
     /// Receipts of honest actions that arrived during this phase, whenever they were sent.
     pub receipts: u64,
     pub wait_ms: Histogram,
+    pub already_playing_wait_ms: Histogram,
     pub crowd_wait_ms: Histogram,
     /// With a follower: the waits of its bots, and of the witnesses' bots.
     pub follower_wait_ms: Histogram,
@@ -228,6 +229,7 @@ impl PhaseTally {
         self.changed_state += other.changed_state;
         self.receipts += other.receipts;
         self.wait_ms.merge(&other.wait_ms);
+        self.already_playing_wait_ms.merge(&other.already_playing_wait_ms);
         self.crowd_wait_ms.merge(&other.crowd_wait_ms);
         self.follower_wait_ms.merge(&other.follower_wait_ms);
         self.direct_wait_ms.merge(&other.direct_wait_ms);

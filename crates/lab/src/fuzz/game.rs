@@ -15,6 +15,7 @@ use hollowmere_state::{
     amendment::{self, Amendment, Schedule},
 };
 use hollowmere_testing::{Deed, MemoryStorage, Mob, replica, rewritten, sights};
+use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
 use std::{collections::BTreeSet, sync::LazyLock};
 
@@ -170,7 +171,10 @@ fn motion(script: &mut Script, tick: u64) -> Deed {
     }
 }
 
-fn with_other_numbers(record: &FoundingRecord, script: &mut Script) -> Option<FoundingRecord> {
+pub fn with_other_numbers<T: Serialize + DeserializeOwned>(
+    record: &T,
+    script: &mut Script,
+) -> Option<T> {
     fn change(value: &mut Value, script: &mut Script) {
         match value {
             Value::Number(number) if script.byte() >= 128 => *number = script.number().into(),

@@ -28,8 +28,8 @@ use super::{
 };
 use crate::{
     bots::{Distant, Observers, Plan, Players, Share, Troupe, record::Record},
-    check::Excuse,
-    run::{Inside, Usage},
+    check::{Excuse, Inside},
+    run::Usage,
     schedule::{
         Conditions, FaultLog, Injected, Knowledge, Memento, Observed, Schedule, Step, mementos,
     },

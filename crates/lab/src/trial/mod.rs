@@ -7,6 +7,7 @@ pub(crate) mod machine;
 pub mod many;
 pub mod meet;
 mod outages;
+pub mod shard;
 mod site;
 mod status;
 mod succession;

@@ -197,6 +197,14 @@ impl Links {
         }
     }
 
+    /// For the fuzzer: writes bytes, which need be no frame, on this stream of each link.
+    #[doc(hidden)]
+    pub fn write_unframed(&mut self, class: Class, bytes: Bytes) {
+        for handle in self.table.find(Link::is_welcomed) {
+            self.table[handle].push(class, [Bytes::new(), bytes.clone()]);
+        }
+    }
+
     /// `to` is the own address at which it arrived.
     pub fn handle_datagram(
         &mut self,
@@ -293,6 +301,7 @@ impl Links {
         if self.roster.newest == self.setup.founding.committees.newest().epoch() {
             return;
         }
+        self.callers.resize(self.setup.founding.committees.newest().size());
         for (key, old) in std::mem::replace(&mut self.roster, Self::roster(&self.setup)).peers {
             if let Some(peer) = self.roster.peers.get_mut(&key) {
                 peer.contact = old.contact;

@@ -77,7 +77,7 @@ impl Lanes {
     /// Has the batch's signatures checked if they are worth it.
     pub fn handle_batch(
         &mut self,
-        from: WitnessId,
+        (from, is_for_all): (WitnessId, bool),
         bytes: Bytes,
         wants: &mut Wants,
         effects: &mut Effects,
@@ -98,6 +98,12 @@ impl Lanes {
         let proposed_in = want.and_then(|want| want.proposed_in);
         let has_room = proposed_in.is_none_or(|view| self.take_room(view, &batch));
         let lane = &mut self.lanes[usize::from(batch.lane)];
+        let is_overtaken = lane.knows(&batch.head) || batch.head.height <= lane.final_head().height;
+        let is_late = is_overtaken || want.is_some_and(|want| want.is_late(now));
+        // A restarted owner repeats an empty batch in every tick, which fills no link.
+        if !batch.actions.is_empty() {
+            wants.handle_arrival(from, is_for_all.then_some(is_late), now);
+        }
         let needed = want.is_some_and(|want| {
             want.needed && has_room && (!want.is_ahead || lane.is_paid_for(&batch, now))
         });

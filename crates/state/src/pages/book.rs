@@ -3,7 +3,7 @@
 //! An edition picks one version for each page number. Nearly all books have a single edition. Then
 //! a page's index is its number, nothing is counted, and a page takes 40 bytes.
 
-use super::{Location, PageFile, StoredPage};
+use super::{Location, PageFile, StoredPage, editions::Editions};
 use crate::cache::prefetch;
 use hollowmere_protocol::Hash;
 use parking_lot::Mutex;
@@ -22,10 +22,7 @@ pub(super) struct Book {
     pages: Box<[Page]>,
     /// By rising index.
     held: Vec<Held>,
-    /// `None` while there is one edition.
-    editions: Option<Box<Editions>>,
-    /// The id of that one.
-    only_edition: u32,
+    editions: Editions,
 }
 
 /// What is in memory of one page.
@@ -38,36 +35,15 @@ struct Held {
     bytes: Option<Box<[u8]>>,
 }
 
-struct Editions {
-    /// For each page, how many editions pick it.
-    uses: Vec<u32>,
-    /// The indexes that hold no page.
-    free: Vec<u32>,
-    /// Each edition's id and its pages' indexes, oldest first.
-    picks: Vec<(u32, Box<[u32]>)>,
-}
-
-impl Editions {
-    fn position(&self, id: u32) -> usize {
-        self.picks.iter().rposition(|picks| picks.0 == id).expect("the edition is alive")
-    }
-}
-
 impl Book {
     pub fn of_missing(hashes: Vec<Hash>) -> Self {
         let pages = hashes.iter().map(|&hash| Page { hash, location: None }).collect();
-        Self { file: None, pages, held: Vec::new(), editions: None, only_edition: 0 }
+        Self { file: None, pages, held: Vec::new(), editions: Editions::default() }
     }
 
     pub fn of_stored(file: &Arc<PageFile>, stored: Vec<StoredPage>) -> Self {
         let pages = stored.iter().map(|it| Page { hash: it.hash, location: it.location }).collect();
-        let mut book = Self {
-            file: Some(file.clone()),
-            pages,
-            held: Vec::new(),
-            editions: None,
-            only_edition: 0,
-        };
+        let mut book = Self { file: Some(file.clone()), pages, ..Self::of_missing(Vec::new()) };
         for (index, page) in (0..).zip(stored).filter(|(_, page)| !page.patch.is_empty()) {
             book.hold_patch(index, page.patch);
         }
@@ -77,20 +53,10 @@ impl Book {
     /// Asks for all of each book but its pages' bytes, a pointer at a time, so that the waits overlap.
     pub fn prefetch_each<'a>(books: impl Iterator<Item = &'a Mutex<Self>> + Clone) {
         books.clone().for_each(prefetch);
-        for depth in 1..=3 {
-            books.clone().filter_map(Mutex::try_lock).for_each(|book| book.prefetch(depth));
-        }
-    }
-
-    /// Of the memory that is so many pointers away.
-    fn prefetch(&self, depth: u8) {
-        match (depth, self.editions.as_deref()) {
-            (1, editions) => {
-                _ = (prefetch(&*self.pages), prefetch(&*self.held), editions.map(prefetch))
-            }
-            (2, Some(it)) => _ = (prefetch(&*it.picks), prefetch(&*it.uses), prefetch(&*it.free)),
-            (3, Some(it)) => _ = it.picks.last().map(|newest| prefetch(&*newest.1)),
-            _ => {}
+        for book in books.filter_map(Mutex::try_lock) {
+            prefetch(&*book.pages);
+            prefetch(&*book.held);
+            book.editions.prefetch();
         }
     }
 
@@ -107,16 +73,12 @@ impl Book {
     }
 
     pub fn index(&self, edition: u32, number: u32) -> u32 {
-        self.editions
-            .as_ref()
-            .map_or(number, |it| it.picks[it.position(edition)].1[number as usize])
+        self.editions.indexes(edition).map_or(number, |indexes| indexes[number as usize])
     }
 
     pub fn indexes(&self, edition: u32) -> Vec<u32> {
-        match &self.editions {
-            Some(editions) => editions.picks[editions.position(edition)].1.to_vec(),
-            None => (0..self.pages.len() as u32).collect(),
-        }
+        let all = || (0..self.pages.len() as u32).collect();
+        self.editions.indexes(edition).map_or_else(all, Vec::from)
     }
 
     pub fn bytes(&self, index: u32) -> Option<&[u8]> {
@@ -179,60 +141,43 @@ impl Book {
 
     /// Returns its index, which an edition must pick before the lock is released.
     pub fn add_page(&mut self, page: Page) -> u32 {
-        let count = self.pages.len();
-        let editions = self.editions();
-        if editions.free.is_empty() {
-            let longer = count + (count / 4).max(2);
-            editions.uses.resize(longer, 0);
-            editions.free.extend((count as u32..longer as u32).rev());
-            let vacant = std::iter::repeat_n(Page { location: None, ..page }, longer - count);
+        let (index, count) = self.editions.take_index(self.pages.len());
+        if let added @ 1.. = count - self.pages.len() {
+            let vacant = std::iter::repeat_n(Page { location: None, ..page }, added);
             self.pages = self.pages.iter().copied().chain(vacant).collect();
         }
-        let index = self.editions().free.pop().expect("room was made");
         self.pages[index as usize] = page;
         index
     }
 
     /// Returns its id. Some edition must be alive.
-    pub fn add_edition(&mut self, indexes: Vec<u32>) -> u32 {
-        let Editions { uses, picks, .. } = self.editions();
-        indexes.iter().for_each(|&index| uses[index as usize] += 1);
-        let mut id = picks[picks.len() - 1].0;
-        while picks.iter().any(|picks| picks.0 == id) {
-            id = id.wrapping_add(1);
-        }
-        picks.push((id, indexes.into()));
-        id
+    pub fn add_edition(&mut self, indexes: &[u32]) -> u32 {
+        self.editions.add(self.pages.len(), indexes)
     }
 
     /// Frees what only this edition needed.
     pub fn remove_edition(&mut self, id: u32) {
-        let Some(mut editions) = self.editions.take() else {
+        if self.editions.is_single() {
             while let Some(last) = self.held.last() {
                 self.let_go(last.index);
             }
             let pages = std::mem::take(&mut self.pages);
             self.file.iter().for_each(|file| file.release(pages.iter().flat_map(|it| it.location)));
             return;
-        };
-        for index in editions.picks.remove(editions.position(id)).1 {
-            editions.uses[index as usize] -= 1;
-            if editions.uses[index as usize] == 0 {
-                editions.free.push(index);
-                let slot = self.relocate(index, None);
-                if slot.is_some() && self.pages.iter().all(|page| page.location != slot) {
-                    self.file.iter().for_each(|file| file.release(slot));
-                }
+        }
+        let mut editions = std::mem::take(&mut self.editions);
+        editions.remove(id, |index| {
+            let slot = self.relocate(index, None);
+            if slot.is_some() && self.pages.iter().all(|page| page.location != slot) {
+                self.file.iter().for_each(|file| file.release(slot));
             }
-        }
-        match &editions.picks[..] {
-            [(id, indexes)] => self.renumber(*id, indexes),
-            _ => self.editions = Some(editions),
-        }
+        });
+        editions.end_counting(|indexes| self.renumber(indexes));
+        self.editions = editions;
     }
 
     /// Puts the pages of the one edition that is left in the order of their numbers.
-    fn renumber(&mut self, id: u32, indexes: &[u32]) {
+    fn renumber(&mut self, indexes: &[u32]) {
         let mut held = Vec::with_capacity(self.held.len());
         for (number, &index) in (0..).zip(indexes) {
             if let Ok(at) = self.find(index) {
@@ -241,15 +186,7 @@ impl Book {
             }
         }
         self.pages = indexes.iter().map(|&index| *self.page(index)).collect();
-        (self.held, self.only_edition) = (held, id);
-    }
-
-    fn editions(&mut self) -> &mut Editions {
-        let (count, id) = (self.pages.len(), self.only_edition);
-        self.editions.get_or_insert_with(|| {
-            let picks = vec![(id, (0..count as u32).collect())];
-            Box::new(Editions { uses: vec![1; count], free: Vec::new(), picks })
-        })
+        self.held = held;
     }
 
     fn find(&self, index: u32) -> Result<usize, usize> {

@@ -8,6 +8,7 @@
 //! snapshot takes no bookkeeping.
 
 mod book;
+mod editions;
 mod file;
 mod read;
 mod warm;
@@ -102,7 +103,7 @@ impl Pages {
     fn edition(shared: &Arc<Mutex<Book>>, book: &mut Book, indexes: Vec<u32>, hash: Hash) -> Self {
         let count = indexes.len() as u32;
         Self((count > 0).then(|| {
-            Arc::new(Edition { hash, book: shared.clone(), id: book.add_edition(indexes), count })
+            Arc::new(Edition { hash, book: shared.clone(), id: book.add_edition(&indexes), count })
         }))
     }
 

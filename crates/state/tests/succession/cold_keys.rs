@@ -1,13 +1,18 @@
 //! A cold key against a thief of the hot one, and against its own seat's cheating.
 
 use super::{Story, motions::replace, newcomer};
-use hollowmere_protocol::{Action, Epoch, HANDOVER_ID, Tick, WitnessId, keys::WitnessKey};
+use hollowmere_protocol::{
+    Action, Epoch, HANDOVER_ID, Tick, WitnessId,
+    keys::WitnessKey,
+    pledge::{self, Terms},
+};
 use hollowmere_state::{
     amendment::{Amendment, voter_id},
     cold_keys::{self, Custody, FRESH_TICKS},
     election::Consent,
     last_sequence,
     motion::{Motion, Vote},
+    pledges::{Statement, Statements, pledger_id},
     succession::nominator_id,
 };
 
@@ -80,6 +85,38 @@ fn a_thief_cannot_adopt_a_cold_key_while_the_owner_answers() {
     story.idle_until(story.header.tick + 199);
     assert_eq!(story.tick(story.adoption(0, 5, Some(&cold(0)))), 1);
     assert_eq!(story.custody(0).cold_key(), Some(cold(0).ed25519().public()));
+}
+
+#[test]
+fn an_adoption_after_a_notice_deletes_the_hot_keys_vote_on_sharing_and_a_founders_does_not() {
+    let mut story = Story::with_notice(4, 5);
+    let verb = Statement::Vote(pledge::Vote::Share(Terms::usual(600))).verb();
+    let share = |(seat, key)| story.sign(key, pledger_id(seat), 0, verb.clone());
+    assert_eq!(story.tick((0..2).zip(&story.committee.keys).map(share).collect()), 2);
+    story.tick(story.adoption(0, 0, Some(&cold(0))));
+    story.idle_until(Tick(FRESH_TICKS));
+    story.tick(story.adoption(1, 0, Some(&cold(1))));
+    story.idle_until(story.header.tick + 199);
+    assert_eq!(story.tick(story.adoption(1, 1, Some(&cold(1)))), 1);
+    let has_voted = |seat| {
+        let (record, founding) = (story.world.record(pledger_id(seat)), &story.committee.founding);
+        Statements::of(record.as_deref(), seat, story.header.tick, founding).vote.is_some()
+    };
+    assert_eq!([0, 1].map(has_voted), [true, false]);
+}
+
+#[test]
+fn a_vote_to_stop_sharing_outlives_its_cold_key_but_uses_up_no_number_of_the_next() {
+    let mut story = Story::of(4);
+    assert_eq!(story.tick(story.adoption(0, 0, Some(&cold(0)))), 1);
+    let [stop, share] = [pledge::Vote::Stop, pledge::Vote::Share(Terms::usual(600))]
+        .map(|vote| Statement::Vote(vote).verb());
+    assert_eq!(story.tick(vec![story.sign(&cold(0), pledger_id(0), u64::MAX, stop)]), 1);
+    let change = cold_keys::verb(Some(cold(1).ed25519().public()));
+    assert_eq!(story.tick(story.ballot(&cold(0), nominator_id(0), change)), 1);
+    let (record, founding) = (story.world.record(pledger_id(0)), &story.committee.founding);
+    assert!(Statements::of(record.as_deref(), 0, story.header.tick, founding).vote.is_some());
+    assert_eq!(story.tick(vec![story.sign(&cold(1), pledger_id(0), 1, share)]), 1);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod cold_keys;
 mod motions;
+mod removal;
 
 use hollowmere_protocol::{
     Action, Card, CertificateError, Epoch, FoundingRecord, HANDOVER_ID, HandoverError, Header,

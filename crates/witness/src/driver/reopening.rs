@@ -17,7 +17,7 @@ use hollowmere_host::{
 };
 use hollowmere_network::{Peers, Topic};
 use hollowmere_ordering::{self as ordering, Mark};
-use hollowmere_protocol::{Certified, Committee, Tick, decode, encode};
+use hollowmere_protocol::{Certified, Committee, Founding, Tick, decode, encode};
 use parking_lot::Mutex;
 use std::{
     sync::{Arc, OnceLock},
@@ -32,6 +32,8 @@ const ASKS_UNDER_WAY: u32 = 4;
 const ASK_PATIENCE: Duration = Duration::from_secs(4);
 /// So many peers are asked in turn while ordering stands still, unless a reopening is under way.
 const ASKED_AT_ONCE: usize = 3;
+/// The least time between two steps of a witness that has stopped for a reopening.
+const STEP_INTERVAL: Duration = Duration::from_millis(10);
 
 /// What holds for one run of the driver.
 #[derive(Default)]
@@ -184,7 +186,7 @@ pub async fn prepare(
 async fn listen(
     context: impl Runtime,
     ceremony: Arc<Mutex<Ceremony>>,
-    peers: Peers,
+    (founding, peers): (Arc<Founding>, Peers),
     status: watch::Receiver<Status>,
 ) {
     let mut turns = peers.turns();
@@ -200,12 +202,14 @@ async fn listen(
             false => 0,
         };
         for peer in turns.by_ref().take(count.min(peers.ids().len())) {
+            let cards = peers.committee(&founding.committees).cards();
+            let Some(key) = cards.get(usize::from(peer)).map(|it| it.ed25519) else { continue };
             let answer = peers.ask(peer, Topic::Reopening, Bytes::new());
             let ceremony = ceremony.clone();
             context.child("notice").spawn(move |context| async move {
                 if let Ok(Some(notice)) = context.timeout(ASK_PATIENCE, answer).await {
                     let now = time::instant(&context);
-                    let read = move || ceremony.lock().handle_notice(peer, &notice, now);
+                    let read = move || ceremony.lock().handle_notice(key, &notice, now);
                     let _ = blocking(&context, read).await;
                 }
             });
@@ -216,7 +220,8 @@ async fn listen(
 impl<E: Runtime> Driver<E> {
     pub(super) fn start_listening(&self) {
         let ceremony = self.shared.ceremony.clone().expect("it is a witness");
-        let (peers, status) = (self.peers.clone(), self.shared.status.subscribe());
+        let peers = (self.config.founding.clone(), self.peers.clone());
+        let status = self.shared.status.subscribe();
         self.context.child("notices").spawn(|context| listen(context, ceremony, peers, status));
     }
 
@@ -229,7 +234,10 @@ impl<E: Runtime> Driver<E> {
         if now.instant < self.reopened.poll_at {
             return Ok(());
         }
-        self.reopened.poll_at = now.instant + POLL_INTERVAL;
+        // Once stopped, every member waits for each of this witness's steps.
+        let is_stopped = ceremony.lock().stop_number().is_some();
+        self.reopened.poll_at =
+            now.instant + if is_stopped { STEP_INTERVAL } else { POLL_INTERVAL };
 
         let mut facts = self.replica.facts();
         facts.due = self.config.founding.tick_at_ms(now.wall.0);

@@ -51,10 +51,6 @@ pub fn record(context: &impl Runtime, config: &Config, findings: &Findings, inci
 }
 
 fn write(disk: &dyn Disk, name: &str, text: &str) -> io::Result<()> {
-    let new = format!("{name}.new");
-    let _ = disk.remove(&new);
-    disk.write(&new, 0, text.as_bytes())
-        .and_then(|()| disk.sync(&new))
-        .and_then(|()| disk.rename(&new, name))
+    disk.replace(name, text.as_bytes())
         .inspect_err(|error| tracing::warn!(%error, name, "a report could not be written"))
 }

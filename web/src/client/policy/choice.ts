@@ -32,8 +32,11 @@ export class Choice {
     return this.#order.length;
   }
 
-  add(gateway: number): void {
-    if (!this.#order.includes(gateway)) this.#order.push(gateway);
+  /** Newcomers come by seat, and neighbours may fail together. So in a long order, `luck` gives each its turn. */
+  add(gateway: number, luck: number): void {
+    const { count } = this;
+    const lot = (512 * (luck + 1) + count) ** 2 % 65_521;
+    if (!this.#order.includes(gateway)) this.#order.splice(count < 8 ? count : 1 + (lot % count), 0, gateway);
     for (const known of [this.liars, this.#left, this.roundTripsMs]) known.delete(gateway);
   }
 

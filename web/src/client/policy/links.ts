@@ -138,7 +138,7 @@ export class Links {
 
   /** Leavers' addresses stay among those to try, so each newcomer brings one more free try. */
   add(gateway: number): void {
-    this.choice.add(gateway);
+    this.choice.add(gateway, this.settings.luck);
     this.#redials.free = clamp(this.choice.count, this.#redials.free, 8);
   }
 

@@ -191,8 +191,9 @@ impl Links {
 
     /// Leavers' addresses stay among those to try, so each newcomer brings one more free try.
     pub fn add(&mut self, gateway: Gateway) {
-        self.choice.add(gateway);
-        self.redials.free = self.choice.count().clamp(self.redials.free, 8);
+        self.choice.add(gateway, self.luck);
+        self.redials.free =
+            self.choice.count().clamp(self.redials.free, super::choice::FREE_TRIES_MAX);
     }
 
     /// The own link, once it has answered.

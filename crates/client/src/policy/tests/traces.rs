@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 const STEP_MS: Ms = 25;
 const TRACE_MS: Ms = 70_000;
-const TRACES: u32 = 26;
+const TRACES: u32 = 27;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Mood {
@@ -213,9 +213,11 @@ impl World {
 
 fn trace(seed: u32) -> Vec<String> {
     let (count, start) = ([4, 7, 13, 4, 2, 64, 1][seed as usize % 7], 60_000);
+    // The last recorded world grows from four seats.
+    let founders = if seed == TRACES - 1 { 4 } else { count };
     let settings = Settings {
         tick_ms: TICK_MS,
-        gateways: (0..count).collect(),
+        gateways: (0..founders).collect(),
         finds_nearest: !seed.is_multiple_of(3),
         luck: i64::from(seed) * 377 % 1000,
         after: if seed % 5 == 4 { 80 } else { -1 },
@@ -232,6 +234,7 @@ fn trace(seed: u32) -> Vec<String> {
         wires: BTreeMap::new(),
         fates: BTreeMap::new(),
     };
+    (founders..count).for_each(|gateway| world.tell(Input::Add { gateway }));
     // Every other trace begins with its mood everywhere, and for long.
     let is_lasting = seed.is_multiple_of(2);
     world.moods[..if is_lasting { count } else { 1 }].fill(MOODS[seed as usize % MOODS.len()]);

@@ -265,6 +265,21 @@ fn a_false_note_in_one_archive_reaches_no_pledge() {
 }
 
 #[test]
+fn what_a_kill_has_left_of_a_fragment_is_removed() {
+    simulate(|context| async move {
+        let (mut world, folder) = (World::stopped(context, 16).await, tempfile::tempdir().unwrap());
+        let name =
+            format!("4-0-000000000001.{:.8}.fragment#1", world.chain.committee.founding.id());
+        let draft = folder.path().join("fragments/000000000001").join(name);
+        fs::create_dir_all(draft.parent().unwrap()).unwrap();
+        fs::File::create(&draft).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        world.archives[0] = Archive::folder(folder.path()).unwrap();
+        world.start(0);
+        world.until("the draft is gone", async || !draft.exists()).await;
+    });
+}
+
+#[test]
 fn of_two_seats_in_one_archive_only_one_pledges() {
     simulate(|context| async move {
         let mut world = World::stopped(context, 16).await;
@@ -281,9 +296,7 @@ fn of_two_seats_in_one_archive_only_one_pledges() {
     });
 }
 
-/// See `journal/bugs/sharing-stops-at-a-destroyed-tick.md`.
 #[test]
-#[should_panic(expected = "no later chapter is coded")]
 fn the_chapters_after_a_destroyed_tick_are_shared() {
     simulate(|context| async move {
         let mut world = World::stopped(context, 16).await;
@@ -293,10 +306,72 @@ fn the_chapters_after_a_destroyed_tick_are_shared() {
             world.start(node);
         }
         world.days(3).await;
-        assert!(world.status(0).kept_because.is_some());
         let (whole, fragments) = world.counts(0).await;
         assert!(fragments > 0 || whole == 2, "ticks are lost");
         assert!(fragments > 0, "no later chapter is coded");
+
+        // The segment of ticks 8 to 23 stays for the sake of the first two.
+        world.until_each_has(0..16, 1, 2).await;
+        assert_eq!((world.status(0).unshared, world.slack(0)), (vec![Tick(1)], Some(7)));
+        (0..8).for_each(|node| world.wipe(node));
+        (0..8).for_each(|node| world.start(node));
+        world.days(6).await;
+        assert_eq!(world.slack(8), Some(7));
+        (8..16).for_each(|node| world.wipe(node));
+        assert_eq!(world.chain.absent(&world.history(0), 1..=LAST).await, Vec::from_iter(1..=7));
+        assert_eq!(lacks(&peers_of(&[world.history(0)]), 0, Tick(5)).await, Some(true));
+    });
+}
+
+#[test]
+fn seats_that_passed_over_a_chapter_join_the_one_that_coded_it_when_it_is_back() {
+    simulate(|context| async move {
+        let mut world = World::stopped(context, 16).await;
+        world.start(15);
+        world.until_each_has(15..16, 3, 3).await;
+        world.kill(15);
+        let mut manifests = Vec::new();
+        for name in world.files(15, ".manifest").await {
+            manifests.push((world.archives[15].get_file(&name).await.unwrap(), name));
+        }
+        for node in 0..15 {
+            let name = &world.files(node, "000000000001-").await[0];
+            world.archives[node].delete_file(name).await.unwrap();
+            world.start(node);
+        }
+        world.until_each_has(0..15, 1, 2).await;
+
+        world.start(15);
+        for node in 0..16 {
+            let counts_all =
+                async || world.slack(node) == Some(7) && world.counts(node).await.1 == 3;
+            world.until("all pledge one chain", counts_all).await;
+            for (bytes, name) in &manifests {
+                assert_eq!(world.archives[node].get_file(name).await.unwrap(), *bytes);
+            }
+            assert_eq!((world.status(node).unshared, world.status(node).error), (vec![], None));
+        }
+        (0..16).for_each(|node| world.kill(node));
+        (0..16).for_each(|node| world.start(node));
+        world.until_each_has(0..16, 0, 3).await;
+        world.reads_every_tick(1).await;
+    });
+}
+
+#[test]
+fn no_chapter_is_passed_over_while_fewer_than_a_quorum_lack_its_tick() {
+    simulate(|context| async move {
+        let mut world = World::stopped(context, 16).await;
+        for node in 0..11 {
+            let name = &world.files(node, "000000000001-").await[0];
+            world.archives[node].delete_file(name).await.unwrap();
+        }
+        (0..10).for_each(|node| world.start(node));
+        world.days(3).await;
+        assert_eq!((world.counts(0).await, world.status(0).unshared), ((2, 0), vec![]));
+        assert!(world.status(0).kept_because.is_some());
+        world.start(10);
+        world.until("it is passed over", async || world.status(0).unshared == [Tick(1)]).await;
     });
 }
 

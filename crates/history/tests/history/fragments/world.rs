@@ -6,7 +6,7 @@ use commonware_runtime::{Clock, Handle, Spawner, Supervisor, deterministic::Cont
 use futures::TryStreamExt;
 use hollowmere_history::{
     Archive, Config, History,
-    fragments::{Leisure, Seat, SharingStatus, View, rules::Limits},
+    fragments::{Seat, SharingStatus, View, rules::Limits},
 };
 use hollowmere_network::Peers;
 use hollowmere_protocol::{
@@ -73,10 +73,6 @@ impl Seat for Witness {
         let recorded = &mut self.0.lock().seats[usize::from(seat)].1;
         assert_eq!(sequence, recorded.as_ref().map_or(0, |last| last.sequence + 1));
         *recorded = Some(Recorded { sequence, tick, value });
-    }
-
-    fn leisure(&self) -> Leisure {
-        Box::new(|work| work())
     }
 }
 

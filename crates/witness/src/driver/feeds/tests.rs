@@ -1,15 +1,25 @@
 use super::*;
-use crate::{Lease, proof};
+use crate::{
+    Lease, proof,
+    replica::{Event, POLL_INTERVAL},
+    rounds::Rounds,
+};
+use commonware_macros::select;
 use commonware_runtime::{
     Clock, Runner, Spawner, Supervisor,
     deterministic::{self, Context},
 };
-use futures::FutureExt;
-use hollowmere_history::Archive;
-use hollowmere_protocol::{Header, Inputs, Receipts, WitnessId, encode};
+use futures::{FutureExt, StreamExt};
+use hollowmere_history::{Archive, History};
+use hollowmere_host::{time, watch};
+use hollowmere_network::{Peers, Topic};
+use hollowmere_protocol::{
+    Hash, Header, Inputs, Receipts, Tick, TickRecord, WitnessId, decode, encode,
+};
 use hollowmere_state::catch_up::Answer;
 use hollowmere_testing::TestCommittee;
-use std::future::pending;
+use std::{future::pending, ops::RangeInclusive, pin::pin, sync::Arc};
+use tokio::sync::mpsc;
 
 async fn history_of(
     context: &Context,

@@ -1,0 +1,106 @@
+//! Crowds that need several times what a gateway may send.
+
+use crate::{
+    behind_a_proxy,
+    stage::{
+        Stage,
+        port::{Backstage, Raw},
+        say,
+    },
+};
+use futures::future::join_all;
+use hollowmere_gateway::{Limits, Serving};
+use hollowmere_protocol::{
+    Area, Tick,
+    api::{Follow, Hello, Reply, Request, Update, YOUNG_TICKS},
+};
+use hollowmere_rules::Verb;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+const CITIZENS: u32 = 800;
+const TO_THE_CROWD: Verb = Verb::Travel { area: hollowmere_rules::Area { x: 0, y: 0 } };
+
+fn serve(mb_per_s: u32) -> (std::sync::Arc<Backstage>, Serving) {
+    let limits = Limits { player_mb_per_s: Some(mb_per_s), ..behind_a_proxy() };
+    Backstage::serve(Stage::new(4, CITIZENS, 0), limits, 1)
+}
+
+/// A stream that has a network to itself, and that allows the gateway to skip.
+async fn enter(backstage: &Backstage, serving: &Serving, number: u32, follow: Follow) -> Raw {
+    let address = format!("10.{}.{}.1", number / 256, number % 256);
+    let mut stream = Raw::open_from(serving, &address).await.unwrap();
+    let hello = Hello { skip_from: Tick(0), ..backstage.hello(follow, None) };
+    stream.send(Request::Hello(hello)).await;
+    assert_eq!(stream.tick().await, Some(Tick(0)));
+    stream
+}
+
+/// All citizens gather in tick 1, and talk in every later one.
+async fn gather_and_talk(backstage: &Backstage, last: u64) {
+    for tick in 1..=last {
+        let verb = if tick == 1 { TO_THE_CROWD } else { say(&(tick % 10).to_string().repeat(100)) };
+        let act = |citizen| backstage.stage.lock().sign(citizen, tick, Tick(tick + 9), &verb);
+        *backstage.lane.lock() = Some((0..CITIZENS).map(act).collect());
+        backstage.advance();
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}
+
+async fn read_every_tick(backstage: &Backstage, stream: &mut Raw, last: u64) -> Vec<Update> {
+    let mut updates = Vec::new();
+    for tick in (1..=last).map(Tick) {
+        let update = match stream.reply().await {
+            Some(Reply::Update(update)) => update,
+            other => panic!("{other:?} came in place of tick {tick}"),
+        };
+        assert_eq!(update.certificate.header.tick, tick);
+        let age = backstage.stage.lock().newest().since(tick);
+        assert!(update.surroundings.is_some() || update.receipts.is_none() || age > YOUNG_TICKS);
+        updates.push(update);
+    }
+    updates
+}
+
+#[tokio::test]
+async fn players_who_wait_for_the_link_skip_no_tick_and_miss_no_receipt() {
+    const LAST: u64 = 24;
+    let (backstage, serving) = serve(1);
+    let mut streams = Vec::new();
+    for citizen in 1..=60 {
+        streams.push(enter(&backstage, &serving, citizen, Follow::Citizen(citizen)).await);
+    }
+    let read = |stream| read_every_tick(&backstage, stream, LAST - YOUNG_TICKS - 1);
+    let (all, ()) =
+        tokio::join!(join_all(streams.iter_mut().map(read)), gather_and_talk(&backstage, LAST));
+    assert!(all.iter().flatten().all(|it| it.receipts.as_ref().unwrap().receipts.len() == 1));
+    assert!(serving.gateway.counters.trailing_updates.load(Relaxed) > 0);
+
+    // Once the others have gone, one who trailed is shown the present.
+    let trailed = all.iter().position(|it| it.last().unwrap().surroundings.is_none()).unwrap();
+    let mut stream = streams.swap_remove(trailed);
+    drop(streams);
+    for tick in LAST - YOUNG_TICKS..=LAST {
+        let Some(Reply::Update(update)) = stream.reply().await else { panic!("no update") };
+        assert!(update.certificate.header.tick == Tick(tick) && update.surroundings.is_some());
+    }
+}
+
+#[tokio::test]
+async fn old_streams_that_watch_a_crowd_cost_no_newer_one_its_place() {
+    const LAST: u64 = 12;
+    let (backstage, serving) = serve(5);
+    for number in 0..300 {
+        let crowd = Follow::Area(Area { x: 0, y: 0 });
+        let mut watcher = enter(&backstage, &serving, number, crowd).await;
+        tokio::spawn(
+            async move { while futures::StreamExt::next(&mut watcher.0).await.is_some() {} },
+        );
+    }
+    let mut newer = Vec::new();
+    for number in 300..320 {
+        newer.push(enter(&backstage, &serving, number, Follow::Ticks).await);
+    }
+    let read = |stream| read_every_tick(&backstage, stream, LAST);
+    tokio::join!(join_all(newer.iter_mut().map(read)), gather_and_talk(&backstage, LAST));
+    assert_eq!(serving.gateway.counters.sent_away.load(Relaxed), 0);
+}
