@@ -1,12 +1,15 @@
 """Real witness processes, started by `hollowmere dev`. Run `cargo xtask build` first."""
 
 import os
+import re
 import signal
 import subprocess
-from collections.abc import Iterator
+import sys
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from threading import Thread
 
 import pytest
 
@@ -27,6 +30,15 @@ class Dev:
         return [line.split()[-1] for line in lines]
 
 
+def watched(lines: Iterable[str]) -> Iterator[str]:
+    """Interrupts the tests, with its log, when a witness ends unasked."""
+    for line in lines:
+        if ended := re.match("A witness ended. (.*) ends with", line):
+            print(Path(ended[1]).read_text(), file=sys.__stderr__)
+            os.kill(os.getpid(), signal.SIGINT)
+        yield line
+
+
 @pytest.fixture(scope="module")
 def dev() -> Iterator[Dev]:
     with TemporaryDirectory() as folder:
@@ -35,9 +47,10 @@ def dev() -> Iterator[Dev]:
             assert process.stdout
             try:
                 url = process.stdout.readline().split()[-1]
-                next(line for line in process.stdout if line.startswith("tick"))
-                # Or the pipe would fill up.
-                process.stdout.close()
+                lines = watched(process.stdout)
+                next(line for line in lines if line.startswith("tick"))
+                # Reading on also keeps the pipe from filling up.
+                Thread(target=list, args=[lines], daemon=True).start()
                 yield Dev(url, folder)
             finally:
                 process.send_signal(signal.SIGINT)

@@ -2,6 +2,7 @@
 
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
@@ -20,7 +21,16 @@ export async function startDevWorld(...flags: string[]) {
     stdio: ["ignore", "pipe", "inherit"],
   });
   const exited = once(child, "exit");
-  const [line] = await Promise.race([once(createInterface(child.stdout), "line"), exited]);
+  const lines = createInterface(child.stdout);
+  /** Fails the start, every order and the stop once a witness has ended unasked. */
+  const failure = new AbortController();
+  lines.on("line", (line) => {
+    const log = /^A witness ended\. (.*) ends with/.exec(line)?.[1];
+    if (!log) return;
+    failure.abort(new Error(`A witness ended unasked:\n${readFileSync(log, "utf8")}`));
+    console.error(failure.signal.reason);
+  });
+  const [line] = await Promise.race([once(lines, "line"), exited]);
   const url = /http:\S+?(?=\/?$)/.exec(String(line))?.[0];
   if (!url) {
     child.kill();
@@ -37,9 +47,12 @@ export async function startDevWorld(...flags: string[]) {
           () => "",
         ))
       )
-        await setTimeout(50);
+        await setTimeout(50, undefined, { signal: failure.signal });
   }
-  await allListen();
+  await allListen().catch((error) => {
+    child.kill("SIGINT");
+    throw error;
+  });
 
   return {
     url,
@@ -48,6 +61,7 @@ export async function startDevWorld(...flags: string[]) {
     witnesses: witnesses as { id: number; name: string; url: string }[],
     allListen,
     async control(order: string, body = {}): Promise<void> {
+      failure.signal.throwIfAborted();
       const headers = { "content-type": "application/json" };
       const response = await fetch(`${url}/dev/${order}`, { method: "POST", headers, body: JSON.stringify(body) });
       if (!response.ok) throw new Error(await response.text());
@@ -56,6 +70,7 @@ export async function startDevWorld(...flags: string[]) {
       child.kill("SIGINT");
       await exited;
       await rm(folder, { recursive: true });
+      failure.signal.throwIfAborted();
     },
   };
 }

@@ -5,7 +5,7 @@ use super::*;
 use commonware_runtime::tokio as runtime;
 use futures::{StreamExt, stream};
 use object_store::aws::AmazonS3Builder;
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
 
 /// A listing has 1,000 names on a page.
@@ -23,7 +23,11 @@ impl Drop for Server {
 #[test]
 fn a_chapter_of_three_pages_in_a_real_bucket_is_listed_read_and_packed() {
     let folder = tempfile::tempdir().unwrap();
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    // Bound without listening, so that the server can listen there and nobody else gets the port.
+    let reserved = tokio::net::TcpSocket::new_v4().unwrap();
+    reserved.set_reuseaddr(true).unwrap();
+    reserved.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = reserved.local_addr().unwrap();
     std::fs::create_dir_all(folder.path().join("server/history")).unwrap();
     let mut minio = Command::new("minio");
     minio

@@ -4,6 +4,7 @@ pub(crate) mod bots;
 pub mod controls;
 mod forward;
 mod links;
+mod ports;
 mod stopped;
 mod witnesses;
 
@@ -34,7 +35,7 @@ use crate::{
     remote::Remotes,
 };
 use controls::Controls;
-pub use links::ReservedPort;
+pub use ports::ReservedPort;
 use witnesses::Witnesses;
 
 /// Holds the page's address, where `hollowmere dev stop` and the like find the running world.
@@ -63,10 +64,10 @@ pub async fn run(program: Program, folder: &Path, port: u16, new: &NewWorld) -> 
     node::raise_open_files_limit();
     let stop = node::stop_signal()?;
     let _lock = node::folder::lock(folder)?;
-    let listener = match port {
-        0 => links::listen_anywhere(),
-        _ => TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await,
-    };
+    // A trial's bots can use up the range from which the system would pick.
+    let reserved = (port == 0).then(ReservedPort::new).transpose()?;
+    let port = reserved.as_ref().map_or(port, |it| it.address.port());
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
     let listener =
         listener.with_context(|| format!("cannot listen on port {port}; name another --port"))?;
     let record = folder.join("founding.json");

@@ -16,7 +16,10 @@ use tokio::{
     sync::watch,
 };
 
-use super::links::{self, ReservedPort, Sides};
+use super::{
+    ReservedPort,
+    links::{self, Sides},
+};
 use crate::node::config;
 
 pub struct Witnesses {
@@ -54,16 +57,23 @@ impl Witnesses {
         let mut reserved = Vec::new();
         for name in &names {
             let public = ReservedPort::noted_in(&world.join(name).join("public-address"))?;
-            reserved.extend([ReservedPort::new()?, public, ReservedPort::new()?]);
+            reserved.extend([
+                ReservedPort::new()?,
+                public,
+                ReservedPort::new()?,
+                ReservedPort::new()?,
+            ]);
         }
         let free: Vec<_> = reserved.iter().map(|port| port.address).collect();
-        let (ports, _) = free.as_chunks::<3>();
+        let (ports, _) = free.as_chunks::<4>();
         let sides = watch::Sender::new(vec![0; names.len()]);
         let mut all = Vec::new();
         let follower_ports = [ReservedPort::new()?, ReservedPort::new()?];
-        for (id, (name, [witnesses, public, admin])) in names.iter().zip(ports).enumerate() {
+        for (id, (name, [witnesses, public, admin, followers])) in
+            names.iter().zip(ports).enumerate()
+        {
             let mut list = String::new();
-            for (other, (name, [target, public, _])) in names.iter().zip(ports).enumerate() {
+            for (other, (name, [target, public, ..])) in names.iter().zip(ports).enumerate() {
                 let relay =
                     links::relay([id, other], [*witnesses, *target], sides.subscribe()).await?;
                 list += &format!("{name} {relay} http://{public}\n");
@@ -78,7 +88,9 @@ impl Witnesses {
                  connections_per_address = 18000\nmessages_per_address_per_s = 60000\n\
                  player_mb_per_address_per_s = 100\njoins_per_site = 100000\n\
                  indexes = ['http://{index}']\n\
-                 listen_witnesses = '{witnesses}'\nlisten_public = '{public}'\nlisten_admin = '{admin}'\n"
+                 listen_witnesses = '{witnesses}'\nlisten_public = '{public}'\nlisten_admin = '{admin}'\n\
+                 # The public port is kept from an earlier run, and may be taken for UDP by now.\n\
+                 listen_followers = '{followers}'\n"
             );
             let folder = world.join(name);
             fs::write(folder.join("addresses.txt"), list)?;

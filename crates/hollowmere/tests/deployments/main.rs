@@ -2,6 +2,8 @@
 //! log readers and limits, and with what an earlier release left there.
 
 mod cold_keys;
+#[path = "../operators/ending.rs"]
+mod ending;
 mod files;
 #[path = "../operators/guide.rs"]
 mod guide;

@@ -148,7 +148,11 @@ impl Person {
     }
 
     pub async fn admin(&self, path: &str) -> Option<(u16, Value)> {
-        get(&format!("http://{}{path}", self.admin)).await
+        let answer = get(&format!("http://{}{path}", self.admin)).await;
+        let has_ended =
+            self.process.as_ref().and_then(Child::id).is_some_and(crate::ending::has_ended);
+        assert!(!has_ended, "the process in {} ended unasked", self.folder.display());
+        answer
     }
 
     pub async fn reaches_phase(&self, phase: &str) -> Value {

@@ -1,6 +1,7 @@
 //! The shipped program, run by people who follow its documents.
 
 mod dev;
+mod ending;
 mod frozen;
 mod guide;
 mod lapsing;

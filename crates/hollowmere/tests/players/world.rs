@@ -3,7 +3,13 @@
 use hollowmere::{files::read_founding, remote::Remotes};
 use hollowmere_protocol::Founding;
 use serde_json::Value;
-use std::{fs, path::Path, sync::Arc, time::Duration};
+use std::{
+    cell::RefCell,
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
@@ -15,9 +21,29 @@ pub struct World {
     pub urls: Arc<[String]>,
 }
 
-/// Not a promise about time: it only ends a test that would otherwise hang.
+thread_local! {
+    /// What `dev` prints, for the world of the test on this thread.
+    static OUTPUT: RefCell<PathBuf> = RefCell::default();
+}
+
+/// Not a promise about time: it only ends a test that would otherwise hang. A witness that ends
+/// unasked fails the test at once.
 pub async fn patiently<T>(work: impl Future<Output = T>) -> T {
-    tokio::time::timeout(Duration::from_secs(240), work).await.expect("gave up waiting")
+    let ending = async {
+        loop {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            let output = OUTPUT.with_borrow(|path| fs::read_to_string(path)).unwrap_or_default();
+            if let Some((_, rest)) = output.split_once("A witness ended. ") {
+                let log = rest.split_once(" ends with").map_or(rest, |(log, _)| log);
+                let log = OUTPUT.with_borrow(|path| path.with_file_name("").join(log));
+                break fs::read_to_string(log).unwrap_or(output);
+            }
+        }
+    };
+    tokio::select! {
+        done = tokio::time::timeout(Duration::from_secs(240), work) => done.expect("gave up waiting"),
+        log = ending => panic!("a witness ended unasked:\n{log}"),
+    }
 }
 
 pub async fn until<T>(mut look: impl AsyncFnMut() -> Option<T>) -> T {
@@ -42,6 +68,7 @@ impl World {
     pub async fn start() -> Self {
         let folder = tempfile::tempdir().unwrap();
         let log = folder.path().join("log");
+        OUTPUT.set(log.clone());
         let mut dev = shell(folder.path(), "exec hollowmere dev --port 0 --bots 2");
         let dev = dev.stdout(fs::File::create(&log).unwrap()).spawn().unwrap();
         let view = until(async || {
