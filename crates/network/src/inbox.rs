@@ -19,6 +19,7 @@ pub struct Inbox {
     /// `None` until it is told to [sort](Self::sort).
     epochs: Arc<Mutex<Option<OpenEpochs>>>,
     is_chain_loaded: Arc<Mutex<bool>>,
+    may_have_twin: Arc<Mutex<bool>>,
 }
 
 /// Each with its own inbox. The founders' messages have no envelope, and need none.
@@ -32,8 +33,13 @@ impl Inbox {
             let peers = vec![Waiting::default(); witness_count];
             (Mutex::new(Queue { peers, turns: VecDeque::new(), bytes_max }), Notify::new())
         });
-        let (epochs, is_chain_loaded) = Default::default();
-        Self { channels: Arc::new(channels), witness_count, epochs, is_chain_loaded }
+        let (epochs, is_chain_loaded, may_have_twin) = Default::default();
+        Self { channels: Arc::new(channels), witness_count, epochs, is_chain_loaded, may_have_twin }
+    }
+
+    /// Whether an empty message has ever come, which is how the links tell of a twin.
+    pub fn may_have_twin(&self) -> bool {
+        *self.may_have_twin.lock()
     }
 
     /// See [`Deliver::is_chain_loaded`].
@@ -98,6 +104,9 @@ impl Deliver for Inbox {
         };
         // A twin matters to every epoch.
         let is_for_all = message.is_empty();
+        if is_for_all {
+            *self.may_have_twin.lock() = true;
+        }
         let (epoch, message) = envelope::open(message);
         for (_, inbox) in open.iter().filter(|(open, _)| is_for_all || **open == epoch) {
             inbox.as_ref().unwrap_or(self).push(from, channel, message.clone());

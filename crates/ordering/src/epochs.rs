@@ -10,10 +10,13 @@ mod model;
 #[cfg(test)]
 mod tests;
 
-use crate::{Error, Standing, Status, engine::Journal};
+use crate::{Error, Standing, Status, engine::Journal, generations};
 use commonware_runtime::Storage;
 use hollowmere_host::{Runtime, wal::Log, watch};
-use hollowmere_protocol::{Epoch, keys::WitnessKey};
+use hollowmere_protocol::{Epoch, Generation, keys::WitnessKey};
+
+/// The newest generation that the witness has run, and its epoch.
+pub type Reopened = Option<(Epoch, Generation)>;
 
 pub fn log_name(epoch: Epoch) -> String {
     if epoch == Epoch(0) { "lanes".into() } else { format!("lanes-{epoch}") }
@@ -35,22 +38,27 @@ async fn begin_whole_log(
     Ok(Log::create(storage, &name, key.secret_number(), &entry).await?)
 }
 
-async fn has_log(storage: &impl Storage, epoch: Epoch, key: &WitnessKey) -> Result<bool, Error> {
-    let (name, entry) = (log_name(epoch), Journal::first_entry());
-    Ok(Log::exists(storage, &name, key.secret_number(), &entry).await?)
+async fn has_log(storage: &impl Storage, name: &str, key: &WitnessKey) -> Result<bool, Error> {
+    Ok(Log::exists(storage, name, key.secret_number(), &Journal::first_entry()).await?)
 }
 
-/// Whether the newest log of an epoch before this one is whole. None of them may be open.
+/// Whether the newest log of an epoch before this one is whole, and not known to be old. None of them
+/// may be open.
 pub async fn is_whole_before(
     context: &impl Runtime,
     epoch: Epoch,
+    reopened: Reopened,
     key: &WitnessKey,
 ) -> Result<bool, Error> {
-    for earlier in (0..epoch.0).rev() {
-        let name = log_name(Epoch(earlier));
-        if has_log(context, Epoch(earlier), key).await? {
+    // A log from before a reopening says nothing of what the key has signed since.
+    let oldest = reopened.map_or(0, |(epoch, _)| epoch.0);
+    for earlier in (oldest..epoch.0).rev().map(Epoch) {
+        let generation = reopened.filter(|it| it.0 == earlier).map(|it| it.1);
+        let name = generations::log_name(earlier, generation);
+        if has_log(context, &name, key).await? {
             let (log, entries) = Log::open_to_judge(context, &name, key.secret_number()).await?;
-            return Ok(Journal::recover(log, &entries).is_whole());
+            let journal = Journal::recover(log, &entries);
+            return Ok(journal.is_whole() && !journal.is_old());
         }
     }
     Ok(false)
@@ -61,10 +69,11 @@ pub async fn is_whole_before(
 pub async fn inherit_log(
     context: &impl Runtime,
     epoch: Epoch,
+    reopened: Reopened,
     key: &WitnessKey,
     previous: Option<&mut watch::Receiver<Status>>,
 ) -> Result<(), Error> {
-    if epoch == Epoch(0) || has_log(context, epoch, key).await? {
+    if epoch == Epoch(0) || has_log(context, &log_name(epoch), key).await? {
         return Ok(());
     }
     // All witnesses begin this log in the same tick, so one power cut can tear it for all.
@@ -77,16 +86,23 @@ pub async fn inherit_log(
     }
     let is_whole = match is_whole {
         Some(is_whole) => is_whole,
-        None => is_whole_before(context, epoch, key).await?,
+        None => is_whole_before(context, epoch, reopened, key).await?,
     };
     if is_whole { begin_whole_log(context, epoch, key).await } else { Ok(()) }
 }
 
 /// For when this epoch's log is on the disk. Oldest first, so that no log outlives a later one and
 /// vouches for it.
-pub async fn delete_logs_before(storage: &impl Storage, epoch: Epoch) -> Result<(), Error> {
-    for earlier in 0..epoch.0 {
-        Log::delete(storage, &log_name(Epoch(earlier))).await?;
+pub async fn delete_logs_before(
+    storage: &impl Storage,
+    epoch: Epoch,
+    reopened: Reopened,
+) -> Result<(), Error> {
+    for earlier in (0..epoch.0).map(Epoch) {
+        Log::delete(storage, &log_name(earlier)).await?;
+        if let Some((_, generation)) = reopened.filter(|it| it.0 == earlier) {
+            generations::delete_generation(storage, earlier, Some(generation)).await?;
+        }
     }
     Ok(())
 }

@@ -52,6 +52,9 @@ struct Contents {
     /// Stored after the rest, and only if it is not empty.
     #[borsh(skip)]
     reopening: Vec<u8>,
+    /// Whether this process last renewed it as sure or vouched.
+    #[borsh(skip)]
+    is_counted: bool,
 }
 
 /// What the mark says of one epoch.
@@ -197,6 +200,7 @@ impl Mark {
         if standing.is_counted() {
             self.handle_use();
         }
+        self.contents.lock().is_counted = standing.is_counted();
         self.change(epoch, |marked| {
             marked.says = match standing {
                 Standing::Sure => MarkSays::Sure,
@@ -205,6 +209,15 @@ impl Mark {
             };
             true
         });
+    }
+
+    /// For a process that was sure or vouched until its disk failed. The key still runs here, so the mark
+    /// must not grow stale.
+    pub fn keep_fresh(&self) {
+        let contents = self.contents.lock();
+        if contents.is_counted {
+            self.write(&contents);
+        }
     }
 
     /// Writes the mark if `change` returns true.
@@ -284,6 +297,19 @@ mod tests {
             mark.of(Epoch(0)).says
         });
         assert_eq!(says, [MarkSays::Vouched, MarkSays::Nothing]);
+    }
+
+    #[test]
+    fn only_a_process_that_was_counted_keeps_its_mark_fresh() {
+        let store = Arc::new(Memory::default());
+        let voter = Mark::open(store.clone());
+        voter.renew(Epoch(0), Standing::Sure);
+        let says = [Mark::open(store.clone()), voter].map(|mark| {
+            store.0.lock().as_mut().unwrap().1 = AGE_MAX;
+            mark.keep_fresh();
+            Mark::open(store.clone()).of(Epoch(0)).says
+        });
+        assert_eq!(says, [MarkSays::Stale, MarkSays::Sure]);
     }
 
     #[test]

@@ -41,7 +41,7 @@ impl Newcomer {
     ) -> Result<(), hollowmere_ordering::Error> {
         // With a lost log it could vote only once the world had moved without it, and beside a third
         // that is down the world never would.
-        if !hollowmere_ordering::is_whole_before(&context, Epoch(1), &key).await? {
+        if !hollowmere_ordering::is_whole_before(&context, Epoch(1), None, &key).await? {
             // Only a current state shows that this is no successor who has lost its disk.
             let is_current = recent.wait_for(|it| it.newest_if_current().is_some()).await.is_ok();
             if is_current && founding.committees.seat_of(&key.ed25519().public()).is_none() {

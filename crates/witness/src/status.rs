@@ -13,6 +13,9 @@ const CHECKPOINT_S_MAX: u64 = 60;
 pub struct Status {
     /// `None` for a follower, and for a newcomer until its hand-over is certified.
     pub witness: Option<WitnessId>,
+    /// The epoch whose seats `witness`, `leader` and `peers` number. `None` for a follower, and while it opens.
+    #[serde(default)]
+    pub epoch: Option<Epoch>,
     pub phase: PhaseLabel,
     pub leader: Option<WitnessId>,
     pub failed_term: Option<FailedTerm>,

@@ -213,7 +213,7 @@ impl Admin {
         let unsure = unsure.chain(status.names.unsure.iter().map(|name| (&**name, 1)));
         let help = "Whether it cannot tell its log from a backup and waits for a vouch, in a halt";
         scrape.gauges("witness_needs_vouch", help, "witness", unsure);
-        let leader = status.leader.and_then(|id| rows.get(usize::from(id)));
+        let leader = rows.iter().find(|row| row.leads);
         scrape.gauges(
             "witness_leading",
             "1 for the leader",

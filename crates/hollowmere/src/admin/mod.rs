@@ -9,7 +9,7 @@ mod reserve;
 pub mod seats;
 mod turnout;
 
-use hollowmere_protocol::{Tick, keys::PublicKey};
+use hollowmere_protocol::Tick;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -74,8 +74,8 @@ pub struct Admin {
     version_built: u32,
     timings: Timings,
     stages: Mutex<VecDeque<Stages>>,
-    /// For how many ticks each witness has not signed.
-    silences: Mutex<BTreeMap<PublicKey, u64>>,
+    /// For how many ticks each witness has not signed, by its name.
+    silences: Mutex<BTreeMap<String, u64>>,
     reserve: Mutex<Reserve>,
 }
 
@@ -126,7 +126,7 @@ impl Admin {
                 && newest > last
             {
                 // Nobody was watched during a catch-up.
-                self.count_silences(newest, (newest - last).min(recent.ticks.len() as u64));
+                self.count_silences((newest - last).min(recent.ticks.len() as u64));
                 self.renew_reserve();
                 self.count_turnout(&recent, last);
             }

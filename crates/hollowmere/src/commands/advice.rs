@@ -18,10 +18,17 @@ pub fn next_step(report: &Report) -> Option<String> {
     let without = |names: &[String]| format!("{AGAIN} --without {}`", argument(names));
     Some(match &reopening.step {
         Step::Running if !is_halted(report) => return None,
+        Step::Running if !report.witnesses.iter().any(|row| Some(&row.name) == report.own_name.as_ref()) => {
+            "wait, and keep this witness running; it has no part in the next tick, so ask `status` of one that has".into()
+        }
         Step::Running if !reopening.not_entered.is_empty() => format!(
             "wait for {} to enter the reopened world; failing that, {}",
             list(&reopening.not_entered),
             without(&reopening.not_entered)
+        ),
+        Step::Running if report.status.standing == Some(Standing::Lost) => format!(
+            "if this witness's last log is on another disk, start it on that one; otherwise {}",
+            in_a_halt(report)
         ),
         Step::Running => in_a_halt(report),
         Step::Gathering => format!(

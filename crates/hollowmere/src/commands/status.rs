@@ -152,8 +152,8 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         witnesses.len()
     )?;
     let width = witnesses.iter().map(|row| row.name.len()).max().unwrap_or(0);
-    let cells = (0..).zip(witnesses).map(|(id, row)| {
-        let mark = if status.leader == Some(id) { '*' } else { ' ' };
+    let cells = witnesses.iter().map(|row| {
+        let mark = if row.leads { '*' } else { ' ' };
         format!("{mark}{:<width$} {:<10}", row.name.escape_debug().to_string(), state(row, status))
     });
     for line in cells.collect::<Vec<_>>().chunks(COLUMNS) {

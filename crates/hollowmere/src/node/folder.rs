@@ -4,6 +4,7 @@
 //! is read. So a label that is itself damaged is written again, and never keeps a witness down.
 
 pub mod foreign;
+mod place;
 
 use std::{
     fs::{self, File, TryLockError},
@@ -15,6 +16,7 @@ use anyhow::{Context, bail, ensure};
 pub(crate) use hollowmere_client::durable::sync_parent;
 use hollowmere_client::durable::{self, Readers};
 use hollowmere_protocol::{Domain, Hash, keys::PublicKey};
+pub use place::Place;
 use serde::{Deserialize, Serialize};
 
 /// Raise it when a build can no longer read what earlier builds wrote.
@@ -102,12 +104,15 @@ fn checksum(text: &str) -> Hash {
 /// The lock lasts until this is dropped or the process ends, however it ends.
 pub struct DataFolder {
     path: PathBuf,
+    pub place: Place,
     _lock: File,
 }
 
 impl DataFolder {
     pub fn lock(path: &Path) -> anyhow::Result<Self> {
-        let folder = Self { path: path.to_owned(), _lock: lock(path)? };
+        let _lock = lock(path)?;
+        let place = Place::of(path, &_lock).with_context(|| unusable(path))?;
+        let folder = Self { path: path.to_owned(), place, _lock };
         fs::create_dir_all(folder.files()).with_context(|| unusable(path))?;
         Ok(folder)
     }

@@ -40,7 +40,7 @@ pub fn is_unused(log_folder: &Path, key: &WitnessKey) -> anyhow::Result<bool> {
     }
     let config = runtime::Config::new().with_storage_directory(folder.files());
     let is_whole = runtime::Runner::new(config).start(async |context| {
-        hollowmere_witness::is_whole_before(&Monotonic::new(context), Epoch(1), key).await
+        hollowmere_witness::is_whole_before(&Monotonic::new(context), Epoch(1), None, key).await
     });
     is_whole.with_context(|| format!("cannot read the log in {}", log_folder.display()))
 }

@@ -1,11 +1,14 @@
 //! A witness's secret on disk: one seed, from which both of its keys follow.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
     fs,
-    io::Write,
-    os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt},
+    io::{self, Write},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{FileTypeExt, MetadataExt, PermissionsExt},
+    },
     path::{Path, PathBuf},
+    process::Command,
 };
 
 use anyhow::{Context, ensure};
@@ -20,17 +23,35 @@ pub fn create(path: &Path, seed: &[u8; 32]) -> anyhow::Result<WitnessKey> {
     create_with(path, PREFIX, seed).map(|()| WitnessKey::from_seed(seed))
 }
 
+/// A pipe can be read only once, so the seed that came through it is kept.
+static PIPED: Mutex<Option<(PathBuf, [u8; 32])>> = Mutex::new(None);
+/// Names the pipe that stands for the witness's key file, in a program that has started itself afresh.
+const PASSED_ON: &str = "HOLLOWMERE_KEY_PASSED_ON";
+
 /// Its errors never quote the file.
 pub fn read(path: &Path) -> anyhow::Result<WitnessKey> {
-    // A pipe can be read only once.
-    static PIPED: Mutex<BTreeMap<PathBuf, WitnessKey>> = Mutex::new(BTreeMap::new());
-    if !is_pipe(path) {
-        return read_once(path);
+    let mut piped = PIPED.lock();
+    if let Some((_, seed)) = piped.as_ref().filter(|(known, _)| known == path) {
+        return Ok(WitnessKey::from_seed(seed));
     }
-    Ok(match PIPED.lock().entry(path.into()) {
-        Entry::Occupied(known) => known.get().clone(),
-        Entry::Vacant(new) => new.insert(read_once(path)?).clone(),
-    })
+    let source = std::env::var_os(PASSED_ON).map_or_else(|| path.into(), PathBuf::from);
+    let (is_piped, advice) = (is_pipe(&source), "point `key` at the one `hollowmere init` made");
+    let seed = read_seed(&source, PREFIX, "a witness's key file", advice)?;
+    if is_piped {
+        *piped = Some((path.into(), seed));
+    }
+    Ok(WitnessKey::from_seed(&seed))
+}
+
+/// Lets the program that replaces this one read a key that came through a pipe. The returned pipe must
+/// stay open until then.
+pub fn pass_on(program: &mut Command) -> io::Result<Option<io::PipeReader>> {
+    let Some((_, seed)) = &*PIPED.lock() else { return Ok(None) };
+    let (reader, mut writer) = io::pipe()?;
+    writer.write_all(format!("{PREFIX}{}", hex::encode(seed)).as_bytes())?;
+    rustix::io::fcntl_setfd(&reader, rustix::io::FdFlags::empty())?;
+    program.env(PASSED_ON, format!("/dev/fd/{}", reader.as_raw_fd()));
+    Ok(Some(reader))
 }
 
 pub fn is_pipe(path: &Path) -> bool {
@@ -42,14 +63,10 @@ pub fn is_handed_in(path: &Path) -> bool {
     use rustix::fs::{StatVfsMountFlags, statfs, statvfs};
     let credentials = std::env::var_os("CREDENTIALS_DIRECTORY").filter(|it| !it.is_empty());
     is_pipe(path)
+        || PIPED.lock().as_ref().is_some_and(|(piped, _)| piped == path)
         || credentials.is_some_and(|folder| path.starts_with(folder))
         || statvfs(path).is_ok_and(|it| it.f_flag.contains(StatVfsMountFlags::RDONLY))
             && statfs(path).is_ok_and(|it| it.f_type as u64 == super::mark::TMPFS_MAGIC)
-}
-
-fn read_once(path: &Path) -> anyhow::Result<WitnessKey> {
-    let advice = "point `key` at the one `hollowmere init` made";
-    read_seed(path, PREFIX, "a witness's key file", advice).map(|seed| WitnessKey::from_seed(&seed))
 }
 
 /// Never overwrites.

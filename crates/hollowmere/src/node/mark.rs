@@ -10,12 +10,12 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use hollowmere_protocol::{Founding, Hash, Tick, decode, encode, keys::PublicKey};
 use hollowmere_witness::{Mark, MarkStore};
 use parking_lot::Mutex;
 use rustix::{
-    fs::{AtFlags, Mode, OFlags},
+    fs::{AtFlags, Mode, OFlags, RenameFlags},
     io::Errno,
 };
 
@@ -23,6 +23,8 @@ use super::seal::Seal;
 
 pub(super) const TMPFS_MAGIC: u64 = 0x0102_1994;
 const BYTES_MAX: u64 = 1 << 20;
+/// A mark is padded to this length, so that no later one needs more room. Two epochs' votes take 10 kB.
+const BYTES_MIN: usize = 16 << 10;
 /// No seal reads like this.
 const UNSEALED: &str = "none";
 
@@ -83,19 +85,26 @@ impl SealedMark {
         key: PublicKey,
     ) -> anyhow::Result<Self> {
         let shown = folder.display();
-        let file = MarkFile::open(folder, world, key).inspect_err(|error| {
-            tracing::warn!("cannot use {shown} as the `mark_folder`, so each start counts as a reboot: {error:#}");
-        });
-        let (file, seal) = (file.ok(), Seal::beside(key_file, world, key));
+        let file = match MarkFile::open(folder, world, key) {
+            Ok(file) => Some(file),
+            Err(error) if has_no_mark(folder, world, key) => {
+                tracing::warn!(
+                    "cannot use {shown} as the `mark_folder`, so each start counts as a reboot: {error:#}"
+                );
+                None
+            }
+            Err(error) => bail!("cannot read the mark in {shown}, the `mark_folder`: {error:#}"),
+        };
+        let seal = Seal::beside(key_file, world, key);
         let found = file.as_ref().map(MarkFile::read).transpose();
         let (sealed_with, found) =
             found.with_context(|| format!("cannot read the mark in {shown}"))?.flatten().unzip();
         let present =
             seal.read().with_context(|| format!("cannot read {}", seal.path.display()))?;
-        let present = present.filter(|present| Some(present) == sealed_with.as_ref());
+        let present = present.filter(|it| sealed_with.as_ref().is_some_and(|text| it.is(text)));
         let was_sealed = present.is_some();
         if let Some((file, present)) = file.as_ref().zip(present) {
-            *file.seal.lock() = present;
+            *file.seal.lock() = present.text;
         }
         Ok(Self { file, found, was_sealed, seal, first_use: Once::new() })
     }
@@ -108,7 +117,7 @@ impl SealedMark {
             std::process::exit(1);
         }
         match (self.seal.create(), &self.file) {
-            (Ok(Some(seal)), Some(file)) => *file.seal.lock() = seal,
+            (Ok(Some(seal)), Some(file)) => *file.seal.lock() = seal.text,
             (Err(error), _) => {
                 tracing::warn!(%error, "cannot create {path}, so each start counts as a reboot")
             }
@@ -143,6 +152,13 @@ impl MarkStore for SealedMark {
 
 fn file_name(world: Hash, key: PublicKey) -> String {
     format!("{world:.32}-{key}.mark")
+}
+
+/// A folder that cannot be looked into may hold one.
+fn has_no_mark(folder: &Path, world: Hash, key: PublicKey) -> bool {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    let found = folder.join(file_name(world, key)).symlink_metadata();
+    found.is_err_and(|error| matches!(error.kind(), NotFound | NotADirectory))
 }
 
 /// A mark's seal, its contents and its age.
@@ -182,18 +198,25 @@ impl MarkFile {
         let (boot, written_s, bytes): (String, u64, Vec<u8>) =
             decode(&contents).map_err(io::Error::other)?;
         let age = Duration::from_secs(uptime_s()?.saturating_sub(written_s));
-        Ok(boot.strip_prefix(&self.boot).map(|seal| (seal.into(), (bytes, age))))
+        Ok(boot.strip_prefix(&self.boot).map(|seal| (seal.trim_end().into(), (bytes, age))))
     }
 
-    /// By way of a second file, so that a kill leaves one mark or the other.
+    /// Two files of one length change places, so that a kill leaves one mark or the other, and another
+    /// program that fills the tmpfs cannot take their room.
     fn replace(&self, bytes: &[u8]) -> io::Result<()> {
-        let boot = self.boot.clone() + &self.seal.lock();
-        let contents = encode(&(&boot, uptime_s()?.saturating_add_signed(self.postdated_s), bytes));
-        let new = format!("{}.new", self.name);
-        self.open_file(&new, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?
-            .write_all(&contents)?;
+        let (mut boot, written_s) = (
+            self.boot.clone() + &self.seal.lock(),
+            uptime_s()?.saturating_add_signed(self.postdated_s),
+        );
+        boot += &" ".repeat(BYTES_MIN.saturating_sub(encode(&(&boot, written_s, bytes)).len()));
+        let (contents, new) = (encode(&(&boot, written_s, bytes)), format!("{}.new", self.name));
+        let mut file = self.open_file(&new, OFlags::WRONLY | OFlags::CREATE)?;
+        file.write_all(&contents)?;
+        file.set_len(contents.len() as u64)?;
         let folder = self.folder.lock();
-        Ok(rustix::fs::renameat(&*folder, &new, &*folder, &self.name)?)
+        let rename = |flags| rustix::fs::renameat_with(&*folder, &new, &*folder, &self.name, flags);
+        // The first mark has none to change places with.
+        Ok(rename(RenameFlags::EXCHANGE).or_else(|_| rename(RenameFlags::empty()))?)
     }
 
     /// Returns whether the folder had been deleted, as systemd does when its owner logs out, and is back.
@@ -243,7 +266,7 @@ fn uptime_s() -> io::Result<u64> {
 mod tests {
     use super::*;
     use hollowmere_testing::TestCommittee;
-    use std::os::unix::fs::PermissionsExt;
+    use std::{collections::BTreeSet, os::unix::fs::PermissionsExt};
 
     fn open(folder: &Path, world: u8) -> anyhow::Result<MarkFile> {
         MarkFile::open(folder, Hash([world; 32]), TestCommittee::of(4).keys[0].ed25519().public())
@@ -354,6 +377,50 @@ mod tests {
         let file = machine.start("first").unwrap().file.unwrap();
         fs::create_dir(file.path.join(&file.name)).unwrap();
         assert!(machine.start("first").is_err_and(|it| it.to_string().contains("cannot read")));
+    }
+
+    #[test]
+    fn nor_does_one_in_a_folder_that_has_become_unfit() {
+        let machine = Machine::new();
+        let folder = machine.0[1].path().join("first");
+        let open_to_all =
+            || fs::set_permissions(&folder, fs::Permissions::from_mode(0o755)).unwrap();
+        machine.sign("first");
+        open_to_all();
+        assert!(machine.start("first").is_err_and(|it| it.to_string().contains("with mode 700")));
+        fs::remove_dir_all(&folder).and(fs::create_dir(&folder)).unwrap();
+        open_to_all();
+        assert_eq!(machine.start("first").unwrap().read(), None, "an empty one hides nothing");
+    }
+
+    #[test]
+    fn a_seal_outlasts_a_change_of_its_mode_or_owner_but_not_a_restore_by_a_hard_link() {
+        let machine = Machine::new();
+        machine.sign("first");
+        let seal = machine.start("first").unwrap().seal.path;
+        // The clock of files moves in steps.
+        std::thread::sleep(Duration::from_millis(20));
+        fs::set_permissions(&seal, fs::Permissions::from_mode(0o600)).unwrap();
+        fs::hard_link(&seal, seal.with_file_name("backup")).unwrap();
+        assert!(machine.is_sealed("first"));
+        machine.sign("second");
+        fs::rename(seal.with_file_name("backup"), &seal).unwrap();
+        assert!(!machine.is_sealed("first"));
+    }
+
+    #[test]
+    fn a_mark_needs_no_new_room_as_it_grows() {
+        let home = tempfile::tempdir_in("/dev/shm").unwrap();
+        let mark = open(&home.path().join("marks"), 1).unwrap();
+        let room_after = |bytes: &[u8]| {
+            mark.write(bytes);
+            assert_eq!(mark.read().unwrap().unwrap().1.0, bytes);
+            let files = fs::read_dir(&mark.path).unwrap().map(|it| it.unwrap().metadata().unwrap());
+            BTreeSet::from_iter(files.map(|about| (about.ino(), about.blocks())))
+        };
+        let [_, second, third, fourth] =
+            [1, 2, 12_000, 3].map(|length| room_after(&vec![7; length]));
+        assert_eq!([&third, &fourth], [&second; 2]);
     }
 
     #[test]

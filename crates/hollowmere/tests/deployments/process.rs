@@ -96,3 +96,33 @@ async fn a_witness_whose_core_dumps_are_banned_cannot_be_dumped_through_a_pipe()
     assert_eq!(fs::metadata(format!("/proc/{pid}/mem")).unwrap().uid(), 0);
     assert!(!ada.log().contains("cannot sync each file"), "it still reaches its own descriptors");
 }
+
+#[tokio::test]
+async fn a_key_that_came_through_a_pipe_outlasts_a_start_afresh() {
+    let (_home, mut operators) = founded().await;
+    let once =
+        "mkfifo -m 600 key.pipe; mv witness.key secret; (cat secret > key.pipe; rm key.pipe) &
+        exec hollowmere witness --key key.pipe";
+    start(&mut operators, once).await;
+    let ada = &operators[0];
+    for count in 1..3 {
+        ada.run(&format!("mv data/state moved-{count}")).await;
+        let has_started = async || (ada.log().matches("afresh").count() == count).then_some(());
+        until("a start afresh", has_started).await;
+        signs_on(ada).await;
+    }
+}
+
+/// As with the service unit, whose user and mark folder are not those of the operator who endorsed.
+#[tokio::test]
+#[should_panic(expected = "a new world waits for vouches")]
+async fn a_new_world_starts_although_its_witnesses_have_other_mark_folders_than_their_endorsements()
+{
+    let (_home, mut operators) = founded().await;
+    let elsewhere = format!("HOLLOWMERE_MARK_FOLDER+=.service\n{}", step("run"));
+    operators.iter_mut().for_each(|operator| operator.start(&elsewhere));
+    let standing = async || {
+        operators[0].admin("/status").await?.1["status"]["standing"].as_str().map(String::from)
+    };
+    assert_ne!(until("a standing", standing).await, "unsure", "a new world waits for vouches");
+}

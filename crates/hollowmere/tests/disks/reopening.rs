@@ -19,7 +19,7 @@ use crate::{
 const GUIDE: &str = include_str!("../../../../docs/reopening.md");
 
 /// Runs a script as this witness's operator. Either side has what it printed.
-fn shell(
+pub fn shell(
     world: &World,
     id: usize,
     script: &str,
@@ -42,7 +42,7 @@ fn step(world: &World, id: usize, name: &str, values: &[(&str, &str)]) -> Result
     shell(world, id, rest.split_once("```").unwrap().0, values)
 }
 
-async fn is_advised(world: &World, id: usize, advice: &str) {
+pub async fn is_advised(world: &World, id: usize, advice: &str) {
     until(&format!("node {id} to advise {advice:?}"), async || {
         let status = shell(world, id, "hollowmere status", &[]).ok()?;
         status.lines().any(|line| line.starts_with("next") && line.contains(advice)).then_some(())
@@ -88,6 +88,17 @@ pub async fn reopen_from(world: &World, base: Tick) {
     let flags = "--risk-a-fork --even-without-cheats --give-up-ticks";
     for id in WITNESSES {
         shell(world, id, &format!("hollowmere reopen approve {hash} {flags}"), &[]).unwrap();
+    }
+}
+
+/// All four have their logs, and reopen the world all the same.
+pub async fn reopen_all(world: &World) {
+    for id in WITNESSES {
+        step(world, id, "stop", &[]).unwrap();
+    }
+    approve(world, "approve", &agreed(world, &[0, 1, 2, 3], |draft| draft.counted == 4).await);
+    for id in WITNESSES {
+        world.recovers(id).await;
     }
 }
 

@@ -6,7 +6,10 @@ use std::{
     process::Stdio,
 };
 
-use crate::world::{World, until};
+use crate::{
+    reopening::{is_advised, reopen_all},
+    world::{World, until},
+};
 use hollowmere::node::key_file;
 use hollowmere_protocol::{Action, Epoch, Tick, WitnessId, encode, keys::WitnessKey};
 use hollowmere_state::succession::{Nomination, nominator_id};
@@ -85,6 +88,38 @@ async fn a_living_seat_changes_hands_while_a_third_is_down_and_the_absent_one_le
     world.recovers(3).await;
     assert!(!world.nodes[0].files("log/files/lanes-1").is_empty());
     assert!(world.nodes[0].files("log/files/lanes").is_empty(), "the old epoch's log is deleted");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_witness_that_is_down_across_a_hand_over_in_a_reopened_world_keeps_its_log() {
+    let mut world = World::found(100, TICK_MS, 0);
+    world.start_all().await;
+    reopen_all(&world).await;
+    world.kill(3);
+    let newcomer = world.add_newcomer(0);
+    world.start(newcomer);
+    let first_tick = nominate(&world, [(0, 0), (1, 1), (2, 2)], (1, 2), newcomer).await;
+    attests(&world, newcomer, first_tick + 50).await;
+    [1, 2].into_iter().for_each(|node| world.kill(node));
+    reaches(&world, 0, PhaseLabel::NoQuorum).await;
+    world.start(3);
+    world.recovers(3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn in_a_halt_at_the_switch_status_judges_by_the_committee_that_must_sign_next() {
+    let mut world = World::found(100, TICK_MS, 0);
+    world.start_all().await;
+    world.kill(3);
+    let newcomer = world.add_newcomer(0);
+    world.start(newcomer);
+    let first_tick = nominate(&world, [(0, 0), (1, 1), (2, 2)], (1, 2), newcomer).await;
+    world.kill(newcomer);
+    attests(&world, 0, first_tick - 1).await;
+    is_advised(&world, 0, "does not hear witness-5, witness-3").await;
+    is_advised(&world, 2, "it has no part in the next tick").await;
+    world.start(newcomer);
+    attests(&world, 0, first_tick + 5).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -176,6 +176,14 @@ impl World {
         fs::remove_dir_all(self.marks.path().join("marks")).unwrap();
     }
 
+    /// When this witness's mark was last written.
+    pub fn mark_time(&self, id: usize) -> std::time::SystemTime {
+        let name = format!("{}.mark", self.founding.witnesses[id].ed25519);
+        let marks = files_under(self.marks.path());
+        let mark = marks.iter().find(|path| path.to_string_lossy().ends_with(&name));
+        fs::metadata(mark.expect("it has a mark")).unwrap().modified().unwrap()
+    }
+
     pub fn urls(&self, ids: impl IntoIterator<Item = usize>) -> Arc<[String]> {
         ids.into_iter().map(|id| self.nodes[id].url.clone()).collect()
     }

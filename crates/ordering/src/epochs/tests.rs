@@ -116,17 +116,49 @@ fn a_log_is_whole_only_by_descent_from_the_newest_earlier_one() {
     deterministic::Runner::default().start(|context| async move {
         let key = &Scene::new().keys[0];
         let inherits = async |epoch| {
-            inherit_log(&context, Epoch(epoch), key, None).await.unwrap();
-            has_log(&context, Epoch(epoch), key).await.unwrap()
+            inherit_log(&context, Epoch(epoch), None, key, None).await.unwrap();
+            has_log(&context, &log_name(Epoch(epoch)), key).await.unwrap()
         };
         assert!(!inherits(1).await, "the disk is empty");
         found_log(&context, key).await.unwrap();
         assert!(inherits(3).await, "it has voted in no epoch between");
 
-        delete_logs_before(&context, Epoch(3)).await.unwrap();
+        delete_logs_before(&context, Epoch(3), None).await.unwrap();
         assert!(!inherits(2).await, "it has forgotten the chain, and may have voted there");
         Log::create(&context, &log_name(Epoch(4)), key.secret_number(), b"junk").await.unwrap();
         assert!(!inherits(5).await, "its newest log is lost");
+    });
+}
+
+#[test]
+fn a_reopened_epoch_hands_down_the_log_of_its_generation_and_no_other() {
+    deterministic::Runner::default().start(|context| async move {
+        let (key, generation) =
+            (&Scene::new().keys[0], Generation { id: Hash([7; 32]), base: FIRST });
+        let reopened = Some((Epoch(0), generation));
+        let is_whole = async || is_whole_before(&context, Epoch(2), reopened, key).await.unwrap();
+        found_log(&context, key).await.unwrap();
+        assert!(!is_whole().await, "the first generation's log was kept, and its own is lost");
+        crate::delete_generation(&context, Epoch(0), None).await.unwrap();
+        crate::begin_generation(&context, Epoch(0), generation, key).await.unwrap();
+        assert!(is_whole().await);
+        delete_logs_before(&context, Epoch(2), reopened).await.unwrap();
+        assert!(!is_whole().await, "the generation's log outlives its epoch");
+    });
+}
+
+#[test]
+fn a_log_that_was_found_old_hands_down_no_whole_one() {
+    let ((), disk) = deterministic::Runner::default().start_and_recover(|context| async move {
+        let key = &Scene::new().keys[0];
+        found_log(&context, key).await.unwrap();
+        let opened =
+            Log::open(context.child("log"), "lanes", 1 << 20, key.secret_number()).await.unwrap();
+        Journal::recover(opened.log, &opened.entries).set_old();
+        context.sleep(Duration::from_secs(1)).await;
+    });
+    deterministic::Runner::from(disk).start(|context| async move {
+        assert!(!is_whole_before(&context, Epoch(1), None, &Scene::new().keys[0]).await.unwrap());
     });
 }
 
@@ -144,8 +176,8 @@ fn a_log_that_was_torn_as_it_began_begins_again_and_a_longer_one_is_lost() {
             found_log(&context, key).await.unwrap();
             let folder = Partition { storage: context.child("disk"), name: log_name(Epoch(1)) };
             folder.open(0).await.unwrap().0.write_and_sync(0, vec![0; length]).await.unwrap();
-            inherit_log(&context, Epoch(1), key, None).await.unwrap();
-            assert_eq!(is_whole_before(&context, Epoch(2), key).await.unwrap(), is_whole);
+            inherit_log(&context, Epoch(1), None, key, None).await.unwrap();
+            assert_eq!(is_whole_before(&context, Epoch(2), None, key).await.unwrap(), is_whole);
         });
     }
 }
@@ -159,11 +191,11 @@ fn an_outage_of_the_disk_as_a_log_is_inherited_does_not_lose_it() {
             (context.storage_fault_config(), commonware_utils::probability!(1.0));
         faults.write().read_rate = Some(always);
         faults.write().sync_rate = Some(always);
-        let inherited = inherit_log(&context, Epoch(1), key, None).await;
+        let inherited = inherit_log(&context, Epoch(1), None, key, None).await;
         assert!(inherited.is_err(), "the start would go on to make a log that is lost");
         *faults.write() = Default::default();
-        inherit_log(&context, Epoch(1), key, None).await.unwrap();
-        assert!(is_whole_before(&context, Epoch(2), key).await.unwrap());
+        inherit_log(&context, Epoch(1), None, key, None).await.unwrap();
+        assert!(is_whole_before(&context, Epoch(2), None, key).await.unwrap());
     });
 }
 
@@ -192,6 +224,7 @@ fn a_log_outlives_its_instance_until_its_last_tick_is_no_longer_needed() {
             lost_attestations: false,
             mark: Default::default(),
             is_disk_old: false,
+            reopened: None,
             standing_word: Default::default(),
             word: watch::Sender::default().subscribe(),
             elsewhere: watch::Sender::default().subscribe(),
@@ -200,7 +233,7 @@ fn a_log_outlives_its_instance_until_its_last_tick_is_no_longer_needed() {
         let _ordering = crate::start(context.child("ordering"), config);
         let is_kept = async || {
             context.sleep(Duration::from_secs(1)).await;
-            has_log(&context, Epoch(0), &key).await.unwrap()
+            has_log(&context, &log_name(Epoch(0)), &key).await.unwrap()
         };
         assert!(is_kept().await);
         drop(previous);

@@ -137,7 +137,16 @@ impl Story {
     }
 
     fn finalization(&self, view: View, signers: std::ops::Range<WitnessId>) -> Bytes {
-        let proposal = Motion { parent: view - 1, ..self.motion() }.in_view(Epoch(0), view);
+        self.finalization_of(Motion { parent: view - 1, ..self.motion() }, view, signers)
+    }
+
+    fn finalization_of(
+        &self,
+        motion: Motion,
+        view: View,
+        signers: std::ops::Range<WitnessId>,
+    ) -> Bytes {
+        let proposal = motion.in_view(Epoch(0), view);
         let votes = signers.map(|id| Finalize::sign(&self.scheme(id), proposal.clone()).unwrap());
         let votes = NonEmpty::try_new(Vec::from_iter(votes).into_iter()).unwrap();
         let quorum = Finalization::from_owned_finalizes(&self.scheme(0), votes, &Sequential);
@@ -407,4 +416,31 @@ fn failed_terms_do_not_fill_the_log() {
         votes
     });
     assert!(later <= sooner, "the log grows with every failed term: {sooner} votes, {later}");
+}
+
+#[test]
+fn a_true_log_reaches_a_checkpoint_although_the_cut_of_its_newest_finalization_never_came() {
+    let cut = |story: &Story, closed| Cut {
+        closed: Tick(closed),
+        ..Cut::first(&story.rejoin.engine.committee)
+    };
+    let first = async |mut story: Story| {
+        for view in [5, 6] {
+            let motion =
+                Motion { parent: View(view - 1), cut: cut(&story, view).digest(), leader: 0 };
+            let (quorum, now) = (story.finalization_of(motion, View(view), 0..3), story.now());
+            story.rejoin.handle_quorum(0, quorum, &mut story.context, now);
+            story.rejoin.prepare_to_vote(&story.context).await.unwrap();
+        }
+    };
+    two_starts([Mark::default(), Mark::default()], first, async |mut story| {
+        story.rejoin.handle_logged(Tick(4), [cut(&story, 5), cut(&story, 7)].iter());
+        let standings = [5, 6].map(|tick| {
+            story
+                .rejoin
+                .handle_elsewhere(Elsewhere { beyond_history: Tick(tick), ..<_>::default() });
+            story.rejoin.status().standing
+        });
+        assert_eq!(standings, [Unsure, Lost]);
+    });
 }

@@ -1,6 +1,8 @@
 //! The I/O of a [reopening](crate::reopening): its record in the log folder, the peers' notices, and
 //! the change from one generation's log to the next.
 
+mod records;
+
 use super::{Driver, Error, Shared, attestation_log::AttestationLog, blocking};
 use crate::{
     Config, Role, Status,
@@ -11,13 +13,12 @@ use bytes::Bytes;
 use hollowmere_history::History;
 use hollowmere_host::{
     Runtime,
-    files::{Folder, Partition},
     time::{self, Instant},
     watch,
 };
 use hollowmere_network::{Peers, Topic};
 use hollowmere_ordering::{self as ordering, Mark};
-use hollowmere_protocol::{Certified, Committee, Tick, decode, encode};
+use hollowmere_protocol::{Certified, Committee, Tick};
 use parking_lot::Mutex;
 use std::{
     sync::{Arc, OnceLock},
@@ -73,58 +74,13 @@ impl Reopened {
     }
 }
 
-/// Each version of the record is a new file, numbered from 1. The mark has the newest number.
-fn records(context: &impl Runtime) -> impl Folder {
-    Partition { storage: context.child("reopening"), name: "reopening".into() }
-}
-
-/// Also returns whether a later record was written. Earlier files are removed before a write counts as
-/// done, so a bad file after a good one was torn, and nothing has relied on it.
-async fn read(
-    folder: &impl Folder,
-    mark: &Mark,
-) -> Result<(Record, bool), commonware_runtime::Error> {
-    let marked: u64 = decode(&mark.reopening()).unwrap_or(0);
-    let mut is_damaged = false;
-    for number in folder.list().await?.into_iter().rev() {
-        let (file, length) = folder.open(number).await?;
-        let bytes = if length == 0 { Bytes::new() } else { file.read(0, length as usize).await? };
-        if let Some(record) = Record::from_bytes(&bytes) {
-            return Ok((record, marked > number));
-        }
-        // A full disk leaves an empty first file.
-        is_damaged |= length > 0 || number > 1;
-    }
-    Ok((Record::default(), is_damaged || marked > 0))
-}
-
-async fn write(
-    folder: &impl Folder,
-    mark: &Mark,
-    record: &Record,
-) -> Result<(), commonware_runtime::Error> {
-    let earlier = folder.list().await?;
-    let marked: u64 = decode(&mark.reopening()).unwrap_or(0);
-    let number = earlier.last().map_or(marked, |&last| last.max(marked)) + 1;
-    let written = async { folder.open(number).await?.0.write_and_sync(0, record.to_bytes()).await };
-    if let Err(error) = written.await {
-        let _ = folder.remove(number).await;
-        return Err(error);
-    }
-    mark.set_reopening(encode(&number));
-    for number in earlier {
-        folder.remove(number).await?;
-    }
-    Ok(())
-}
-
 async fn sync(
     context: &impl Runtime,
     mark: &Mark,
     ceremony: &Mutex<Ceremony>,
 ) -> Result<(), Error> {
     let Some(record) = ceremony.lock().unsynced() else { return Ok(()) };
-    write(&records(context), mark, &record).await.map_err(Error::Record)?;
+    records::write(&records::folder(context), mark, &record).await.map_err(Error::Record)?;
     ceremony.lock().handle_synced(record);
     Ok(())
 }
@@ -132,14 +88,15 @@ async fn sync(
 /// Before ordering starts: reads the record, and changes the generation if that is due.
 pub async fn prepare(
     context: &impl Runtime,
-    Config { role, mark, founding, .. }: &Config,
+    Config { role, mark, .. }: &Config,
     shared: &Shared,
 ) -> Result<Reopened, Error> {
     let (Role::Witness { key, .. }, Some(ceremony)) = (role, &shared.ceremony) else {
         return Ok(Reopened::default());
     };
     if !ceremony.lock().has_read_disk() {
-        let (record, is_old) = read(&records(context), mark).await.map_err(Error::Record)?;
+        let read = records::read(&records::folder(context), mark).await;
+        let (record, is_old) = read.map_err(Error::Record)?;
         ceremony.lock().handle_read(record, is_old);
     }
     let change = ceremony.lock().change();
@@ -151,7 +108,12 @@ pub async fn prepare(
         if *is_member {
             ordering::begin_generation(context, epoch, generation, key).await?;
         }
-        ceremony.lock().handle_changed(change);
+        let is_repeated = !is_member && records::has_run(mark, &reopening.statement);
+        let mut ceremony = ceremony.lock();
+        ceremony.handle_changed(change);
+        if is_repeated {
+            ceremony.handle_repeated_change();
+        }
     }
     sync(context, mark, ceremony).await?;
 
@@ -174,7 +136,7 @@ pub async fn prepare(
         (ceremony.record().clone(), ceremony.holes().to_vec(), ceremony.stop_number())
     };
     shared.word.send_modify(|word| word.stop = stop);
-    for (epoch, generation) in record.ended_logs(founding.committees.newest().epoch()) {
+    for (epoch, generation) in record.ended_logs() {
         ordering::delete_generation(context, epoch, generation).await?;
     }
     Ok(Reopened { record, holes, ..Reopened::default() })

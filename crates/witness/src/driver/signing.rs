@@ -135,6 +135,7 @@ impl<E: Runtime> Driver<E> {
             lost_attestations: is_first && log.is_known_to_be_lost(),
             is_disk_old: self.reopened.record.is_old && is_first
                 || lacks_attestation(committee, epochs.is_empty(), &mark, attested),
+            reopened: self.reopened.record.running().map(|it| (it.epoch, it.generation())),
             mark,
             standing_word,
             word: self.shared.word.subscribe(),

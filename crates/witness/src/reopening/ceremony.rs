@@ -495,6 +495,11 @@ impl Ceremony {
         self.changed = Some(change);
     }
 
+    /// The key made that change before, on another disk. This record stays old, and the mark as it is.
+    pub fn handle_repeated_change(&mut self) {
+        (self.record.is_old, self.changed) = (true, None);
+    }
+
     /// The last change, until the mark and the log of attestations have forgotten the old generation.
     pub fn changed(&self) -> Option<&Change> {
         self.changed.as_ref()

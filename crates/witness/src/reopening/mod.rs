@@ -26,4 +26,5 @@ pub(crate) use facts::Facts;
 pub use facts::Veto;
 pub(crate) use record::Record;
 pub use statement::Accepted;
+pub(crate) use statement::Statement;
 pub use view::{Command, Draft, Refusal, Step, View};

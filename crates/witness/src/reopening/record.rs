@@ -50,7 +50,7 @@ impl Record {
 
     /// The ordering logs that are needed no more. One that a reopening with holes has ended is kept, since
     /// its batches may be the last trace of those ticks.
-    pub fn ended_logs(&self, newest: Epoch) -> Vec<(Epoch, Option<Generation>)> {
+    pub fn ended_logs(&self) -> Vec<(Epoch, Option<Generation>)> {
         let (mut ended, mut last) = (Vec::new(), None);
         for Reopening { statement, .. } in &self.reopenings {
             if statement.holes.is_empty() {
@@ -61,8 +61,6 @@ impl Record {
             }
             last = Some((statement.epoch, Some(statement.generation())));
         }
-        // Only the two newest epochs can be open.
-        ended.extend(last.filter(|(epoch, _)| epoch.next() < newest));
         ended
     }
 }

@@ -1,0 +1,56 @@
+//! Whether a folder's path still leads to the folder that was locked, and if not, whether its disk is away.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
+
+#[derive(Clone)]
+pub struct Place {
+    path: PathBuf,
+    /// Without links.
+    real_path: PathBuf,
+    /// The folder's device and inode.
+    identity: (u64, u64),
+    /// The device that its disk is mounted on.
+    beneath: Option<u64>,
+}
+
+impl Place {
+    pub(super) fn of(path: &Path, folder: &File) -> io::Result<Self> {
+        let (about, real_path) = (folder.metadata()?, path.canonicalize()?);
+        let beneath = devices_above(&real_path).find(|&device| device != about.dev());
+        Ok(Self { path: path.into(), real_path, identity: (about.dev(), about.ino()), beneath })
+    }
+
+    /// Only a path that is known to lead elsewhere fails. Any other error is for a read or a write to meet.
+    pub fn check(&self) -> io::Result<()> {
+        let has_moved = match fs::metadata(&self.path) {
+            Ok(about) => (about.dev(), about.ino()) != self.identity,
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        };
+        let what = match has_moved {
+            false => return Ok(()),
+            true if self.is_unmounted() => {
+                "has lost its disk; mount that again, or restart this node to go on without it"
+            }
+            true => "has been moved or replaced",
+        };
+        Err(io::Error::other(format!("the folder {} {what}", self.path.display())))
+    }
+
+    /// Whether the path now ends on the disk beneath the folder's mount point.
+    pub fn is_unmounted(&self) -> bool {
+        let is_redirected = self.path.canonicalize().is_ok_and(|path| path != self.real_path);
+        !is_redirected
+            && self.beneath.is_some()
+            && devices_above(&self.real_path).next() == self.beneath
+    }
+}
+
+/// Of the path and each folder above it that is there.
+fn devices_above(path: &Path) -> impl Iterator<Item = u64> {
+    path.ancestors().filter_map(|path| Some(fs::metadata(path).ok()?.dev()))
+}
