@@ -2,7 +2,7 @@
 
 use crate::direct::{DirectFolder, InChunks};
 use crate::pool::Pool;
-use crate::segment::{self, CHAPTER_TICKS, Frame, Kind, SEGMENT_BYTES_MAX, Span, Stretch};
+use crate::segment::{self, CHAPTER_TICKS, Kind, SEGMENT_BYTES_MAX, Span, Stretch};
 use crate::{bucket, folder, pack::Tables, packed};
 use bytes::Bytes;
 use futures::{TryStreamExt, future::ready};
@@ -60,6 +60,10 @@ pub enum ArchiveError {
     ReadBack(String),
     #[error("{0} cannot be read, and is not written over; restore it, or remove it")]
     Occupied(String),
+    #[error("the archive has a tick of epoch {0}, and the hand-over to that is not known")]
+    UnknownEpoch(u64),
+    #[error("the archive holds tick {0} of another branch, so the world has forked")]
+    Fork(Tick),
     #[error(transparent)]
     Chain(#[from] HandoverError),
 }
@@ -104,45 +108,20 @@ impl Archive {
         self.is_bucket
     }
 
-    /// The newest tick beyond `after` whose certificate it holds, as far as a few reads tell. A name
-    /// alone proves nothing, since the file may have been copied from a cheat. After an error nobody
-    /// knows how far the archive reaches.
-    pub async fn newest_after(
-        &self,
-        after: Tick,
-        founding: &Founding,
-    ) -> Result<Option<Tick>, ArchiveError> {
-        let archive = WorldArchive::new(self, founding.id());
-        for chapter in archive.chapters().await?.into_iter().rev() {
-            if chapter < after.0 / CHAPTER_TICKS {
-                break;
-            }
-            let mut spans = Vec::from_iter(archive.list(chapter).await?);
-            spans.sort_by_key(|span| span.last);
-            for span in spans.into_iter().rev().take_while(|span| span.last > after) {
-                for tick in [span.last, span.first.max(after.next())] {
-                    let bytes = archive.read_frame(span, tick).await?;
-                    let frame = Frame::at(&bytes, 0, &founding.id()).filter(|it| it.tick == tick);
-                    let Some(certificate) = frame.and_then(|it| it.certificate()) else { continue };
-                    if certificate.header.epoch > founding.committees.newest().epoch() {
-                        self.read_chain(founding).await?;
-                    }
-                    if certificate.verify(founding).is_ok() {
-                        return Ok(Some(tick));
-                    }
-                }
-            }
-        }
-        Ok(None)
-    }
-
     /// Learns the hand-overs that it holds, up to the first that is missing or damaged.
     pub async fn read_chain(&self, founding: &Founding) -> Result<(), ArchiveError> {
+        self.read_chain_after(Epoch(0), founding).await
+    }
+
+    pub(crate) async fn read_chain_after(
+        &self,
+        known: Epoch,
+        founding: &Founding,
+    ) -> Result<(), ArchiveError> {
         let archive = WorldArchive::new(self, founding.id());
-        for epoch in Epoch(1).through(Epoch::MAX) {
-            let bytes = archive.read_object(&archive.handover_path(epoch)).await?;
-            match decode(&bytes).map(|handover| founding.learn(handover)) {
-                Ok(Err(error @ HandoverError::TwoChains(_))) => return Err(error.into()),
+        for epoch in known.next().through(Epoch::MAX) {
+            match archive.read_handover(epoch).await?.map(|handover| founding.learn(handover)) {
+                Some(Err(error @ HandoverError::TwoChains(_))) => return Err(error.into()),
                 // Another source may have given what this one lacks.
                 _ if founding.committees.of(epoch).is_some() => {}
                 _ => break,
@@ -333,7 +312,7 @@ impl WorldArchive {
     }
 
     /// One frame, unchecked. This unpacks on the caller's thread.
-    async fn read_frame(&self, span: Span, tick: Tick) -> Result<Bytes, ArchiveError> {
+    pub async fn read_frame(&self, span: Span, tick: Tick) -> Result<Bytes, ArchiveError> {
         let stretch = Stretch::of_frames(tick, 1, 0);
         let entry = self.read_part(span, stretch).await?;
         if span.kind == Kind::Plain {
@@ -467,6 +446,11 @@ impl WorldArchive {
     /// Each has an object of its own, so that a witness that knows few of them destroys none.
     fn handover_path(&self, epoch: Epoch) -> Path {
         format!("{HANDOVERS}/{:08}.{:.8}.handover", epoch.0, self.world).into()
+    }
+
+    /// `None` if it is absent or damaged.
+    pub async fn read_handover(&self, epoch: Epoch) -> Result<Option<Handover>, ArchiveError> {
+        Ok(decode(&self.read_object(&self.handover_path(epoch)).await?).ok())
     }
 
     pub async fn put_handover(&self, handover: &Handover) -> Result<(), ArchiveError> {

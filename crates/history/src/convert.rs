@@ -11,7 +11,7 @@ use crate::mend::TICK_COST_BYTES;
 use crate::packed::{PackedBuilder, Unpackable};
 use crate::segment::{self, CHAPTER_TICKS, Contents, Kind, Span};
 use bytes::Bytes;
-use hollowmere_protocol::{Founding, Header, Tick};
+use hollowmere_protocol::{Certificate, Founding, Tick};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -66,6 +66,10 @@ pub(crate) async fn run(shared: &Shared) {
         }
         if let Err(error) = convert(shared, chapter).await {
             tracing::warn!(chapter, %error, "a chapter of the archive is not packed yet");
+            if let Failure::Fork(pair) = error {
+                let verify = |it: Certificate| it.verify(&shared.config.founding);
+                shared.refuse(pair.map(|it| verify(it).expect("it was verified before")));
+            }
             shared.tasks.sleep(pause).await;
             pause = RETRY_PAUSE_MAX.min(2 * pause);
             shared.note_loose(chapter);
@@ -85,8 +89,8 @@ enum Failure {
     Archive(#[from] ArchiveError),
     #[error(transparent)]
     Unpackable(#[from] Unpackable),
-    #[error("two segments hold different certified ticks {0}")]
-    Fork(Tick),
+    #[error("two segments hold different certified ticks {}", .0[0].header.tick)]
+    Fork(Box<[Certificate; 2]>),
     #[error("a segment was mended meanwhile")]
     Mended,
 }
@@ -96,7 +100,7 @@ struct Pass {
     builder: PackedBuilder,
     /// The segments whose ticks are all in the builder, or in a pack that was written.
     taken: Vec<Span>,
-    headers: BTreeMap<Tick, Header>,
+    certificates: BTreeMap<Tick, Certificate>,
     written: BTreeSet<Span>,
     /// [`Shared::removals`] at the start.
     removal_count: u64,
@@ -104,9 +108,9 @@ struct Pass {
 
 async fn convert(shared: &Shared, chapter: u64) -> Result<(), Failure> {
     let builder = PackedBuilder::new(shared.config.founding.id());
-    let (taken, headers, written) = Default::default();
+    let (taken, certificates, written) = Default::default();
     let (removal_count, mut budget) = (*shared.removals.lock().await, shared.mend_budget());
-    let mut pass = Pass { builder, taken, headers, written, removal_count };
+    let mut pass = Pass { builder, taken, certificates, written, removal_count };
     for span in loose(&shared.archive.list(chapter).await?) {
         // What is damaged or cannot be read is the mender's, and stays.
         if shared.inventory.lock().damaged.contains(&span) {
@@ -132,13 +136,13 @@ impl Pass {
         let Some(headers) = certified else { return Ok(()) };
         let contents = Contents::new(span, bytes, founding);
         for header in headers {
+            let frame = contents.frame(header.tick).ok_or(Unpackable(header.tick))?;
+            let certificate = frame.certificate().ok_or(Unpackable(header.tick))?;
             // Equal headers mean equal inputs and outcomes.
-            match self.headers.insert(header.tick, header) {
-                Some(known) if known == header => {}
-                Some(_) => return Err(Failure::Fork(header.tick)),
-                None => self
-                    .builder
-                    .push(&contents.frame(header.tick).ok_or(Unpackable(header.tick))?)?,
+            match self.certificates.insert(header.tick, certificate.clone()) {
+                Some(known) if known.header == header => {}
+                Some(known) => return Err(Failure::Fork([known, certificate].into())),
+                None => self.builder.push(&frame)?,
             }
         }
         self.taken.push(span);

@@ -54,7 +54,7 @@ fn part_name(world: &Hash, tick: Tick, number: u32) -> String {
 
 impl Archive {
     /// The ticks of this world's states, whole or not, the newest first.
-    async fn state_ticks(&self, world: &Hash) -> Result<Vec<Tick>, ArchiveError> {
+    pub(crate) async fn state_ticks(&self, world: &Hash) -> Result<Vec<Tick>, ArchiveError> {
         let tick = |name: String| {
             let tick = name.split_once('.')?.0.parse().ok()?;
             (folder(world, tick) == format!("{FOLDER}/{name}")).then_some(tick)
@@ -64,6 +64,16 @@ impl Archive {
 
     async fn state_head(&self, world: &Hash, tick: Tick) -> Result<Option<Bytes>, ArchiveError> {
         self.get_file(&format!("{}/{HEAD}", folder(world, tick))).await
+    }
+
+    /// Unchecked. `None` if the state's head is absent or damaged.
+    pub(crate) async fn state_certificate(
+        &self,
+        world: &Hash,
+        tick: Tick,
+    ) -> Result<Option<Certificate>, ArchiveError> {
+        let head = self.state_head(world, tick).await?.and_then(|it| decode::<Head>(&it).ok());
+        Ok(head.map(|head| head.certificate))
     }
 
     /// Empty if there is no such thing.

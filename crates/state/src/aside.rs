@@ -4,10 +4,12 @@
 //! start finishes what a crash interrupted. So a state is never left half in place.
 
 use crate::{Disk, checkpoint, pages::PAGE_FILE};
-use std::io;
+use std::{collections::BTreeMap, io};
 
 const PREFIX: &str = "unreadable-";
 const MARKER: &str = "moving";
+/// Says that the state with this prefix [may be beyond history](crate::Certificates).
+const UNKNOWN: &str = "unknown";
 
 /// A prefix for the names of unreadable files, which no file on this disk has yet.
 pub fn unreadable_prefix(disk: &dyn Disk) -> io::Result<String> {
@@ -18,9 +20,7 @@ pub fn unreadable_prefix(disk: &dyn Disk) -> io::Result<String> {
 /// Returns the prefix that the files were given.
 pub(crate) fn set_aside(disk: &dyn Disk) -> io::Result<String> {
     let prefix = unreadable_prefix(disk)?;
-    let marker = format!("{prefix}{MARKER}");
-    disk.write(&marker, 0, b"\n")?;
-    disk.sync(&marker)?;
+    touch(disk, &format!("{prefix}{MARKER}"))?;
     finish(disk).map(|_| prefix)
 }
 
@@ -30,6 +30,7 @@ pub(crate) fn finish(disk: &dyn Disk) -> io::Result<Vec<(String, u64)>> {
     let marked = files.iter().filter_map(|(name, _)| split(name)).find(|it| it.1 == MARKER);
     let Some((number, _)) = marked else { return Ok(files) };
     let prefix = prefix(number.into());
+    mark_unknown(disk, &prefix)?;
     for (name, _) in &files {
         if name == PAGE_FILE || checkpoint::file_number(name).is_some() {
             disk.rename(name, &format!("{prefix}{name}"))?;
@@ -37,6 +38,29 @@ pub(crate) fn finish(disk: &dyn Disk) -> io::Result<Vec<(String, u64)>> {
     }
     disk.remove(&format!("{prefix}{MARKER}"))?;
     disk.list()
+}
+
+pub(crate) fn mark_unknown(disk: &dyn Disk, prefix: &str) -> io::Result<()> {
+    touch(disk, &format!("{prefix}{UNKNOWN}"))
+}
+
+pub(crate) fn unmark_all(disk: &dyn Disk) -> io::Result<()> {
+    let mut marked = prefixes(&disk.list()?).into_iter().filter(|(_, is_marked)| *is_marked);
+    marked.try_for_each(|(prefix, _)| disk.remove(&format!("{prefix}{UNKNOWN}")))
+}
+
+/// The prefixes in a listing, and whether each is marked as unknown.
+pub(crate) fn prefixes(files: &[(String, u64)]) -> BTreeMap<String, bool> {
+    let mut prefixes = BTreeMap::new();
+    for (number, name) in files.iter().filter_map(|(name, _)| split(name)) {
+        *prefixes.entry(prefix(number.into())).or_default() |= name == UNKNOWN;
+    }
+    prefixes
+}
+
+fn touch(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    disk.write(name, 0, b"\n")?;
+    disk.sync(name)
 }
 
 fn prefix(number: u64) -> String {

@@ -11,7 +11,9 @@ use crate::{
     pace::{Pacer, SYNC_BYTES},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use hollowmere_protocol::{Certificate, Certified, Domain, Tick, decode, encode};
+use hollowmere_protocol::{
+    Certificate, Certified, Domain, Founding, Tick, decode, decode_first, encode,
+};
 use std::{io, sync::OnceLock};
 
 const CHECKSUM: Domain = Domain::named("hollowmere/checkpoint-1");
@@ -144,12 +146,14 @@ impl<'a> Writer<'a> {
 /// Remembers a read that failed, since the bytes behind it may be sound.
 pub(crate) struct Reader<'a> {
     pub disk: &'a dyn Disk,
+    /// Of the files' names. It is empty unless they were set aside.
+    pub prefix: &'a str,
     pub error: OnceLock<String>,
 }
 
 impl Reader<'_> {
     fn read(&self, number: u64, offset: u64, buffer: &mut [u8]) -> Option<()> {
-        let name = file_name(number);
+        let name = format!("{}{}", self.prefix, file_name(number));
         let note = |error| self.error.get_or_init(|| format!("{name}: {error}"));
         self.disk.read(&name, offset, buffer).map_err(note).ok()
     }
@@ -164,6 +168,21 @@ pub(crate) fn read_index(disk: &Reader, number: u64, file_length: u64) -> Option
     let index: Index = decode(&index).ok()?;
     let is_inside = |frame: &Frame| frame.offset.saturating_add(frame.length.into()) <= end;
     index.frames.iter().all(|frame| frame.block < BLOCKS_MAX && is_inside(frame)).then_some(index)
+}
+
+/// A certificate proves itself, so it counts although the index around it is damaged.
+pub(crate) fn salvage_certificate(
+    disk: &Reader,
+    number: u64,
+    file_length: u64,
+    founding: &Founding,
+) -> Option<Certified> {
+    let mut tail = vec![0; file_length.min(INDEX_BYTES_MAX.into()) as usize];
+    disk.read(number, file_length - tail.len() as u64, &mut tail)?;
+    // A certificate starts with the world's id, and the index comes after all that players can write.
+    let world = founding.id().0;
+    let start = tail.windows(world.len()).rposition(|bytes| bytes == world)?;
+    decode_first::<Certificate>(&mut &tail[start..]).ok()?.verify(founding).ok()
 }
 
 pub(crate) fn apply_frame(

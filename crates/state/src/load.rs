@@ -2,7 +2,7 @@
 //! differs from the certified one, and a download fetches what differs. A failed read is reported.
 
 use crate::{
-    Disk, Threads, aside,
+    Threads, aside,
     checkpoint::{self, Claim, Frame, Reader, UNFINISHED},
     entities::Entities,
     entity::{BLOCK_IDS, Entity},
@@ -45,7 +45,7 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
         }
     }
 
-    let reader = checkpoint::Reader { disk, error: Default::default() };
+    let reader = checkpoint::Reader { disk, prefix: "", error: Default::default() };
     let mut claim = Claim::Unfinished;
     let mut lost_a_file = false;
     let mut frames: BTreeMap<u32, Vec<(u64, Frame)>> = BTreeMap::new();
@@ -98,22 +98,6 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
             .collect(),
     };
     Ok(Loaded { saved, claim, damaged_blocks, read_error: reader.error.into_inner() })
-}
-
-/// What the checkpoints claim to be, by their indexes alone, from the newest back. A damaged index
-/// is left out, and one that cannot be read is an error.
-pub(crate) fn claims(disk: &dyn Disk) -> io::Result<impl Iterator<Item = io::Result<Claim>>> {
-    let files = disk.list()?.into_iter();
-    let numbered =
-        files.filter_map(|(name, length)| Some((checkpoint::file_number(&name)?, length)));
-    let newest_first = BTreeMap::from_iter(numbered).into_iter().rev();
-    Ok(newest_first.filter_map(move |(number, length)| {
-        let reader = checkpoint::Reader { disk, error: Default::default() };
-        match checkpoint::read_index(&reader, number, length) {
-            Some(index) => Some(Ok(index.claim)),
-            None => reader.error.into_inner().map(|error| Err(io::Error::other(error))),
-        }
-    }))
 }
 
 fn load_block(

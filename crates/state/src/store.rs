@@ -6,18 +6,17 @@
 //! behind is unknown, and opening it again is the one way back.
 
 use crate::{
-    Budget, Disk, NewPages, Pace, PageName, Snapshot, Threads, World, aside,
+    Budget, Certificates, Disk, NewPages, Pace, PageName, Snapshot, Threads, World, aside,
+    certificates::verify,
     checkpoint::{self, Claim, UNFINISHED, Writer},
     entities::Entities,
     entity::{BLOCK_IDS, BLOCK_LEVEL},
     frame,
-    load::{claims, load},
+    load::load,
     pace::Pacer,
     pages::{PAGE_FILE, PageFile, Pages},
 };
-use hollowmere_protocol::{
-    Certificate, Certified, ENTITY_DEPTH, Founding, Header, Tick, page_hash,
-};
+use hollowmere_protocol::{Certified, ENTITY_DEPTH, Founding, Header, Tick, page_hash};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -136,14 +135,11 @@ impl Store {
     /// The certified header of the newest checkpoint that has one, whole or not. This reads little.
     /// After an error nobody knows how far the state on this disk has come.
     pub fn header_on(disk: &dyn Disk, founding: &Founding) -> io::Result<Option<Header>> {
-        for claim in claims(disk)? {
-            if let Claim::Certified(certificate) = claim?
-                && let Some(certified) = verify(*certificate, founding)?
-            {
-                return Ok(Some(certified.header));
-            }
+        let found = Certificates::on(disk, founding);
+        match found.unknown {
+            Some(error) if found.is_unread => Err(io::Error::other(error)),
+            _ => Ok(found.in_place.map(|it| it.header).filter(|it| it.tick > Tick(0))),
         }
-        Ok(None)
     }
 
     /// For a store in which no tick is played.
@@ -455,13 +451,4 @@ impl Store {
         }
         Ok(lengths)
     }
-}
-
-/// `None` for a false certificate. One whose committee is not known yet may well be true.
-fn verify(certificate: Certificate, founding: &Founding) -> io::Result<Option<Certified>> {
-    let Header { world, epoch, .. } = certificate.header;
-    if world == founding.id() && epoch > founding.committees.newest().epoch() {
-        return Err(io::Error::other(format!("the hand-over to epoch {} is not known", epoch.0)));
-    }
-    Ok(certificate.verify(founding).ok())
 }

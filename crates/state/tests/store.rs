@@ -417,3 +417,37 @@ fn a_state_whose_hand_over_is_not_known_is_kept_like_an_unreadable_one() {
     assert!(Store::header_on(&*disk, &forgetful).is_err());
     assert!(Store::open(disk, &forgetful, &Threads::ONE).unwrap().0.read_error().is_some());
 }
+
+#[test]
+fn a_state_that_is_set_aside_stays_unknown_until_it_is_read_or_settled() {
+    let disk = Arc::new(MemoryDisk::default());
+    let mut town = founded(disk.clone(), 120, 1);
+    let (founding, store) = (town.committee.founding.clone(), move_in(&mut town, disk.clone()));
+    town.tick();
+    store.checkpoint(&town.world, &town.certified()).unwrap();
+    let before = Mutex::new(|_: &MemoryDisk| Ok(()));
+    let failing = Arc::new(BadSectors(Watched { disk: disk.clone(), before }));
+    Store::open(failing.clone(), &founding, &Threads::ONE).unwrap().0.set_aside().unwrap();
+    assert!(Certificates::on(&*failing, &founding).unknown.is_some());
+
+    let read = Certificates::before_writing(&*disk, &founding, true).unwrap();
+    assert_eq!((read.unknown, read.set_aside), (None, vec![town.certified()]));
+    Certificates::settle(&*disk).unwrap();
+    assert_eq!(Certificates::on(&*failing, &founding).unknown, None);
+}
+
+#[test]
+fn a_damaged_index_gives_its_certificate_and_stays_unknown_once_it_is_gone() {
+    let disk = Arc::new(MemoryDisk::default());
+    let mut town = founded(disk.clone(), 120, 1);
+    let (founding, store) = (town.committee.founding.clone(), move_in(&mut town, disk.clone()));
+    town.tick();
+    store.checkpoint(&town.world, &town.certified()).unwrap();
+    let checkpoints = disk.list().unwrap().into_iter().filter(|it| it.0.starts_with("checkpoint-"));
+    let (name, length) = checkpoints.max().unwrap();
+    disk.write(&name, length - 12, &[0; 8]).unwrap();
+    let found = Certificates::before_writing(&*disk, &founding, false).unwrap();
+    assert_eq!(found.in_place, Some(town.certified()));
+    disk.remove(&name).unwrap();
+    assert!(Certificates::on(&*disk, &founding).unknown.is_some());
+}

@@ -113,8 +113,10 @@ fn an_unreadable_object_is_not_written_over_and_keeps_no_other_segment_out() {
 
         bucket.cold.lock().clear();
         seconds(&context, 40).await;
-        assert!(segments(&archive).await.iter().any(|it| it.as_ref().ends_with(".replaced")));
+        // It is of another branch, so each of the two stays where it is.
+        assert_eq!(history.fork().await.map(|it| it.tick()), [Tick(1); 2]);
+        assert_eq!(ours.absent(&history, 1..=200).await, NONE);
         let mut reader = archive.read(&ours.committee.founding, Tick(1));
-        assert_eq!(reader.next().await.unwrap().as_ref(), Some(&*ours.at(1)));
+        assert_eq!(reader.next().await.unwrap().as_ref(), Some(&*theirs.at(1)));
     });
 }

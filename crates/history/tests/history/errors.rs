@@ -36,7 +36,10 @@ fn an_archive_that_cannot_be_read_is_not_one_that_ends_with_the_log() {
     let (chain, folder) = (Chain::new(60, |_| 1), tempfile::tempdir().unwrap());
     let file = block_on(copy_into(&chain, folder.path()));
     let archive = Archive::folder(folder.path()).unwrap();
-    let newest = || block_on(archive.newest_after(Tick(9), &chain.committee.founding));
+    let newest = || {
+        let newest = block_on(archive.newest_after(Tick(9), &chain.committee.founding));
+        newest.error.map_or(Ok(newest.record.map(|it| it.tick())), Err)
+    };
     let mend = make_unreadable(&file);
     assert!(newest().is_err());
     mend();

@@ -157,7 +157,8 @@ fn busy_log_files_are_written_once_as_packs_and_read_like_any_segment() {
         let (read_through, founding) =
             (read_all(&chain, &archive).await.0, &chain.committee.founding);
         assert!(read_through >= Tick(59));
-        assert_eq!(archive.newest_after(Tick(3), founding).await.unwrap(), Some(read_through));
+        let newest = archive.newest_after(Tick(3), founding).await;
+        assert!(newest.error.is_none() && newest.record.unwrap().tick() == read_through);
         assert_eq!(hollowmere_history::whole_through(&holder, 0).await, Some(Tick(60)));
         let other = chain.open(&context, "b", &Archive::memory()).await;
         let mut records: hollowmere_history::Fetch = other.fetch(&holder, Tick(1));

@@ -97,3 +97,50 @@ fn the_scrub_finds_a_mixture_that_was_copied_in_during_a_stop() {
         });
     }
 }
+
+#[test]
+fn a_log_of_another_branch_is_reported_and_never_joins_the_archive_under_any_name() {
+    for archived in [1..=20, 5..=12, 15..=30] {
+        let [ours, theirs] = branches();
+        simulate(|context| async move {
+            let archive = Archive::memory();
+            copy(&ours, archived.clone(), &archive).await;
+            let before = segments(&archive).await;
+            let (history, task) = start(&context, &ours, &archive).await;
+            theirs.append(&history, 1..=20).await;
+            task.abort();
+            seconds(&context, 1).await;
+            // A start seals the log.
+            let (history, _task) = start(&context, &ours, &archive).await;
+            seconds(&context, 10).await;
+            assert_eq!(fork_of(&history), Some([20.min(*archived.end()); 2]));
+            assert_eq!(segments(&archive).await, before);
+            assert_eq!(theirs.absent(&history, 1..=20).await, NONE);
+        });
+    }
+}
+
+#[test]
+fn ticks_that_only_the_archive_has_are_held_and_served_and_compared_with_the_log() {
+    for is_forked in [false, true] {
+        let [ours, theirs] = branches();
+        simulate(|context| async move {
+            let (archive, founding) = (Archive::memory(), &ours.committee.founding);
+            copy(&ours, 11..=30, &archive).await;
+            let (history, _task) = start(&context, &ours, &archive).await;
+            if is_forked { &theirs } else { &ours }.append(&history, 1..=10).await;
+            let record = archive.newest_after(history.newest(), founding).await.record.unwrap();
+            history.reach_into_archive(&record).await;
+            history.mend_from(&peers_of(&[]));
+            seconds(&context, 10).await;
+            assert_eq!(fork_of(&history), is_forked.then_some([10, 11]));
+            assert_eq!(
+                [history.newest_logged(), history.held_through(Tick(0))],
+                [10, 30].map(Tick)
+            );
+            let peer = ours.open(&context, "peer", &Archive::memory()).await;
+            let mut fetch: hollowmere_history::Fetch = peer.fetch(&peers_of(&[history]), Tick(30));
+            assert_eq!(fetch.next().await, ours.at(30));
+        });
+    }
+}

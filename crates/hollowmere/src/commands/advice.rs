@@ -46,6 +46,9 @@ pub fn next_step(report: &Report) -> Option<String> {
         Step::Vetoed(veto @ Veto::Certified(_)) => format!(
             "{veto}: wait until a member has reached that tick; if the draft is approved already, {AGAIN}`"
         ),
+        Step::Vetoed(veto @ Veto::Unread(_)) => format!(
+            "{veto}: wait for that, or make it readable; only if it is lost for good, run `hollowmere reopen stop --waive`"
+        ),
         Step::Vetoed(veto @ Veto::Outdated) => format!("{veto}: {AGAIN}`"),
         Step::AwaitingSignatures(names) | Step::Entering(names) if names.is_empty() => {
             "wait, while this witness enters the reopened world".into()
@@ -102,7 +105,7 @@ fn in_a_halt(Report { status, witnesses, quorum, reopening, .. }: &Report) -> St
         "wait, since enough witnesses may vote; if the halt lasts, run `hollowmere reopen stop`"
             .into()
     } else if status.is_unread {
-        "make this witness's state folder and archive readable, since no vouch counts until then"
+        "make this witness's state folder and archive readable, since no vouch counts until then; if that cannot be done and the halt lasts, run `hollowmere reopen stop`"
             .into()
     } else if status.standing == Some(Standing::Unsure) {
         "run `hollowmere vouch`; if too few operators can, run `hollowmere reopen stop`".into()

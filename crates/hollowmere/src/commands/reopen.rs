@@ -24,8 +24,8 @@ use crate::{
 pub enum Step {
     /// Step 1: make this witness sign nothing more. Run it again to begin a new round.
     Stop {
-        /// Give up the uncertified ticks that this witness attested and nobody can supply. It is
-        /// then not counted.
+        /// Give up the uncertified ticks that this witness attested and nobody can supply, and
+        /// whatever it cannot read. It is then not counted.
         #[arg(long)]
         waive: bool,
         #[command(flatten)]
@@ -76,10 +76,7 @@ pub async fn run(step: Step) -> anyhow::Result<()> {
             let certificate = json.get("certificate").unwrap_or(&json).clone();
             let certificate: Certificate = serde_json::from_value(certificate)
                 .with_context(|| format!("{} holds no tick's certificate", file.display()))?;
-            let tick = certificate.header.tick;
-            Witness::of(config)?.order(Command::Show(Box::new(certificate))).await?;
-            println!("Until it restarts, this witness signs no draft that leaves out tick {tick}.");
-            Ok(())
+            Witness::of(config)?.show(certificate).await
         }
         Step::Draft { without, json, config } => Witness::of(config)?.draft(&without, json).await,
         Step::Approve { hash, risk_a_fork, even_without_cheats, give_up_ticks, config } => {
@@ -151,6 +148,19 @@ impl Witness {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
         bail!("the witness has not confirmed the stop within 30 s; see its log, and try again")
+    }
+
+    async fn show(&self, certificate: Certificate) -> anyhow::Result<()> {
+        let tick = certificate.header.tick;
+        self.order(Command::Show(Box::new(certificate))).await?;
+        for _ in 0..300 {
+            if self.report().await?.reopening.kept >= tick {
+                println!("This witness signs nothing that leaves out tick {tick}.");
+                return Ok(());
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        bail!("the witness has not saved the certificate within 30 s; see its log, and try again")
     }
 
     async fn draft(&self, without: &[String], as_json: bool) -> anyhow::Result<()> {

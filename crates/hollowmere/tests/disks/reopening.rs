@@ -37,7 +37,12 @@ fn shell(
     if output.status.success() { Ok(said) } else { Err(said) }
 }
 
-fn step(world: &World, id: usize, name: &str, values: &[(&str, &str)]) -> Result<String, String> {
+pub fn step(
+    world: &World,
+    id: usize,
+    name: &str,
+    values: &[(&str, &str)],
+) -> Result<String, String> {
     let (_, rest) = GUIDE.split_once(&format!("<!-- step: {name} -->\n```sh\n")).unwrap();
     shell(world, id, rest.split_once("```").unwrap().0, values)
 }
@@ -50,7 +55,7 @@ async fn is_advised(world: &World, id: usize, advice: &str) {
     .await;
 }
 
-async fn stop_as_advised(world: &World, ids: impl Iterator<Item = usize>) {
+pub async fn stop_as_advised(world: &World, ids: impl Iterator<Item = usize>) {
     for id in ids {
         is_advised(world, id, "`hollowmere reopen stop`").await;
         step(world, id, "stop", &[]).unwrap();
@@ -58,7 +63,7 @@ async fn stop_as_advised(world: &World, ids: impl Iterator<Item = usize>) {
 }
 
 /// The draft that all these are advised to approve, once it `suits`.
-async fn agreed(world: &World, ids: &[usize], suits: impl Fn(&Draft) -> bool) -> Draft {
+pub async fn agreed(world: &World, ids: &[usize], suits: impl Fn(&Draft) -> bool) -> Draft {
     until("one draft", async || {
         let mut drafts = Vec::new();
         for &id in ids {
@@ -72,7 +77,7 @@ async fn agreed(world: &World, ids: &[usize], suits: impl Fn(&Draft) -> bool) ->
     .await
 }
 
-fn approve(world: &World, name: &str, draft: &Draft) {
+pub fn approve(world: &World, name: &str, draft: &Draft) {
     for &seat in &draft.seats {
         step(world, seat.into(), name, &[("HASH", &draft.hash.to_string())]).unwrap();
     }
@@ -91,12 +96,12 @@ pub async fn reopen_from(world: &World, base: Tick) {
     }
 }
 
-async fn reaches(world: &World, id: usize, tick: Tick) {
+pub async fn reaches(world: &World, id: usize, tick: Tick) {
     let node = &world.nodes[id];
     until("a tick", async || (node.report().await?.status.saved >= tick).then_some(())).await;
 }
 
-fn lose_every_log(world: &mut World) {
+pub fn lose_every_log(world: &mut World) {
     WITNESSES.for_each(|id| world.kill(id));
     world.forget_marks();
     WITNESSES.for_each(|id| fs::remove_dir_all(world.nodes[id].folder.join("data/log")).unwrap());

@@ -6,7 +6,7 @@
 use hollowmere_protocol::{Founding, Hash, Tick, WitnessId};
 use hollowmere_witness::{
     Handle, Standing, Status,
-    reopening::{Accepted, Command, Step, View},
+    reopening::{Accepted, Command, Step, Veto, View},
 };
 
 use super::operator::Patience;
@@ -81,6 +81,7 @@ impl Reopener {
                 handle.reopen(Command::Without(named.map(|(seat, _)| seat).collect())).ok()?;
                 stop(false)
             }
+            Step::Vetoed(Veto::Unread(_)) => stop(true),
             Step::Vetoed(_) => stop(self.manner == Manner::Reckless),
             _ => stop(false),
         }

@@ -4,7 +4,8 @@
 use super::{Driver, Error, Shared, attestation_log::AttestationLog, blocking};
 use crate::{
     Config, Role, Status,
-    reopening::{Ceremony, Change, Record},
+    known::Known,
+    reopening::{Ceremony, Change, Facts, Record, Source},
     replica::POLL_INTERVAL,
 };
 use bytes::Bytes;
@@ -32,6 +33,9 @@ const ASKS_UNDER_WAY: u32 = 4;
 const ASK_PATIENCE: Duration = Duration::from_secs(4);
 /// So many peers are asked in turn while ordering stands still, unless a reopening is under way.
 const ASKED_AT_ONCE: usize = 3;
+
+/// Stops ordering while a certified tick is [awaited](Known::awaited). The operator's stops count from 1.
+const AWAITING: u64 = 0;
 
 /// What holds for one run of the driver.
 #[derive(Default)]
@@ -169,11 +173,10 @@ pub async fn prepare(
         ceremony.lock().handle_forgotten();
     }
 
-    let (record, holes, stop) = {
+    let (record, holes) = {
         let ceremony = ceremony.lock();
-        (ceremony.record().clone(), ceremony.holes().to_vec(), ceremony.stop_number())
+        (ceremony.record().clone(), ceremony.holes().to_vec())
     };
-    shared.word.send_modify(|word| word.stop = stop);
     for (epoch, generation) in record.ended_logs(founding.committees.newest().epoch()) {
         ordering::delete_generation(context, epoch, generation).await?;
     }
@@ -220,6 +223,44 @@ impl<E: Runtime> Driver<E> {
         self.context.child("notices").spawn(|context| listen(context, ceremony, peers, status));
     }
 
+    pub(super) fn tell_stop(&self) {
+        let ceremony = self.shared.ceremony.as_ref().expect("it is a witness");
+        let stop = ceremony.lock().stop_number();
+        let stop = stop.or(self.disks.known(Known::awaited).map(|_| AWAITING));
+        self.shared.word.send_if_modified(|word| std::mem::replace(&mut word.stop, stop) != stop);
+    }
+
+    /// Brings what is known and the facts of the replica into line with each other.
+    async fn add_known(
+        &mut self,
+        facts: &mut Facts,
+        shown: Option<Certified>,
+    ) -> Result<(), Error> {
+        let Self { disks, history, context, .. } = self;
+        if let Some(handover) = disks.handover_after(disks.newest_tick()) {
+            disks.update(|known| known.add(handover));
+        }
+        if let Some(shown) = shown {
+            disks.keep_shown(context, shown).await?;
+        }
+        disks.update(|known| {
+            known.handle_progress(history.newest(), &facts.executed);
+            known.set_unread(Source::Log, history.may_hide_later_ticks());
+        });
+        if self.replica.has_moved_on()
+            && disks.newest_tick() == history.newest()
+            && !disks.known(Known::is_settled)
+        {
+            disks.settle(context).await?;
+        }
+        (facts.newest, facts.unread) = disks.known(|it| (it.newest().cloned(), it.unread().next()));
+        facts.kept = disks.newest_tick();
+        // Until then the draft would give up the ticks that only the archive holds.
+        let is_listed = history.is_listed() || disks.known(Known::is_settled);
+        facts.unread = facts.unread.or((!is_listed).then_some(Source::Archive));
+        Ok(())
+    }
+
     /// Gives the ceremony its facts, and does what it asks. Ends the run if the generation or the holes change.
     pub(super) async fn follow_reopening(&mut self) -> Result<(), Error> {
         let now = time::now(&self.context);
@@ -240,13 +281,15 @@ impl<E: Runtime> Driver<E> {
             let is_held = |&tick: &Tick| self.history.held_through(tick - 1) >= tick;
             facts.held = facts.recent_ticks().filter(is_held).collect();
         }
-        let (stop, certified, assemblies, must_end) = {
+        let shown = ceremony.lock().shown();
+        self.add_known(&mut facts, shown).await?;
+        let (certified, assemblies, must_end) = {
             let mut ceremony = ceremony.lock();
             ceremony.poll(facts, now.instant);
             let must_end = ceremony.change().is_some() || ceremony.holes() != self.reopened.holes;
-            (ceremony.stop_number(), ceremony.certified(), ceremony.assemblies(), must_end)
+            (ceremony.certified(), ceremony.assemblies(), must_end)
         };
-        self.shared.word.send_if_modified(|word| std::mem::replace(&mut word.stop, stop) != stop);
+        self.tell_stop();
         sync(&self.context, &self.config.mark, &ceremony).await?;
         if must_end {
             return Err(Error::Reopened);

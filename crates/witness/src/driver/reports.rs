@@ -50,7 +50,7 @@ pub fn record(context: &impl Runtime, config: &Config, findings: &Findings, inci
     });
 }
 
-fn write(disk: &dyn Disk, name: &str, text: &str) -> io::Result<()> {
+pub fn write(disk: &dyn Disk, name: &str, text: &str) -> io::Result<()> {
     let new = format!("{name}.new");
     let _ = disk.remove(&new);
     disk.write(&new, 0, text.as_bytes())

@@ -10,7 +10,7 @@ use crate::{
 use futures::stream::{self, AbortHandle};
 use hollowmere_host::{Runtime, watch};
 use hollowmere_network::{Asker, Channel, Inbox, Outbox, PeerTable, To, envelope::InEpoch};
-use hollowmere_ordering::{self as ordering, Elsewhere, Mark};
+use hollowmere_ordering::{self as ordering, Mark};
 use hollowmere_protocol::{Committee, Epoch, Tick, keys::WitnessKey};
 use std::{collections::BTreeMap, future::pending, sync::Arc};
 use tokio::sync::oneshot;
@@ -22,7 +22,6 @@ pub struct Signing {
     pub log: AttestationLog,
     key: WitnessKey,
     nonce: u64,
-    elsewhere: watch::Receiver<Elsewhere>,
     outbox: Arc<dyn Outbox>,
     inbox: Inbox,
     asker: Arc<Asker>,
@@ -46,13 +45,13 @@ impl<E: Runtime> Driver<E> {
         outbox: Arc<dyn Outbox>,
         inbox: Inbox,
         asker: Arc<Asker>,
-        elsewhere: watch::Receiver<Elsewhere>,
     ) -> Result<(), Error> {
         let (log, log_writer) = AttestationLog::open(self.context.child("attestations")).await?;
         self.events.add(async { Err(Error::Log(log_writer.await?)) });
         let nonce = self.context.next_u64();
         let epochs = BTreeMap::new();
-        self.signing = Some(Signing { log, key, nonce, elsewhere, outbox, inbox, asker, epochs });
+        self.tell_stop();
+        self.signing = Some(Signing { log, key, nonce, outbox, inbox, asker, epochs });
         self.follow_chain().await
     }
 
@@ -99,7 +98,7 @@ impl<E: Runtime> Driver<E> {
     /// `is_first` if the epoch is open from the start of this run.
     fn start_epoch(&mut self, committee: &Arc<Committee>, table: PeerTable, is_first: bool) {
         let Config { founding, executor, threads, mark, standing_word, .. } = self.config.clone();
-        let Signing { log, key, nonce, elsewhere, outbox, inbox, epochs, .. } =
+        let Signing { log, key, nonce, outbox, inbox, epochs, .. } =
             self.signing.as_mut().expect("it is a witness");
         let epoch = committee.epoch();
         if epochs.contains_key(&epoch) {
@@ -119,7 +118,7 @@ impl<E: Runtime> Driver<E> {
         let attested = log
             .attestations()
             .map(|it| it.tick)
-            .fold(self.history.newest().max(self.reopened.base()), Tick::max);
+            .fold(self.history.newest_logged().max(self.reopened.base()), Tick::max);
         let config = ordering::Config {
             founding: founding.in_epoch_of(committee),
             committee: committee.clone(),
@@ -138,7 +137,7 @@ impl<E: Runtime> Driver<E> {
             mark,
             standing_word,
             word: self.shared.word.subscribe(),
-            elsewhere: elsewhere.clone(),
+            elsewhere: self.disks.elsewhere(),
             progress: self.progress.subscribe(),
         };
         let ordering = ordering::start(self.context.child("ordering"), config);

@@ -42,6 +42,8 @@ pub struct Ceremony {
     synced: Option<Record>,
     facts: Facts,
     certified: Certified,
+    /// The newest certificate that the operator or a peer has shown.
+    shown: Option<Certified>,
     newest: Option<Reopening>,
     notices: BTreeMap<WitnessId, (Instant, Notice)>,
     without: Vec<WitnessId>,
@@ -97,6 +99,7 @@ impl Ceremony {
             record: Record::default(),
             synced: None,
             facts: Facts::default(),
+            shown: None,
             newest: None,
             notices: BTreeMap::new(),
             without: Vec::new(),
@@ -188,7 +191,7 @@ impl Ceremony {
         match command {
             Command::Stop { waive } => self.stop(waive),
             Command::Without(seats) => self.without = seats,
-            Command::Show(certificate) => self.learn(certificate.verify(&self.founding)?),
+            Command::Show(certificate) => self.show(certificate.verify(&self.founding)?),
             Command::Approve { hash, accepted } => self.approve(hash, accepted)?,
             Command::Cancel if self.round.as_ref().ok_or(Refusal::NotStopped)?.may_cancel => {
                 self.end_stop();
@@ -233,7 +236,17 @@ impl Ceremony {
         Ok(())
     }
 
-    pub fn learn(&mut self, certified: Certified) {
+    /// The caller keeps this on the disk, unless that has a later one.
+    pub fn shown(&self) -> Option<Certified> {
+        self.shown.clone()
+    }
+
+    fn show(&mut self, certified: Certified) {
+        self.learn(certified.clone());
+        self.shown = self.shown.take().into_iter().chain([certified]).max_by_key(Certified::tick);
+    }
+
+    fn learn(&mut self, certified: Certified) {
         self.facts.certified = self.facts.certified.max(certified.tick());
         if certified.tick() > self.certified.tick() {
             self.certified = certified;
@@ -248,7 +261,7 @@ impl Ceremony {
             && notice.certificate.header.tick > self.certified.tick()
             && let Ok(certified) = notice.certificate.clone().verify(&self.founding)
         {
-            self.learn(certified);
+            self.show(certified);
         }
         if let Some(reopening) = notice.reopening.take() {
             self.handle_reopening(reopening);
@@ -286,8 +299,9 @@ impl Ceremony {
     /// Does all that the notices and these facts allow.
     pub fn poll(&mut self, facts: Facts, now: Instant) {
         self.facts = Facts { certified: facts.certified.max(self.facts.certified), ..facts };
-        if let Some(state) = self.facts.state.clone() {
-            self.learn(state);
+        for certified in [self.facts.state.clone(), self.facts.newest.clone()].into_iter().flatten()
+        {
+            self.learn(certified);
         }
         self.notices.retain(|_, (heard_at, _)| now - *heard_at < NOTICE_LIFE);
         self.record.is_old &= !self.facts.has_rejoined;
@@ -361,7 +375,7 @@ impl Ceremony {
         let mut facts = self.facts.clone();
         facts.attested.extend(self.record.base);
         if round.waives {
-            (facts.attested, facts.marked) = (Vec::new(), Tick(0));
+            (facts.attested, facts.marked, facts.unread) = (Vec::new(), Tick(0), None);
         }
         facts
     }
@@ -489,8 +503,13 @@ impl Ceremony {
 
     /// The old generation's ordering has ended, and a member's new log is on the disk.
     pub fn handle_changed(&mut self, change: Change) {
-        self.end_stop();
-        self.record.is_old = false;
+        // A reopening of an earlier epoch replaces neither the log nor the ordering that was stopped.
+        let reached = self.record.base.map_or(Tick(0), |it| it.0).max(self.facts.certified);
+        let in_office = self.founding.committees.at(reached.next()).epoch();
+        if change.is_member || change.reopening.statement.epoch >= in_office {
+            self.end_stop();
+            self.record.is_old = false;
+        }
         self.record.reopenings.push(change.reopening.clone());
         self.changed = Some(change);
     }

@@ -16,6 +16,12 @@ pub struct Facts {
     pub due: Tick,
     /// The newest tick that is known to be certified.
     pub certified: Tick,
+    /// The newest certificate that is [known](crate::known) from the disks.
+    pub newest: Option<Certified>,
+    /// A part of the disks that may hold a later one.
+    pub unread: Option<Source>,
+    /// The newest tick whose certificate outlasts a restart.
+    pub kept: Tick,
     /// The newest state that the witness can serve, which may have outlived its history.
     pub state: Option<Certified>,
     /// The newest saved tick, while the witness executes.
@@ -30,6 +36,27 @@ pub struct Facts {
     pub held: Vec<Tick>,
 }
 
+/// Where a witness keeps certificates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Source {
+    State,
+    Archive,
+    Shown,
+    Log,
+}
+
+impl std::fmt::Display for Source {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(match self {
+            Self::State => "state",
+            Self::Archive => "archive",
+            Self::Shown => "note of a shown certificate",
+            Self::Log => "history log",
+        })
+    }
+}
+
 /// Why a witness does not sign a statement, or not yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -42,6 +69,8 @@ pub enum Veto {
     Attested(Tick),
     #[error("this witness does not have the state of tick {0} yet")]
     LacksBase(Tick),
+    #[error("this witness has not been able to read its {0}, which may have a later tick")]
+    Unread(Source),
 }
 
 impl Facts {
@@ -60,6 +89,16 @@ impl Facts {
         }
         if self.owed() > base {
             return Err(Veto::Attested(self.owed()));
+        }
+        if let Some(source) = self.unread {
+            return Err(Veto::Unread(source));
+        }
+        if self
+            .newest
+            .as_ref()
+            .is_some_and(|it| it.tick() == base && it.header.state_hash() != hash)
+        {
+            return Err(Veto::Certified(base));
         }
         let mut own = self.saved.iter().chain(&self.executed);
         if !own.any(|header| (header.tick, header.state_hash()) == (base, hash)) {

@@ -23,7 +23,7 @@ mod view;
 
 pub(crate) use ceremony::{Ceremony, Change};
 pub(crate) use facts::Facts;
-pub use facts::Veto;
+pub use facts::{Source, Veto};
 pub(crate) use record::Record;
 pub use statement::Accepted;
 pub use view::{Command, Draft, Refusal, Step, View};

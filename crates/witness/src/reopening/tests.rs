@@ -370,3 +370,53 @@ fn an_abandoned_round_with_a_later_base_does_not_outrank_the_running_one() {
     story.talk(0..3);
     assert_eq!(story.moves()[0], None);
 }
+
+#[test]
+fn a_certificate_on_one_members_disk_is_the_base_of_every_draft_and_no_waiver_gives_it_up() {
+    let mut story = Story::new();
+    story.witnesses[0].facts.newest = Some(story.committee.certify(story.header(44)));
+    story.all(0..3, Command::Stop { waive: true });
+    story.all(0..3, story.approval(2));
+    assert!((0..3).all(|seat| story.view(seat).step == Step::Vetoed(Veto::LacksBase(Tick(44)))));
+}
+
+#[test]
+fn a_member_that_cannot_read_a_disk_signs_only_after_a_waiver_which_uncounts_it() {
+    let mut story = Story::new();
+    story.witnesses[0].facts.unread = Some(Source::Archive);
+    story.stop(0..3);
+    story.all(0..3, story.approval(0));
+    assert_eq!(story.view(0).step, Step::Vetoed(Veto::Unread(Source::Archive)));
+    assert!(!story.has_signed(0));
+    story.stop(0..3);
+    story.tell(0, Command::Stop { waive: true }).unwrap();
+    story.talk(0..3);
+    story.all(0..3, story.approval(0));
+    assert!(story.has_signed(0) && story.draft(1).counted == 2);
+}
+
+#[test]
+fn a_reopening_of_an_earlier_epoch_that_is_shown_late_ends_no_stop() {
+    let mut story = Story::new();
+    story.stop(0..3);
+    story.all(0..3, story.approval(0));
+    let late = encode(&story.notice(0));
+
+    // Witness 3 was absent then, and signs a statement of the next epoch.
+    story.committee.hand_over(0, Tick(300));
+    let header = Header { epoch: hollowmere_protocol::Epoch(1), ..story.header(400) };
+    for seat in 1..4 {
+        story.witnesses[seat].ceremony = story.process(seat, 50, Record::default());
+        let facts = &mut story.witnesses[seat].facts;
+        (facts.certified, facts.saved, facts.executed) = (header.tick, Some(header), Vec::new());
+        facts.state = Some(story.committee.certify(header));
+    }
+    story.stop(1..4);
+    story.all(3..4, story.approval(3));
+    assert!(story.has_signed(3));
+
+    let ceremony = &mut story.witnesses[3].ceremony;
+    ceremony.handle_notice(1, &late, Instant::default());
+    ceremony.handle_changed(ceremony.change().unwrap());
+    assert!(ceremony.record().is_stopped && ceremony.stop_number().is_some());
+}

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 #[serde(rename_all = "snake_case")]
 pub enum Command {
     /// Stops the witness, or begins a new round with a new nonce. A witness that waives its
-    /// attestations accepts a base without them, and is not counted.
+    /// attestations, and whatever it cannot read, accepts a base without them, and is not counted.
     Stop {
         waive: bool,
     },
@@ -54,6 +54,9 @@ pub struct View {
     pub step: Step,
     /// The newest tick that is known to be certified.
     pub certified: Tick,
+    /// The newest tick whose certificate the witness has on a disk.
+    #[serde(default)]
+    pub kept: Tick,
     /// The witnesses that are heard to have stopped, this one included.
     pub stopped: Vec<String>,
     /// The approved one, or else this witness's own.

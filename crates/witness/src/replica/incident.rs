@@ -11,7 +11,7 @@ use std::sync::Arc;
 pub enum Incident {
     /// A witness signed two hashes for one tick.
     Equivocation(Conflict),
-    /// `next` does not follow `base`.
+    /// `next` does not follow `base`, or is another certificate of the same tick.
     Fork { base: Certified, next: Certified },
     /// Ordering has met a final cut of another branch.
     ForkOfCuts(Box<Fork>),

@@ -2,6 +2,7 @@
 
 use super::{Download, Replica, Signer, execution::Exit};
 use crate::{reopening::Facts, snapshot::Wanted};
+use hollowmere_ordering::Standing;
 use hollowmere_protocol::{Certified, Tick};
 
 impl Replica {
@@ -24,6 +25,16 @@ impl Replica {
             executed: executed.collect(),
             ..Facts::default()
         }
+    }
+
+    /// Whether the world has moved on with this witness since its start. One that is sure needs no
+    /// nonce in a halt, so a new certificate of a tick that it has attested shows as much.
+    pub fn has_moved_on(&self) -> bool {
+        self.signers.iter().any(|signer| {
+            let is_certified = (Tick(1)..=self.shown.saved()).contains(&signer.newest_attested());
+            let ordering = signer.ordering();
+            ordering.has_rejoined || ordering.standing == Standing::Sure && is_certified
+        })
     }
 
     /// A certificate that came by another way than a peer's report.

@@ -23,6 +23,7 @@ impl Ceremony {
             challenge: self.draw("command"),
             step: self.round.as_ref().map_or(Step::Running, |it| self.step(it, statement.as_ref())),
             certified: self.facts.certified,
+            kept: self.facts.kept,
             stopped: names(self.committee(), stops.keys().copied()),
             draft: statement.and_then(|statement| self.describe(statement, &stops)),
             generation,

@@ -1,0 +1,148 @@
+//! No key signs against a certificate on any of its disks, or one that it was shown.
+
+use std::time::Duration;
+
+use hollowmere_protocol::Tick;
+use hollowmere_witness::{
+    PhaseLabel, Standing,
+    reopening::{Source, Step, Veto},
+};
+use tokio::time::sleep;
+
+use crate::{
+    CITIZENS,
+    passing::{hide_checkpoint, shell, state_tick},
+    players::Players,
+    reopening::{agreed, approve, lose_every_log, reaches, step, stop_as_advised},
+    stop,
+    world::{WITNESSES, World, until},
+};
+
+/// Each witness has a folder `backup`, is stopped and rebooted, and has a state beyond that backup.
+/// Returns the tick of witness 0's, whose certificate it has saved as `newest.json`.
+async fn world_beyond_its_backups() -> (World, Tick) {
+    let mut world = World::found(CITIZENS, 600, 0);
+    world.start_all().await;
+    WITNESSES.for_each(|id| world.kill(id));
+    WITNESSES.for_each(|id| shell(&world, id, "cp -a data backup"));
+    // Further than any cut in those logs.
+    let backed_up = world.founding.tick_at(std::time::SystemTime::now()) + 2;
+    while state_tick(&world, 0) <= Some(backed_up) {
+        world.start_all().await;
+        sleep(Duration::from_secs(5)).await;
+        WITNESSES.for_each(|id| world.kill(id));
+    }
+    world.forget_marks();
+    let tick = state_tick(&world, 0).unwrap();
+    let number = tick.to_string();
+    world.run(0, &["verify", "--from", "data/log", "--tick", &number, "--save", "newest.json"]);
+    (world, tick)
+}
+
+fn put_back(world: &World, id: usize, folders: &str) {
+    shell(
+        world,
+        id,
+        &format!("for it in {folders}; do rm -r data/$it && mv backup/$it data; done"),
+    );
+}
+
+fn start_with_false_words(world: &mut World, ids: impl Iterator<Item = usize>) {
+    for id in ids {
+        shell(world, id, "echo 'standing_word = \"never-restored\"' > hollowmere.toml");
+        world.start(id);
+    }
+}
+
+/// Witness 0 is needed for a quorum. The wait is longer than two tries at a state, and a download.
+async fn assert_witness_0_signs_nothing(world: &World) {
+    let status = async |id: usize| Some(world.nodes[id].report().await?.status);
+    for id in 1..3 {
+        let is_vouched = async || (status(id).await?.standing? == Standing::Vouched).then_some(());
+        until("the false word", is_vouched).await;
+    }
+    sleep(Duration::from_secs(15)).await;
+    assert_eq!(until("a status", async || status(0).await).await.attested, Tick(0));
+}
+
+async fn comes_to(world: &World, id: usize, suits: impl Fn(&Step) -> bool) {
+    let step = async || Some(world.nodes[id].report().await?.reopening.step);
+    until("a step of the reopening", async || step().await.filter(&suits)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_world_that_lost_every_log_and_state_resumes_from_the_one_archive_that_is_left() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    world.start_all().await;
+    let before = Players::start(&world.founding, world.urls(WITNESSES), 0..8).finish().await;
+    reaches(&world, 3, before.last_tick()).await;
+    // A start seals the log's last file.
+    world.kill(3);
+    world.start(3);
+    let last = before.last_tick().to_string();
+    let verify = ["verify", "--from", "data/archive", "--tick", &last];
+    let is_archived = || world.command(3).args(verify).output().unwrap().status.success();
+    until("the archive", async || is_archived().then_some(())).await;
+    lose_every_log(&mut world);
+    WITNESSES.for_each(|id| shell(&world, id, "rm -r data/state"));
+    (0..3).for_each(|id| shell(&world, id, "rm -r data/archive"));
+    WITNESSES.for_each(|id| world.start(id));
+    stop_as_advised(&world, WITNESSES).await;
+
+    let draft = agreed(&world, &[0, 1, 2, 3], |_| true).await;
+    assert!(draft.base >= before.last_tick() && draft.holes.is_empty(), "{draft:?}");
+    approve(&world, "approve-uncounted", &draft);
+    stop(&mut world, draft.base, WITNESSES).await;
+    WITNESSES.for_each(|id| before.holds_against_disk_of(&world, id));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_state_that_was_never_read_tells_against_false_words_also_once_it_is_moved_away() {
+    let (mut world, _) = world_beyond_its_backups().await;
+    put_back(&world, 0, "log archive");
+    (1..3).for_each(|id| put_back(&world, id, "log archive state"));
+    let _ = hide_checkpoint(&world, 0);
+    start_with_false_words(&mut world, 0..3);
+    assert_witness_0_signs_nothing(&world).await;
+
+    world.kill(0);
+    shell(&world, 0, "mv data/state moved");
+    world.start(0);
+    let has_a_state =
+        async || (world.nodes[0].report().await?.status.phase == PhaseLabel::Unsure).then_some(());
+    until("a download", has_a_state).await;
+    world.kill(0);
+    world.start(0);
+    assert_witness_0_signs_nothing(&world).await;
+    (0..3).for_each(|id| drop(step(&world, id, "stop", &[]).unwrap()));
+    comes_to(&world, 0, |step| *step == Step::Vetoed(Veto::Unread(Source::State))).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_shown_certificate_binds_votes_and_statements_after_a_restart_and_the_loss_of_a_folder() {
+    let (mut world, tick) = world_beyond_its_backups().await;
+    (0..3).for_each(|id| put_back(&world, id, "log archive state"));
+    world.start(0);
+    let show = || {
+        world
+            .command(0)
+            .args(["reopen", "show", "newest.json", "--key=witness.key"])
+            .arg(format!("--listen-admin={}", world.nodes[0].admin))
+            .output()
+            .unwrap()
+            .status
+            .success()
+    };
+    until("the certificate", async || show().then_some(())).await;
+    world.kill(0);
+    start_with_false_words(&mut world, 0..3);
+    assert_witness_0_signs_nothing(&world).await;
+
+    world.kill(0);
+    shell(&world, 0, "rm -r data/log");
+    world.start(0);
+    stop_as_advised(&world, 0..3).await;
+    for id in 0..3 {
+        comes_to(&world, id, |step| *step == Step::Vetoed(Veto::LacksBase(tick))).await;
+    }
+}

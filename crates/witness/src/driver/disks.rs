@@ -1,0 +1,201 @@
+//! Fills [`Known`] from the state folder, the archive, history and the notes, and tells ordering of it.
+//!
+//! A read that fails shows nothing, not even an absence, so it is repeated until it succeeds.
+
+mod notes;
+
+use super::{Error, blocking};
+use crate::{Config, known::Known, reopening::Source};
+use hollowmere_history::History;
+use hollowmere_host::{Runtime, watch};
+use hollowmere_ordering::Elsewhere;
+use hollowmere_protocol::{Certified, Tick};
+use hollowmere_state::Certificates;
+use parking_lot::Mutex;
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+
+/// An archive that hangs must not keep a witness from starting.
+const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+const LATER_PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// Between two tries to compare the known certificates with history.
+const COMPARE_PAUSE: Duration = Duration::from_secs(5);
+
+/// Lasts for one run of the driver.
+#[derive(Clone)]
+pub struct Disks {
+    config: Config,
+    history: History,
+    /// The base of the running generation. No earlier tick shows that generation's log to be old.
+    base: Tick,
+    known: Arc<Mutex<Known>>,
+    elsewhere: watch::Sender<Elsewhere>,
+    /// Held while the state folder's marker and its note in the log folder are brought into line.
+    turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Disks {
+    pub fn new(config: Config, history: History, base: Tick) -> Self {
+        let (known, elsewhere, turn) = Default::default();
+        Self { config, history, base, known, elsewhere, turn }
+    }
+
+    pub fn known<T>(&self, read: impl FnOnce(&Known) -> T) -> T {
+        read(&self.known.lock())
+    }
+
+    pub fn update(&self, change: impl FnOnce(&mut Known)) {
+        let known = &mut *self.known.lock();
+        change(known);
+        // A late read also sees what this start has written, but the log has those ticks too.
+        let logged = self.base.max(self.history.newest_logged());
+        let new = Elsewhere {
+            beyond_history: Some(known.reached()).filter(|&it| it > logged).unwrap_or_default(),
+            is_unread: known.unread().any(|source| source != Source::Log),
+        };
+        self.elsewhere.send_if_modified(|old| {
+            // Ordering may not have looked yet.
+            let beyond_history = new.beyond_history.max(old.beyond_history);
+            std::mem::replace(old, Elsewhere { beyond_history, ..new }) != *old
+        });
+    }
+
+    pub fn elsewhere(&self) -> watch::Receiver<Elsewhere> {
+        self.elsewhere.subscribe()
+    }
+
+    /// Before a witness signs. One that has no seat follows the world like a follower, and needs only
+    /// the archive's hand-overs, which may give it one.
+    pub async fn read_all(&self, context: &impl Runtime, has_seat: bool) -> Result<(), Error> {
+        self.read_state(context).await?;
+        self.read_archive(context, FIRST_PATIENCE, has_seat).await;
+        self.read_shown(context).await?;
+        // The log may have been put back to before the hand-over that another folder holds.
+        let handover = self.handover_after(self.history.newest());
+        self.update(|known| handover.into_iter().for_each(|it| known.add_awaited(it)));
+        if let Some(unread) = self.known(|known| known.unread().next()) {
+            tracing::warn!("the {unread} cannot be read, and no vouch counts until it can");
+        }
+        Ok(())
+    }
+
+    /// Tries again whatever is unread.
+    pub async fn reread(self, context: impl Runtime, has_seat: bool) -> Result<(), Error> {
+        let is_unread = |source| self.known(|known| known.unread().any(|it| it == source));
+        let archive = async {
+            while is_unread(Source::Archive) {
+                context.sleep(RETRY_PAUSE).await;
+                self.read_archive(&context, LATER_PATIENCE, has_seat).await;
+            }
+            Ok(())
+        };
+        let folders = async {
+            while is_unread(Source::State) || is_unread(Source::Shown) {
+                context.sleep(RETRY_PAUSE).await;
+                self.read_state(&context).await?;
+                self.read_shown(&context).await?;
+            }
+            Ok(())
+        };
+        futures::future::try_join(archive, folders).await.map(drop)
+    }
+
+    /// Must come between opening a state and writing to it. Returns the certificate of that state.
+    pub async fn read_state(&self, context: &impl Runtime) -> Result<Option<Certified>, Error> {
+        let _turn = self.turn.lock().await;
+        if self.known(Known::is_settled) {
+            return Ok(None);
+        }
+        let Config { disk, founding, .. } = self.config.clone();
+        let was_unknown = notes::was_state_unknown(context).await.map_err(Error::Notes)?;
+        let look = move || Certificates::before_writing(&*disk, &founding, was_unknown);
+        let Certificates { in_place, set_aside, unknown, .. } = blocking(context, look).await??;
+        if let Some(error) = unknown.as_ref().filter(|_| !was_unknown) {
+            tracing::warn!(error, "the state's tick is not known");
+        }
+        self.update(|known| {
+            in_place.iter().cloned().chain(set_aside).for_each(|it| known.add_reached(it));
+            known.set_unread(Source::State, unknown.is_some());
+        });
+        notes::set_state_unknown(context, unknown.is_some()).await.map_err(Error::Notes)?;
+        Ok(in_place.filter(|it| it.tick() > Tick(0)))
+    }
+
+    async fn read_archive(&self, context: &impl Runtime, patience: Duration, has_seat: bool) {
+        let (archive, founding) =
+            (self.config.history.archive.clone(), self.config.founding.clone());
+        let after = self.history.newest_logged();
+        let read = async move { archive.newest_after(after, &founding).await };
+        let Ok(newest) = context.timeout(patience, read).await else {
+            return self.update(|known| known.set_unread(Source::Archive, true));
+        };
+        // Ordering must know that the log is old before the replica goes beyond it.
+        self.update(|known| {
+            newest.record.iter().cloned().chain(newest.state).for_each(|it| known.add_reached(it));
+            known.set_unread(Source::Archive, newest.error.is_some());
+        });
+        if let Some(record) = newest.record.filter(|_| has_seat) {
+            self.history.reach_into_archive(&record).await;
+        }
+    }
+
+    async fn read_shown(&self, context: &impl Runtime) -> Result<(), Error> {
+        let (shown, is_unread) =
+            notes::read_shown(context, &self.config).await.map_err(Error::Notes)?;
+        self.update(|known| {
+            shown.into_iter().for_each(|it| known.add_awaited(it));
+            known.handle_progress(self.history.newest(), &[]);
+            known.set_unread(Source::Shown, is_unread);
+        });
+        Ok(())
+    }
+
+    /// A hand-over holds the certificate of the state that announced it.
+    pub fn handover_after(&self, tick: Tick) -> Option<Certified> {
+        let founding = &self.config.founding;
+        let certificate = &founding.committees.newest().handover()?.certificate;
+        (certificate.header.tick > tick).then(|| certificate.clone().verify(founding).ok())?
+    }
+
+    /// The newest tick whose certificate the next start would find too.
+    pub fn newest_tick(&self) -> Tick {
+        let known = self.known(|known| known.newest().map(Certified::tick));
+        self.history.newest().max(known.unwrap_or_default())
+    }
+
+    /// Keeps a certificate that the operator or a stopped peer has shown, unless a later one is kept.
+    pub async fn keep_shown(&self, context: &impl Runtime, shown: Certified) -> Result<(), Error> {
+        if shown.tick() > self.newest_tick() {
+            notes::write_shown(context, &self.config, &shown).await.map_err(Error::Notes)?;
+            self.update(|known| known.add_awaited(shown));
+        }
+        Ok(())
+    }
+
+    /// The world has moved on with this witness, and history has passed every known tick.
+    pub async fn settle(&self, context: &impl Runtime) -> Result<(), Error> {
+        let _turn = self.turn.lock().await;
+        self.update(Known::settle);
+        // The note goes first, or it would bring the marker back.
+        notes::set_state_unknown(context, false).await.map_err(Error::Notes)?;
+        let disk = self.config.disk.clone();
+        blocking(context, move || Certificates::settle(&*disk)).await??;
+        notes::remove_shown(context, &self.config).await.map_err(Error::Notes)
+    }
+
+    /// Adds the newest certificate of history, and compares each known one with history once that has its tick.
+    pub async fn compare_with_history(self, context: impl Runtime) -> Infallible {
+        let (mut compared, newest) = (BTreeSet::from([Tick(0)]), self.history.newest());
+        loop {
+            let mut due = self.known(|known| BTreeSet::from_iter(known.ticks().chain([newest])));
+            due.retain(|&it| !compared.contains(&it) && self.history.held_through(it - 1) >= it);
+            for tick in due {
+                if let Some(held) = self.history.inputs(tick).await {
+                    self.update(|known| known.add(held.certified));
+                    compared.insert(tick);
+                }
+            }
+            context.sleep(COMPARE_PAUSE).await;
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! What a node knows to be certified from its own disks and from its operator, and what it cannot read.
+//!
+//! This is the one place for both, and all that signs asks it:
+//!
+//! | Signature | Rule |
+//! | --- | --- |
+//! | a vote or an attestation | A log that ends before [`Known::reached`] is old. No vouch counts while the state or the archive is [unread](Known::unread). Nothing is signed before the node has reached [`Known::awaited`]. |
+//! | a reopening's statement | No base leaves out [`Known::newest`], and none is signed while anything is unread. |
+//!
+//! Only a good read, or the world's moving on with this node, ends an unread source.
+
+use crate::reopening::Source;
+use hollowmere_protocol::{Certified, Header, Tick};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub struct Known {
+    /// A few from each source.
+    certificates: BTreeMap<Tick, Certified>,
+    reached: Tick,
+    awaited: Option<Header>,
+    unread: BTreeSet<Source>,
+    is_settled: bool,
+    fork: Option<[Certified; 2]>,
+}
+
+impl Known {
+    /// A certificate that says nothing about this node's log.
+    pub fn add(&mut self, certified: Certified) {
+        self.compare(&certified);
+        if certified.tick() > Tick(0) {
+            self.certificates.entry(certified.tick()).or_insert(certified);
+        }
+    }
+
+    /// The node itself has written this one, to its state or its archive.
+    pub fn add_reached(&mut self, certified: Certified) {
+        self.reached = self.reached.max(certified.tick());
+        self.add(certified);
+    }
+
+    /// Others have told the node of this one, so its log may be whole and still end earlier.
+    pub fn add_awaited(&mut self, certified: Certified) {
+        let all = self.awaited.into_iter().chain([certified.header]);
+        self.awaited = all.max_by_key(|header| header.tick);
+        self.add(certified);
+    }
+
+    /// Keeps the evidence if this certificate is of another branch than a known one.
+    pub fn compare(&mut self, other: &Certified) {
+        let near = self.certificates.range(other.tick().saturating_sub(1)..=other.tick().next());
+        let pairs =
+            near.map(|(&tick, it)| if tick <= other.tick() { [it, other] } else { [other, it] });
+        let mut forks = pairs.filter(|[first, second]| match first.tick() == second.tick() {
+            true => first.header != second.header,
+            false => first.header.state_hash() != second.header.previous,
+        });
+        self.fork = self.fork.take().or(forks.next().map(|pair| pair.map(Certified::clone)));
+    }
+
+    pub fn set_unread(&mut self, source: Source, is_unread: bool) {
+        self.unread.remove(&source);
+        self.unread.extend(is_unread.then_some(source));
+    }
+
+    /// History ends with `saved`, and these results follow from final inputs.
+    pub fn handle_progress(&mut self, saved: Tick, executed: &[Header]) {
+        self.awaited.take_if(|awaited| awaited.tick <= saved || executed.contains(awaited));
+    }
+
+    /// The world has moved on with this node, so nothing that is unread can be beyond its history.
+    pub fn settle(&mut self) {
+        self.is_settled = true;
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.is_settled
+    }
+
+    pub fn newest(&self) -> Option<&Certified> {
+        self.certificates.values().next_back()
+    }
+
+    pub fn ticks(&self) -> impl Iterator<Item = Tick> {
+        self.certificates.keys().copied()
+    }
+
+    /// The newest tick in the state folder or the archive.
+    pub fn reached(&self) -> Tick {
+        self.reached
+    }
+
+    /// A certified tick that the node has not come to, so that its votes might lead elsewhere.
+    pub fn awaited(&self) -> Option<Tick> {
+        self.awaited.map(|header| header.tick)
+    }
+
+    /// The sources that may hold a later certificate.
+    pub fn unread(&self) -> impl Iterator<Item = Source> {
+        self.unread.iter().copied().filter(|_| !self.is_settled)
+    }
+
+    pub fn fork(&self) -> Option<&[Certified; 2]> {
+        self.fork.as_ref()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hollowmere_protocol::Hash;
+    use hollowmere_testing::TestCommittee;
+
+    #[test]
+    fn a_certificate_of_another_branch_is_a_fork_at_its_tick_and_at_both_neighbours() {
+        let world = TestCommittee::of(4);
+        let branch = |inputs| {
+            let next = |last: &Header| {
+                Some(Header {
+                    tick: last.tick.next(),
+                    previous: last.state_hash(),
+                    inputs,
+                    ..*last
+                })
+            };
+            let headers = std::iter::successors(Some(world.founding.first_header()), next);
+            Vec::from_iter(headers.take(5).map(|header| world.certify(header)))
+        };
+        let (ours, theirs) = (branch(Hash([1; 32])), branch(Hash([2; 32])));
+        let fork_with = |other: &Certified| {
+            let mut known = Known::default();
+            known.add_reached(ours[2].clone());
+            known.compare(other);
+            known.fork().map(|pair| pair.each_ref().map(|it| it.tick().0))
+        };
+        assert!(ours.iter().all(|it| fork_with(it).is_none()));
+        let forks = Vec::from_iter(theirs[1..4].iter().map(fork_with));
+        assert_eq!(forks, [Some([1, 2]), Some([2, 2]), Some([2, 3])]);
+    }
+
+    #[test]
+    fn a_shown_tick_is_awaited_until_it_is_saved_or_computed_alike() {
+        let world = TestCommittee::of(4);
+        let header = Header { tick: Tick(9), ..world.founding.first_header() };
+        let awaited = |saved, executed: &[Header]| {
+            let mut known = Known::default();
+            known.add_awaited(world.certify(header));
+            known.handle_progress(Tick(saved), executed);
+            known.awaited()
+        };
+        assert_eq!([awaited(9, &[]), awaited(8, &[header])], [None, None]);
+        assert_eq!(awaited(8, &[Header { inputs: Hash([1; 32]), ..header }]), Some(Tick(9)));
+    }
+}
