@@ -18,7 +18,7 @@ use hollowmere_host::{
 };
 use hollowmere_network::{Peers, Topic};
 use hollowmere_ordering::{self as ordering, Mark};
-use hollowmere_protocol::{Certified, Committee, Tick, decode, encode};
+use hollowmere_protocol::{Certified, Committee, Founding, Tick, decode, encode};
 use parking_lot::Mutex;
 use std::{
     sync::{Arc, OnceLock},
@@ -187,7 +187,7 @@ pub async fn prepare(
 async fn listen(
     context: impl Runtime,
     ceremony: Arc<Mutex<Ceremony>>,
-    peers: Peers,
+    (founding, peers): (Arc<Founding>, Peers),
     status: watch::Receiver<Status>,
 ) {
     let mut turns = peers.turns();
@@ -203,12 +203,14 @@ async fn listen(
             false => 0,
         };
         for peer in turns.by_ref().take(count.min(peers.ids().len())) {
+            let cards = peers.committee(&founding.committees).cards();
+            let Some(key) = cards.get(usize::from(peer)).map(|it| it.ed25519) else { continue };
             let answer = peers.ask(peer, Topic::Reopening, Bytes::new());
             let ceremony = ceremony.clone();
             context.child("notice").spawn(move |context| async move {
                 if let Ok(Some(notice)) = context.timeout(ASK_PATIENCE, answer).await {
                     let now = time::instant(&context);
-                    let read = move || ceremony.lock().handle_notice(peer, &notice, now);
+                    let read = move || ceremony.lock().handle_notice(key, &notice, now);
                     let _ = blocking(&context, read).await;
                 }
             });
@@ -219,7 +221,8 @@ async fn listen(
 impl<E: Runtime> Driver<E> {
     pub(super) fn start_listening(&self) {
         let ceremony = self.shared.ceremony.clone().expect("it is a witness");
-        let (peers, status) = (self.peers.clone(), self.shared.status.subscribe());
+        let peers = (self.config.founding.clone(), self.peers.clone());
+        let status = self.shared.status.subscribe();
         self.context.child("notices").spawn(|context| listen(context, ceremony, peers, status));
     }
 

@@ -16,7 +16,7 @@ use hollowmere_ordering::Standing;
 use hollowmere_protocol::{
     Attestation, Certified, Committee, Domain, Founding, Hash, Header, Tick, WitnessId, decode,
     encode,
-    keys::{Signature, WitnessKey},
+    keys::{PublicKey, Signature, WitnessKey},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -45,7 +45,8 @@ pub struct Ceremony {
     /// The newest certificate that the operator or a peer has shown.
     shown: Option<Certified>,
     newest: Option<Reopening>,
-    notices: BTreeMap<WitnessId, (Instant, Notice)>,
+    /// By key, since a removal gives seats other numbers.
+    notices: BTreeMap<PublicKey, (Instant, Notice)>,
     without: Vec<WitnessId>,
     /// Rises with each stop and each signature, so that only a later nonce lets ordering rejoin.
     stop_number: u64,
@@ -69,7 +70,7 @@ struct Round {
     /// Made once every member has signed.
     attestations: Option<Vec<Attestation>>,
     /// The members that have sent a false attestation.
-    forgers: BTreeSet<WitnessId>,
+    forgers: BTreeSet<PublicKey>,
 }
 
 /// The witness must move to this reopening's generation.
@@ -78,6 +79,10 @@ pub struct Change {
     pub reopening: Reopening,
     /// A member begins a whole log, and is sure. Anybody else is lost until it rejoins.
     pub is_member: bool,
+}
+
+fn key_of(committee: &Committee, seat: WitnessId) -> PublicKey {
+    committee.cards()[usize::from(seat)].ed25519
 }
 
 impl Round {
@@ -254,7 +259,7 @@ impl Ceremony {
     }
 
     /// A peer's answer costs at most one certificate's check, and one reopening's.
-    pub fn handle_notice(&mut self, from: WitnessId, bytes: &[u8], now: Instant) {
+    pub fn handle_notice(&mut self, from: PublicKey, bytes: &[u8], now: Instant) {
         let bytes = Some(bytes).filter(|bytes| bytes.len() <= Notice::BYTES_MAX);
         let Some(Ok(mut notice)) = bytes.map(decode::<Notice>) else { return };
         if self.round.is_some()
@@ -268,11 +273,12 @@ impl Ceremony {
         }
         if let Some(Round { approved: Some(statement), signatures, .. }) = &mut self.round
             && let Some(signature) = notice.stop.as_ref().and_then(|stop| stop.signature)
-            && !signatures.contains_key(&from)
             && let Some(committee) = statement.committee(&self.founding)
-            && statement.is_signed_by(committee, from, &signature)
+            && let Some(seat) = committee.witness_with(&from)
+            && !signatures.contains_key(&seat)
+            && statement.is_signed_by(committee, seat, &signature)
         {
-            signatures.insert(from, signature);
+            signatures.insert(seat, signature);
         }
         self.notices.insert(from, (now, notice));
     }
@@ -428,16 +434,16 @@ impl Ceremony {
         Some((seat, stop))
     }
 
-    fn peer_stops(&self) -> impl Iterator<Item = (WitnessId, &Stop)> {
-        self.notices.iter().filter_map(|(&seat, (_, notice))| Some((seat, notice.stop.as_ref()?)))
+    fn peer_stops(&self) -> impl Iterator<Item = (PublicKey, &Stop)> {
+        self.notices.iter().filter_map(|(&key, (_, notice))| Some((key, notice.stop.as_ref()?)))
     }
 
     fn stops<'a>(&'a self, own: &'a Option<(WitnessId, Stop)>) -> BTreeMap<WitnessId, &'a Stop> {
-        let all = self.peer_stops().chain(own.iter().map(|(seat, stop)| (*seat, stop)));
-        let (epoch, round_max) = (self.committee().epoch(), self.round_max());
-        // A notice may have come from a seat of a larger committee before.
-        let seated = all.filter(|(seat, _)| self.committee().witness_ids().contains(seat));
-        seated.filter(|(_, stop)| stop.epoch == epoch && stop.round <= round_max).collect()
+        let (committee, round_max) = (self.committee(), self.round_max());
+        let seated = |(key, stop)| Some((committee.witness_with(&key)?, stop));
+        let own = own.iter().map(|(seat, stop)| (*seat, stop));
+        let all = self.peer_stops().filter_map(seated).chain(own);
+        all.filter(|(_, stop)| stop.epoch == committee.epoch() && stop.round <= round_max).collect()
     }
 
     fn draft(&self) -> Option<Statement> {
@@ -463,15 +469,16 @@ impl Ceremony {
         let (Some((_, own)), Some(round)) = (&own, &self.round) else { return Vec::new() };
         let assembly = |header: &Header| {
             let (hash, committee) = (header.state_hash(), self.founding.committees.at(header.tick));
-            let seat = committee.witness_with(&self.key.ed25519().public())?;
-            let share = |(seat, stop): (WitnessId, &Stop)| {
+            let own_key = self.key.ed25519().public();
+            committee.witness_with(&own_key)?;
+            let share = |(key, stop): (PublicKey, &Stop)| {
                 let is_it = |it: &&Attestation| (it.tick, it.state_hash) == (header.tick, hash);
-                let share = *stop.attestations.iter().find(is_it)?;
-                let counts =
-                    committee.witness_ids().contains(&seat) && !round.forgers.contains(&seat);
-                counts.then_some((seat, share))
+                let seat =
+                    committee.witness_with(&key).filter(|_| !round.forgers.contains(&key))?;
+                Some((seat, *stop.attestations.iter().find(is_it)?))
             };
-            let shares = Vec::from_iter(self.peer_stops().chain([(seat, own)]).filter_map(share));
+            let stops = self.peer_stops().chain([(own_key, own)]);
+            let shares = Vec::from_iter(stops.filter_map(share));
             (shares.len() >= committee.quorum()).then(|| Assembly::of(*header, shares))
         };
         self.facts.executed.iter().filter_map(assembly).collect()
@@ -479,7 +486,8 @@ impl Ceremony {
 
     pub fn handle_assembled(&mut self, assembled: &Assembled) {
         if let Some(round) = &mut self.round {
-            round.forgers.extend(assembled.false_signers());
+            let committee = self.founding.committees.at(assembled.tick);
+            round.forgers.extend(assembled.false_signers().map(|seat| key_of(committee, seat)));
         }
     }
 

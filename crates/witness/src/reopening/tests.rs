@@ -21,7 +21,11 @@ struct Witness {
 
 impl Story {
     fn new() -> Self {
-        let mut story = Self { committee: TestCommittee::of(4), witnesses: Vec::new() };
+        Self::among(TestCommittee::of(4))
+    }
+
+    fn among(committee: TestCommittee) -> Self {
+        let mut story = Self { committee, witnesses: Vec::new() };
         for seat in 0..4 {
             let facts = Facts {
                 standing: Standing::Sure,
@@ -50,13 +54,17 @@ impl Story {
     }
 
     fn header(&self, tick: u64) -> Header {
-        Header { tick: Tick(tick), ..self.committee.founding.first_header() }
+        let (founding, tick) = (&self.committee.founding, Tick(tick));
+        Header { tick, epoch: founding.committees.at(tick).epoch(), ..founding.first_header() }
     }
 
     fn save(&mut self, seat: usize, tick: u64) {
         let (header, facts) = (self.header(tick), &mut self.witnesses[seat].facts);
         (facts.certified, facts.saved) = (header.tick, Some(header));
-        facts.state = Some(self.committee.certify(header));
+        // The founders' keys, in the seats that they had then.
+        let founders = TestCommittee::of(self.committee.founding.witnesses.len());
+        let signers = if header.epoch.0 == 0 { &founders } else { &self.committee };
+        facts.state = Some(signers.certify(header));
         facts.held = facts.recent_ticks().collect();
         facts.executed.retain(|it| it.tick > header.tick);
     }
@@ -79,9 +87,14 @@ impl Story {
             }
             let notice = ceremony.notice();
             for to in seats.clone().filter(|&to| to != from) {
-                self.witnesses[to].ceremony.handle_notice(from as u16, &notice, Instant::default());
+                self.hear(to, from, &notice);
             }
         }
+    }
+
+    fn hear(&mut self, seat: usize, from: usize, notice: &[u8]) {
+        let from = self.committee.keys[from].ed25519().public();
+        self.witnesses[seat].ceremony.handle_notice(from, notice, Instant::default());
     }
 
     fn tell(&mut self, seat: usize, command: Command) -> Result<(), Refusal> {
@@ -129,7 +142,7 @@ impl Story {
         let statement = notice.stop.as_mut().unwrap().approved.as_mut().unwrap();
         forge(statement);
         let hash = statement.hash();
-        self.witnesses[0].ceremony.handle_notice(2, &encode(&notice), Instant::default());
+        self.hear(0, 2, &encode(&notice));
         self.all(0..1, Command::Approve { hash, accepted: Accepted::ALL });
         assert!(!self.has_signed(0));
         self.view(0).step
@@ -297,7 +310,7 @@ fn a_reopening_that_lacks_a_signature_or_a_quorum_moves_nobody() {
     let keys = story.committee.keys[..2].iter();
     reopening.signatures = keys.map(|key| reopening.statement.sign(key)).collect();
     for (notice, moves) in [(unsigned, None), (few, None), (story.notice(0), Some(false))] {
-        story.witnesses[3].ceremony.handle_notice(0, &encode(&notice), Instant::default());
+        story.hear(3, 0, &encode(&notice));
         assert_eq!(story.moves()[3], moves);
     }
 }
@@ -404,7 +417,7 @@ fn a_reopening_of_an_earlier_epoch_that_is_shown_late_ends_no_stop() {
 
     // Witness 3 was absent then, and signs a statement of the next epoch.
     story.committee.hand_over(0, Tick(300));
-    let header = Header { epoch: hollowmere_protocol::Epoch(1), ..story.header(400) };
+    let header = story.header(400);
     for seat in 1..4 {
         story.witnesses[seat].ceremony = story.process(seat, 50, Record::default());
         let facts = &mut story.witnesses[seat].facts;
@@ -415,8 +428,25 @@ fn a_reopening_of_an_earlier_epoch_that_is_shown_late_ends_no_stop() {
     story.all(3..4, story.approval(3));
     assert!(story.has_signed(3));
 
+    story.hear(3, 1, &late);
     let ceremony = &mut story.witnesses[3].ceremony;
-    ceremony.handle_notice(1, &late, Instant::default());
     ceremony.handle_changed(ceremony.change().unwrap());
     assert!(ceremony.record().is_stopped && ceremony.stop_number().is_some());
+}
+
+#[test]
+fn a_tick_from_before_a_removal_is_certified_again_by_the_seats_that_its_signers_had_then() {
+    let mut committee = TestCommittee::of(5);
+    committee.remove_seats(&[0], Tick(12));
+    let mut story = Story::among(committee);
+    let header = story.header(12);
+    story.witnesses.iter_mut().for_each(|it| it.facts.executed.push(header));
+    story.all(0..4, Command::Show(story.committee.certificate(header, 0..3).into()));
+    story.stop(0..4);
+    story.all(0..4, story.approval(0));
+    for Witness { ceremony, .. } in &story.witnesses {
+        let assembled = ceremony.assemblies().remove(0).run(&story.committee.founding);
+        assert_eq!(assembled.false_signers().count(), 0);
+        assert_eq!(assembled.certified.unwrap().header, story.header(11));
+    }
 }

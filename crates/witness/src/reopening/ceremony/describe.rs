@@ -1,6 +1,6 @@
 //! The ceremony as its operator sees it. No rule depends on this.
 
-use super::{Ceremony, Round};
+use super::{Ceremony, Round, key_of};
 use crate::reopening::{
     Draft, Step, Veto, View,
     notice::{Notice, Stop},
@@ -35,10 +35,11 @@ impl Ceremony {
         let Some(statement) = statement else { return Step::Gathering };
         if round.complete().is_some() {
             let open = self.facts.executed.first().filter(|header| header.tick <= statement.base);
+            let committee = statement.committee(&self.founding);
             return Step::Entering(self.others(statement, |member, notice| {
                 let stops = notice.into_iter().flat_map(|notice| &notice.stop);
                 let mut sent = stops.flat_map(|stop| &stop.attestations);
-                round.forgers.contains(&member.seat)
+                committee.is_some_and(|it| round.forgers.contains(&key_of(it, member.seat)))
                     || open.is_some_and(|open| {
                         !sent.any(|it| (it.tick, it.state_hash) == (open.tick, open.state_hash()))
                     })
@@ -95,8 +96,8 @@ impl Ceremony {
         statement: &Statement,
         is_named: impl Fn(&Member, Option<&Notice>) -> bool,
     ) -> Vec<String> {
-        let notice = |member: &Member| self.notices.get(&member.seat).map(|(_, notice)| notice);
         let Some(committee) = statement.committee(&self.founding) else { return Vec::new() };
+        let notice = |it: &Member| self.notices.get(&key_of(committee, it.seat)).map(|it| &it.1);
         let others = statement.members.iter().filter(|it| Some(it.seat) != self.seat_in(statement));
         names(committee, others.filter(|it| is_named(it, notice(it))).map(|member| member.seat))
     }
