@@ -5,4 +5,4 @@
 - A reopening gives the next epoch no generation. After wipes at a hand-over's switch the world resumed only after two reopenings, in 24 to 29 s. All four such simulations had late ticks, and two missed a witness's allowance.
 - A witness that is down across a whole hand-over after a reopening counts as lost until it rejoins, since `is_whole_before` looks only at the first generation's log. This was only read.
 - A start on a log folder that is empty for the moment, and that learns of a reopening, makes the true disk count as old. This was only read.
-- An earlier epoch's reopening, shown late, ends a signer's stop. This was only read.
+- An earlier epoch's reopening, shown late, ends a signer's stop. This is [fixed](old-reopening-ends-a-stop.md).

@@ -14,7 +14,7 @@ use crate::{
     frame,
     load::load,
     pace::Pacer,
-    pages::{PAGE_FILE, PageFile, Pages},
+    pages::{PAGE_FILE, PageFile, Pages, is_bad_sector},
 };
 use hollowmere_protocol::{Certified, ENTITY_DEPTH, Founding, Header, Tick, page_hash};
 use parking_lot::{Mutex, MutexGuard, RwLock};
@@ -254,10 +254,11 @@ impl Store {
         pages.dedup_by_key(|(name, ..)| *name);
         let (mut homeless, mut vacated) = (Vec::new(), Vec::new());
         for (name, pages, bytes) in &pages {
-            match pages.whole_in(&self.pages, name.number) {
-                Some(at) if at.length() == bytes.len() => {
-                    self.pages.disk.write(PAGE_FILE, at.offset(), bytes)?;
-                }
+            let slot = pages.whole_in(&self.pages, name.number);
+            let slot = slot.filter(|at| at.length() == bytes.len());
+            match slot.map(|at| self.pages.disk.write(PAGE_FILE, at.offset(), bytes)) {
+                Some(Ok(())) => {}
+                Some(Err(error)) if !is_bad_sector(&error) => return Err(error),
                 _ => homeless.push(((pages, name.number), *bytes)),
             }
         }

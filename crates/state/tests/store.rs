@@ -451,3 +451,58 @@ fn a_damaged_index_gives_its_certificate_and_stays_unknown_once_it_is_gone() {
     disk.remove(&name).unwrap();
     assert!(Certificates::on(&*disk, &founding).unknown.is_some());
 }
+
+/// The second block of `pages` can be neither read nor written in part, as under the kernel's cache.
+struct BadBlock(Arc<MemoryDisk>);
+
+impl BadBlock {
+    fn check(name: &str, is_hit: bool) -> io::Result<()> {
+        if name == "pages" && is_hit { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
+    }
+}
+
+impl Disk for BadBlock {
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        self.0.list()
+    }
+    fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        Self::check(name, offset < 8_192 && offset + buffer.len() as u64 > 4_096)?;
+        self.0.read(name, offset, buffer)
+    }
+    fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        Self::check(name, offset < 8_192 && offset + bytes.len() as u64 > 4_096)?;
+        self.0.write(name, offset, bytes)
+    }
+    fn sync(&self, name: &str) -> io::Result<()> {
+        self.0.sync(name)
+    }
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+}
+
+#[test]
+fn pages_in_a_bad_sector_are_mended_elsewhere_and_its_free_slots_fail_no_checkpoint() {
+    let disk = Arc::new(MemoryDisk::default());
+    let mut town = founded(disk.clone(), 120, 2);
+    let (peer, founding) = (town.world.clone(), town.committee.founding.clone());
+    let budget = Budget { patch_bytes: 0, ..Budget::of(&founding) };
+    let failing = Arc::new(BadBlock(disk.clone()));
+    let (store, opened) = Store::open_within(budget, failing, &founding, &Threads::ONE).unwrap();
+    town.world = opened.world().clone();
+    drop(opened);
+    let damaged = town.world.scrub(0, usize::MAX).0;
+    let copy = |name: &PageName| peer.page(name.entity, name.number).unwrap().unwrap();
+    let copies = Vec::from_iter(damaged.iter().map(copy));
+    let copies = Vec::from_iter(damaged.iter().copied().zip(copies.iter().map(Vec::as_slice)));
+    assert!(!damaged.is_empty() && store.mend(&town.world, &copies).unwrap() == damaged);
+    for _ in 0..8 {
+        town.tick();
+        store.checkpoint(&town.world, &town.certified()).unwrap();
+    }
+    let left = BadBlock(Arc::new(disk.after_power_loss(|| false)));
+    assert_eq!(checkpoint_on(left, &founding), town.certified());
+}

@@ -22,6 +22,8 @@ use std::{
 };
 
 pub(crate) const PAGE_FILE: &str = "pages";
+/// Of a file system.
+const BLOCK_BYTES: usize = 4 << 10;
 /// What a patch takes in memory besides its bytes.
 const PATCH_OVERHEAD: usize = 56;
 /// A page is written whole once its patch would be longer, which takes about 30 usual changes.
@@ -180,10 +182,28 @@ impl PageFile {
                 buffer.extend_from_slice(bytes);
                 buffer.resize((location.slot().end - start) as usize, 0);
             }
-            self.disk.write(PAGE_FILE, start, &buffer)?;
-            vacated.extend(run.iter().filter_map(|&(to, page, _)| relocate(page, to)));
+            let written_at = match self.disk.write(PAGE_FILE, start, &buffer) {
+                Err(error) if is_bad_sector(&error) => self.append_blocks(&mut buffer)?,
+                written => written.map(|()| start)?,
+            };
+            vacated.extend(run.iter().filter_map(|&(to, page, _)| {
+                let to = Location::new(written_at + (to.offset() - start), to.length());
+                relocate(page, to.expect("the file is under 128 TiB"))
+            }));
         }
         Ok(())
+    }
+
+    /// Writes whole blocks after the last slot, which needs no read, and says where. The slots that the
+    /// bytes were meant for stay out of use until the next start.
+    fn append_blocks(&self, bytes: &mut Vec<u8>) -> io::Result<u64> {
+        bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
+        let mut space = self.space.lock();
+        let (end, start) = (space.end(), space.end().next_multiple_of(BLOCK_BYTES as u64));
+        space.take_from_end(start - end + bytes.len() as u64);
+        self.end.store(space.end(), Relaxed);
+        drop(space);
+        self.disk.write(PAGE_FILE, start, bytes).map(|()| start)
     }
 
     /// Makes this the file of the list's book. What the book has in another file moves to memory.
@@ -202,6 +222,11 @@ impl PageFile {
         }
         book.file = Some(self.clone());
     }
+}
+
+/// To write a part of a block the kernel must read the rest, so a sector that cannot be read fails writes too.
+pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
 }
 
 /// Returns a list that holds nothing but the page's old slot.

@@ -12,7 +12,7 @@ mod file;
 mod read;
 mod warm;
 
-pub(crate) use file::{Location, PAGE_FILE, PageFile};
+pub(crate) use file::{Location, PAGE_FILE, PageFile, is_bad_sector};
 pub(crate) use read::read_each;
 pub use warm::NewPages;
 pub(crate) use warm::Warm;
