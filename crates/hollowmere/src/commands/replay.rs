@@ -1,8 +1,13 @@
-use std::{env, fs, num::NonZeroUsize, path::PathBuf, time::Instant};
+use std::{
+    env, fs,
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+    time::Instant,
+};
 
 use anyhow::{Context, ensure};
 use hollowmere_protocol::{Domain, ENTITY_DEPTH, EntityId, Founding, Tick};
-use hollowmere_state::{Describer, ExecuteError, Threads, World};
+use hollowmere_state::{Describer, ExecuteError, Folder, Store, Threads, World};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::{
@@ -55,10 +60,23 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
 
     let open_export = |folder| Export::open(folder, &founding, program.game);
     let export = args.export.as_deref().map(open_export).transpose()?;
+    for gap in export.iter().flat_map(Export::gaps) {
+        let (first, last) = (gap.start(), gap.end());
+        println!("The export lacks the ticks {first} to {last}, and they are not written again.");
+    }
     let work = args.work.clone().unwrap_or_else(|| default_work(&founding, &args));
     fs::create_dir_all(&work).with_context(|| format!("cannot make {}", work.display()))?;
     let lock = fs::File::open(&work)?;
     ensure!(lock.try_lock().is_ok(), "another replay uses {}; pass --work", work.display());
+    let replayed = work.join("replayed");
+    refuse_others_in(&replayed, &args)?;
+    // The default folder is only a cache, so it must not keep an export from going on.
+    if let Some(export) = export.as_ref().filter(|_| args.work.is_none())
+        && let Ok(Some(header)) = Store::header_on(&Folder::open(&replayed)?, &founding)
+        && !export.can_go_on_after(header.tick)
+    {
+        fs::remove_dir_all(&replayed).context("cannot remove the replayed state")?;
+    }
 
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let threads = Threads::new(args.threads.map_or(cores, NonZeroUsize::get));
@@ -67,7 +85,6 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
         bar.set_length(total);
         bar.set_position(done);
     };
-    let replayed = work.join("replayed");
     let trusted =
         crate::replay::prepare(&source, args.since, (&founding, &threads), &replayed, progress)?;
     bar.finish_and_clear();
@@ -133,6 +150,20 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
         );
     }
     println!("Tick {to} has the state hash {}.", replay.certified().header.state_hash());
+    Ok(())
+}
+
+/// Whatever lies in the state's folder may be deleted.
+fn refuse_others_in(replayed: &Path, args: &Args) -> anyhow::Result<()> {
+    let Ok(replayed) = replayed.canonicalize() else { return Ok(()) };
+    let named = args.from.iter().map(Path::new).chain(args.export.as_deref());
+    for path in named.chain([&*args.founding]) {
+        ensure!(
+            !path.canonicalize().is_ok_and(|path| path.starts_with(&replayed)),
+            "{} lies where the replayed state would be kept; pass another --work",
+            path.display()
+        );
+    }
     Ok(())
 }
 

@@ -194,6 +194,8 @@ impl Replay {
                 let _ = free.send((base, executed, record));
                 if unsaved_inputs >= CHECKPOINT_INPUTS || tick.is_multiple_of(CHECKPOINT_TICKS) {
                     unsaved_inputs = 0;
+                    // First, since a later run could not export the ticks before its checkpoint.
+                    export.as_mut().map_or(Ok(()), Export::finish)?;
                     if save.send((world.clone(), certify(&last))).is_err() {
                         break;
                     }
@@ -206,8 +208,12 @@ impl Replay {
         result.and(export.as_mut().map_or(Ok(()), Export::finish))
     }
 
-    /// So that the next replay in this folder starts after the last good tick.
+    /// So that the next replay in this folder starts after the last good tick, unless the export has
+    /// failed before that tick.
     pub fn save(&self) -> anyhow::Result<()> {
+        if self.export.as_ref().is_some_and(|it| !it.can_go_on_after(self.certified.tick())) {
+            return Ok(());
+        }
         self.store.checkpoint(&self.world, &self.certified).context("cannot write a checkpoint")
     }
 }

@@ -6,7 +6,7 @@ use parquet::{
     file::reader::SerializedFileReader,
     record::{Row, RowAccessor},
 };
-use std::fs;
+use std::{collections::BTreeMap, fs, path::PathBuf};
 
 fn table(case: &Case, path: &str) -> Vec<Row> {
     let files = fs::read_dir(case.folder.path().join(path)).unwrap().map(|it| it.unwrap().path());
@@ -37,7 +37,7 @@ fn an_export_has_every_tick_action_and_change_once_however_it_was_made() {
     case.expect("replay --from whole --to 7 --work kept --export steps", true, "Replayed 7");
     // As if a run had been killed between naming two tables' files.
     let actions = case.folder.path().join("steps/actions");
-    fs::copy(actions.join("000000000000.parquet"), actions.join("000000000009.parquet")).unwrap();
+    fs::copy(actions.join("000000000000.parquet"), actions.join("000000000008.parquet")).unwrap();
     case.expect("replay --from whole --to 12 --work kept --export steps", true, "Replayed 5");
     case.expect("replay --from whole --work kept --export other", false, "other lacks tick 0");
     for _ in 0..2 {
@@ -67,4 +67,68 @@ fn an_export_ends_before_the_first_bad_tick() {
             [8; 3]
         );
     }
+}
+
+/// Every file of the export in `out`, with its bytes.
+fn files(case: &Case) -> BTreeMap<PathBuf, Vec<u8>> {
+    let out = case.folder.path().join("out");
+    let tables = ["ticks", "actions", "entities"].map(|it| fs::read_dir(out.join(it)).unwrap());
+    let paths = tables.into_iter().flatten().map(|it| it.unwrap().path());
+    paths.chain([out.join("world.txt")]).map(|it| (it.clone(), fs::read(it).unwrap())).collect()
+}
+
+#[test]
+fn an_export_loses_no_file_when_others_were_moved_away() {
+    let case = Case::new(None);
+    let export = |to| format!("replay --from whole --work kept --export out --to {to}");
+    let remove = |table, first: u64| {
+        fs::remove_file(case.folder.path().join(format!("out/{table}/{first:012}.parquet")))
+            .unwrap();
+    };
+    [4, 8, 12].into_iter().for_each(|to| case.expect(&export(to), true, "Replayed 4"));
+    ["ticks", "actions", "entities"].into_iter().for_each(|table| remove(table, 0));
+    let before = files(&case);
+    case.expect(&export(16), true, "lacks the ticks 0 to 4");
+    let after = files(&case);
+    assert!(before.iter().all(|(path, bytes)| after.get(path) == Some(bytes)));
+    let ticks = table(&case, "out/ticks").into_iter().map(|row| row.get_long(0).unwrap());
+    assert_eq!(Vec::from_iter(ticks), Vec::from_iter(5..=16));
+
+    // No kill leaves a table two files ahead of `ticks`.
+    [9, 13].into_iter().for_each(|first| remove("ticks", first));
+    let before = files(&case);
+    case.expect("replay --from whole --export out", false, "000000000013.parquet");
+    assert_eq!(files(&case), before);
+
+    remove("ticks", 5);
+    case.write("out/world.txt", "another\n".into());
+    let before = files(&case);
+    case.expect("replay --from whole --export out", false, "the export of another world");
+    assert_eq!(files(&case), before);
+}
+
+#[test]
+fn a_replay_keeps_no_state_that_is_ahead_of_its_export() {
+    let case = Case::new(None);
+    let obstacle = case.folder.path().join("out/ticks/.unfinished");
+    fs::create_dir_all(&obstacle).unwrap();
+    case.expect("replay --from whole --work kept --export out", false, "cannot export");
+    fs::remove_dir(obstacle).unwrap();
+    case.expect("replay --from whole --work kept --export out", true, &case.hash(20));
+    assert_eq!(tables(&case, "out").map(|rows| rows.len()), [21, 100, 500]);
+}
+
+#[test]
+fn a_replay_deletes_no_export_or_source_in_the_place_of_its_state() {
+    let case = Case::new(None);
+    case.expect("replay --from whole --export out", true, "Replayed 20");
+    let [out, replayed] = ["out", "replayed"].map(|it| case.folder.path().join(it));
+    let before = files(&case);
+    fs::rename(&out, &replayed).unwrap();
+    case.expect("replay --from whole --work . --export replayed", false, "another --work");
+    fs::rename(&replayed, &out).unwrap();
+    assert_eq!(files(&case), before);
+    case.archive("replayed/archive", 1..=20);
+    case.expect("replay --from replayed/archive --work .", false, "another --work");
+    case.expect("replay --from replayed/archive", true, &case.hash(20));
 }

@@ -1,11 +1,13 @@
 //! Writes replayed ticks as Parquet tables. `docs/export.md` describes them.
 //!
 //! The three tables are cut into files at the same ticks, and the file of `ticks` is the last to get its name. So that
-//! table says how far the export has come, and a later run goes on from there.
+//! table says how far the export has come, and a later run goes on from there. No file is ever removed, and the
+//! only ones that are replaced are those that a kill left without their file of `ticks`.
 
 mod table;
 
-use anyhow::{Context, ensure};
+use crate::files::read_text;
+use anyhow::{Context, bail, ensure};
 use hollowmere_game::{Game, Json};
 use hollowmere_protocol::{Action, Entity, EntityId, Founding, Header, Inputs, Tick, area_of};
 use hollowmere_state::{Describer, Executed, World};
@@ -13,6 +15,7 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use rayon::prelude::*;
 use std::{
     fs::{self, File},
+    ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -58,6 +61,7 @@ pub struct Export {
     ticks: Table,
     actions: Table,
     entities: Table,
+    gaps: Vec<RangeInclusive<Tick>>,
     /// The ticks of the files that are being written are `first..next`.
     first: Tick,
     next: Tick,
@@ -75,17 +79,21 @@ impl Export {
         let ticks = Table::open(folder.join("ticks"), TICKS)?;
         let lock = File::open(&ticks.folder)?;
         ensure!(lock.try_lock().is_ok(), "another replay exports to {}", folder.display());
-        let next = tick_count(&ticks.folder)?;
-        let (path, world) = (folder.join("world.txt"), format!("{}\n", founding.id()));
-        if next == Tick(0) {
-            fs::write(&path, &world)?;
-        }
-        let exported =
-            fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        ensure!(exported == world, "{} holds the export of another world", folder.display());
         let actions = Table::open(folder.join("actions"), ACTIONS)?;
         let entities = Table::open(folder.join("entities"), ENTITIES)?;
-        [&ticks, &actions, &entities].into_iter().try_for_each(|table| table.truncate(next))?;
+        let firsts = [ticks.firsts()?, actions.firsts()?, entities.firsts()?];
+        claim(folder, founding, firsts.iter().all(Vec::is_empty))?;
+        let (next, gaps) = extent(&ticks, &firsts[0])?;
+        for (table, firsts) in [&ticks, &actions, &entities].into_iter().zip(firsts) {
+            if let Some(&stray) = firsts.iter().find(|&&first| first > next) {
+                bail!(
+                    "{} is there, but {} lacks tick {next} and all after it; put those files back, \
+                     or export to another folder",
+                    table.path(stray).display(),
+                    ticks.folder.display()
+                );
+            }
+        }
         Ok(Self {
             folder: folder.into(),
             _lock: lock,
@@ -94,6 +102,7 @@ impl Export {
             ticks,
             actions,
             entities,
+            gaps,
             first: next,
             next,
             row_count: 0,
@@ -101,10 +110,20 @@ impl Export {
         })
     }
 
+    /// The ticks of files that were moved away. They are not written again.
+    pub fn gaps(&self) -> &[RangeInclusive<Tick>] {
+        &self.gaps
+    }
+
+    /// Whether a replay that begins after this tick leaves out none that the finished files lack.
+    pub fn can_go_on_after(&self, tick: Tick) -> bool {
+        tick == Tick(0) || tick < self.first
+    }
+
     /// Takes the state from which the replay goes on.
     pub(super) fn begin(&mut self, world: &World, header: &Header) -> anyhow::Result<()> {
         ensure!(
-            header.tick == Tick(0) || header.tick < self.next,
+            self.can_go_on_after(header.tick),
             "{} lacks tick {}, but the replay begins after tick {}; pass another --work, and no --since",
             self.folder.display(),
             self.next,
@@ -132,8 +151,9 @@ impl Export {
         let (first, tables) =
             (self.first, [&mut self.actions, &mut self.entities, &mut self.ticks]);
         let finished = tables.into_iter().try_for_each(|table| table.finish(first));
+        self.note(finished)?;
         (self.first, self.row_count) = (self.next, 0);
-        self.note(finished)
+        Ok(())
     }
 
     fn add(
@@ -228,18 +248,30 @@ fn json(value: &Json) -> Cell {
     Cell::bytes_of(serde_json::to_vec(value).expect("writing to memory cannot fail"))
 }
 
-/// How many ticks the files of this table hold, which must follow each other from tick 0.
-fn tick_count(folder: &Path) -> anyhow::Result<Tick> {
-    let mut next = Tick(0);
-    loop {
-        let path = folder.join(table::file_name(next));
-        if !path.try_exists()? {
-            return Ok(next);
-        }
+/// Names the world in a folder without tables, and refuses the tables of any other world.
+fn claim(folder: &Path, founding: &Founding, is_empty: bool) -> anyhow::Result<()> {
+    let (path, world) = (folder.join("world.txt"), founding.id().to_string());
+    if is_empty {
+        fs::write(&path, format!("{world}\n"))?;
+        [&path, folder].into_iter().try_for_each(|it| File::open(it)?.sync_all())?;
+    }
+    let exported = read_text(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(exported.trim() == world, "{} holds the export of another world", folder.display());
+    Ok(())
+}
+
+/// The tick after the last one in these files of `ticks`, and the ticks that lack before it.
+fn extent(ticks: &Table, firsts: &[Tick]) -> anyhow::Result<(Tick, Vec<RangeInclusive<Tick>>)> {
+    let (mut next, mut gaps) = (Tick(0), Vec::new());
+    for &first in firsts {
+        let path = ticks.path(first);
         let read = || anyhow::Ok(SerializedFileReader::new(File::open(&path)?)?);
         let reader = read().with_context(|| format!("cannot read {}", path.display()))?;
         let count = reader.metadata().file_metadata().num_rows();
         ensure!(count > 0, "{} has no tick", path.display());
-        next = next.saturating_add(count.cast_unsigned());
+        ensure!(first >= next, "{} repeats ticks of the file before it", path.display());
+        gaps.extend((first > next).then(|| next..=first - 1));
+        next = first.saturating_add(count.cast_unsigned());
     }
+    Ok((next, gaps))
 }

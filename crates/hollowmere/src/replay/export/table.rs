@@ -37,16 +37,20 @@ impl Table {
         Ok(Self { folder, schema, rows: Vec::new(), writer: None })
     }
 
-    /// Removes the files from this tick on, which an interrupted run may have left.
-    pub fn truncate(&self, next: Tick) -> anyhow::Result<()> {
+    /// The first tick of each finished file, in rising order.
+    pub fn firsts(&self) -> anyhow::Result<Vec<Tick>> {
+        let mut firsts = Vec::new();
         for entry in fs::read_dir(&self.folder)? {
             let name = entry?.file_name();
             let first = name.to_str().and_then(|name| name.strip_suffix(".parquet")?.parse().ok());
-            if first.is_some_and(|first| first >= next && *name == *file_name(first)) {
-                fs::remove_file(self.folder.join(name))?;
-            }
+            firsts.extend(first.filter(|&first| *name == *file_name(first)));
         }
-        Ok(())
+        firsts.sort_unstable();
+        Ok(firsts)
+    }
+
+    pub fn path(&self, first: Tick) -> PathBuf {
+        self.folder.join(file_name(first))
     }
 
     /// Each row has a cell for each column of the schema.
@@ -61,7 +65,7 @@ impl Table {
     /// Ends the file, whose first tick is `first`.
     pub fn finish(&mut self, first: Tick) -> anyhow::Result<()> {
         self.write_group()?.into_inner()?.sync_all()?;
-        fs::rename(self.folder.join(UNFINISHED), self.folder.join(file_name(first)))?;
+        fs::rename(self.folder.join(UNFINISHED), self.path(first))?;
         Ok(File::open(&self.folder)?.sync_all()?)
     }
 
@@ -97,7 +101,7 @@ impl Table {
     }
 }
 
-pub fn file_name(first: Tick) -> String {
+fn file_name(first: Tick) -> String {
     format!("{:012}.parquet", first.0)
 }
 
