@@ -167,6 +167,27 @@ impl Archive {
     }
 }
 
+/// A stretch of a segment as it was read.
+pub(crate) struct Stored {
+    stretch: Stretch,
+    /// `None` for a plain segment.
+    tables: Option<Bytes>,
+    entries: Vec<Bytes>,
+}
+
+impl Stored {
+    fn unpack(&self) -> Bytes {
+        let Some(tables) = &self.tables else { return self.entries.concat().into() };
+        let unpack = |it| packed::unpack_entries(&it, &self.entries, self.stretch.bytes_max);
+        Tables::parse(tables).map(unpack).unwrap_or_default()
+    }
+
+    /// As far as their checksums are good.
+    pub fn frames(&self, world: &Hash) -> Vec<Frame> {
+        segment::run(&self.unpack(), self.stretch.from, world)
+    }
+}
+
 /// One world's part of an archive.
 pub(crate) struct WorldArchive {
     store: Arc<dyn ObjectStore>,
@@ -334,13 +355,30 @@ impl WorldArchive {
 
     /// One frame, unchecked. This unpacks on the caller's thread.
     async fn read_frame(&self, span: Span, tick: Tick) -> Result<Bytes, ArchiveError> {
-        let stretch = Stretch::of_frames(tick, 1, 0);
-        let entry = self.read_part(span, stretch).await?;
-        if span.kind == Kind::Plain {
-            return Ok(entry);
+        Ok(self.read_stretch(span, Stretch::of_frames(tick, 1, 0)).await?.unpack())
+    }
+
+    async fn read_stretch(&self, span: Span, stretch: Stretch) -> Result<Stored, ArchiveError> {
+        let entries = self.read_entries(span, stretch).await?;
+        let is_packed = span.kind == Kind::Packed;
+        let tables = if is_packed { Some(self.read_tables(span).await?) } else { None };
+        Ok(Stored { stretch, tables, entries })
+    }
+
+    /// Some ticks of a segment, as far as the disk itself has them.
+    pub async fn read_stored(
+        &self,
+        span: Span,
+        from: Tick,
+        count: u64,
+        bytes_max: usize,
+    ) -> Result<Stored, ArchiveError> {
+        let (path, stretch) = (self.path(span), Stretch::of_frames(from, count, bytes_max));
+        if !self.sync(&path).await {
+            return Err(ArchiveError::ReadBack(path.into()));
         }
-        let tables = Tables::parse(&self.read_tables(span).await?);
-        Ok(tables.map(|it| packed::unpack_entries(&it, &[entry], 0)).unwrap_or_default())
+        self.forget_cached(&path).await?;
+        self.read_stretch(span, stretch).await
     }
 
     /// The bytes as they are stored.
@@ -351,7 +389,7 @@ impl WorldArchive {
         self.read_range(&self.path(span), stretch.narrow(start..end)).await
     }
 
-    /// The whole entries of a packed segment that the stretch covers.
+    /// The whole entries of a segment that the stretch covers.
     pub async fn read_entries(
         &self,
         span: Span,

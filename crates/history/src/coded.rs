@@ -7,7 +7,7 @@ use crate::mend::TICK_COST_BYTES;
 use crate::pack::{Pack, Packer, Tables};
 use crate::read::TABLES_CACHE_BYTES;
 use crate::segment::{self, CHAPTER_TICKS, Kind, Span};
-use crate::{History, Shared, seal};
+use crate::{History, Shared};
 use bytes::Bytes;
 use futures::future::join3;
 use hollowmere_host::Tasks;
@@ -121,7 +121,7 @@ impl History {
         finish_and_check(&shared.tasks, packer, certificates, hashes).await
     }
 
-    /// Call this once.
+    /// In place of the seats' fragments. Call this once, before any coded tick is read.
     pub fn read_coded_from(&self, source: Arc<dyn Coded>) {
         assert!(self.shared.coded.set(CodedReader::new(source)).is_ok(), "there is one source");
     }
@@ -150,8 +150,8 @@ impl History {
                 }
             }
         }
-        let dropped = inventory.lock().dropped.clone();
-        seal::remove_files(&self.shared, |log| log.prune_within(&dropped)).await;
+        // The sealer removes the log files that hold no other ticks.
+        self.shared.file_filled.notify_one();
         Ok(())
     }
 }

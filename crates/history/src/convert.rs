@@ -2,11 +2,11 @@
 //! hours, restarts, mending, copies, and archives that were written before there were packs.
 //!
 //! A segment is removed only if each of its ticks is certified, and lies under the same header in a
-//! pack that this pass has unpacked, synced and read back. Nothing is remembered between passes: a kill
+//! pack that this pass has unpacked, synced and read back, and that is still there. Nothing is remembered between passes: a kill
 //! leaves overlapping segments, which are loose.
 
 use crate::Shared;
-use crate::archive::ArchiveError;
+use crate::archive::{ArchiveError, Stamp};
 use crate::mend::TICK_COST_BYTES;
 use crate::packed::{PackedBuilder, Unpackable};
 use crate::segment::{self, CHAPTER_TICKS, Contents, Kind, Span};
@@ -89,6 +89,8 @@ enum Failure {
     Fork(Tick),
     #[error("a segment was mended meanwhile")]
     Mended,
+    #[error("a new pack was changed or removed meanwhile")]
+    Changed,
 }
 
 /// One pass over a chapter.
@@ -97,7 +99,7 @@ struct Pass {
     /// The segments whose ticks are all in the builder, or in a pack that was written.
     taken: Vec<Span>,
     headers: BTreeMap<Tick, Header>,
-    written: BTreeSet<Span>,
+    written: BTreeMap<Span, Stamp>,
     /// [`Shared::removals`] at the start.
     removal_count: u64,
 }
@@ -154,11 +156,15 @@ impl Pass {
             return Err(Failure::Mended);
         }
         for (span, bytes) in packs {
-            shared.put_tidy_segment(span, bytes).await?;
-            self.written.insert(span);
+            self.written.insert(span, shared.put_tidy_segment(span, bytes).await?);
+        }
+        let Some(chapter) = self.taken.first().map(Span::chapter) else { return Ok(()) };
+        let listed = shared.archive.stamps(chapter).await?;
+        if self.written.iter().any(|(span, stamp)| listed.get(span) != Some(stamp)) {
+            return Err(Failure::Changed);
         }
         for span in std::mem::take(&mut self.taken) {
-            if !self.written.contains(&span) {
+            if !self.written.contains_key(&span) {
                 shared.retire(span).await?;
             }
         }

@@ -4,12 +4,12 @@ use crate::archive::ArchiveError;
 use crate::cache::Cache;
 use crate::pack::Tables;
 use crate::segment::{self, Draft, FRAME_HEAD_BYTES, Frame, Kind, Span, Stretch};
-use crate::{ARCHIVE_TIME_MAX, Shared, packed};
+use crate::{ARCHIVE_TIME_MAX, CodedReader, Shared, packed};
 use bytes::Bytes;
 use hollowmere_protocol::{Certified, Inputs, Receipts, Tick, TickRecord, encode};
 use parking_lot::Mutex;
 use std::sync::Arc;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 /// A pack's tables have 4 MB at peak.
 pub(crate) const TABLES_CACHE_BYTES: usize = 16 << 20;
@@ -37,6 +37,22 @@ pub(crate) struct Frames {
     origin: Origin,
     /// What it took to read and unpack beyond the frames' own bytes.
     pub extra_bytes: usize,
+}
+
+/// A peer's turn to be served, and whose it is. A read for this node itself has none.
+pub(crate) struct Turn<'a>(Option<(&'a Semaphore, Option<SemaphorePermit<'a>>)>);
+
+impl<'a> Turn<'a> {
+    pub async fn take(turns: &'a Semaphore) -> Self {
+        Self(Some((turns, turns.acquire().await.ok())))
+    }
+
+    /// Gives this turn up before it waits for the other.
+    async fn move_to(&mut self, turns: &'a Semaphore) {
+        if self.0.take_if(|(own, _)| !std::ptr::eq(*own, turns)).is_some() {
+            *self = Self::take(turns).await;
+        }
+    }
 }
 
 /// Where a frame was read.
@@ -92,6 +108,17 @@ impl Shared {
         count: u64,
         bytes_max: usize,
     ) -> Result<Frames, NoFrame> {
+        self.read_in(&mut Turn(None), from, count, bytes_max).await
+    }
+
+    /// The same for a peer.
+    pub(crate) async fn read_in<'a>(
+        &'a self,
+        turn: &mut Turn<'a>,
+        from: Tick,
+        count: u64,
+        bytes_max: usize,
+    ) -> Result<Frames, NoFrame> {
         let check = move |(bytes, extra_bytes): Part, origin| async move {
             let world = self.config.founding.id();
             let frames = self.tasks.compute(move || segment::run(&bytes, from, &world)).await;
@@ -100,12 +127,13 @@ impl Shared {
             }
             (!frames.is_empty()).then_some(Frames { frames, origin, extra_bytes })
         };
-        self.read_anywhere(Stretch::of_frames(from, count, bytes_max), check).await
+        self.read_anywhere(turn, Stretch::of_frames(from, count, bytes_max), check).await
     }
 
     /// So many bytes of a tick's record. No checksum covers them, so it takes the first copy that `fits`.
-    pub(crate) async fn read_within(
-        &self,
+    pub(crate) async fn read_within<'a>(
+        &'a self,
+        turn: &mut Turn<'a>,
         tick: Tick,
         offset: usize,
         length: usize,
@@ -116,26 +144,51 @@ impl Shared {
             *cost.lock() += extra_bytes;
             self.tasks.compute(move || (bytes.len() == length && fits(&bytes)).then_some(bytes))
         };
-        let read =
-            self.read_anywhere(Stretch { window, ..Stretch::of_frames(tick, 1, 0) }, check).await;
+        let read = self
+            .read_anywhere(turn, Stretch { window, ..Stretch::of_frames(tick, 1, 0) }, check)
+            .await;
         (read.ok(), cost.into_inner())
     }
 
-    async fn read_anywhere<T, F: Future<Output = Option<T>>>(
-        &self,
+    async fn read_anywhere<'a, T, F: Future<Output = Option<T>>>(
+        &'a self,
+        turn: &mut Turn<'a>,
         stretch: Stretch,
         check: impl Fn(Part, Origin) -> F,
     ) -> Result<T, NoFrame> {
-        match self.read_stretch(stretch, &check).await {
-            Err(_) if self.inventory.lock().coded.contains(stretch.from) => {}
+        let why = match self.read_stretch(stretch, &check).await {
+            Err(why) => why,
             read => return read,
+        };
+        match self.is_in_fragments(stretch.from).await {
+            Some(true) => {}
+            Some(false) => return Err(why),
+            None => return Err(NoFrame::Unreadable),
         }
-        let part = self.tasks.timeout(ARCHIVE_TIME_MAX, self.read_coded(stretch)).await.flatten();
+        let read = async {
+            turn.move_to(&self.serving_coded).await;
+            self.read_coded(stretch).await
+        };
+        let part = self.tasks.timeout(ARCHIVE_TIME_MAX, read).await.flatten();
         check(part.ok_or(NoFrame::Unreadable)?, Origin::Coded).await.ok_or(NoFrame::Unreadable)
     }
 
+    /// This takes no state, since every state may be lost, and a tick is held against its certificate
+    /// anyway. `None` if the archive does not say.
+    pub(crate) async fn is_in_fragments(&self, tick: Tick) -> Option<bool> {
+        if self.inventory.lock().is_coded(tick) {
+            return Some(true);
+        }
+        let fragments = self.fragments.clone();
+        if let Some(is_coded) = fragments.shelf.has_listed_manifest_for(tick) {
+            return Some(is_coded);
+        }
+        let look = self.in_turn(async move { fragments.shelf.has_manifest_for(tick).await });
+        self.tasks.timeout(ARCHIVE_TIME_MAX, look).await??
+    }
+
     async fn read_coded(&self, stretch: Stretch) -> Option<Part> {
-        let reader = self.coded.get()?;
+        let reader = self.coded.get_or_init(|| CodedReader::new(self.fragments.clone()));
         if self.is_within_head(stretch) {
             let certificate = encode(&reader.certificate(stretch.from).await?);
             return Some((

@@ -2,7 +2,7 @@
 
 use crate::pieces::{self, Outline, PIECE_BYTES};
 use crate::segment::{self, Draft, FRAME_HEAD_BYTES};
-use crate::{Shared, read::Frames, read::NoFrame, states};
+use crate::{Shared, read::Frames, read::NoFrame, read::Turn, states};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_network::{Peers, Topic};
@@ -123,12 +123,13 @@ impl Shared {
             Some(self.inventory.lock()).is_some_and(|it| it.listed && it.damaged.is_empty());
         let is_readable = Some(self.log.lock())
             .is_some_and(|log| !log.reach.may_hide(from) && !log.unread.contains_key(&from));
-        let is_coded = self.inventory.lock().coded.contains(from);
-        let (first, read_bytes) = if is_coded || (is_sure && is_readable) {
+        let is_listed = is_sure && is_readable && listed(from) == Some(from);
+        let (first, read_bytes) = if is_listed || self.is_in_fragments(from).await != Some(false) {
+            (Some(from), 0)
+        } else if is_sure && is_readable {
             (listed(from), 0)
         } else {
-            let _turn = self.serving.acquire().await;
-            match self.read(from, 1, 0).await {
+            match self.read_in(&mut Turn::take(&self.serving).await, from, 1, 0).await {
                 Ok(read) => (Some(from), read.frames[0].bytes.len() + read.extra_bytes),
                 Err(NoFrame::Unreadable) => (Some(from), 0),
                 Err(NoFrame::Absent) => (listed(from.saturating_add(1)), 0),
@@ -139,7 +140,12 @@ impl Shared {
     }
 
     /// The records, and how many bytes were read.
-    async fn read_across_files(&self, from: Tick, count: u64) -> (Vec<Bytes>, usize) {
+    async fn read_across_files<'a>(
+        &'a self,
+        turn: &mut Turn<'a>,
+        from: Tick,
+        count: u64,
+    ) -> (Vec<Bytes>, usize) {
         let end = from.saturating_add(count).min(self.newest.borrow().saturating_add(1));
         let (mut records, mut byte_count, mut extra_count) = (Vec::new(), 0, 0);
         for _ in 0..READS_MAX {
@@ -147,7 +153,7 @@ impl Shared {
             if next >= end || byte_count >= SHORT_BYTES {
                 break;
             }
-            let read = self.read(next, end - next, ANSWER_BYTES_MAX - byte_count).await;
+            let read = self.read_in(turn, next, end - next, ANSWER_BYTES_MAX - byte_count).await;
             let Ok(Frames { frames, extra_bytes, .. }) = read else { break };
             extra_count += extra_bytes;
             byte_count += frames.iter().map(|frame| frame.bytes.len()).sum::<usize>();
@@ -161,17 +167,17 @@ impl Shared {
     }
 
     async fn read_for(&self, request: Request, form: Form) -> (Answer, usize) {
-        let _turn = self.serving.acquire().await;
+        let turn = &mut Turn::take(&self.serving).await;
         let inputs_at = Draft::head_bytes(&self.config.founding, request.from) - FRAME_HEAD_BYTES;
         let number = usize::from(request.piece);
         let (offset, length, hash) = match form {
             Form::Certificate => (0, inputs_at, None),
             Form::Piece(hash) => (inputs_at + number * PIECE_BYTES, PIECE_BYTES, Some(hash)),
             Form::State(question) => return self.answer_on_state(request.from, question).await,
-            _ => return self.read_records(request, form).await,
+            _ => return self.read_records(turn, request, form).await,
         };
         let fits = move |bytes: &[u8]| hash.is_none_or(|hash| pieces::hash(number, bytes) == hash);
-        let (read, read_bytes) = self.read_within(request.from, offset, length, fits).await;
+        let (read, read_bytes) = self.read_within(turn, request.from, offset, length, fits).await;
         let read = match read {
             Some(piece) if hash.is_some() => {
                 Some(self.tasks.compute(move || pieces::pack(&piece)).await)
@@ -181,7 +187,12 @@ impl Shared {
         (Answer { newest: Tick(0), pieces: 1, records: Vec::from_iter(read) }, read_bytes)
     }
 
-    async fn read_records(&self, request: Request, form: Form) -> (Answer, usize) {
+    async fn read_records<'a>(
+        &'a self,
+        turn: &mut Turn<'a>,
+        request: Request,
+        form: Form,
+    ) -> (Answer, usize) {
         let cached = self.large_records.lock().get(request.from);
         let (mut records, read_bytes) = match cached {
             // An outline is made by hashing all of the record.
@@ -190,7 +201,7 @@ impl Shared {
             }
             None => {
                 let count = u64::from(request.count).min(ANSWER_TICKS_MAX);
-                self.read_across_files(request.from, count).await
+                self.read_across_files(turn, request.from, count).await
             }
         };
         let first = records.first().cloned().unwrap_or_default();

@@ -109,6 +109,10 @@ impl Seat for Sharer<'_> {
         })
     }
 
+    fn tick(&self) -> Tick {
+        self.handle.recent().newest().map_or(Tick(0), |it| it.certified.tick())
+    }
+
     fn pledge(&self, seat: WitnessId, tick: Tick, sequence: u64, pledge: Pledge) {
         self.submit(seat, tick, sequence, Statement::Pledge(pledge));
     }

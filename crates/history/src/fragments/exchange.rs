@@ -80,7 +80,7 @@ pub(super) enum Source {
 
 /// The coded chapters, as one node or one reader of archives sees them.
 pub struct Fragments {
-    pub(super) shelf: Shelf,
+    pub(crate) shelf: Shelf,
     peers: Mutex<Option<Peers>>,
     pub(super) ports: Option<Peers>,
     pub(super) status: Mutex<Option<super::SharingStatus>>,
@@ -391,7 +391,7 @@ impl Fragments {
         }
     }
 
-    async fn gather(&self, layout: Layout, stripes: Range<u32>) -> Option<Entries> {
+    pub(super) async fn gather(&self, layout: Layout, stripes: Range<u32>) -> Option<Entries> {
         let (entries, run) = (Mutex::new(Entries::new()), Run::of(&layout, stripes));
         let place = &entries;
         let ask = |source, least| async move {

@@ -11,8 +11,8 @@ use super::{
     shelf::Name,
     watch::{self, Failure},
 };
-use crate::{History, Shared, ranges::Ranges};
-use futures::future::join3;
+use crate::{Coded, History, Shared, ranges::Ranges};
+use futures::future::{OptionFuture, join3};
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::{
     Tick, WitnessId,
@@ -28,6 +28,7 @@ use std::{
 use tokio::sync::Notify;
 
 const PAUSE: Duration = Duration::from_secs(1);
+const ERROR_PAUSE: Duration = Duration::from_secs(5);
 /// A pledge that is not certified after so many ticks is signed anew.
 const AGAIN_TICKS: u64 = 12;
 
@@ -35,6 +36,8 @@ const AGAIN_TICKS: u64 = 12;
 pub trait Seat: Send + Sync {
     /// The newest certified state. `None` without one, and until the world has chosen to share.
     fn view(&self) -> Option<View>;
+    /// The tick of that state, whatever the world has chosen, or 0 without one.
+    fn tick(&self) -> Tick;
     /// Signs a pledge for the ticks after `tick`, and hands it in. It may be lost.
     fn pledge(&self, seat: WitnessId, tick: Tick, sequence: u64, pledge: Pledge);
     fn leisure(&self) -> Leisure;
@@ -68,7 +71,10 @@ pub(super) struct Keeper<'a> {
     pub rehearsal_wanted: Notify,
     /// The chapters that this process has coded from its own ticks, and whether each gave its manifest.
     pub coded: Mutex<BTreeMap<u32, bool>>,
-    is_full_archive: bool,
+    /// Whether the archive is another seat's. Each write here would void that seat's checks of its files.
+    pub is_intruder: Mutex<bool>,
+    /// By its setting, or by a note that this process has seen.
+    is_full_archive: Mutex<bool>,
     whole_from: Mutex<Tick>,
 }
 
@@ -93,9 +99,8 @@ impl History {
     /// that too, but gives up no whole chapter. Call this once.
     pub async fn share(&self, seat: &dyn Seat, is_full_archive: bool) -> Infallible {
         let (shared, fragments) = (&*self.shared, &*self.shared.fragments);
-        self.read_coded_from(shared.fragments.clone());
         shared.inventory.lock().refills_coded = is_full_archive;
-        let mut keeper = Keeper {
+        let keeper = &Keeper {
             history: self,
             shared,
             fragments,
@@ -105,33 +110,12 @@ impl History {
             rehearsed: Mutex::default(),
             rehearsal_wanted: Notify::new(),
             coded: Mutex::default(),
-            is_full_archive,
+            is_intruder: Mutex::default(),
+            is_full_archive: Mutex::new(is_full_archive),
             whole_from: Mutex::new(Tick(1)),
         };
-        let evidence = keeper.evidence(keeper.view().await);
-        let (tick, terms) = (evidence.tick, evidence.sharing.terms);
-        // The note may have been copied in from a cheat's archive. A true one is at most one chapter
-        // ahead of the pledges, since each deletion waits for the pledge that followed the last.
-        let end_max = (plan::given_up_end(&evidence) + 1).min(plan::old_end(tick, terms));
-        let noted = fragments.shelf.whole_from().await.unwrap_or(Tick(1));
-        keeper.set_whole_from(noted.min(terms.first_tick(end_max)));
-        keeper.is_full_archive = loop {
-            match fragments.shelf.is_full_archive(is_full_archive).await {
-                Some(is_full_archive) => break is_full_archive,
-                None => keeper.rest(1).await,
-            }
-        };
-        fragments.shelf.list_all().await;
-        let (keeper, paced_at) = (&keeper, shared.tasks.now());
-        let mut rounds = Rounds { tick, listed_in: tick, paced_at, ..Rounds::default() };
-        let keep = async {
-            loop {
-                keeper.round(&mut rounds).await;
-                keeper.rest(1).await;
-            }
-        };
-        let watch = join3(watch::challenge(keeper), watch::scrub(keeper), watch::rehearse(keeper));
-        join3(keep, make::run(keeper), watch).await.0
+        let note = OptionFuture::from(is_full_archive.then(|| keeper.note_full_archive()));
+        join3(keeper.run(), keeper.presume_while_behind(), note).await.0
     }
 
     /// `None` unless this node shares history.
@@ -141,6 +125,69 @@ impl History {
 }
 
 impl Keeper<'_> {
+    async fn run(&self) -> Infallible {
+        let evidence = self.evidence(self.view().await);
+        let (tick, terms, shelf) = (evidence.tick, evidence.sharing.terms, &self.fragments.shelf);
+        // The note may have been copied in from a cheat's archive. A true one is at most one chapter
+        // ahead of the pledges, since each deletion waits for the pledge that followed the last.
+        let end_max = (plan::given_up_end(&evidence) + 1).min(plan::old_end(tick, terms));
+        let noted = shelf.whole_from().await.flatten().unwrap_or(Tick(1));
+        self.set_whole_from(noted.min(terms.first_tick(end_max)));
+        shelf.list_all().await;
+        let paced_at = self.shared.tasks.now();
+        let mut rounds = Rounds { tick, listed_in: tick, paced_at, ..Rounds::default() };
+        let keep = async {
+            loop {
+                self.round(&mut rounds).await;
+                self.rest(1).await;
+            }
+        };
+        let watch = join3(watch::challenge(self), watch::scrub(self), watch::rehearse(self));
+        join3(keep, make::run(self), watch).await.0
+    }
+
+    /// Long before the world chooses, since the setting may be lost by then. The archive may be
+    /// wiped or exchanged meanwhile, so the note is looked after.
+    async fn note_full_archive(&self) -> Infallible {
+        let Shared { tasks, config, .. } = self.shared;
+        loop {
+            let is_noted = self.fragments.shelf.note_full_archive().await.is_some();
+            tasks.sleep(if is_noted { config.scrub_pause } else { ERROR_PAUSE }).await;
+        }
+    }
+
+    /// A state that is older than a deletion cannot vouch for it, and may need those very ticks. So until
+    /// the state has caught up with history, the archive's own note says which ticks are in fragments.
+    /// Nothing is pledged, deleted or told to a leaver on that word.
+    async fn presume_while_behind(&self) -> Option<()> {
+        let Shared { tasks, inventory, .. } = self.shared;
+        let (newest, shelf) = (self.history.newest(), &self.fragments.shelf);
+        let end = loop {
+            if let Some(noted) = shelf.whole_from().await {
+                let end = noted.filter(|&end| end > Tick(1))?;
+                if let Some(is_coded) = shelf.has_manifest_for(end - 1).await {
+                    break is_coded.then_some(end)?;
+                }
+            }
+            tasks.sleep(ERROR_PAUSE).await;
+        };
+        // A false note must not name a tick that no state will reach.
+        while end > newest && self.fragments.certificate(end - 1).await.is_none() {
+            (self.seat.tick() < newest.max(Tick(1))).then_some(())?;
+            tasks.sleep(ERROR_PAUSE).await;
+        }
+        inventory.lock().presumed_end = end;
+        while self.seat.tick() < newest.max(end) {
+            tasks.sleep(PAUSE).await;
+        }
+        if let Some(view) = self.seat.view() {
+            let terms = view.sharing.terms;
+            self.give_up_before(plan::given_up_end(&self.evidence(view)), terms);
+        }
+        inventory.lock().presumed_end = Tick(0);
+        Some(())
+    }
+
     pub async fn view(&self) -> View {
         loop {
             match self.seat.view() {
@@ -192,7 +239,7 @@ impl Keeper<'_> {
             pledges,
             failing: failing.map(|(&seat, _)| seat).collect(),
             has_error: self.error().is_some(),
-            is_full_archive: self.is_full_archive,
+            is_full_archive: *self.is_full_archive.lock(),
             signed: None,
             is_live: false,
             rehearsed_end: 0,
@@ -237,11 +284,14 @@ impl Keeper<'_> {
             self.fragments.shelf.list_all().await;
         }
         let is_owner = self.claim_archive().await.is_some();
+        // After an error, nothing is deleted in this round.
+        let is_noted = self.fragments.shelf.is_full_archive().await == Some(true);
+        *self.is_full_archive.lock() |= is_noted;
         let (view, now) = (self.view().await, self.shared.tasks.now());
         let is_live = view.is_current && view.tick > std::mem::replace(&mut rounds.tick, view.tick);
-        self.shared.inventory.lock().refills_coded =
-            self.is_full_archive || !view.limits.has_enough_seats;
         let evidence = self.evidence(view);
+        self.shared.inventory.lock().refills_coded =
+            evidence.is_full_archive || !evidence.limits.has_enough_seats;
         self.give_up_before(plan::given_up_end(&evidence), terms);
 
         let next = self.next_whole_chapter(rounds, terms);
@@ -274,11 +324,10 @@ impl Keeper<'_> {
     async fn claim_archive(&self) -> Option<()> {
         let (View { seat, keys, .. }, shelf) = (self.view().await, &self.fragments.shelf);
         let (own, owner) = (keys[usize::from(seat?)], shelf.owner().await?);
-        if owner == Some(own) {
-            return Some(());
-        }
-        let Some(other) = keys.iter().position(|&key| Some(key) == owner) else {
-            return shelf.put_owner(own).await;
+        let other = keys.iter().position(|&key| key != own && Some(key) == owner);
+        *self.is_intruder.lock() = other.is_some();
+        let Some(other) = other else {
+            return if owner == Some(own) { Some(()) } else { shelf.put_owner(own).await };
         };
         shelf.note_error(format!(
             "this archive is that of seat {other}; give each seat its own `archive`, or if it is a \
@@ -296,8 +345,12 @@ impl Keeper<'_> {
     ) -> Option<Keep> {
         let (terms, shelf) = (evidence.sharing.terms, &self.fragments.shelf);
         let kept = |chapter| Some((chapter, rules::verdict(evidence, chapter, Held::Whole).err()?));
-        let (end, why) =
+        let (mut end, mut why) =
             (rounds.deleted_end..).find_map(kept).expect("the newest chapter is young");
+        if end > next && !watch::can_be_restored(self, terms, next, |_, _| true).await {
+            *self.rehearsed.lock() = None;
+            (end, why) = (next.max(rounds.deleted_end), Keep::Unrehearsed);
+        }
         if end > rounds.let_go_end {
             let whole_from = terms.first_tick(end.max(self.whole_from(terms)));
             let Some(()) = shelf.put_whole_from(whole_from).await else { return Some(Keep::Error) };
@@ -332,16 +385,23 @@ impl Keeper<'_> {
         let plan = Plan::new(evidence, &stock, self.whole_from(terms))?;
         for first in shelf.chapters() {
             let chapter = terms.chapter_of(first);
-            for (name, ..) in shelf.files(first) {
-                if let Name::Fragment(code, number, _) = name
-                    && !plan.keeps(chapter, code, number)
-                    && rules::verdict(evidence, chapter, Held::Fragment(code, number)).is_ok()
-                {
-                    // The evidence must not grow old, however much there is to delete.
-                    let is_fresh = self.shared.tasks.now() - began_at < self.beat(terms);
-                    (is_fresh && self.error().is_none()).then_some(())?;
-                    shelf.delete(first, name).await?;
-                }
+            let stays = |code, number| plan.keeps(chapter, code, number);
+            let may_go = |name: &Name| {
+                matches!(*name, Name::Fragment(code, number, _) if !stays(code, number)
+                    && rules::verdict(evidence, chapter, Held::Fragment(code, number)).is_ok())
+            };
+            let spare =
+                Vec::from_iter(shelf.files(first).into_iter().map(|it| it.0).filter(may_go));
+            // The evidence must not grow old, however much there is to delete.
+            let is_fresh = || self.shared.tasks.now() - began_at < self.beat(terms);
+            if spare.is_empty()
+                || !(is_fresh() && watch::can_be_restored(self, terms, chapter, stays).await)
+            {
+                continue;
+            }
+            for name in spare {
+                (is_fresh() && self.error().is_none()).then_some(())?;
+                shelf.delete(first, name).await?;
             }
         }
         Some(())

@@ -42,7 +42,8 @@ pub(super) async fn run(keeper: &Keeper<'_>) -> Infallible {
     let (budget, tried) = (keeper.shared.mend_budget(), BTreeSet::new());
     let mut maker = Maker { keeper, budget, leaver: None, seek_at: Instant::default(), tried };
     loop {
-        if maker.work_for_a_beat().await {
+        let is_intruder = *keeper.is_intruder.lock();
+        if is_intruder || maker.work_for_a_beat().await {
             maker.tried.clear();
             keeper.rest(1).await;
         }

@@ -18,7 +18,7 @@ use hollowmere_protocol::{
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
+    ops::{Range, RangeBounds},
     sync::Arc,
 };
 
@@ -28,7 +28,7 @@ const CHECKSUM: Domain = Domain::named("hollowmere/shared-file");
 
 /// A file in a chapter's folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Name {
+pub(crate) enum Name {
     Manifest(Code),
     Certificates,
     /// The part of a fragment that is made of the pack with this first tick.
@@ -64,7 +64,7 @@ impl Name {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Health {
+pub(crate) enum Health {
     Unchecked,
     Sound,
     Damaged,
@@ -84,7 +84,7 @@ impl Chapter {
 }
 
 /// A chapter is named by its first tick.
-pub(super) struct Shelf {
+pub(crate) struct Shelf {
     archive: Archive,
     world: Hash,
     /// `None` until the folders were first listed.
@@ -145,9 +145,9 @@ impl Shelf {
         self.noted(self.archive.put_file(&path, bytes.into()).await).map(drop)
     }
 
-    /// The tick before which this node has given up whole copies, if that can be read.
-    pub async fn whole_from(&self) -> Option<Tick> {
-        self.note(self.note_path("whole-from")).await?
+    /// The tick before which this node has given up whole copies. `None` after an error.
+    pub async fn whole_from(&self) -> Option<Option<Tick>> {
+        self.note(self.note_path("whole-from")).await
     }
 
     pub async fn put_whole_from(&self, tick: Tick) -> Option<()> {
@@ -156,12 +156,15 @@ impl Shelf {
 
     /// An archive stays a full one until its operator removes the note, so that a lost setting deletes
     /// nothing. `None` after an error.
-    pub async fn is_full_archive(&self, is_set: bool) -> Option<bool> {
-        let path = self.note_path("full-archive");
-        if is_set {
-            return self.put_note(path, ()).await.map(|()| true);
+    pub async fn is_full_archive(&self) -> Option<bool> {
+        Some(self.noted(self.archive.get_file(&self.note_path("full-archive")).await)?.is_some())
+    }
+
+    pub async fn note_full_archive(&self) -> Option<()> {
+        match self.is_full_archive().await {
+            Some(true) => Some(()),
+            _ => self.put_note(self.note_path("full-archive"), ()).await,
         }
-        Some(self.noted(self.archive.get_file(&path).await)?.is_some())
     }
 
     /// The witness that pledges these fragments. `None` after an error.
@@ -241,17 +244,37 @@ impl Shelf {
         manifests
     }
 
+    /// `None` after an error.
+    pub async fn has_manifest_for(&self, tick: Tick) -> Option<bool> {
+        self.last_chapter_by(tick).await?;
+        self.has_listed_manifest_for(tick)
+    }
+
+    /// The same without a read. `None` if it takes one.
+    pub fn has_listed_manifest_for(&self, tick: Tick) -> Option<bool> {
+        let chapter = self.folders.lock().as_ref()?.range(..=tick).next_back().copied();
+        let Some(chapter) = chapter else { return Some(false) };
+        let chapters = self.chapters.lock();
+        Some(chapters.get(&chapter)?.manifests.values().any(|(_, it)| it.last() >= tick))
+    }
+
     /// Those of the last chapter that starts no later than this tick.
     pub async fn last_manifests_by(&self, tick: Tick) -> Option<Vec<Arc<Manifest>>> {
+        let chapter = self.last_chapter_by(tick).await??;
+        let chapters = self.chapters.lock();
+        Some(chapters.get(&chapter)?.manifests.values().map(|it| it.1.clone()).collect())
+    }
+
+    /// Lists that chapter if need be. `None` after an error.
+    async fn last_chapter_by(&self, tick: Tick) -> Option<Option<Tick>> {
         if self.folders.lock().is_none() {
             self.list_folders().await?;
         }
-        let chapter = *self.folders.lock().as_ref()?.range(..=tick).next_back()?;
-        if !self.chapters.lock().contains_key(&chapter) {
+        let chapter = self.folders.lock().as_ref()?.range(..=tick).next_back().copied();
+        if let Some(chapter) = chapter.filter(|it| !self.chapters.lock().contains_key(it)) {
             self.list(chapter).await?;
         }
-        let chapters = self.chapters.lock();
-        Some(chapters.get(&chapter)?.manifests.values().map(|it| it.1.clone()).collect())
+        Some(chapter)
     }
 
     pub fn manifest(&self, chapter: Tick, code: Code) -> Option<(Hash, Arc<Manifest>)> {
@@ -283,8 +306,18 @@ impl Shelf {
     }
 
     pub fn stock(&self, terms: Terms) -> Stock {
+        self.stock_in(terms, ..)
+    }
+
+    /// That of one chapter, after a new listing. `None` after an error.
+    pub async fn stock_anew(&self, terms: Terms, chapter: Tick) -> Option<Stock> {
+        self.list(chapter).await?;
+        Some(self.stock_in(terms, chapter..=chapter))
+    }
+
+    fn stock_in(&self, terms: Terms, chapters: impl RangeBounds<Tick>) -> Stock {
         let mut stock = Stock::new();
-        for (&first, chapter) in self.chapters.lock().iter() {
+        for (&first, chapter) in self.chapters.lock().range(chapters) {
             for name in chapter.files.keys().filter(|_| chapter.is_sound(Name::Certificates)) {
                 if let &Name::Fragment(code, number, pack) = name
                     && pack == first

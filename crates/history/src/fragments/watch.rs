@@ -12,9 +12,12 @@ use super::{
 use crate::{CodedReader, archive::Stamp, mend::TICK_COST_BYTES};
 use futures::future::join_all;
 use hollowmere_host::{Budget, time::Instant};
-use hollowmere_protocol::{Certificate, Tick, WitnessId, decode, pledge::Code};
+use hollowmere_protocol::{
+    Certificate, Tick, WitnessId, decode,
+    pledge::{Code, Terms},
+};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
-use std::convert::Infallible;
+use std::{collections::BTreeSet, convert::Infallible};
 
 /// A seat is challenged so often in a day, or else once in each round.
 const CHALLENGES_PER_DAY: u32 = 144;
@@ -153,6 +156,29 @@ async fn read_back(keeper: &Keeper<'_>, number: u32) -> Option<()> {
     Some(())
 }
 
+/// The look just before a copy of a chapter goes, since pledges and the rehearsal may be hours old. This
+/// seat must still have a fragment that `stays`, and the seats must give enough blocks in its code.
+pub(super) async fn can_be_restored(
+    keeper: &Keeper<'_>,
+    terms: Terms,
+    chapter: u32,
+    stays: impl Fn(Code, u16) -> bool,
+) -> bool {
+    let (fragments, first) = (keeper.fragments, terms.first_tick(chapter));
+    let stock = fragments.shelf.stock_anew(terms, first).await.unwrap_or_default().into_iter();
+    let codes = stock.filter(|&(_, code, number)| stays(code, number)).map(|(_, code, _)| code);
+    let mut chance = StdRng::seed_from_u64(keeper.shared.salt ^ first.0);
+    for code in BTreeSet::from_iter(codes) {
+        let manifest = fragments.shelf.manifest(first, code);
+        if let Some(layout) = manifest.and_then(|(_, it)| it.layouts().choose(&mut chance))
+            && fragments.gather(layout, 0..1).await.is_some()
+        {
+            return true;
+        }
+    }
+    false
+}
+
 /// Reads a file from the disk, and finds it sound or damaged. Returns what that cost, counted as bytes.
 pub(super) async fn check(keeper: &Keeper<'_>, chapter: Tick, name: Name, stamp: Stamp) -> usize {
     let shelf = &keeper.fragments.shelf;
@@ -178,7 +204,7 @@ pub(super) async fn check(keeper: &Keeper<'_>, chapter: Tick, name: Name, stamp:
     };
     if !keeper.at_leisure(is_sound).await {
         shelf.condemn(chapter, name, stamp).await;
-    } else if !was_sound {
+    } else if !was_sound && !*keeper.is_intruder.lock() {
         // What somebody else has put here may be in the page cache alone.
         shelf.put(chapter, name, bytes).await;
     }

@@ -389,6 +389,23 @@ fn a_file_that_could_not_be_read_for_a_moment_gives_its_ticks_back() {
 }
 
 #[test]
+fn a_file_that_reads_again_is_claimed_and_served_although_it_has_the_newest_ticks() {
+    let chain = Chain::new(50, |_| 10);
+    simulate(|context| async move {
+        let history = start_with_an_unreadable_file(&context, &chain).await;
+        history.mend_from(&peers_of(&[]));
+        let itself = peers_of(std::slice::from_ref(&history));
+        for second in 0..60 {
+            let lacks = hollowmere_history::lacks(&itself, 0, Tick(50)).await;
+            assert_eq!(lacks, Some(false), "after {second} s");
+            seconds(&context, 1).await;
+        }
+        assert_eq!((history.newest(), history.held_through(Tick(0))), (Tick(50), Tick(50)));
+        assert_eq!(history.status().unreadable_files, 0);
+    });
+}
+
+#[test]
 fn a_file_that_stays_unreadable_is_never_removed() {
     let chain = Chain::new(1_500, |_| 0);
     // A clock that is behind says that no tick is due yet.

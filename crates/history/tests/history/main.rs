@@ -9,6 +9,7 @@ mod log;
 mod minio;
 mod packs;
 mod pieces;
+mod removals;
 mod resized;
 mod seams;
 

@@ -1,12 +1,13 @@
 //! What befalls a world that shares three chapters.
 
 use super::world::{LAST, TERMS, World};
-use crate::{Chain, peers_of, simulate};
-use commonware_runtime::Supervisor;
-use hollowmere_history::{Archive, CodedReader, fragments, lacks, newest_of};
+use crate::{Chain, NONE, peers_of, simulate};
+use commonware_runtime::{Clock, Supervisor};
+use futures::future::{join, join_all};
+use hollowmere_history::{Archive, CodedReader, fragments, lacks, newest_of, whole_through};
 use hollowmere_host::Tasks;
 use hollowmere_protocol::{Domain, Tick, encode, pledge::Sharing};
-use std::{fs, path::Path};
+use std::{fs, path::Path, time::Duration};
 
 fn sealed(body: &[u8]) -> Vec<u8> {
     [b"HMSHARE1", &Domain::named("hollowmere/shared-file").hash(body).0[..], body].concat()
@@ -221,6 +222,120 @@ fn a_full_archive_keeps_everything_even_without_its_setting_and_refills_after_a_
         world.full_archives.insert(0);
         world.start(0);
         world.until_whole(0).await;
+    });
+}
+
+#[test]
+fn a_full_archive_keeps_everything_if_its_setting_is_lost_before_the_world_chooses() {
+    simulate(|context| async move {
+        let mut world = World::stopped(context, 16).await;
+        let sharing = world.state.lock().sharing.take();
+        world.full_archives.insert(0);
+        (0..16).for_each(|node| world.start(node));
+        world.tick().await;
+        world.kill(0);
+        world.full_archives.clear();
+        world.start(0);
+        world.state.lock().sharing = sharing;
+        world.until_each_has(1..16, 0, 3).await;
+        world.days(3).await;
+        assert_eq!(world.counts(0).await, (3, 3));
+    });
+}
+
+/// As when the archive's disk is mounted after the start.
+#[test]
+fn a_full_archive_keeps_everything_if_its_note_shows_only_after_the_start() {
+    simulate(|context| async move {
+        let world = World::new(context, 16).await;
+        world.tick().await;
+        let name =
+            format!("fragments/full-archive.{:.8}.note", world.chain.committee.founding.id());
+        world.archives[0].put_file(&name, sealed(&[]).into()).await.unwrap();
+        world.until_each_has(1..16, 0, 3).await;
+        world.days(3).await;
+        assert_eq!(world.counts(0).await, (3, 3));
+    });
+}
+
+/// The fragments vanish between the rehearsal and the chapter's turn, at one tick after another.
+#[test]
+fn a_whole_chapter_goes_only_while_its_fragments_are_there() {
+    for delay in 0..12 {
+        simulate(|context| async move {
+            let mut world = World::new(context, 16).await;
+            let has_begun = async || world.status(0).whole_from > Tick(1);
+            world.until("the first chapter goes", has_begun).await;
+            for _ in 0..delay {
+                world.tick().await;
+            }
+            let is_shared = world.counts(0).await.0 == 0;
+            for node in 0..16 {
+                for name in world.files(node, "000000000020.").await {
+                    world.archives[node].delete_file(&name).await.unwrap();
+                }
+            }
+            world.days(2).await;
+            // So that nothing comes from a cache.
+            world.kill(0);
+            world.start(0);
+            world.tick().await;
+            let absent = world.chain.absent(&world.history(0), 24..=LAST).await;
+            assert!(is_shared || absent.is_empty(), "{absent:?} are lost after {delay} ticks");
+        });
+    }
+}
+
+#[test]
+fn seats_without_a_state_or_with_an_old_one_read_and_claim_shared_ticks_and_fetch_none_whole() {
+    for (tick, has_chosen) in [(0, false), (12, true)] {
+        simulate(|context| async move {
+            let mut world = World::new(context, 16).await;
+            world.until_each_has(0..16, 0, 3).await;
+            (0..16).for_each(|node| world.kill(node));
+            {
+                let state = &mut *world.state.lock();
+                (state.tick, state.is_halted) = (Tick(tick), true);
+                state.sharing.take_if(|_| !has_chosen);
+                state.seats.iter_mut().for_each(|seat| seat.1 = None);
+            }
+            // This seat has only its manifests to go by.
+            let note = &world.files(1, "whole-from").await[0];
+            world.archives[1].delete_file(note).await.unwrap();
+            (0..16).for_each(|node| world.start(node));
+            world.tick().await;
+            for history in [0, 1].map(|node| world.history(node)) {
+                assert_eq!(world.chain.absent(&history, 1..=LAST).await, NONE);
+                assert_eq!(lacks(&peers_of(&[history]), 0, Tick(5)).await, Some(false));
+            }
+            world.days(2).await;
+            assert_eq!(world.history(0).held_through(Tick(0)), Tick(LAST + 3));
+            assert_eq!(world.counts(0).await, (0, 3));
+            let itself = peers_of(&[world.history(0)]);
+            assert_eq!(whole_through(&itself, 0).await, Some(Tick(0)), "no state vouches for it");
+        });
+    }
+}
+
+#[test]
+fn readers_who_wait_for_fragments_hold_up_no_answer_from_the_disk() {
+    simulate(|context| async move {
+        let mut world = World::new(context, 16).await;
+        world.until_each_has(0..16, 0, 3).await;
+        (0..16).for_each(|node| world.kill(node));
+        world.start(0);
+        world.tick().await;
+        let history = world.history(0);
+        let ask = |tick: u64| history.answer(encode(&(Tick(tick), 1u16, 0u16, false)).into());
+        let readers = join_all((1..=LAST).map(ask));
+        let newest = async {
+            world.context.sleep(Duration::from_secs(1)).await;
+            let began_at = world.context.current();
+            assert!(ask(LAST + 3).await.ends_with(&encode(&*world.chain.at(LAST + 3))));
+            world.context.current().duration_since(began_at).unwrap()
+        };
+        let took = join(readers, newest).await.1;
+        assert!(took < Duration::from_secs(1), "it took {took:?} of simulated time");
     });
 }
 

@@ -69,6 +69,10 @@ impl Seat for Witness {
         })
     }
 
+    fn tick(&self) -> Tick {
+        self.0.lock().tick
+    }
+
     fn pledge(&self, seat: WitnessId, tick: Tick, sequence: u64, value: Pledge) {
         let recorded = &mut self.0.lock().seats[usize::from(seat)].1;
         assert_eq!(sequence, recorded.as_ref().map_or(0, |last| last.sequence + 1));
