@@ -52,6 +52,10 @@ pub enum ArchiveError {
     #[error("{0} is neither a folder nor an s3://bucket/prefix")]
     Location(String),
     #[error(
+        "a bucket's prefix cannot be {0}; write {1}, or choose one of letters, digits, - and _"
+    )]
+    Prefix(String, String),
+    #[error(
         "S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment, since no profile is \
          read; to use this machine's role instead, set AWS_METADATA_ENDPOINT"
     )]
@@ -294,9 +298,12 @@ impl WorldArchive {
 
     /// Removes what interrupted writes have left in a folder. Their sources were kept.
     pub async fn sweep_drafts(&self, chapters: BTreeSet<u64>) -> Result<(), ArchiveError> {
-        let tag = format!(".{:.8}.", self.world);
-        let mut folders =
-            chapters.into_iter().map(chapter_name).chain([HANDOVERS.into(), INPUTS.into()]);
+        let folders = chapters.into_iter().map(chapter_name);
+        self.sweep_folders(folders.chain([HANDOVERS.into(), INPUTS.into()]).collect()).await
+    }
+
+    pub async fn sweep_folders(&self, folders: Vec<String>) -> Result<(), ArchiveError> {
+        let (tag, mut folders) = (format!(".{:.8}.", self.world), folders.into_iter());
         self.in_folder(move |root| {
             folders
                 .try_for_each(|it| folder::sweep_drafts(&root.join(it), |name| name.contains(&tag)))

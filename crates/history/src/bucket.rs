@@ -2,7 +2,7 @@
 
 use crate::archive::ArchiveError;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
-use object_store::{ClientConfigKey, ObjectStore, prefix::PrefixStore};
+use object_store::{ClientConfigKey, ObjectStore, path::Path, prefix::PrefixStore};
 use std::sync::Arc;
 
 /// A download goes on where its 30 s ran out, but an upload starts again. This is enough for a
@@ -15,8 +15,25 @@ pub(crate) fn open(
     given: AmazonS3Builder,
 ) -> Result<[Arc<dyn ObjectStore>; 2], ArchiveError> {
     let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+    let prefix = literal(prefix)?;
     let [usual, uploads] = settings(given.with_bucket_name(bucket))?;
-    Ok([usual.build()?, uploads.build()?].map(|it| Arc::new(PrefixStore::new(it, prefix)) as _))
+    Ok([usual.build()?, uploads.build()?]
+        .map(|it| Arc::new(PrefixStore::new(it, prefix.clone())) as _))
+}
+
+/// The keys begin with the very prefix that was named. One with signs that are not safe in every store is
+/// refused, and the error names its escaped form, which is taken as it is.
+fn literal(prefix: &str) -> Result<Path, ArchiveError> {
+    let prefix = prefix.trim_matches('/');
+    let is_escape = |rest: &str| {
+        rest.as_bytes()
+            .get(..2)
+            .is_some_and(|it| it.iter().all(|it| b"0123456789ABCDEF".contains(it)))
+    };
+    let plain = prefix.replace('%', "");
+    let is_safe = prefix.split('%').skip(1).all(is_escape) && Path::from(&*plain).as_ref() == plain;
+    let refusal = || ArchiveError::Prefix(prefix.into(), Path::from(prefix).into());
+    Path::parse(prefix).ok().filter(|_| is_safe).ok_or_else(refusal)
 }
 
 /// Given no credentials, the library would ask the cloud's metadata service for the machine's role.
@@ -68,6 +85,26 @@ mod tests {
             &[("AWS_SKIP_SIGNATURE", "true")],
         ] {
             assert!(given(taken).is_ok(), "{taken:?}");
+        }
+    }
+
+    #[test]
+    fn a_prefix_is_used_as_it_is_or_refused_with_one_that_leads_to_the_same_objects_as_before() {
+        let open = |prefix: &str| {
+            let place = format!("bucket/{prefix}");
+            open(&place, given(&KEY).unwrap()[0].clone()).map(|[it, _]| it.to_string())
+        };
+        for prefix in ["", "ada", "worlds/ada-1_2.x"] {
+            assert_eq!(
+                open(&format!("{prefix}/")).unwrap(),
+                format!("PrefixObjectStore({prefix})")
+            );
+        }
+        for (prefix, escaped) in
+            [("~åsa", "%7E%C3%A5sa"), ("100%", "100%25"), ("a//b", "a/b"), ("./a", "%2E/a")]
+        {
+            assert!(open(prefix).is_err_and(|it| it.to_string().contains(escaped)), "{prefix}");
+            assert_eq!(open(escaped).unwrap(), format!("PrefixObjectStore({escaped})"));
         }
     }
 

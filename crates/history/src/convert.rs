@@ -46,7 +46,9 @@ impl Shared {
 
     /// Removes a segment whose ticks are kept in another way. To find it gone is no damage.
     pub(crate) async fn retire(&self, span: Span) -> Result<(), ArchiveError> {
-        self.inventory.lock().retire(span);
+        if self.inventory.lock().retire(span) {
+            self.damage_changed.notify_one();
+        }
         self.archive.delete(span).await.inspect_err(|_| self.inventory.lock().unretire(span))
     }
 }

@@ -13,11 +13,12 @@ use object_store::{
     local::LocalFileSystem, path::Path,
 };
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::{fmt, sync::Arc};
 
-/// Buffers, offsets and lengths are multiples of this.
+/// Buffers, offsets and lengths are multiples of this. A disk with larger sectors may refuse that.
 const BLOCK_BYTES: usize = 4096;
 /// Fits in a core's cache.
 const WRITE_BYTES: usize = 1 << 20;
@@ -136,33 +137,35 @@ fn new_draft(path: &std::path::Path) -> io::Result<(File, PathBuf)> {
     }
 }
 
-fn write(mut file: File, parts: &PutPayload) -> io::Result<()> {
-    bypass_cache(&file);
+fn write(file: File, parts: &PutPayload) -> io::Result<()> {
+    bypass_cache(&file, true);
+    let write_at = |bytes: &[u8], offset| or_cached(&file, || file.write_all_at(bytes, offset));
     let length = parts.content_length();
     let room = length.next_multiple_of(BLOCK_BYTES).min(WRITE_BYTES);
     let (mut memory, start) = aligned(room);
-    let (buffer, mut filled) = (&mut memory[start..start + room], 0);
+    let (buffer, mut filled, mut offset) = (&mut memory[start..start + room], 0, 0);
     for mut part in parts.iter().map(|part| &part[..]) {
         while !part.is_empty() {
             filled += part.read(&mut buffer[filled..])?;
             if filled == room {
-                file.write_all(buffer)?;
-                filled = 0;
+                write_at(buffer, offset)?;
+                (filled, offset) = (0, offset + room as u64);
             }
         }
     }
-    file.write_all(&buffer[..filled.next_multiple_of(BLOCK_BYTES)])?;
+    write_at(&buffer[..filled.next_multiple_of(BLOCK_BYTES)], offset)?;
     file.set_len(length as u64)?;
     file.sync_all()
 }
 
 /// Short if the file has shrunk.
-fn read(mut file: &File, length: usize) -> io::Result<Bytes> {
-    bypass_cache(file);
+fn read(file: &File, length: usize) -> io::Result<Bytes> {
+    bypass_cache(file, true);
     let room = length.next_multiple_of(BLOCK_BYTES);
     let ((mut memory, start), mut filled) = (aligned(room), 0);
     while filled < length {
-        match file.read(&mut memory[start + filled..start + room]) {
+        match or_cached(file, || Read::read(&mut &*file, &mut memory[start + filled..start + room]))
+        {
             Ok(0) => break,
             Ok(count) => filled += count,
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
@@ -180,9 +183,23 @@ fn aligned(length: usize) -> (Vec<u8>, usize) {
 }
 
 /// Only advice: where the file system refuses it, the same calls go through the cache.
-fn bypass_cache(_file: &File) {
+fn bypass_cache(_file: &File, _is_bypassed: bool) {
     #[cfg(target_os = "linux")]
-    let _ = rustix::fs::fcntl_setfl(_file, rustix::fs::OFlags::DIRECT);
+    {
+        use rustix::fs::{OFlags, fcntl_setfl};
+        let _ = fcntl_setfl(_file, if _is_bypassed { OFlags::DIRECT } else { OFlags::empty() });
+    }
+}
+
+/// A file system may take the advice, and then refuse a call that does not fit its sectors.
+fn or_cached<T>(file: &File, mut call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    match call() {
+        Err(error) if error.kind() == ErrorKind::InvalidInput => {
+            bypass_cache(file, false);
+            call()
+        }
+        result => result,
+    }
 }
 
 #[cfg(test)]

@@ -15,6 +15,9 @@ const NOTE: Domain = Domain::named("hollowmere/note");
 pub(crate) enum Note {
     Seams = 1,
     Reach = 2,
+    Scrub = 3,
+    FragmentScrub = 4,
+    Damage = 5,
 }
 
 impl Note {

@@ -35,6 +35,14 @@ struct Head {
     part_count: u32,
 }
 
+impl Head {
+    /// Gives the count of parts too.
+    fn verify(bytes: &[u8], founding: &Founding) -> Option<(Certified, u32)> {
+        let head = decode::<Self>(bytes).ok().filter(|head| head.magic == MAGIC)?;
+        Some((head.certificate.verify(founding).ok()?, head.part_count))
+    }
+}
+
 /// A question about the state of some tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) enum Question {
@@ -69,18 +77,23 @@ impl Archive {
     /// Empty if there is no such thing.
     async fn answer_on_state(
         &self,
-        world: &Hash,
+        founding: &Founding,
         tick: Tick,
         question: Question,
     ) -> Result<Bytes, ArchiveError> {
+        let world = &founding.id();
         if let Question::Part { number, offset } = question {
             let range = u64::from(offset)..u64::from(offset) + ANSWER_BYTES_MAX as u64;
             return self.get_file_range(&part_name(world, tick, number), range).await;
         }
         for tick in self.state_ticks(world).await?.into_iter().filter(|&it| it <= tick) {
-            if let Some(head) = self.state_head(world, tick).await? {
+            let Some(head) = self.state_head(world, tick).await? else { continue };
+            // The asker could not tell which state is damaged, and so could ask for no earlier one.
+            if Head::verify(&head, founding).is_some_and(|(certified, _)| certified.tick() == tick)
+            {
                 return Ok(head);
             }
+            tracing::warn!(tick = tick.0, "an archived state's head is damaged; passing over it");
         }
         Ok(Bytes::new())
     }
@@ -89,9 +102,9 @@ impl Archive {
 impl Shared {
     /// The answer, and what it cost. A listing counts as a full answer, since a bucket charges for it.
     pub(crate) async fn answer_on_state(&self, tick: Tick, question: Question) -> (Answer, usize) {
-        let (archive, world) = (self.config.archive.clone(), self.config.founding.id());
+        let (archive, founding) = (self.config.archive.clone(), self.config.founding.clone());
         let read =
-            self.in_turn(async move { archive.answer_on_state(&world, tick, question).await });
+            self.in_turn(async move { archive.answer_on_state(&founding, tick, question).await });
         let read = self.tasks.timeout(ARCHIVE_TIME_MAX, read).await.flatten().and_then(Result::ok);
         let cost = read
             .as_ref()
@@ -162,6 +175,8 @@ pub enum StateError {
     Archive(#[from] ArchiveError),
     #[error("the node does not answer")]
     Silent,
+    #[error("the node gives a head that is damaged or false")]
+    Head,
     #[error("part {0} is missing or too large")]
     Part(u32),
 }
@@ -180,19 +195,24 @@ impl StateSource {
         founding: &Founding,
         tick: Tick,
     ) -> Result<Option<ArchivedState>, StateError> {
-        let head = decode::<Head>(&self.ask(&founding.id(), tick, Question::Head).await?).ok();
-        Ok(head.filter(|head| head.magic == MAGIC).and_then(
-            |Head { certificate, part_count, .. }| {
-                let certified = certificate.verify(founding).ok().filter(|it| it.tick() <= tick)?;
-                Some(ArchivedState { certified, part_count, source: self.clone() })
-            },
-        ))
+        let head = self.ask(founding, tick, Question::Head).await?;
+        if head.is_empty() {
+            return Ok(None);
+        }
+        let head = Head::verify(&head, founding).filter(|(certified, _)| certified.tick() <= tick);
+        let (certified, part_count) = head.ok_or(StateError::Head)?;
+        Ok(Some(ArchivedState { certified, part_count, source: self.clone() }))
     }
 
-    async fn ask(&self, world: &Hash, tick: Tick, question: Question) -> Result<Bytes, StateError> {
+    async fn ask(
+        &self,
+        founding: &Founding,
+        tick: Tick,
+        question: Question,
+    ) -> Result<Bytes, StateError> {
         let (tasks, peers, &peer) = match self {
             Self::Archive(archive) => {
-                return Ok(archive.answer_on_state(world, tick, question).await?);
+                return Ok(archive.answer_on_state(founding, tick, question).await?);
             }
             Self::Peer(tasks, peers, peer) => (tasks, peers, peer),
         };
@@ -212,11 +232,11 @@ impl StateSource {
 }
 
 impl ArchivedState {
-    pub async fn part(&self, number: u32) -> Result<Vec<u8>, StateError> {
+    pub async fn part(&self, founding: &Founding, number: u32) -> Result<Vec<u8>, StateError> {
         let (header, mut part) = (&self.certified.header, Vec::new());
         loop {
             let question = Question::Part { number, offset: part.len() as u32 };
-            let bytes = self.source.ask(&header.world, header.tick, question).await?;
+            let bytes = self.source.ask(founding, header.tick, question).await?;
             part.extend_from_slice(&bytes);
             if !(1..=PART_BYTES_MAX).contains(&part.len()) {
                 return Err(StateError::Part(number));

@@ -84,6 +84,13 @@ enum Damage {
     Lookup,
 }
 
+#[derive(Debug)]
+pub struct Found<T> {
+    pub items: Vec<T>,
+    /// Every tick in this range was indexed throughout the lookup.
+    pub searched: Range<Tick>,
+}
+
 pub struct Index {
     /// The index's alone: it is deleted for a rebuild.
     folder: PathBuf,
@@ -111,13 +118,13 @@ impl Index {
     }
 
     /// At most [`PLACES_MAX`]. Since only the start of an id is kept, some may be other actions'.
-    pub async fn places(&self, action: ActionId) -> Option<Vec<Place>> {
+    pub async fn places(&self, action: ActionId) -> Option<Found<Place>> {
         self.look_up(move |store| store.places(action)).await
     }
 
     /// The newest [`TICKS_MAX`] ticks up to `through` in which the citizen has receipts, newest first.
     /// `None` if the index does not reach `through` soon.
-    pub async fn ticks(&self, citizen: EntityId, through: Tick) -> Option<Vec<Tick>> {
+    pub async fn ticks(&self, citizen: EntityId, through: Tick) -> Option<Found<Tick>> {
         let mut covered = self.covered.subscribe();
         timeout(WAIT_MAX, covered.wait_for(|it| it.end > through)).await.ok()?.ok()?;
         self.look_up(move |store| store.ticks(citizen, through)).await
@@ -125,16 +132,19 @@ impl Index {
 
     async fn look_up<T: Send + 'static>(
         &self,
-        read: impl FnOnce(&Store) -> fjall::Result<T> + Send + 'static,
-    ) -> Option<T> {
-        let store = self.store.lock().clone()?;
+        read: impl FnOnce(&Store) -> fjall::Result<Vec<T>> + Send + 'static,
+    ) -> Option<Found<T>> {
+        let (before, store) = (self.covered(), self.store.lock().clone()?);
         let is_damaged = store.is_damaged.clone();
         let found = self.reader.run(move || read(&store)).await;
         if let Err(error) = &found {
             tracing::warn!(%error, "the index cannot be read");
             is_damaged.store(true, Relaxed);
         }
-        found.ok()
+        // Ticks are added and forgotten meanwhile.
+        let after = self.covered();
+        let searched = before.start.max(after.start)..before.end.min(after.end);
+        Some(Found { items: found.ok()?, searched })
     }
 
     /// Keeps the index up to date, for ever.

@@ -60,7 +60,7 @@ async fn covers(index: &Index, first: u64, newest: u64) {
 
 async fn finds(index: &Index, tick: u64, citizen: EntityId) -> bool {
     let place = Place { tick: Tick(tick), citizen };
-    index.places(id(tick, citizen, 1)).await == Some(vec![place])
+    index.places(id(tick, citizen, 1)).await.map(|it| it.items) == Some(vec![place])
 }
 
 fn files(folder: &Path) -> Vec<PathBuf> {
@@ -74,9 +74,9 @@ async fn it_finds_actions_and_pages_a_citizens_ticks_across_generations() {
     town.with_index(folder.path(), 80, async |index| {
         covers(index, 1, 60).await;
         assert!(finds(index, 1, 1).await && finds(index, 60, 5).await);
-        assert_eq!(index.places(id(7, 2, 0)).await, Some(vec![]));
+        assert_eq!(index.places(id(7, 2, 0)).await.map(|it| it.items), Some(vec![]));
         let (mut all, mut through) = (Vec::new(), Tick(60));
-        while let page @ [.., last] = &index.ticks(3, through).await.unwrap()[..] {
+        while let page @ [.., last] = &index.ticks(3, through).await.unwrap().items[..] {
             assert!(page.len() <= TICKS_MAX);
             all.extend(page.iter().map(|tick| tick.0));
             through = *last - 1;
@@ -85,7 +85,11 @@ async fn it_finds_actions_and_pages_a_citizens_ticks_across_generations() {
 
         let (ticks, ()) =
             tokio::join!(index.ticks(3, Tick(63)), async { town.newest.store(63, Relaxed) });
-        assert_ne!(ticks.map(|ticks| ticks[0]), Some(Tick(60)), "it waits, or else says nothing");
+        assert_ne!(
+            ticks.map(|ticks| ticks.items[0]),
+            Some(Tick(60)),
+            "it waits, or else says nothing"
+        );
     })
     .await;
 }
@@ -99,7 +103,7 @@ async fn it_forgets_what_is_beyond_the_retention() {
             covers(index, newest - 15, newest).await;
         }
         assert!(finds(index, 33, 1).await);
-        assert_eq!(index.places(id(31, 1, 1)).await, Some(vec![]));
+        assert_eq!(index.places(id(31, 1, 1)).await.map(|it| it.items), Some(vec![]));
         // Nine generations, and the database's own keyspace.
         assert!(fs::read_dir(folder.path().join("index/keyspaces")).unwrap().count() <= 10);
     })
@@ -203,6 +207,32 @@ async fn a_folder_that_is_deleted_while_it_runs_is_made_again() {
         town.newest.store(6, Relaxed);
         covers(index, 1, 6).await;
         assert!(finds(index, 1, 1).await && folder.path().join("index").exists());
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_lookup_claims_no_tick_that_was_indexed_after_it_had_searched() {
+    let (town, folder) = (Town::new(1, 9), tempfile::tempdir().unwrap());
+    town.hole.store(5, Relaxed);
+    town.with_index(folder.path(), 80, async |index| {
+        covers(index, 6, 9).await;
+        let rebuild = async {
+            // Lookups take turns, so the other one has searched when this one ends.
+            index.ticks(1, Tick(9)).await.unwrap();
+            town.hole.store(0, Relaxed);
+            covers(index, 1, 9).await;
+        };
+        let mut lookup = std::pin::pin!(index.ticks(1, Tick(9)));
+        let early = tokio::select! {
+            biased;
+            found = &mut lookup => Some(found),
+            () = std::future::ready(()) => None,
+        };
+        rebuild.await;
+        let found = if let Some(found) = early { found } else { lookup.await }.unwrap();
+        assert_eq!(found.searched, Tick(6)..Tick(10));
+        assert!(!found.items.contains(&Tick(5)));
     })
     .await;
 }

@@ -49,7 +49,7 @@ pub(super) async fn actions(
 #[utoipa::path(get, path = "/v1/index",
     responses((status = 200, description = "Its own word", body = json::Indexes), Problems))]
 pub(super) async fn indexes(State(gateway): Shared) -> Json<json::Indexes> {
-    let covered = gateway.config.index.as_deref().and_then(covered);
+    let covered = gateway.config.index.as_deref().map(Index::covered).and_then(covered);
     Json(json::Indexes { covered, others: super::publishable(&gateway.config.indexes) })
 }
 
@@ -65,8 +65,8 @@ pub(super) async fn places(
     parts: Parts<ActionId>,
 ) -> Answer<json::Places> {
     let (id, index) = (parts?.0, gateway.index(&visitor).await?);
-    let covered = covered(index);
-    let places = index.places(id).await.ok_or(Reason::NotReady)?.into_iter();
+    let found = index.places(id).await.ok_or(Reason::NotReady)?;
+    let (covered, places) = (covered(found.searched), found.items.into_iter());
     let places = places.map(|it| json::Place { tick: it.tick.0, citizen: it.citizen }).collect();
     Ok(Json(json::Places { covered, places }))
 }
@@ -83,12 +83,13 @@ pub(super) async fn ticks(
     parts: Parts<(EntityId, Tick)>,
 ) -> Answer<json::Ticks> {
     let ((citizen, through), index) = (parts?.0, gateway.index(&visitor).await?);
-    let ticks = index.ticks(citizen, through).await.ok_or(Reason::NotReady)?;
-    Ok(Json(json::Ticks { covered: covered(index), ticks: ticks.iter().map(|it| it.0).collect() }))
+    let found = index.ticks(citizen, through).await.ok_or(Reason::NotReady)?;
+    let ticks = found.items.iter().map(|it| it.0).collect();
+    Ok(Json(json::Ticks { covered: covered(found.searched), ticks }))
 }
 
-fn covered(index: &Index) -> Option<json::Covered> {
-    let range = Some(index.covered()).filter(|range| !range.is_empty())?;
+fn covered(range: std::ops::Range<Tick>) -> Option<json::Covered> {
+    let range = Some(range).filter(|range| !range.is_empty())?;
     Some(json::Covered { first: range.start.0, newest: range.end.0 - 1 })
 }
 

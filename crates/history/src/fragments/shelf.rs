@@ -7,7 +7,7 @@ use super::{
     code::{Layout, Manifest},
     plan::Stock,
 };
-use crate::archive::{Archive, ArchiveError, Stamp};
+use crate::archive::{Archive, ArchiveError, Stamp, WorldArchive};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_protocol::{
@@ -174,6 +174,12 @@ impl Shelf {
 
     pub async fn put_owner(&self, key: PublicKey) -> Option<()> {
         self.put_note(self.note_path("owner"), key).await
+    }
+
+    /// For the seat alone, since a reader of archives changes nothing. What cannot be removed does no harm.
+    pub async fn sweep_drafts(&self, chapter: Tick) {
+        let archive = WorldArchive::new(&self.archive, self.world);
+        let _ = archive.sweep_folders(vec![Self::folder(chapter)]).await;
     }
 
     /// Lists every folder anew. What lies in a folder that cannot be listed is not held.

@@ -9,7 +9,7 @@ use super::{
     rules::Evidence,
     shelf::{Health, Name},
 };
-use crate::{CodedReader, archive::Stamp, mend::TICK_COST_BYTES};
+use crate::{CodedReader, archive::Stamp, mend::TICK_COST_BYTES, note::Note, scrub::Bookmark};
 use futures::future::join_all;
 use hollowmere_host::{Budget, time::Instant};
 use hollowmere_protocol::{
@@ -106,10 +106,10 @@ pub(super) async fn scrub(keeper: &Keeper<'_>) -> Infallible {
     loop {
         tasks.sleep(config.scrub_pause).await;
         let (mut chapters, began_at) = (fragments.shelf.chapters(), tasks.now());
-        // A witness that often restarts must not always check the same first chapters.
-        let start = shared.salt as usize % chapters.len().max(1);
-        chapters.rotate_left(start);
+        let mut bookmark = Bookmark::open(shared, Note::FragmentScrub, &mut chapters).await.0;
         for chapter in chapters {
+            bookmark.move_to(chapter).await;
+            fragments.shelf.sweep_drafts(chapter).await;
             keeper.let_ticks_go_first().await;
             for (name, stamp, _) in fragments.shelf.files(chapter) {
                 let cost = check(keeper, chapter, name, stamp).await;

@@ -27,7 +27,7 @@ fn is_unreadable(file: &Path) -> bool {
 }
 
 /// History takes this for a bucket.
-fn bucket_in(folder: &Path) -> Archive {
+pub(super) fn bucket_in(folder: &Path) -> Archive {
     Archive::new(object_store::local::LocalFileSystem::new_with_prefix(folder).unwrap())
 }
 
@@ -234,6 +234,32 @@ fn a_segment_of_another_branch_is_not_overwritten() {
     block_on(copy_into(&Chain::new(60, |_| 2), folder.path()));
     let mut files = fs::read_dir(file.parent().unwrap()).unwrap();
     assert!(files.any(|it| fs::read(it.unwrap().path()).unwrap() == first));
+}
+
+/// A disk with sectors over 4 KiB refuses such calls while they bypass the cache.
+#[test]
+fn a_segment_is_written_and_read_although_calls_past_the_cache_are_refused() {
+    const FOLDER: &str = "REFUSING_ARCHIVE";
+    if let Ok(folder) = std::env::var(FOLDER) {
+        let archive = Archive::folder(folder.as_ref()).unwrap();
+        block_on(archive.put_file("a/b", vec![7; 5_000].into())).unwrap();
+        return;
+    }
+    let strace = || std::process::Command::new("strace");
+    if !strace().args(["-o/dev/null", "true"]).status().is_ok_and(|it| it.success()) {
+        return println!("skipped: this needs strace");
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let root = folder.path().canonicalize().unwrap();
+    let mut traced = strace();
+    traced.args(["-f", "-etrace=read,write,pwrite64"]);
+    traced.arg("-einject=read,write,pwrite64:error=EINVAL:when=1");
+    traced.arg("-P").arg(root.join("a/b")).arg("-P").arg(root.join("a/b#1"));
+    traced.arg(std::env::current_exe().unwrap()).arg("calls_past_the_cache_are_refused");
+    let ended = traced.env(FOLDER, &root).output().unwrap();
+    let calls = String::from_utf8_lossy(&ended.stderr);
+    assert!(ended.status.success() && calls.matches("INJECTED").count() == 2, "{calls}");
+    assert_eq!(fs::read(root.join("a/b")).unwrap(), [7; 5_000]);
 }
 
 /// The first two syncs fail: that of the copy, and that of its replacement.

@@ -11,7 +11,9 @@ mod packs;
 mod pieces;
 mod removals;
 mod resized;
+mod scrub;
 mod seams;
+mod states;
 
 use bytes::Bytes;
 use commonware_runtime::deterministic::{self, Context};

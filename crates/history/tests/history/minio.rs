@@ -69,7 +69,7 @@ fn a_chapter_of_three_pages_in_a_real_bucket_is_listed_read_and_packed() {
         state.finish().await.unwrap();
         let source = hollowmere_history::StateSource::Archive(archive.clone());
         let found = source.newest_by(&chain.committee.founding, Tick(9)).await.unwrap().unwrap();
-        assert!(found.part(0).await.unwrap() == part);
+        assert!(found.part(&chain.committee.founding, 0).await.unwrap() == part);
     });
 }
 

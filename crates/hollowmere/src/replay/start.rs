@@ -58,7 +58,7 @@ pub fn prepare(
             .try_for_each(|it| fs::File::open(it)?.sync_all())?;
         let parts = (0..state.part_count).map(|number| {
             progress(number.into(), state.part_count.into());
-            source.block_on(state.part(number)).map_err(io::Error::other)
+            source.block_on(state.part(founding, number)).map_err(io::Error::other)
         });
         match import(parts, &state.certified, Arc::new(Folder::open(folder)?), threads) {
             Ok(()) => return Ok(Some(header)),

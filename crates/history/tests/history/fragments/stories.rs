@@ -4,7 +4,9 @@ use super::world::{LAST, TERMS, World};
 use crate::{Chain, NONE, peers_of, simulate};
 use commonware_runtime::{Clock, Supervisor};
 use futures::future::{join, join_all};
-use hollowmere_history::{Archive, CodedReader, fragments, lacks, newest_of, whole_through};
+use hollowmere_history::{
+    Archive, CodedReader, Config, History, fragments, lacks, newest_of, whole_through,
+};
 use hollowmere_host::Tasks;
 use hollowmere_protocol::{Domain, Tick, encode, pledge::Sharing};
 use std::{fs, path::Path, time::Duration};
@@ -376,6 +378,36 @@ fn a_false_note_in_one_archive_reaches_no_pledge() {
             "one chapter ahead of the pledges, at most"
         );
         assert_eq!(world.state.lock().seats[0].1.as_ref().unwrap().value.whole_from, 0);
+    });
+}
+
+#[test]
+fn what_a_kill_has_left_of_a_fragment_is_removed() {
+    simulate(|context| async move {
+        let (mut world, folder) = (World::stopped(context, 16).await, tempfile::tempdir().unwrap());
+        let name =
+            format!("4-0-000000000001.{:.8}.fragment#1", world.chain.committee.founding.id());
+        let draft = folder.path().join("fragments/000000000001").join(name);
+        fs::create_dir_all(draft.parent().unwrap()).unwrap();
+        fs::File::create(&draft).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        world.archives[0] = Archive::folder(folder.path()).unwrap();
+        world.start(0);
+        world.until("the draft is gone", async || !draft.exists()).await;
+    });
+}
+
+/// A retired witness has neither links nor a state, and neither mends nor keeps anything.
+#[test]
+fn a_witness_that_has_left_still_gives_shared_ticks() {
+    simulate(|context| async move {
+        let mut world = World::new(context, 16).await;
+        world.until_each_has(0..16, 0, 3).await;
+        world.kill(0);
+        let ports = peers_of(&Vec::from_iter((1..16).map(|node| world.history(node))));
+        let config = world.chain.config("retired", &world.archives[0]);
+        let config = Config { last_resort: Some(ports), ..config };
+        let history = History::open(world.context.child("retired"), config).await.unwrap();
+        assert_eq!(world.chain.absent(&history, 1..=LAST).await, NONE);
     });
 }
 
