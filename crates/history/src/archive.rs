@@ -52,6 +52,10 @@ pub enum ArchiveError {
     #[error("{0} is neither a folder nor an s3://bucket/prefix")]
     Location(String),
     #[error(
+        "a bucket's prefix cannot be {0}; write {1}, or choose one of letters, digits, - and _"
+    )]
+    Prefix(String, String),
+    #[error(
         "S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment, since no profile is \
          read; to use this machine's role instead, set AWS_METADATA_ENDPOINT"
     )]
@@ -143,6 +147,27 @@ impl Archive {
 
     pub fn store(&self) -> &Arc<dyn ObjectStore> {
         &self.store
+    }
+}
+
+/// A stretch of a segment as it was read.
+pub(crate) struct Stored {
+    stretch: Stretch,
+    /// `None` for a plain segment.
+    tables: Option<Bytes>,
+    entries: Vec<Bytes>,
+}
+
+impl Stored {
+    fn unpack(&self) -> Bytes {
+        let Some(tables) = &self.tables else { return self.entries.concat().into() };
+        let unpack = |it| packed::unpack_entries(&it, &self.entries, self.stretch.bytes_max);
+        Tables::parse(tables).map(unpack).unwrap_or_default()
+    }
+
+    /// As far as their checksums are good.
+    pub fn frames(&self, world: &Hash) -> Vec<Frame> {
+        segment::run(&self.unpack(), self.stretch.from, world)
     }
 }
 
@@ -252,9 +277,12 @@ impl WorldArchive {
 
     /// Removes what interrupted writes have left in a folder. Their sources were kept.
     pub async fn sweep_drafts(&self, chapters: BTreeSet<u64>) -> Result<(), ArchiveError> {
-        let tag = format!(".{:.8}.", self.world);
-        let mut folders =
-            chapters.into_iter().map(chapter_name).chain([HANDOVERS.into(), INPUTS.into()]);
+        let folders = chapters.into_iter().map(chapter_name);
+        self.sweep_folders(folders.chain([HANDOVERS.into(), INPUTS.into()]).collect()).await
+    }
+
+    pub async fn sweep_folders(&self, folders: Vec<String>) -> Result<(), ArchiveError> {
+        let (tag, mut folders) = (format!(".{:.8}.", self.world), folders.into_iter());
         self.in_folder(move |root| {
             folders
                 .try_for_each(|it| folder::sweep_drafts(&root.join(it), |name| name.contains(&tag)))
@@ -313,13 +341,30 @@ impl WorldArchive {
 
     /// One frame, unchecked. This unpacks on the caller's thread.
     pub async fn read_frame(&self, span: Span, tick: Tick) -> Result<Bytes, ArchiveError> {
-        let stretch = Stretch::of_frames(tick, 1, 0);
-        let entry = self.read_part(span, stretch).await?;
-        if span.kind == Kind::Plain {
-            return Ok(entry);
+        Ok(self.read_stretch(span, Stretch::of_frames(tick, 1, 0)).await?.unpack())
+    }
+
+    async fn read_stretch(&self, span: Span, stretch: Stretch) -> Result<Stored, ArchiveError> {
+        let entries = self.read_entries(span, stretch).await?;
+        let is_packed = span.kind == Kind::Packed;
+        let tables = if is_packed { Some(self.read_tables(span).await?) } else { None };
+        Ok(Stored { stretch, tables, entries })
+    }
+
+    /// Some ticks of a segment, as far as the disk itself has them.
+    pub async fn read_stored(
+        &self,
+        span: Span,
+        from: Tick,
+        count: u64,
+        bytes_max: usize,
+    ) -> Result<Stored, ArchiveError> {
+        let (path, stretch) = (self.path(span), Stretch::of_frames(from, count, bytes_max));
+        if !self.sync(&path).await {
+            return Err(ArchiveError::ReadBack(path.into()));
         }
-        let tables = Tables::parse(&self.read_tables(span).await?);
-        Ok(tables.map(|it| packed::unpack_entries(&it, &[entry], 0)).unwrap_or_default())
+        self.forget_cached(&path).await?;
+        self.read_stretch(span, stretch).await
     }
 
     /// The bytes as they are stored.
@@ -330,7 +375,7 @@ impl WorldArchive {
         self.read_range(&self.path(span), stretch.narrow(start..end)).await
     }
 
-    /// The whole entries of a packed segment that the stretch covers.
+    /// The whole entries of a segment that the stretch covers.
     pub async fn read_entries(
         &self,
         span: Span,

@@ -9,8 +9,11 @@ mod log;
 mod minio;
 mod packs;
 mod pieces;
+mod removals;
 mod resized;
+mod scrub;
 mod seams;
+mod states;
 
 use bytes::Bytes;
 use commonware_runtime::deterministic::{self, Context};
