@@ -30,7 +30,7 @@ const PATIENCE_MIN: Duration = Duration::from_secs(1);
 /// the first large answer on a connection takes up to 2 s while its window grows.
 const QUEUED: Duration = Duration::from_secs(3);
 /// Whatever slow cheats have taught us, another peer is asked after so long without an answer.
-const SILENCE_MAX: Duration = Duration::from_secs(6);
+pub const SILENCE_MAX: Duration = Duration::from_secs(6);
 /// The backoff's last multiple of the patience. A witness waits so long after its link is back.
 const BACKOFF_MAX: u32 = 3;
 const LOT_EVERY: Duration = Duration::from_secs(2);
@@ -125,6 +125,8 @@ pub struct Fetcher<W> {
     answered: (Instant, Duration),
     /// The time of the last useful answer or timeout.
     silent_since: Instant,
+    /// When the fetcher or its caller last gave up waiting for any answer.
+    timed_out_at: Option<Instant>,
     timeouts_in_a_row: u32,
     /// A timeout has made room for one request. Lost ones may more than fill a window that has shrunk.
     is_probe_due: bool,
@@ -146,6 +148,7 @@ impl<W> Fetcher<W> {
             delays: VecDeque::new(),
             answered: (now, Duration::ZERO),
             silent_since: now,
+            timed_out_at: None,
             timeouts_in_a_row: 0,
             is_probe_due: false,
             lots: Xoshiro256PlusPlus::seed_from_u64(now.as_ms()),
@@ -206,6 +209,8 @@ impl<W> Fetcher<W> {
             *awaited += usize::from(!flight.is_overdue);
         }
         let (patience, untried) = (self.patience(), self.untried_delay());
+        let has_timed_out =
+            self.is_probe_due || self.timed_out_at.is_some_and(|at| now < at + PATIENCE_MIN);
         let (mut offers, mut claimants, mut trusted_count) = (Vec::new(), Vec::new(), 0);
         for &peer in self.peers.ids() {
             let score = self.scores.entry(peer).or_default();
@@ -217,8 +222,8 @@ impl<W> Fetcher<W> {
             }
             let is_trusted = is_trusted(&self.table, peer, now);
             trusted_count += usize::from(is_trusted);
-            // One that has just died would use up the only request, and another timeout with it.
-            let is_doubtful = self.is_probe_due && !self.table.is_live(peer, now);
+            // Right after a timeout, a request to one that has just died would bring on the next.
+            let is_doubtful = has_timed_out && !self.table.is_live(peer, now);
             if is_trusted && holds == Holds::Claims && !is_full && !is_doubtful {
                 claimants.push(peer);
             }
@@ -252,6 +257,7 @@ impl<W> Fetcher<W> {
 
     /// A request beside those that [`Self::choose`] allows. Nothing waits for its answer.
     pub fn handle_extra(&mut self, peer: WitnessId, work: W, now: Instant) -> AskId {
+        self.timed_out_at = Some(now);
         self.insert(Flight { peer, work, is_overdue: true, sent_at: now })
     }
 
@@ -271,12 +277,16 @@ impl<W> Fetcher<W> {
         // One quick answer is enough, even if only slow cheats had answered before it.
         if is_overtaken && now - oldest.sent_at >= patience.min(3 * self.answered.1 + QUEUED) {
             oldest.is_overdue = true;
+            // Nobody answered at that time. To blame those who do now would leave only the dead to ask.
+            if Some(oldest.sent_at) < self.timed_out_at && self.table.is_live(oldest.peer, now) {
+                return Some(&oldest.work);
+            }
         } else {
             // Also for one that is overtaken: the answer that did that may have been held up for long.
             let limit = SILENCE_MAX.min(patience * BACKOFF_MAX.min(self.timeouts_in_a_row + 1));
             if now - self.silent_since.max(oldest.sent_at) >= limit {
                 oldest.is_overdue = true;
-                self.silent_since = now;
+                (self.silent_since, self.timed_out_at) = (now, Some(now));
                 self.timeouts_in_a_row += 1;
                 self.is_probe_due = true;
             }

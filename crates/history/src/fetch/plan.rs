@@ -206,3 +206,6 @@ impl<T> Plan<T> {
         self.fetcher.judge(&flight, verdict, now);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -4,7 +4,7 @@
 use hollowmere_host::time::Instant;
 use hollowmere_network::{
     Offence, Peers,
-    fetcher::{AskId, Fetcher},
+    fetcher::{AskId, Fetcher, SILENCE_MAX},
 };
 use hollowmere_protocol::{Tick, WitnessId};
 use std::time::Duration;
@@ -42,7 +42,9 @@ impl Stall {
         work_for: impl FnOnce(WitnessId) -> W,
         now: Instant,
     ) -> Option<(AskId, W)> {
-        if now >= self.since + STALL.max(3 * fetcher.usual_delay().unwrap_or_default()) {
+        // Answers that were once held up must not put this off for long.
+        let stall = (3 * fetcher.usual_delay().unwrap_or_default()).clamp(STALL, SILENCE_MAX);
+        if now >= self.since + stall {
             self.since = now;
             for id in self.asks.drain(..) {
                 fetcher.take(id);

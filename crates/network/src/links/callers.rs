@@ -46,14 +46,24 @@ fn network_of(address: IpAddr) -> IpAddr {
     }
 }
 
+fn rate_among(witness_count: usize) -> Budget {
+    Budget::per_second(20, 20 + 2 * witness_count as u64)
+}
+
 impl Callers {
     pub fn new(witness_count: usize) -> Self {
         Self {
-            new_rate: Budget::per_second(20, 20 + 2 * witness_count as u64),
+            new_rate: rate_among(witness_count),
             networks: BTreeMap::new(),
             strangers: Budget::per_second(STRANGERS_PER_S, STRANGERS_PER_S),
             place_count: 0,
         }
+    }
+
+    /// At a hand-over. Every network's rate starts full.
+    pub fn resize(&mut self, witness_count: usize) {
+        self.new_rate = rate_among(witness_count);
+        self.networks.values_mut().for_each(|network| network.rate = self.new_rate);
     }
 
     pub fn admits(&mut self, from: IpAddr, is_known: bool, now: Instant) -> bool {

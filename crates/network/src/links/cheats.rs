@@ -95,6 +95,19 @@ fn a_stranger_teaches_only_what_a_quorum_has_signed() {
 }
 
 #[test]
+fn the_rate_of_calls_from_one_address_grows_with_the_committee() {
+    let mut world = TestCommittee::of(4);
+    let Pair { ends: [(mut witness, _), _], now, .. } = Pair::new(&world, &world.founding);
+    let admitted = |witness: &mut Links| {
+        (0..200).filter(|_| witness.callers.admits(home(1).ip(), true, now)).count()
+    };
+    assert_eq!(admitted(&mut witness), 28);
+    world.add_seats(5, Tick(300));
+    witness.poll(now);
+    assert_eq!(admitted(&mut witness), 38);
+}
+
+#[test]
 fn false_hand_overs_have_a_rate() {
     let mut world = TestCommittee::of(4);
     let wiped = Arc::new(world.founding.fresh());

@@ -293,6 +293,7 @@ impl Links {
         if self.roster.newest == self.setup.founding.committees.newest().epoch() {
             return;
         }
+        self.callers.resize(self.setup.founding.committees.newest().size());
         for (key, old) in std::mem::replace(&mut self.roster, Self::roster(&self.setup)).peers {
             if let Some(peer) = self.roster.peers.get_mut(&key) {
                 peer.contact = old.contact;
