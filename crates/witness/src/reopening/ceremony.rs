@@ -171,6 +171,15 @@ impl Ceremony {
         self.founding.committees.seat_of(&self.key.ed25519().public())
     }
 
+    /// Such a newcomer can be no member. Nor would its stop end when the world moves on, since that
+    /// takes a nonce in its lane. So it would be missing from the quorum when its seat begins.
+    fn awaits_its_seat(&self) -> bool {
+        let (committees, key) = (&self.founding.committees, self.key.ed25519().public());
+        let first = committees.iter().find(|it| it.witness_with(&key).is_some());
+        let is_newest = |it: &&Arc<Committee>| it.epoch() == committees.newest().epoch();
+        first.filter(is_newest).is_some_and(|it| self.facts.certified.next() < it.first_tick())
+    }
+
     /// A removal can give the own seat another number in a later epoch.
     fn seat_in(&self, statement: &Statement) -> Option<WitnessId> {
         self.founding.committees.of(statement.epoch)?.witness_with(&self.key.ed25519().public())
@@ -186,6 +195,7 @@ impl Ceremony {
         self.synced.as_ref().ok_or(Refusal::Opening)?;
         self.seat().ok_or(Refusal::NoSeat)?;
         match command {
+            Command::Stop { .. } if self.awaits_its_seat() => return Err(Refusal::SeatNotBegun),
             Command::Stop { waive } => self.stop(waive),
             Command::Without(seats) => self.without = seats,
             Command::Show(certificate) => self.learn(certificate.verify(&self.founding)?),
@@ -244,7 +254,7 @@ impl Ceremony {
     pub fn handle_notice(&mut self, from: WitnessId, bytes: &[u8], now: Instant) {
         let bytes = Some(bytes).filter(|bytes| bytes.len() <= Notice::BYTES_MAX);
         let Some(Ok(mut notice)) = bytes.map(decode::<Notice>) else { return };
-        if self.round.is_some()
+        if (self.round.is_some() || notice.stop.is_some() && self.awaits_its_seat())
             && notice.certificate.header.tick > self.certified.tick()
             && let Ok(certified) = notice.certificate.clone().verify(&self.founding)
         {

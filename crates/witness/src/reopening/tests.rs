@@ -370,3 +370,20 @@ fn an_abandoned_round_with_a_later_base_does_not_outrank_the_running_one() {
     story.talk(0..3);
     assert_eq!(story.moves()[0], None);
 }
+
+#[test]
+fn a_newcomer_can_stop_only_once_it_knows_that_its_seat_has_begun() {
+    let mut story = Story::new();
+    story.committee.hand_over(3, Tick(300));
+    story.restart(3);
+    story.talk(0..4);
+    assert!(matches!(story.tell(3, Command::Stop { waive: false }), Err(Refusal::SeatNotBegun)));
+    assert_eq!(story.witnesses[3].ceremony.stop_number(), None);
+
+    // Its own disk may be empty, so a stopped peer's certificate is enough.
+    story.save(0, 299);
+    story.stop(0..1);
+    story.talk(0..4);
+    story.stop(3..4);
+    assert!(story.notice(3).stop.is_some());
+}

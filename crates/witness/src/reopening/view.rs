@@ -29,6 +29,11 @@ pub enum Command {
 pub enum Refusal {
     #[error("only a witness that has a seat takes part in a reopening")]
     NoSeat,
+    #[error(
+        "this witness knows no tick from which its seat has begun, so it takes no part in a reopening: \
+         if the seat has begun, try again once another witness has stopped"
+    )]
+    SeatNotBegun,
     #[error("this witness has not read its log folder yet")]
     Opening,
     #[error("this witness has not stopped")]
