@@ -222,9 +222,8 @@ fn lost_logs_beside_a_wait_for_vouches_are_readmitted_in_time_on_far_links() {
     }
 }
 
-/// The next term must also begin with a draw, so the next seeds are tried too. Known issue N74.
+/// The next term must also begin with a draw, so the next seeds are tried too.
 #[test]
-#[should_panic(expected = "the quorum waits too long for lost votes")]
 fn a_bare_quorum_on_far_links_signs_within_its_allowance_after_a_short_split() {
     let mut workload = read("a-short-split-of-a-bare-quorum-on-far-links");
     for _ in 0..30 {
@@ -272,4 +271,46 @@ fn players_are_back_within_ten_seconds_of_a_halt_beside_dead_witnesses() {
         assert!(!is_late, "players are not back in time: {failures:?}\n{report}");
         workload.seed += 1;
     }
+}
+
+#[test]
+#[should_panic(expected = "BROKEN: TwoSeconds")]
+fn a_restored_witness_signs_in_time_although_four_others_have_very_slow_disks() {
+    play("seed-8200425");
+}
+
+#[test]
+#[should_panic(expected = "BROKEN: TwoSeconds")]
+fn seed_8200058_has_no_late_tick() {
+    play("seed-8200058");
+}
+
+#[test]
+#[should_panic(expected = "BROKEN: TwoSeconds")]
+fn seed_8201218_has_no_late_tick() {
+    play("seed-8201218");
+}
+
+#[test]
+#[should_panic(expected = "after its rollback")]
+fn the_restored_witness_of_seed_8200811_signs_in_time() {
+    play("seed-8200811");
+}
+
+#[test]
+#[should_panic(expected = "ticks behind")]
+fn no_player_of_seed_8201089_stays_behind() {
+    play("seed-8201089");
+}
+
+#[test]
+#[should_panic(expected = "the world did not move on")]
+fn a_world_that_loses_two_of_four_logs_before_a_hand_over_is_reopened() {
+    play("seed-8200953");
+}
+
+#[test]
+#[should_panic(expected = "ticks behind")]
+fn no_player_of_seed_1128177334_stays_behind() {
+    play("seed-1128177334");
 }

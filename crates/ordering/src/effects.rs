@@ -29,6 +29,8 @@ pub enum Effect {
     Propose(View, Motion),
     /// Have the engine vote to nullify this view.
     GiveUp(View),
+    /// Send this witness's newest votes again, if they are in later views.
+    RepeatVotesAfter(View),
     /// Answer the engine. `true` makes it vote for the cut.
     Answer(Question, bool),
     /// A new cut is final. If it moved this witness's lane, `own_nonce` is the nonce of the lane's

@@ -119,6 +119,8 @@ pub enum PhaseLabel {
     Signing,
     /// It may vote, but the world has moved on for a while without its signature.
     Stalled,
+    /// The world moves on without the actions that it has taken, so it takes no more.
+    LeftOut,
     Following,
     NoQuorum,
     /// A quorum is there, but no state hash has a quorum of previews.

@@ -17,6 +17,7 @@ use tracing::Span;
 use super::{
     drive::Drive,
     gateway::{Gateway, Seats},
+    knocks::{Knock, Knocks},
     log,
     machine::Machine,
     now_ms,
@@ -59,6 +60,7 @@ pub struct Played {
     pub faults: FaultLog,
     pub signed: Vec<Signed>,
     pub inside: Inside,
+    pub knocks: Vec<Knock>,
     /// Of the logs alone.
     pub usage: Vec<Usage>,
     /// Read from the drives after the last blackout.
@@ -124,6 +126,7 @@ struct Director {
     mementos: VecDeque<Memento>,
     leaders: Vec<(u64, WitnessId)>,
     usage: Vec<Usage>,
+    knocks: Knocks,
 }
 
 impl Director {
@@ -143,6 +146,7 @@ impl Director {
         let twins = named.map(|&id| (id, machines[&id].twin(&stage))).collect();
         let chain = stage.plan.founding.fresh();
         Self {
+            knocks: Knocks::new(stage.plan.clone()),
             context,
             stage,
             machines,
@@ -166,13 +170,21 @@ impl Director {
         let mut bots =
             Seats::new(Distant::new(troupe, network.clone(), share, *seed, move || now_ms(&clock)));
         let mut observers = Seats::new(Observers::new(plan.clone(), now));
-        let mut look_ms = 0;
+        let knocks_every_ms = self.stage.setup.knocks_every_s.map(|seconds| seconds * 1000);
+        let (mut look_ms, mut knock_ms) = (0, plan.start_ms);
         loop {
             if now >= look_ms {
                 if bots.players.is_done(now) && observers.players.is_done(now) {
                     break;
                 }
                 self.look(now);
+                if let Some(every_ms) = knocks_every_ms.filter(|_| now < plan.end_ms()) {
+                    if now >= knock_ms {
+                        knock_ms = now + every_ms;
+                        self.knock(&bots.players.output().records, now, false);
+                    }
+                    self.awaits_a_receipt(now);
+                }
                 look_ms = self.schedule.next_ms().unwrap_or(u64::MAX).min(now + LOOK_MS);
             }
             let gateway = |machine: usize| self.machines.get(&machine)?.gateway();
@@ -194,9 +206,10 @@ impl Director {
             .for_each(|it| drop(it.into_drive(&self.stage)));
         let seen = observers.players.held_through();
         let (bots, observers) = (bots.finish(now), observers.finish(now));
+        let seen = seen.max(self.knock_at_the_end(&bots).await);
         let has_survived = !self.stage.setup.ends_in_blackout || self.black_out(seen).await;
         self.gather_chain();
-        let Self { context, stage, machines, chain, schedule, leaders, usage, .. } = self;
+        let Self { context, stage, machines, chain, schedule, leaders, usage, knocks, .. } = self;
         let drives = machines.into_values().map(|machine| machine.into_drive(&stage)).collect();
         let history = read_history(&context, &stage, &Arc::new(chain), drives).await;
         let excuses = stage.excuses.lock().clone();
@@ -204,6 +217,7 @@ impl Director {
             bots,
             observers,
             inside: Inside { panics: Vec::new(), stalled_after_blackout: !has_survived, excuses },
+            knocks: knocks.made,
             usage,
             faults: schedule.log().clone(),
             signed: stage.take_signed(),
@@ -214,6 +228,33 @@ impl Director {
             fingerprint: context.auditor().state(),
             plan,
         }
+    }
+
+    fn knock(&mut self, bots: &[Record], now_ms: u64, is_over: bool) {
+        let witnesses = self.machines.iter();
+        let witnesses = witnesses.filter_map(|(&number, it)| Some((number, it.honest_witness()?)));
+        self.knocks.knock(witnesses, bots, (now_ms, is_over));
+    }
+
+    fn awaits_a_receipt(&mut self, now_ms: u64) -> bool {
+        self.knocks.poll(|number| self.machines.get(&number)?.honest_witness(), now_ms)
+    }
+
+    /// Returns the newest tick that any witness then shows.
+    async fn knock_at_the_end(&mut self, bots: &[Record]) -> Tick {
+        self.knock(bots, now_ms(&self.context), true);
+        while self.awaits_a_receipt(now_ms(&self.context)) {
+            self.context.sleep(Duration::from_millis(LOOK_MS)).await;
+            log::set_time(now_ms(&self.context) as i64 - self.stage.plan.start_ms as i64);
+        }
+        self.newest_shown()
+    }
+
+    fn newest_shown(&self) -> Tick {
+        let shown = |machine: &Machine| {
+            Some(machine.gateway()?.source().watch().borrow().newest()?.certified.tick())
+        };
+        self.machines.values().filter_map(shown).max().unwrap_or_default()
     }
 
     /// All lose power and restart, free of faults, and must get well beyond the tick `seen`.
@@ -233,10 +274,7 @@ impl Director {
         for _ in 0..BLACKOUT_MS / LOOK_MS {
             self.context.sleep(Duration::from_millis(LOOK_MS)).await;
             log::set_time(now_ms(&self.context) as i64 - self.stage.plan.start_ms as i64);
-            let saved = |machine: &Machine| {
-                Some(machine.gateway()?.source().watch().borrow().newest()?.certified.tick())
-            };
-            if self.machines.values().filter_map(saved).any(|saved| saved > seen + 2) {
+            if self.newest_shown() > seen + 2 {
                 self.context.sleep(Duration::from_millis(4 * LOOK_MS)).await;
                 return true;
             }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use super::{Args, Played, draw, facts, keep, not_back, play, spoiled::SpoiledTerms};
+use super::{Args, Played, draw, facts, keep, knocks, not_back, play, spoiled::SpoiledTerms};
 use crate::{
     bots::record::Record,
     check::{self, Audit, Evidence, Excuse, Excuses, Promise, RecoveryReport, Report, TickPoint},
@@ -81,6 +81,7 @@ pub fn judge(played: &Played) -> Result<Judged> {
     }
     failures.extend(report.panics.first().map(|panic| format!("Panic: {panic}")));
     failures.extend(report.growths.first().map(|growth| format!("Growing: {growth}")));
+    failures.extend(knocks::unanswered(played).pop());
     let overdue = report.recoveries.iter().find(|row| row.overdue);
     failures.extend(overdue.map(|row| format!("Recovery: {row:?}")));
     let overdue = report.successions.iter().find(|row| row.overdue);

@@ -13,17 +13,15 @@ use commonware_consensus::Viewable;
 use hollowmere_host::time::Instant;
 use hollowmere_network::{Channel, Outbox, To};
 use hollowmere_protocol::{Committee, WitnessId};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(300);
 /// An answer is far larger than a question, so a peer gets one at most this often.
 const ANSWER_INTERVAL: Duration = Duration::from_millis(100);
 /// A peer that has asked is told of each new vote for this long, which outlasts five lost questions.
 const ASK_MEMORY: Duration = Duration::from_millis(1_800);
+/// To notarize and finalize one view, and to notarize the next.
+const REPEATED_MAX: usize = 3;
 
 /// A vote without its signer.
 #[derive(
@@ -63,7 +61,7 @@ pub struct Gate {
     /// The engine repeats the one vote without which a view cannot end, so old ones may be dropped.
     held: BTreeMap<Subject, Bytes>,
     /// The newest votes that have left in this start.
-    cast: BTreeSet<Subject>,
+    cast: BTreeMap<Subject, Bytes>,
     backers: Backers<Subject>,
     next_ask_at: Instant,
     /// The nonce of each unsure peer, and when it was last answered.
@@ -82,7 +80,7 @@ impl Gate {
             standing: Standing::Lost,
             floor: View(0),
             held: BTreeMap::new(),
-            cast: BTreeSet::new(),
+            cast: BTreeMap::new(),
             next_ask_at: Instant::default(),
             seconders: BTreeMap::new(),
         }
@@ -91,7 +89,7 @@ impl Gate {
     pub fn raise_floor(&mut self, floor: View) {
         self.floor = self.floor.max(floor);
         self.held.retain(|Subject(view, _), _| *view > floor);
-        self.cast.retain(|Subject(view, _)| *view > floor);
+        self.cast.retain(|Subject(view, _), _| *view > floor);
     }
 
     pub fn poll(&mut self, standing: Standing, now: Instant) {
@@ -134,7 +132,7 @@ impl Gate {
                 let is_due = last.is_none_or(|&(_, at)| now >= at + ANSWER_INTERVAL);
                 if is_due {
                     self.seconders.insert(from, (nonce, now));
-                    self.back(from, nonce, self.cast.iter().copied().collect());
+                    self.back(from, nonce, self.cast.keys().copied().collect());
                 }
             }
             Message::Cast { nonce, committee, votes } => {
@@ -150,6 +148,16 @@ impl Gate {
         None
     }
 
+    /// A broken link loses votes, and a bare quorum needs every one. The engine repeats only a vote
+    /// to nullify, which makes those before it useless.
+    pub fn repeat_after(&self, final_view: View) {
+        let newest = self.cast.iter().rev().take(REPEATED_MAX);
+        let open = newest.take_while(|(it, _)| it.0 > final_view && it.1 != Choice::Nullify);
+        for (_, vote) in open.filter(|_| self.standing != Standing::Lost) {
+            self.outbox.send(To::All, Channel::Votes, vote.clone());
+        }
+    }
+
     fn release(&mut self) {
         let may_leave = |subject: &Subject, _: &mut Bytes| match self.standing {
             Standing::Lost => false,
@@ -157,8 +165,8 @@ impl Gate {
             Standing::Vouched | Standing::Sure => true,
         };
         for (subject, vote) in Vec::from_iter(self.held.extract_if(.., may_leave)) {
-            self.outbox.send(To::All, Channel::Votes, vote);
-            if self.cast.insert(subject) {
+            self.outbox.send(To::All, Channel::Votes, vote.clone());
+            if self.cast.insert(subject, vote).is_none() {
                 for (&peer, &(nonce, _)) in &self.seconders {
                     self.back(peer, nonce, vec![subject]);
                 }

@@ -12,6 +12,10 @@ use hollowmere_protocol::{
 };
 use std::{collections::VecDeque, sync::Arc};
 
+/// A lane is left out once so many final cuts in a row have named none of its batches in flight.
+/// That is 10 s on the clock, and longer than it takes to replace a leader who censors.
+const LEFT_OUT_CUTS: u32 = 16;
+
 pub struct OwnLane {
     founding: Arc<EpochFounding>,
     lane: WitnessId,
@@ -23,6 +27,8 @@ pub struct OwnLane {
     share: usize,
     /// Whether the final cut had room for the first batch that it left out.
     is_held_up: bool,
+    /// How many final cuts in a row have named none of the batches in flight.
+    passed_over_count: u32,
     /// The cap that the final cut has from this lane.
     final_cap: u32,
     /// Each with the tick that it was meant for.
@@ -69,6 +75,7 @@ impl OwnLane {
             final_tick: committee.first_ordered_tick() - 1,
             share: even_share(&founding, committee.tick_work()),
             is_held_up: false,
+            passed_over_count: 0,
             final_cap: committee.tick_work(),
             in_flight: VecDeque::new(),
             resumed_count: 0,
@@ -82,6 +89,11 @@ impl OwnLane {
 
     pub fn share(&self) -> usize {
         self.share
+    }
+
+    /// Whether the world moves on without this lane, so that an action would only expire in it.
+    pub fn is_left_out(&self) -> bool {
+        self.passed_over_count >= LEFT_OUT_CUTS && !self.in_flight.is_empty()
     }
 
     /// How much more the door may admit for `tick`. What earlier cuts had no room for comes
@@ -125,7 +137,8 @@ impl OwnLane {
         Demand { work: (self.peak + 8 * self.peak.isqrt() + left_out) as u32, cap }
     }
 
-    fn batches(&self) -> impl DoubleEndedIterator<Item = &Arc<Batch>> {
+    /// Those in flight, oldest first.
+    pub fn batches(&self) -> impl DoubleEndedIterator<Item = &Arc<Batch>> {
         self.in_flight.iter().map(|(batch, _)| batch)
     }
 
@@ -201,7 +214,11 @@ impl OwnLane {
         self.final_tick = cut.closed;
         self.final_cap = demand.cap;
         self.share = share;
-        if std::mem::replace(&mut self.final_head, head) == head {
+        let has_moved = std::mem::replace(&mut self.final_head, head) != head;
+        let is_passed_over = !has_moved && !self.in_flight.is_empty();
+        self.passed_over_count =
+            if is_passed_over { self.passed_over_count.saturating_add(1) } else { 0 };
+        if !has_moved {
             return None;
         }
         if let Some(at) = self.in_flight.iter().position(|(batch, _)| batch.head == head) {

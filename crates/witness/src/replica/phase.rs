@@ -95,6 +95,7 @@ impl Phase {
             _ if is_halted && execution.is_disputed() => PhaseLabel::SplitVote,
             Some((Standing::Unsure, _)) if is_halted => PhaseLabel::Unsure,
             _ if is_halted => PhaseLabel::NoQuorum,
+            Some((_, true)) if ordering.is_some_and(|it| it.is_left_out) => PhaseLabel::LeftOut,
             Some((_, true)) => PhaseLabel::Signing,
             Some(_) => PhaseLabel::Joining,
             None if is_serving => PhaseLabel::Following,

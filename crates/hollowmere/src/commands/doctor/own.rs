@@ -36,7 +36,7 @@ pub(super) async fn check_node(config: &Config, founding: &Founding) -> Finding 
     let (phase, meaning) = explain(&report.status.phase);
     let text = format!("it is {phase}: {meaning}");
     match report.status.phase {
-        PhaseLabel::Twin | PhaseLabel::Stalled => Finding::Bad(text),
+        PhaseLabel::Twin | PhaseLabel::Stalled | PhaseLabel::LeftOut => Finding::Bad(text),
         _ if stands_still(&report.status) => Finding::Bad(text),
         PhaseLabel::Signing | PhaseLabel::Following => Finding::Good(text),
         _ => Finding::Doubt(text),
