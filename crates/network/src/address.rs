@@ -25,6 +25,20 @@ impl Address {
     }
 }
 
+/// The first four of a name's addresses, taking IPv6 and IPv4 in turn, since a machine may reach only one kind.
+pub fn worth_dialling(found: Vec<SocketAddr>) -> Vec<SocketAddr> {
+    const ADDRESSES_MAX: usize = 4;
+    let mut counts = [0; 2];
+    let ranked = found.into_iter().map(|address| {
+        let count = &mut counts[usize::from(address.is_ipv4())];
+        *count += 1;
+        (*count, address)
+    });
+    let mut ranked = Vec::from_iter(ranked);
+    ranked.sort_by_key(|(rank, _)| *rank);
+    ranked.into_iter().map(|(_, address)| address).take(ADDRESSES_MAX).collect()
+}
+
 /// An IPv4 address in its own form, also where an IPv6 socket has reported it.
 pub(crate) fn canonical(mut address: SocketAddr) -> SocketAddr {
     address.set_ip(address.ip().to_canonical());

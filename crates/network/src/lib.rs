@@ -12,7 +12,7 @@ pub mod links;
 mod peers;
 mod sockets;
 
-pub use address::{Address, AddressError};
+pub use address::{Address, AddressError, worth_dialling};
 pub use ask::{Asker, Peers, Topic};
 pub use inbox::Inbox;
 pub use peers::{Offence, PeerTable, Pong};

@@ -6,7 +6,14 @@ use hollowmere_network::{
     probe,
 };
 use hollowmere_testing::TestCommittee;
-use std::{io::ErrorKind, net::UdpSocket, sync::Arc, thread, time::Duration};
+use std::{
+    io::ErrorKind,
+    net::{SocketAddr, UdpSocket},
+    process::Command,
+    sync::Arc,
+    thread,
+    time::Duration,
+};
 
 /// Its list has only witness 0, if any. Also returns its port.
 fn start(seat: usize, listen: &str, first: Option<String>) -> (Arc<Network>, Inbox, u16) {
@@ -57,4 +64,25 @@ fn a_probe_tells_a_witness_from_a_port_that_drops_packets() {
     let blocked = UdpSocket::bind("127.0.0.1:0").unwrap();
     let silence = probe(&blocked.local_addr().unwrap().into(), Duration::from_millis(300));
     assert_eq!(silence.unwrap_err().kind(), ErrorKind::TimedOut);
+}
+
+/// Runs itself again in a network namespace, whose one device is too narrow for a link's datagrams.
+#[test]
+fn a_probe_does_not_pass_a_path_that_is_too_narrow_for_a_link() {
+    const INSIDE: &str = "HOLLOWMERE_TEST_IN_A_NAMESPACE";
+    if std::env::var_os(INSIDE).is_some() {
+        let (_witness, _, port) = start(0, "127.0.0.1:0", None);
+        let address = SocketAddr::from(([127, 0, 0, 1], port)).into();
+        return assert!(probe(&address, Duration::from_secs(3)).is_err(), "the probe passed");
+    }
+    let in_a_namespace = |program: &std::path::Path| {
+        let mut command = Command::new("unshare");
+        let script = r#"ip link set lo up mtu 1200 && exec "$0" too_narrow_for_a_link"#;
+        command.args(["--map-root-user", "--net", "sh", "-c", script]).arg(program);
+        command.env(INSIDE, "1").status().is_ok_and(|status| status.success())
+    };
+    if !in_a_namespace("true".as_ref()) {
+        return eprintln!("skipped: this needs `ip`, and the right to make a network namespace");
+    }
+    assert!(in_a_namespace(&std::env::current_exe().unwrap()));
 }

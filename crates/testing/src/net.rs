@@ -81,6 +81,8 @@ pub struct Net {
     pub sent: BTreeMap<(usize, usize), (usize, usize)>,
     /// What every name stands for.
     pub named: Vec<SocketAddr>,
+    /// The machines behind a NAT, and the one address at which it shows and reaches each.
+    pub translated: BTreeMap<usize, SocketAddr>,
     path: Path,
     seed: u64,
     began_at: Instant,
@@ -102,6 +104,7 @@ impl Net {
             bottlenecks,
             sent,
             named: Vec::new(),
+            translated: BTreeMap::new(),
             path,
             seed,
             began_at,
@@ -197,7 +200,9 @@ impl Net {
                 (Fate::Lost, _) | (_, None) => {}
                 (_, Some(machine)) => {
                     let now = self.began_at + self.now;
-                    machine.links.handle_datagram(home(packet.from), None, &packet.bytes, now);
+                    let from = self.translated.get(&packet.from).copied();
+                    let from = from.unwrap_or(home(packet.from));
+                    machine.links.handle_datagram(from, None, &packet.bytes, now);
                     machine.wake_at = self.now;
                 }
             }
@@ -218,11 +223,11 @@ impl Net {
                 self.heard.push(Heard { at, by, from, channel, message });
             }
             for (to, bytes) in machine.tray.sent.lock().drain(..) {
-                packets.push(Packet {
-                    from: by,
-                    to: usize::from(to.port() - home(0).port()),
-                    bytes,
-                });
+                let behind_a_nat = self.translated.iter().find(|(_, at)| **at == to);
+                let at_home = Some(usize::from(to.port() - home(0).port()))
+                    .filter(|machine| to.is_ipv4() && !self.translated.contains_key(machine));
+                let to = behind_a_nat.map(|(&machine, _)| machine).or(at_home);
+                packets.extend(to.map(|to| Packet { from: by, to, bytes }));
             }
         }
         for packet in packets {

@@ -8,7 +8,7 @@ use anyhow::Context;
 use axum::{Router, routing::post};
 use bytes::Bytes;
 use futures::future::{join_all, pending, select_ok};
-use hollowmere_network::links::followers::Link;
+use hollowmere_network::{links::followers::Link, worth_dialling};
 use hollowmere_protocol::{
     Hash, decode, encode,
     keys::{PublicKey, SecretKey},
@@ -19,8 +19,8 @@ use tokio::time::{sleep, timeout};
 use super::{Remotes, without_passwords};
 
 const PATIENCE: Duration = Duration::from_secs(10);
-/// Of one host's addresses.
-const DIALLED_MAX: usize = 4;
+/// Between the calls to one host's addresses, as RFC 8305 advises.
+const CALL_GAP: Duration = Duration::from_millis(250);
 
 /// The link's key, and its UDP port unless that has the number of the URL's.
 type Offer = (PublicKey, Option<u16>);
@@ -82,10 +82,43 @@ impl Remotes {
         let (expected, port): Offer = decode(&offer)?;
         let found = tokio::task::spawn_blocking(move || url.socket_addrs(|| None)).await??;
         anyhow::ensure!(!found.is_empty(), "its name has no address");
-        let calls = found.into_iter().take(DIALLED_MAX).map(|mut address| {
+        let calls = worth_dialling(found).into_iter().map(|mut address| {
             address.set_port(port.unwrap_or(address.port()));
-            Box::pin(Link::dial((address, expected), key, world))
+            Link::dial((address, expected), key, world)
         });
-        Ok(select_ok(calls).await?.0)
+        Ok(first_of(calls, CALL_GAP).await?)
+    }
+}
+
+/// A sentry keeps its witness's last link, and the witness its first. So the calls begin one after
+/// another, and the first that succeeds ends the others while their handshakes are unfinished.
+async fn first_of<T, E>(
+    calls: impl Iterator<Item = impl Future<Output = Result<T, E>>>,
+    gap: Duration,
+) -> Result<T, E> {
+    let calls = (0..).zip(calls).map(|(turn, call)| {
+        Box::pin(async move {
+            sleep(gap * turn).await;
+            call.await
+        })
+    });
+    Ok(select_ok(calls).await?.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::cell::Cell;
+
+    #[tokio::test]
+    async fn a_second_address_is_not_called_while_the_first_has_time_to_answer() {
+        let call_count = &Cell::new(0);
+        let call = async |_| {
+            call_count.set(call_count.get() + 1);
+            sleep(Duration::from_millis(20)).await;
+            Ok::<(), Infallible>(())
+        };
+        first_of((0..2).map(call), Duration::from_hours(1)).await.unwrap();
+        assert_eq!(call_count.get(), 1);
     }
 }

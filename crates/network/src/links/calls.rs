@@ -21,8 +21,6 @@ use std::{
 const CALL_TIME_MAX: Duration = Duration::from_secs(6);
 /// After a call or a link has ended.
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
-/// Of those that one name stands for. All are dialled at once.
-const ADDRESSES_MAX: usize = 4;
 /// TLS's alert `no_application_protocol`.
 const NO_COMMON_VERSION: u8 = 120;
 
@@ -81,7 +79,7 @@ impl Links {
         let Some(peer) = self.roster.peers.get_mut(&key) else { return };
         let contact = &mut peer.contact;
         match found {
-            Ok(found) => contact.resolved = found.into_iter().take(ADDRESSES_MAX).collect(),
+            Ok(found) => contact.resolved = crate::worth_dialling(found),
             Err(error) => contact.failure = Some(error.to_string()),
         }
         (contact.is_resolving, contact.dial_at) = (false, Some(now + 5 * REDIAL_AFTER));

@@ -225,6 +225,10 @@ impl Links {
         {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 let Some(link) = self.table.0.get_mut(&handle) else { return };
+                // A peer that could move its link could aim our traffic at somebody else.
+                if from.ip() != link.connection.remote_address().ip() {
+                    return;
+                }
                 link.connection.handle_event(event);
                 link.wake_at = None;
                 if let Some(id) = parity::connection_id(datagram).filter(|_| link.is_welcomed()) {

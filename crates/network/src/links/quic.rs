@@ -35,8 +35,8 @@ pub fn endpoint(key: &SecretKey, world: &Hash, versions: &[&str]) -> (Endpoint, 
     client.transport_config(transport.clone());
     let server = QuicServerConfig::try_from(server).expect("the cipher is QUIC's first");
     let mut server = ServerConfig::with_crypto(Arc::new(server));
-    // A peer that could move its link could aim our traffic at somebody else.
-    server.transport_config(transport).migration(false);
+    // For a NAT that changes a port. `Links::handle_quic` lets no link move to another host.
+    server.transport_config(transport).migration(true);
     server.time_source(Arc::new(Since(Instant::now())));
 
     // The same secret in every start, so that a restarted witness ends its old links at once.

@@ -24,6 +24,9 @@ fn probe_one(to: SocketAddr, patience: Duration) -> io::Result<Duration> {
     let any: IpAddr =
         if to.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     let socket = UdpSocket::bind((any, 0))?;
+    // As on a link's socket, so that no datagram is split to fit a path that is too narrow for a link.
+    quinn_udp::UdpSocketState::new((&socket).into())?;
+    socket.set_nonblocking(false)?;
     socket.connect(to)?;
     socket.set_read_timeout(Some(patience / TRIES))?;
     let (mut sent_at, mut answer) = (Vec::new(), [0; 64]);

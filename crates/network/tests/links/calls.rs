@@ -4,6 +4,7 @@ use crate::*;
 use hollowmere_network::links::SILENCE_MAX;
 use hollowmere_testing::net::{Fate, home};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+use std::net::SocketAddr;
 
 /// A machine that no list names.
 const ELSEWHERE: usize = 99;
@@ -24,6 +25,43 @@ fn a_link_that_was_held_up_gives_all_that_waited_at_once() {
         net.run_ms(100);
         assert!(step % 67 < 40 || net.heard.len() == step + 1, "step {step}");
     }
+}
+
+/// Witness 1 is behind a NAT, whose address then changes.
+fn after_a_change_of_address(change: impl FnOnce(&mut SocketAddr)) -> Net {
+    let (mut net, world) = (Net::new(hops_of(10), 1), TestCommittee::of(4));
+    net.start(0, &world.founding, &world.keys[0]);
+    net.start(ELSEWHERE, &world.founding, &world.keys[1]);
+    net.run_ms(3_000);
+    let mut address = home(ELSEWHERE);
+    address.set_port(5_000);
+    change(&mut address);
+    net.translated.insert(ELSEWHERE, address);
+    net
+}
+
+#[test]
+fn a_link_follows_a_nat_to_another_port_but_to_no_other_host() {
+    let waited_ms = wait_ms(&mut after_a_change_of_address(|_| {}), (ELSEWHERE, 1), &[0]);
+    assert!(waited_ms <= 200, "{waited_ms} ms");
+
+    let mut net = after_a_change_of_address(|address| address.set_ip(home(7).ip()));
+    net.sent.clear();
+    net.send(ELSEWHERE, To::All, Channel::Votes, "vote");
+    net.run_ms(2_000);
+    assert!(net.sent.contains_key(&(ELSEWHERE, 0)) && !net.sent.contains_key(&(0, ELSEWHERE)));
+}
+
+#[test]
+fn a_name_is_reached_at_its_one_ipv4_address_behind_four_of_ipv6() {
+    let (mut net, world) = (Net::new(hops_of(1), 1), TestCommittee::of(4));
+    let silent = (1..=4).map(|last| SocketAddr::from(([0xfd00, 0, 0, 0, 0, 0, 0, last], 1_000)));
+    net.named = silent.chain([home(0)]).collect();
+    net.start(0, &world.founding, &world.keys[0]);
+    net.start_with(ELSEWHERE, &world.founding, &world.keys[1], |setup| {
+        setup.addresses = [("witness-0".to_owned(), "ada.example:1000".parse().unwrap())].into();
+    });
+    assert!(wait_ms(&mut net, (ELSEWHERE, 1), &[0]) <= 1_000);
 }
 
 #[test]
