@@ -8,7 +8,7 @@ On round trips of 950 ms it takes up to 10.5 s.
 **Cause.** The split dropped the votes of the views that were under way, and a bare quorum needs every one. All five still heard their leader and nobody dissented, so they waited for the longest deadline that there is:
 14.6 hops from the tick's boundary, and the 2 s that [T5](T5-lost-packets.md) gives a bare quorum. That ended 7.4 s after the heal. The next term began with a draw, and took 2.6 s to its first signature.
 
-**What was tried.** To shorten those waits would bring back the late ticks of T5. At 0255d9a4 votes are sent again while their view stays open, and the test passes. That commit [was taken out](../cost-of-a-peer.md#what-was-taken-out-again) for its other rules. The repeats alone pass all 30 seeds.
+**What was tried.** To shorten those waits would bring back the late ticks of T5. At 0255d9a4 votes were sent again while their view stays open, and the test passes. That commit [was taken out](../cost-of-a-peer.md#what-was-taken-out-again) for its other rules. The repeats alone pass all 30 seeds.
 They are limited to a bare quorum, since only that waits the extra 2 s, and since a quiet world is often an overloaded one, to which every message adds.
 
 **Tests.** `a_bare_quorum_on_far_links_signs_within_its_allowance_after_a_short_split` in `crates/lab/tests/known_issues.rs` failed before.

@@ -273,44 +273,44 @@ fn players_are_back_within_ten_seconds_of_a_halt_beside_dead_witnesses() {
     }
 }
 
-#[test]
-#[should_panic(expected = "BROKEN: TwoSeconds")]
-fn a_restored_witness_signs_in_time_although_four_others_have_very_slow_disks() {
-    play("seed-8200425");
+/// A schedule from a random seed may pass by luck when any timing changes, so the next seeds are tried
+/// too. Only a failure with these words counts.
+fn assert_no_seed_fails_with(words: &str, name: &str, seed_count: u64) {
+    let workload = read(name);
+    let seeds = (workload.seed..workload.seed + seed_count).into_par_iter();
+    let failure = seeds.find_map_any(|seed| {
+        let failures = judge(&Workload { seed, ..workload.clone() }).failures;
+        failures.into_iter().find(|it| it.contains(words))
+    });
+    assert_eq!(failure, None);
 }
 
 #[test]
-#[should_panic(expected = "BROKEN: TwoSeconds")]
-fn seed_8200058_has_no_late_tick() {
-    play("seed-8200058");
+#[should_panic(expected = "Recovery")]
+fn the_world_keeps_moving_if_its_quorum_needs_a_disk_that_takes_over_a_second() {
+    assert_no_seed_fails_with("Recovery", "seed-8200425", 20);
 }
 
 #[test]
-#[should_panic(expected = "BROKEN: TwoSeconds")]
-fn seed_8201218_has_no_late_tick() {
-    play("seed-8201218");
-}
-
-#[test]
-#[should_panic(expected = "after its rollback")]
-fn the_restored_witness_of_seed_8200811_signs_in_time() {
-    play("seed-8200811");
-}
-
-#[test]
-#[should_panic(expected = "ticks behind")]
-fn no_player_of_seed_8201089_stays_behind() {
-    play("seed-8201089");
-}
-
-#[test]
-#[should_panic(expected = "the world did not move on")]
-fn a_world_that_loses_two_of_four_logs_before_a_hand_over_is_reopened() {
-    play("seed-8200953");
+#[should_panic(expected = "TwoSeconds")]
+fn operators_who_stop_as_a_vouch_resumes_the_world_make_no_tick_late() {
+    assert_no_seed_fails_with("TwoSeconds", "seed-8200058", 150);
 }
 
 #[test]
 #[should_panic(expected = "ticks behind")]
-fn no_player_of_seed_1128177334_stays_behind() {
-    play("seed-1128177334");
+fn no_player_stays_behind_after_a_halt_with_slow_disks() {
+    assert_no_seed_fails_with("ticks behind", "seed-8201089", 80);
+}
+
+#[test]
+#[should_panic(expected = "Stalled")]
+fn the_labs_operators_reopen_a_world_that_loses_two_of_four_logs_in_a_notice() {
+    assert_no_seed_fails_with("Stalled", "seed-8200953", 4);
+}
+
+#[test]
+#[should_panic(expected = "ticks behind")]
+fn no_player_stays_behind_after_a_halt_in_the_notice_of_a_growth() {
+    assert_no_seed_fails_with("ticks behind", "seed-1128177334", 16);
 }

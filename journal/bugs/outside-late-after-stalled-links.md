@@ -1,0 +1,6 @@
+# In one flood, the world stood still for 9 s after short stalls of its links
+
+**Open.** No answer was wrong. It was seen once, at d66bea8a, and not traced. There is no failing test.
+
+`audit/run users far_and_full --seed 136445 --loss 1 --load 100` floods four witnesses to their cap, on round trips of 200 ms. The runner, which carries all links, stalled for 0.1 to 0.45 s about once a second, on a busy machine.
+One witness fell behind and began to download. The other three then certified nothing for 9 s, although the stalls had ended and a third of the cores were idle. They logged "a cut omits a batch that a quorum has long held" of the laggard's lane.
