@@ -423,3 +423,15 @@ fn a_witness_that_was_wiped_while_its_seat_got_another_number_carries_the_quorum
 fn forty_seeds_that_change_their_size_keep_every_promise() {
     all_pass((sim::FIRST_WITH_SIZES..).take(40).map(sim::draw).collect());
 }
+
+/// The old epoch ends before the rebooted witness can rejoin, so it needs two sure backers in the new one.
+#[test]
+fn a_reboot_across_the_switch_beside_a_dead_seat_needs_no_operator() {
+    let faults = format!(
+        "{}, {{ at_s = 20, do = 'kill', who = {{ ids = [3] }} }},
+        {{ at_s = {:.1}, for_s = 18, do = 'power_loss', who = {{ ids = [0] }} }}",
+        succession("hand_over"),
+        *FIRST_TICK_S - 12.0
+    );
+    all_pass(vec![workload(4, 160.0, &faults, "operators = 'absent', ends_in_blackout = false")]);
+}

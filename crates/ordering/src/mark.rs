@@ -128,7 +128,7 @@ impl Mark {
         }
     }
 
-    /// The witness enters a reopening of this epoch, in whose votes its key has had no part yet.
+    /// The witness enters this epoch, or a reopening of it, in whose votes its key has had no part yet.
     pub fn enter(&self, epoch: Epoch) {
         self.handle_journal(epoch, View(0), &[]);
         self.renew(epoch, Standing::Sure);

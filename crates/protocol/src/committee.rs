@@ -235,7 +235,7 @@ impl Committee {
         change.is_some_and(|change| change.seat_after(seat, self.size()).is_none())
     }
 
-    /// The most seats that one hand-over can add. Newcomers are unsure at first, and only second what
+    /// The most seats that one hand-over can add. Newcomers may be unsure at first, and only second what
     /// more than a third of the new committee have signed. A bare quorum of this one must be that many.
     pub fn growth_max(&self) -> usize {
         (3 * self.quorum() - self.size()).min(Self::GROUP_MAX)

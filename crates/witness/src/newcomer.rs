@@ -1,10 +1,11 @@
 //! A newcomer's one deed before it has a seat: to accept it, once it would be able to vote.
 
-use crate::Recent;
+use crate::{Config, Recent, Role, replica::Lease};
 use hollowmere_host::{Runtime, watch};
 use hollowmere_network::Peers;
+use hollowmere_ordering::TICKS_AHEAD_MAX;
 use hollowmere_protocol::{
-    Action, Card, Epoch, Founding, HANDOVER_ID,
+    Action, Card, Epoch, Founding, HANDOVER_ID, Tick,
     keys::{PublicKey, WitnessKey},
 };
 use hollowmere_state::{
@@ -75,6 +76,26 @@ impl Newcomer {
     }
 }
 
+/// For a newcomer that has just learned of its seat, with the last lease that it had as a follower.
+///
+/// Nobody votes in an epoch until the tick before it is final, and no tick is final further than
+/// [`TICKS_AHEAD_MAX`] beyond a certified one. So a lease from early in the notice shows that no earlier
+/// process has voted with this key.
+pub(crate) fn trust_its_log(Config { role, founding, mark, .. }: &Config, lease: Lease) {
+    let Role::Witness { key, .. } = role else { return };
+    let key = key.ed25519().public();
+    let first = founding.committees.iter().find(|it| it.witness_with(&key).is_some());
+    if let Some(first) = first
+        && is_early(lease, first.first_tick())
+    {
+        mark.enter(first.epoch());
+    }
+}
+
+fn is_early(lease: Lease, first_tick: Tick) -> bool {
+    lease != Lease::default() && (lease.tick + TICKS_AHEAD_MAX).next() < first_tick
+}
+
 /// The verb with which this card accepts, if it is elected.
 fn acceptance(
     world: &World,
@@ -85,5 +106,18 @@ fn acceptance(
     match succession::elected(world, founding).filter(|elected| elected.card == card.hash()) {
         Some(nomination) => Some(Acceptance::new(&nomination, card).verb()),
         None => election::is_elected(world, card).then(|| Consent::verb_under(card, cold_key)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hollowmere_host::time::Now;
+
+    #[test]
+    fn only_a_lease_from_before_the_old_epoch_could_have_ended_makes_a_newcomer_sure() {
+        let is_sure = |tick| is_early(Lease::new(Tick(tick), Now::default()), Tick(300));
+        assert_eq!([100, 170, 171, 299, 400].map(is_sure), [true, true, false, false, false]);
+        assert!(!is_early(Lease::default(), Tick(300)), "it has had no lease");
     }
 }

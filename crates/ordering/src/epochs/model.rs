@@ -408,7 +408,7 @@ fn the_model_halts_if_a_smaller_committee_keeps_the_quorum() {
     assert!(broken_among(SHRINKS, Rule::KeepsTheQuorum).contains(GOES_ON));
 }
 
-/// The model's newcomer is vouched for. A real one is unsure, and needs sure backers.
+/// The model's newcomer is vouched for. A real one that has rebooted is unsure, and needs sure backers.
 #[test]
 fn a_bare_quorum_can_back_the_largest_growth_and_no_larger_one() {
     for size in 4..=21 {
