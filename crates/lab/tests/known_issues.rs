@@ -222,9 +222,8 @@ fn lost_logs_beside_a_wait_for_vouches_are_readmitted_in_time_on_far_links() {
     }
 }
 
-/// The next term must also begin with a draw, so the next seeds are tried too. Known issue N74.
+/// The next term must also begin with a draw, so the next seeds are tried too.
 #[test]
-#[should_panic(expected = "the quorum waits too long for lost votes")]
 fn a_bare_quorum_on_far_links_signs_within_its_allowance_after_a_short_split() {
     let mut workload = read("a-short-split-of-a-bare-quorum-on-far-links");
     for _ in 0..30 {
@@ -272,4 +271,46 @@ fn players_are_back_within_ten_seconds_of_a_halt_beside_dead_witnesses() {
         assert!(!is_late, "players are not back in time: {failures:?}\n{report}");
         workload.seed += 1;
     }
+}
+
+/// A schedule from a random seed may pass by luck when any timing changes, so the next seeds are tried
+/// too. Only a failure with these words counts.
+fn assert_no_seed_fails_with(words: &str, name: &str, seed_count: u64) {
+    let workload = read(name);
+    let seeds = (workload.seed..workload.seed + seed_count).into_par_iter();
+    let failure = seeds.find_map_any(|seed| {
+        let failures = judge(&Workload { seed, ..workload.clone() }).failures;
+        failures.into_iter().find(|it| it.contains(words))
+    });
+    assert_eq!(failure, None);
+}
+
+#[test]
+#[should_panic(expected = "Recovery")]
+fn the_world_keeps_moving_if_its_quorum_needs_a_disk_that_takes_over_a_second() {
+    assert_no_seed_fails_with("Recovery", "seed-8200425", 20);
+}
+
+#[test]
+#[should_panic(expected = "TwoSeconds")]
+fn operators_who_stop_as_a_vouch_resumes_the_world_make_no_tick_late() {
+    assert_no_seed_fails_with("TwoSeconds", "seed-8200058", 150);
+}
+
+#[test]
+#[should_panic(expected = "ticks behind")]
+fn no_player_stays_behind_after_a_halt_with_slow_disks() {
+    assert_no_seed_fails_with("ticks behind", "seed-8201089", 80);
+}
+
+#[test]
+#[should_panic(expected = "Stalled")]
+fn the_labs_operators_reopen_a_world_that_loses_two_of_four_logs_in_a_notice() {
+    assert_no_seed_fails_with("Stalled", "seed-8200953", 4);
+}
+
+#[test]
+#[should_panic(expected = "ticks behind")]
+fn no_player_stays_behind_after_a_halt_in_the_notice_of_a_growth() {
+    assert_no_seed_fails_with("ticks behind", "seed-1128177334", 16);
 }

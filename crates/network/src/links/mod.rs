@@ -225,6 +225,10 @@ impl Links {
         {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 let Some(link) = self.table.0.get_mut(&handle) else { return };
+                // A peer that could move its link could aim our traffic at somebody else.
+                if from.ip() != link.connection.remote_address().ip() {
+                    return;
+                }
                 link.connection.handle_event(event);
                 link.wake_at = None;
                 if let Some(id) = parity::connection_id(datagram).filter(|_| link.is_welcomed()) {
@@ -293,6 +297,7 @@ impl Links {
         if self.roster.newest == self.setup.founding.committees.newest().epoch() {
             return;
         }
+        self.callers.resize(self.setup.founding.committees.newest().size());
         for (key, old) in std::mem::replace(&mut self.roster, Self::roster(&self.setup)).peers {
             if let Some(peer) = self.roster.peers.get_mut(&key) {
                 peer.contact = old.contact;

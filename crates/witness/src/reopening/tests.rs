@@ -450,3 +450,20 @@ fn a_tick_from_before_a_removal_is_certified_again_by_the_seats_that_its_signers
         assert_eq!(assembled.certified.unwrap().header, story.header(11));
     }
 }
+
+#[test]
+fn a_newcomer_can_stop_only_once_it_knows_that_its_seat_has_begun() {
+    let mut story = Story::new();
+    story.committee.hand_over(3, Tick(300));
+    story.restart(3);
+    story.talk(0..4);
+    assert!(matches!(story.tell(3, Command::Stop { waive: false }), Err(Refusal::SeatNotBegun)));
+    assert_eq!(story.witnesses[3].ceremony.stop_number(), None);
+
+    // Its own disk may be empty, so a stopped peer's certificate is enough.
+    story.save(0, 299);
+    story.stop(0..1);
+    story.talk(0..4);
+    story.stop(3..4);
+    assert!(story.notice(3).stop.is_some());
+}
