@@ -12,3 +12,12 @@ It can replace its own card once in 30 days.
 | A thief uses up the sequence numbers | Rising numbers | Exactly the next one. An adoption also deletes the hot key's ballots |
 | A cheat rotates for ever | Only letting voted changes go first: clients would still check 620 more hand-overs a day | Once in 30 days |
 | A rotation spoils ballots that name the epoch | Signing again | A ballot outlasts mere rotations |
+
+## A thief who has the links
+
+Peers talk to the first process that shows a key. So after one restart of the owner's witness, a thief's copy can have the seat's links, and the owner's call-off went into a lane that nobody heard.
+The first plan was only to post it to the other witnesses' doors. That was not enough, for two reasons:
+
+- A witness without links gets no ticks, so it never saw the announcement. After 16 ticks' time without a current state, it now asks one public port for the proved record, and draws another each time.
+- A door's allowance is the seat's, and the thief can spend it on valid votes. A word on the cold key now has an allowance of its own, as a revocation has.
+  The thief can spend that only on words that count, and each of those begins its own notice again. So a word that is about to expire does not get it.

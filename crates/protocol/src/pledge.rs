@@ -5,6 +5,9 @@ use crate::{Committees, Hash, Tick, WitnessId};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use std::ops::Range;
 
+/// An older pledge lets nobody delete.
+pub const FRESH_DAYS: u64 = 1;
+
 /// How a world shares its history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Terms {
@@ -134,6 +137,23 @@ impl Code {
     }
 }
 
+/// The seats whose pledges count for one code of one chapter. A fragment's number follows from its
+/// seat, so no two of them have pledged the same fragment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Holders {
+    pub all: usize,
+    /// Those among them that hold two fragments.
+    pub double: usize,
+}
+
+impl Holders {
+    /// The most seats that can be lost, whichever they are. Negative if all together are too few.
+    pub fn spare(self, code: Code) -> i32 {
+        let single = (self.all - self.double).min(code.needed());
+        self.all as i32 - (single + (code.needed() - single).div_ceil(2)) as i32
+    }
+}
+
 /// Replaces all that its seat has pledged before.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Pledge {
@@ -147,6 +167,16 @@ pub struct Pledge {
 impl Pledge {
     /// No more fit a verb.
     pub const HOLDINGS_MAX: usize = 4;
+
+    /// The latest `whole_from` that more seats have reached than can be `cheats`.
+    pub fn vouched_whole_from<'a>(
+        all: impl Iterator<Item = &'a Self>,
+        cheats: usize,
+    ) -> Option<u32> {
+        let mut ends = Vec::from_iter(all.map(|pledge| pledge.whole_from));
+        ends.sort_unstable();
+        ends.into_iter().nth_back(cheats)
+    }
 
     /// Only the first holding of a code counts.
     pub fn holding(&self, code: Code) -> Option<&Holding> {

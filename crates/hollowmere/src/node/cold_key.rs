@@ -1,21 +1,29 @@
 //! The public half of a cold key, and the witness's part in adopting it.
 
-use std::{convert::Infallible, fmt, str::FromStr};
+use std::{convert::Infallible, fmt, str::FromStr, time::Duration};
 
+use hollowmere_gateway::json;
 use hollowmere_protocol::{
-    Action, Domain, Tick, decode, encode,
+    Action, Domain, EntityProof, Epoch, Founding, Tick, WitnessId, decode, encode,
     keys::{PublicKey, WitnessKey},
 };
 use hollowmere_state::{
-    cold_keys::{self, Custody},
+    cold_keys::{self, COLD_KEYS_ID, ColdKeys, Custody},
+    pledges::{self, Statements, pledger_id},
     succession::nominator_id,
 };
 use hollowmere_witness::Handle;
+use rand::seq::IteratorRandom;
 use serde::Deserialize;
+use tokio::time::timeout;
+
+use super::config::Config;
+use crate::remote::Remotes;
 
 const PREFIX: &str = "cold-";
 /// Far less than the shortest notice of an adoption.
-const LOOK_EVERY_TICKS: u64 = 8;
+const LOOK_EVERY_TICKS: u32 = 8;
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// As operators write it: `none`, or a key with a checksum. A mistyped key would cost a seat its vote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -58,37 +66,90 @@ impl TryFrom<String> for ColdKey {
 }
 
 /// Has the seat adopt `wanted`, and calls off any other adoption, which only a thief can have announced.
+///
+/// A thief's copy may have the seat's links, and so its lane and its ticks. The other witnesses' `ports`
+/// therefore get each step too, and show the state while this witness has none that moves.
 pub async fn pursue(
     handle: Handle,
     key: Option<&WitnessKey>,
-    ColdKey(wanted): ColdKey,
+    &Config { cold_key: ColdKey(wanted), share_history, .. }: &Config,
+    ports: impl Fn() -> Option<Remotes>,
 ) -> Infallible {
-    let (mut recent, founding, mut look_at) = (handle.watch(), handle.founding(), Tick(0));
-    while let Some(key) = key.map(WitnessKey::ed25519)
-        && recent.changed().await.is_ok()
-    {
-        let Some(newest) = recent.borrow_and_update().newest_if_current().cloned() else {
-            continue;
+    let Some(key) = key.map(WitnessKey::ed25519) else { return std::future::pending().await };
+    let (founding, mut look_at) = (handle.founding(), Tick(0));
+    let mut known: Option<(Epoch, Option<Remotes>)> = None;
+    let mut ports = || {
+        let epoch = founding.committees.newest().epoch();
+        known.take_if(|known| known.0 != epoch);
+        known.get_or_insert_with(|| (epoch, ports())).1.clone()
+    };
+    loop {
+        let silence = founding.tick_length() * 2 * LOOK_EVERY_TICKS;
+        let (tick, keys) = match timeout(silence, look_here(&handle, look_at)).await {
+            Ok(seen) => seen,
+            Err(_) => match timeout(PATIENCE, look_elsewhere(ports(), founding)).await {
+                Ok(Some(seen)) if seen.0 >= look_at => seen,
+                _ => continue,
+            },
         };
-        let tick = newest.certified.tick().next();
-        if tick < look_at {
+        look_at = tick + u64::from(LOOK_EVERY_TICKS);
+        let Some(seat) = founding.committees.at(tick).witness_with(&key.public()) else { continue };
+        let custody = keys.map(|keys| keys.custody(seat)).unwrap_or_default();
+        let Some(sequence) = custody.next_step(wanted, tick) else { continue };
+        if custody == Custody::Hot && share_history && owes_vote_on_sharing(&handle, seat) {
             continue;
         }
-        look_at = tick + LOOK_EVERY_TICKS;
-        let Some(seat) = founding.committees.at(tick).witness_with(&key.public()) else { continue };
-        let custody = Custody::of(&newest.world, seat);
-        let Some(sequence) = custody.next_step(wanted, tick) else { continue };
         if matches!(custody, Custody::Announced { key: key @ Some(_), .. } if key != wanted) {
             tracing::error!(
                 "this witness's key has announced a cold key that is not its `cold_key`: calling that off"
             );
         }
-        let (expiry, verb) = (tick + LOOK_EVERY_TICKS, cold_keys::verb(wanted).into());
+        let (expiry, verb) = (tick + Action::LIFE_TICKS / 2, cold_keys::verb(wanted).into());
         let action = Action::sign(founding, key, nominator_id(seat), sequence, expiry, verb);
+        if let Some(ports) = ports() {
+            ports.post_to_all("actions", encode(&vec![&action]).into(), PATIENCE);
+        }
         // A full lane takes it at the next look.
         let _ = handle.submit(action.check(founding).expect("it was just signed"));
     }
-    std::future::pending().await
+}
+
+/// The setting `share_history` votes by the hot key, so it must come before the adoption.
+fn owes_vote_on_sharing(handle: &Handle, seat: WitnessId) -> bool {
+    handle.recent().newest().is_some_and(|it| {
+        let (record, tick) = (it.world.record(pledger_id(seat)), it.certified.tick());
+        pledges::sharing(&it.world).is_none()
+            && Statements::of(record.as_deref(), seat, tick, handle.founding()).vote.is_none()
+    })
+}
+
+/// The tick that follows a certified state, and the cold keys in that state.
+type Seen = (Tick, Option<ColdKeys>);
+
+/// Waits until the tick that follows this witness's current state is `least` or later.
+async fn look_here(handle: &Handle, least: Tick) -> Seen {
+    let mut recent = handle.watch();
+    loop {
+        let newest = recent.borrow_and_update().newest_if_current().cloned();
+        if let Some(newest) = newest.filter(|it| it.certified.tick().next() >= least) {
+            return (newest.certified.tick().next(), ColdKeys::of(&newest.world));
+        }
+        if recent.changed().await.is_err() {
+            return std::future::pending().await;
+        }
+    }
+}
+
+/// Asks one port, drawn anew each time, so that cheats' old answers only delay the truth.
+async fn look_elsewhere(ports: Option<Remotes>, founding: &Founding) -> Option<Seen> {
+    let ports = ports?;
+    let port = (0..ports.urls().len()).choose(&mut rand::rng())?;
+    let (_, body) = ports.get(port, &format!("/v1/entities/{COLD_KEYS_ID}")).await.ok()?;
+    let json::Entity { certificate, proof, .. } = serde_json::from_slice(&body).ok()?;
+    let (certified, proof) =
+        (certificate.verify(founding).ok()?, decode::<EntityProof>(&proof).ok()?);
+    proof.verify(COLD_KEYS_ID, &certified.header).ok()?;
+    Some((certified.tick().next(), ColdKeys::from_record(Some(&proof.record))))
 }
 
 #[cfg(test)]

@@ -1,10 +1,13 @@
 //! A seat of a released world adopts a cold key, votes with it, and replaces a stolen hot key alone.
 
 use futures::future::join_all;
+use hollowmere_protocol::{EntityProof, decode};
+use hollowmere_state::cold_keys::{COLD_KEYS_ID, ColdKeys, Custody, FRESH_TICKS};
+use rustix::process::Signal;
 
 use crate::{
-    founded,
-    guide::{Person, step},
+    founded, founded_with,
+    guide::{Person, get, step, until},
     says, signs_on, start,
     stored::{unpack, vouches_if_asked},
 };
@@ -47,6 +50,62 @@ async fn a_founder_votes_by_ballots_that_its_cold_key_signs_elsewhere() {
     says(ada, "YOURS IS NOT YOUR `cold_key`").await;
     ada.run(step("against")).await;
     assert!(cast(ada, &second).await.contains("keep the rules in force"));
+}
+
+#[tokio::test]
+async fn founders_who_have_cold_keys_still_vote_to_share_history_by_their_settings() {
+    // With overdue ticks, an adoption is tried again sooner than the vote.
+    let earlier = r#"STARTS=$(date -u -d '-120 sec' +%FT%TZ)"#;
+    let (home, mut operators) = founded_with(&[earlier, step("assemble")].join("\n")).await;
+    let key = new_key(&Person::new(home.path(), "offline")).await;
+    let set = format!(r#"printf 'cold_key = "{key}"\nshare_history = true\n' >> hollowmere.toml"#);
+    join_all(operators.iter().map(|operator| operator.run(&set))).await;
+    start(&mut operators, step("run")).await;
+    says(&operators[0], "4 of 4 seats vote by a cold key").await;
+    for id in (0..4).map(hollowmere_state::pledges::pledger_id) {
+        let url = format!("{}/v1/entities/{id}", operators[0].url);
+        let (_, entity) =
+            until("an answer", async || get(&url).await.filter(|it| it.0 == 200)).await;
+        assert!(!entity["record"].is_null(), "{entity}");
+    }
+}
+
+/// The first seat's, as this witness shows it.
+async fn custody(witness: &Person) -> Option<Custody> {
+    let (_, entity) = get(&format!("{}/v1/entities/{COLD_KEYS_ID}", witness.url)).await?;
+    let proof: EntityProof = decode(&hex::decode(entity["proof"].as_str()?).unwrap()).unwrap();
+    Some(ColdKeys::from_record(Some(&proof.record))?.custody(0))
+}
+
+#[tokio::test]
+async fn the_owner_calls_off_a_thiefs_cold_key_although_the_thiefs_copy_has_the_seats_links() {
+    // A seat's first ticks, in which an adoption needs no notice, are all due at once.
+    let earlier = r#"STARTS=$(date -u -d '-205 sec' +%FT%TZ)"#;
+    let quicker = r#"sed -i 's/"tick_ms": 600/"tick_ms": 200/' "$SHARED/draft.json""#;
+    let (home, mut operators) =
+        founded_with(&[earlier, step("assemble"), quicker].join("\n")).await;
+    start(&mut operators, step("run")).await;
+    let [ada, bram, ..] = &mut operators;
+    until("an old seat", async || (bram.newest_tick().await > FRESH_TICKS).then_some(())).await;
+    ada.stop(Signal::TERM).await;
+
+    let mut thief = Person::new(home.path(), "thief");
+    thief.run("cp -p ../ada/{witness.key,hollowmere.toml,founding.json,addresses.txt} .").await;
+    thief.set("COLD_KEY", new_key(&thief).await);
+    thief.run(step("cold-adopt")).await;
+    thief.start(step("run"));
+    until("the announcement", async || custody(bram).await).await;
+    // A copy that meets its twin before it has voted never gets the seat's lane.
+    signs_on(&thief).await;
+
+    ada.start(step("run"));
+    until("a call-off", async || match custody(bram).await? {
+        Custody::Announced { next_sequence, .. } => (next_sequence > 1).then_some(()),
+        custody => panic!("the thief has won: {custody:?}"),
+    })
+    .await;
+    assert!(ada.log().contains("calling that off"));
+    signs_on(&thief).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
