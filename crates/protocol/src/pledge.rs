@@ -167,6 +167,17 @@ pub struct Pledge {
 impl Pledge {
     /// No more fit a verb.
     pub const HOLDINGS_MAX: usize = 4;
+    /// The top three bytes of a nonce, by which a build says that it has the corrected counting of votes.
+    const COUNTING_MARK: u64 = 0xc0_2e_c7;
+
+    /// The nonce of a process that has drawn `salt`.
+    pub fn nonce_from(salt: u64) -> u64 {
+        Self::COUNTING_MARK << 40 | salt >> 24
+    }
+
+    pub fn knows_corrected_counting(&self) -> bool {
+        self.nonce >> 40 == Self::COUNTING_MARK
+    }
 
     /// The latest `whole_from` that more seats have reached than can be `cheats`.
     pub fn vouched_whole_from<'a>(

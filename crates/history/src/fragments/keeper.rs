@@ -357,8 +357,8 @@ impl Keeper<'_> {
         heads.extend(shelf.heads(terms, plan::pledged_end(evidence.tick, terms)));
         // Not the archive's note, which nobody has vouched for.
         let whole_from = rounds.let_go_end.max(plan::given_up_end(evidence));
-        let pledge =
-            Pledge { nonce: self.shared.salt, whole_from, holdings: plan.holdings(&heads) };
+        let nonce = Pledge::nonce_from(self.shared.salt);
+        let pledge = Pledge { nonce, whole_from, holdings: plan.holdings(&heads) };
         let stands = match evidence.own_pledge() {
             Some((_, signed)) => *signed == pledge && rounds.signed_in >= rounds.listed_in,
             None => rounds.signed.is_some() && evidence.tick.since(rounds.signed_in) < AGAIN_TICKS,

@@ -140,9 +140,7 @@ fn last_own_pledge(evidence: &Evidence) -> Option<&Pledge> {
 /// An honest seat has given up its whole copies of the chapters before this one, so a seat that lacks
 /// them need not fetch them.
 pub(super) fn given_up_end(evidence: &Evidence) -> u32 {
-    let mut ends = Vec::from_iter(pledges(evidence).map(|pledge| pledge.whole_from));
-    ends.sort_unstable();
-    let vouched = ends.into_iter().nth_back(evidence.limits.cheats as usize);
+    let vouched = Pledge::vouched_whole_from(pledges(evidence), evidence.limits.cheats as usize);
     let end = vouched.max(last_own_pledge(evidence).map(|own| own.whole_from));
     end.unwrap_or(0).min(old_end(evidence.tick, evidence.sharing.terms))
 }

@@ -5,6 +5,7 @@
 //! witness has deleted: no honest witness has deleted a fragment that this state names, so the chapter
 //! survives. `tests/history/fragments/model.rs` checks that argument on these functions.
 
+pub use hollowmere_protocol::pledge::{FRESH_DAYS, Holders};
 use hollowmere_protocol::{
     Committee, Tick, WitnessId,
     pledge::{Code, Head, Pledge, Recorded, Sharing, Terms},
@@ -13,8 +14,6 @@ use std::collections::BTreeMap;
 
 /// A chapter stays whole everywhere for so many days after its last tick.
 pub const WHOLE_DAYS: u64 = 3;
-/// An older pledge lets nobody delete.
-pub const FRESH_DAYS: u64 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
@@ -122,23 +121,6 @@ fn names(pledge: &Pledge, seat: WitnessId, chapter: u32, copy: Held) -> bool {
     let Held::Fragment(code, number) = copy else { return false };
     let count = pledge.holding(code).map_or(0, |holding| holding.fragment_count(chapter));
     code.fragments_of(seat).is_some_and(|numbers| numbers[..count].contains(&number))
-}
-
-/// The seats whose pledges count for one code of one chapter. A fragment's number follows from its
-/// seat, so no two of them have pledged the same fragment.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Holders {
-    pub all: usize,
-    /// Those among them that hold two fragments.
-    pub double: usize,
-}
-
-impl Holders {
-    /// The most seats that can be lost, whichever they are. Negative if all together are too few.
-    pub fn spare(self, code: Code) -> i32 {
-        let single = (self.all - self.double).min(code.needed());
-        self.all as i32 - (single + (code.needed() - single).div_ceil(2)) as i32
-    }
 }
 
 impl Evidence {
