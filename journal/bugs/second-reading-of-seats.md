@@ -9,10 +9,10 @@ Three features were written side by side, and each changed what the others assum
 | History took a certificate's length from the founders' number. Beyond the next multiple of eight seats, heavy ticks could not be fetched. | Fixed. Two tests failed before. |
 | A join could overwrite an entity that had only pages, in a slot that was added later. | Fixed. |
 | A note that was copied in from a cheat's archive made a witness take all ticks for coded, and mend none. | Fixed: it counts only as far as certified pledges allow. |
-| A thief of the hot key could use up the sequence numbers of the votes on sharing. | Fixed. An adoption still does not delete the thief's vote on sharing. |
-| The owner's call-off of a thief's cold key goes only into the seat's own lane, which the thief may hold. | **Open.** Send it to other witnesses' doors too, as a newcomer's consent is sent. |
+| A thief of the hot key could use up the sequence numbers of the votes on sharing. | Fixed. An adoption [now deletes](votes-on-sharing-lose-their-owner.md) the thief's vote to share too. |
+| The owner's call-off of a thief's cold key goes only into the seat's own lane, which the thief may hold. | [Fixed](thief-with-the-links.md). |
 | A reopening checks old ticks' attestations by the present seat numbers, so it takes a renumbered witness for a forger. | **Open.** Map seats by card in `reopening/ceremony.rs`. |
-| The slack of shared history is checked when a vote for a removal is cast, and the vote stands for 30 days. | **Open.** |
+| The slack of shared history is checked when a vote for a removal is cast, and the vote stands for 30 days. | [Fixed](removal-to-dead-seats.md). |
 | Gateways and links size their budgets at the start, for the number of seats then. | **Open.** |
 | Two of the lab's excuses, for early ticks and forgotten votes, use the founders' bounds. They are too lenient in a resized world. | **Open.** |
 | The libraries accept any id that could become a slot, where they refused all beyond the founding record's. Only the command line asks the chain. | **Open.** |

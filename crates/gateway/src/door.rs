@@ -25,6 +25,7 @@ use hollowmere_protocol::{
 use hollowmere_state::{
     Ballot,
     amendment::{self, Amendment},
+    cold_keys,
     pledges::Statements,
     succession,
 };
@@ -67,6 +68,7 @@ struct State {
 }
 
 /// A key that revokes another has its own allowance, which the thief of that other cannot use up.
+/// So has a seat's word on its cold key: a thief who spends that begins its own notice again.
 type CallerId = (EntityId, Option<Box<PublicKey>>);
 
 /// One connection, as a door knows it.
@@ -150,7 +152,9 @@ impl Door {
         }
 
         let revokes =
-            matches!(AccountVerb::decode(&action.verb), Some(AccountVerb::RevokeKey { .. }));
+            matches!(AccountVerb::decode(&action.verb), Some(AccountVerb::RevokeKey { .. }))
+                || amendment::is_reserved(action.citizen)
+                    && cold_keys::is_lasting_word(&action, tick);
         let (id, origin) = (action.id(), sender.origin);
         let joining = action.is_join().then(|| {
             let life = self.founding.tick_length() * (Action::LIFE_TICKS as u32 + 1);

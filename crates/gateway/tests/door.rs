@@ -109,6 +109,31 @@ fn an_allowance_is_spent_only_by_its_own_citizen() {
     assert_eq!(porch.knock(&revoke, 600), Ok(()));
 }
 
+#[test]
+fn a_thiefs_votes_do_not_use_up_the_allowance_for_calling_off_a_cold_key() {
+    use hollowmere_state::{
+        cold_keys,
+        succession::{Nomination, nominator_id},
+    };
+    let porch = Porch::new(4, Limits::default());
+    let founding = &porch.stage.founding;
+    let seed = hollowmere_testing::TestCommittee::seed(founding.world.seed, 0);
+    let key = hollowmere_protocol::keys::WitnessKey::from_seed(&seed);
+    let knock = |sequence, expiry, verb: Vec<u8>| {
+        let (key, id) = (key.ed25519(), nominator_id(0));
+        porch.knock(&Action::sign(founding, key, id, sequence, Tick(expiry), verb.into()), 0)
+    };
+    let refusal = (0..64).find_map(|sequence| knock(sequence, 50, Nomination::NONE.verb()).err());
+    assert_eq!(refusal, Some(Reason::OverAllowance));
+    let word = |expiry| knock(0, expiry, cold_keys::verb(Some(key.ed25519().public())));
+    assert_eq!(
+        word(1),
+        Err(Reason::OverAllowance),
+        "it could expire, and leave the notice running"
+    );
+    assert_eq!(word(50), Ok(()));
+}
+
 /// A citizen can have its join dropped in every tick, by using up its allowance at another door.
 /// Voters would take only so many of the copies, and the whole lane would wait behind the rest.
 #[test]

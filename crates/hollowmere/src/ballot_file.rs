@@ -65,7 +65,8 @@ impl BallotFile {
 
     /// All that a signature would do, read from the very bytes that are signed.
     pub fn describe(&self, founding: &Founding) -> anyhow::Result<String> {
-        let committee = founding.committees.newest();
+        // The seat's number is the one that it had when the ballot was made.
+        let committee = founding.committees.at(self.first_tick.next());
         let has_id = |&seat: &WitnessId| {
             [voter_id(seat), nominator_id(seat), pledger_id(seat)].contains(&self.voter)
         };
@@ -83,6 +84,12 @@ impl BallotFile {
                 false => describe_nomination(verb, founding),
             };
             lines.push(format!("vote   {}", words.context("this build cannot read that vote")?));
+        }
+        if let Some(next) = committee.next() {
+            lines.push(format!(
+                "note   the seats change at tick {}, after which this ballot may count no more",
+                next.first_tick()
+            ));
         }
         Ok(lines.join("\n"))
     }
@@ -180,6 +187,29 @@ fn describe_nomination(verb: &[u8], founding: &Founding) -> Option<String> {
 mod tests {
     use super::*;
     use hollowmere_testing::TestCommittee;
+
+    #[test]
+    fn a_ballot_from_the_notice_of_a_removal_names_the_seat_that_made_it() {
+        let mut committee = TestCommittee::of(5);
+        committee.remove_seats(&[1], Tick(201));
+        let describe = |seat, first_tick| {
+            let ballot = BallotFile {
+                founding: FoundingRecord::clone(&committee.founding),
+                handovers: Vec::new(),
+                cold_key: SecretKey::from_seed(&[9; 32]).public(),
+                voter: voter_id(seat),
+                first_sequence: 7,
+                first_tick: Tick(first_tick),
+                life_ticks: 500,
+                votes: vec![FiledVote { verb: Amendment::NONE.verb(), signatures: Vec::new() }],
+            };
+            ballot.describe(&committee.founding).unwrap()
+        };
+        assert!(describe(1, 199).contains("seat   witness-1\n"));
+        assert!(describe(4, 199).contains("seat   witness-4\n"));
+        assert!(describe(4, 199).contains("the seats change at tick 201"));
+        assert!(describe(1, 200).contains("seat   witness-4\n"));
+    }
 
     #[test]
     fn a_signed_ballot_has_a_live_copy_in_every_tick_of_its_life_and_none_long_after() {

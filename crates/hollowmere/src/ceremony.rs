@@ -38,9 +38,8 @@ impl Draft {
 
 /// Names stand in address lists, file names, terminals and metrics.
 pub fn check_name(name: &str) -> anyhow::Result<()> {
-    let plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '-';
     ensure!(
-        (1..=32).contains(&name.len()) && name.chars().all(plain),
+        hollowmere_protocol::Card::is_plain_name(name),
         "the name {name:?} must be 1 to 32 lower-case letters, digits or hyphens"
     );
     Ok(())

@@ -1,10 +1,18 @@
 //! The seats and the slots in an operator's words. Others' text is escaped, since it goes to a terminal.
 
-use hollowmere_protocol::{ChangeKind, Committee, Founding, Resize, Tick, WitnessId, account};
-use hollowmere_state::{
-    World, election,
-    motion::{Candidate, Motion},
+use hollowmere_protocol::{
+    ChangeKind, Committee, Founding, Resize, Tick, WitnessId, account, keys::PublicKey,
 };
+use hollowmere_state::{
+    World,
+    cold_keys::Custody,
+    counting::{self, Counting},
+    election::{self, Obstacle},
+    motion::{Candidate, Motion},
+    pledges,
+    succession::{Nomination, nominator_id},
+};
+use hollowmere_witness::SharingConfig;
 
 /// What the motion would do, as in "votes to ...".
 pub fn motion(motion: &Motion, committee: &Committee) -> String {
@@ -32,22 +40,78 @@ pub fn motion(motion: &Motion, committee: &Committee) -> String {
     }
 }
 
-/// The lines of `hollowmere status` for the change that is accepted, and for each standing motion.
-pub fn lines(world: Option<&World>, committee: &Committee, tick: Tick) -> Vec<String> {
-    let tally = world.into_iter().flat_map(|world| election::tally(world, committee, tick));
-    let nominees = tally.map(|(it, voters)| {
-        let (count, quorum, deed) = (voters.len(), committee.quorum(), motion(&it, committee));
-        match election::stayers_lacking(&it, &voters, committee.size()) {
-            0 => format!("nominee  {count} of {quorum} votes {deed}"),
-            more => format!(
-                "nominee  {count} of {quorum} votes {deed}; {more} more of those who stay must vote"
-            ),
-        }
-    });
-    accepted(committee).into_iter().chain(nominees).collect()
+/// The lines of `hollowmere status` for the change that is accepted after `tick`, and for each standing vote.
+pub fn lines(world: Option<&World>, founding: &Founding, tick: Tick) -> Vec<String> {
+    let committee = founding.committees.at(tick);
+    let mut lines = Vec::from_iter(accepted(committee));
+    let Some(world) = world else { return lines };
+    let nominee = |it: &Motion, count: usize| {
+        format!("nominee  {count} of {} votes {}", committee.quorum(), motion(it, committee))
+    };
+    for (it, voters) in election::tally(world, committee, tick) {
+        let wait = awaited((&it, &voters), world, founding, tick).map(|wait| format!("; {wait}"));
+        lines.push(nominee(&it, voters.len()) + &wait.unwrap_or_default());
+    }
+    let earlier =
+        |seat| Nomination::standing(world.record(nominator_id(seat)).as_deref(), committee);
+    let mut earlier = Vec::from_iter(committee.witness_ids().filter_map(earlier));
+    earlier.sort();
+    lines.extend(earlier.chunk_by(|one, next| one == next).map(|equal| {
+        nominee(&equal[0], equal.len())
+            + "; these votes are of version 0.1.0, and add up with no others"
+    }));
+    if Counting::of(world) == Counting::First {
+        let awaited = counting::awaited_seats(world, tick, founding);
+        let until = match awaited[..] {
+            [] => "the seats have changed".into(),
+            _ => format!("these seats have upgraded, or are gone: {}", names(awaited, committee)),
+        };
+        lines.push(format!("counting votes are counted the old way until {until}"));
+    }
+    lines
 }
 
-fn accepted(committee: &Committee) -> Option<String> {
+/// What a motion waits for, beside a quorum's votes and its candidates.
+fn awaited(
+    (motion, voters): (&Motion, &[WitnessId]),
+    world: &World,
+    founding: &Founding,
+    tick: Tick,
+) -> Option<String> {
+    let committee = founding.committees.at(tick);
+    let lacking = election::stayers_lacking(motion, voters, committee.size());
+    if lacking > 0 {
+        return Some(format!("{lacking} more of those who stay must vote"));
+    }
+    let has_quorum = voters.len() >= committee.quorum();
+    let obstacle = election::obstacle((motion, has_quorum), world, tick, founding);
+    Some(match (obstacle.filter(|_| committee.next().is_none())?, motion) {
+        (Obstacle::Name, Motion::Replace { seat, .. }) => format!(
+            "while others have a candidate, this takes a quorum, or a card whose name begins with {:?}",
+            election::own_names(committee.cards().get(usize::from(*seat))?)
+        ),
+        _ if !has_quorum => return None,
+        (Obstacle::Absent(count), _) => {
+            format!("it waits until {count} more of those who stay are signing")
+        }
+        _ => "it waits until shared history can spare those seats".into(),
+    })
+}
+
+/// The line of `hollowmere status` for a witness with this key whose setting `share_history` cannot vote.
+pub fn idle_setting(
+    world: &World,
+    founding: &Founding,
+    tick: Tick,
+    key: &PublicKey,
+) -> Option<String> {
+    let seat = founding.committees.at(tick).witness_with(key)?;
+    (Custody::of(world, seat).cold_key().is_some() && pledges::lacks_vote(world, seat, founding))
+        .then(|| format!("SHARING  {}", SharingConfig::NEEDS_COLD_KEY))
+}
+
+/// The change that ends this committee's epoch, once it is accepted.
+pub fn accepted(committee: &Committee) -> Option<String> {
     let next = committee.next()?;
     let newcomers = names(next.newcomers().iter().map(|it| it.seat), next);
     let change = match &next.change()?.kind {
@@ -85,4 +149,28 @@ pub fn open_slots(world: &World, founding: &Founding, tick: Tick) -> u64 {
     let is_open =
         |&id: &_| account::is_open(&founding.world, world.record(id).as_deref(), tick.next());
     (0..sample_count).filter_map(id).filter(is_open).count() as u64 * count / sample_count.max(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hollowmere_protocol::{Epoch, encode};
+    use hollowmere_testing::{TestCommittee, first_world};
+
+    #[test]
+    fn nominations_in_the_form_of_0_1_0_are_shown_for_as_long_as_they_can_give_a_seat_away() {
+        let mut committee = TestCommittee::of(4);
+        let nomination = Nomination { epoch: Epoch(1), seat: 3, ..Nomination::NONE };
+        let world = (0..3).fold(first_world(&committee.founding.world), |world, seat| {
+            world.with_record(nominator_id(seat), encode(&(0xff_u8, 7_u64, &nomination)))
+        });
+        let founding = committee.founding.clone();
+        let is_shown = || {
+            let shown = lines(Some(&world), &founding, Tick(1)).join("\n");
+            shown.contains("nominee  3 of 3 votes give the seat of witness-3")
+        };
+        assert!(is_shown());
+        committee.hand_over(2, Tick(201));
+        assert!(!is_shown());
+    }
 }

@@ -27,7 +27,9 @@ impl Fate {
             return None;
         }
         let number = (action.sequence, action.key);
-        match receipts.iter().find(|receipt| (receipt.sequence, receipt.key) == number) {
+        let numbered = receipts.iter().filter(|receipt| (receipt.sequence, receipt.key) == number);
+        // Under a witness's id, a vote and a pledge with one number may both have applied.
+        match numbered.min_by_key(|receipt| receipt.action != action.id()) {
             Some(receipt) if receipt.action == action.id() => {
                 Some(Self::Applied { tick, outcome: receipt.outcome.clone() })
             }

@@ -54,6 +54,12 @@ pub struct Card {
 }
 
 impl Card {
+    /// Whether address lists and commands can carry this name.
+    pub fn is_plain_name(name: &str) -> bool {
+        let is_plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '-';
+        (1..=32).contains(&name.len()) && name.chars().all(is_plain)
+    }
+
     /// What a nomination names.
     pub fn hash(&self) -> Hash {
         Domain::named("hollowmere/card").hash_encoded(self)

@@ -8,6 +8,7 @@
 use crate::{
     Ballot, Storage,
     ballot::{Choice, count_ballots, tagged, untagged},
+    counting::Counting,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
@@ -155,7 +156,7 @@ pub(crate) fn count_votes(
 ) -> Vec<Option<Vec<u8>>> {
     let outcomes = count_ballots::<Amendment>(storage, actions, tick, founding);
     let schedule = Schedule::from_record(storage.record(SCHEDULE_ID), founding);
-    if outcomes.iter().any(Option::is_some)
+    if (outcomes.iter().any(Option::is_some) || Counting::of(storage).recounts(tick, founding))
         && let Some(choice) = choice_of_quorum(storage, founding.committees.at(tick))
         && let Some(schedule) = schedule.amended(choice, tick, founding)
     {

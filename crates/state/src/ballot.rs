@@ -1,7 +1,11 @@
 //! How a witness votes in the world's state, for an [amendment](crate::amendment) or a
 //! [successor](crate::succession).
 
-use crate::{Storage, World, cold_keys::Custody};
+use crate::{
+    Storage, World,
+    cold_keys::Custody,
+    pledges::{self, Statements},
+};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
     Action, Committee, EntityId, Founding, Tick, WitnessId, decode, encode, keys::PublicKey,
@@ -10,6 +14,9 @@ use std::borrow::Cow;
 
 /// Starts every verb, outcome and record under a reserved id, and none of the game's.
 pub(crate) const TAG: u8 = 0xff;
+
+/// More sequence numbers than an honest seat uses in a tick, or in the life of one cold key.
+pub(crate) const SEQUENCES_PER_TICK: u64 = 1 << 16;
 
 pub(crate) fn tagged(value: &impl BorshSerialize) -> Vec<u8> {
     encode(&(TAG, value))
@@ -64,6 +71,19 @@ pub(crate) fn is_cast(
 /// The sequence number of the last ballot in a voter's record.
 pub fn last_sequence(record: &[u8]) -> Option<u64> {
     Some(u64::from_le_bytes(*record.strip_prefix(&[TAG])?.first_chunk()?))
+}
+
+/// The sequence number for a vote under `id`, whose `record` is that of the certified tick `now`.
+///
+/// The numbers follow the ticks. So a ballot that is made later has the higher one, whichever is cast first.
+/// They also stay clear of the numbers of the witness's pledges and adoptions, which count up from 0 under
+/// the same ids and key: an action whose number another has used can be proved displaced.
+pub fn next_sequence(id: EntityId, record: Option<&[u8]>, now: Tick, founding: &Founding) -> u64 {
+    let (last, least) = match pledges::seat_of(id) {
+        Some(seat) => (Some(Statements::of(record, seat, now.next(), founding).last_vote), now.0),
+        None => (record.and_then(last_sequence), now.0.saturating_mul(SEQUENCES_PER_TICK)),
+    };
+    last.map_or(0, |last| last.saturating_add(1)).max(least)
 }
 
 /// What witnesses can vote for.

@@ -3,14 +3,16 @@
 //!
 //! The card's key adopts it, so a thief of that key could adopt one too. An adoption therefore needs a
 //! notice, which any other word of the card's key begins again. A thief can block the owner, but cannot
-//! win while the owner's witness has the seat's lane. Only in a seat's first minutes does an adoption count at once.
+//! win while the owner's witness reaches an honest door. Only in a seat's first minutes does an adoption count at once.
 //!
 //! All seats share one record, which is read only in ticks that have a ballot or begin an epoch.
 
 use crate::{
     Records, Storage,
     amendment::voter_id,
-    ballot::{TAG, is_cast, tagged, untagged},
+    ballot::{SEQUENCES_PER_TICK, TAG, is_cast, tagged, untagged},
+    counting::Counting,
+    pledges,
     succession::nominator_id,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -25,8 +27,6 @@ pub const FRESH_TICKS: u64 = 1_000;
 const VERB_TAG: u8 = 0xfd;
 /// Every client checks every hand-over for ever, and each one holds up other changes for its notice.
 const ROTATION_GAP_MS: u64 = 30 * 86_400_000;
-/// More sequence numbers than an honest seat uses in a tick, or in the life of one cold key.
-const SEQUENCES_PER_TICK: u64 = 1 << 16;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub struct ColdKeys {
@@ -117,6 +117,11 @@ pub fn of_verb(verb: &[u8]) -> Option<Option<PublicKey>> {
     decode(verb.strip_prefix(&[VERB_TAG])?).ok()
 }
 
+/// Whether `action` names a cold key, and lives long enough to count if a door admits it for `tick`.
+pub fn is_lasting_word(action: &Action, tick: Tick) -> bool {
+    of_verb(&action.verb).is_some() && action.expiry > tick + Action::LIFE_TICKS / 4
+}
+
 /// The seat whose custody `action` changes in `tick`, and what that becomes.
 pub(crate) fn after(
     action: &Action,
@@ -163,6 +168,7 @@ pub(crate) fn count(
         let same_holders_since = founding.committees.at(tick).epoch();
         let mut keys =
             ColdKeys::of(storage).unwrap_or(ColdKeys { same_holders_since, seats: Vec::new() });
+        let is_fresh = keys.custody(seat) == Custody::Hot;
         keys.set(seat, custody);
         storage.set_record(COLD_KEYS_ID, tagged(&keys));
         // The last key's ballots may be a thief's. Numbers start high, so that no ballot counts again
@@ -170,6 +176,10 @@ pub(crate) fn count(
         if custody.cold_key().is_some() {
             for id in [voter_id(seat), nominator_id(seat)] {
                 storage.set_record(id, tagged(&tick.0.saturating_mul(SEQUENCES_PER_TICK)));
+            }
+            // A new seat's witness casts the vote of its settings just before it adopts its cold key.
+            if Counting::of(storage).is_corrected() {
+                pledges::change_voters_key(storage, seat, is_fresh, tick, founding);
             }
         }
         (last_seat, *outcome) = (Some(seat), Some(vec![TAG]));

@@ -2,14 +2,17 @@
 //!
 //! A motion is elected while a quorum of the tick's committee has it standing. It is carried out once
 //! all its candidates have lately consented, so one who never turns up changes nothing, and holds up no
-//! other motion. Nothing is counted in a tick without a vote or a consent, but once in each epoch.
+//! other motion. Votes may be a month old, so a removal likewise waits for the consent of the witnesses
+//! who would stay. Nothing is counted in a tick without a vote or a consent, but once in each epoch.
 
 use crate::{
     Records, Storage, World,
     ballot::{TAG, is_cast, last_sequence, tagged, untagged},
     cold_keys::{ColdKeys, Custody},
+    counting::Counting,
     motion::{Candidate, Motion, Motions, VERB_TAG, Vote},
-    succession::{Acceptance, nominator_id},
+    removal,
+    succession::{self, Acceptance, nominator_id},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
@@ -27,7 +30,7 @@ pub const SETTLE_TICKS: u64 = 32;
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserializeBounded)]
 struct Election {
-    /// The candidates of the motions that were elected at the last count.
+    /// The cards whose consent is wanted, for the motions that were elected at the last count.
     elected: Vec<Hash>,
     /// Those who have consented, each with the expiry of its newest consent.
     ready: Vec<(Tick, Card)>,
@@ -62,12 +65,11 @@ impl Consent {
         [Self::verb(card), cold_key.map(|key| encode(&key)).unwrap_or_default()].concat()
     }
 
-    fn card_of(action: &Action, tick: Tick) -> Option<Card> {
+    fn card_of(action: &Action, counting: Counting, tick: Tick) -> Option<Card> {
         let mut rest = action.verb.strip_prefix(&[VERB_TAG])?;
         let Self { name, bls, possession } = decode_first(&mut rest).ok()?;
-        let consents = action.citizen == HANDOVER_ID
+        let consents = counting.hears_consent(action, tick)
             && (rest.is_empty() || decode::<PublicKey>(rest).is_ok())
-            && action.life().contains(&tick)
             && name.len() <= Acceptance::NAME_BYTES_MAX;
         consents.then_some(Card { name, ed25519: action.key, bls, possession })
     }
@@ -81,7 +83,8 @@ pub fn is_elected(world: &World, card: &Card) -> bool {
 /// Whether a door should let `action` in for `tick`, which follows `world`.
 pub(crate) fn admits(action: &Action, world: &World, tick: Tick, founding: &Founding) -> bool {
     vote_of(action, world, tick, founding).is_some()
-        || Consent::card_of(action, tick).is_some_and(|card| is_elected(world, &card))
+        || Consent::card_of(action, Counting::of(world), tick)
+            .is_some_and(|card| is_elected(world, &card))
 }
 
 fn vote_of(
@@ -135,19 +138,31 @@ pub(crate) fn count(
     }
     record_votes(storage, (actions, outcomes), tick, founding);
     let (by_quorum, alone) = elected(storage, committee, tick);
-    let cards = |motions: &[Motion]| {
-        Vec::from_iter(motions.iter().flat_map(Motion::candidates).map(|candidate| candidate.card))
+    let counting = Counting::of(storage);
+    let asked = |motion: &Motion| match motion {
+        Motion::Remove { seats } if counting.is_corrected() => {
+            Vec::from_iter(removal::stayers(seats, committee).map(Card::hash))
+        }
+        _ => Vec::from_iter(motion.candidates().iter().map(|candidate| candidate.card)),
     };
+    let cards = |motions: &[Motion]| Vec::from_iter(motions.iter().flat_map(asked));
     let before = Election::of(storage);
     let mut election =
         Election { elected: [cards(&by_quorum), cards(&alone)].concat(), ..before.clone() };
-    election.record_consents((actions, outcomes), cards(&by_quorum).len(), tick);
+    let voted_count = cards(&by_quorum).len();
+    election.record_consents((actions, outcomes), voted_count, (committee, counting), tick);
 
     let motions = by_quorum.iter().chain(&alone).filter(|_| may_change && tick >= settled_at);
     let change = motions
         .enumerate()
-        .filter_map(|(at, it)| Some((at, election.change_for(it)?)))
-        .filter(|(at, kind)| *at < by_quorum.len() || is_owners_card(kind, actions, storage, tick))
+        .filter_map(|(at, it)| Some((at, it, election.change_for(it)?)))
+        .filter(|(at, _, kind)| {
+            *at < by_quorum.len() || is_owners_card(kind, actions, storage, tick)
+        })
+        .filter(|&(at, it, _)| {
+            election.obstacle((it, at < by_quorum.len()), storage, tick, founding).is_none()
+        })
+        .map(|(at, _, kind)| (at, kind))
         .find(|(_, kind)| founding.check_change(tick, kind).is_ok());
     if change.as_ref().is_some_and(|(at, _)| *at >= by_quorum.len()) {
         election.rotation = committee.epoch().next();
@@ -167,7 +182,8 @@ fn is_owners_card(
 ) -> bool {
     let ChangeKind::Replace(seat, Arrival { card, .. }) = kind else { return false };
     let verb = Consent::verb_under(card, Custody::of(records, *seat).cold_key());
-    actions.iter().any(|it| it.verb == verb && Consent::card_of(it, tick).as_ref() == Some(card))
+    let card_of = |action| Consent::card_of(action, Counting::of(records), tick);
+    actions.iter().any(|it| it.verb == verb && card_of(it).as_ref() == Some(card))
 }
 
 /// Each voter's record is read and written once, however many votes it has sent.
@@ -209,11 +225,56 @@ pub fn tally(
 }
 
 /// How many more of those who would stay must vote for a removal. It needs a quorum of them too, which
-/// shows that the smaller committee is alive and willing.
+/// shows that the smaller committee is willing.
 pub fn stayers_lacking(motion: &Motion, voters: &[WitnessId], size: usize) -> usize {
     let Motion::Remove { seats } = motion else { return 0 };
     let staying = voters.iter().filter(|&&voter| !seats.contains(&(voter as u8)));
     safe_quorum(size.saturating_sub(seats.len()).max(1)).saturating_sub(staying.count())
+}
+
+/// What keeps an elected motion from being accepted. The first counting knows none of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// So many more of the witnesses who would stay must be running.
+    Absent(usize),
+    ThinHistory,
+    /// The seat [may not choose](may_take_name) this name alone.
+    Name,
+}
+
+/// What would keep a motion from being accepted in `tick`, were it elected by a quorum or by its seat alone.
+pub fn obstacle(
+    (motion, has_quorum): (&Motion, bool),
+    records: &impl Records,
+    tick: Tick,
+    founding: &Founding,
+) -> Option<Obstacle> {
+    Election::of(records).obstacle((motion, has_quorum), records, tick, founding)
+}
+
+/// How a name begins that only this card's seat would choose. Every name leaves room for a longer one.
+pub fn own_names(card: &Card) -> String {
+    format!("{:.24}-", card.name)
+}
+
+/// Whether `seat` may give itself this card without a quorum. No name is used twice, and motions do not say
+/// what their candidates are called. So while others have a candidate, a seat keeps to [its own names](own_names).
+fn may_take_name(
+    (seat, card): (WitnessId, &Card),
+    records: &impl Records,
+    committee: &Committee,
+    tick: Tick,
+) -> bool {
+    let own = card.hash();
+    let has_candidate = |voter| {
+        let motions =
+            succession::standing(records.read(nominator_id(voter)).as_deref(), committee, tick);
+        motions.iter().flat_map(Motion::candidates).any(|it| it.card != own)
+    };
+    let holder = committee.cards().get(usize::from(seat));
+    Card::is_plain_name(&card.name)
+        && (holder.is_some_and(|holder| card.name.starts_with(&own_names(holder)))
+            || !committee.witness_ids().filter(|&voter| voter != seat).any(has_candidate))
 }
 
 /// The motions that a quorum has elected, and those that a seat has elected alone. Each tick puts the
@@ -240,18 +301,46 @@ fn elected(
 }
 
 impl Election {
+    fn obstacle(
+        &self,
+        (motion, has_quorum): (&Motion, bool),
+        records: &impl Records,
+        tick: Tick,
+        founding: &Founding,
+    ) -> Option<Obstacle> {
+        let committee = founding.committees.at(tick);
+        let ready = || self.ready.iter().filter(|it| tick <= it.0).map(|it| &it.1);
+        match motion {
+            _ if Counting::of(records) == Counting::First => None,
+            Motion::Remove { seats } => {
+                match removal::absent(seats, committee, |card| ready().any(|it| it == card)) {
+                    0 if removal::spares_history(records, seats, tick, founding) => None,
+                    0 => Some(Obstacle::ThinHistory),
+                    count => Some(Obstacle::Absent(count)),
+                }
+            }
+            Motion::Replace { seat, candidate } if !has_quorum => {
+                let card = ready().find(|it| it.hash() == candidate.card)?;
+                (!may_take_name((*seat, card), records, committee, tick)).then_some(Obstacle::Name)
+            }
+            _ => None,
+        }
+    }
+
     /// A new card costs a pairing. Beyond the `voted_count` that a quorum has elected, a tick checks one.
     fn record_consents(
         &mut self,
         (actions, outcomes): (&[Action], &mut [Option<Vec<u8>>]),
         voted_count: usize,
+        (committee, counting): (&Committee, Counting),
         tick: Tick,
     ) {
         self.ready.retain(|&(expiry, _)| tick <= expiry);
         let mut consents = BTreeMap::new();
         for (place, action) in actions.iter().enumerate() {
-            consents
-                .extend(Consent::card_of(action, tick).map(|card| (card.hash(), (place, card))));
+            consents.extend(
+                Consent::card_of(action, counting, tick).map(|card| (card.hash(), (place, card))),
+            );
         }
         let mut has_checked_one = false;
         for (at, elected) in self.elected.iter().enumerate() {
@@ -260,7 +349,7 @@ impl Election {
             match self.ready.iter_mut().find(|(_, ready)| *ready == card) {
                 Some((until, _)) if *until < expiry => *until = expiry,
                 None if (at < voted_count || !std::mem::replace(&mut has_checked_one, true))
-                    && card.check().is_ok() =>
+                    && (committee.cards().contains(&card) || card.check().is_ok()) =>
                 {
                     self.ready.push((expiry, card))
                 }

@@ -3,7 +3,7 @@
 use crate::{
     Damaged, Fault, NewPages, Note, PageName, Play, SceneDeltas, Threads, World,
     amendment::{self, SCHEDULE_ID, Schedule},
-    call,
+    call, counting,
     draft::{Draft, Written},
     entities::Change,
     entity::EntityRef,
@@ -164,6 +164,7 @@ impl Executor {
         let (seats, votes) = votes.split_at(votes.partition_point(|a| a.citizen <= HANDOVER_ID));
         let seats = succession::count(&mut draft, seats, tick, &self.founding);
         let votes = amendment::count_votes(&mut draft, votes, tick, &self.founding);
+        counting::end_tick(&mut draft, pledged.iter().any(Option::is_some), tick, &self.founding);
         draft.move_to(&mut counted, 0);
 
         let ((world, deltas, changed, record_bytes), receipts) = threads.join(

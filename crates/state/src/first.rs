@@ -3,13 +3,14 @@
 use crate::{
     Damaged, Disk, Note, Play, Storage, Store, Threads, World,
     checkpoint::Claim,
+    counting::{COUNTING_ID, Counting},
     entities::Entities,
     entity::{BLOCK_IDS, Entity},
     pages::Pages,
     upkeep::{self, Timers},
 };
 use hollowmere_game::{Context, Game};
-use hollowmere_protocol::{EntityId, Roots, Tick, page_hash};
+use hollowmere_protocol::{EntityId, FoundingRecord, Roots, Tick, page_hash};
 use std::{
     io, slice,
     sync::{
@@ -21,19 +22,30 @@ use std::{
 /// A thread writes its pages once it holds this many bytes.
 const BYTES_AT_ONCE: usize = 1 << 20;
 
+/// Says whether a first state has the [corrected counting](crate::counting) of votes.
+#[derive(Clone, Copy, Debug)]
+pub enum Origin {
+    /// A world that is founded now, and so has it.
+    New,
+    /// A world as builds founded it that lacked the corrected counting.
+    Older,
+    /// Whichever of the two has the roots that a founding record names.
+    Recorded(Roots),
+}
+
 /// Makes the first state and returns its roots. With a disk, which must hold no state yet, the
 /// pages stream to it and [`Store::open`] will find tick 0 there. `progress` is told how many ids
 /// are done, and of how many.
 pub fn found(
     game: &dyn Game,
-    context: Context,
+    (context, origin): (Context, Origin),
     disk: Option<Arc<dyn Disk>>,
     threads: &Threads,
     progress: impl Fn(u64, u64) + Sync,
 ) -> io::Result<Roots> {
     let play = &Play { game, context };
     let Some(disk) = disk else {
-        return Ok(generate(play, &Keep::Hashes, threads, progress)?.roots());
+        return Ok(generate(play, &Keep::Hashes, threads, progress)?.founded_as(origin).roots());
     };
     if disk.list()?.iter().any(|(name, _)| crate::checkpoint::file_number(name).is_some()) {
         return Err(io::Error::new(
@@ -42,16 +54,27 @@ pub fn found(
         ));
     }
     let store = Store::load(disk, threads)?.0;
-    let world = generate(play, &Keep::On(&store), threads, progress)?;
+    let world = generate(play, &Keep::On(&store), threads, progress)?.founded_as(origin);
     store.save(crate::Pace::Fast, &world.entities, Claim::FirstState)?;
     Ok(world.roots())
 }
 
 impl World {
-    /// The first state with every page in memory, for small worlds.
+    /// The first state of an [older](Origin::Older) world with every page in memory, for small worlds.
     pub fn first(game: &dyn Game, context: Context, threads: &Threads) -> Self {
         generate(&Play { game, context }, &Keep::InMemory, threads, |_, _| ())
             .expect("no disk is involved")
+    }
+
+    /// Completes the first state of an older world to that of `origin`.
+    pub fn founded_as(self, origin: Origin) -> Self {
+        match origin {
+            Origin::Older => self,
+            Origin::Recorded(roots) if roots == self.roots() => self,
+            Origin::New | Origin::Recorded(_) => {
+                self.with_record(COUNTING_ID, Counting::record(Tick(0)))
+            }
+        }
     }
 }
 
@@ -60,10 +83,12 @@ impl Store {
     pub fn first_world(
         &self,
         game: &dyn Game,
-        context: Context,
+        founding: &FoundingRecord,
         threads: &Threads,
     ) -> io::Result<World> {
-        self.write(|| generate(&Play { game, context }, &Keep::On(self), threads, |_, _| ()))
+        let play = &Play { game, context: founding.first_context() };
+        let world = self.write(|| generate(play, &Keep::On(self), threads, |_, _| ()))?;
+        Ok(world.founded_as(Origin::Recorded(founding.first_state)))
     }
 }
 

@@ -6,6 +6,7 @@
 use crate::{
     Storage, World,
     ballot::{Records, TAG, tagged, untagged, voters_key},
+    counting::Counting,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
@@ -25,6 +26,11 @@ pub fn pledger_id(seat: WitnessId) -> EntityId {
     IDS_MAX + EntityId::from(seat)
 }
 
+/// The seat that has this [`pledger_id`].
+pub fn seat_of(id: EntityId) -> Option<WitnessId> {
+    (IDS_MAX..PLEDGERS_END).contains(&id).then(|| (id - IDS_MAX) as WitnessId)
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub enum Statement {
     Vote(Vote),
@@ -38,9 +44,11 @@ impl Statement {
 }
 
 /// A seat's newest statements. Each kind has its own sequence numbers, since an operator votes while
-/// the witness pledges.
+/// the witness pledges. The vote belongs to the seat's owner, and the pledge to one key in one seat.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Statements {
+    /// The sequence number that the next vote must exceed. Without a vote, 0 bars none.
+    pub last_vote: u64,
     pub vote: Option<Recorded<Vote>>,
     pub pledge: Option<Recorded<Pledge>>,
 }
@@ -48,19 +56,24 @@ pub struct Statements {
 impl Statements {
     /// Those in a seat's `record` that were made by its holder in `tick`. A newcomer inherits none.
     pub fn of(record: Option<&[u8]>, seat: WitnessId, tick: Tick, founding: &Founding) -> Self {
-        let Some((_, Self { vote, pledge })) = record.and_then(untagged::<(u64, Self)>) else {
+        let Some(Self { last_vote, vote, pledge }) = record.and_then(untagged) else {
             return Self::default();
         };
         let since = seated_since(&founding.committees, seat, tick);
-        Self {
-            vote: vote.filter(|vote| vote.tick >= since),
-            pledge: pledge.filter(|pledge| pledge.tick >= since),
+        let pledge = pledge.filter(|pledge| pledge.tick >= since);
+        match vote {
+            Some(vote) if vote.tick < since => Self { last_vote: 0, vote: None, pledge },
+            vote => Self { last_vote, vote, pledge },
         }
     }
 
-    /// The record starts like a ballot's, with the sequence number of the last vote.
+    /// As [`Self::of`] the seat's record among these.
+    pub fn read(records: &impl Records, seat: WitnessId, tick: Tick, founding: &Founding) -> Self {
+        Self::of(records.read(pledger_id(seat)).as_deref(), seat, tick, founding)
+    }
+
     fn record(&self) -> Vec<u8> {
-        tagged(&(self.vote.as_ref().map_or(0, |vote| vote.sequence), self))
+        tagged(self)
     }
 
     /// What `action` makes of its seat's record in `tick`, if it counts.
@@ -70,7 +83,7 @@ impl Statements {
         tick: Tick,
         founding: &Founding,
     ) -> Option<Self> {
-        let seat = WitnessId::try_from(action.citizen.checked_sub(IDS_MAX)?).ok()?;
+        let seat = seat_of(action.citizen)?;
         let committee = founding.committees.at(tick);
         let is_witness = committee.cards().get(usize::from(seat))?.ed25519 == action.key;
         let (MARK, statement) = untagged::<([u8; 8], Statement)>(&action.verb)? else {
@@ -84,15 +97,14 @@ impl Statements {
             Statement::Pledge(_) => is_witness,
         };
         (is_signed && action.life().contains(&tick)).then_some(())?;
-        let record = records.read(action.citizen);
-        let (mut all, sequence) =
-            (Self::of(record.as_deref(), seat, tick, founding), action.sequence);
+        let (mut all, sequence) = (Self::read(records, seat, tick, founding), action.sequence);
         let counts = match statement {
             Statement::Vote(value) => {
-                let last = all.vote.replace(Recorded { sequence, tick, value });
+                let is_new = all.last_vote < sequence || all.last_vote == 0 && all.vote.is_none();
+                (all.last_vote, all.vote) = (sequence, Some(Recorded { sequence, tick, value }));
                 // Or a thief of the witness's key could leave a number that no later vote exceeds.
                 let is_bounded = !is_witness || sequence <= tick.0;
-                is_bounded && last.is_none_or(|last| last.sequence < sequence)
+                is_bounded && is_new
             }
             // A compare-and-swap, so that a pledge which a cheat has held back cannot undo a withdrawal.
             Statement::Pledge(value) => {
@@ -104,8 +116,54 @@ impl Statements {
     }
 }
 
+/// For the first tick of an epoch. `heir` gives the seat that each seat's owner has in it. The owner's vote
+/// goes there. A pledge stays only with the same key in the same seat, whose number names its fragments.
+pub(crate) fn carry_over(
+    storage: &mut impl Storage,
+    heir: impl Fn(WitnessId) -> Option<WitnessId>,
+    tick: Tick,
+    founding: &Founding,
+) {
+    let (before, next) = (founding.committees.at(tick - 1), founding.committees.at(tick));
+    // Owners move only down, into seats that are cleared by then.
+    for (seat, card) in before.witness_ids().zip(before.cards()) {
+        if next.cards().get(usize::from(seat)) == Some(card) {
+            continue;
+        }
+        let Statements { last_vote, vote, .. } =
+            Statements::read(storage, seat, tick - 1, founding);
+        storage.set_record(pledger_id(seat), Vec::new());
+        if let Some(heir) = heir(seat) {
+            let vote = vote.map(|vote| Recorded { tick, ..vote });
+            let carried = Statements { last_vote, vote, pledge: None };
+            storage.set_record(pledger_id(heir), carried.record());
+        }
+    }
+}
+
+/// For the tick in which a cold key comes into force. The last key's vote to share may be a thief's, and
+/// goes unless it `is_trusted`. A vote to stop deletes nothing, and stays.
+pub(crate) fn change_voters_key(
+    storage: &mut impl Storage,
+    seat: WitnessId,
+    is_trusted: bool,
+    tick: Tick,
+    founding: &Founding,
+) {
+    let all = Statements::read(storage, seat, tick, founding);
+    let vote = all.vote.filter(|vote| is_trusted || vote.value == Vote::Stop);
+    // No ballot counts that was made before, and the witness's key can still vote to stop.
+    storage.set_record(pledger_id(seat), Statements { last_vote: tick.0, vote, ..all }.record());
+}
+
 pub fn sharing(world: &World) -> Option<Sharing> {
     sharing_in(&world.record(SHARING_ID)?)
+}
+
+/// Whether the world has made no choice on sharing, and this seat has no vote on it.
+pub fn lacks_vote(world: &World, seat: WitnessId, founding: &Founding) -> bool {
+    sharing(world).is_none()
+        && Statements::read(world, seat, world.scenes.tick, founding).vote.is_none()
 }
 
 /// `record` is that of [`SHARING_ID`].
@@ -120,7 +178,7 @@ pub(crate) fn count(
     tick: Tick,
     founding: &Founding,
 ) -> Vec<Option<Vec<u8>>> {
-    let mut has_vote = false;
+    let mut has_vote = Counting::of(storage).recounts(tick, founding);
     let outcomes = Vec::from_iter(actions.iter().map(|action| {
         let all = Statements::after(action, storage, tick, founding)?;
         has_vote |= all.vote.as_ref().is_some_and(|vote| vote.tick == tick);
@@ -136,7 +194,7 @@ pub(crate) fn count(
 /// What the votes change at the end of `tick`, if anything.
 fn chosen(storage: &impl Storage, tick: Tick, founding: &Founding) -> Option<Sharing> {
     let committee = founding.committees.at(tick);
-    let vote = |seat| Statements::of(storage.record(pledger_id(seat)), seat, tick, founding).vote;
+    let vote = |seat| Statements::read(storage, seat, tick, founding).vote;
     let votes = Vec::from_iter(committee.witness_ids().filter_map(vote).map(|vote| vote.value));
     let support = |vote: &Vote| votes.iter().filter(|&other| other == vote).count();
     let before = storage.record(SHARING_ID).and_then(sharing_in);

@@ -1,24 +1,38 @@
-//! No seats are removed while shared history needs their fragments.
+//! A removal hands the world and its shared history to the seats that stay, and cannot be called off.
 //!
-//! A vote stands for 30 days, in which other seats may lose theirs. So the pledges are counted in the
-//! very tick that would accept the removal.
+//! A vote stands for 30 days, in which those seats may die or lose their fragments. So they are counted in
+//! the very tick that would accept the removal.
 
 use crate::{
     Records,
-    pledges::{SHARING_ID, Statements, pledger_id, sharing_in},
+    pledges::{SHARING_ID, Statements, sharing_in},
 };
 use hollowmere_protocol::{
-    Founding, Tick, WitnessId,
+    Card, Committee, Founding, Tick,
     pledge::{Code, FRESH_DAYS, Holders, Pledge},
     safe_quorum,
 };
 use std::collections::BTreeSet;
 
+/// The cards of the seats that are not `removed`.
+pub(crate) fn stayers<'a>(
+    removed: &[u8],
+    committee: &'a Committee,
+) -> impl Iterator<Item = &'a Card> {
+    (0..=u8::MAX).zip(committee.cards()).filter(|it| !removed.contains(&it.0)).map(|it| it.1)
+}
+
+/// How many more of those who stay must be alive, for them to have their quorum.
+pub fn absent(removed: &[u8], committee: &Committee, is_alive: impl Fn(&Card) -> bool) -> usize {
+    let quorum = safe_quorum(stayers(removed, committee).count().max(1));
+    quorum.saturating_sub(stayers(removed, committee).filter(|card| is_alive(card)).count())
+}
+
 /// Whether, without the `removed` seats, each chapter that has been given up would outlast the cheats
 /// of the smaller committee.
-pub fn spares_history(
+pub(crate) fn spares_history(
     records: &impl Records,
-    removed: &[WitnessId],
+    removed: &[u8],
     tick: Tick,
     founding: &Founding,
 ) -> bool {
@@ -26,10 +40,10 @@ pub fn spares_history(
         return true;
     };
     let committee = founding.committees.at(tick);
-    let pledges = Vec::from_iter(committee.witness_ids().filter_map(|seat| {
-        let record = records.read(pledger_id(seat));
-        Some((seat, Statements::of(record.as_deref(), seat, tick, founding).pledge?))
-    }));
+    let pledges =
+        Vec::from_iter(committee.witness_ids().filter_map(|seat| {
+            Some((seat, Statements::read(records, seat, tick, founding).pledge?))
+        }));
     let all = pledges.iter().map(|(_, pledge)| &pledge.value);
     let given_up_end = Pledge::vouched_whole_from(all, committee.faults_max()).unwrap_or(0);
 
@@ -37,7 +51,7 @@ pub fn spares_history(
     let size = committee.size().saturating_sub(removed.len()).max(1);
     let kept = pledges.iter().filter(|(seat, pledge)| {
         usize::from(*seat) < size
-            && !removed.contains(seat)
+            && !removed.contains(&(*seat as u8))
             && tick.since(pledge.tick) <= sharing.terms.days(FRESH_DAYS)
     });
     let kept = Vec::from_iter(kept.map(|(_, pledge)| &pledge.value));

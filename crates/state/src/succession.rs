@@ -8,7 +8,11 @@ use crate::{
     Ballot, Storage, World,
     amendment::{Amendment, SCHEDULE_ID, Schedule},
     ballot::{Choice, TAG, count_ballots, tagged, untagged},
-    cold_keys, election,
+    cold_keys,
+    counting::Counting,
+    election,
+    motion::{Candidate, Motion, Motions},
+    pledges,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
@@ -67,6 +71,13 @@ impl Nomination {
     pub fn verb(&self) -> Vec<u8> {
         tagged(self)
     }
+
+    /// The nomination in a seat's `record` as a motion, if it could still be accepted after `committee`.
+    pub fn standing(record: Option<&[u8]>, committee: &Committee) -> Option<Motion> {
+        let Self { epoch, seat, card, address, url } = Ballot::<Self>::from_record(record)?.choice;
+        let motion = Motion::Replace { seat, candidate: Candidate { card, address, url } };
+        (epoch > committee.next().map_or(committee, |next| next).epoch()).then_some(motion)
+    }
 }
 
 impl Acceptance {
@@ -83,15 +94,25 @@ impl Acceptance {
     }
 
     /// The card of `action`, if that accepts this nomination in `tick`.
-    fn card_of(action: &Action, nomination: &Nomination, tick: Tick) -> Option<Card> {
+    fn card_of(
+        action: &Action,
+        nomination: &Nomination,
+        counting: Counting,
+        tick: Tick,
+    ) -> Option<Card> {
         let Self { epoch, seat, name, bls, possession } = untagged(&action.verb)?;
         let card = Card { name, ed25519: action.key, bls, possession };
-        let accepts = action.citizen == HANDOVER_ID
-            && action.life().contains(&tick)
+        let accepts = counting.hears_consent(action, tick)
             && card.name.len() <= Self::NAME_BYTES_MAX
             && (epoch, seat, card.hash()) == (nomination.epoch, nomination.seat, nomination.card);
         accepts.then_some(card)
     }
+}
+
+/// All that a seat with this `record` has standing in `tick`, in either form.
+pub fn standing(record: Option<&[u8]>, committee: &Committee, tick: Tick) -> Vec<Motion> {
+    let motions = Motions::from_record(record).counted_in(tick);
+    motions.chain(Nomination::standing(record, committee)).collect()
 }
 
 /// The newest change of the committee, whether or not it is in force yet.
@@ -140,7 +161,8 @@ pub fn admits(action: &Action, world: &World, tick: Tick, founding: &Founding) -
     if action.citizen != HANDOVER_ID {
         return Ballot::<Nomination>::cast_by(action, world, tick, founding).is_some();
     }
-    elected(world, founding).is_some_and(|it| Acceptance::card_of(action, &it, tick).is_some())
+    elected(world, founding)
+        .is_some_and(|it| Acceptance::card_of(action, &it, Counting::of(world), tick).is_some())
 }
 
 /// Begins the tick after `parent`, and returns its epoch. Votes move with their voters, and a newcomer
@@ -174,6 +196,9 @@ pub(crate) fn begin_tick(
     let next = founding.committees.at(tick);
     cold_keys::carry_over(storage, heir, is_rotation, tick, founding);
     election::carry_over(storage, next, heir);
+    if Counting::of(storage).is_corrected() {
+        pledges::carry_over(storage, heir, tick, founding);
+    }
     if next.size() < before.size() {
         withdraw_nominations(storage, next);
     }
@@ -233,7 +258,7 @@ fn accepted(
 ) -> Option<(usize, ChangeKind)> {
     let nomination = elected_in(|id| storage.record(id), founding.committees.at(tick))?;
     let (place, card) = actions.iter().enumerate().find_map(|(place, action)| {
-        Some((place, Acceptance::card_of(action, &nomination, tick)?))
+        Some((place, Acceptance::card_of(action, &nomination, Counting::of(storage), tick)?))
     })?;
     // This costs a pairing. All acceptances of one nomination have the same card, so one check will do.
     card.check().ok()?;

@@ -187,7 +187,7 @@ fn a_store_that_began_empty_patches_pages_and_keeps_its_checkpoint_through_a_sma
     let mut town = Town::new(4, &params, first_world(&params));
     let founding = town.committee.founding.clone();
     let store = Arc::new(Store::open(disk.clone(), &founding, &Threads::ONE).unwrap().0);
-    town.world = store.first_world(&Hollowmere, founding.first_context(), &Threads::ONE).unwrap();
+    town.world = store.first_world(&Hollowmere, &founding, &Threads::ONE).unwrap();
     store.checkpoint(&town.world, &town.certified()).unwrap();
     let copy = catch_up::LocalCopy::new(store.clone(), town.world.clone());
     assert!(copy.unsaved(4_096).is_none(), "an unfinished state would replace a certified one");

@@ -40,7 +40,8 @@ pub fn found(
     disk: Option<Arc<dyn Disk>>,
     threads: &Threads,
 ) -> io::Result<Roots> {
-    hollowmere_state::found(&Hollowmere, Context::new(params), disk, threads, |_, _| ())
+    let first = (Context::new(params), hollowmere_state::Origin::Older);
+    hollowmere_state::found(&Hollowmere, first, disk, threads, |_, _| ())
 }
 
 /// One tick of the game, to be played action by action.

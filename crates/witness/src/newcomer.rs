@@ -8,7 +8,7 @@ use hollowmere_protocol::{
     keys::{PublicKey, WitnessKey},
 };
 use hollowmere_state::{
-    World,
+    World, counting,
     election::{self, Consent},
     succession::{self, Acceptance},
 };
@@ -65,7 +65,7 @@ impl Newcomer {
                     &founding,
                     key.ed25519(),
                     HANDOVER_ID,
-                    expiry.0,
+                    counting::consent_sequence(expiry),
                     expiry,
                     verb,
                 ));

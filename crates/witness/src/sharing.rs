@@ -14,6 +14,8 @@ use hollowmere_protocol::{
 };
 use hollowmere_state::{
     Threads, World,
+    cold_keys::Custody,
+    next_sequence,
     pledges::{self, Statement, Statements, pledger_id},
 };
 use std::{convert::Infallible, sync::LazyLock, time::Duration};
@@ -27,6 +29,12 @@ pub struct SharingConfig {
     /// The witness votes for these terms, unless it has voted or the world has chosen.
     pub vote: Option<Terms>,
     pub is_full_archive: bool,
+}
+
+impl SharingConfig {
+    /// For an operator whose setting cannot vote.
+    pub const NEEDS_COLD_KEY: &str = "your seat has not voted to share history: only its cold key \
+        can, so `share_history` does nothing. Run `hollowmere share-history`";
 }
 
 struct Sharer<'a> {
@@ -51,7 +59,8 @@ impl Handle {
             }
         };
         let vote = async {
-            while config.vote.is_some_and(|terms| sharer.vote(terms).is_none()) {
+            let mut sequence = None;
+            while config.vote.is_some_and(|terms| sharer.vote(terms, &mut sequence).is_none()) {
                 (self.sleep)(VOTE_PAUSE).await;
             }
         };
@@ -65,15 +74,24 @@ impl Handle {
 }
 
 impl Sharer<'_> {
-    /// `Some` once there is nothing more to vote for.
-    fn vote(&self, terms: Terms) -> Option<()> {
-        let newest = self.handle.recent().newest_if_current()?.clone();
+    /// `Some` once this key has nothing more to vote for. Every try has the first one's `sequence`, so that
+    /// none undoes a vote that the operator has cast since.
+    fn vote(&self, terms: Terms, sequence: &mut Option<u64>) -> Option<()> {
+        let (newest, founding) =
+            (self.handle.recent().newest_if_current()?.clone(), &self.handle.founding);
         let (tick, world) = (newest.certified.tick(), &newest.world);
-        let seat = self.handle.founding.committees.at(tick).witness_with(&self.key.public())?;
-        if pledges::sharing(world).is_some() || self.statements(world, seat, tick).vote.is_some() {
+        let seat = founding.committees.at(tick).witness_with(&self.key.public())?;
+        if !pledges::lacks_vote(world, seat, founding) {
             return Some(());
         }
-        self.submit(seat, tick, 0, Statement::Vote(Vote::Share(terms)));
+        if Custody::of(world, seat).cold_key().is_some() {
+            tracing::error!("{}", SharingConfig::NEEDS_COLD_KEY);
+            return Some(());
+        }
+        let (id, record) = (pledger_id(seat), world.record(pledger_id(seat)));
+        let sequence =
+            *sequence.get_or_insert(next_sequence(id, record.as_deref(), tick, founding));
+        self.submit(seat, tick, sequence, Statement::Vote(Vote::Share(terms)));
         None
     }
 

@@ -7,7 +7,8 @@ use axum::{
     routing::{get, post},
 };
 use hollowmere_gateway::refuse_query;
-use hollowmere_state::cold_keys::Custody;
+use hollowmere_protocol::Tick;
+use hollowmere_state::{World, cold_keys::Custody};
 use prometheus_client::{
     metrics::{
         counter::Counter,
@@ -19,6 +20,7 @@ use prometheus_client::{
 use serde::Serialize;
 
 use super::{Admin, Report, turnout::Counts};
+use crate::seating;
 
 /// The rest are in `status --json`.
 const ROWS_MAX: usize = 8;
@@ -67,6 +69,15 @@ impl Admin {
                 }
             }
         }
+    }
+
+    /// What `status` says of the votes in `world`, which is the state of `tick`.
+    pub(super) fn seating(&self, world: Option<&World>, tick: Tick) -> Vec<String> {
+        let (founding, key) = (self.handle.founding(), self.handle.key());
+        let sharer = world.zip(key).filter(|_| self.config.share_history);
+        let idle =
+            sharer.and_then(|(world, key)| seating::idle_setting(world, founding, tick, &key));
+        seating::lines(world, founding, tick).into_iter().chain(idle).collect()
     }
 
     /// How many seconds ago two processes last showed this witness's key.

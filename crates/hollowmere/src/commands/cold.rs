@@ -17,6 +17,7 @@ use crate::{
     files,
     node::{cold_key::ColdKey, config, key_file},
     remote::Remotes,
+    seating,
 };
 
 /// A vote is sent again after so many ticks without its receipt, so many times.
@@ -114,12 +115,15 @@ async fn submit(path: &Path, config: &config::Config) -> anyhow::Result<()> {
             if seen.receipts.iter().any(|receipt| sent.contains(&receipt.action)) {
                 break;
             }
-            let is_used =
-                seen.record.as_ref().and_then(|it| last_sequence(&it.1)) >= Some(sequence);
-            match is_used {
+            let last = seen.record.as_ref().and_then(|it| last_sequence(&it.1));
+            match last >= Some(sequence) {
                 // An earlier run of this command may have ended halfway.
                 true if place + 1 < ballot.votes.len() => break,
-                true => bail!("this ballot, or a later one, has been cast already"),
+                true => bail!(
+                    "this ballot's number is used: the ballot has been cast already, or another of \
+                     your seat's took its place. Unless `hollowmere status` shows the votes as you \
+                     meant them, make a new one"
+                ),
                 false => {}
             }
             ensure!(
@@ -139,5 +143,8 @@ async fn submit(path: &Path, config: &config::Config) -> anyhow::Result<()> {
         }
     }
     println!("Counted in tick {}. `hollowmere status` shows the votes.", seen.tick());
+    if let Some(accepted) = seating::accepted(founding.committees.at(seen.tick())) {
+        println!("{accepted}, which no ballot calls off");
+    }
     Ok(())
 }

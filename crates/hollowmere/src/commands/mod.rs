@@ -23,6 +23,7 @@ pub mod version;
 mod voter;
 pub mod vouch;
 pub mod watch;
+mod withdraw;
 pub mod witness;
 
 use crate::Program;

@@ -8,12 +8,22 @@ use std::{
 use anyhow::{Context, ensure};
 use hollowmere_protocol::{Arrival, Card, ChangeKind, Committee, Domain, Hash, Resize, WitnessId};
 use hollowmere_state::{
-    motion::{Candidate, MOTIONS_MAX, Motion, Motions, Subject, Vote},
-    succession,
+    counting::{COUNTING_ID, Counting},
+    election,
+    motion::{Candidate, MOTIONS_MAX, Motion, Subject},
+    removal, succession,
 };
 
-use super::voter::{self, Voter};
-use crate::{ceremony, files, node::addresses, remote::Remotes, seating};
+use super::{
+    voter::{self, Voter},
+    withdraw,
+};
+use crate::{
+    ceremony, files,
+    node::{addresses, config},
+    remote::Remotes,
+    seating,
+};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("what").required(true).args(["seat", "add", "remove", "citizen_slots", "withdraw", "hash_of"]))]
@@ -34,8 +44,8 @@ pub struct Args {
     /// Add slots for citizens, so that the world has this many in all.
     #[arg(long, value_name = "COUNT")]
     citizen_slots: Option<u32>,
-    /// Take back all your nominations, or only one: that for a witness's seat, or `add`, `remove` or
-    /// `citizen-slots`. That calls a change off until it is accepted.
+    /// Take back all your nominations, or only some: those that replace or remove the witness of this
+    /// name, or the one of `add`, `remove` or `citizen-slots`. That calls a change off until it is accepted.
     #[arg(long, value_name = "NAME")]
     withdraw: Option<Option<String>>,
     /// Only print the hash of this card, or of this group of cards.
@@ -87,16 +97,19 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let committee = founding.committees.at(next_tick);
     let epoch = committee.epoch();
     if let Some(what) = &args.withdraw {
-        let subject = what.as_deref().map(|what| subject_of(what, committee)).transpose()?;
-        let verbs = vec![Vote::Withdraw(subject).verb(epoch)];
-        let Some(tick) = voter.cast(verbs).await? else { return Ok(()) };
-        let effect =
-            if subject.is_some() { "that nomination is withdrawn" } else { "you nominate nobody" };
-        println!("Counted in tick {tick}: {effect}.");
-        return Ok(());
+        return withdraw::run(what.as_deref(), voter, committee).await;
     }
 
     let hash = hash_of(arrivals.iter().map(|arrival| &arrival.card));
+    for Arrival { card, .. } in &arrivals {
+        let mut accepted = committee.next().into_iter().flat_map(|next| next.newcomers());
+        ensure!(
+            !accepted.any(|it| it.card.name == card.name && it.card != *card),
+            "another card named {:?} has just been given a seat, so this one needs a new name",
+            card.name
+        );
+    }
+    let new_name = arrivals.first().map(|it| it.card.name.clone());
     let change = args.change(arrivals, committee)?;
     founding.check_change(next_tick, &change)?;
     super::share_history::check_change(&change, committee, &voter, &config).await?;
@@ -106,7 +119,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         "what you name is not the card, or the group of cards, with that hash; somebody may have replaced a file"
     );
     let motion = motion_for(change);
-    let standing = Vec::from_iter(Motions::from_record(Some(&voter.record)).counted_in(next_tick));
+    check_stayers(&motion, committee, &voter, &config).await?;
+    let standing = succession::standing(Some(&voter.record), committee, next_tick);
     match standing.iter().find(|it| it.subject() == motion.subject()) {
         Some(earlier) if *earlier == motion => {}
         Some(earlier) => {
@@ -122,6 +136,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             "This needs a quorum. A seat changes its card alone only by a cold key, once in 30 days."
         );
     }
+    if let Some(name) = new_name.filter(|_| motion.subject() == Subject::Seat(voter.seat))
+        && let start = election::own_names(&committee.cards()[usize::from(voter.seat)])
+        && voter.custody.may_rotate(next_tick)
+        && !name.starts_with(&start)
+    {
+        eprintln!(
+            "While any other seat nominates a candidate, this needs a quorum. A name that begins \
+             with {start:?} needs none."
+        );
+    }
     let verbs = motion.votes().iter().map(|vote| vote.verb(epoch)).collect();
     let Some(tick) = voter.cast(verbs).await? else { return Ok(()) };
     println!(
@@ -129,6 +153,32 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
          days; `hollowmere status` shows them.",
         seating::motion(&motion, committee),
         committee.quorum()
+    );
+    Ok(())
+}
+
+/// The first counting takes old votes for proof that those who stay are alive. So in a world that still has
+/// it, each voter looks for itself.
+async fn check_stayers(
+    motion: &Motion,
+    committee: &Committee,
+    voter: &Voter,
+    config: &config::Config,
+) -> anyhow::Result<()> {
+    let Motion::Remove { seats } = motion else { return Ok(()) };
+    if Counting::from_record(Some(&voter.look_up(COUNTING_ID).await?)).is_corrected() {
+        return Ok(());
+    }
+    let report = super::status::fetch(&config::local_url(config.listen_admin)).await;
+    let rows = report
+        .context("until every seat has upgraded, a removal needs your running witness, which tells who is alive")?
+        .witnesses;
+    let is_alive = |card: &Card| rows.iter().any(|row| row.name == card.name && row.connected);
+    let absent = removal::absent(seats, committee, is_alive);
+    ensure!(
+        absent == 0,
+        "this removal would halt the world: {absent} more of those who stay must be running. \
+         Remove or replace the dead seats first"
     );
     Ok(())
 }
@@ -224,16 +274,7 @@ fn seat_of(name: &str, committee: &Committee) -> anyhow::Result<WitnessId> {
     seat.with_context(|| format!("no seat is held by {name:?}"))
 }
 
-fn subject_of(what: &str, committee: &Committee) -> anyhow::Result<Subject> {
-    match (seat_of(what, committee), what) {
-        (Err(_), "add") => Ok(Subject::Growth),
-        (Err(_), "remove") => Ok(Subject::Removal),
-        (Err(_), "citizen-slots") => Ok(Subject::Slots),
-        (seat, _) => seat.map(Subject::Seat),
-    }
-}
-
-fn motion_for(change: ChangeKind) -> Motion {
+pub(super) fn motion_for(change: ChangeKind) -> Motion {
     let candidate = |Arrival { card, address, url }| Candidate { card: card.hash(), address, url };
     match change {
         ChangeKind::Replace(seat, arrival) => {

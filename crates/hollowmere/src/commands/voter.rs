@@ -6,14 +6,17 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use hollowmere_client::{ActError, Config, Event, Fate, Follow, Health, Player, Seen};
 use hollowmere_gateway::json;
-use hollowmere_protocol::{EntityId, Founding, FoundingRecord, Tick, WitnessId, keys::SecretKey};
+use hollowmere_protocol::{
+    CommitteeChange, EntityId, Founding, FoundingRecord, HANDOVER_ID, Tick, WitnessId,
+    keys::SecretKey,
+};
 use hollowmere_state::{
     cold_keys::{COLD_KEYS_ID, ColdKeys, Custody},
-    last_sequence,
+    next_sequence,
 };
 
 use crate::{
@@ -81,6 +84,11 @@ impl Voter {
 
         eprintln!("Waiting for a certified tick.");
         let (seen, record) = next_record(&mut player).await?;
+        let next = founding.committees.at(seen.tick().next());
+        ensure!(
+            public.and_then(|public| next.witness_with(&public)) == Some(seat),
+            "the seats are changing just now; run this again"
+        );
         let mut voter =
             Self { args: args.clone(), player, urls, id, seat, custody, now: seen.tick(), record };
         if let Some(keys) = ColdKeys::from_record(Some(&voter.look_up(COLD_KEYS_ID).await?)) {
@@ -94,10 +102,20 @@ impl Voter {
 
     /// The proved record of any id, in tick `now` or a later one.
     pub async fn look_up(&self, id: EntityId) -> anyhow::Result<Bytes> {
+        self.look_up_from(id, self.now).await
+    }
+
+    /// The change of the committee that is accepted and still to come after `tick`, by the certified state.
+    pub async fn change_after(&self, tick: Tick) -> anyhow::Result<Option<CommitteeChange>> {
+        let change = CommitteeChange::of_record(&self.look_up_from(HANDOVER_ID, tick).await?);
+        Ok(change.filter(|change| change.first_tick > tick))
+    }
+
+    async fn look_up_from(&self, id: EntityId, least: Tick) -> anyhow::Result<Bytes> {
         let mut player = watch(self.player.client().founding(), &self.urls, id, None);
         loop {
             let (seen, record) = next_record(&mut player).await?;
-            if seen.tick() >= self.now {
+            if seen.tick() >= least {
                 return Ok(record);
             }
         }
@@ -105,11 +123,17 @@ impl Voter {
 
     /// Returns the tick in which the last vote was counted, or `None` if they wait for the cold key.
     pub async fn cast(&mut self, verbs: Vec<Vec<u8>>) -> anyhow::Result<Option<Tick>> {
-        let first_sequence = last_sequence(&self.record).map_or(0, |last| last.saturating_add(1));
+        let founding = self.player.client().founding();
+        let first_sequence = next_sequence(self.id, Some(&self.record), self.now, founding);
         let Some(cold_key) = self.custody.cold_key() else {
+            if let Custody::Announced { key: Some(_), due, .. } = self.custody {
+                eprintln!(
+                    "Your seat adopts a cold key at tick {due}, which deletes its votes for any \
+                     change. Vote again after that tick."
+                );
+            }
             return self.cast_hot(first_sequence, verbs).await.map(Some);
         };
-        let founding = self.player.client().founding();
         let life_ticks = self.args.valid_for.as_millis() / u128::from(founding.tick_ms);
         let ballot = BallotFile {
             founding: FoundingRecord::clone(founding),

@@ -145,7 +145,8 @@ fn found(program: Program, folder: &Path, new: &NewWorld) -> anyhow::Result<Foun
         fs::remove_dir_all(log.files())?;
         drop(log);
         let key = node::fresh::create(&key_path, &log_folder)?;
-        roots = first_state(program.game, context, Some(&state), 2)?;
+        roots =
+            first_state(program.game, (context, hollowmere_state::Origin::New), Some(&state), 2)?;
         cards.push(key.card(&name));
     }
     let record = FoundingRecord::new("dev", now_ms(), cards, program.game.name(), world, roots);

@@ -9,7 +9,7 @@ use hollowmere_protocol::{
 };
 use hollowmere_state::{
     cold_keys::{self, COLD_KEYS_ID, ColdKeys, Custody},
-    pledges::{self, Statements, pledger_id},
+    pledges,
     succession::nominator_id,
 };
 use hollowmere_witness::Handle;
@@ -116,11 +116,10 @@ pub async fn pursue(
 
 /// The setting `share_history` votes by the hot key, so it must come before the adoption.
 fn owes_vote_on_sharing(handle: &Handle, seat: WitnessId) -> bool {
-    handle.recent().newest().is_some_and(|it| {
-        let (record, tick) = (it.world.record(pledger_id(seat)), it.certified.tick());
-        pledges::sharing(&it.world).is_none()
-            && Statements::of(record.as_deref(), seat, tick, handle.founding()).vote.is_none()
-    })
+    handle
+        .recent()
+        .newest()
+        .is_some_and(|it| pledges::lacks_vote(&it.world, seat, handle.founding()))
 }
 
 /// The tick that follows a certified state, and the cold keys in that state.

@@ -78,7 +78,8 @@ impl Replay {
         if let Opened::Scrap(_) = opened.1 {
             drop(opened);
             std::fs::remove_dir_all(folder)?;
-            state::found(game, founding.first_context(), Some(disk()?), threads, progress)
+            let first = (founding.first_context(), state::Origin::Recorded(founding.first_state));
+            state::found(game, first, Some(disk()?), threads, progress)
                 .with_context(|| format!("cannot write the first state to {}", folder.display()))?;
             opened = Store::open(disk()?, founding, threads)?;
         }

@@ -1,12 +1,15 @@
 //! A seat of a released world adopts a cold key, votes with it, and replaces a stolen hot key alone.
 
 use futures::future::join_all;
-use hollowmere_protocol::{EntityProof, decode};
-use hollowmere_state::cold_keys::{COLD_KEYS_ID, ColdKeys, Custody, FRESH_TICKS};
+use hollowmere_protocol::{EntityProof, Tick, decode};
+use hollowmere_state::{
+    cold_keys::{COLD_KEYS_ID, ColdKeys, Custody, FRESH_TICKS},
+    pledges::{Statements, pledger_id},
+};
 use rustix::process::Signal;
 
 use crate::{
-    founded, founded_with,
+    founded, founded_with, founding_of,
     guide::{Person, get, step, until},
     says, signs_on, start,
     stored::{unpack, vouches_if_asked},
@@ -45,6 +48,14 @@ async fn a_founder_votes_by_ballots_that_its_cold_key_signs_elsewhere() {
     says(bram, "1 of 3 votes for a cap of 52000").await;
     ada.is_refused(step("cold-submit"), "has been cast already").await;
 
+    // Of two ballots, the one that was made later wins, and is not taken for cast.
+    ada.run(&format!("{vote} --ballot earlier.json")).await;
+    signs_on(ada).await;
+    ada.run(step("against")).await;
+    offline.run("hollowmere cold sign ../ada/earlier.json").await;
+    ada.run("hollowmere cold submit earlier.json").await;
+    cast(ada, &offline).await;
+
     ada.run(&format!("hollowmere cold replace {}", new_key(&second).await)).await;
     cast(ada, &offline).await;
     says(ada, "YOURS IS NOT YOUR `cold_key`").await;
@@ -57,24 +68,35 @@ async fn founders_who_have_cold_keys_still_vote_to_share_history_by_their_settin
     // With overdue ticks, an adoption is tried again sooner than the vote.
     let earlier = r#"STARTS=$(date -u -d '-120 sec' +%FT%TZ)"#;
     let (home, mut operators) = founded_with(&[earlier, step("assemble")].join("\n")).await;
-    let key = new_key(&Person::new(home.path(), "offline")).await;
+    let offline = Person::new(home.path(), "offline");
+    let key = new_key(&offline).await;
     let set = format!(r#"printf 'cold_key = "{key}"\nshare_history = true\n' >> hollowmere.toml"#);
     join_all(operators.iter().map(|operator| operator.run(&set))).await;
     start(&mut operators, step("run")).await;
     says(&operators[0], "4 of 4 seats vote by a cold key").await;
-    for id in (0..4).map(hollowmere_state::pledges::pledger_id) {
-        let url = format!("{}/v1/entities/{id}", operators[0].url);
-        let (_, entity) =
-            until("an answer", async || get(&url).await.filter(|it| it.0 == 200)).await;
-        assert!(!entity["record"].is_null(), "{entity}");
+    let founding = founding_of(&operators[0]);
+    for seat in 0..4 {
+        let record =
+            until("an answer", async || record(&operators[0], pledger_id(seat)).await).await;
+        assert!(Statements::of(Some(&record), seat, Tick(1), &founding).vote.is_some());
     }
+
+    // The next cold key deletes that vote, and the setting cannot cast it again.
+    let ada = &operators[0];
+    ada.run(&format!("hollowmere cold replace {}", new_key(ada).await)).await;
+    cast(ada, &offline).await;
+    says(ada, "so `share_history` does nothing. Run `hollowmere share-history`").await;
+}
+
+async fn record(witness: &Person, id: u32) -> Option<Vec<u8>> {
+    let (_, entity) = get(&format!("{}/v1/entities/{id}", witness.url)).await?;
+    let proof: EntityProof = decode(&hex::decode(entity["proof"].as_str()?).unwrap()).unwrap();
+    Some(proof.record.to_vec())
 }
 
 /// The first seat's, as this witness shows it.
 async fn custody(witness: &Person) -> Option<Custody> {
-    let (_, entity) = get(&format!("{}/v1/entities/{COLD_KEYS_ID}", witness.url)).await?;
-    let proof: EntityProof = decode(&hex::decode(entity["proof"].as_str()?).unwrap()).unwrap();
-    Some(ColdKeys::from_record(Some(&proof.record))?.custody(0))
+    Some(ColdKeys::from_record(Some(&record(witness, COLD_KEYS_ID).await?))?.custody(0))
 }
 
 #[tokio::test]

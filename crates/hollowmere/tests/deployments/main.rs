@@ -14,6 +14,7 @@ mod seats;
 mod sentries;
 mod sizes;
 mod stored;
+mod votes;
 
 use futures::future::join_all;
 use guide::{Person, step, until};
@@ -21,12 +22,22 @@ use tempfile::TempDir;
 
 /// Four operators with a sealed record. Nothing runs yet.
 async fn founded() -> (TempDir, [Person; 4]) {
+    founded_with(step("assemble")).await
+}
+
+async fn founded_with(assemble: &str) -> (TempDir, [Person; 4]) {
+    founded_by(["ada", "bram", "cleo", "dag"], assemble).await
+}
+
+async fn founded_by<const N: usize>(names: [&str; N], assemble: &str) -> (TempDir, [Person; N]) {
     let home = tempfile::tempdir().unwrap();
-    let mut operators = ["ada", "bram", "cleo", "dag"].map(|name| Person::new(home.path(), name));
+    let mut operators = names.map(|name| Person::new(home.path(), name));
     operators[0].set("STARTS", "1s");
     operators[0].set("NOTICE", "3s");
-    for (name, count) in [("card", 4), ("assemble", 1), ("endorse", 4), ("seal", 4)] {
-        join_all(operators[..count].iter().map(|operator| operator.run(step(name)))).await;
+    for (script, count) in
+        [(step("card"), N), (assemble, 1), (step("endorse"), N), (step("seal"), N)]
+    {
+        join_all(operators[..count].iter().map(|operator| operator.run(script))).await;
     }
     (home, operators)
 }

@@ -71,8 +71,17 @@ pub async fn json(person: &Person, script: &str) -> Value {
 
 #[tokio::test]
 async fn the_world_that_93ed34e_left_plays_on_and_replays() {
+    plays_on_and_replays("93ed34e").await;
+}
+
+#[tokio::test]
+async fn the_world_that_d66bea8a_left_plays_on_and_replays() {
+    plays_on_and_replays("d66bea8a").await;
+}
+
+async fn plays_on_and_replays(release: &str) {
     let home = tempfile::tempdir().unwrap();
-    let Some(people) = unpack("93ed34e", home.path()).await else { return };
+    let Some(people) = unpack(release, home.path()).await else { return };
     let [ada, bram, cleo, _dag, eve, mut follower, player] = people;
     let mut operators = [ada, bram, cleo, eve];
     let (receipt, before) =

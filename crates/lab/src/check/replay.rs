@@ -43,7 +43,8 @@ pub fn replay_in_memory(
     // The replay finds each committee in the state that it computes, and takes nobody's word.
     let (known, founding) = (founding, &Arc::new(founding.fresh()));
     let executor = Executor::new(founding.clone(), &Hollowmere, Threads::ONE);
-    let mut state = (first_world(&founding.world), founding.first_header());
+    let origin = hollowmere_state::Origin::Recorded(founding.first_state);
+    let mut state = (first_world(&founding.world).founded_as(origin), founding.first_header());
     for record in history {
         if !Action::check_all(record.inputs.iter(), founding, &mut rand::rng()) {
             let case = format!("tick {} holds an action that its key did not sign", record.tick());

@@ -9,7 +9,7 @@ use hollowmere_protocol::{
     Action, Domain, Founding, FoundingRecord, Roots, WorldParams, keys::WitnessKey,
 };
 use hollowmere_rules::Hollowmere;
-use hollowmere_state::{Disk, Folder, Threads};
+use hollowmere_state::{Disk, Folder, Origin, Threads};
 
 use crate::workload::{Cheat, Phase, Workload, World};
 
@@ -43,7 +43,9 @@ pub fn witness_name(witness: usize) -> String {
 /// Generates the first state: into a folder, or else only to learn its roots.
 pub fn first_state(workload: &Workload, folder: Option<&Path>, threads: usize) -> Result<Roots> {
     let disk = folder.map(Folder::open).transpose()?.map(|disk| Arc::new(disk) as Arc<dyn Disk>);
-    hollowmere_testing::found(&params(workload)?, disk, &Threads::new(threads))
+    let params = params(workload)?;
+    let first = (hollowmere_game::Context::new(&params), Origin::New);
+    hollowmere_state::found(&Hollowmere, first, disk, &Threads::new(threads), |_, _| ())
         .context("cannot write the first state")
 }
 

@@ -11,22 +11,27 @@ use hollowmere_state::{
     succession::nominator_id,
 };
 
-fn cold(number: u8) -> WitnessKey {
+pub fn cold(number: u8) -> WitnessKey {
     WitnessKey::from_seed(&[200 + number; 32])
 }
 
 impl Story {
-    fn custody(&self, seat: WitnessId) -> Custody {
+    pub fn custody(&self, seat: WitnessId) -> Custody {
         Custody::of(&self.world, seat)
     }
 
     /// The card's key names a cold key.
-    fn adoption(&self, seat: WitnessId, sequence: u64, key: Option<&WitnessKey>) -> Vec<Action> {
+    pub fn adoption(
+        &self,
+        seat: WitnessId,
+        sequence: u64,
+        key: Option<&WitnessKey>,
+    ) -> Vec<Action> {
         let verb = cold_keys::verb(key.map(|key| key.ed25519().public()));
         vec![self.sign(&self.committee.keys[usize::from(seat)], nominator_id(seat), sequence, verb)]
     }
 
-    fn ballot(&self, key: &WitnessKey, id: u32, verb: Vec<u8>) -> Vec<Action> {
+    pub fn ballot(&self, key: &WitnessKey, id: u32, verb: Vec<u8>) -> Vec<Action> {
         let last = self.world.record(id).as_deref().and_then(last_sequence);
         vec![self.sign(key, id, last.map_or(0, |last| last + 1), verb)]
     }

@@ -1,7 +1,10 @@
 //! How nominations and an acceptance change a seat, and all that must not.
 
 mod cold_keys;
+mod counting;
 mod motions;
+mod owners;
+mod removal;
 
 use hollowmere_protocol::{
     Action, Card, CertificateError, Epoch, FoundingRecord, HANDOVER_ID, HandoverError, Header,
@@ -9,8 +12,9 @@ use hollowmere_protocol::{
 };
 use hollowmere_rules::Hollowmere;
 use hollowmere_state::{
-    Execute, Executor, Threads, World,
+    Execute, Executor, Origin, Threads, World,
     amendment::{Amendment, voter_id},
+    counting::consent_sequence,
     succession::{self, Acceptance, Nomination, nominator_id},
 };
 use hollowmere_testing::{TestCommittee, first_world};
@@ -33,19 +37,31 @@ fn nomination(epoch: u64, seat: WitnessId, card: &Card) -> Nomination {
 }
 
 impl Story {
+    /// A world with the first counting.
     fn of(witness_count: usize) -> Self {
+        Self::founded(witness_count, Origin::Older)
+    }
+
+    fn founded(witness_count: usize, origin: Origin) -> Self {
         let params = WorldParams::derive(1, 1, 200, 0);
-        let world = first_world(&params);
+        let world = first_world(&params).founded_as(origin);
         let committee = TestCommittee::new(witness_count, 0, params, world.roots());
         Self { header: committee.founding.first_header(), committee, world }
     }
 
     fn with_notice(witness_count: usize, notice_ticks: u32) -> Self {
-        let mut story = Self::of(witness_count);
-        let record = FoundingRecord::clone(&story.committee.founding);
-        story.committee.founding =
-            FoundingRecord { notice_ticks, ..record }.check().unwrap().into();
-        Self { header: story.committee.founding.first_header(), ..story }
+        Self::of(witness_count).giving_notice(notice_ticks)
+    }
+
+    fn giving_notice(mut self, notice_ticks: u32) -> Self {
+        let record = FoundingRecord::clone(&self.committee.founding);
+        self.committee.founding = FoundingRecord { notice_ticks, ..record }.check().unwrap().into();
+        Self { header: self.committee.founding.first_header(), ..self }
+    }
+
+    /// A consent or an acceptance, as this build's witness sends it.
+    fn answer(&self, key: &WitnessKey, verb: Vec<u8>) -> Action {
+        self.sign(key, HANDOVER_ID, consent_sequence(self.header.tick + 50), verb)
     }
 
     fn sign(&self, key: &WitnessKey, citizen: u32, sequence: u64, verb: Vec<u8>) -> Action {
@@ -60,7 +76,7 @@ impl Story {
     }
 
     fn accept(&self, key: &WitnessKey, card: &Card, nomination: &Nomination) -> Vec<Action> {
-        vec![self.sign(key, HANDOVER_ID, 0, Acceptance::new(nomination, card).verb())]
+        vec![self.answer(key, Acceptance::new(nomination, card).verb())]
     }
 
     /// Returns the number of receipts.

@@ -22,7 +22,7 @@ fn candidate(number: u8) -> Candidate {
     }
 }
 
-fn add(numbers: Range<u8>) -> Motion {
+pub fn add(numbers: Range<u8>) -> Motion {
     Motion::Add { count: numbers.len() as u8, candidates: numbers.map(candidate).collect() }
 }
 
@@ -35,11 +35,15 @@ impl Story {
         self.committee.founding.committees.at(self.header.tick.next()).clone()
     }
 
-    fn is_changing(&self) -> bool {
+    pub fn is_changing(&self) -> bool {
         self.in_office().next().is_some()
     }
 
-    fn votes(&self, voters: impl IntoIterator<Item = WitnessId>, votes: &[Vote]) -> Vec<Action> {
+    pub fn votes(
+        &self,
+        voters: impl IntoIterator<Item = WitnessId>,
+        votes: &[Vote],
+    ) -> Vec<Action> {
         let cast = |seat: WitnessId| {
             (self.header.tick.0 * 100..).zip(votes).map(move |(sequence, vote)| {
                 let (key, verb) =
@@ -57,7 +61,7 @@ impl Story {
 
     /// Returns how many counted.
     pub fn consent(&mut self, numbers: Range<u8>) -> usize {
-        let consent = |(key, card)| self.sign(&key, HANDOVER_ID, 0, Consent::verb(&card));
+        let consent = |(key, card)| self.answer(&key, Consent::verb(&card));
         self.tick(numbers.map(newcomer).map(consent).collect())
     }
 
@@ -71,7 +75,7 @@ impl Story {
         self.idle_until(self.first_tick() + SETTLE_TICKS - 1);
     }
 
-    fn names(&self) -> String {
+    pub fn names(&self) -> String {
         let committee = self.in_office();
         Vec::from_iter(committee.cards().iter().map(|it| it.name.replace("witness-", ""))).join(" ")
     }

@@ -1,4 +1,4 @@
-//! A removal in a world that shares its history.
+//! A removal looks at the seats that stay, and at their fragments, in the tick that accepts it.
 
 use super::Story;
 use hollowmere_protocol::{
@@ -6,6 +6,8 @@ use hollowmere_protocol::{
     pledge::{Chapters, Code, Head, Holding, Pledge, Terms, Vote},
 };
 use hollowmere_state::{
+    Origin,
+    election::{self, Consent, Obstacle},
     motion::Motion,
     pledges::{Statement, pledger_id},
 };
@@ -14,7 +16,15 @@ use std::ops::Range;
 const TERMS: Terms = Terms { chapter_ticks: 10, day_ticks: 30 };
 
 impl Story {
-    fn state(&mut self, seats: Range<WitnessId>, sequence: u64, statement: Statement) {
+    /// The witnesses of these seats consent. Returns how many counted.
+    pub fn stand_by(&mut self, seats: impl IntoIterator<Item = usize>) -> usize {
+        let (committee, keys) = (self.in_office(), &self.committee.keys);
+        let consent =
+            |seat: usize| self.answer(&keys[seat], Consent::verb(&committee.cards()[seat]));
+        self.tick(seats.into_iter().map(consent).collect())
+    }
+
+    pub fn state(&mut self, seats: Range<WitnessId>, sequence: u64, statement: Statement) {
         let sign = |seat| {
             let key = &self.committee.keys[usize::from(seat)];
             self.sign(key, pledger_id(seat), sequence, statement.verb())
@@ -39,13 +49,38 @@ impl Story {
 /// a chapter needs four fragments. Seat 10 moves, so seven of the seats from 1 to 9 must hold one.
 fn is_removed(meanwhile: impl FnOnce(&mut Story)) -> bool {
     let (mut story, removal) =
-        (Story::of(16), Motion::Remove { seats: vec![0, 11, 12, 13, 14, 15] });
+        (Story::founded(16, Origin::New), Motion::Remove { seats: vec![0, 11, 12, 13, 14, 15] });
     story.state(0..16, 0, Statement::Vote(Vote::Share(TERMS)));
     story.pledge(0..16, 0, 4, 0..9);
     story.elect(0..10, &removal);
     meanwhile(&mut story);
     story.elect(10..11, &removal);
-    story.in_office().next().is_some()
+    story.stand_by(1..11);
+    story.is_changing()
+}
+
+#[test]
+fn old_votes_of_dead_seats_hand_them_no_world() {
+    let removal = Motion::Remove { seats: vec![4, 5, 6] };
+    let [older, mut story] = [Origin::Older, Origin::New].map(|origin| {
+        let mut story = Story::founded(7, origin);
+        story.elect([2, 3], &removal);
+        assert_eq!(story.stand_by([2, 3]), 0, "no consent counts before the election");
+        story.elect([0, 1, 4, 5, 6], &removal);
+        story
+    });
+    assert!(older.is_changing(), "histories of the first counting replay as they were");
+    assert_eq!(story.stand_by([0, 1, 4, 5, 6]), 2, "the leavers' consent is of no use");
+    let (tick, founding) = (story.header.tick, &story.committee.founding);
+    assert_eq!(
+        election::obstacle((&removal, true), &story.world, tick, founding),
+        Some(Obstacle::Absent(1))
+    );
+    story.idle_until(tick + 50);
+    assert_eq!(story.stand_by([2]), 1);
+    assert!(!story.is_changing(), "the first two may have died since");
+    story.stand_by([0, 1]);
+    assert!(story.is_changing());
 }
 
 #[test]

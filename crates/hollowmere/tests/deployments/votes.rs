@@ -1,0 +1,77 @@
+//! What operators' votes do on real witnesses, and what the commands say of them.
+
+use futures::future::join_all;
+use hollowmere_state::counting::COUNTING_ID;
+use rustix::process::Signal;
+
+use crate::{
+    founded_by,
+    guide::{Person, get, step, until},
+    says, signs_on, start,
+    stored::{unpack, vouches_if_asked},
+};
+
+async fn status(operator: &Person) -> String {
+    until("a status", async || operator.attempt("hollowmere status").await.ok()).await
+}
+
+#[tokio::test]
+async fn a_withdrawal_by_name_takes_back_the_vote_to_remove_that_witness_or_says_why_not() {
+    let (_home, mut operators) =
+        founded_by(["ada", "bram", "cleo", "dag", "eve"], step("assemble")).await;
+    start(&mut operators, step("run")).await;
+    let (ada, remove) = (&operators[0], "hollowmere nominate --remove eve");
+    ada.run(remove).await;
+    let hint = "`--withdraw remove` takes back your vote to remove the seats of eve";
+    ada.is_refused("hollowmere nominate --withdraw dag", hint).await;
+    let said = ada.run("hollowmere nominate --withdraw eve").await;
+    assert!(said.contains("your vote to remove the seats of eve is withdrawn"));
+
+    join_all(operators[1..4].iter().map(|operator| operator.run(remove))).await;
+    says(ada, "nominee  3 of 4 votes remove the seats of eve").await;
+    ada.run(remove).await;
+    says(ada, "accepted there are no seats for eve").await;
+    ada.is_refused("hollowmere nominate --withdraw eve", "too late").await;
+}
+
+#[tokio::test]
+async fn a_removal_waits_while_too_few_of_those_who_stay_are_running() {
+    let names = ["ada", "bram", "cleo", "dag", "eve", "finn", "gus"];
+    let (_home, mut operators) = founded_by(names, step("assemble")).await;
+    start(&mut operators, step("run")).await;
+    let remove = "hollowmere nominate --remove eve finn gus";
+    let [cleo, dag, ..] = &mut operators[2..] else { unreachable!() };
+    for operator in [cleo, dag] {
+        operator.run(remove).await;
+        operator.stop(Signal::KILL).await;
+    }
+    join_all([0, 1, 4, 5, 6].map(|at| operators[at].run(remove))).await;
+    says(&operators[0], "it waits until 1 more of those who stay are signing").await;
+    signs_on(&operators[0]).await;
+    assert!(!status(&operators[0]).await.contains("accepted"));
+
+    operators[2].start(step("run"));
+    says(&operators[0], "accepted there are no seats for eve, finn, gus").await;
+}
+
+#[tokio::test]
+async fn a_released_world_gets_the_corrected_counting_once_its_last_seat_has_upgraded() {
+    let home = tempfile::tempdir().unwrap();
+    let Some([ada, bram, cleo, _, mut eve, ..]) = unpack("93ed34e", home.path()).await else {
+        return;
+    };
+    let mut early = [ada, bram, cleo];
+    early.iter_mut().for_each(|operator| operator.start(step("run")));
+    join_all(early.iter().map(vouches_if_asked)).await;
+    says(&early[0], "until these seats have upgraded, or are gone: eve\n").await;
+    let url = format!("{}/v1/entities/{COUNTING_ID}", early[0].url);
+    let is_corrected =
+        async || Some(!get(&url).await.filter(|it| it.0 == 200)?.1["record"].is_null());
+    assert!(!until("an answer", is_corrected).await);
+
+    eve.start(step("run"));
+    until("the corrected counting", async || is_corrected().await.filter(|&it| it)).await;
+    signs_on(&eve).await;
+    assert!(!status(&eve).await.contains("counted the old way"));
+    eve.run(step("replay")).await;
+}

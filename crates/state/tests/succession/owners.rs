@@ -1,0 +1,241 @@
+//! Every kind of vote through every kind of change. A vote belongs to its seat's owner, whatever becomes of
+//! the seat's number, key and name. A pledge belongs to one key in one seat.
+
+use super::{
+    Story,
+    cold_keys::cold,
+    counting::AMENDMENT,
+    motions::{add, replace},
+    newcomer,
+};
+use hollowmere_protocol::{
+    EntityId, Tick, WitnessId,
+    keys::WitnessKey,
+    pledge::{self, Pledge, Terms},
+};
+use hollowmere_state::{
+    Ballot, Origin,
+    amendment::{Amendment, voter_id},
+    cold_keys::{self, FRESH_TICKS},
+    election::Consent,
+    motion::{Motion, Motions, Vote},
+    next_sequence,
+    pledges::{Statement, Statements, pledger_id},
+    succession::nominator_id,
+};
+
+/// The last of five, so that it moves when another is removed.
+const SEAT: WitnessId = 4;
+const SLOTS: Motion = Motion::AddSlots { total: 9 };
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    Amendment,
+    Nomination,
+    Share,
+    Stop,
+    Pledge,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Change {
+    Growth,
+    /// Of seat 0, into which the voter moves.
+    Removal,
+    /// A quorum gives the voter's seat to a stranger.
+    HandOver,
+    Rotation,
+    FreshAdoption,
+    AdoptionAfterNotice,
+    NextColdKey,
+    /// To the corrected counting.
+    Upgrade,
+}
+
+impl Kind {
+    fn id(self, seat: WitnessId) -> EntityId {
+        match self {
+            Self::Amendment => voter_id(seat),
+            Self::Nomination => nominator_id(seat),
+            Self::Share | Self::Stop | Self::Pledge => pledger_id(seat),
+        }
+    }
+
+    fn verb(self, story: &Story) -> Vec<u8> {
+        match self {
+            Self::Amendment => AMENDMENT.verb(),
+            Self::Nomination => Vote::For(SLOTS).verb(story.in_office().epoch()),
+            Self::Share => Statement::Vote(pledge::Vote::Share(Terms::usual(600))).verb(),
+            Self::Stop => Statement::Vote(pledge::Vote::Stop).verb(),
+            Self::Pledge => {
+                Statement::Pledge(Pledge { nonce: Pledge::nonce_from(0), ..Pledge::default() })
+                    .verb()
+            }
+        }
+    }
+
+    fn stands(self, story: &Story, seat: WitnessId) -> bool {
+        let (record, tick) = (story.world.record(self.id(seat)), story.header.tick);
+        let statements = Statements::read(&story.world, seat, tick, &story.committee.founding);
+        match self {
+            Self::Amendment => Ballot::<Amendment>::from_record(record.as_deref()).is_some(),
+            Self::Nomination => {
+                Motions::from_record(record.as_deref()).counted_in(tick).any(|it| it == SLOTS)
+            }
+            Self::Share | Self::Stop => statements.vote.is_some(),
+            Self::Pledge => statements.pledge.is_some(),
+        }
+    }
+}
+
+impl Story {
+    /// The sequence number that the commands would take.
+    fn next_sequence(&self, id: EntityId) -> u64 {
+        let record = self.world.record(id);
+        next_sequence(id, record.as_deref(), self.header.tick, &self.committee.founding)
+    }
+
+    /// Whether it counts.
+    fn cast(&mut self, kind: Kind, key: &WitnessKey, seat: WitnessId, sequence: u64) -> bool {
+        self.tick(vec![self.sign(key, kind.id(seat), sequence, kind.verb(self))]) == 1
+    }
+
+    fn adopt(&mut self, sequence: u64) {
+        assert_eq!(self.tick(self.adoption(SEAT, sequence, Some(&cold(0)))), 1);
+    }
+
+    /// The seat's cold key names this card, which consents. Returns whether the change is accepted.
+    fn rotate(&mut self, key: &WitnessKey, name: &str) -> bool {
+        let (card, mut motion) = (key.card(name), replace(SEAT, 0));
+        if let Motion::Replace { candidate, .. } = &mut motion {
+            candidate.card = card.hash();
+        }
+        let verb = Vote::For(motion).verb(self.header.epoch);
+        assert_eq!(self.tick(self.ballot(&cold(0), nominator_id(SEAT), verb)), 1);
+        let verb = Consent::verb_under(&card, Some(cold(0).ed25519().public()));
+        self.tick(vec![self.answer(key, verb)]);
+        self.is_changing()
+    }
+
+    /// Returns the voter's seat afterwards.
+    fn undergo(&mut self, change: Change, has_pledged: bool) -> WitnessId {
+        match change {
+            Change::Growth | Change::HandOver => {
+                self.elect(
+                    0..4,
+                    &if change == Change::Growth { add(1..2) } else { replace(SEAT, 1) },
+                );
+                self.consent(1..2);
+                self.settle(1..2);
+            }
+            Change::Removal => {
+                self.elect(0..4, &Motion::Remove { seats: vec![0] });
+                self.stand_by(1..5);
+                self.settle(0..0);
+                return 0;
+            }
+            Change::Rotation => {
+                assert!(self.rotate(&newcomer(1).0, "next"));
+                self.settle(1..2);
+            }
+            Change::FreshAdoption => self.adopt(0),
+            Change::AdoptionAfterNotice => {
+                self.idle_until(Tick(FRESH_TICKS));
+                self.adopt(0);
+                self.idle_until(self.header.tick + 199);
+                self.adopt(1);
+            }
+            Change::NextColdKey => {
+                let verb = cold_keys::verb(Some(cold(1).ed25519().public()));
+                assert_eq!(self.tick(self.ballot(&cold(0), nominator_id(SEAT), verb)), 1);
+            }
+            Change::Upgrade => self.upgrade(0..SEAT + WitnessId::from(!has_pledged)),
+        }
+        SEAT
+    }
+}
+
+#[test]
+fn each_vote_outlasts_just_the_changes_that_keep_its_owner_and_none_counts_twice() {
+    use Kind::{Amendment, Nomination, Pledge, Share, Stop};
+    let all = [Amendment, Nomination, Share, Stop, Pledge];
+    let rows: [(Change, &[Kind]); 8] = [
+        (Change::Growth, &all),
+        (Change::Removal, &[Amendment, Nomination, Share, Stop]),
+        (Change::HandOver, &[]),
+        (Change::Rotation, &[Amendment, Nomination, Share, Stop]),
+        (Change::FreshAdoption, &[Share, Stop, Pledge]),
+        (Change::AdoptionAfterNotice, &[Stop, Pledge]),
+        (Change::NextColdKey, &[Stop, Pledge]),
+        (Change::Upgrade, &all),
+    ];
+    for ((change, kept), kind) in rows.into_iter().flat_map(|row| all.map(|kind| (row, kind))) {
+        let origin = if change == Change::Upgrade { Origin::Older } else { Origin::New };
+        let mut story = Story::founded(5, origin).giving_notice(5);
+        let mut key = story.committee.keys[usize::from(SEAT)].clone();
+        if !matches!(change, Change::FreshAdoption | Change::AdoptionAfterNotice) {
+            story.adopt(0);
+            key = if kind == Pledge { key } else { cold(0) };
+        }
+        let sequence = if kind == Pledge { 0 } else { story.next_sequence(kind.id(SEAT)) };
+        assert!(story.cast(kind, &key, SEAT, sequence), "{kind:?} before {change:?}");
+
+        let seat = story.undergo(change, kind == Pledge);
+        assert_eq!(kind.stands(&story, seat), kept.contains(&kind), "{kind:?} after {change:?}");
+        if kind == Pledge {
+            continue;
+        }
+        let voter = match change {
+            Change::HandOver => newcomer(1).0,
+            Change::NextColdKey => cold(1),
+            _ => cold(0),
+        };
+        assert!(!story.cast(kind, &key, seat, sequence), "{kind:?} counts again after {change:?}");
+        let next = story.next_sequence(kind.id(seat));
+        assert!(story.cast(kind, &voter, seat, next), "no {kind:?} counts after {change:?}");
+        let (hot, next) = (story.committee.keys[usize::from(seat)].clone(), pledger_id(seat));
+        assert!(story.cast(Stop, &hot, seat, story.next_sequence(next)), "{kind:?}, {change:?}");
+    }
+}
+
+#[test]
+fn a_cold_keys_thief_uses_up_no_number_of_the_next_key() {
+    let mut story = Story::founded(5, Origin::New);
+    story.adopt(0);
+    assert!(story.cast(Kind::Share, &cold(0), SEAT, u64::MAX));
+    story.undergo(Change::NextColdKey, false);
+    assert!(story.cast(Kind::Stop, &cold(1), SEAT, story.next_sequence(pledger_id(SEAT))));
+}
+
+#[test]
+fn no_vote_takes_a_number_of_the_witnesss_own_and_a_later_ballot_has_a_higher_one() {
+    let mut story = Story::of(5);
+    story.idle_until(Tick(20));
+    for id in [pledger_id(0), nominator_id(0), voter_id(0)] {
+        let earlier = story.next_sequence(id);
+        assert!(earlier >= story.header.tick.0, "pledges and adoptions count up from 0");
+        story.tick(vec![]);
+        assert!(story.next_sequence(id) > earlier);
+    }
+}
+
+#[test]
+fn a_rotation_takes_no_name_that_anothers_candidate_could_have() {
+    let rotates = |origin, is_contested, name: &str| {
+        let mut story = Story::founded(5, origin);
+        story.adopt(0);
+        if is_contested {
+            story.elect([0], &replace(SEAT, 1));
+        }
+        story.rotate(&newcomer(2).0, name)
+    };
+    let taken = newcomer(1).1.name;
+    assert!(!rotates(Origin::New, true, &taken));
+    assert!(rotates(Origin::New, true, "witness-4-2028"));
+    assert!(rotates(Origin::New, false, "anything"));
+    assert!(!rotates(Origin::New, false, "a,b"), "no command could name that seat");
+    assert!(
+        rotates(Origin::Older, true, &taken),
+        "histories of the first counting replay as they were"
+    );
+}
