@@ -313,7 +313,14 @@ fn the_game_sees_who_signed_and_may_refuse_a_join() {
 fn timers_are_read_back_from_a_disk() {
     let (shape, disk) = (WorldParams::derive(1, 16, 2_000, 0), Arc::new(MemoryDisk::default()));
     let (context, threads) = (Context::new(&shape), Threads::ONE);
-    let roots = found(&Workshop, context, Some(disk.clone()), &threads, |_, _| ()).unwrap();
+    let roots = found(
+        &Workshop,
+        (context, hollowmere_state::Origin::New),
+        Some(disk.clone()),
+        &threads,
+        |_, _| (),
+    )
+    .unwrap();
     let mut committee = TestCommittee::new(4, 0, shape, roots);
     let record = FoundingRecord::clone(&committee.founding);
     committee.founding =
