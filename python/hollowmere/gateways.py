@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import re
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
@@ -9,6 +10,7 @@ from typing import Any, Generic, TypeVar
 import aiohttp
 
 from .actions import Fate, is_valid, verify_fate
+from .arguments import IDS_END, TICKS_END, whole
 from .borsh import Lie, check, from_json
 from .founding import Founding, UnknownEpoch
 from .layouts import Action, Certificate, FateProof, Handover, Header, Receipt, ReceiptsProof
@@ -22,6 +24,11 @@ NAMED_PER_SEAT = 2
 LOOKUP_TRIES = 8
 # Witnesses that were only behind, or not ready, are asked again, so often and after such a pause.
 ROUNDS_MAX, ROUND_PAUSE_S = 4, 0.3
+# A fate can take 101 old ticks to read, and all requests from one address share one rate. Many at once would all
+# meet their time limit.
+FATES_AT_ONCE = 4
+# A `?` or `#` would cut our path off, and an honest witness's answer to another question would pass for its lie.
+SOUND_URL = re.compile(r"https?://[^\s?#]+")
 # What a witness can cause by not answering properly, without being caught in a lie.
 FAILURES = (aiohttp.ClientError, OSError, ValueError, LookupError, TypeError, RecursionError)
 
@@ -54,13 +61,14 @@ class Gateways:
         self._urls = given + random.sample(others, min(len(others), NAMED_PER_SEAT * len(founding.record.witnesses)))
         self.liars: dict[str, str] = {}
         self._lookup_url = ""
+        self._fate_turns = asyncio.Semaphore(FATES_AT_ONCE)
 
     def all(self) -> list[str]:
         """Those given, those that they named and each seat's newest holder, but none that was caught lying."""
         committees = self.founding.committees
         newcomers = [new.url for it in committees for new in arrivals(it.change) if new.card in committees[-1].cards]
         urls = dict.fromkeys(url.rstrip("/") for url in [*self._urls, *newcomers])
-        return [url for url in urls if url.startswith(("http://", "https://")) and url not in self.liars]
+        return [url for url in urls if SOUND_URL.fullmatch(url) and url not in self.liars]
 
     async def ask(self, path: str, verify: Callable[[Any], Answer[T]], since: int = 0) -> T:
         """Asks one witness after another until an answer passes. The next lookup begins where this one ended.
@@ -68,7 +76,7 @@ class Gateways:
         An answer about the present is passed over if it is from before `since`, or before a tick that is verified by
         now. It also needs a proof of the present. The first denial waits for a second answer.
         """
-        floor, trouble = max(since, self.founding.newest_tick), "every witness has lied"
+        floor, trouble = max(whole("`since`", since, TICKS_END), self.founding.newest_tick), "every witness has lied"
         held: list[T] = []
         for turn in range(ROUNDS_MAX):
             await asyncio.sleep(ROUND_PAUSE_S if turn else 0)
@@ -112,6 +120,8 @@ class Gateways:
             return verify(answer)
 
     async def header(self, tick: int | None = None) -> Header:
+        tick = None if tick is None else whole("a tick", tick, TICKS_END)
+
         def verify(answer: Any) -> Answer[Header]:
             header = self.founding.verify(from_json(Certificate, answer))
             check(tick in (None, header.tick), "the certificate is another tick's")
@@ -120,6 +130,8 @@ class Gateways:
         return await self.ask(f"ticks/{'newest' if tick is None else tick}", verify)
 
     async def receipts(self, tick: int, citizen: int) -> list[Receipt]:
+        tick, citizen = whole("a tick", tick, TICKS_END), whole("an id", citizen, IDS_END)
+
         def verify(answer: Any) -> Answer[list[Receipt]]:
             header = self.founding.verify(from_json(Certificate, answer["certificate"]))
             check(header.tick == tick, "the receipts are another tick's")
@@ -136,7 +148,8 @@ class Gateways:
                 raise LookupError("it knows of no fate yet")
             return Answer(verify_fate(self.founding, action, FateProof.decode(proof_in(answer))))
 
-        return await self.ask(f"fate/{action.encode().hex()}", verify)
+        async with self._fate_turns:
+            return await self.ask(f"fate/{action.encode().hex()}", verify)
 
     async def learn_from(self, url: str) -> None:
         for handover in await get_json(self.http, f"{url}/v1/handovers"):

@@ -230,6 +230,14 @@ class Account(Struct):
     def live_key(self, public: bytes) -> AccountKey | None:
         return next((key for key in self.keys if key.public == public and key.revoked_at is None), None)
 
+    def has_used(self, public: bytes, sequence: int) -> bool:
+        """A revoked key counts too, and so does a number that has fallen out of the key's window."""
+        key = next((key for key in self.keys if key.public == public), None)
+        if not key or sequence > key.highest:
+            return False
+        width = 8 * len(key.used)
+        return key.highest - sequence >= width or bool(int.from_bytes(key.used, "little") >> sequence % width & 1)
+
     def safe_until(self, citizen_slots: int) -> int:
         """The last tick in which no newcomer can have taken this citizen's id, whatever it does from now on."""
         return 2**53 - 1 if self.has_earned else self.acted_at + lapse_ticks(citizen_slots)
@@ -340,6 +348,11 @@ class Hello(Struct, tag=0):
 
 class Submit(Struct, tag=1):
     action: Action
+
+
+class Recall(Struct, tag=2):
+    first: U64
+    through: U64
 
 
 class Ping(Struct, tag=3):
@@ -453,5 +466,9 @@ class Named(Struct, tag=10):
     siblings: HashChanges
 
 
-# This client does not recall, so the answer to that is no reply to it.
-Reply = Status | Update | Refusal | Goodbye | HandoverReply | Pong | Packed | Wait | Crowded | Named
+class Recalled(Struct, tag=4):
+    certificate: Certificate
+    receipts: ReceiptsProof
+
+
+Reply = Status | Update | Refusal | Goodbye | Recalled | HandoverReply | Pong | Packed | Wait | Crowded | Named

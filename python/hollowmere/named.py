@@ -1,5 +1,6 @@
 """The entities and pages that one connection names (docs/protocol.md, "Named entities"). No I/O."""
 
+import operator
 from collections.abc import Iterable
 from itertools import pairwise
 from typing import NamedTuple
@@ -19,13 +20,20 @@ NamedValues = dict[NameKey, bytes | None]
 
 def list_of(keys: Iterable[NameKey]) -> list[Name]:
     """In order, and each once."""
-    names = sorted({Name(key, None) if isinstance(key, int) else Name(*key) for key in keys}, key=_rank)
+    names = sorted({_name_of(key) for key in keys}, key=_rank)
     if not _is_list(names):
         raise ValueError(
             f"a stream names at most {NAMES_MAX} things, of which {PAGE_NAMES_MAX} may be pages; "
             f"ids are below 2**24, and page numbers below {PAGES_MAX}"
         )
     return names
+
+
+def _name_of(key: NameKey) -> Name:
+    if isinstance(key, tuple | list):
+        entity, page = key
+        return Name(operator.index(entity), None if page is None else operator.index(page))
+    return Name(operator.index(key), None)
 
 
 class _Held(NamedTuple):

@@ -8,11 +8,15 @@ from functools import partial
 
 from . import layouts
 from .actions import LIFE_TICKS
+from .gaps import Gaps
 from .gateways import Gateways, Unreachable
 from .layouts import Action, Follow, Name, Refusal, Status, Wait, read_record
 from .link import Event, Link
 from .policy import Input, Output, Policy, Settings
-from .verifier import Clock, Tick
+from .verifier import Clock, Found, Tick
+
+# A witness that has not found a gap's receipts in this time is treated like one that swallows actions.
+RECALL_MS_MAX = 10_000
 
 
 def is_bare(tick: Tick, follow: Follow) -> bool:
@@ -30,10 +34,15 @@ class Stream:
         follow: Follow,
         first_url: str | None,
         on_tick: Callable[[Tick], None],
+        on_found: Callable[[Found], None],
         on_error: Callable[[BaseException], None],
     ) -> None:
         """`on_tick` is given each tick that is newer than the last, and may refuse it by raising `Doubt`."""
         self._gateways, self._follow, self._on_tick, self._on_error = gateways, follow, on_tick, on_error
+        # The own witness is asked about these, and `on_found` is given each answer.
+        self.gaps, self._on_found = Gaps(), on_found
+        # The link that is being asked, and since when.
+        self._recalling: tuple[Link, int] | None = None
         self.clock, self.has_withheld = Clock(), asyncio.Event()
         # For each witness that was sent an action, whether it has said that it takes no join from here.
         self.is_door_shut: dict[str, bool] = {}
@@ -87,6 +96,17 @@ class Stream:
     def steer(self) -> None:
         self._follow_gateways()
         self._tell(Input("timeout", age_ms=self._age_ms(self._last) if self._last else 0))
+        self._ask_about_gaps()
+
+    def _ask_about_gaps(self) -> None:
+        if not ((own := self.own) and (question := self.gaps.question())):
+            self._recalling = None
+            return
+        if not self._recalling or self._recalling[0] is not own:
+            self._recalling = (own, _now_ms())
+        own.recall(question)
+        if _now_ms() >= self._recalling[1] + RECALL_MS_MAX:
+            self._tell(Input("unhelpful"))
 
     def _age_ms(self, tick: Tick) -> int:
         return max(0, int(1000 * self._gateways.founding.age_s(tick.number)))
@@ -117,6 +137,11 @@ class Stream:
                     self._last = event
                 age_ms, lacks, receipts = self._age_ms(event), is_bare(event, self._follow), len(event.receipts)
                 self._tell(Input("tick", number, tick=event.number, age_ms=age_ms, is_bare=lacks, receipts=receipts))
+            case Found():
+                self.gaps.handle_answer(event.asked, event.tick, event.receipts)
+                self._on_found(event)
+                self._tell(Input("heard", number))
+                self._ask_about_gaps()
             case Status(newest):
                 self._tell(Input("status", number, newest=newest))
             case Refusal():

@@ -3,17 +3,19 @@
 import asyncio
 import math
 from collections.abc import Callable
+from dataclasses import replace
 from typing import Any
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 from test_witnesses import story
 
-from hollowmere import Client, Key, client, layouts, stream
+from hollowmere import Client, Closed, Fate, Key, client, layouts, stream
 from hollowmere.scenes import Doubt
-from hollowmere.verifier import Tick
+from hollowmere.verifier import Found, Tick
 
 TICK_S, STEP_S = 0.6, 0.1
+NOWHERE = layouts.Entity(None, [], b"").encode()
 
 
 def tick(number: int) -> Tick:
@@ -35,7 +37,7 @@ class Town:
             monkeypatch.setattr(module, "time", Mock(monotonic=lambda: self.now))
         monkeypatch.setattr(stream, "random", Mock(random=lambda: 0.5))
         monkeypatch.setattr(stream, "Link", self._connect)
-        founding = Mock(newest_tick=0, record=Mock(tick_ms=600, witnesses=self.urls))
+        founding = Mock(newest_tick=0, record=Mock(tick_ms=600, witnesses=self.urls, world=Mock(citizen_slots=100)))
         founding.age_s = lambda number: self.now - slow_s - number * TICK_S
         founding.tick_now = lambda: int((self.now - slow_s) / TICK_S)
         self.present = Mock(reached=(0, 0.0), confirm=AsyncMock())
@@ -317,18 +319,85 @@ async def test_an_action_counts_its_life_from_a_tick_that_the_world_is_proved_to
     action.cancel()
 
 
+async def actions_across_a_gap(town: Town, count: int, used: int | None) -> list[asyncio.Task[Fate]]:
+    """The record after the gap marks the first `used` of their numbers. For None it is no citizen's."""
+    key = town.client.key = Key()
+    town.client._follow, town.client.founding.id = layouts.FollowCitizen(0), bytes(32)
+    calls = [asyncio.create_task(town.client.act(b"hello")) for _ in range(count)]
+    await spin()
+    record = b"\xff"
+    if used is not None:
+        window = layouts.AccountKey(key.public, True, None, max(used - 1, 0), (2**used - 1).to_bytes(64, "little"))
+        record = NOWHERE + layouts.Account(0, town.newest + 5, True, [window]).encode()
+    town.now += 100 * TICK_S
+    own, handle = town.links[0]
+    own.brought = town.newest + 100
+    handle(replace(tick(own.brought), record=record, record_tick=own.brought))
+    town.client._stream.steer()
+    await spin()
+    return calls
+
+
 @story
-async def test_the_stream_proves_no_expiry_across_a_gap_and_keeps_no_such_action(
-    monkeypatch: pytest.MonkeyPatch,
+async def test_actions_whose_numbers_are_unused_after_a_gap_expire_at_once(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch)
+    calls = await actions_across_a_gap(town, 250, used=0)
+    assert {call.result().kind for call in calls} == {"expired"}
+    assert not town.links[0][0].recall.called
+
+
+@story
+async def test_one_recall_finds_all_that_applied_in_a_skipped_tick(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch)
+    calls, (own, handle) = await actions_across_a_gap(town, 250, used=200), town.links[0]
+    assert [call.done() for call in calls] == [False] * 200 + [True] * 50
+    bodies = [it.action.body for it in town.client._waiting]
+    receipts = [Mock(action=it.id, key=it.key, sequence=it.sequence) for it in bodies]
+    handle(Found(own.recall.call_args.args[0], town.newest + 5, list(receipts)))
+    await spin()
+    assert {(call.result().kind, call.result().tick) for call in calls[:200]} == {("applied", town.newest + 5)}
+    assert own.recall.call_count == 1
+
+
+@pytest.mark.parametrize("used", [1, None])
+@story
+async def test_no_expiry_across_a_gap_rests_on_a_witness_s_word(
+    monkeypatch: pytest.MonkeyPatch, used: int | None
 ) -> None:
     town = Town(monkeypatch)
-    town.client.key, town.client._follow, town.client.founding.id = Key(), layouts.FollowCitizen(0), bytes(32)
-    action = asyncio.create_task(town.client.act(b"hello"))
-    await spin()
+    [call], (own, handle) = await actions_across_a_gap(town, 1, used), town.links[0]
     [waiting] = town.client._waiting
-    town.links[0][1](tick(town.newest + 100))
-    assert (waiting.fate, town.client._waiting) == (None, [])
-    action.cancel()
+    life = range(town.newest + 1, waiting.action.body.expiry + 1)
+    for asked in [life, *(range(number, number + 1) for number in life)]:
+        assert (waiting.fate, own.recall.call_args.args) == (None, (asked,))
+        handle(Found(asked, asked[-1], []))
+    assert ((await call).kind, town.client._waiting) == ("expired", [])
+
+
+@story
+async def test_a_witness_that_answers_no_recall_is_left(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch)
+    await actions_across_a_gap(town, 1, used=1)
+    town.run(9)
+    assert town.client.url == "http://w0"
+    town.run(5)
+    assert any(link.recall.called for link, _ in town.links[1:])
+
+
+@story
+async def test_a_slow_reader_of_ticks_misses_no_receipt(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch)
+    ticks, later = town.client.ticks(), range(town.newest + 1, town.newest + 201)
+    first = asyncio.ensure_future(anext(ticks))
+    await spin()
+    for number in later:
+        town.links[0][1](replace(tick(number), receipts=[Mock()] if number % 7 == 0 else []))
+    await town.client.close()
+    told = [(await first).number]
+    with pytest.raises(Closed):
+        async for each in ticks:
+            told.append(each.number)
+    assert told == [number for number in later if number % 7 == 0 or number in later[-64:]]
 
 
 @story

@@ -143,9 +143,10 @@ def test_entities_pages_and_scenes_are_proved_or_refused(founding: Founding) -> 
 
 def test_the_messages_that_this_client_uses_have_the_same_bytes() -> None:
     for name, message in VECTORS["messages"].items():
-        if not name.startswith(("ping", "pong", "recall")):
+        if not name.startswith(("ping", "pong")):
+            is_request = name.startswith(("hello", "submit", "recall")) and not name.startswith("recalled")
             value = decode(
-                layouts.Hello | layouts.Submit if name.startswith(("hello", "submit")) else layouts.Reply, raw(message)
+                layouts.Hello | layouts.Submit | layouts.Recall if is_request else layouts.Reply, raw(message)
             )
             assert name.startswith(type(value).__name__.lower()) and value.encode().hex() == message
 

@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { promisify } from "node:util";
 import { afterAll, beforeAll, expect, test, vi } from "vitest";
 import { Key, World } from "../src/client/index.ts";
+import { IDS_MAX } from "../src/client/protocol/seats.ts";
 import { HOLLOWMERE, startDevWorld, type DevWorld } from "./dev-world.ts";
 import { startProxy } from "./servers.ts";
 
@@ -27,9 +28,27 @@ test("a newcomer whom a door sends elsewhere joins at another", async () => {
   await vi.waitFor(isReady, { timeout: 60_000, interval: 200 });
 
   const { founding } = await World.open(dev.url, dev.id);
-  const me = await new World(founding, [closed.url, open.url]).join("Ada");
-  expect([me.tick?.me?.name, me.url]).toEqual(["Ada", open.url]);
+  // The other door can be reached only once the first has refused.
+  const other = Object.assign(await startProxy(open.url), { isShut: true });
+  doors.push(other);
+  let joins = 0;
+  other.passesAction = () => ++joins > 0;
+  const world = new World(founding, [closed.url, other.url]);
+  const play = world.play.bind(world);
+  world.play = (...args) => {
+    const client = play(...args);
+    client.on("refused", ({ reason }) => (other.isShut &&= reason !== "join_elsewhere"));
+    return client;
+  };
+  const me = await world.join("Ada");
   me.close();
+  // The client need not end at that door: if it stalls with the join in its hands, the first one's ticks are as good.
+  expect([me.tick?.me?.name, joins > 0]).toEqual(["Ada", true]);
+});
+
+test("an id that could become a slot is not followed while it is none", async () => {
+  const client = (await World.open(dev.url, dev.id)).play(IDS_MAX - 1);
+  await expect(client.next(() => client.isCurrent).finally(() => client.close())).rejects.toThrow("no citizen's");
 });
 
 /** A door that sends every newcomer elsewhere, as a follower's does, and one that loses the first join, as in a halt. */

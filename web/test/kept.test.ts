@@ -1,6 +1,6 @@
 // A bot that saves nothing still never goes back to an earlier committee.
 
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, rmSync, symlinkSync } from "node:fs";
 import os, { tmpdir } from "node:os";
 import { join } from "node:path";
 import { expect, onTestFinished, test, vi } from "vitest";
@@ -18,6 +18,12 @@ test("a later run does not go back to the founders", async () => {
   const later = await World.open("http://w0");
   expect(later.founding.committees.length).toBe(2);
   expect(later.gateways.all()).toContain("http://newcomer");
+
+  // Nor if it cannot read what was kept. A link to itself gives an error even to root.
+  const file = join(state, "hollowmere", `${FOUNDING.id}.chain`, "1");
+  rmSync(file);
+  symlinkSync(file, file);
+  await expect(World.open("http://w0")).rejects.toThrow("is refused");
 });
 
 test("a world opens where the chain has no place: without a home, or where storage is forbidden", async () => {

@@ -420,8 +420,18 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     return !this.#isReplaced;
   }
 
+  /** Only a current tick shows that we know of every slot that was added. */
+  #lacksSlot(): boolean {
+    if (this.follow.type !== "citizen" || this.citizen < this.founding.record.world.citizen_slots) return false;
+    return this.citizen < IDS_MAX - this.founding.committees.at(-1)!.addedSlots && this.isCurrent;
+  }
+
   #handleVerified(verified: Verified): void {
     const { certified, receipts, record } = verified;
+    if (this.#lacksSlot()) {
+      this.#stream.close();
+      return this.#end(new RangeError(`The id ${this.citizen} is no citizen's: no vote has made it a slot.`));
+    }
     const tick = this.#read(verified);
     if (!tick) return this.#endAsOutdated(certified.tick);
     const { me } = tick;

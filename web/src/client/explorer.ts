@@ -76,6 +76,7 @@ export class Explorer {
    * Null proves nothing: the action may be older than every index, or they may hide it.
    */
   async action(id: Hex, place?: Place): Promise<Proved<Applied> | null> {
+    if (!/^[0-9a-f]{64}$/.test(id)) throw new RangeError("An action's id is 64 hex digits, in lower case.");
     const lookAt = async ({ tick, citizen }: Place) => {
       const proved = await this.world.actions(tick, citizen, citizen);
       const value = proved.value.actions.find((action) => action.id === id);

@@ -11,7 +11,7 @@ interface Shelf {
   write(epoch: number, handover: Hex): void;
 }
 
-/** The folder that the Rust and Python clients use too. */
+/** The folder that the other clients and the command line use too. */
 function inFiles(world: Hex): Shelf {
   const [fs, path] = [process.getBuiltinModule("node:fs"), process.getBuiltinModule("node:path")];
   const named = process.env.XDG_STATE_HOME ?? "";
@@ -22,12 +22,29 @@ function inFiles(world: Hex): Shelf {
   const fileOf = (name: unknown) => path.join(place, `${name}`);
   return {
     place,
-    read: (epoch) => (fs.existsSync(fileOf(epoch)) ? toHex(fs.readFileSync(fileOf(epoch))) : null),
+    read(epoch) {
+      try {
+        return toHex(fs.readFileSync(fileOf(epoch)));
+      } catch (error) {
+        // To go on without a file that is there would be to trust the keys that its hand-over retired.
+        if (["ENOENT", "ENOTDIR"].includes((error as { code: string }).code)) return null;
+        throw error;
+      }
+    },
     write(epoch, handover) {
       const draft = fileOf(`${crypto.randomUUID()}.new`);
       fs.mkdirSync(place, { recursive: true });
       fs.writeFileSync(draft, fromHex(handover), { flush: true });
       fs.renameSync(draft, fileOf(epoch));
+      // A new name survives a loss of power once its folder is synced. Windows cannot sync one.
+      for (const folder of process.platform === "win32" ? [] : [place, path.dirname(place)]) {
+        const descriptor = fs.openSync(folder, "r");
+        try {
+          fs.fsyncSync(descriptor);
+        } finally {
+          fs.closeSync(descriptor);
+        }
+      }
     },
   };
 }

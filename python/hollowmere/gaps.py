@@ -1,0 +1,60 @@
+"""Finds the receipts of waiting actions in ticks that the stream skipped (docs/protocol.md, "Skipping"). No I/O.
+
+Every receipt uses one sequence number. So an action whose number is unused after a gap had no receipt in it, which
+takes no old tick to prove. For the others the witness is asked where they are, in one pass for all of them. If it
+passes one over, each tick is asked for by itself.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from .actions import LIFE_TICKS
+from .layouts import Account, Action, Receipt
+
+Number = tuple[bytes, int]
+
+
+@dataclass
+class Sought:
+    """A number that may have a receipt in these ticks."""
+
+    number: Number
+    ticks: range
+    next: int
+    # The second pass, which takes no witness's word for any tick.
+    is_thorough: bool = False
+
+
+class Gaps:
+    def __init__(self) -> None:
+        self._sought: list[Sought] = []
+
+    def open(self, gap: range, after: Account | None, waiting: Iterable[Action]) -> None:
+        """`after` is None for a record that is no citizen's, which proves nothing about numbers."""
+        # An account forgets a used number only in an action that comes more than an action's life later.
+        kept = after if after and after.acted_at <= gap.start + LIFE_TICKS else None
+        for body in (action.body for action in waiting):
+            # Only within the action's life is a number sure to be used at most once.
+            ticks = range(max(gap.start, body.expiry - LIFE_TICKS), min(gap.stop, body.expiry + 1))
+            if ticks and (not kept or kept.has_used(body.key, body.sequence)):
+                self._sought.append(Sought((body.key, body.sequence), ticks, ticks.start))
+
+    def numbers(self) -> set[Number]:
+        """Those of which a skipped tick may still hold a receipt."""
+        return {it.number for it in self._sought}
+
+    def question(self) -> range | None:
+        if not (first := min(self._sought, key=lambda it: (it.next, not it.is_thorough), default=None)):
+            return None
+        return range(first.next, first.next + 1 if first.is_thorough else first.ticks.stop)
+
+    def handle_answer(self, asked: range, tick: int, receipts: list[Receipt]) -> None:
+        """`receipts` are proved to be all of the citizen's in `tick`. That none came before is the witness's word."""
+        found = {(receipt.key, receipt.sequence) for receipt in receipts}
+        self._sought = [it for it in self._sought if not (tick in it.ticks and it.number in found)]
+        for it in self._sought:
+            if (tick if it.is_thorough else asked.start) <= it.next <= tick:
+                it.next = tick + 1
+            if it.next not in it.ticks and not it.is_thorough:
+                it.next, it.is_thorough = it.ticks.start, True
+        self._sought = [it for it in self._sought if it.next in it.ticks]
