@@ -116,7 +116,8 @@ pub trait Game: core::fmt::Debug + Sync {
     fn migrate(&self, _context: &Context, _version: u32, _id: EntityId, _ledger: &mut dyn Ledger) {}
 
     /// What [`Self::apply`] will read beside the citizen's own entity. This is only a hint, for
-    /// reading ahead and for running turns side by side. A wrong one costs time and changes no result.
+    /// reading ahead and for running turns side by side. A wrong one costs time and changes no result,
+    /// and so does a panic. The verb may be any bytes but the engine's, and the action may yet be refused.
     fn reads(&self, _context: &Context, _call: &Call) -> Reads {
         Reads::default()
     }
@@ -128,7 +129,7 @@ pub trait Game: core::fmt::Debug + Sync {
     }
 
     /// The game's bytes as people should see them, in the HTTP API and in reports. They may have been
-    /// written by any version up to the context's. For `None`, the engine shows them in hex.
+    /// written by any version up to the context's. For `None` or a panic, the engine shows them in hex.
     fn describe(&self, _context: &Context, _subject: Subject) -> Option<Json> {
         None
     }

@@ -14,6 +14,7 @@ use axum::Router;
 use clap::Parser;
 use hollowmere_game::Game;
 use hollowmere_protocol::{Founding, FoundingRecord};
+use hollowmere_state::check_params;
 
 use crate::commands::EngineCommand;
 
@@ -67,7 +68,7 @@ impl Program {
             record.game
         );
         self.first_version(Some(version))?;
-        self.game.check(&record.first_context()).map_err(|flaw| anyhow!(flaw))
+        check_params(self.game, &record.first_context()).map_err(|flaw| anyhow!(flaw))
     }
 
     /// The version of the rules that a world begins with: the newest, unless its founder chose another.

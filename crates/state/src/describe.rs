@@ -3,6 +3,7 @@
 use crate::{
     Play, World,
     amendment::{SCHEDULE_ID, Schedule},
+    questions,
 };
 use hollowmere_game::{Context, Entity, Game, Json, Subject};
 use hollowmere_protocol::{
@@ -11,7 +12,7 @@ use hollowmere_protocol::{
 };
 use serde_json::json;
 
-/// What the game does not describe is shown in hex.
+/// What the game does not describe, or panics on, is shown in hex.
 #[derive(Clone, Copy)]
 pub struct Describer<'a> {
     game: Option<&'a dyn Game>,
@@ -78,7 +79,7 @@ impl<'a> Describer<'a> {
 
     fn describe(&self, subject: Subject, bytes: &[u8]) -> Json {
         let game = self.game.filter(|game| self.context.version <= game.version_newest());
-        let described = game.and_then(|game| game.describe(&self.context, subject));
+        let described = game.and_then(|game| questions::describe(game, &self.context, subject));
         described.unwrap_or_else(|| hex::encode(bytes).into())
     }
 }

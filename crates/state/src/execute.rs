@@ -3,7 +3,6 @@
 use crate::{
     Damaged, Fault, NewPages, Note, PageName, Play, SceneDeltas, Threads, World,
     amendment::{self, SCHEDULE_ID, Schedule},
-    call,
     draft::{Draft, Written},
     entities::Change,
     entity::EntityRef,
@@ -98,8 +97,7 @@ impl Executor {
         else {
             return Vec::new();
         };
-        let pages = actions.iter().map(|action| play.game.reads(&play.context, &call(action)).page);
-        pages.flatten().collect()
+        actions.iter().filter_map(|action| play.reads(action).page).collect()
     }
 
     /// Where one page is damaged others may be, and one round trip can mend them all.

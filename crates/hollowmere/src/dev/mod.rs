@@ -127,7 +127,8 @@ fn found(program: Program, folder: &Path, new: &NewWorld) -> anyhow::Result<Foun
         version: program.first_version(new.rules_version)?,
         ..hollowmere_game::Context::new(&world)
     };
-    world.check().and_then(|()| program.game.check(&context)).map_err(anyhow::Error::msg)?;
+    world.check().map_err(anyhow::Error::msg)?;
+    hollowmere_state::check_params(program.game, &context).map_err(anyhow::Error::msg)?;
     let (mut cards, mut roots) = (Vec::new(), Roots::default());
     for id in 0..new.witnesses {
         let name = format!("witness-{id}");

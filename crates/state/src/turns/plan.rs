@@ -1,8 +1,7 @@
 //! Which turns belong together, going by the game's hints.
 
-use crate::{Play, Threads, call};
+use crate::{Play, Threads};
 use foldhash::{HashMap, HashMapExt};
-use hollowmere_game::Context;
 use hollowmere_protocol::{Action, EntityId};
 use std::ops::Range;
 
@@ -63,23 +62,22 @@ struct Part {
 impl Part {
     /// Fills in the hints of the actions from `start` on.
     fn new(play: &Play, actions: &[Action], start: usize, hints: &mut [Hint]) -> Self {
-        let context = &Context { seed: [0; 32], ..play.context };
         let actions = &actions[start..][..hints.len()];
         let (mut turns, mut aims) = (Vec::<Turn>::with_capacity(actions.len()), Vec::new());
         for ((at, action), hint) in (start as u32..).zip(actions).zip(hints) {
-            let (citizen, call) = (action.citizen, &call(action));
+            let citizen = action.citizen;
             if turns.last().is_none_or(|turn| turn.citizen != citizen) {
                 let group = turns.len() as u32;
                 turns.push(Turn { citizen, actions: at..at, group, kind: Kind::Private });
             }
-            let reads = play.game.reads(context, call);
+            let reads = play.reads(action);
             let target = reads.entity.filter(|&id| id != citizen);
             *hint = Hint { citizen, target, page: reads.page };
 
             let turn = turns.last_mut().expect("it was begun");
             turn.actions.end += 1;
             aims.extend(target.map(|target| (turn.group, target)));
-            if target.is_some() || play.game.may_settle(context, call) {
+            if target.is_some() || play.may_settle(action) {
                 turn.kind = Kind::Single;
             }
         }

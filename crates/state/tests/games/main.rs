@@ -1,5 +1,6 @@
 //! What the engine promises whatever the game is, shown with games that are not Hollowmere.
 
+mod careless;
 mod workshop;
 
 use hollowmere_game::{
