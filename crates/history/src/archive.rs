@@ -76,7 +76,8 @@ impl Archive {
 
     /// `place` is `BUCKET/PREFIX`. This is refused without credentials, and sends no request.
     pub fn bucket(place: &str, settings: AmazonS3Builder) -> Result<Self, ArchiveError> {
-        let [store, uploads] = bucket::open(place, settings)?;
+        let [store, uploads] =
+            bucket::open(place, settings, hollowmere_network::Resolver::system())?;
         Ok(Self { store, uploads, pool: Arc::default(), root: None, is_bucket: true })
     }
 

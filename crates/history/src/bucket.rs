@@ -1,9 +1,12 @@
 //! The settings of an archive on S3.
 
 use crate::archive::ArchiveError;
+use hollowmere_network::Resolver;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
-use object_store::{ClientConfigKey, ObjectStore, prefix::PrefixStore};
-use std::sync::Arc;
+use object_store::client::{DnsFuture, DnsResolver, HttpClient, HttpConnector, ReqwestConnector};
+use object_store::{ClientConfigKey, ClientOptions, ObjectStore, prefix::PrefixStore};
+use rand::seq::SliceRandom;
+use std::{panic::AssertUnwindSafe, sync::Arc};
 
 /// A download goes on where its 30 s ran out, but an upload starts again. This is enough for a
 /// segment of 16 MiB at 0.3 Mbit/s, and for the largest record at 8 Mbit/s.
@@ -13,10 +16,35 @@ const UPLOAD_TIME_MAX: &str = "10m";
 pub(crate) fn open(
     place: &str,
     given: AmazonS3Builder,
+    resolver: Resolver,
 ) -> Result<[Arc<dyn ObjectStore>; 2], ArchiveError> {
     let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+    let given = given.with_http_connector(Names(AssertUnwindSafe(resolver)));
     let [usual, uploads] = settings(given.with_bucket_name(bucket))?;
     Ok([usual.build()?, uploads.build()?].map(|it| Arc::new(PrefixStore::new(it, prefix)) as _))
+}
+
+/// The library's own lookups would take the threads that sync the log.
+#[derive(Debug)]
+struct Names(AssertUnwindSafe<Resolver>);
+
+impl HttpConnector for Names {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let names = Arc::new(Self(AssertUnwindSafe(self.0.clone())));
+        ReqwestConnector::default().connect(&options.clone().with_dns_resolver(names))
+    }
+}
+
+impl DnsResolver for Names {
+    fn resolve(&self, host: &str) -> DnsFuture {
+        let (resolver, host) = (self.0.clone(), host.to_owned());
+        Box::pin(async move {
+            let mut found = resolver.resolve(&host).await?;
+            // As the library does, to spread requests over a provider's servers.
+            found.shuffle(&mut rand::rng());
+            Ok(found.iter().map(|address| address.ip()).collect())
+        })
+    }
 }
 
 /// Given no credentials, the library would ask the cloud's metadata service for the machine's role.
@@ -68,6 +96,23 @@ mod tests {
             &[("AWS_SKIP_SIGNATURE", "true")],
         ] {
             assert!(given(taken).is_ok(), "{taken:?}");
+        }
+    }
+
+    #[test]
+    fn a_buckets_name_goes_to_the_resolver() {
+        let (ask, asked) = std::sync::mpsc::channel();
+        let resolver = Resolver::new(move |host| {
+            ask.send(host.to_owned()).unwrap();
+            Err(std::io::ErrorKind::NotFound.into())
+        });
+        let [given, _] = given(&KEY).unwrap();
+        let once = object_store::RetryConfig { max_retries: 0, ..Default::default() };
+        let given = given.with_endpoint("http://localhost:1").with_allow_http(true);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        for store in open("history", given.with_retry(once), resolver).unwrap() {
+            assert!(runtime.block_on(store.list_with_delimiter(None)).is_err());
+            assert_eq!(asked.try_recv().unwrap(), "localhost");
         }
     }
 

@@ -1,10 +1,8 @@
 //! Where a witness listens for the others.
 
+use crate::Resolver;
 use rustls::pki_types::DnsName;
-use std::{
-    net::{SocketAddr, ToSocketAddrs},
-    str::FromStr,
-};
+use std::{io, net::SocketAddr, str::FromStr};
 
 /// `host:port`, by name or number.
 #[derive(Clone, Debug, PartialEq)]
@@ -14,12 +12,14 @@ pub enum Address {
 }
 
 impl Address {
-    /// Blocks while the system looks a name up.
-    pub fn resolve(&self) -> std::io::Result<Vec<SocketAddr>> {
+    /// Waits for the system's answer, however long that takes. This needs no runtime.
+    pub async fn resolve(&self) -> io::Result<Vec<SocketAddr>> {
         match self {
             Self::Number(socket) => Ok(vec![*socket]),
             Self::Name(host, port) => {
-                Ok((host.as_str(), *port).to_socket_addrs()?.map(canonical).collect())
+                let mut found = Resolver::system().look_up(host).wait().await?;
+                found.iter_mut().for_each(|address| address.set_port(*port));
+                Ok(found.into_iter().map(canonical).collect())
             }
         }
     }

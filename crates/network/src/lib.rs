@@ -10,12 +10,14 @@ pub mod fetcher;
 mod inbox;
 pub mod links;
 mod peers;
+mod resolver;
 mod sockets;
 
 pub use address::{Address, AddressError};
 pub use ask::{Asker, Peers, Topic};
 pub use inbox::Inbox;
 pub use peers::{Offence, PeerTable, Pong};
+pub use resolver::Resolver;
 pub use sockets::{Network, Sockets, connect, probe};
 
 use bytes::Bytes;

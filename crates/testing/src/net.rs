@@ -81,6 +81,8 @@ pub struct Net {
     pub sent: BTreeMap<(usize, usize), (usize, usize)>,
     /// What every name stands for.
     pub named: Vec<SocketAddr>,
+    /// Lookups get no answer while this is true.
+    pub do_lookups_hang: bool,
     path: Path,
     seed: u64,
     began_at: Instant,
@@ -102,6 +104,7 @@ impl Net {
             bottlenecks,
             sent,
             named: Vec::new(),
+            do_lookups_hang: false,
             path,
             seed,
             began_at,
@@ -207,7 +210,9 @@ impl Net {
     fn poll(&mut self) {
         let (at, mut packets) = (self.now, Vec::new());
         for (&by, machine) in self.machines.iter_mut().filter(|(_, it)| it.wake_at <= at) {
-            while let Some((key, _)) = machine.links.poll_lookup() {
+            while !self.do_lookups_hang
+                && let Some((key, _)) = machine.links.poll_lookup()
+            {
                 machine.links.handle_lookup(key, Ok(self.named.clone()), self.began_at + at);
             }
             let wait = machine.links.poll(self.began_at + at) - (self.began_at + at);

@@ -133,7 +133,11 @@ impl EngineCommand {
 
 /// Runs a command that needs sockets or timers. A witness brings its own runtime instead.
 pub fn block_on<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    tokio::runtime::Builder::new_multi_thread().enable_all().build()?.block_on(command)
+    let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
+    let outcome = runtime.block_on(command);
+    // A drop would wait for every lookup of a dead name that the client library has given up.
+    runtime.shutdown_background();
+    outcome
 }
 
 /// For this machine's own ports, which no proxy of the environment's can reach.
@@ -143,4 +147,26 @@ fn local_http() -> reqwest::Result<reqwest::Client> {
         .tls_certs_only([])
         .timeout(std::time::Duration::from_secs(10))
         .build()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::mpsc, time::Duration};
+
+    #[test]
+    fn a_command_ends_without_waiting_for_a_lookup_that_it_gave_up() {
+        let ((end, ended), (report, reported)) = (mpsc::channel(), mpsc::channel());
+        let (begin, begun) = tokio::sync::oneshot::channel();
+        let lookup = move || {
+            begin.send(()).unwrap();
+            report.send(ended.recv_timeout(Duration::from_secs(60)))
+        };
+        let command = async {
+            tokio::task::spawn_blocking(lookup);
+            Ok(begun.await?)
+        };
+        super::block_on(command).unwrap();
+        let _ = end.send(());
+        assert_eq!(reported.recv().unwrap(), Ok(()));
+    }
 }

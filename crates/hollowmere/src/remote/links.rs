@@ -80,7 +80,11 @@ impl Remotes {
         let url = reqwest::Url::parse(&self.url_of(remote, ""))?;
         let offer = self.post(remote, "link", Bytes::new()).await.context("it offers none")?;
         let (expected, port): Offer = decode(&offer)?;
-        let found = tokio::task::spawn_blocking(move || url.socket_addrs(|| None)).await??;
+        let port = port.or(url.port_or_known_default());
+        let found = match url.domain() {
+            Some(name) => self.resolver.resolve(name).await?,
+            None => url.socket_addrs(|| None)?,
+        };
         anyhow::ensure!(!found.is_empty(), "its name has no address");
         let calls = found.into_iter().take(DIALLED_MAX).map(|mut address| {
             address.set_port(port.unwrap_or(address.port()));

@@ -71,7 +71,7 @@ impl Links {
         self.lookups.pop()
     }
 
-    /// If the lookup has failed, the addresses that the name last stood for are dialled.
+    /// The addresses that the name last stood for were dialled when the lookup began, so this dials only new ones.
     pub fn handle_lookup(
         &mut self,
         key: PublicKey,
@@ -80,12 +80,21 @@ impl Links {
     ) {
         let Some(peer) = self.roster.peers.get_mut(&key) else { return };
         let contact = &mut peer.contact;
+        let dialled = contact.resolved.clone();
         match found {
             Ok(found) => contact.resolved = found.into_iter().take(ADDRESSES_MAX).collect(),
             Err(error) => contact.failure = Some(error.to_string()),
         }
-        (contact.is_resolving, contact.dial_at) = (false, Some(now + 5 * REDIAL_AFTER));
-        for &to in &contact.resolved {
+        contact.is_resolving = false;
+        if contact.links.is_empty() {
+            self.dial(key, &dialled, now);
+        }
+    }
+
+    fn dial(&mut self, key: PublicKey, except: &[SocketAddr], now: Instant) {
+        let Some(peer) = self.roster.peers.get_mut(&key) else { return };
+        let contact = &mut peer.contact;
+        for &to in contact.resolved.iter().filter(|to| !except.contains(to)) {
             if let Ok((handle, call)) =
                 self.endpoint.connect(now, self.dialling.clone(), to, "witness")
             {
@@ -117,17 +126,20 @@ impl Links {
         let contact = &mut peer.contact;
         let is_due = contact.links.is_empty() && contact.dial_at.is_none_or(|at| at <= now);
         let is_calling = || self.table.0.values().any(|link| link.key == Some(key));
-        if !is_due || contact.is_resolving || is_calling() {
+        if !is_due || is_calling() {
             return;
         }
         match peer.address.clone() {
-            Some(Address::Number(socket)) => self.handle_lookup(key, Ok(vec![socket]), now),
+            Some(Address::Number(socket)) => contact.resolved = vec![socket],
+            Some(_) if contact.is_resolving => {}
             Some(name) => {
                 contact.is_resolving = true;
                 self.lookups.push((key, name));
             }
-            None => {}
+            None => return,
         }
+        contact.dial_at = Some(now + 5 * REDIAL_AFTER);
+        self.dial(key, &[], now);
     }
 
     /// A caller first gets only a short token to send back, so a forged address gains nothing.

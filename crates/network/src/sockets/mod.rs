@@ -11,6 +11,7 @@ use crate::{
     links::{LinkReport, Links, Setup, Wire},
 };
 use bytes::Bytes;
+use futures::{FutureExt, future::LocalBoxFuture};
 use hollowmere_protocol::{WitnessId, keys::PublicKey};
 use mio::{Events, Poll, Token, Waker};
 use parking_lot::Mutex;
@@ -39,7 +40,7 @@ const BUSY_DATAGRAMS: usize = 48;
 const REPORT_EVERY: Duration = Duration::from_millis(500);
 
 type Message = (To, Channel, Bytes);
-type Lookup = (PublicKey, io::Result<Vec<SocketAddr>>);
+type Lookup = (PublicKey, LocalBoxFuture<'static, io::Result<Vec<SocketAddr>>>);
 
 /// A witness's running links. They end when this is dropped.
 pub struct Network {
@@ -108,7 +109,7 @@ struct Driver {
 impl Driver {
     fn run(mut self) {
         let (mut events, mut buffers) = (Events::with_capacity(128), Buffers::default());
-        let (found, lookups) = mpsc::channel();
+        let mut lookups = Vec::new();
         // Sockets take turns, so that a flood on one holds up neither the others nor what we send.
         let mut readable = BTreeSet::new();
         let mut report_at = Instant::now();
@@ -128,9 +129,8 @@ impl Driver {
             for (to, channel, message) in handed.take(HANDED_MAX) {
                 self.links.handle_message(to, channel, message, now);
             }
-            lookups.try_iter().for_each(|(key, found)| self.links.handle_lookup(key, found, now));
+            self.tend_lookups(&mut lookups, now);
             let wake_at = self.links.poll(Instant::now());
-            self.start_lookups(&found);
             if now >= report_at
                 && let Some(network) = self.network.upgrade()
             {
@@ -149,14 +149,13 @@ impl Driver {
         }
     }
 
-    /// Each in a thread, since one name's dead server must not delay the others.
-    fn start_lookups(&mut self, found: &mpsc::Sender<Lookup>) {
+    /// An answer wakes nobody, since the links want a turn several times a second anyway.
+    fn tend_lookups(&mut self, lookups: &mut Vec<Lookup>, now: Instant) {
         while let Some((key, address)) = self.links.poll_lookup() {
-            let answer = found.clone();
-            let look_up = move || drop(answer.send((key, address.resolve())));
-            if let Err(error) = thread::Builder::new().name("lookup".into()).spawn(look_up) {
-                let _ = found.send((key, Err(error)));
-            }
+            lookups.push((key, async move { address.resolve().await }.boxed_local()));
         }
+        lookups.retain_mut(|(key, lookup)| {
+            lookup.now_or_never().map(|found| self.links.handle_lookup(*key, found, now)).is_none()
+        });
     }
 }

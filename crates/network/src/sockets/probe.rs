@@ -12,7 +12,7 @@ const TRIES: u32 = 3;
 /// The round trip to a witness. Blocks for up to `patience` for each address that a name stands for.
 pub fn probe(address: &Address, patience: Duration) -> io::Result<Duration> {
     let mut outcome = Err(io::ErrorKind::NotFound.into());
-    for to in address.resolve()? {
+    for to in futures::executor::block_on(address.resolve())? {
         outcome = outcome.or_else(|_| probe_one(to, patience));
     }
     outcome

@@ -200,6 +200,35 @@ fn both_ends_keep_the_same_link_of_a_name_with_several_addresses() {
 }
 
 #[test]
+fn a_split_heals_while_lookups_hang_and_a_moved_peer_is_found_once_they_end() {
+    let (mut net, world) = (Net::new(hops_of(20), 1), TestCommittee::of(4));
+    net.named = vec![home(1)];
+    net.start_with(1, &world.founding, &world.keys[1], |it| it.addresses.clear());
+    net.start_with(0, &world.founding, &world.keys[0], |setup| {
+        setup.addresses = [("witness-1".into(), "witness.example:7600".parse().unwrap())].into();
+    });
+    let hearer = |net: &mut Net| {
+        net.run_ms(8_000);
+        net.send(0, To::All, Channel::Votes, "vote");
+        net.run_ms(500);
+        net.heard.pop().map(|it| it.by)
+    };
+    assert_eq!(hearer(&mut net), Some(1));
+    net.do_lookups_hang = true;
+    net.meddle = Box::new(|_| Fate::Lost);
+    assert_eq!(hearer(&mut net), None);
+    net.meddle = Box::new(|_| Fate::Arrives);
+    assert_eq!(hearer(&mut net), Some(1));
+
+    net.meddle = Box::new(|it| if it.from == 1 { Fate::Lost } else { Fate::Arrives });
+    net.start_with(ELSEWHERE, &world.founding, &world.keys[1], |it| it.addresses.clear());
+    net.named = vec![home(ELSEWHERE)];
+    assert_eq!(hearer(&mut net), None);
+    net.do_lookups_hang = false;
+    assert_eq!(hearer(&mut net), Some(ELSEWHERE));
+}
+
+#[test]
 fn a_one_way_split_heals_whichever_end_has_the_others_address() {
     for (machine, deaf) in [(1, 0), (1, 1), (ELSEWHERE, 0), (ELSEWHERE, ELSEWHERE)] {
         for split_ms in (500..20_000).step_by(650) {
