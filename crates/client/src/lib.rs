@@ -8,6 +8,7 @@
 //! Time is passed in. The clocks decide when to worry, and whether a tick is old enough to come without
 //! its surroundings, but never what is true.
 
+mod backlog;
 mod client;
 mod config;
 #[cfg(feature = "discover")]

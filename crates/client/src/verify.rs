@@ -32,7 +32,7 @@ pub struct Seen {
     pub frame_bytes: usize,
     /// The boundary of the newest complete tick, in Unix milliseconds, and when that tick came.
     /// Counting on from there keeps a slow wall clock from taking old ticks for young ones.
-    passed: Option<(u64, Instant)>,
+    pub(crate) passed: Option<(u64, Instant)>,
 }
 
 /// All that is visible in the 3 x 3 areas around `centre`. Of a large crowd, that is what `filter` passes.

@@ -81,7 +81,14 @@ pub async fn run(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result
             Event::Skipped(ticks) => {
                 // Anything may have happened in those ticks.
                 has_lapsed = true;
-                eprintln!("Far behind: skipped ticks {} to {}.", ticks.start, ticks.end - 1);
+                let (from, through) = (ticks.start, ticks.end - 1);
+                let value = json!({ "skipped": { "from": from, "through": through } });
+                playing.print(&value, || format!("Far behind: skipped ticks {from} to {through}."));
+            }
+            Event::Recalled { tick, receipts } => {
+                let receipts = described(&receipts, &visit);
+                let value = json!({ "tick": tick, "recalled": true, "receipts": receipts });
+                playing.print(&value, || format!("tick {tick}  recalled{}", outcomes(&receipts)));
             }
             Event::InLine(wait) => eprintln!("{}", words::line(wait)),
             Event::Left { gateway, trouble } => {
@@ -98,8 +105,7 @@ fn show(seen: &Seen, visit: &playing::Visit, playing: &playing::Args) {
     let (tick, state_hash) = (seen.tick(), seen.state_hash);
     let age_ms = now_ms().saturating_sub(founding.boundary_ms(tick));
     let signers: Vec<_> = seen.certified.signers.iter().collect();
-    let receipts: Vec<_> =
-        seen.receipts.iter().map(|it| Receipt::new(visit.describer(), it)).collect();
+    let receipts = described(&seen.receipts, visit);
     let sights = || seen.surroundings.iter().flat_map(|around| around.sights());
     let in_sight = sights().filter(|(key, _)| matches!(key.part(), PART_BODY | PART_THING)).count();
     let speeches = sights().filter(|(key, _)| key.part() == PART_SPEECH);
@@ -123,9 +129,16 @@ fn show(seen: &Seen, visit: &playing::Visit, playing: &playing::Args) {
             text += &format!("  {in_sight} in sight of {},{}", around.centre.x, around.centre.y);
             text.extend(words::crowd(around).map(|crowd| format!("\n  {crowd}")));
         }
-        let outcome = |it: &Receipt| format!("\n  {}", words::outcome(&it.outcome));
-        text.extend(receipts.iter().map(outcome));
+        text += &outcomes(&receipts);
         text.extend(said.iter().map(|(citizen, words)| format!("\n  {citizen} says {words:?}")));
         text
     });
+}
+
+fn described(receipts: &[hollowmere_protocol::Receipt], visit: &playing::Visit) -> Vec<Receipt> {
+    receipts.iter().map(|it| Receipt::new(visit.describer(), it)).collect()
+}
+
+fn outcomes(receipts: &[Receipt]) -> String {
+    receipts.iter().map(|it| format!("\n  {}", words::outcome(&it.outcome))).collect()
 }

@@ -1,0 +1,62 @@
+//! A command whose own network is down for a while, in a world that has no fault.
+
+use crate::world::{World, get, until};
+use futures::StreamExt;
+use serde_json::Value;
+use std::fs;
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+};
+
+/// Passes connections on to the first witness. They end when this is dropped.
+async fn relay(listener: &TcpListener, world: &World) -> ! {
+    let pass_on = async |mut player: TcpStream| {
+        let mut witness = TcpStream::connect(&world.urls[0]["http://".len()..]).await.unwrap();
+        let _ = copy_bidirectional(&mut player, &mut witness).await;
+    };
+    let players = futures::stream::repeat(()).then(async |()| listener.accept().await.unwrap().0);
+    players.for_each_concurrent(None, pass_on).await;
+    unreachable!()
+}
+
+#[tokio::test]
+async fn watch_tells_the_ticks_that_it_skipped_and_the_receipts_in_them() {
+    let world = World::start().await;
+    world.run("hollowmere join Ada --at $URL").await.unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    // The command must know of no other witness.
+    let watch = format!(
+        "sed 's|http://|gone://|' citizen.json > watcher.json\n\
+         exec hollowmere watch --json --as watcher.json --at http://{} > told",
+        listener.local_addr().unwrap()
+    );
+    let told = async |test: &dyn Fn(&Value) -> bool| {
+        let find = async || {
+            let text = fs::read_to_string(world.folder.path().join("told")).ok()?;
+            text.lines().filter_map(|line| line.parse().ok()).find(test)
+        };
+        tokio::select! {
+            line = until(find) => line,
+            never = relay(&listener, &world) => never,
+        }
+    };
+    let story = async {
+        told(&|_| true).await;
+        let fate = world.run("hollowmere act say word --json --at $URL").await.unwrap();
+        let fate: Value = fate.parse().unwrap();
+        let tick = fate["tick"].as_u64().unwrap();
+        let newest = async || get(&world.urls[0], "/v1/status").await?["newest"].as_u64();
+        // A hello spares 24 ticks, and a skip takes 16 more.
+        until(async || newest().await.filter(|&newest| newest > tick + 42)).await;
+
+        let line = told(&|line| line["receipts"][0]["action"] == fate["action"]).await;
+        assert_eq!((&line["tick"], &line["recalled"]), (&tick.into(), &true.into()));
+        let gap = &told(&|line| line["skipped"].is_object()).await["skipped"];
+        assert!((gap["from"].as_u64()..=gap["through"].as_u64()).contains(&Some(tick)));
+    };
+    tokio::select! {
+        ended = world.run(&watch) => panic!("{ended:?}"),
+        () = story => {}
+    }
+}
