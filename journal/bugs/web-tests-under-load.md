@@ -1,13 +1,22 @@
 # Web tests that have failed on a busy machine
 
-**Open.** Those in the list were not traced or changed. Each failed in one of three runs of the suite. Other trials ran beside the suite.
+**One is open.** Four tests each failed in one of three runs of the suite, beside other trials. Two had found faults in the page, and one asserted more than the client promises.
 
-- `a newcomer whom a door sends elsewhere joins at another`: the citizen was made, so the open door took the join, but the client was on the closed door's witness afterwards. A rival or a courier can carry an action without a move, which would explain it.
-- `a click sends no claim while another tab's claim is on its way`: both tabs sent `finish`. A tab learns of the other's action through local storage, which may reach another process late. The second `finish` names its quest, so it fails and changes nothing.
-- `nothing covers the citizen, the arrow or the purse at the fourth quest`: on a phone, a notice covered the arrow.
-- After `logging out also ends a tab that is still waiting for its first tick`, the browser did not close its pages in 240 s.
+| Test | Cause | Fix |
+| --- | --- | --- |
+| `nothing covers the citizen, the arrow or the purse at the fourth quest` | Not load, but where the citizen was born. A sprite is drawn 8 units below its place, and the search for a clear spot left that out. With every frame checked, 3 of 14 newcomers had the arrow's point under a notice or a card. | The search counts that depth. `the arrow's point stays clear…` failed before. The test also no longer takes one of Preact's frames for the map's. |
+| `a click sends no claim while…` | A tab learns of another's claim through local storage. The worker sends the action before the page has stored it, and Chromium passes it to the other process later still. Before version 3 of the rules, the second claim could finish the next quest. | A tab holds a Web Lock for its quest while it claims. The test runs once without locks and once without storage, and the second failed before. A page that comes over plain http has no locks, and keeps the race. |
+| `a newcomer whom a door sends elsewhere joins at another` | It asserted that the client ends at the open door. If that witness stalls with the join in its hands, the client rightly goes back to the other for its ticks. A proxy that fell mute at the join gave just that result. | The open door is now behind a proxy, which is shut until the other has refused, and which must see the join. |
 
-In that second run, Python's `test_a_second_witness_cannot_turn_the_citizen_s_record_back` also waited 240 s for a tick from its second proxy, and did so again later. By reading, that proxy made the mistake that is described below, and it was mended likewise. Its hang was not reproduced, and it has passed four runs since.
+**Not traced.** After `logging out also ends a tab that is still waiting for its first tick`, the clean-up did not end in 240 s. Seven closes in the middle of a logout, on two overloaded cores, each took under 3 s.
+The same clean-up also waited for ever for a witness that had failed to start again. That test restarts two, and `dev` reserves their ports only for TCP. It now fails at once with that witness's log, so the next failure will tell the two apart.
 
-**One was traced.** `a join does not end in a citizen that a witness owns too` hung in 4 of 8 runs side by side. Its proxy took the record out of ticks that had no proof of receipts, which is a lie that the client can prove. The client rightly dropped its only witness, and waited.
+Beside a world of 16 witnesses on the same two cores, the claim's test once failed at its last step, where the quest is to be done. The claim had probably expired, since it lives for 12 s.
+
+## Proxies that spoiled their own tests
+
+`a join does not end in a citizen that a witness owns too` hung in 4 of 8 runs side by side. Its proxy took the record out of ticks that had no proof of receipts, which is a lie that the client can prove. The client rightly dropped its only witness, and waited.
 The proxy now sends those ticks with their receipts, so the attack is the one that the test means. It then passed in 10 of 10.
+
+Python's `test_a_second_witness_cannot_turn_the_citizen_s_record_back` was mended likewise, and still hung in 2 of 5 runs. It holds the client over 16 ticks behind. If the client dialled the second proxy then, the real witness skipped the one tick that the proxy was to send.
+The proxy now says in its hello that it never skips. The test does not reach the client's rule for a link whose record is older than the other's: it passes without that.

@@ -25,14 +25,16 @@ def tick(number: int) -> Tick:
 class Town:
     """Four witnesses. Each is dead, or has all ticks but the last `behind`, and none after `stuck_at`."""
 
-    def __init__(self, monkeypatch: pytest.MonkeyPatch, slow_s: float = 0, down_s: float = 0) -> None:
+    def __init__(
+        self, monkeypatch: pytest.MonkeyPatch, slow_s: float = 0, down_s: float = 0, is_full: bool = False
+    ) -> None:
         self.now, self.is_halted, self.newest = 600.0, False, 0
         self.urls = [f"http://w{number}" for number in range(4)]
         self.dead: set[str] = set()
         self.behind = dict.fromkeys(self.urls, 0)
         self.stuck_at = dict.fromkeys(self.urls, math.inf)
         self.links: list[tuple[Mock, Callable[..., None]]] = []
-        self.full: set[str] = set()
+        self.full = set(self.urls if is_full else [])
         for module in (client, stream):
             monkeypatch.setattr(module, "time", Mock(monotonic=lambda: self.now))
         monkeypatch.setattr(stream, "random", Mock(random=lambda: 0.5))
@@ -410,6 +412,17 @@ async def test_in_a_full_world_a_client_knows_its_place_and_knocks_seldom(monkey
     town.full = set()
     town.run(4.5)
     assert (town.client.tick.number, bool(town.client.place_in_line)) == (town.newest, False)
+
+
+@story
+async def test_a_clock_that_is_ahead_costs_no_turn_in_line(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch, slow_s=-30, is_full=True)
+    town.present.confirm.side_effect = lambda *_: setattr(town.present, "reached", (town.newest, town.now))
+    await spin()
+    town.run(60)
+    town.full.remove("http://w0")
+    town.run(4.5)
+    assert (town.client.url, town.client.tick.number) == ("http://w0", town.newest)
 
 
 def test_many_runs_on_one_key_draw_different_numbers_and_those_do_not_run_out() -> None:

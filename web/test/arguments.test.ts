@@ -43,6 +43,7 @@ test("what is no whole number is refused, and makes no liar", async () => {
   }
   await expect(world.actions(1, 2, 1)).rejects.toThrow(RangeError);
   await expect(new Explorer(world).action("../../status")).rejects.toThrow(RangeError);
+  await expect(world.fate("ff".repeat(120))).rejects.toThrow("not a signed action");
   expect(lies).toEqual([]);
 });
 

@@ -548,6 +548,55 @@ test("in a full world we are told our place, knock seldom, and get in when it is
   expect([client.placeInLine, client.url, client.health]).toEqual([null, "http://w0", "live"]);
 });
 
+test("a clock that is ahead costs no turn in line", async () => {
+  vi.setSystemTime(Date.now() + 30_000);
+  for (const witness of script.witnesses) witness.is = "full";
+  await play();
+  await pass(25);
+  script.witnesses[0]!.is = "honest";
+  const troubles: string[] = [];
+  client.on("left", ({ why }) => troubles.push(why));
+  await pass(8);
+  expect([client.url, client.tick?.tick, troubles]).toEqual(["http://w0", script.newest, []]);
+});
+
+test("an outage of our own network is not taken for a halted world", async () => {
+  // As over a long path, the first tick comes a while after the status.
+  const connect = script.connect;
+  script.connect = (url, handlers) =>
+    connect(url, { ...handlers, frame: (it) => setTimeout(() => handlers.frame(it), it[0] === 0 ? 0 : 300) });
+  await play();
+  await pass(3);
+  for (const witness of script.witnesses) witness.is = "dead";
+  await pass(15);
+  for (const witness of script.witnesses) witness.is = "honest";
+  await pass(10);
+  expect([healths.includes("unreachable"), healths.includes("halted"), client.health]).toEqual([true, false, "live"]);
+});
+
+test("a walk goes on after a move that expired", async () => {
+  await play();
+  for (const witness of script.witnesses) witness.is = "censoring";
+  const [goal, walk] = [{ x: 17, y: 16 }, {} as { hasArrived?: boolean }];
+  void client.walkTo(goal).then((it) => (walk.hasArrived = it));
+  await pass(25);
+  expect(walk).toEqual({});
+  for (const witness of script.witnesses) witness.is = "honest";
+  script.changes = { walk: { ...client.me.walk, to: goal } };
+  await pass(25);
+  expect(walk.hasArrived).toBe(true);
+});
+
+test("rejoin refuses a citizen that has lapsed", async () => {
+  actWithAnotherKey("02".padEnd(128, "0"));
+  script.changes.keys![1]!.window.highest = 1n;
+  await play();
+  await pass(103);
+  const rejoining = script.world.rejoin(0, KEY, { connect: script.connect }).then((it) => it.close(), String);
+  await pass(3);
+  expect(await rejoining).toContain("has lapsed");
+});
+
 test("we leave a crowded witness for one that is not, and lose no tick or action", async () => {
   script.witnesses[0]!.isCrowded = script.witnesses[1]!.isCrowded = true;
   await play();

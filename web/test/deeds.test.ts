@@ -131,28 +131,42 @@ test("a key's link signs in a tab that is open, and the last citizen's actions a
   expect(await listed.count()).toBe(0);
 });
 
-test("a click sends no claim while another tab's claim is on its way", async () => {
-  const { url, proxy } = await stage.behindProxy();
-  const ada = await stage.enter("Ada", url);
-  const tab = await ada.openTab(url);
-  // Another device finishes the quest, so neither tab claims it by itself.
-  const twin = await stage.twinOf(ada);
-  await twin.act({ type: "travel", area: { ...twin.land.middle, x: twin.land.middle.x + 1 } });
-  for (const each of [ada, tab]) await each.sees("Finish the quest");
-  await stage.halt(ada);
-  const [claims, others] = [new Set<bigint>(), new Set<bigint>()];
-  proxy.passesAction = ({ body }) =>
-    Boolean((decode(Verb, body.verb).type === "finish" ? claims : others).add(body.sequence));
-  await ada.press("Finish the quest");
-  await expect.poll(() => claims.size).toBe(1);
-  await tab.press("Finish the quest");
-  // A tab sends its actions in order.
-  await tab.say("That was all");
-  await expect.poll(() => others.size).toBe(1);
-  expect(claims.size).toBe(1);
-  await stage.dev.control("heal");
-  for (const { page } of [ada, tab]) await page.getByRole("heading", { name: "Firewood" }).waitFor();
-});
+const TELLERS = {
+  // A page has no locks unless it comes over https or from localhost.
+  storage: () => void delete (Navigator.prototype as { locks?: unknown }).locks,
+  // On a busy machine, what one tab stores reaches another late.
+  "a lock": () => void (Storage.prototype.setItem = () => {}),
+};
+
+test.each(Object.entries(TELLERS))(
+  "a click sends no claim while %s shows another tab's",
+  async (teller, removeOther) => {
+    const { url, proxy } = await stage.behindProxy();
+    const ada = await stage.enter("Ada", url);
+    const tab = await ada.openTab(url);
+    // Another device finishes the quest, so neither tab claims it by itself.
+    const twin = await stage.twinOf(ada);
+    await twin.act({ type: "travel", area: { ...twin.land.middle, x: twin.land.middle.x + 1 } });
+    for (const each of [ada, tab]) await each.sees("Finish the quest");
+    await stage.halt(ada);
+    for (const { page } of [ada, tab]) await page.evaluate(removeOther);
+    const [claims, others] = [new Set<bigint>(), new Set<bigint>()];
+    proxy.passesAction = ({ body }) =>
+      Boolean((decode(Verb, body.verb).type === "finish" ? claims : others).add(body.sequence));
+    await ada.press("Finish the quest");
+    await expect.poll(() => claims.size).toBe(1);
+    // Without a lock, the other tab can know of the claim only once the browser has passed the write on.
+    if (teller === "storage")
+      await tab.page.waitForFunction(() => Object.keys(localStorage).some((name) => name.includes(":action:")));
+    await tab.press("Finish the quest");
+    // A tab sends its actions in order.
+    await tab.say("That was all");
+    await expect.poll(() => others.size).toBe(1);
+    expect(claims.size).toBe(1);
+    await stage.dev.control("heal");
+    for (const { page } of [ada, tab]) await page.getByRole("heading", { name: "Firewood" }).waitFor();
+  },
+);
 
 test("a line that is too long in bytes names the limit", async () => {
   const ada = await stage.enter("Ada");

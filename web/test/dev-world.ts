@@ -2,7 +2,7 @@
 
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, rm } from "node:fs/promises";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
@@ -13,6 +13,8 @@ export const HOLLOWMERE =
   process.env.HOLLOWMERE_BINARY ?? resolve(WEB, "..", process.env.CARGO_TARGET_DIR ?? "target", "release/hollowmere");
 
 export type DevWorld = Awaited<ReturnType<typeof startDevWorld>>;
+
+const textAt = async (url: string) => (await fetch(url)).text();
 
 export async function startDevWorld(...flags: string[]) {
   const folder = await mkdtemp(join(tmpdir(), "hollowmere-web-"));
@@ -30,14 +32,14 @@ export async function startDevWorld(...flags: string[]) {
   const { world, witnesses } = await (await fetch(`${url}/dev`)).json();
   /** The address is printed once any witness listens, and the order `start` waits for none. */
   async function allListen(): Promise<void> {
-    for (const { url } of witnesses)
-      while (
-        !(await fetch(`${url}/v1/status`).then(
-          (answer) => answer.text(),
-          () => "",
-        ))
-      )
+    for (const witness of witnesses)
+      while (!(await textAt(`${witness.url}/v1/status`).catch(() => ""))) {
+        if (!JSON.parse(await textAt(`${url}/dev`)).witnesses[witness.id].running)
+          throw new Error(
+            `${witness.name} has ended: ${await readFile(join(folder, "world", witness.name, "witness.log"))}`,
+          );
         await setTimeout(50);
+      }
   }
   await allListen();
 

@@ -46,6 +46,17 @@ test("a newcomer whom a door sends elsewhere joins at another", async () => {
   expect([me.tick?.me?.name, joins > 0]).toEqual(["Ada", true]);
 });
 
+test("no stream is opened for an id that is taken, since each would wait through a full world's line", async () => {
+  const world = await World.open(dev.url, dev.id);
+  const ada = await world.join("Ada", { drawn: world.founding.record.world.citizens });
+  ada.close();
+  const play = vi.spyOn(world, "play");
+  // The first draw is then the first common slot.
+  vi.spyOn(crypto, "getRandomValues").mockImplementationOnce((array) => array);
+  (await world.join("Bram")).close();
+  expect(play.mock.calls.map(([id]) => id)).not.toContain(world.founding.record.world.citizens);
+});
+
 test("an id that could become a slot is not followed while it is none", async () => {
   const client = (await World.open(dev.url, dev.id)).play(IDS_MAX - 1);
   await expect(client.next(() => client.isCurrent).finally(() => client.close())).rejects.toThrow("no citizen's");

@@ -3,6 +3,8 @@
 import type { Locator } from "playwright-core";
 import { describe, expect, test } from "vitest";
 import { GOODS, ITEMS, ORDERS_MAX, SLOTS } from "../src/client/index.ts";
+import { TILE } from "../src/page/art/pen.ts";
+import { firstClear } from "../src/page/map/clearing.ts";
 import type { Player } from "./player.ts";
 import { Stage } from "./stage.ts";
 
@@ -63,6 +65,13 @@ const faultsIn = (part: Locator): Promise<string[]> =>
     return faults;
   });
 
+test("the arrow's point stays clear of a notice, wherever under it the goal is", () => {
+  const notice = { left: 99, top: 300, right: 276, bottom: 323 } as DOMRect;
+  // A sprite is drawn 8 units below its place.
+  for (let y = 290; y < 323; y++)
+    expect(firstClear({ x: 160, y }, { x: 187, y: 276 }, 40, [notice]).y + (8 * 40) / TILE).toBeLessThan(notice.top);
+});
+
 describe.each(Object.entries(SCREENS))("on a %s", (screen, device) => {
   test.each(["empty", "full"])("every control of every panel can be reached when it is %s", async (filling) => {
     const ada = await stage.open(stage.url, device);
@@ -106,9 +115,12 @@ describe.each(Object.entries(SCREENS))("on a %s", (screen, device) => {
     await ada.seesTicks(3);
     await ada.shoot(`${screen}-fourth-quest`);
     const covered = await ada.page.evaluate(async () => {
-      // A notice may have come since the map was last drawn.
+      // A notice may have come since the map was last drawn. Preact asks for frames too, but takes no time from them.
       const request = window.requestAnimationFrame.bind(window);
-      await new Promise((resolve) => (window.requestAnimationFrame = (draw) => request((now) => resolve(draw(now)))));
+      await new Promise(
+        (resolve) =>
+          (window.requestAnimationFrame = (draw) => request((now) => (draw(now), draw.length && resolve(null)))),
+      );
       const canvas = document.querySelector<HTMLCanvasElement>("#map canvas")!;
       const { data, width } = canvas.getContext("2d")!.getImageData(0, 0, canvas.width, canvas.height);
       // The arrow is the only thing of its colour that is 12 pixels wide.

@@ -139,6 +139,25 @@ test("nor can a key whose replacement the page of 93ed34e left pending", async (
   expect((await saveKey(ada)).secret).toBe(next.secret);
 });
 
+test("a key that was saved may be forgotten, in another tab too, and after another key was saved", async () => {
+  const ada = await stage.enter("Ada");
+  const { citizen } = await stage.keyOf(ada);
+  const tab = await ada.openTab(stage.url);
+  for (const each of [ada, tab]) await each.press("Keys");
+  await saveKey(ada);
+  await expect.poll(() => button(tab, "Log out and forget key").isEnabled(), { timeout: 90_000 }).toBe(true);
+  await tab.page.close();
+  await ada.press("Log out");
+  await ada.join("Bram");
+  await ada.press("Keys");
+  const { secret } = await saveKey(ada);
+  await ada.press("Log out");
+  await ada.press(`Play as citizen ${citizen}`);
+  await ada.press("Keys");
+  await forget(ada);
+  expect(await secretsIn(ada)).toEqual([secret]);
+});
+
 test("a page that gets no tick still lets the player save the key and forget it", async () => {
   const { url, proxy } = await stage.behindProxy();
   const ada = await stage.enter("Ada", url);

@@ -118,16 +118,17 @@ impl Bot {
         chain: &[Vec<u8>],
     ) -> Result<Self, Error> {
         let (founding, addresses) = discover(url, world).await?;
-        if !founding.world.may_be_slot(citizen) {
-            return Err(Error::Stranger);
-        }
         for handover in chain {
             founding.learn(decode(handover).map_err(|_| HandoverError::Invalid)?)?;
         }
         let key = SecretKey::from_seed(&secret);
         let config =
             Config::new(Follow::Citizen(citizen), Some(key), (0..addresses.len()).collect());
-        Self::arrive(Player::new(founding, addresses, config), citizen, secret, safe_until).await
+        let player = Player::new(founding, addresses, config);
+        match Self::arrive(player, citizen, secret, safe_until).await {
+            Err(Error::Act(ActError::NotInWorld)) => Err(Error::Stranger),
+            arrived => arrived,
+        }
     }
 
     /// Waits for a fresh record with our key. The witness may be behind the one that confirmed that key, but
@@ -157,6 +158,7 @@ impl Bot {
                 if let Some(account) = account
                     && account.live_key(&key.public()).is_some()
                     && account.is_still_of(&key.public(), safe_until)
+                    && !account::is_open(&founding.world, Some(record), seen.tick().next())
                 {
                     let me = Citizen::decode(record).ok_or(Error::Outdated)?;
                     return Ok(Self {
@@ -292,12 +294,12 @@ impl Bot {
 /// Passes over the ticks that came while an action was awaited.
 async fn next_tick(player: &mut Player) -> Result<(), ActError> {
     let last = player.client().seen().map(|seen| seen.tick());
-    while player.client().health() != Health::TwoChains {
+    loop {
+        player.client().health().check()?;
         if matches!(player.next().await, Event::Tick(seen) if Some(seen.tick()) > last) {
             return Ok(());
         }
     }
-    Err(ActError::TwoChains)
 }
 
 async fn discover(url: &str, world: Option<Hash>) -> Result<(Arc<Founding>, Arc<[String]>), Error> {

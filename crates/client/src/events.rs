@@ -1,6 +1,6 @@
 //! What a client tells its caller.
 
-use crate::{Gateway, Lie, Seen};
+use crate::{ActError, Gateway, Lie, Seen};
 use bytes::Bytes;
 use hollowmere_protocol::{
     Action, Fate, Receipt, Tick,
@@ -98,4 +98,18 @@ pub enum Health {
     /// The client was shown two certified lines of committees, and cannot tell which is the world's. It has
     /// stopped for good: no more ticks come, and no more fates.
     TwoChains,
+    /// The client was told to follow an id that is no citizen's slot, or an area that is off the map. It has stopped
+    /// for good. For an id that a vote could make a slot, this comes in place of `Live`.
+    NotInWorld,
+}
+
+impl Health {
+    /// Fails if the client has stopped for good.
+    pub fn check(self) -> Result<(), ActError> {
+        match self {
+            Self::TwoChains => Err(ActError::TwoChains),
+            Self::NotInWorld => Err(ActError::NotInWorld),
+            Self::Connecting | Self::CatchingUp | Self::Live | Self::Halted => Ok(()),
+        }
+    }
 }

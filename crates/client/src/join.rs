@@ -4,16 +4,23 @@
 //! that slot first. So every second draw is from the slots of one door alone, and each time of the next.
 
 use crate::{
-    ActError, Config, Event, Fate, Follow, Health, Player, Seen, Trouble, transport::seat_at,
+    ActError, Config, Event, Fate, Follow, Health, Player, Seen, Trouble,
+    transport::{record_at, seat_at},
 };
+use bytes::Bytes;
 use hollowmere_protocol::{
-    Action, EntityId, Founding,
+    Action, EntityId, Founding, Tick,
     account::{self, Account, AccountOutcome, AccountVerb},
     api::{Reason, Wait},
     keys::SecretKey,
 };
 use rand::seq::IteratorRandom;
-use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    io,
+    sync::Arc,
+    time::Duration,
+};
 use tokio::time::{Instant, timeout, timeout_at};
 
 /// Enough to find a slot in 24 of 25 worlds that are 95% full.
@@ -27,6 +34,8 @@ const JOIN_LIFE_TICKS: u64 = 40;
 const OWN_JOIN_LIFE_TICKS: u64 = 10;
 /// So many doors may let a join for a slot of their own expire. With a third cheating, 1 newcomer in 6,500 gives up.
 const DOORS_MAX: usize = 8;
+/// After so many witnesses have given no record of a drawn id, a stream must show it.
+const LOOKUP_TRIES: usize = 2;
 const SEAT_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A citizen who has just joined.
@@ -87,6 +96,7 @@ pub async fn join_in_line(
     let common = founding.common_slots();
     let mut gateways: Vec<_> = (0..addresses.len()).collect();
     let (mut doors, mut doors_left) = ((0..addresses.len()).cycle(), DOORS_MAX);
+    let mut asked = VecDeque::from_iter(addresses.iter().map(String::as_str));
     for draw in (0..DRAWS_MAX).filter(|_| !common.is_empty()) {
         // Nobody must be able to guess the id, and take it first.
         let (mut id, mut life_ticks) = (rand::random_range(common.clone()), JOIN_LIFE_TICKS);
@@ -98,14 +108,19 @@ pub async fn join_in_line(
             (id, life_ticks) = (own, OWN_JOIN_LIFE_TICKS);
             order.sort_by_key(|&gateway| gateway != door);
         }
+        let takes_lapsed = draw >= DRAWS_FOR_A_VACANCY;
+        if let Some(record) = look_up(&founding, &mut asked, id).await
+            && !is_wanted(&founding, &record, founding.tick_at_ms(crate::now_ms()), takes_lapsed)
+        {
+            continue;
+        }
         let config = Config::new(Follow::Citizen(id), Some(key.clone()), order);
         let mut player = Player::new(founding.clone(), addresses.clone(), config);
         let seen = first_tick(&mut player, &mut on_wait).await?;
         // The next draw does not wait again for the witnesses that were down.
         let own = gateways.iter().position(|&gateway| Some(gateway) == player.client().gateway());
         gateways.rotate_left(own.filter(|_| common.contains(&id)).unwrap_or(0));
-        let is_wanted = record(&seen).is_none() || draw >= DRAWS_FOR_A_VACANCY;
-        if !is_wanted || !account::is_open(&founding.world, record(&seen), seen.tick().next()) {
+        if !is_wanted(&founding, record(&seen).unwrap_or_default(), seen.tick(), takes_lapsed) {
             continue;
         }
         let join = player.sign(AccountVerb::Join { name: name.into() }.encode(), life_ticks)?;
@@ -123,6 +138,23 @@ pub async fn join_in_line(
         }
     }
     Err(JoinError::Full)
+}
+
+fn is_wanted(founding: &Founding, record: &[u8], tick: Tick, takes_lapsed: bool) -> bool {
+    record.is_empty()
+        || takes_lapsed && account::is_open(&founding.world, Some(record), tick.next())
+}
+
+/// A stream would wait through a full world's whole line for each id, and a lookup needs no place. A proof from any
+/// tick will do: no id becomes vacant again, and an old record only looks more lapsed.
+async fn look_up(founding: &Founding, asked: &mut VecDeque<&str>, id: EntityId) -> Option<Bytes> {
+    for _ in 0..LOOKUP_TRIES.min(asked.len()) {
+        match record_at(founding, asked[0], id).await {
+            Some(record) => return Some(record),
+            None => asked.rotate_left(1),
+        }
+    }
+    None
 }
 
 /// One of the slots of the witness at this address. If it lies about its seat, the join expires.
@@ -153,7 +185,7 @@ async fn first_tick(
     loop {
         match timeout_at(deadline, player.next()).await {
             Ok(Event::Tick(seen)) if seen.record.is_some() => return Ok(seen),
-            Ok(Event::Health(Health::TwoChains)) => return Err(ActError::TwoChains.into()),
+            Ok(Event::Health(health)) if let Err(why) = health.check() => return Err(why.into()),
             Ok(Event::Left { trouble, .. }) => last_trouble = Some(trouble),
             Ok(Event::InLine(wait)) => on_wait(wait),
             Ok(event) => has_halted |= matches!(event, Event::Health(Health::Halted)),
@@ -192,7 +224,7 @@ async fn fate_unless_taken(
                     return Ok(None);
                 }
             }
-            Event::Health(Health::TwoChains) => return Err(ActError::TwoChains.into()),
+            Event::Health(health) if let Err(why) = health.check() => return Err(why.into()),
             Event::Joined(gateway) => {
                 door = Some(gateway);
                 tried.insert(gateway);

@@ -17,20 +17,26 @@ pub struct KeptChainError {
     pub error: Box<dyn std::error::Error + Send + Sync>,
 }
 
+/// Where all of a user's clients keep what they have learnt. `None` for a user without a home.
+pub fn state_folder() -> Option<PathBuf> {
+    let named = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+    Some(named.or_else(|| Some(env::home_dir()?.join(".local/state")))?.join("hollowmere"))
+}
+
+/// The user's one chain for a world, which the command line and the clients in all three languages share.
 pub struct KeptChain {
     founding: Arc<Founding>,
     /// `None` for a user without a home.
     folder: Option<PathBuf>,
     /// The epoch that the files reach.
     epoch: Epoch,
+    has_warned: bool,
 }
 
 impl KeptChain {
     /// Teaches `founding` what was kept.
     pub fn open(founding: &Arc<Founding>) -> Result<Self, KeptChainError> {
-        let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
-        let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")));
-        let folder = state.map(|state| state.join(format!("hollowmere/{}.chain", founding.id())));
+        let folder = state_folder().map(|state| state.join(format!("{}.chain", founding.id())));
         Self::open_in(folder, founding)
     }
 
@@ -45,16 +51,19 @@ impl KeptChain {
             handover.and_then(|it| founding.learn(it)).map_err(|it| refused(it.into()))?;
             epoch = epoch.next();
         }
-        Ok(Self { founding: founding.clone(), folder, epoch })
+        Ok(Self { founding: founding.clone(), folder, epoch, has_warned: false })
     }
 
-    /// Writes only if the chain has grown. What fails is said, and tried again the next time.
+    /// Writes only if the chain has grown. What fails is said once, and tried again the next time.
     pub fn save(&mut self) {
         let Some(folder) = &self.folder else { return };
         for handover in self.founding.committees.handovers_after(self.epoch) {
             if let Err(error) = write(folder, self.epoch.next(), &encode(&handover)) {
-                let folder = folder.display();
-                return eprintln!("Cannot keep the chain of hand-overs in {folder}: {error}");
+                if !std::mem::replace(&mut self.has_warned, true) {
+                    let folder = folder.display();
+                    eprintln!("Cannot keep the chain of hand-overs in {folder}: {error}");
+                }
+                return;
             }
             self.epoch = self.epoch.next();
         }

@@ -38,7 +38,7 @@ pub use hollowmere_protocol::{
     time::{Instant, Now, UnixMs},
 };
 pub use join::{JoinError, Newcomer, join, join_in_line, made_citizen};
-pub use kept::KeptChainError;
+pub use kept::{KeptChain, KeptChainError, state_folder};
 pub use player::{Player, now_ms};
 pub use transport::{Socket, connect, prove_present};
 pub use verify::{CertificateCache, Lie, Seen, Surroundings};

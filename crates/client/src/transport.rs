@@ -1,16 +1,19 @@
 //! The way out to a gateway. HTTP and the stream use the proxy that the environment names, send the same
 //! `User-Agent`, and follow no redirect, by which a witness could aim a request at the player's own network.
 
-use hollowmere_protocol::{Founding, Hash, Tick, WitnessId, api, present};
+use bytes::Bytes;
+use hollowmere_protocol::{
+    Certificate, EntityId, EntityProof, Founding, Hash, Tick, WitnessId, api, decode, present,
+};
 use hyper_util::client::{
     legacy::connect::{HttpConnector, proxy::Tunnel},
     proxy::matcher::{Intercept, Matcher},
 };
-use reqwest::{Method, RequestBuilder, redirect::Policy};
+use reqwest::{Method, RequestBuilder, header::AUTHORIZATION, redirect::Policy};
 use std::{io, ops::RangeInclusive, time::Duration};
 use tokio::net::TcpStream;
 use tokio_tungstenite::{
-    MaybeTlsStream, WebSocketStream, client_async_tls_with_config, connect_async_with_config,
+    MaybeTlsStream, WebSocketStream, client_async_tls_with_config,
     tungstenite::{
         ClientRequestBuilder, Error, handshake::client::Response, http::Uri,
         protocol::WebSocketConfig,
@@ -24,6 +27,7 @@ const USER_AGENT: &str = concat!("hollowmere/", env!("CARGO_PKG_VERSION"));
 const ANSWER_BYTES_MAX: usize = 1 << 20;
 /// A gateway gives a proof of the present up after 2 s.
 pub(crate) const PROOF_PATIENCE: Duration = Duration::from_secs(5);
+const LOOKUP_PATIENCE: Duration = Duration::from_secs(3);
 
 pub type Socket = WebSocketStream<MaybeTlsStream<TcpStream>>;
 
@@ -36,6 +40,29 @@ pub async fn connect(address: &str) -> Result<Socket, Error> {
 pub(crate) async fn seat_at(address: &str) -> Option<WitnessId> {
     let (_, response) = open(address).await.ok()?;
     response.headers().get(api::WITNESS_HEADER)?.to_str().ok()?.parse().ok()
+}
+
+/// An id's record as some certified tick proves it, which may be an old one. Empty if the id is vacant.
+pub(crate) async fn record_at(founding: &Founding, address: &str, id: EntityId) -> Option<Bytes> {
+    let answer = json_at(address, &format!("/v1/entities/{id}")).await?;
+    let certificate: Certificate = serde_json::from_value(answer["certificate"].clone()).ok()?;
+    if certificate.header.epoch > founding.committees.newest().epoch() {
+        for handover in json_at(address, "/v1/handovers").await?.as_array()? {
+            founding.learn(decode(&proof_in(handover)?).ok()?).ok()?;
+        }
+    }
+    let proof: EntityProof = decode(&proof_in(&answer)?).ok()?;
+    proof.verify(id, &certificate.verify(founding).ok()?.header).ok()?;
+    Some(proof.record)
+}
+
+async fn json_at(address: &str, path: &str) -> Option<serde_json::Value> {
+    let response = request(Method::GET, address, path).ok()?.timeout(LOOKUP_PATIENCE).send();
+    serde_json::from_slice(&body(response.await.ok()?).await.ok()??).ok()
+}
+
+fn proof_in(answer: &serde_json::Value) -> Option<Vec<u8>> {
+    hex::decode(answer["proof"].as_str()?).ok()
 }
 
 /// Has the gateway [prove](present) a tick beyond which none was certified at this call. That needs no clock.
@@ -92,32 +119,47 @@ fn url_of(scheme: &str, address: &str, path: &str) -> String {
 }
 
 async fn open(address: &str) -> Result<(Socket, Response), Error> {
-    let request = ClientRequestBuilder::new(url_of("ws", address, api::STREAM_PATH).parse()?)
+    let mut request = ClientRequestBuilder::new(url_of("ws", address, api::STREAM_PATH).parse()?)
         .with_header("User-Agent", USER_AGENT)
         .with_header("Accept", "*/*");
+    if let Some(credentials) = credentials_in(address) {
+        request = request.with_header("Authorization", credentials);
+    }
     // The read buffer is zeroed before every read, so it should be little more than a usual update.
     let config = WebSocketConfig::default()
         .read_buffer_size(16 << 10)
         .max_write_buffer_size(1 << 20)
         .max_frame_size(Some(api::REPLY_BYTES_MAX))
         .max_message_size(Some(api::REPLY_BYTES_MAX));
+    let url: Uri = url_of("http", address, api::STREAM_PATH).parse()?;
+    // As for HTTP, this races a name's IPv6 and IPv4 addresses, since one kind may drop all packets.
+    let mut connector = HttpConnector::new();
+    connector.set_nodelay(true);
+    connector.enforce_http(false);
     // reqwest chooses its proxy with this same matcher.
-    match Matcher::from_system().intercept(&url_of("http", address, api::STREAM_PATH).parse()?) {
-        Some(proxy) => {
-            let stream = tunnel(&proxy, address).await?;
-            client_async_tls_with_config(request, stream, Some(config), None).await
-        }
-        None => connect_async_with_config(request, Some(config), true).await,
-    }
+    let stream = match Matcher::from_system().intercept(&url) {
+        Some(proxy) => tunnel(connector, &proxy, &url).await?,
+        None => connector.oneshot(url).await.map_err(io::Error::other)?.into_inner(),
+    };
+    client_async_tls_with_config(request, stream, Some(config), None).await
 }
 
-async fn tunnel(proxy: &Intercept, address: &str) -> Result<TcpStream, Error> {
-    let url: Uri = url_of("http", address, "").parse()?;
+/// The header that a request over HTTP would carry for the user and password in this address.
+fn credentials_in(address: &str) -> Option<String> {
+    let request = address.contains('@').then(|| request(Method::GET, address, ""))?;
+    Some(request.ok()?.build().ok()?.headers().get(AUTHORIZATION)?.to_str().ok()?.to_owned())
+}
+
+async fn tunnel(
+    mut connector: HttpConnector,
+    proxy: &Intercept,
+    url: &Uri,
+) -> Result<TcpStream, Error> {
+    // The proxy's password must not go out in the clear because its URL says `https`.
+    connector.enforce_http(true);
     // The tunnel would take a missing port for 443.
     let port = url.port_u16().unwrap_or(if url.scheme_str() == Some("http") { 80 } else { 443 });
     let target = format!("{}:{port}", url.host().unwrap_or_default()).parse()?;
-    let mut connector = HttpConnector::new();
-    connector.set_nodelay(true);
     let mut tunnel = Tunnel::new(proxy.uri().clone(), connector);
     if let Some(credentials) = proxy.basic_auth() {
         tunnel = tunnel.with_auth(credentials.clone());

@@ -796,6 +796,42 @@ fn in_a_full_world_a_newcomer_keeps_its_best_place_and_knocks_seldom() {
 }
 
 #[test]
+fn a_clock_that_is_ahead_costs_no_turn_in_line() {
+    let mut town = Town::new(4, 1, 1);
+    town.moods.fill(Mood::Full(7));
+    town.people[0].fast_ms = 30_000;
+    town.people[0].client.require_proof();
+    town.run(16_000);
+    let (newest, now) = (town.stage.newest(), town.people[0].clocks(town.now));
+    let client = &mut town.people[0].client;
+    assert!(client.wants_proof());
+    client.handle_reached(newest, now);
+    client.handle_present(newest, now.instant, now);
+    assert!(!client.wants_proof());
+    town.run(60_000);
+    town.moods[0] = Mood::Honest;
+    town.run(6000);
+    assert_eq!(town.people[0].client.seen().map(|it| it.tick()), Some(town.stage.newest()));
+    assert_eq!(town.people[0].troubles, []);
+}
+
+#[test]
+fn an_outage_of_the_players_own_network_is_not_taken_for_a_halted_world() {
+    for outage_ms in (4000..12_000).step_by(700) {
+        let mut town = Town::new(4, 4, 1);
+        town.run(3000);
+        town.moods.fill(Mood::Dead);
+        town.run(outage_ms);
+        town.moods.fill(Mood::SlowToStart(200));
+        town.run(6000);
+        for Person { healths, .. } in &town.people {
+            assert!(!healths.contains(&Health::Halted), "{healths:?}");
+            assert_eq!(healths.last(), Some(&Health::Live));
+        }
+    }
+}
+
+#[test]
 fn a_cheats_endless_line_holds_nobody() {
     let mut town = Town::new(13, 1, 1);
     town.moods.fill(Mood::Full(90));

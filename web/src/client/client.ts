@@ -41,7 +41,8 @@ const RECALL_MS_MAX = 10_000;
 const RECALL_STRIDE_TICKS = 32;
 /** The ids of voters, which can be followed as citizens are. */
 const IDS_END = 2 ** 24;
-const LAPSED = "This citizen has lapsed: it earned nothing and stayed away, so its id is open to others. Join anew.";
+export const LAPSED =
+  "This citizen has lapsed: it earned nothing and stayed away, so its id is open to others. Join anew.";
 
 /** An entity by its id, or one of its pages. */
 export type Name = number | { entity: number; page: number };

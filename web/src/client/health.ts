@@ -35,7 +35,7 @@ export class Monitor {
   wokeAt = -Infinity;
   /** In a halt every witness turns a new stream away. */
   turnedAwayAt = -Infinity;
-  /** The witnesses that have said, since the last tick, that they have no newer one. */
+  /** The witnesses that have said, since the last tick and the last silence, that they have no newer one. */
   readonly stalled = new Set<string>();
   /** What was last found out. */
   finding: Health = "connecting";
@@ -89,13 +89,15 @@ export class Monitor {
     const [now, newest, { policy }] = [performance.now(), this.#newest, this];
     const quietMs = now - this.#tickAt - this.founding.record.tick_ms;
     const hasWaited = Math.min(quietMs, now - this.wokeAt) > ASKING_MS_MAX;
+    // What was said before our own network went down says nothing of the world now.
+    if (policy.isSilent(now)) this.stalled.clear();
     const isDue = quietMs > HALT_MS && (hasWaited || policy.hasAskedAround);
     if (policy.bestLine !== null) this.finding = "connecting";
     else if (isDue && !newest && now < this.turnedAwayAt + TURNED_AWAY_MS) this.finding = "halted";
     else if (isDue && policy.isSilent(now)) this.finding = "unreachable";
     else if (!newest) this.finding = "connecting";
     // One witness that has no new tick may be cut off.
-    else if (isDue) this.finding = this.stalled.size > 1 || policy.hasAskedAround ? "halted" : "connecting";
+    else if (isDue) this.finding = this.stalled.size > (policy.hasAskedAround ? 0 : 1) ? "halted" : "connecting";
     else if (quietMs < 0 && this.isCurrent) this.finding = "live";
     else if (quietMs < 0 && (this.#present.isProved || Date.now() - newest.boundaryMs > OLD_MS))
       this.finding = "catching_up";

@@ -46,6 +46,12 @@ export class Present {
     });
   }
 
+  /** Counted on from the tick that the world has reached, whatever our clock says. Infinite without a proof. */
+  ageMs(tick: number): number {
+    const { tick: reached, at } = this.reached;
+    return reached ? (reached - tick) * this.founding.record.tick_ms + performance.now() - at : Infinity;
+  }
+
   /** Asks this witness for a proof. Having none convicts nobody: in a halt there is none. */
   prove(url: string): Promise<void> {
     return (this.proving = this.#prove(url));

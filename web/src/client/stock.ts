@@ -93,7 +93,9 @@ export class Client extends client.GameClient<Stock> {
   async walkTo(goal: Tile, within = 0): Promise<boolean> {
     while (distance(this.position, goal) > within) {
       const to = this.land.nextLeg(this.position, goal);
-      if (!to || (await this.act({ type: "move", to })).type === "expired") return false;
+      if (!to) return false;
+      // A move that expired, as in a halt, says nothing of the way.
+      if ((await this.act({ type: "move", to })).type !== "applied") continue;
       await this.next(() => distance(this.position, goal) <= within || !distance(this.position, this.me.walk.to));
     }
     return true;

@@ -82,7 +82,7 @@ export class KeyChanges {
     const [{ me }, keys] = [this.game, this.#held];
     // Without a record, any of them may be the owner's.
     const needed = me ? [bestKey(me, [this.game.key!, ...keys]) ?? []].flat() : keys.filter(({ isLent }) => !isLent);
-    return needed.every((key) => key.public === this.game.saved.backedUp);
+    return needed.every((key) => this.game.hasCopyOf(key.public));
   }
 
   /** The game goes over to the new key, also after a reload. */

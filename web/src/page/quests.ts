@@ -131,9 +131,16 @@ const claimedName = (game: Game, citizen = game.saved.citizen): string => `hollo
  * any tab has one on its way, or has had one applied that this tab's record does not show yet.
  */
 export async function claim(game: Game): Promise<boolean> {
-  game.deeds.resume();
-  const isBehind = (read<number>(claimedName(game)) ?? 0) > game.tick!.recordTick;
-  return !isBehind && !isClaimPending(game) && Boolean(await game.act(exactly(game, CLAIM)));
+  const nameNow = () => `${claimedName(game)}:${game.me?.career.quest}`;
+  const name = nameNow();
+  async function send(isOurTurn: boolean): Promise<boolean> {
+    game.deeds.resume();
+    if (!isOurTurn || name !== nameNow()) return false;
+    const isBehind = (read<number>(claimedName(game)) ?? 0) > game.tick!.recordTick;
+    return !isBehind && !isClaimPending(game) && Boolean(await game.act(exactly(game, CLAIM)));
+  }
+  // What another tab has stored may reach this one late. Browsers have locks only over https and on localhost.
+  return navigator.locks?.request(name, { ifAvailable: true }, (lock) => send(lock !== null)) ?? send(true);
 }
 
 /**

@@ -26,7 +26,9 @@ export interface Saved {
   /** Earlier versions of the page kept their other keys in these two. */
   successor?: Hex;
   former?: { citizen: number; secret: Hex }[];
-  /** The public key of which the player has saved a copy. */
+  /** The public keys of which the player has saved a copy. */
+  backedUpKeys?: Hex[];
+  /** Earlier versions of the page noted only the last of those. */
   backedUp?: Hex;
   /** The tips that the player has followed or put away. */
   lessons: string[];

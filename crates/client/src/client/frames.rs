@@ -2,7 +2,7 @@
 
 use super::{Client, small};
 use crate::{
-    Event, Instant, Lie, LinkId, Now, Seen, Trouble, UnixMs, policy::Input,
+    Event, Health, Instant, Lie, LinkId, Now, Seen, Trouble, UnixMs, policy::Input,
     verify::verify_certificate,
 };
 use hollowmere_protocol::{
@@ -67,6 +67,8 @@ impl Client {
                 wire.has_answered = true;
                 if self.last_tick().is_some_and(|last| status.newest <= last) {
                     self.stalled.insert(gateway);
+                } else {
+                    self.stalled.remove(&gateway);
                 }
                 Input::Status { link, newest: small(status.newest.0) }
             }
@@ -114,7 +116,7 @@ impl Client {
             Err(error) => return Err(error.into()),
         };
         if is_second_chain {
-            self.handle_second_chain();
+            self.end(Health::TwoChains);
         }
         Ok(())
     }
@@ -202,7 +204,11 @@ impl Client {
     fn check_first(&mut self, tick: Tick, now: Now) -> Result<(), Trouble> {
         let (count, newest) = self.doubts;
         self.doubts = (count + 1, newest.max(tick));
-        let is_recent = tick + 4 * api::YOUNG_TICKS > self.tick_at(now);
+        // If our clock is ahead, a doubt would throw away the place for which we have waited in line.
+        let by_proof = self.reached.map_or(Tick::MAX, |(reached, at)| {
+            reached + (now.instant - at).as_millis() as u64 / u64::from(self.founding.tick_ms)
+        });
+        let is_recent = tick + 4 * api::YOUNG_TICKS > self.tick_at(now).min(by_proof);
         let is_confirmed = count + 1 >= self.policy.gateway_count().min(3) && tick >= newest;
         if is_recent || is_confirmed { Ok(()) } else { Err(Trouble::Stale) }
     }

@@ -2,7 +2,7 @@
 
 use super::{Client, small};
 use crate::{Event, Health, Instant, Now, UnixMs, present::Present};
-use hollowmere_protocol::Tick;
+use hollowmere_protocol::{Tick, api::Follow};
 use std::time::Duration;
 
 /// The world's own promise: with a quorum, no tick takes longer.
@@ -13,21 +13,35 @@ const TURNED_AWAY: Duration = Duration::from_secs(10);
 impl Client {
     pub(super) fn find_health(&mut self, now: Now) {
         let is_answered = !self.policy.is_silent(small(now.instant.as_ms()));
+        // What was said before our own network went down says nothing of the world now.
+        if !is_answered {
+            self.stalled.clear();
+        }
         // One witness that has no new tick may be cut off.
-        let has_asked_around = self.stalled.len() > 1 || self.policy.has_asked_around();
+        let is_halted = self.stalled.len() > usize::from(!self.policy.has_asked_around());
         let is_turned_away = self.turned_away_at.is_some_and(|at| now.instant < at + TURNED_AWAY);
         let health = match self.seen {
             Some(_) if now.instant < self.live_until() => Health::Live,
             Some(_) if self.awaits_first_proof() => Health::Connecting,
             Some(_) if now.instant < self.seen_at + LATE => Health::CatchingUp,
             _ if self.place_in_line().is_some() => Health::Connecting,
-            Some(_) if is_answered && has_asked_around => Health::Halted,
+            Some(_) if is_halted => Health::Halted,
             None if is_turned_away && now.instant >= self.seen_at + LATE => Health::Halted,
             _ => Health::Connecting,
         };
-        if std::mem::replace(&mut self.health, health) != health {
-            self.events.push_back(Event::Health(health));
+        if std::mem::replace(&mut self.health, health) == health {
+            return;
         }
+        // Only a current tick shows that the client knows of every slot that was added.
+        if health == Health::Live && self.lacks_slot() {
+            return self.end(Health::NotInWorld);
+        }
+        self.events.push_back(Event::Health(health));
+    }
+
+    fn lacks_slot(&self) -> bool {
+        matches!(self.follow(), Follow::Citizen(id) if self.founding.world.may_be_slot(id)
+            && !self.founding.committees.newest().slots().contains(id))
     }
 
     /// Whether ticks keep coming at the world's pace and are all old by the wall clock. Either that clock is ahead or
@@ -45,10 +59,13 @@ impl Client {
         self.present = Present::Unproved;
     }
 
-    /// Whether a [proof of the present](Self::handle_present) could make or keep this client live.
+    /// Whether a [proof of the present](Self::handle_present) could make or keep this client live, or keep its turn in line.
     pub fn wants_proof(&self) -> bool {
         let stays_behind = self.health == Health::CatchingUp && !self.is_gaining;
-        self.awaits_first_proof() || stays_behind || self.doubts_its_clock()
+        let waits_unproved = self.seen.is_none()
+            && matches!(self.present, Present::Unproved)
+            && self.place_in_line().is_some();
+        self.awaits_first_proof() || stays_behind || self.doubts_its_clock() || waits_unproved
     }
 
     fn awaits_first_proof(&self) -> bool {
@@ -73,7 +90,9 @@ impl Client {
         match self.health {
             Health::Live => self.live_until(),
             Health::CatchingUp => self.seen_at + LATE,
-            Health::Connecting | Health::Halted | Health::TwoChains => Instant::MAX,
+            Health::Connecting | Health::Halted | Health::TwoChains | Health::NotInWorld => {
+                Instant::MAX
+            }
         }
     }
 

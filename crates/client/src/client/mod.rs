@@ -154,6 +154,9 @@ impl Client {
             places: BTreeMap::new(),
             names: Vec::new(),
         };
+        if !client.follow().is_in(&client.founding.world) {
+            client.end(Health::NotInWorld);
+        }
         client.handle_timeout(now);
         client
     }
@@ -196,7 +199,7 @@ impl Client {
 
     /// Sends any bytes to the own witness, once, and keeps no track of them. False if there is none.
     pub fn send_untracked(&mut self, frame: Bytes) -> bool {
-        let own = self.policy.own().filter(|_| self.health != Health::TwoChains);
+        let own = self.policy.own().filter(|_| !self.has_ended());
         self.commands.extend(own.map(|(link, _)| Command::Send { link, frame }));
         own.is_some()
     }
@@ -210,7 +213,7 @@ impl Client {
     }
 
     pub fn poll_timeout(&self) -> Instant {
-        if self.health == Health::TwoChains {
+        if self.has_ended() {
             return Instant::MAX;
         }
         let wake_at = self.policy.wake_at(small(self.now.instant.as_ms()));
@@ -235,7 +238,7 @@ impl Client {
     }
 
     fn take_stock(&mut self, now: Now) {
-        if self.health != Health::TwoChains {
+        if !self.has_ended() {
             self.now = now;
             self.ask_about_gaps(now);
             self.find_health(now);
@@ -264,7 +267,7 @@ impl Client {
 
     /// Gives the policy an input, and carries out what follows.
     fn tell(&mut self, input: Input, now: Now) {
-        if self.health == Health::TwoChains {
+        if self.has_ended() {
             return;
         }
         self.policy.handle(input, small(now.instant.as_ms()));
@@ -329,9 +332,13 @@ impl Client {
         self.commands.push_back(Command::Send { link, frame: encode(request).into() });
     }
 
-    pub(crate) fn handle_second_chain(&mut self) {
+    fn has_ended(&self) -> bool {
+        self.health.check().is_err()
+    }
+
+    pub(crate) fn end(&mut self, health: Health) {
         self.commands.extend(self.wires.drain(..).map(|wire| Command::Close { link: wire.id }));
-        self.health = Health::TwoChains;
+        self.health = health;
         self.events.push_back(Event::Health(self.health));
     }
 

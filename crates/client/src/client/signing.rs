@@ -1,7 +1,7 @@
 //! Numbering and signing actions.
 
 use super::{Client, Pending, small};
-use crate::{Health, Instant, Now, gaps::first_free_sequence, policy::Input};
+use crate::{Instant, Now, gaps::first_free_sequence, policy::Input};
 use bytes::Bytes;
 use hollowmere_protocol::{
     Action, Tick,
@@ -51,6 +51,8 @@ pub enum ActError {
          an old committee have leaked"
     )]
     TwoChains,
+    #[error("that id is no citizen's, or that area is off the map")]
+    NotInWorld,
 }
 
 impl Client {
@@ -78,9 +80,7 @@ impl Client {
         let (Follow::Citizen(citizen), Some(key)) = (self.config.follow, &self.config.key) else {
             return Err(ActError::NoKey);
         };
-        if self.health == Health::TwoChains {
-            return Err(ActError::TwoChains);
-        }
+        self.health.check()?;
         let seen = self.seen.as_ref().ok_or(ActError::NotReady)?;
         let (_, record) = seen.record.as_ref().ok_or(ActError::NotReady)?;
         if verb.len() > Action::VERB_BYTES_MAX {

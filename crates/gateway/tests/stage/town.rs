@@ -6,6 +6,7 @@
 use super::{Stage, knock, say};
 use hollowmere_client::{
     CertificateCache, Client, Command, Config, Event, Fate, Follow, Health, LinkId, Now, Trouble,
+    UnixMs,
 };
 use hollowmere_gateway::{Door, Limits, Next, Recent, Session};
 use hollowmere_protocol::{
@@ -88,6 +89,8 @@ pub struct Person {
     pub is_asleep: bool,
     /// How far its clocks are behind the town's.
     pub slow_ms: Millis,
+    /// How far its wall clock alone is ahead.
+    pub fast_ms: Millis,
     pub waits: Vec<Millis>,
     pub rejections: Vec<Fate>,
     /// When each settled action was signed, and its wait. A rejected one waits for ever.
@@ -187,7 +190,7 @@ impl Town {
             for (citizen, person) in people.iter_mut().enumerate().filter(|it| !it.1.is_asleep) {
                 self.exchange(person, &recents);
                 if person.client.poll_timeout().as_ms() <= self.now - person.slow_ms {
-                    person.client.handle_timeout(Now::on_one_clock(self.now - person.slow_ms));
+                    person.client.handle_timeout(person.clocks(self.now));
                 }
                 let beat = self.now + citizen as Millis * 37 * STEP_MS;
                 if self.act_every_ms > 0 && beat.is_multiple_of(self.act_every_ms) {
@@ -236,7 +239,7 @@ impl Town {
     }
 
     fn exchange(&mut self, person: &mut Person, recents: &[Recent]) {
-        let (now, clocks) = (self.now, Now::on_one_clock(self.now - person.slow_ms));
+        let (now, clocks) = (self.now, person.clocks(self.now));
         for wire in &mut person.wires {
             let (mood, recent) = (self.moods[wire.witness], &recents[wire.witness]);
             match (mood, &wire.session) {
@@ -342,6 +345,7 @@ impl Person {
             life_ticks: None,
             is_asleep: false,
             slow_ms: 0,
+            fast_ms: 0,
             waits: Vec::new(),
             rejections: Vec::new(),
             ends: Vec::new(),
@@ -357,9 +361,13 @@ impl Person {
         }
     }
 
+    pub fn clocks(&self, now: Millis) -> Now {
+        let now = now - self.slow_ms;
+        Now { wall: UnixMs(now + self.fast_ms), ..Now::on_one_clock(now) }
+    }
+
     pub fn act(&mut self, verb: &impl borsh::BorshSerialize, now: Millis) -> Option<Action> {
-        let (verb, at) =
-            (hollowmere_protocol::encode(verb).into(), Now::on_one_clock(now - self.slow_ms));
+        let (verb, at) = (hollowmere_protocol::encode(verb).into(), self.clocks(now));
         let action = match self.life_ticks {
             Some(life_ticks) => self.client.act_within(verb, life_ticks, at).ok()?,
             None => self.client.act(verb, at).ok()?,

@@ -75,7 +75,7 @@ pub async fn run(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result
                     Health::CatchingUp => "Catching up.",
                     Health::Live => "Caught up.",
                     Health::Halted => "The world has halted: no witness has a newer tick.",
-                    Health::TwoChains => anyhow::bail!(hollowmere_client::ActError::TwoChains),
+                    Health::TwoChains | Health::NotInWorld => return Ok(health.check()?),
                 }
             ),
             Event::Skipped(ticks) => {

@@ -1,25 +1,30 @@
 //! What no later run may go back behind: the chain of hand-overs, and the newest tick that was shown.
 //!
 //! Both are kept beside the citizen file, to travel with it, and in the user's folder for state, which all citizens
-//! share. Commands that run side by side write under a lock, and only ever add to what they find.
+//! share. The chain there is the libraries' [`KeptChain`], so what a command has learnt also protects the user's bots.
+//! Commands that run side by side write under a lock, and only ever add to what they find.
 
 use super::turn::{is_there, resolve};
 use crate::{chain, files};
 use anyhow::Context;
+use hollowmere_client::{KeptChain, state_folder};
 use hollowmere_protocol::{Epoch, Founding, Tick};
 use std::{
-    cell::Cell,
-    env,
+    cell::{Cell, RefCell},
     fs::{self, File},
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 pub struct Memory {
     /// The files' names less their last extension. One for each place where they are kept.
     stems: Vec<PathBuf>,
-    /// The epoch that all the saved chains reach.
+    kept: RefCell<KeptChain>,
+    /// The stem beside the citizen file, if there is one.
+    beside: Option<PathBuf>,
+    /// The epoch that the chain there reaches.
     epoch: Cell<Epoch>,
     newest: Cell<Tick>,
     has_warned: Cell<bool>,
@@ -30,16 +35,20 @@ impl Memory {
     pub fn open(
         citizen_path: &Path,
         has_citizen: bool,
-        founding: &Founding,
+        founding: &Arc<Founding>,
     ) -> anyhow::Result<Self> {
         let stem_of = |path: &Path| path.with_extension(format!("{:.8}", founding.id()));
-        let (named, beside) = (stem_of(citizen_path), stem_of(&resolve(citizen_path)));
+        let named = stem_of(citizen_path);
+        let beside = has_citizen.then(|| stem_of(&resolve(citizen_path)));
         let shared = state_folder().map(|folder| folder.join(founding.id().to_string()));
-        let stems = Vec::from_iter(has_citizen.then_some(beside).into_iter().chain(shared));
-        let (mut epochs, mut newest) = (Vec::new(), Tick(0));
+        let stems = Vec::from_iter(beside.clone().into_iter().chain(shared));
+        let (mut epoch, mut newest) = (Epoch(0), Tick(0));
         for place in [named].iter().filter(|named| !stems.contains(named)).chain(&stems) {
+            // Version 0.1.0 kept such a file in the folder for state too.
             let saved = read_chain(place, founding)?;
-            epochs.extend(stems.contains(place).then_some(saved));
+            if beside.as_ref() == Some(place) {
+                epoch = saved;
+            }
             let path = tick_path(place);
             if is_there(&path)? {
                 let shown = File::open(&path)
@@ -48,8 +57,15 @@ impl Memory {
                     newest.max(shown.with_context(|| format!("cannot read {}", path.display()))?);
             }
         }
-        let epoch = epochs.into_iter().min().unwrap_or(Epoch(0));
-        Ok(Self { stems, epoch: epoch.into(), newest: newest.into(), has_warned: false.into() })
+        let kept = KeptChain::open(founding)?.into();
+        Ok(Self {
+            stems,
+            kept,
+            beside,
+            epoch: epoch.into(),
+            newest: newest.into(),
+            has_warned: false.into(),
+        })
     }
 
     pub fn newest(&self) -> Tick {
@@ -59,7 +75,7 @@ impl Memory {
     pub fn raise(&self, tick: Tick) {
         if tick > self.newest.get() {
             self.newest.set(tick);
-            self.write(|_, file| {
+            self.write(&self.stems, |_, file| {
                 // Always of one length, so that one write replaces all of it.
                 let line = format!("{:020}\n", tick.max(read_tick(file)?).0);
                 Ok(file.write_all_at(line.as_bytes(), 0)?)
@@ -69,9 +85,10 @@ impl Memory {
 
     /// Costs nothing unless the chain has grown.
     pub fn save_chain(&self, founding: &Founding) {
+        self.kept.borrow_mut().save();
         let epoch = founding.committees.newest().epoch();
         if epoch > self.epoch.replace(epoch) {
-            self.write(|stem, _| {
+            self.write(self.beside.as_slice(), |stem, _| {
                 read_chain(stem, founding)?;
                 chain::write(&chain_path(stem), founding)
             });
@@ -86,21 +103,16 @@ impl Memory {
     }
 
     /// Looking works without a folder that can be written, and says what that costs.
-    fn write(&self, change: impl Fn(&Path, &File) -> anyhow::Result<()>) {
+    fn write(&self, stems: &[PathBuf], change: impl Fn(&Path, &File) -> anyhow::Result<()>) {
         let write = |stem: &PathBuf| change(stem, &lock(stem)?);
-        let written = Vec::from_iter(self.stems.iter().map(write));
-        if let (Some(stem), Some(Err(error))) = (self.stems.first(), written.first())
+        let written = Vec::from_iter(stems.iter().map(write));
+        if let (Some(stem), Some(Err(error))) = (stems.first(), written.first())
             && !self.has_warned.replace(true)
         {
             let stem = stem.display();
             eprintln!("Cannot write {stem}.*, so a later run may be shown older things: {error:#}");
         }
     }
-}
-
-fn state_folder() -> Option<PathBuf> {
-    let named = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
-    Some(named.or_else(|| Some(env::home_dir()?.join(".local/state")))?.join("hollowmere"))
 }
 
 fn tick_path(stem: &Path) -> PathBuf {

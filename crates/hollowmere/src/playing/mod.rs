@@ -15,7 +15,7 @@ use crate::{
 };
 use anyhow::{Context, anyhow, bail, ensure};
 use ask::{NotYet, ask};
-use hollowmere_client::{ActError, Config, Event, Follow, Health, Player, Seen};
+use hollowmere_client::{Config, Event, Follow, Health, Player, Seen};
 use hollowmere_gateway::json;
 use hollowmere_protocol::{
     Action, Fate, FateProof, Founding, Hash, Tick,
@@ -125,6 +125,7 @@ impl Args {
                 founding
             }
         };
+        let founding = Arc::new(founding);
         let memory = Memory::open(&self.citizen_file, citizen.is_some(), &founding)?;
 
         // Those that were given may be cut off, and those in the citizen file may all be gone.
@@ -144,8 +145,7 @@ impl Args {
         let remotes = Remotes::new(urls).unwrap_or(given);
         ensure!(!remotes.urls().is_empty(), "say which witness to ask, with --at URL");
         let citizen_path = self.citizen_file.clone();
-        let (founding, present) = (founding.into(), OnceCell::new());
-        Ok(Visit { founding, remotes, citizen, citizen_path, memory, present })
+        Ok(Visit { founding, remotes, citizen, citizen_path, memory, present: OnceCell::new() })
     }
 
     /// For output that may end when its reader has had enough, as `head` does.
@@ -400,7 +400,9 @@ impl Visit {
     pub async fn next(&self, player: &mut Player) -> anyhow::Result<Event> {
         let event = player.next().await;
         self.memory.save_chain(&self.founding);
-        ensure!(!matches!(event, Event::Health(Health::TwoChains)), ActError::TwoChains);
+        if let Event::Health(health) = event {
+            health.check()?;
+        }
         Ok(event)
     }
 }

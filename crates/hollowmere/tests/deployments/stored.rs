@@ -80,6 +80,11 @@ async fn the_world_that_93ed34e_left_plays_on_and_replays() {
     let replay =
         |tick: &Value| format!("hollowmere replay --from data/archive --from data/log --to {tick}");
 
+    // With no citizen file and no witness running, the chain can come only from the folder for state.
+    let look = "hollowmere look me --as nobody.json --founding ../ada/founding.json --at";
+    player.is_refused(&format!("{look} {}", operators[0].url), "no citizen file").await;
+    player.run("ls .local/state/hollowmere/*.chain/1").await;
+
     // Alone, so that nothing which fails to open can be fetched from a peer.
     for node in operators.iter_mut().chain([&mut follower]) {
         node.run(&replay(&before["tick"])).await;

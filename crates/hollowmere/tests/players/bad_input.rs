@@ -3,10 +3,10 @@
 use crate::world::{World, get, patiently, until};
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
-use hollowmere_client::{Config, Follow, Player, Socket, connect};
+use hollowmere_client::{ActError, Config, Event, Follow, Health, Player, Socket, connect};
 use hollowmere_gateway::json;
 use hollowmere_protocol::{
-    Action, Area, Fate, FateProof, Hash, Tick,
+    Action, Area, Fate, FateProof, Hash, IDS_MAX, Tick,
     account::AccountVerb,
     api::{self, Goodbye, Hello, Reason, Refusal, Reply, Request},
     decode, encode,
@@ -87,6 +87,22 @@ async fn complaint(socket: &mut Socket) -> Reply {
         if let reply @ (Reply::Refusal(_) | Reply::Goodbye(_)) = decode(&frame).unwrap() {
             return reply;
         }
+    }
+}
+
+#[tokio::test]
+async fn a_player_stops_if_what_it_follows_is_not_in_the_world() {
+    let world = World::start().await;
+    let follow = |follow| {
+        let config = Config::new(follow, Some(key()), vec![0]);
+        Player::new(world.founding.clone(), world.urls.clone(), config)
+    };
+    let event = patiently(follow(Follow::Area(Area { x: 255, y: 0 })).next()).await;
+    assert!(matches!(event, Event::Health(Health::NotInWorld)), "{event:?}");
+    // The first can never be a slot, and the second is none yet.
+    for id in [world.founding.world.citizen_slots, IDS_MAX - 1] {
+        let performed = patiently(follow(Follow::Citizen(id)).perform(say())).await;
+        assert_eq!(performed.err(), Some(ActError::NotInWorld));
     }
 }
 

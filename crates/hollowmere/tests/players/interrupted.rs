@@ -267,7 +267,7 @@ async fn nobody_comes_back_as_a_citizen_that_a_witness_made_with_their_key() {
     std::fs::write(world.folder.path().join("citizen.json"), file.to_string()).unwrap();
     let refused = world.run("hollowmere act say mine --at $URL").await.unwrap_err();
     assert!(refused.contains("may be a stranger"), "{refused}");
-    for id in [id, world.founding.world.citizen_slots] {
+    for id in [id, world.founding.world.citizen_slots, hollowmere_protocol::IDS_MAX - 1] {
         let bot = patiently(hollowmere_bot::Bot::rejoin(&world.urls[0], None, id, secret)).await;
         assert!(matches!(bot, Err(hollowmere_bot::Error::Stranger)));
     }

@@ -3,10 +3,10 @@
 use crate::world::World;
 use axum::{Router, response::Redirect};
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{net::Ipv6Addr, sync::Arc};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional},
-    net::{TcpListener, TcpStream},
+    net::{TcpListener, TcpSocket, TcpStream},
 };
 
 async fn listen() -> (TcpListener, String) {
@@ -64,6 +64,44 @@ async fn the_stream_takes_the_proxy_that_http_takes_and_says_who_calls() {
     ] {
         assert!(heads.iter().any(|it| it.contains(request) && it.contains(header)), "{heads:?}");
     }
+}
+
+#[tokio::test]
+async fn the_stream_carries_the_credentials_of_its_url_as_http_does() {
+    let world = World::start().await;
+    let (front, heads) = proxy(&world).await;
+    world.run(&format!("hollowmere watch --ticks 1 --at http://ada:p%40ss@{front}")).await.unwrap();
+    let header = "authorization: basic YWRhOnBAc3M=".to_lowercase();
+    let heads = heads.lock();
+    assert!(heads.iter().any(|it| it.contains("/v1/stream ")), "{heads:?}");
+    assert!(heads.iter().all(|it| it.contains(&header)), "{heads:?}");
+}
+
+/// The command runs with a hosts file of its own, which gives the witness an IPv6 address too.
+#[tokio::test]
+async fn the_stream_takes_ipv4_where_ipv6_is_silent() {
+    let world = World::start().await;
+    let port: u16 = world.urls[0].rsplit(':').next().unwrap().parse().unwrap();
+    let with_hosts = |command: &str| {
+        format!(
+            "printf '::1 both.test\\n127.0.0.1 both.test\\n' > hosts\n\
+             unshare --mount sh -c 'mount --bind hosts /etc/hosts && {command}'"
+        )
+    };
+    let socket =
+        TcpSocket::new_v6().and_then(|it| it.bind((Ipv6Addr::LOCALHOST, port).into()).map(|()| it));
+    let (Ok(socket), Ok(_)) = (socket, world.run(&with_hosts("true")).await) else {
+        return eprintln!("skipped: this needs root, and IPv6 on the loopback");
+    };
+    // Once its queue is full, a listener answers no call.
+    let _listener = socket.listen(0).unwrap();
+    let _filler = TcpStream::connect((Ipv6Addr::LOCALHOST, port)).await.unwrap();
+    world
+        .run("hollowmere join Ada --at $URL; sed -i 's|http://|gone://|' citizen.json")
+        .await
+        .unwrap();
+    let watch = format!("hollowmere watch --ticks 1 --at http://both.test:{port}");
+    world.run(&with_hosts(&watch)).await.unwrap();
 }
 
 #[tokio::test]

@@ -1,6 +1,8 @@
 import type { Tile } from "../../client/index.ts";
 
 const STEPS = 24;
+/** A mark reaches this share of its size below the point on which it stands, with its outline and shadow. */
+const DEPTH = 0.25;
 
 /** What lies over the map, in the page's pixels. Reading it may cost a layout, so it is not for every frame. */
 export const findCovers = (): DOMRect[] =>
@@ -13,7 +15,7 @@ export function firstClear(tip: Tile, middle: Tile, size: number, covers: DOMRec
   for (let step = 0; step <= STEPS; step++) {
     const [x, y] = [tip.x + ((middle.x - tip.x) * step) / STEPS, tip.y + ((middle.y - tip.y) * step) / STEPS];
     const hides = ({ left, right, top, bottom }: DOMRect) =>
-      x + size / 2 > left && x - size / 2 < right && y > top && y - size < bottom;
+      x + size / 2 > left && x - size / 2 < right && y + DEPTH * size > top && y - (1 - DEPTH) * size < bottom;
     if (!covers.some(hides)) return { x, y };
   }
   return tip;

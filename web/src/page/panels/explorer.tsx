@@ -44,7 +44,11 @@ function subjectOf(game: Game, kind: Link["kind"], text: string): { subject: str
     const isAction = ACTION_ID.test(subject) || SIGNED_ACTION.test(subject);
     return isAction ? { subject } : { trouble: "An action's id is 64 hex digits." };
   }
-  if (/^\d[\d,]{0,14}$/.test(text)) return { subject: text.replaceAll(",", "") };
+  if (/^\d[\d,]{0,14}$/.test(text)) {
+    const subject = text.replaceAll(",", "");
+    const isNoId = kind !== "tick" && Number(subject) > LAST_ID;
+    return isNoId ? { trouble: `There is no such id. The last is ${figure(LAST_ID)}.` } : { subject };
+  }
   if (kind === "tick") return { trouble: "A tick is a number." };
   const named = [...game.things.values()].find((thing) => thing.type === "citizen" && thing.name === text);
   return named ? { subject: `${named.id}` } : { trouble: "Nobody in sight has that name." };

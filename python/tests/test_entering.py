@@ -1,0 +1,70 @@
+"""What `join`, `rejoin` and `watch` leave behind, and what they ask of a full world."""
+
+import asyncio
+import secrets
+from dataclasses import replace
+from typing import Any
+
+import pytest
+from conftest import Dev
+from test_cheats import relay, witness_with
+from test_witnesses import story
+
+from hollowmere import Key, Lapsed, World, layouts
+
+
+@pytest.mark.parametrize("call", ["watch", "rejoin", "join", "a join that was sent"])
+@story
+async def test_a_call_that_is_cancelled_leaves_no_client_running(dev: Dev, call: str) -> None:
+    real, is_stuck = dev.url.rstrip("/"), asyncio.Event()
+    withheld = layouts.Submit.tag if call == "a join that was sent" else layouts.Hello.tag
+
+    async def pass_up(frame: bytes) -> bool:
+        if frame.startswith(withheld):
+            is_stuck.set()
+        return not frame.startswith(withheld)
+
+    async with (
+        witness_with(relay(real, pass_up, lambda _: False), real, names_others=False) as url,
+        World.open(url) as world,
+    ):
+        entering = world.watch() if call == "watch" else world.rejoin(0, Key()) if call == "rejoin" else world.join("A")
+        task = asyncio.create_task(entering)
+        await is_stuck.wait()
+        task.cancel()
+        await asyncio.wait([task])
+        assert {client.has_ended for client in world._clients} == {True}
+
+
+@story
+async def test_no_stream_is_opened_for_an_id_that_is_taken(dev: Dev, monkeypatch: pytest.MonkeyPatch) -> None:
+    real, followed = dev.url.rstrip("/"), set[layouts.Follow]()
+
+    async def pass_up(frame: bytes) -> bool:
+        if frame.startswith(layouts.Hello.tag):
+            followed.add(layouts.Hello.decode(frame).follow)
+        return True
+
+    async with World.open(real) as world:
+        taken = (await world.join("Ada")).citizen
+    async with (
+        witness_with(relay(real, pass_up, lambda _: False), real, names_others=False) as url,
+        World.open(url) as world,
+    ):
+        draws, choose = [taken] * 6, secrets.choice
+        monkeypatch.setattr(secrets, "choice", lambda of: draws.pop() if draws and type(of[0]) is int else choose(of))
+        await world.join("Bram")
+        assert not draws and followed and layouts.FollowCitizen(taken) not in followed
+
+
+@story
+async def test_rejoin_refuses_a_citizen_that_has_lapsed(dev: Dev, monkeypatch: pytest.MonkeyPatch) -> None:
+    def long_idle(record: bytes) -> Any:
+        entity, account = layouts.read_record(record)
+        return entity, account and replace(account, acted_at=-(2**40))
+
+    async with World.open(dev.url) as world:
+        ada = await world.join("Ada")
+        monkeypatch.setattr("hollowmere.world.read_record", long_idle)
+        with pytest.raises(Lapsed):
+            await world.rejoin(ada.citizen, ada.key or Key())
