@@ -15,6 +15,8 @@ export const HOLLOWMERE =
 
 export type DevWorld = Awaited<ReturnType<typeof startDevWorld>>;
 
+const textAt = async (url: string) => (await fetch(url)).text();
+
 export async function startDevWorld(...flags: string[]) {
   const folder = await mkdtemp(join(tmpdir(), "hollowmere-web-"));
   const child = spawn(HOLLOWMERE, ["dev", "--dir", join(folder, "world"), "--port", "0", ...flags], {
@@ -41,12 +43,7 @@ export async function startDevWorld(...flags: string[]) {
   /** The address is printed once any witness listens, and the order `start` waits for none. */
   async function allListen(): Promise<void> {
     for (const { url } of witnesses)
-      while (
-        !(await fetch(`${url}/v1/status`).then(
-          (answer) => answer.text(),
-          () => "",
-        ))
-      )
+      while (!(await textAt(`${url}/v1/status`).catch(() => "")))
         await setTimeout(50, undefined, { signal: failure.signal });
   }
   await allListen().catch((error) => {

@@ -83,6 +83,8 @@ pub struct Net {
     pub named: Vec<SocketAddr>,
     /// The machines behind a NAT, and the one address at which it shows and reaches each.
     pub translated: BTreeMap<usize, SocketAddr>,
+    /// Lookups get no answer while this is true.
+    pub do_lookups_hang: bool,
     path: Path,
     seed: u64,
     began_at: Instant,
@@ -105,6 +107,7 @@ impl Net {
             sent,
             named: Vec::new(),
             translated: BTreeMap::new(),
+            do_lookups_hang: false,
             path,
             seed,
             began_at,
@@ -212,7 +215,9 @@ impl Net {
     fn poll(&mut self) {
         let (at, mut packets) = (self.now, Vec::new());
         for (&by, machine) in self.machines.iter_mut().filter(|(_, it)| it.wake_at <= at) {
-            while let Some((key, _)) = machine.links.poll_lookup() {
+            while !self.do_lookups_hang
+                && let Some((key, _)) = machine.links.poll_lookup()
+            {
                 machine.links.handle_lookup(key, Ok(self.named.clone()), self.began_at + at);
             }
             let wait = machine.links.poll(self.began_at + at) - (self.began_at + at);
