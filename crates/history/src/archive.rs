@@ -2,7 +2,7 @@
 
 use crate::direct::{DirectFolder, InChunks};
 use crate::pool::Pool;
-use crate::segment::{self, CHAPTER_TICKS, Kind, SEGMENT_BYTES_MAX, Span, Stretch};
+use crate::segment::{self, CHAPTER_TICKS, Frame, Kind, SEGMENT_BYTES_MAX, Span, Stretch};
 use crate::{bucket, folder, pack::Tables, packed};
 use bytes::Bytes;
 use futures::{TryStreamExt, future::ready};
