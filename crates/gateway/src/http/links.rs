@@ -15,7 +15,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed, mpsc},
     thread,
 };
-use tokio::{runtime, sync::oneshot, time::timeout};
+use tokio::{runtime, sync::{oneshot, watch}, time::timeout};
 use tower::ServiceExt;
 
 /// What a handshake costs, in messages.
@@ -34,6 +34,8 @@ struct Service {
 pub struct LinkServer {
     service: Service,
     runtime: runtime::Handle,
+    /// The listener holds the only receiver.
+    listening: watch::Sender<()>,
     _running: oneshot::Sender<()>,
 }
 
@@ -58,12 +60,19 @@ impl Serving {
             Listener::new(socket, key, &gateway.source.founding().id())?
         };
         let service = Service { gateway, router, is_for_sentry: false };
-        runtime.spawn(service.clone().listen(listener));
-        Ok(LinkServer { service: Service { is_for_sentry: true, ..service }, runtime, _running })
+        let (listening, held) = watch::channel(());
+        runtime.spawn(service.clone().listen(listener, held));
+        let service = Service { is_for_sentry: true, ..service };
+        Ok(LinkServer { service, runtime, listening, _running })
     }
 }
 
 impl LinkServer {
+    /// Ends once no call can be taken any more, as after a panic in the listener.
+    pub async fn failed(&self) {
+        self.listening.closed().await;
+    }
+
     /// Serves a sentry that this witness has dialled, until the link closes.
     pub fn answer_sentry(&self, link: Link) {
         let service = self.service.clone();
@@ -77,7 +86,7 @@ impl LinkServer {
 }
 
 impl Service {
-    async fn listen(self, listener: Listener) {
+    async fn listen(self, listener: Listener, _held: watch::Receiver<()>) {
         while let Some(call) = listener.next_call().await {
             if let Some(visitor) = self.enter(call.address()).await {
                 tokio::spawn(self.clone().take_call(call, visitor));

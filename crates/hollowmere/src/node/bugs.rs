@@ -25,11 +25,13 @@ use rustix::io::Errno;
 /// be written.
 pub const EXIT_STATUS: i32 = 70;
 /// `EX_TEMPFAIL`.
-const SHORTAGE_EXIT_STATUS: i32 = 75;
+const PASSING_EXIT_STATUS: i32 = 75;
 
 /// These threads read what strangers send, and hold no key. A bug there costs players a connection.
 /// If it stopped the process, one player could halt the world by sending the same bytes everywhere.
-const PLAYERS_THREADS: [&str; 2] = ["gateway", "door"];
+const PLAYERS_THREADS: [&str; 3] = ["gateway", "door", "followers"];
+/// This one reads strangers' handshakes and decides no vote, but a witness cannot go on without it.
+const LINKS_THREAD: &str = "links";
 
 pub fn file_in(log_folder: &Path) -> PathBuf {
     log_folder.join("stopped-by-a-bug")
@@ -88,7 +90,11 @@ pub fn stop_at_the_first(log_folder: &Path) {
                 "the machine is short of threads, memory or open files; raise TasksMax, LimitNPROC \
                  or LimitNOFILE, or lower `threads`",
             ));
-            process::exit(SHORTAGE_EXIT_STATUS);
+            process::exit(PASSING_EXIT_STATUS);
+        }
+        if thread::current().name() == Some(LINKS_THREAD) {
+            report(Some("the links to other witnesses have failed; report this, and start again"));
+            process::exit(PASSING_EXIT_STATUS);
         }
         let _ = leave_note(&file, &text);
         report(None);
