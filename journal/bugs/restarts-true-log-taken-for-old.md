@@ -6,6 +6,6 @@
 
 **Cause.** A state is compared with the newest tick that the log shows to be final. That counted only the log's own copies of finalizations, which are written late. The engine's journal, which is synced before a tick is attested, was left out. This was found by reading.
 
-**Fix.** The cut of the journal's newest finalization counts too. If that cut had not arrived, the journal's earlier finalizations still do not count, so one such witness can still be lost until it rejoins.
+**Fix.** The cut of the journal's newest finalization counts too. So do the cuts of its earlier finalizations, since the newest one's may never have arrived.
 
-**Tests.** That test shows it only if the kill comes right after the checkpoint. No test forces that moment.
+**Tests.** That test shows it only if the kill comes right after the checkpoint. `a_true_log_reaches_a_checkpoint_although_the_cut_of_its_newest_finalization_never_came` forces that moment.

@@ -63,9 +63,10 @@ impl Known {
         self.unread.extend(is_unread.then_some(source));
     }
 
-    /// History ends with `saved`, and these results follow from final inputs.
-    pub fn handle_progress(&mut self, saved: Tick, executed: &[Header]) {
-        self.awaited.take_if(|awaited| awaited.tick <= saved || executed.contains(awaited));
+    /// History ends with `saved`. The node's `own` headers are that of its state, which may be beyond
+    /// history's end, and those that follow from final inputs.
+    pub fn handle_progress(&mut self, saved: Tick, own: &[Header]) {
+        self.awaited.take_if(|awaited| awaited.tick <= saved || own.contains(awaited));
     }
 
     /// The world has moved on with this node, so nothing that is unread can be beyond its history.
@@ -124,17 +125,17 @@ mod tests {
                 })
             };
             let headers = std::iter::successors(Some(world.founding.first_header()), next);
-            Vec::from_iter(headers.take(5).map(|header| world.certify(header)))
+            Vec::from_iter(headers.skip(1).take(4).map(|header| world.certify(header)))
         };
         let (ours, theirs) = (branch(Hash([1; 32])), branch(Hash([2; 32])));
         let fork_with = |other: &Certified| {
             let mut known = Known::default();
-            known.add_reached(ours[2].clone());
+            known.add_reached(ours[1].clone());
             known.compare(other);
             known.fork().map(|pair| pair.each_ref().map(|it| it.tick().0))
         };
         assert!(ours.iter().all(|it| fork_with(it).is_none()));
-        let forks = Vec::from_iter(theirs[1..4].iter().map(fork_with));
+        let forks = Vec::from_iter(theirs[..3].iter().map(fork_with));
         assert_eq!(forks, [Some([1, 2]), Some([2, 2]), Some([2, 3])]);
     }
 

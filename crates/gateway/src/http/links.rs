@@ -7,6 +7,7 @@ use super::BODY_BYTES_MAX;
 use crate::{Gateway, Serving, limits::PATIENCE, occupancy::Visitor, server::NICENESS};
 use axum::{Router, body::Body};
 use bytes::Bytes;
+use hollowmere_host::watch;
 use hollowmere_network::links::followers::{Call, Link, Listener, Request};
 use hollowmere_protocol::keys::SecretKey;
 use std::{
@@ -15,7 +16,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed, mpsc},
     thread,
 };
-use tokio::{runtime, sync::{oneshot, watch}, time::timeout};
+use tokio::{runtime, sync::oneshot, time::timeout};
 use tower::ServiceExt;
 
 /// What a handshake costs, in messages.
@@ -34,8 +35,8 @@ struct Service {
 pub struct LinkServer {
     service: Service,
     runtime: runtime::Handle,
-    /// The listener holds the only receiver.
-    listening: watch::Sender<()>,
+    /// The listener holds the only sender.
+    listening: watch::Receiver<()>,
     _running: oneshot::Sender<()>,
 }
 
@@ -60,7 +61,7 @@ impl Serving {
             Listener::new(socket, key, &gateway.source.founding().id())?
         };
         let service = Service { gateway, router, is_for_sentry: false };
-        let (listening, held) = watch::channel(());
+        let (held, listening) = watch::channel(());
         runtime.spawn(service.clone().listen(listener, held));
         let service = Service { is_for_sentry: true, ..service };
         Ok(LinkServer { service, runtime, listening, _running })
@@ -70,7 +71,7 @@ impl Serving {
 impl LinkServer {
     /// Ends once no call can be taken any more, as after a panic in the listener.
     pub async fn failed(&self) {
-        self.listening.closed().await;
+        let _ = self.listening.clone().changed().await;
     }
 
     /// Serves a sentry that this witness has dialled, until the link closes.
@@ -86,7 +87,7 @@ impl LinkServer {
 }
 
 impl Service {
-    async fn listen(self, listener: Listener, _held: watch::Receiver<()>) {
+    async fn listen(self, listener: Listener, _held: watch::Sender<()>) {
         while let Some(call) = listener.next_call().await {
             if let Some(visitor) = self.enter(call.address()).await {
                 tokio::spawn(self.clone().take_call(call, visitor));

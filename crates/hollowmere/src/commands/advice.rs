@@ -31,14 +31,29 @@ pub fn next_step(report: &Report) -> Option<String> {
             in_a_halt(report)
         ),
         Step::Running => in_a_halt(report),
-        Step::Gathering => format!(
-            "wait until {quorum} witnesses, not counting those left out, have run `hollowmere reopen stop`"
-        ),
-        Step::Approve => format!(
-            "once every member's operator has the same hash, run `hollowmere reopen approve {}{}`",
-            draft?.hash,
-            flags(draft?.needs)
-        ),
+        Step::Gathering => {
+            let safer = if are_logs_enough(report) {
+                "run `hollowmere reopen cancel` to go on with the present logs, or "
+            } else {
+                ""
+            };
+            format!(
+                "{safer}wait until {quorum} witnesses, not counting those left out, have run `hollowmere reopen stop`"
+            )
+        }
+        Step::Approve => {
+            let (hash, needs) = (draft?.hash, draft?.needs);
+            let may_vouch = report.status.standing == Some(Standing::Unsure) && !report.status.is_unread;
+            let safer = if needs.fork && may_vouch {
+                "run `hollowmere vouch` if you truthfully can, which lowers the risk; otherwise, "
+            } else {
+                ""
+            };
+            format!(
+                "{safer}once every member's operator has the same hash, run `hollowmere reopen approve {hash}{}`",
+                flags(needs)
+            )
+        }
         Step::Vetoed(veto @ Veto::Attested(_)) => format!(
             "{veto}: bring a witness that has that tick, or else run `hollowmere reopen stop --waive`"
         ),
@@ -85,7 +100,14 @@ fn is_halted(report: &Report) -> bool {
     }
 }
 
-fn in_a_halt(Report { status, witnesses, quorum, reopening, .. }: &Report) -> String {
+/// Whether a quorum could vote on its logs if nobody had stopped.
+fn are_logs_enough(Report { witnesses, quorum, .. }: &Report) -> bool {
+    let has_log = |row: &&WitnessRow| row.connected && row.standing >= Some(Standing::Unsure);
+    witnesses.iter().filter(has_log).count() >= *quorum
+}
+
+fn in_a_halt(report: &Report) -> String {
+    let Report { status, witnesses, quorum, reopening, .. } = report;
     let names = |is_named: &dyn Fn(&WitnessRow) -> bool| {
         Vec::from_iter(witnesses.iter().filter(|row| is_named(row)).map(|row| row.name.clone()))
     };
@@ -101,6 +123,11 @@ fn in_a_halt(Report { status, witnesses, quorum, reopening, .. }: &Report) -> St
         && at_least(Standing::Lost) + reopening.stopped.len() < *quorum
     {
         "wait, while the witnesses read their disks".into()
+    } else if at_least(Standing::Unsure) < *quorum && are_logs_enough(report) {
+        format!(
+            "ask {} to run `hollowmere reopen cancel`; if the world must be reopened all the same, run `hollowmere reopen stop`",
+            list(&reopening.stopped)
+        )
     } else if at_least(Standing::Unsure) < *quorum && absent.is_empty() {
         "too few witnesses can vote on their logs: run `hollowmere reopen stop`".into()
     } else if at_least(Standing::Unsure) < *quorum {

@@ -107,7 +107,8 @@ async fn a_key_that_came_through_a_pipe_outlasts_a_start_afresh() {
     let ada = &operators[0];
     for count in 1..3 {
         ada.run(&format!("mv data/state moved-{count}")).await;
-        let has_started = async || (ada.log().matches("afresh").count() == count).then_some(());
+        let has_started =
+            async || (ada.log().matches("program afresh").count() == count).then_some(());
         until("a start afresh", has_started).await;
         signs_on(ada).await;
     }

@@ -62,6 +62,11 @@ pub async fn stop_as_advised(world: &World, ids: impl Iterator<Item = usize>) {
     }
 }
 
+/// As soon as this witness sees that the world is halted.
+async fn stop_in_the_halt(world: &World, id: usize) {
+    until("a stop", async || step(world, id, "stop", &[]).ok()).await;
+}
+
 /// The draft that all these are advised to approve, once it `suits`.
 pub async fn agreed(world: &World, ids: &[usize], suits: impl Fn(&Draft) -> bool) -> Draft {
     until("one draft", async || {
@@ -97,9 +102,13 @@ pub async fn reopen_from(world: &World, base: Tick) {
 }
 
 /// All four have their logs, and reopen the world all the same.
-pub async fn reopen_all(world: &World) {
+pub async fn reopen_all(world: &mut World) {
+    (2..4).for_each(|id| world.kill(id));
     for id in WITNESSES {
-        step(world, id, "stop", &[]).unwrap();
+        if id >= 2 {
+            world.start(id);
+        }
+        stop_in_the_halt(world, id).await;
     }
     approve(world, "approve", &agreed(world, &[0, 1, 2, 3], |draft| draft.counted == 4).await);
     for id in WITNESSES {
@@ -257,4 +266,29 @@ async fn a_witness_whose_log_disk_is_full_stops_and_reopens() {
     for id in 0..3 {
         world.recovers(id).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_names_a_cancel_and_a_vouch_before_a_step_that_risks_a_fork() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    world.start_all().await;
+    world.kill(3);
+    stop_in_the_halt(&world, 0).await;
+    is_advised(&world, 1, "ask witness-0 to run `hollowmere reopen cancel`").await;
+    is_advised(&world, 0, "run `hollowmere reopen cancel`").await;
+    shell(&world, 0, "hollowmere reopen cancel", &[]).unwrap();
+    for id in 0..3 {
+        world.recovers(id).await;
+    }
+
+    (0..3).for_each(|id| world.kill(id));
+    world.forget_marks();
+    (0..3).for_each(|id| world.start(id));
+    stop_as_advised(&world, 0..3).await;
+    agreed(&world, &[0, 1, 2], |draft| draft.counted == 0).await;
+    for id in 0..3 {
+        is_advised(&world, id, "run `hollowmere vouch`").await;
+        world.vouch(id).await;
+    }
+    assert!(!agreed(&world, &[0, 1, 2], |draft| draft.counted == 3).await.needs.fork);
 }

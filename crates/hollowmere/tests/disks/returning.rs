@@ -57,7 +57,7 @@ async fn a_stop_on_an_empty_log_folder_does_not_condemn_the_true_log() {
 async fn nor_does_learning_of_an_earlier_reopening_there() {
     let mut world = World::found(CITIZENS, 600, 0);
     world.start_all().await;
-    reopen_all(&world).await;
+    reopen_all(&mut world).await;
     let aside = start_on_an_empty_log(&mut world).await;
     until("the reopening", async || world.nodes[0].report().await?.reopening.generation).await;
     until("its record", async || world.nodes[0].files("log/files/reopening").pop()).await;

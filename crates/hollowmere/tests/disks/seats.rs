@@ -94,7 +94,7 @@ async fn a_living_seat_changes_hands_while_a_third_is_down_and_the_absent_one_le
 async fn a_witness_that_is_down_across_a_hand_over_in_a_reopened_world_keeps_its_log() {
     let mut world = World::found(100, TICK_MS, 0);
     world.start_all().await;
-    reopen_all(&world).await;
+    reopen_all(&mut world).await;
     world.kill(3);
     let newcomer = world.add_newcomer(0);
     world.start(newcomer);

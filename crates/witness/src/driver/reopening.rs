@@ -209,7 +209,8 @@ impl<E: Runtime> Driver<E> {
             disks.keep_shown(context, shown).await?;
         }
         disks.update(|known| {
-            known.handle_progress(history.newest(), &facts.executed);
+            let own = Vec::from_iter(facts.saved.iter().chain(&facts.executed).copied());
+            known.handle_progress(history.newest(), &own);
             known.set_unread(Source::Log, history.may_hide_later_ticks());
         });
         if self.replica.has_moved_on()

@@ -27,17 +27,15 @@ impl Place {
 
     /// Only a path that is known to lead elsewhere fails. Any other error is for a read or a write to meet.
     pub fn check(&self) -> io::Result<()> {
-        let has_moved = match fs::metadata(&self.path) {
-            Ok(about) => (about.dev(), about.ino()) != self.identity,
-            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        let mut what = match fs::metadata(&self.path) {
+            Ok(about) if (about.dev(), about.ino()) != self.identity => "has been replaced".into(),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => format!("is gone: {error}"),
+            _ => return Ok(()),
         };
-        let what = match has_moved {
-            false => return Ok(()),
-            true if self.is_unmounted() => {
-                "has lost its disk; mount that again, or restart this node to go on without it"
-            }
-            true => "has been moved or replaced",
-        };
+        if self.is_unmounted() {
+            what = "has lost its disk; mount that again, or restart this node to go on without it"
+                .into();
+        }
         Err(io::Error::other(format!("the folder {} {what}", self.path.display())))
     }
 
