@@ -19,3 +19,6 @@ Followers do not reach into their archives, since one with an old state would th
 
 **Tests.** `a_world_that_lost_every_log_and_state_resumes_from_the_one_archive_that_is_left` in `crates/hollowmere/tests/disks/known.rs`, `a_reopening_resumes_from_the_ticks_that_only_one_archive_has` in `crates/lab/tests/lost_disks.rs`,
 and `a_log_of_another_branch_is_reported_and_never_joins_the_archive_under_any_name` in `crates/history/tests/history/seams.rs`.
+
+**What an independent test of the fix found.** A damaged last record counted as no record, so one flipped bit still forked the world. The archive now counts as unread then, which only a waiver ends (`crates/history/tests/history/archive.rs`).
+And a state was archived before its tick's record, so its certificate could bind a reopening to a tick that nobody could reach. Its head now waits for that record: `a_state_counts_only_once_the_archive_has_the_record_of_its_tick`.

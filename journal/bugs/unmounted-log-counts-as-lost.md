@@ -14,3 +14,6 @@ The mark holds only what binds the key: the last statement that it signed, and t
 **Cost.** Two calls of `stat` every 500 ms. The mark has a new form, and the old one is still read.
 
 **Test.** Those in `crates/hollowmere/tests/disks/returning.rs`, and in `crates/witness/src/driver/reopening/records.rs`.
+
+**What an independent test of the fix found.** A witness that was behind caught up on the wrong log, and so put later ticks into its true state folder and archive. Those then showed the true log to be old.
+A lost witness now notes how far its disks had come (`only-followed-after`). Later certificates are waited for, like shown ones, and tell nothing against a log that reaches the noted tick. The note goes when the world moves on with the witness.

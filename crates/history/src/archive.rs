@@ -66,6 +66,8 @@ pub enum ArchiveError {
     Occupied(String),
     #[error("the archive has a tick of epoch {0}, and the hand-over to that is not known")]
     UnknownEpoch(u64),
+    #[error("the archive's record of tick {0} is damaged")]
+    Damaged(Tick),
     #[error("the archive holds tick {0} of another branch, so the world has forked")]
     Fork(Tick),
     #[error(transparent)]

@@ -33,6 +33,7 @@ impl Archive {
     pub async fn newest_after(&self, after: Tick, founding: &Founding) -> Newest {
         let (archive, mut newest) = (WorldArchive::new(self, founding.id()), Newest::default());
         newest.note(self.read_chain_after(founding.committees.newest().epoch(), founding).await);
+        let mut passed_over = Vec::new();
         let chapters = newest.note(archive.chapters().await);
         for &chapter in chapters.range(after.0 / CHAPTER_TICKS..).rev() {
             let mut spans = Vec::from_iter(newest.note(archive.list(chapter).await));
@@ -42,10 +43,19 @@ impl Archive {
                 if span.last > found {
                     let read = archive.newest_in(span, found.next()..=span.last, founding).await;
                     newest.record = newest.note(read).or(newest.record.take());
+                    passed_over.push(span);
                 }
             }
             if newest.record.is_some() {
                 break;
+            }
+        }
+        // A whole record with a false certificate shows nothing, but a damaged one may have been true.
+        let found = newest.record.as_ref().map_or(after, Certified::tick);
+        for span in passed_over.into_iter().filter(|span| span.last > found) {
+            let bytes = newest.note(archive.read_frame(span, span.last).await);
+            if Frame::at(&bytes, 0, &founding.id()).is_none() {
+                newest.error.get_or_insert(ArchiveError::Damaged(span.last));
             }
         }
         for tick in newest.note(self.state_ticks(&founding.id()).await) {

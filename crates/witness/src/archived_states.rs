@@ -4,7 +4,7 @@
 //! one of every period. Any tick of a period will do, so a node that restarts just takes a later one.
 
 use crate::{Recent, SavedTick, Status};
-use hollowmere_history::{ArchiveError, History};
+use hollowmere_history::{ArchiveError, History, StateWriter};
 use hollowmere_host::{Tasks, watch};
 use hollowmere_protocol::{Founding, WitnessId};
 use hollowmere_state::Damaged;
@@ -67,13 +67,15 @@ impl Archivist {
         if newest.is_some_and(|newest| newest.0 / period_ticks == tick.0 / period_ticks) {
             return Ok(());
         }
-        let result = self.archive(&saved).await;
+        let writer = self.write_parts(&saved).await;
         // The last holder of an old world frees much.
         self.tasks.compute(move || drop(saved)).await;
-        result.inspect(|()| tracing::info!(tick = tick.0, "a certified state is in the archive"))
+        writer?.finish().await?;
+        tracing::info!(tick = tick.0, "a certified state is in the archive");
+        Ok(())
     }
 
-    async fn archive(&self, saved: &SavedTick) -> Result<(), Failure> {
+    async fn write_parts(&self, saved: &SavedTick) -> Result<StateWriter<'_>, Failure> {
         let (mut writer, mut next) = (self.history.write_state(&saved.certified), Some(0));
         while let Some(from) = next {
             // Not on idle-priority threads: reading a world takes locks that the next tick needs.
@@ -82,7 +84,7 @@ impl Archivist {
             (part, next) = self.tasks.compute(move || world.export_part(from)).await?;
             writer.push(part).await?;
         }
-        Ok(writer.finish().await?)
+        Ok(writer)
     }
 }
 

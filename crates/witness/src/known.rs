@@ -18,6 +18,8 @@ pub struct Known {
     /// A few from each source.
     certificates: BTreeMap<Tick, Certified>,
     reached: Tick,
+    /// The node wrote its later ticks while it was lost, and signed nothing.
+    pub followed_after: Option<Tick>,
     awaited: Option<Header>,
     unread: BTreeSet<Source>,
     is_settled: bool,
@@ -35,8 +37,9 @@ impl Known {
 
     /// The node itself has written this one, to its state or its archive.
     pub fn add_reached(&mut self, certified: Certified) {
-        self.reached = self.reached.max(certified.tick());
-        self.add(certified);
+        let followed_after = self.followed_after.filter(|&tick| tick < certified.tick());
+        self.reached = self.reached.max(followed_after.unwrap_or(certified.tick()));
+        if followed_after.is_some() { self.add_awaited(certified) } else { self.add(certified) }
     }
 
     /// Others have told the node of this one, so its log may be whole and still end earlier.
@@ -63,10 +66,9 @@ impl Known {
         self.unread.extend(is_unread.then_some(source));
     }
 
-    /// History ends with `saved`. The node's `own` headers are that of its state, which may be beyond
-    /// history's end, and those that follow from final inputs.
-    pub fn handle_progress(&mut self, saved: Tick, own: &[Header]) {
-        self.awaited.take_if(|awaited| awaited.tick <= saved || own.contains(awaited));
+    /// History or the state has come to `saved`, and these results follow from final inputs.
+    pub fn handle_progress(&mut self, saved: Tick, executed: &[Header]) {
+        self.awaited.take_if(|awaited| awaited.tick <= saved || executed.contains(awaited));
     }
 
     /// The world has moved on with this node, so nothing that is unread can be beyond its history.
@@ -86,7 +88,7 @@ impl Known {
         self.certificates.keys().copied()
     }
 
-    /// The newest tick in the state folder or the archive.
+    /// The newest tick in the state folder or the archive that a true log must have come to.
     pub fn reached(&self) -> Tick {
         self.reached
     }
@@ -137,6 +139,14 @@ mod tests {
         assert!(ours.iter().all(|it| fork_with(it).is_none()));
         let forks = Vec::from_iter(theirs[..3].iter().map(fork_with));
         assert_eq!(forks, [Some([1, 2]), Some([2, 2]), Some([2, 3])]);
+    }
+
+    #[test]
+    fn a_tick_that_was_only_followed_is_awaited_and_an_earlier_log_is_still_old() {
+        let world = TestCommittee::of(4);
+        let mut known = Known { followed_after: Some(Tick(5)), ..Known::default() };
+        known.add_reached(world.certify(Header { tick: Tick(9), ..world.founding.first_header() }));
+        assert_eq!((known.reached(), known.awaited()), (Tick(5), Some(Tick(9))));
     }
 
     #[test]

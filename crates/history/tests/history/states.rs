@@ -26,3 +26,19 @@ fn a_damaged_head_hides_no_earlier_state() {
         }
     });
 }
+
+#[test]
+fn a_state_counts_only_once_the_archive_has_the_record_of_its_tick() {
+    let chain = Chain::new(3, |_| 0);
+    simulate(|context| async move {
+        let (archive, founding) = (Archive::memory(), &chain.committee.founding);
+        let history = chain.open(&context, "a", &archive).await;
+        chain.append(&history, 1..=2).await;
+        let certified = chain.at(2).certificate.clone().verify(founding).unwrap();
+        history.write_state(&certified).finish().await.unwrap();
+        let newest = archive.newest_after(Tick(0), founding).await;
+        let ticks = [newest.record, newest.state].map(|it| it.map(|it| it.tick()));
+        assert_eq!(ticks, [Some(Tick(2)); 2]);
+        chain.append(&history, 3..=3).await;
+    });
+}

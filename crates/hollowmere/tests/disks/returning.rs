@@ -2,14 +2,15 @@
 //!
 //! One other witness is down in each story, so the world resumes only if the true log is trusted again.
 
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, time::SystemTime};
 
-use hollowmere::node::folder::files_under;
+use hollowmere::node::folder::{files_in, files_under};
+use hollowmere_state::{Certificates, Folder};
 use hollowmere_witness::PhaseLabel;
 
 use crate::{
     CITIZENS,
-    reopening::{is_advised, reopen_all, shell},
+    reopening::{is_advised, reaches, reopen_all, shell},
     room::Mount,
     world::{World, until},
 };
@@ -22,11 +23,19 @@ async fn resumes(world: &World) {
 
 /// Starts witness 0 on an empty log folder, and returns where the true one lies.
 async fn start_on_an_empty_log(world: &mut World) -> PathBuf {
-    [3, 0].into_iter().for_each(|id| world.kill(id));
+    // The lost witness then fetches a state that is far beyond its true log.
+    world.kill(0);
+    reaches(world, 1, world.founding.tick_at(SystemTime::now()) + 12).await;
+    world.kill(3);
     let node = &world.nodes[0];
     let aside = node.folder.join("unmounted");
     fs::rename(node.folder.join("data/log"), &aside).unwrap();
+    let (files, founding) = (files_in(&node.folder.join("data/state")), world.founding.clone());
+    let state_tick =
+        || Certificates::on(&Folder::open(&files).unwrap(), &founding).in_place.map(|it| it.tick());
+    let last = state_tick();
     world.start(0);
+    until("a checkpoint", async || (state_tick() > last).then_some(())).await;
     let is_lost =
         async || (world.nodes[0].report().await?.status.phase == PhaseLabel::Forgot).then_some(());
     until("the witness to be lost", is_lost).await;

@@ -2,6 +2,7 @@
 //!
 //! A read that fails shows nothing, not even an absence, so it is repeated until it succeeds.
 
+mod followed;
 mod notes;
 
 use super::{Error, blocking};
@@ -67,6 +68,9 @@ impl Disks {
     /// Before a witness signs. One that has no seat follows the world like a follower, and needs only
     /// the archive's hand-overs, which may give it one.
     pub async fn read_all(&self, context: &impl Runtime, has_seat: bool) -> Result<(), Error> {
+        let disk = self.config.disk.clone();
+        let followed_after = blocking(context, move || followed::read(&*disk)).await?;
+        self.update(|known| known.followed_after = followed_after);
         self.read_state(context).await?;
         self.read_archive(context, FIRST_PATIENCE, has_seat).await;
         self.read_shown(context).await?;
@@ -172,6 +176,16 @@ impl Disks {
         Ok(())
     }
 
+    /// For a witness that is lost. If the note cannot be written, its true log counts as old.
+    pub async fn note_following(&self, context: &impl Runtime) -> Result<(), Error> {
+        if let (None, reached) = self.known(|known| (known.followed_after, known.reached())) {
+            self.update(|known| known.followed_after = Some(reached));
+            let disk = self.config.disk.clone();
+            let _ = blocking(context, move || followed::write(&*disk, reached)).await?;
+        }
+        Ok(())
+    }
+
     /// The world has moved on with this witness, and history has passed every known tick.
     pub async fn settle(&self, context: &impl Runtime) -> Result<(), Error> {
         let _turn = self.turn.lock().await;
@@ -179,7 +193,8 @@ impl Disks {
         // The note goes first, or it would bring the marker back.
         notes::set_state_unknown(context, false).await.map_err(Error::Notes)?;
         let disk = self.config.disk.clone();
-        blocking(context, move || Certificates::settle(&*disk)).await??;
+        blocking(context, move || followed::remove(&*disk).and(Certificates::settle(&*disk)))
+            .await??;
         notes::remove_shown(context, &self.config).await.map_err(Error::Notes)
     }
 

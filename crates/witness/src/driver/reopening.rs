@@ -209,10 +209,13 @@ impl<E: Runtime> Driver<E> {
             disks.keep_shown(context, shown).await?;
         }
         disks.update(|known| {
-            let own = Vec::from_iter(facts.saved.iter().chain(&facts.executed).copied());
-            known.handle_progress(history.newest(), &own);
+            let state = facts.saved.map_or(Tick(0), |header| header.tick);
+            known.handle_progress(history.newest().max(state), &facts.executed);
             known.set_unread(Source::Log, history.may_hide_later_ticks());
         });
+        if self.replica.has_only_followed() {
+            disks.note_following(context).await?;
+        }
         if self.replica.has_moved_on()
             && disks.newest_tick() == history.newest()
             && !disks.known(Known::is_settled)

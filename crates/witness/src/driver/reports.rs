@@ -50,6 +50,14 @@ pub fn record(context: &impl Runtime, config: &Config, findings: &Findings, inci
     });
 }
 
+pub fn read(disk: &dyn Disk, name: &str) -> io::Result<Option<Vec<u8>>> {
+    let Some((_, length)) = disk.list()?.into_iter().find(|(it, _)| it == name) else {
+        return Ok(None);
+    };
+    let mut bytes = vec![0; length as usize];
+    disk.read(name, 0, &mut bytes).map(|()| Some(bytes))
+}
+
 pub fn write(disk: &dyn Disk, name: &str, text: &str) -> io::Result<()> {
     let new = format!("{name}.new");
     let _ = disk.remove(&new);

@@ -37,6 +37,17 @@ impl Replica {
         })
     }
 
+    /// Whether this witness is lost, and has attested nothing since its start.
+    pub fn has_only_followed(&self) -> bool {
+        let is_lost = |signer: &Signer| {
+            let ordering = signer.ordering();
+            ordering.has_read_log
+                && ordering.standing == Standing::Lost
+                && signer.newest_attested() == Tick(0)
+        };
+        !self.signers.is_empty() && self.signers.iter().all(is_lost)
+    }
+
     /// A certificate that came by another way than a peer's report.
     pub fn handle_certified(&mut self, certified: Certified) {
         self.learn(certified.tick());
