@@ -12,6 +12,8 @@ use hollowmere_network::{
 };
 use hollowmere_protocol::{Hash, Tick, WitnessId, decode, encode};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 
@@ -81,6 +83,8 @@ pub(super) struct Gather {
     /// The missing pieces that are not awaited.
     queue: BTreeSet<Piece>,
     stall: Stall,
+    /// How many pieces have come that were missing.
+    pub piece_count: Arc<AtomicU64>,
 }
 
 impl Gather {
@@ -93,6 +97,7 @@ impl Gather {
             job_count: 0,
             queue: BTreeSet::new(),
             stall: Stall::new(now),
+            piece_count: Arc::default(),
         }
     }
 
@@ -186,7 +191,8 @@ impl Gather {
         let name = flight.work.piece;
         match (piece, self.jobs.get_mut(&name.0)) {
             (Ok(bytes), Some(job)) => {
-                job.pieces[name.1] = Some(bytes);
+                let is_new = job.pieces[name.1].replace(bytes).is_none();
+                self.piece_count.fetch_add(is_new.into(), Relaxed);
                 self.queue.remove(&name);
                 self.stall.handle_progress(now);
             }

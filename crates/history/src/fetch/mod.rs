@@ -30,6 +30,7 @@ use outlines::Driver;
 use plan::Plan;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 
@@ -45,6 +46,8 @@ const LOOK_AGAIN: Duration = Duration::from_millis(100);
 pub struct Fetch<T = Arc<TickRecord>> {
     batches: mpsc::Receiver<Vec<T>>,
     batch: std::vec::IntoIter<T>,
+    tasks: Tasks,
+    piece_count: Arc<AtomicU64>,
 }
 
 impl Fetch {
@@ -73,6 +76,7 @@ impl<T: Checked> Fetch<T> {
         let (orders, receiver) = mpsc::unbounded_channel();
         let gather =
             Gather::new(peers, Hashes::Certified, ahead_max * PIECES_PER_ANSWER, tasks.now());
+        let piece_count = gather.piece_count.clone();
         let gather = gather.run(tasks.clone(), receiver);
         let form = if T::HAS_OUTCOMES { Form::OutlineAndOutcomes } else { Form::Outline };
         let driver =
@@ -85,7 +89,18 @@ impl<T: Checked> Fetch<T> {
                 () = gather => {},
             }
         });
-        Self { batches, batch: Vec::new().into_iter() }
+        Self { batches, batch: Vec::new().into_iter(), tasks: tasks.clone(), piece_count }
+    }
+
+    /// As [`Self::next`], unless no true piece has come for so long. Busy peers can take longer over a whole tick.
+    pub async fn next_unless_stalled(&mut self, patience: Duration) -> Option<T> {
+        loop {
+            let (tasks, count) = (self.tasks.clone(), self.piece_count.load(Relaxed));
+            let record = tasks.timeout(patience, self.next()).await;
+            if record.is_some() || self.piece_count.load(Relaxed) == count {
+                return record;
+            }
+        }
     }
 
     /// The next tick, verified, for however long it takes. Dropping the future loses nothing.

@@ -57,6 +57,22 @@ fn only_those_who_gave_a_false_piece_or_false_outcomes_are_blamed() {
 }
 
 #[test]
+fn a_reader_waits_for_a_slow_tick_while_its_pieces_come_and_not_for_a_withheld_one() {
+    let chain = &Chain::new(1, |_| TARGET_ACTIONS);
+    for (peer, is_expected) in [(Peer::Honest, true), (Peer::Withholds, false)] {
+        simulate(|context| async move {
+            let history = chain.open(&context, "a", &Archive::memory()).await;
+            chain.append(&history, 1..=1).await;
+            let (peers, _) = network(&context, &history, vec![peer], 2);
+            let (began, patience) = (instant(&context), Duration::from_secs(8));
+            let mut fetch: Fetch = history.fetch(&peers, Tick(1));
+            assert_eq!(fetch.next_unless_stalled(patience).await.is_some(), is_expected);
+            assert!(instant(&context) - began >= patience);
+        });
+    }
+}
+
+#[test]
 fn the_one_holder_of_a_few_pieces_is_found_among_a_third_that_withholds_them() {
     let chain = Chain::new(1, |_| 5_000);
     for holder in [0, 7, 21] {

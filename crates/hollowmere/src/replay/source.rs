@@ -25,7 +25,7 @@ use crate::{
 };
 
 const STATUS_TIME_MAX: Duration = Duration::from_secs(5);
-const TICK_TIME_MAX: Duration = Duration::from_secs(30);
+const STALL_MAX: Duration = Duration::from_secs(30);
 
 /// Every call blocks, so keep it off the threads of an async runtime.
 pub struct Source {
@@ -200,8 +200,10 @@ impl Cursor {
                 Ok(Some(Arc::new(record)))
             }
             Self::Peers(fetch) => {
-                let record = timeout(TICK_TIME_MAX, fetch.next()).await;
-                record.map(Some).map_err(|_| anyhow!("no witness gave a true copy of tick {tick}"))
+                let record = fetch.next_unless_stalled(STALL_MAX).await;
+                record
+                    .map(Some)
+                    .ok_or_else(|| anyhow!("no witness gave a true copy of tick {tick}"))
             }
         }
     }
