@@ -15,6 +15,7 @@ Remembering each segment's stamp would have been cheaper. But rot changes no sta
 | What was removed | On which earlier look | Now |
 | --- | --- | --- |
 | A segment, when its chapter is packed | a pack that the pass had written minutes before | a new listing must show the packs unchanged |
+| A damaged segment, once it is mended | segments that were written before a long wait for peers | a new listing must show all its ticks in other segments |
 | A whole chapter or a spare fragment of shared history | pledges up to a day old, and a rehearsal of any age | the seat lists its own fragment anew, and gathers a stripe from the seats |
 | A whole chapter at a full archive | its note, read once at the start | [the note is read in every round](full-archive-forgotten.md) |
 

@@ -8,6 +8,14 @@ use std::ops::Range;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Ranges(BTreeMap<Tick, Tick>);
 
+impl FromIterator<Range<Tick>> for Ranges {
+    fn from_iter<I: IntoIterator<Item = Range<Tick>>>(ranges: I) -> Self {
+        let mut all = Self::default();
+        ranges.into_iter().for_each(|range| all.insert(range));
+        all
+    }
+}
+
 impl Ranges {
     pub fn insert(&mut self, Range { mut start, mut end }: Range<Tick>) {
         while let Some((&other_start, &other_end)) = self.0.range(..=end).next_back()

@@ -103,6 +103,31 @@ fn a_segment_goes_only_while_the_pack_with_its_ticks_is_there() {
     });
 }
 
+#[test]
+fn a_damaged_segment_goes_only_while_those_that_replace_it_are_there() {
+    let chain = Chain::new(150, |_| 10);
+    simulate(|context| async move {
+        let (archive, peer) =
+            (Archive::memory(), chain.open(&context, "peer", &Archive::memory()).await);
+        chain.append(&peer, 30..=150).await;
+        chain.write_plain(&archive, 1..=149).await;
+        let damaged = segments(&archive).await.remove(0);
+        edit(&archive, &damaged, |bytes| bytes.truncate(bytes.len() / 2)).await;
+        let config = Config { mend_bytes_per_s: 5_000, ..chain.config("a", &archive) };
+        let history = History::open(context.child("history"), config).await.unwrap();
+        chain.append(&history, 150..=150).await;
+        history.mend_from(&peers_of(&[peer]));
+        assert_eq!(chain.absent(&history, 149..=149).await, [149]);
+        seconds(&context, 30).await;
+        let written = segments(&archive).await;
+        assert!(written[1..].contains(&damaged), "the mending is not under way: {written:?}");
+        archive.store().delete(&written[0]).await.unwrap();
+        seconds(&context, 600).await;
+        assert_eq!(chain.absent(&history, 1..=150).await, NONE);
+        assert!(!segments(&archive).await.contains(&damaged));
+    });
+}
+
 /// The first file of a log that holds these ticks.
 async fn file_of(context: &Context, chain: &Arc<Chain>, ticks: RangeInclusive<u64>) -> Vec<u8> {
     let (chain, archive) = (chain.clone(), Archive::memory());
