@@ -65,6 +65,7 @@ pub use execute::{Execute, ExecuteError, Executed, Executor, this_program};
 pub use fault::{Fault, is_panic_of_rules};
 pub use first::{Origin, found};
 pub use instability::{Instability, UnstableAction, UnstableField, Writes};
+pub use load::discard;
 pub use pace::Pace;
 pub use pages::{Damaged, NewPages, PageName};
 pub use play::{Play, call};

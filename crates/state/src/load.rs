@@ -31,6 +31,20 @@ struct Block {
     lacks_pages: bool,
 }
 
+/// Removes a state that can be computed again, and no other file.
+pub fn discard(disk: &dyn crate::Disk) -> io::Result<()> {
+    let is_own = |name: &String| {
+        [PAGE_FILE, UNFINISHED].contains(&name.as_str()) || checkpoint::file_number(name).is_some()
+    };
+    disk.list()?
+        .into_iter()
+        .map(|(name, _)| name)
+        .filter(is_own)
+        .try_for_each(|it| disk.remove(&it))?;
+    // A listing syncs the names.
+    disk.list().map(drop)
+}
+
 pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded> {
     let disk = &*file.disk;
     let mut files = BTreeMap::new();

@@ -153,7 +153,7 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Whatever lies in the state's folder may be deleted.
+/// The state's folder is a cache, which people remove without a look.
 fn refuse_others_in(replayed: &Path, args: &Args) -> anyhow::Result<()> {
     let Ok(replayed) = replayed.canonicalize() else { return Ok(()) };
     let named = args.from.iter().map(Path::new).chain(args.export.as_deref());

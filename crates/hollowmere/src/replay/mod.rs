@@ -61,8 +61,7 @@ pub struct Differs {
 }
 
 impl Replay {
-    /// Goes on from the checkpoint in `folder`, or else makes the first state there. The folder is
-    /// the replay's own: whatever else lies in it may be deleted.
+    /// Goes on from the checkpoint in `folder`, or else makes the first state there.
     pub fn open(
         founding: &Arc<Founding>,
         game: &'static dyn hollowmere_game::Game,
@@ -77,7 +76,7 @@ impl Replay {
         }
         if let Opened::Scrap(_) = opened.1 {
             drop(opened);
-            std::fs::remove_dir_all(folder)?;
+            state::discard(&*disk()?)?;
             let first = (founding.first_context(), state::Origin::Recorded(founding.first_state));
             state::found(game, first, Some(disk()?), threads, progress)
                 .with_context(|| format!("cannot write the first state to {}", folder.display()))?;

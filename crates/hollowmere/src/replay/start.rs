@@ -50,7 +50,7 @@ pub fn prepare(
         states.sort_by_key(|(state, _)| state.certified.tick());
         let Some((state, try_count)) = states.pop() else { break };
         let header = state.certified.header;
-        fs::remove_dir_all(folder)?;
+        hollowmere_state::discard(&Folder::open(folder)?)?;
         // Before the state, so that no later run takes it for one that was replayed.
         fs::write(&note, encode(&header))?;
         [&note, &folder.with_file_name("")]
@@ -70,7 +70,7 @@ pub fn prepare(
         }
     }
     if note.try_exists()? {
-        fs::remove_dir_all(folder)?;
+        hollowmere_state::discard(&Folder::open(folder)?)?;
         fs::remove_file(note)?;
     }
     Ok(None)

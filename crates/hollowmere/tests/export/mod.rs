@@ -119,6 +119,14 @@ fn a_replay_keeps_no_state_that_is_ahead_of_its_export() {
 }
 
 #[test]
+fn a_replay_deletes_no_other_file_in_the_place_of_its_state() {
+    let case = Case::new(None);
+    case.archive("replayed/archive", 1..=20);
+    case.expect("replay --from whole --work .", true, &case.hash(20));
+    case.expect("replay --from replayed/archive", true, &case.hash(20));
+}
+
+#[test]
 fn a_replay_deletes_no_export_or_source_in_the_place_of_its_state() {
     let case = Case::new(None);
     case.expect("replay --from whole --export out", true, "Replayed 20");
