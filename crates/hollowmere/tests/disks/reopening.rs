@@ -272,8 +272,9 @@ async fn a_witness_whose_log_disk_is_full_stops_and_reopens() {
 async fn status_names_a_cancel_and_a_vouch_before_a_step_that_risks_a_fork() {
     let mut world = World::found(CITIZENS, 600, 0);
     world.start_all().await;
-    world.kill(3);
+    (2..4).for_each(|id| world.kill(id));
     stop_in_the_halt(&world, 0).await;
+    world.start(2);
     is_advised(&world, 1, "ask witness-0 to run `hollowmere reopen cancel`").await;
     is_advised(&world, 0, "run `hollowmere reopen cancel`").await;
     shell(&world, 0, "hollowmere reopen cancel", &[]).unwrap();
