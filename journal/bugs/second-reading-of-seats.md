@@ -15,6 +15,6 @@ Three features were written side by side, and each changed what the others assum
 | The slack of shared history is checked when a vote for a removal is cast, and the vote stands for 30 days. | [Fixed](removal-to-dead-seats.md). |
 | Gateways and links size their budgets at the start, for the number of seats then. | **Open.** |
 | Two of the lab's excuses, for early ticks and forgotten votes, use the founders' bounds. They are too lenient in a resized world. | **Open.** |
-| The libraries accept any id that could become a slot, where they refused all beyond the founding record's. Only the command line asks the chain. | **Open.** |
+| The libraries accept any id that could become a slot, where they refused all beyond the founding record's. Only the command line asks the chain. | [Fixed](ids-that-are-no-slot.md). |
 
 The compiler found every use of the founders' quorum, since those methods were removed. It could not find `witnesses.len()`, nor a seat's number that was kept across an epoch. A seat that carries its epoch in its type would have prevented two of these.

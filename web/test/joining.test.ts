@@ -50,10 +50,10 @@ test("no stream is opened for an id that is taken, since each would wait through
   const world = await World.open(dev.url, dev.id);
   const ada = await world.join("Ada", { drawn: world.founding.record.world.citizens });
   ada.close();
-  const play = vi.spyOn(world, "play");
+  const [play, key] = [vi.spyOn(world, "play"), new Key()];
   // The first draw is then the first common slot.
   vi.spyOn(crypto, "getRandomValues").mockImplementationOnce((array) => array);
-  (await world.join("Bram")).close();
+  (await world.join("Bram", { key })).close();
   expect(play.mock.calls.map(([id]) => id)).not.toContain(world.founding.record.world.citizens);
 });
 

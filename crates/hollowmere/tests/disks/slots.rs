@@ -59,13 +59,17 @@ async fn a_newcomer_opens_no_stream_for_an_id_that_is_taken() {
             futures::stream::repeat(()).then(async |()| listener.accept().await.unwrap().0);
         streams.for_each_concurrent(None, async |it| _ = relay(it, &url, &noted).await).await
     });
+    let mut taken = Vec::new();
     // The last draws among seven that are taken, and so gives up once in 10^10 runs.
     for newcomer in 0..VACANT as u8 - 2 {
         let key = SecretKey::from_seed(&[newcomer; 32]);
         let joined = join(world.founding.clone(), addresses.clone(), &key, "Ada", |_| Ok(()));
         let own = Follow::Citizen(joined.await.unwrap().join.citizen);
         let followed = std::mem::take(&mut *followed.lock());
-        assert!(followed.iter().all(|it| *it == own), "{followed:?}");
+        // A join that expires on a busy machine draws again, so other vacant ids may be among them.
+        assert!(followed.contains(&own), "{followed:?}");
+        assert!(!followed.iter().any(|it| taken.contains(it)), "{followed:?}");
+        taken.push(own);
     }
 }
 
