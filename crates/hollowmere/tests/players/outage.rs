@@ -5,15 +5,36 @@ use futures::StreamExt;
 use serde_json::Value;
 use std::fs;
 use tokio::{
-    io::copy_bidirectional,
+    io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
 };
+
+/// A witness's status names the others, to which the command would move instead of waiting.
+async fn hide_urls(
+    mut from: impl AsyncRead + Unpin,
+    mut to: impl AsyncWrite + Unpin,
+) -> io::Result<()> {
+    let mut bytes = vec![0; 1 << 16];
+    while let length @ 1.. = from.read(&mut bytes).await? {
+        for at in 0..length {
+            if bytes[at..length].starts_with(b"http://") {
+                bytes[at..at + 4].copy_from_slice(b"gone");
+            }
+        }
+        to.write_all(&bytes[..length]).await?;
+    }
+    Ok(())
+}
 
 /// Passes connections on to the first witness. They end when this is dropped.
 async fn relay(listener: &TcpListener, world: &World) -> ! {
     let pass_on = async |mut player: TcpStream| {
         let mut witness = TcpStream::connect(&world.urls[0]["http://".len()..]).await.unwrap();
-        let _ = copy_bidirectional(&mut player, &mut witness).await;
+        let ((mut asked, told), (answers, mut asking)) = (player.split(), witness.split());
+        tokio::select! {
+            _ = io::copy(&mut asked, &mut asking) => {}
+            _ = hide_urls(answers, told) => {}
+        }
     };
     let players = futures::stream::repeat(()).then(async |()| listener.accept().await.unwrap().0);
     players.for_each_concurrent(None, pass_on).await;
