@@ -16,7 +16,10 @@ use bytes::Bytes;
 use commonware_consensus::Viewable;
 use hollowmere_host::time::WallClock;
 use hollowmere_network::{Channel, Outbox, To, envelope};
-use hollowmere_ordering::engine::{Vote, decode_vote};
+use hollowmere_ordering::{
+    cuts::Cut,
+    engine::{Vote, decode_vote},
+};
 use hollowmere_protocol::{Epoch, Hash, decode, decode_first};
 use hollowmere_witness::message::{Message, Report};
 use parking_lot::Mutex;
@@ -89,8 +92,12 @@ pub struct Tap<C> {
     inner: Arc<dyn Outbox>,
     faults: Faults,
     report: Box<dyn Fn(Signed) + Send + Sync>,
+    proposals: Option<Proposals>,
     recent: Mutex<VecDeque<(Epoch, Option<Hash>, Statement)>>,
 }
+
+/// Is told of each cut that a witness proposes.
+pub type Proposals = Box<dyn Fn(&Cut) + Send + Sync>;
 
 type Statement = (Kind, u64, Hash);
 
@@ -104,7 +111,11 @@ impl<C: WallClock + Send + Sync + 'static> Tap<C> {
         faults: Faults,
         report: Box<dyn Fn(Signed) + Send + Sync>,
     ) -> Self {
-        Self { clock, inner, faults, report, recent: Mutex::default() }
+        Self { clock, inner, faults, report, proposals: None, recent: Mutex::default() }
+    }
+
+    pub fn with_proposals(self, proposals: Option<Proposals>) -> Self {
+        Self { proposals, ..self }
     }
 }
 
@@ -117,6 +128,11 @@ impl<C: WallClock + Send + Sync + 'static> Outbox for Tap<C> {
         let (epoch, contents) = envelope::open(message.clone());
         let epoch = if channel == Channel::Votes { epoch } else { Epoch(0) };
         let generation = self.faults.generation().filter(|_| channel == Channel::Votes);
+        if let Some(report) = self.proposals.as_ref().filter(|_| channel == Channel::Cuts)
+            && let Ok(hollowmere_ordering::message::Message::Proposal(proposal)) = decode(&contents)
+        {
+            report(&proposal.cut);
+        }
         for statement @ (kind, number, digest) in statements(channel, &contents) {
             let mut recent = self.recent.lock();
             if !recent.contains(&(epoch, generation, statement)) {

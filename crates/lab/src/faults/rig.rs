@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     cheats::Cheaters,
-    tap::{Signed, Tap},
+    tap::{Proposals, Signed, Tap},
     workload::Network,
 };
 
@@ -20,6 +20,7 @@ pub struct Rig {
     pub network: Network,
     /// Is told of each vote, preview and attestation before it leaves.
     pub tap: Box<dyn Fn(Signed) + Send + Sync>,
+    pub proposals: Option<Proposals>,
     /// See [`FaultyDisk::new`].
     pub wait: fn(Duration),
     pub may_cheat: bool,
@@ -43,6 +44,7 @@ impl Rig {
             faults,
             network,
             tap,
+            proposals,
             wait,
             may_cheat,
             has_successions,
@@ -58,8 +60,8 @@ impl Rig {
         if let Role::Witness { outbox, .. } = &mut config.role {
             let links =
                 FaultyOutbox::new(context.child("out"), outbox.clone(), &network, faults.clone());
-            *outbox =
-                Arc::new(Tap::new(context.child("tap"), Arc::new(links), faults.clone(), tap));
+            let tap = Tap::new(context.child("tap"), Arc::new(links), faults.clone(), tap);
+            *outbox = Arc::new(tap.with_proposals(proposals));
         }
         config.disk = Arc::new(FaultyDisk::new(config.disk, faults.clone(), wait)?);
         let archive = &mut config.history.archive;

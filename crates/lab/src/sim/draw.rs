@@ -95,6 +95,9 @@ struct Draw {
 }
 
 pub fn draw(seed: u64) -> String {
+    if seed >= super::FIRST_WITH_FOLDERS {
+        return super::folders::draw(seed);
+    }
     if seed >= super::FIRST_WITH_SIZES {
         return super::sizes::draw(seed);
     }

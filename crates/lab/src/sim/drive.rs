@@ -16,12 +16,13 @@ use commonware_runtime::{Runner, deterministic};
 use futures::{FutureExt, TryStreamExt};
 use hollowmere_history::Archive;
 use hollowmere_protocol::keys::WitnessKey;
+use hollowmere_witness::reopening::Source;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, memory::InMemory};
 use parking_lot::Mutex;
 use rand::{Rng, RngExt};
 
 use super::process::{Life, Pace, Process};
-use crate::faults::flips;
+use crate::{faults::flips, workload};
 
 const SECTOR_BYTES: usize = 4096;
 
@@ -87,6 +88,12 @@ impl Image {
             sector[..part.len()].copy_from_slice(part);
             (at, bytes) = (at + part.len(), rest);
         }
+    }
+
+    fn bytes(&self) -> Vec<u8> {
+        let mut bytes = vec![0; self.length];
+        self.read(0, &mut bytes).expect("that is its length");
+        bytes
     }
 
     fn flip(&mut self, offset: u64, mask: u8) {
@@ -168,20 +175,38 @@ impl Drive {
 
     /// Whether these bytes stand somewhere in this part of the log, and would survive a loss of power.
     pub fn has_synced(&self, partition: &str, wanted: &[u8]) -> bool {
-        self.log.lock().get(partition).into_iter().flat_map(Folder::values).any(|file| {
-            let synced = &file.lock().synced;
-            let mut bytes = vec![0; synced.length];
-            synced.read(0, &mut bytes).is_some()
-                && bytes.windows(wanted.len()).any(|it| it == wanted)
-        })
+        self.log
+            .lock()
+            .get(partition)
+            .into_iter()
+            .flat_map(Folder::values)
+            .any(|file| file.lock().synced.bytes().windows(wanted.len()).any(|it| it == wanted))
     }
 
     pub fn has_archived(&self, wanted: &[u8]) -> bool {
-        let segments: Vec<ObjectMeta> = at_once(self.archive.list(None).try_collect());
-        segments.iter().any(|segment| {
-            let bytes = at_once(at_once(self.archive.get(&segment.location)).bytes());
-            bytes.windows(wanted.len()).any(|it| it == wanted)
-        })
+        self.archived().any(|bytes| bytes.windows(wanted.len()).any(|it| it == wanted))
+    }
+
+    fn archived(&self) -> impl Iterator<Item = bytes::Bytes> {
+        let files: Vec<ObjectMeta> = at_once(self.archive.list(None).try_collect());
+        files.into_iter().map(|it| at_once(at_once(self.archive.get(&it.location)).bytes()))
+    }
+
+    /// Every file of each folder, as a process would read it.
+    pub fn contents(&self) -> [(Source, Vec<Vec<u8>>); 3] {
+        let [state, log] =
+            self.files().map(|files| files.iter().map(|it| it.lock().now.bytes()).collect());
+        let archive = self.archived().map(Vec::from).collect();
+        [(Source::State, state), (Source::Log, log), (Source::Archive, archive)]
+    }
+
+    /// This drive with one folder of another.
+    pub fn with_folder(&self, folder: workload::Folder, other: Self) -> Self {
+        match folder {
+            workload::Folder::Log => Self { log: other.log, ..self.remount() },
+            workload::Folder::State => Self { state: other.state, ..self.remount() },
+            workload::Folder::Archive => Self { archive: other.archive, ..self.remount() },
+        }
     }
 
     pub fn lose_power(&self, rng: &mut impl Rng) {

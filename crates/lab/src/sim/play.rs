@@ -59,6 +59,8 @@ pub struct Played {
     pub observers: Vec<Record>,
     pub faults: FaultLog,
     pub signed: Vec<Signed>,
+    /// What honest witnesses signed against certificates that they held.
+    pub signed_against_held: Vec<String>,
     pub inside: Inside,
     pub knocks: Vec<Knock>,
     /// Of the logs alone.
@@ -211,6 +213,11 @@ impl Director {
         self.gather_chain();
         let Self { context, stage, machines, chain, schedule, leaders, usage, knocks, .. } = self;
         let drives = machines.into_values().map(|machine| machine.into_drive(&stage)).collect();
+        let is_honest = |machine| {
+            !schedule.log().faults_of(machine).any(|it| matches!(it.harm, Harm::Byzantine { .. }))
+        };
+        let signed = stage.take_signed();
+        let signed_against_held = stage.holdings.lock().breaches(&chain, &signed, is_honest);
         let history = read_history(&context, &stage, &Arc::new(chain), drives).await;
         let excuses = stage.excuses.lock().clone();
         Played {
@@ -220,7 +227,8 @@ impl Director {
             knocks: knocks.made,
             usage,
             faults: schedule.log().clone(),
-            signed: stage.take_signed(),
+            signed,
+            signed_against_held,
             history,
             leaders,
             length_ms: now - FOUNDED_MS,

@@ -12,7 +12,8 @@ use rand::{
 };
 
 /// A wipe's allowance, and as long again in which ticks must be on time.
-const CALM_MS: u64 = 40_000;
+pub(super) const CALM_MS: u64 = 40_000;
+pub(super) const STOPS: [&str; 3] = ["'kill'", "'pause'", "'power_loss'"];
 
 pub fn draw(seed: u64) -> String {
     let stream = blake3::derive_key("hollowmere/lab/restores", &seed.to_le_bytes());
@@ -49,14 +50,10 @@ fn wave(rng: &mut Xoshiro256PlusPlus, witnesses: usize, parting_ms: u64, text: &
     let apart_ms = rng.random_range(300..6_000);
     let (at_ms, mut mended_ms) = (parting_ms + apart_ms, 0_u64);
     let mut add = |at_ms: u64, for_ms: u64, harm: &str, ids: &[usize]| {
-        let (at_s, for_s) = (seconds(at_ms), seconds(for_ms));
-        let who = format!("who = {{ ids = {ids:?} }}");
-        let _ = writeln!(text, "  {{ at_s = {at_s}, for_s = {for_s}, do = {harm}, {who} }},");
-        mended_ms = mended_ms.max(at_ms + for_ms);
+        mended_ms = mended_ms.max(write_fault(text, at_ms, for_ms, harm, ids));
     };
-    let stops = ["'kill'", "'pause'", "'power_loss'"];
     for &id in stale {
-        add(parting_ms, apart_ms + 1_000, pick(rng, &stops), &[id]);
+        add(parting_ms, apart_ms + 1_000, pick(rng, &STOPS), &[id]);
     }
     let are_all_images: bool = rng.random();
     for &id in forgetful {
@@ -71,13 +68,27 @@ fn wave(rng: &mut Xoshiro256PlusPlus, witnesses: usize, parting_ms: u64, text: &
     }
     for &id in holders {
         if rng.random_ratio(2, 3) {
-            add(at_ms, rng.random_range(500..12_000), pick(rng, &stops), &[id]);
+            add(at_ms, rng.random_range(500..12_000), pick(rng, &STOPS), &[id]);
         }
     }
     mended_ms
 }
 
-fn pick<T: Copy>(rng: &mut Xoshiro256PlusPlus, choices: &[T]) -> T {
+/// Returns when the fault ends.
+pub(super) fn write_fault(
+    text: &mut String,
+    at_ms: u64,
+    for_ms: u64,
+    harm: &str,
+    ids: &[usize],
+) -> u64 {
+    let (at_s, for_s) = (seconds(at_ms), seconds(for_ms));
+    let who = format!("who = {{ ids = {ids:?} }}");
+    let _ = writeln!(text, "  {{ at_s = {at_s}, for_s = {for_s}, do = {harm}, {who} }},");
+    at_ms + for_ms
+}
+
+pub(super) fn pick<T: Copy>(rng: &mut Xoshiro256PlusPlus, choices: &[T]) -> T {
     *choices.choose(rng).expect("there is a choice")
 }
 

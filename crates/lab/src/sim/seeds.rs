@@ -51,10 +51,17 @@ pub fn judge(played: &Played) -> Result<Judged> {
         replayed: true,
     })?;
 
+    let against_held = played.signed_against_held.first().map(|it| format!("Held: {it}"));
+    if plan.workload.simulator.may_fork {
+        let panic = inside.panics.first().map(|panic| format!("Panic: {panic}"));
+        let failures = against_held.into_iter().chain(panic).collect();
+        return Ok(Judged { report, failures, close_calls: Vec::new() });
+    }
     let may_halt = Health::new(&plan.workload, faults).may_halt_for_good();
     if may_halt && (history.len() as u64) < plan.tick_at(plan.end_ms()).0 {
         report.excuses.grant(Excuse::HaltedWithoutASafeReopening);
-        let failures = breaches_in_a_halt(played, &report);
+        let failures =
+            against_held.into_iter().chain(breaches_in_a_halt(played, &report)).collect();
         return Ok(Judged { report, failures, close_calls: Vec::new() });
     }
 
@@ -79,6 +86,7 @@ pub fn judge(played: &Played) -> Result<Judged> {
             failures.push(format!("{promise:?}, {} times: {}", breaches.count, breaches.first[0]));
         }
     }
+    failures.extend(against_held);
     failures.extend(report.panics.first().map(|panic| format!("Panic: {panic}")));
     failures.extend(report.growths.first().map(|growth| format!("Growing: {growth}")));
     failures.extend(knocks::unanswered(played).pop());

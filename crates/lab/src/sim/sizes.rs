@@ -12,7 +12,7 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 
-/// Every seed from this one on changes its size, and no earlier seed does.
+/// Every seed from this one up to [`super::FIRST_WITH_FOLDERS`] changes its size, and no other seed does.
 pub const FIRST_WITH_SIZES: u64 = 1_000_000_000;
 /// From one change's first tick to the next one's, if nothing is in the way: 232 ticks.
 const STEP_S: f64 = 139.2;

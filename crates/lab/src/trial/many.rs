@@ -131,7 +131,7 @@ pub struct Gather {
 
 impl Prepare {
     pub fn run(&self) -> Result<()> {
-        let (workload, began) = (Workload::read(&self.workload)?, Instant::now());
+        let (workload, began) = (Workload::read_for_a_trial(&self.workload)?, Instant::now());
         ensure!(workload.follower.is_none(), "only `trial` runs a [follower]");
         let folders = Folders::under(&self.work, &self.work);
         let _ = fs::remove_file(self.work.join(ROOTS));

@@ -71,7 +71,7 @@ pub struct Args {
 
 /// Returns whether every promise was kept.
 pub fn run(args: &Args) -> Result<bool> {
-    let mut workload = Workload::read(&args.workload)?;
+    let mut workload = Workload::read_for_a_trial(&args.workload)?;
     workload.world.tick_work = args.tick_work.or(workload.world.tick_work);
     begin_run(&args.out, &fs::read(&args.workload)?)?;
     let commit = commit();

@@ -183,6 +183,7 @@ pub fn run(args: Args) -> Result<()> {
             network,
             tap,
             wait: thread::sleep,
+            proposals: None,
             may_cheat: cheats::are_in(&workload),
             has_successions: workload.has_successions(),
             stuffers_citizens: workload.stuffers_citizens(),
