@@ -7,4 +7,4 @@
 **Harm.** That witness previewed again with unstable rules.
 
 **Fix.** A finding waits in memory that outlasts a run, and is tried every 5 s. No run begins until it is written.
-If the process is killed while its disk still refuses, there is nowhere left to keep it. That is a wiped state folder, which the inquiry after a long halt guards.
+A kill meanwhile still lost it, [until the log folder kept a copy](findings-had-one-copy.md).

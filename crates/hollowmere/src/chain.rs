@@ -47,6 +47,12 @@ pub fn learn_json(founding: &Founding, chain: &[json::Handover]) -> anyhow::Resu
     Ok(learn(founding, proofs.map_err(|_| HandoverError::Invalid)?)?)
 }
 
+/// Takes the hand-overs that `verify --save` encloses with a tick, if there are any.
+pub fn verify_enclosed(founding: &Founding, tick: &serde_json::Value) -> anyhow::Result<()> {
+    let Some(chain) = tick.get("handovers") else { return Ok(()) };
+    verify_json(founding, &serde_json::from_value::<Vec<_>>(chain.clone())?)
+}
+
 /// Like [`learn_json`], for a file that people read: they would take its other fields for verified too.
 pub fn verify_json(founding: &Founding, chain: &[json::Handover]) -> anyhow::Result<()> {
     learn_json(founding, chain)?;

@@ -314,3 +314,10 @@ fn the_labs_operators_reopen_a_world_that_loses_two_of_four_logs_in_a_notice() {
 fn no_player_stays_behind_after_a_halt_in_the_notice_of_a_growth() {
     assert_no_seed_fails_with("ticks behind", "seed-1128177334", 16);
 }
+
+/// Known issue: see `journal/bugs/kills-put-a-reopening-off.md`.
+#[test]
+#[should_panic(expected = "overdue: true")]
+fn a_restored_witness_signs_within_its_allowance_although_kills_put_the_reopening_off() {
+    play("kills-put-a-reopening-off");
+}

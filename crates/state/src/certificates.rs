@@ -19,6 +19,8 @@ pub struct Certificates {
     pub set_aside: Vec<Certified>,
     /// Why the folder may hold, or may have held, a later one.
     pub unknown: Option<String>,
+    /// While `unknown`: no unmarked folder whose checkpoints all have lower numbers can end that.
+    pub unread_number: u64,
     pub is_marked: bool,
     /// Whether the state in use has a later checkpoint than `in_place` that could not be read.
     pub(crate) is_unread: bool,
@@ -38,6 +40,8 @@ impl Certificates {
             }
         };
         let mut all = Self::under("", disk, &files, founding);
+        let numbers = files.iter().filter_map(|(name, _)| checkpoint::file_number(name));
+        all.unread_number = numbers.max().unwrap_or(0);
         for (prefix, is_marked) in aside::prefixes(&files) {
             let Self { in_place, unknown, .. } = Self::under(&prefix, disk, &files, founding);
             let gone = || in_place.is_none().then(|| format!("{prefix}* has no certificate"));
@@ -45,18 +49,22 @@ impl Certificates {
             all.is_marked |= is_marked;
             all.set_aside.extend(in_place);
         }
+        if all.is_marked {
+            all.unread_number = u64::MAX;
+        }
         all
     }
 
-    /// The same for a node that is about to write to the folder. `was_unknown` is what an earlier look
-    /// found, so a folder without any state has lost the one that could not be read then.
+    /// The same for a node that is about to write to the folder. `was_unknown` is the `unread_number` of
+    /// an earlier look, so a folder with no state, or an older one, has lost what could not be read then.
     pub fn before_writing(
         disk: &dyn Disk,
         founding: &Founding,
-        was_unknown: bool,
+        was_unknown: Option<u64>,
     ) -> io::Result<Self> {
         let found = Self::on(disk, founding);
-        let is_gone = was_unknown && found.in_place.is_none();
+        let is_gone = was_unknown
+            .is_some_and(|number| found.in_place.is_none() || found.unread_number < number);
         if found.is_marked || found.is_unread || !(found.is_damaged || is_gone) {
             return Ok(found);
         }

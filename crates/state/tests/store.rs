@@ -430,7 +430,7 @@ fn a_state_that_is_set_aside_stays_unknown_until_it_is_read_or_settled() {
     Store::open(failing.clone(), &founding, &Threads::ONE).unwrap().0.set_aside().unwrap();
     assert!(Certificates::on(&*failing, &founding).unknown.is_some());
 
-    let read = Certificates::before_writing(&*disk, &founding, true).unwrap();
+    let read = Certificates::before_writing(&*disk, &founding, Some(u64::MAX)).unwrap();
     assert_eq!((read.unknown, read.set_aside), (None, vec![town.certified()]));
     Certificates::settle(&*disk).unwrap();
     assert_eq!(Certificates::on(&*failing, &founding).unknown, None);
@@ -446,7 +446,7 @@ fn a_damaged_index_gives_its_certificate_and_stays_unknown_once_it_is_gone() {
     let checkpoints = disk.list().unwrap().into_iter().filter(|it| it.0.starts_with("checkpoint-"));
     let (name, length) = checkpoints.max().unwrap();
     disk.write(&name, length - 12, &[0; 8]).unwrap();
-    let found = Certificates::before_writing(&*disk, &founding, false).unwrap();
+    let found = Certificates::before_writing(&*disk, &founding, None).unwrap();
     assert_eq!(found.in_place, Some(town.certified()));
     disk.remove(&name).unwrap();
     assert!(Certificates::on(&*disk, &founding).unknown.is_some());

@@ -100,6 +100,11 @@ impl Known {
         self.unread.iter().copied().filter(|_| !self.is_settled)
     }
 
+    /// Such a source may hold another branch, even once it can hold no later tick.
+    pub fn was_never_read(&self, source: Source) -> bool {
+        self.unread.contains(&source)
+    }
+
     pub fn fork(&self) -> Option<&[Certified; 2]> {
         self.fork.as_ref()
     }

@@ -3,7 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, bail, ensure};
-use hollowmere_protocol::{Certificate, Founding, Hash, Tick, keys::WitnessKey};
+use hollowmere_protocol::{Certificate, Epoch, Founding, Hash, Tick, encode, keys::WitnessKey};
 use hollowmere_witness::{
     PhaseLabel,
     reopening::{self, Accepted, Command, Draft},
@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     admin::{Reopen, Report},
-    files,
+    chain, files,
     node::{Identity, config},
 };
 
@@ -76,7 +76,10 @@ pub async fn run(step: Step) -> anyhow::Result<()> {
             let certificate = json.get("certificate").unwrap_or(&json).clone();
             let certificate: Certificate = serde_json::from_value(certificate)
                 .with_context(|| format!("{} holds no tick's certificate", file.display()))?;
-            Witness::of(config)?.show(certificate).await
+            let witness = Witness::of(config)?;
+            chain::verify_enclosed(&witness.founding, &json)
+                .with_context(|| file.display().to_string())?;
+            witness.show(certificate).await
         }
         Step::Draft { without, json, config } => Witness::of(config)?.draft(&without, json).await,
         Step::Approve { hash, risk_a_fork, even_without_cheats, give_up_ticks, config } => {
@@ -152,6 +155,9 @@ impl Witness {
 
     async fn show(&self, certificate: Certificate) -> anyhow::Result<()> {
         let tick = certificate.header.tick;
+        for handover in self.founding.committees.handovers_after(Epoch(0)) {
+            self.order(Command::ShowHandover(encode(&handover))).await?;
+        }
         self.order(Command::Show(Box::new(certificate))).await?;
         for _ in 0..300 {
             if self.report().await?.reopening.kept >= tick {

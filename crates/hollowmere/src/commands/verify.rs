@@ -65,10 +65,7 @@ fn verify_files(program: Program, founding: &Founding, paths: &[PathBuf]) -> any
     let mut contents = Vec::new();
     for path in paths {
         let json: Value = files::read_json(path, "JSON")?;
-        if let Some(chain) = json.get("handovers") {
-            let chain: Vec<_> = serde_json::from_value(chain.clone())?;
-            chain::verify_json(founding, &chain).with_context(|| path.display().to_string())?;
-        }
+        chain::verify_enclosed(founding, &json).with_context(|| path.display().to_string())?;
         contents.push(json);
     }
     let mut ticks: Vec<Certified> = Vec::new();

@@ -1,8 +1,10 @@
 //! No key signs against a certificate on any of its disks, or one that it was shown.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
-use hollowmere_protocol::Tick;
+use hollowmere::node::key_file;
+use hollowmere_protocol::{Certificate, Hash, Header, Tick};
+use hollowmere_testing::TestCommittee;
 use hollowmere_witness::{
     PhaseLabel, Standing,
     reopening::{Source, Step, Veto},
@@ -119,6 +121,22 @@ async fn a_state_that_was_never_read_tells_against_false_words_also_once_it_is_m
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_state_that_was_never_read_stays_unknown_once_a_backup_has_taken_its_place() {
+    let (mut world, _) = world_beyond_its_backups().await;
+    put_back(&world, 0, "log archive");
+    (1..3).for_each(|id| put_back(&world, id, "log archive state"));
+    let _ = hide_checkpoint(&world, 0);
+    start_with_false_words(&mut world, 0..3);
+    let standing = async || world.nodes[0].report().await?.status.standing;
+    until("the doubt", async || standing().await.filter(|&it| it == Standing::Unsure)).await;
+
+    world.kill(0);
+    put_back(&world, 0, "state");
+    world.start(0);
+    assert_witness_0_signs_nothing(&world).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_shown_certificate_binds_votes_and_statements_after_a_restart_and_the_loss_of_a_folder() {
     let (mut world, tick) = world_beyond_its_backups().await;
     (0..3).for_each(|id| put_back(&world, id, "log archive state"));
@@ -145,4 +163,30 @@ async fn a_shown_certificate_binds_votes_and_statements_after_a_restart_and_the_
     for id in 0..3 {
         comes_to(&world, id, |step| *step == Step::Vetoed(Veto::LacksBase(tick))).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_shown_certificate_of_another_branch_is_reported_as_a_fork() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    world.start_all().await;
+    reaches(&world, 0, Tick(10)).await;
+    let url = world.nodes[0].url.clone();
+    world.run(0, &["verify", "--from", &url, "--tick", "5", "--save", "ours.json"]);
+    let file = |name: &str| world.nodes[0].folder.join(name);
+    let ours: Certificate = serde_json::from_slice(&fs::read(file("ours.json")).unwrap()).unwrap();
+    let key = |id: usize| key_file::read(&world.nodes[id].folder.join("witness.key")).unwrap();
+    let signers = TestCommittee {
+        founding: world.founding.fresh().into(),
+        keys: WITNESSES.map(key).collect(),
+    };
+    let theirs = signers.certificate(Header { inputs: Hash([1; 32]), ..ours.header }, 0..3);
+    fs::write(file("theirs.json"), serde_json::to_vec(&theirs).unwrap()).unwrap();
+
+    let admin = format!("--listen-admin={}", world.nodes[0].admin);
+    for name in ["ours.json", "theirs.json"] {
+        world.run(0, &["reopen", "show", name, "--key=witness.key", &admin]);
+    }
+    let evidence =
+        async || world.nodes[0].files("state").into_iter().find(|it| it.ends_with("fork-5.json"));
+    until("the evidence", evidence).await;
 }

@@ -3,6 +3,8 @@
 //! A read that fails shows nothing, not even an absence, so it is repeated until it succeeds.
 
 mod notes;
+#[cfg(test)]
+mod tests;
 
 use super::{Error, blocking};
 use crate::{Config, known::Known, reopening::Source};
@@ -18,6 +20,8 @@ use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration}
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 const LATER_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// The same once nothing waits for the read.
+const IDLE_RETRY_PAUSE: Duration = Duration::from_secs(20);
 /// Between two tries to compare the known certificates with history.
 const COMPARE_PAUSE: Duration = Duration::from_secs(5);
 
@@ -28,6 +32,8 @@ pub struct Disks {
     history: History,
     /// The base of the running generation. No earlier tick shows that generation's log to be old.
     base: Tick,
+    /// Where history's log ended when this run began.
+    logged_at_start: Tick,
     known: Arc<Mutex<Known>>,
     elsewhere: watch::Sender<Elsewhere>,
     /// Held while the state folder's marker and its note in the log folder are brought into line.
@@ -37,7 +43,8 @@ pub struct Disks {
 impl Disks {
     pub fn new(config: Config, history: History, base: Tick) -> Self {
         let (known, elsewhere, turn) = Default::default();
-        Self { config, history, base, known, elsewhere, turn }
+        let logged_at_start = history.newest_logged();
+        Self { config, history, base, logged_at_start, known, elsewhere, turn }
     }
 
     pub fn known<T>(&self, read: impl FnOnce(&Known) -> T) -> T {
@@ -83,8 +90,10 @@ impl Disks {
     pub async fn reread(self, context: impl Runtime, has_seat: bool) -> Result<(), Error> {
         let is_unread = |source| self.known(|known| known.unread().any(|it| it == source));
         let archive = async {
-            while is_unread(Source::Archive) {
-                context.sleep(RETRY_PAUSE).await;
+            while self.known(|known| known.was_never_read(Source::Archive)) {
+                context
+                    .sleep(if is_unread(Source::Archive) { RETRY_PAUSE } else { IDLE_RETRY_PAUSE })
+                    .await;
                 self.read_archive(&context, LATER_PATIENCE, has_seat).await;
             }
             Ok(())
@@ -109,22 +118,25 @@ impl Disks {
         let Config { disk, founding, .. } = self.config.clone();
         let was_unknown = notes::was_state_unknown(context).await.map_err(Error::Notes)?;
         let look = move || Certificates::before_writing(&*disk, &founding, was_unknown);
-        let Certificates { in_place, set_aside, unknown, .. } = blocking(context, look).await??;
-        if let Some(error) = unknown.as_ref().filter(|_| !was_unknown) {
+        let Certificates { in_place, set_aside, unknown, unread_number, .. } =
+            blocking(context, look).await??;
+        if let Some(error) = unknown.as_ref().filter(|_| was_unknown.is_none()) {
             tracing::warn!(error, "the state's tick is not known");
         }
         self.update(|known| {
             in_place.iter().cloned().chain(set_aside).for_each(|it| known.add_reached(it));
             known.set_unread(Source::State, unknown.is_some());
         });
-        notes::set_state_unknown(context, unknown.is_some()).await.map_err(Error::Notes)?;
+        notes::set_state_unknown(context, unknown.map(|_| unread_number))
+            .await
+            .map_err(Error::Notes)?;
         Ok(in_place.filter(|it| it.tick() > Tick(0)))
     }
 
     async fn read_archive(&self, context: &impl Runtime, patience: Duration, has_seat: bool) {
         let (archive, founding) =
             (self.config.history.archive.clone(), self.config.founding.clone());
-        let after = self.history.newest_logged();
+        let after = self.logged_at_start;
         let read = async move { archive.newest_after(after, &founding).await };
         let Ok(newest) = context.timeout(patience, read).await else {
             return self.update(|known| known.set_unread(Source::Archive, true));
@@ -164,10 +176,13 @@ impl Disks {
     }
 
     /// Keeps a certificate that the operator or a stopped peer has shown, unless a later one is kept.
+    /// An earlier one is still [compared with history](Self::compare_with_history).
     pub async fn keep_shown(&self, context: &impl Runtime, shown: Certified) -> Result<(), Error> {
         if shown.tick() > self.newest_tick() {
             notes::write_shown(context, &self.config, &shown).await.map_err(Error::Notes)?;
             self.update(|known| known.add_awaited(shown));
+        } else {
+            self.update(|known| known.add(shown));
         }
         Ok(())
     }
@@ -177,7 +192,7 @@ impl Disks {
         let _turn = self.turn.lock().await;
         self.update(Known::settle);
         // The note goes first, or it would bring the marker back.
-        notes::set_state_unknown(context, false).await.map_err(Error::Notes)?;
+        notes::set_state_unknown(context, None).await.map_err(Error::Notes)?;
         let disk = self.config.disk.clone();
         blocking(context, move || Certificates::settle(&*disk)).await??;
         notes::remove_shown(context, &self.config).await.map_err(Error::Notes)

@@ -196,16 +196,12 @@ impl<E: Runtime> Driver<E> {
     }
 
     /// Brings what is known and the facts of the replica into line with each other.
-    async fn add_known(
-        &mut self,
-        facts: &mut Facts,
-        shown: Option<Certified>,
-    ) -> Result<(), Error> {
+    async fn add_known(&mut self, facts: &mut Facts, shown: Vec<Certified>) -> Result<(), Error> {
         let Self { disks, history, context, .. } = self;
         if let Some(handover) = disks.handover_after(disks.newest_tick()) {
             disks.update(|known| known.add(handover));
         }
-        if let Some(shown) = shown {
+        for shown in shown {
             disks.keep_shown(context, shown).await?;
         }
         disks.update(|known| {

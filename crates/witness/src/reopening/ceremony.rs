@@ -14,8 +14,8 @@ use crate::attester::{Assembled, Assembly};
 use hollowmere_host::time::Instant;
 use hollowmere_ordering::Standing;
 use hollowmere_protocol::{
-    Attestation, Certified, Committee, Domain, Founding, Hash, Header, Tick, WitnessId, decode,
-    encode,
+    Attestation, Certified, Committee, Domain, Founding, HandoverError, Hash, Header, Tick,
+    WitnessId, decode, encode,
     keys::{PublicKey, Signature, WitnessKey},
 };
 use std::{
@@ -42,8 +42,10 @@ pub struct Ceremony {
     synced: Option<Record>,
     facts: Facts,
     certified: Certified,
-    /// The newest certificate that the operator or a peer has shown.
-    shown: Option<Certified>,
+    /// Every one, since even an old one may be of another branch.
+    shown_by_operator: Vec<Certified>,
+    /// The newest.
+    shown_by_peers: Option<Certified>,
     newest: Option<Reopening>,
     /// By key, since a removal gives seats other numbers.
     notices: BTreeMap<PublicKey, (Instant, Notice)>,
@@ -104,7 +106,8 @@ impl Ceremony {
             record: Record::default(),
             synced: None,
             facts: Facts::default(),
-            shown: None,
+            shown_by_operator: Vec::new(),
+            shown_by_peers: None,
             newest: None,
             notices: BTreeMap::new(),
             without: Vec::new(),
@@ -207,6 +210,9 @@ impl Ceremony {
             Command::Stop { waive } => self.stop(waive),
             Command::Without(seats) => self.without = seats,
             Command::Show(certificate) => self.show(certificate.verify(&self.founding)?),
+            Command::ShowHandover(bytes) => {
+                self.founding.learn(decode(&bytes).map_err(|_| HandoverError::Invalid)?)?;
+            }
             Command::Approve { hash, accepted } => self.approve(hash, accepted)?,
             Command::Cancel if self.round.as_ref().ok_or(Refusal::NotStopped)?.may_cancel => {
                 self.end_stop();
@@ -251,14 +257,16 @@ impl Ceremony {
         Ok(())
     }
 
-    /// The caller keeps this on the disk, unless that has a later one.
-    pub fn shown(&self) -> Option<Certified> {
-        self.shown.clone()
+    /// The caller compares each with its disks, and keeps it there unless they have a later one.
+    pub fn shown(&self) -> Vec<Certified> {
+        self.shown_by_operator.iter().chain(&self.shown_by_peers).cloned().collect()
     }
 
     fn show(&mut self, certified: Certified) {
         self.learn(certified.clone());
-        self.shown = self.shown.take().into_iter().chain([certified]).max_by_key(Certified::tick);
+        if self.shown_by_operator.iter().all(|it| it.header != certified.header) {
+            self.shown_by_operator.push(certified);
+        }
     }
 
     fn learn(&mut self, certified: Certified) {
@@ -276,7 +284,8 @@ impl Ceremony {
             && notice.certificate.header.tick > self.certified.tick()
             && let Ok(certified) = notice.certificate.clone().verify(&self.founding)
         {
-            self.show(certified);
+            self.learn(certified.clone());
+            self.shown_by_peers = Some(certified);
         }
         if let Some(reopening) = notice.reopening.take() {
             self.handle_reopening(reopening);
@@ -319,6 +328,7 @@ impl Ceremony {
         {
             self.learn(certified);
         }
+        self.facts.drop_branch_against(&self.certified.header);
         self.notices.retain(|_, (heard_at, _)| now - *heard_at < NOTICE_LIFE);
         self.record.is_old &= !self.facts.has_rejoined;
         let number = self.facts.due.0.max(self.last_round() + 1);

@@ -78,6 +78,14 @@ impl Facts {
         super::notice::recent_ticks(self.certified)
     }
 
+    /// Final inputs can be of another branch than a certificate, if over a third have forgotten it.
+    /// Their results are then no base, and are never attested.
+    pub(super) fn drop_branch_against(&mut self, certified: &Header) {
+        if self.executed.iter().any(|it| it.tick == certified.tick && it != certified) {
+            self.executed.clear();
+        }
+    }
+
     /// The newest tick that a base must include.
     pub(super) fn owed(&self) -> Tick {
         self.attested.iter().map(|it| it.0).fold(self.marked.max(self.certified), Tick::max)

@@ -467,3 +467,42 @@ fn a_newcomer_can_stop_only_once_it_knows_that_its_seat_has_begun() {
     story.stop(3..4);
     assert!(story.notice(3).stop.is_some());
 }
+
+#[test]
+fn a_certificate_from_after_a_forgotten_hand_over_binds_once_that_is_shown_too() {
+    let mut story = Story::new();
+    story.committee.founding = story.committee.founding.fresh().into();
+    story.committee.hand_over(3, Tick(300));
+    let show = Command::Show(story.committee.certificate(story.header(310), 0..3).into());
+    assert!(story.tell(0, show.clone()).is_err());
+    let handover = story.committee.founding.committees.newest().handover().unwrap().clone();
+    let mut forged = handover.clone();
+    forged.certificate.header.inputs = Hash([1; 32]);
+    assert!(story.tell(0, Command::ShowHandover(encode(&forged))).is_err());
+    story.tell(0, Command::ShowHandover(encode(&handover))).unwrap();
+    story.tell(0, show).unwrap();
+    assert_eq!(story.view(0).certified, Tick(310));
+}
+
+#[test]
+fn no_base_is_signed_or_attested_whose_ticks_contradict_an_earlier_certificate() {
+    // The certificate comes before all signatures, or before the last one.
+    for early_signers in [0, 3] {
+        let mut story = Story::new();
+        for seat in 0..4 {
+            let header = story.header(12);
+            story.witnesses[seat].facts.executed.push(header);
+            story.attest(seat, 12);
+        }
+        story.stop(0..4);
+        assert_eq!(story.draft(0).base, Tick(12));
+        let approval = story.approval(0);
+        story.all(0..early_signers, approval.clone());
+        let other = Header { inputs: Hash([1; 32]), ..story.header(11) };
+        story.all(0..4, Command::Show(story.committee.certificate(other, 0..3).into()));
+        (early_signers..4).for_each(|seat| _ = story.tell(seat, approval.clone()));
+        story.talk(0..4);
+        assert!(!story.has_signed(3));
+        assert!((0..4).all(|seat| story.notice(seat).stop.unwrap().attestations.is_empty()));
+    }
+}

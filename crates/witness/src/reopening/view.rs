@@ -2,7 +2,7 @@
 
 use super::{Accepted, Veto};
 use borsh::BorshSerialize;
-use hollowmere_protocol::{Certificate, CertificateError, Hash, Tick, WitnessId};
+use hollowmere_protocol::{Certificate, CertificateError, HandoverError, Hash, Tick, WitnessId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, BorshSerialize, Serialize, Deserialize)]
@@ -23,6 +23,8 @@ pub enum Command {
         accepted: Accepted,
     },
     Cancel,
+    /// An encoded hand-over, without which a later certificate cannot be verified.
+    ShowHandover(Vec<u8>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -50,6 +52,8 @@ pub enum Refusal {
     MayHaveSigned,
     #[error(transparent)]
     Certificate(#[from] CertificateError),
+    #[error(transparent)]
+    Handover(#[from] HandoverError),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -90,6 +90,22 @@ fn nothing_goes_before_the_world_has_chosen_nor_in_a_halt_nor_after_a_stop() {
     });
 }
 
+/// Known issue: see `journal/unseen-restores.md`.
+#[test]
+#[should_panic(expected = "shared ticks are lost")]
+fn shared_ticks_outlast_more_losses_at_once_than_the_slack() {
+    simulate(|context| async move {
+        let mut world = World::new(context, 16).await;
+        world.until_each_has(0..16, 0, 3).await;
+        (3..16).for_each(|node| world.wipe(node));
+        let tasks = Tasks::new(world.context.child("replay"));
+        assert!(
+            are_restored_by(&tasks, &world.chain, &world.archives[..3]).await,
+            "shared ticks are lost"
+        );
+    });
+}
+
 #[test]
 fn a_wiped_seat_is_repaired_in_a_halt_and_rot_is_mended() {
     simulate(|context| async move {

@@ -9,8 +9,6 @@ use hollowmere_host::{
     files::{Folder, Partition},
 };
 use hollowmere_protocol::{Certificate, Certified, Founding, Tick};
-use hollowmere_state::Disk;
-use std::io;
 
 /// The newest certificate that the witness was shown. Either folder may be lost alone, so each has a
 /// copy. In the log folder, a file's number is its tick.
@@ -25,16 +23,25 @@ fn unknown_folder(context: &impl Runtime) -> impl Folder {
     Partition { storage: context.child("unknown"), name: "unknown-state".into() }
 }
 
-pub async fn was_state_unknown(context: &impl Runtime) -> Result<bool, Error> {
-    Ok(!unknown_folder(context).list().await?.is_empty())
+/// The [number](hollowmere_state::Certificates::unread_number) from the first look that failed, so that
+/// the same state still ends the doubt if it returns after another has taken its place.
+pub async fn was_state_unknown(context: &impl Runtime) -> Result<Option<u64>, Error> {
+    Ok(unknown_folder(context).list().await?.into_iter().max())
 }
 
-pub async fn set_state_unknown(context: &impl Runtime, is_unknown: bool) -> Result<(), Error> {
-    match (was_state_unknown(context).await?, is_unknown) {
-        (false, true) => unknown_folder(context).open(0).await.map(drop),
-        (true, false) => unknown_folder(context).remove(0).await,
-        _ => Ok(()),
+pub async fn set_state_unknown(context: &impl Runtime, number: Option<u64>) -> Result<(), Error> {
+    let folder = unknown_folder(context);
+    let noted = folder.list().await?;
+    match number {
+        Some(number) if noted.is_empty() => drop(folder.open(number).await?),
+        Some(_) => {}
+        None => {
+            for number in noted {
+                folder.remove(number).await?;
+            }
+        }
     }
+    Ok(())
 }
 
 /// The copies that can be read, and whether a later one may be among the others.
@@ -43,7 +50,7 @@ pub async fn read_shown(
     Config { disk, founding, .. }: &Config,
 ) -> Result<(Vec<Certified>, bool), Error> {
     let (folder, disk) = (shown_folder(context), disk.clone());
-    let in_state = blocking(context, move || read_from_state(&*disk)).await?;
+    let in_state = blocking(context, move || reports::read(&*disk, SHOWN)).await?;
     let mut shown =
         Vec::from_iter(in_state.as_ref().ok().and_then(|it| parse(it.as_ref()?, founding)));
     let numbers = folder.list().await?;
@@ -59,14 +66,6 @@ pub async fn read_shown(
         None => !numbers.is_empty() || !matches!(in_state, Ok(None)),
     };
     Ok((shown, is_unread))
-}
-
-fn read_from_state(disk: &dyn Disk) -> io::Result<Option<Vec<u8>>> {
-    let Some((_, length)) = disk.list()?.into_iter().find(|(name, _)| name == SHOWN) else {
-        return Ok(None);
-    };
-    let mut bytes = vec![0; length as usize];
-    disk.read(SHOWN, 0, &mut bytes).map(|()| Some(bytes))
 }
 
 fn parse(bytes: &[u8], founding: &Founding) -> Option<Certified> {
@@ -97,7 +96,7 @@ pub async fn write_shown(
 /// Once history has passed every tick that was shown.
 pub async fn remove_shown(context: &impl Runtime, config: &Config) -> Result<(), Error> {
     let (folder, disk) = (shown_folder(context), config.disk.clone());
-    let remove = move || match read_from_state(&*disk) {
+    let remove = move || match reports::read(&*disk, SHOWN) {
         Ok(None) => Ok(()),
         _ => disk.remove(SHOWN),
     };

@@ -22,7 +22,7 @@ fn findings(disk: &dyn Disk, program: Option<Hash>) -> io::Result<Memory> {
             disk.read(&name, 0, &mut bytes).map(|()| bytes).map_err(|it| unreadable(&name, it))
         };
         if name == SplitVote::FILE_NAME {
-            // A kill can tear the note of sound rules, and that must stop nobody.
+            // Damage that the log folder could not mend must stop nobody, since sound rules write this too.
             let split = serde_json::from_slice::<SplitVote>(&read()?)
                 .inspect_err(|error| tracing::error!(%error, name, "a report is damaged"));
             let split = split.ok().filter(|it| may_be_this_build(it.program));

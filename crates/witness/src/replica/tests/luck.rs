@@ -188,6 +188,18 @@ fn a_split_vote_on_fickle_rules_gets_no_second_preview_and_no_signature() {
     assert_eq!(story.signed(), []);
 }
 
+/// Known issue: see `journal/luck.md`.
+#[test]
+#[should_panic(expected = "a coin toss was signed")]
+fn fickle_rules_get_no_signature_even_if_a_quorum_agrees_at_its_first_try() {
+    let mut story = Story::seasoned();
+    story.order_draw(Tick(2), FICKLE);
+    story.work_on(&Machine::sound(&story), 0);
+    let first = story.result();
+    story.preview(1..4, first);
+    assert!(!story.signed().contains(&story.attestation(0, first)), "a coin toss was signed");
+}
+
 #[test]
 fn a_restart_on_an_empty_disk_is_no_second_try() {
     let mut story = Story::voting();
