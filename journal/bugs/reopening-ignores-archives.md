@@ -22,3 +22,4 @@ and `a_log_of_another_branch_is_reported_and_never_joins_the_archive_under_any_n
 
 **What an independent test of the fix found.** A damaged last record counted as no record, so one flipped bit still forked the world. The archive now counts as unread then, which only a waiver ends (`crates/history/tests/history/archive.rs`).
 And a state was archived before its tick's record, so its certificate could bind a reopening to a tick that nobody could reach. Its head now waits for that record: `a_state_counts_only_once_the_archive_has_the_record_of_its_tick`.
+An independent test of the operators' steps forked a world through the fragments of a chapter whose last ticks were only in the logs. Coding now waits for that record too: `no_chapter_is_coded_whose_last_tick_a_reopening_would_not_find_in_the_archive`.

@@ -3,9 +3,12 @@
 
 use crate::History;
 use crate::archive::{Archive, ArchiveError, WorldArchive};
+use crate::log::{Stage, Write};
 use crate::segment::{CHAPTER_TICKS, Contents, Frame, Span};
 use hollowmere_protocol::{Certificate, Certified, Founding, Tick};
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, time::Duration};
+
+const RECORD_PAUSE: Duration = Duration::from_millis(200);
 
 /// The newest certificates that an archive holds beyond some tick.
 #[derive(Debug, Default)]
@@ -104,6 +107,18 @@ fn verify(
 }
 
 impl History {
+    /// Moves this tick's record from the log to the archive now. That comes before its certificate goes
+    /// there in any other form, so that a witness which has only its archive left can reach every certified tick in it.
+    pub(crate) async fn archive_record(&self, tick: Tick) {
+        let stage = || self.shared.log.lock().stage_of(tick);
+        if stage() == Some(Stage::Open) {
+            let _ = self.writes.send(Write::Close);
+        }
+        while matches!(stage(), Some(Stage::Open | Stage::Full)) {
+            self.shared.tasks.sleep(RECORD_PAUSE).await;
+        }
+    }
+
     /// Makes the archive's [newest record](Newest::record) the newest tick, unless the log has a later one.
     pub async fn reach_into_archive(&self, record: &Certified) {
         let logged = self.newest_logged();

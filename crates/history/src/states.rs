@@ -3,7 +3,6 @@
 //! A state can be computed again from the ticks. So none is scrubbed or mended, and its reader checks it.
 
 use crate::archive::{Archive, ArchiveError};
-use crate::log::{Stage, Write};
 use crate::segment::MAGIC_BYTES;
 use crate::serve::{ANSWER_BYTES_MAX, Answer, Form, Request};
 use crate::{ARCHIVE_TIME_MAX, History, Shared};
@@ -16,7 +15,6 @@ use hollowmere_protocol::{
 };
 use std::time::Duration;
 
-const RECORD_PAUSE: Duration = Duration::from_millis(200);
 const FOLDER: &str = "states";
 /// The file that is written last.
 const HEAD: &str = "head";
@@ -139,21 +137,17 @@ impl History {
         Ok(None)
     }
 
-    /// Also sends that tick's record on its way to the archive.
     pub fn write_state(&self, certified: &Certified) -> StateWriter<'_> {
-        if self.shared.log.lock().stage_of(certified.tick()) == Some(Stage::Open) {
-            let _ = self.writes.send(Write::Close);
-        }
         let pace = self.shared.config.mend_bytes_per_s.saturating_mul(MENDING_PACES);
         let head =
             Head { magic: MAGIC, certificate: certified.certificate().clone(), part_count: 0 };
-        StateWriter { shared: &self.shared, head, pace, budget: Budget::per_second(pace, 0) }
+        StateWriter { history: self, head, pace, budget: Budget::per_second(pace, 0) }
     }
 }
 
 /// The state counts only after [`StateWriter::finish`].
 pub struct StateWriter<'a> {
-    shared: &'a Shared,
+    history: &'a History,
     head: Head,
     pace: u64,
     budget: Budget,
@@ -164,21 +158,24 @@ impl StateWriter<'_> {
     pub async fn push(&mut self, part: Vec<u8>) -> Result<(), ArchiveError> {
         let (header, cost) = (&self.head.certificate.header, part.len());
         let name = part_name(&header.world, header.tick, self.head.part_count);
-        self.shared.config.archive.put_file(&name, part.into()).await?;
+        self.history.shared.config.archive.put_file(&name, part.into()).await?;
         self.head.part_count += 1;
-        self.shared.pay_at(self.pace, &mut self.budget, cost).await;
+        self.history.shared.pay_at(self.pace, &mut self.budget, cost).await;
         Ok(())
     }
 
-    /// Waits for the tick's record. The head's certificate binds a reopening, which needs records to reach it.
     pub async fn finish(self) -> Result<(), ArchiveError> {
         let header = &self.head.certificate.header;
-        while self.shared.log.lock().stage_of(header.tick).is_some_and(|it| it != Stage::Archived) {
-            self.shared.tasks.sleep(RECORD_PAUSE).await;
-        }
-        self.shared.put_chain().await?;
+        self.history.archive_record(header.tick).await;
+        self.history.shared.put_chain().await?;
         let name = format!("{}/{HEAD}", folder(&header.world, header.tick));
-        self.shared.config.archive.put_file(&name, encode(&self.head).into()).await.map(drop)
+        self.history
+            .shared
+            .config
+            .archive
+            .put_file(&name, encode(&self.head).into())
+            .await
+            .map(drop)
     }
 }
 

@@ -64,6 +64,7 @@ impl Keeper<'_> {
         let (shelf, first, last) =
             (&fragments.shelf, terms.first_tick(chapter), terms.last_tick(chapter));
         let Link { previous, state_hash: before } = self.link(terms, chapter, code)?;
+        history.archive_record(last).await;
         let known = shelf.manifest(first, code).filter(|(_, known)| !known.is_blank());
         let (mut packs, mut certificates) = (Vec::new(), Vec::<Certificate>::new());
         while first + (certificates.len() as u64) <= last {

@@ -88,3 +88,30 @@ async fn a_private_witness_takes_players_and_joins_through_its_sentries() {
     let verb = hollowmere_rules::Verb::Say { text: "hello".into() }.encode();
     patiently("an action over two links", players::outcome_of(&mut player, verb)).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sentry_takes_no_newcomer_for_its_witness() {
+    let (home, mut operators) = founded().await;
+    let [mut sentry, mut nia] = ["east", "nia"].map(|name| Person::new(home.path(), name));
+    sentry.set("NAME", "ada");
+    sentry.run("cp ../ada/founding.json ../ada/ada.card.json .").await;
+    sentry.start(step("sentry"));
+    operators[0].set("SENTRY_URLS", &sentry.url);
+    start(&mut operators, step("private")).await;
+    nia.set("WORLD_URL", &operators[1].url);
+    nia.run(step("newcomer")).await;
+    nia.run(step("apply")).await;
+    nia.start(step("run"));
+    let hash = nia.run(step("group-hash")).await[..64].to_owned();
+    for operator in &mut operators[1..] {
+        operator.set("GROUP_HASH", &hash);
+        operator.run(step("add")).await;
+    }
+    says(&sentry, "accepted there are new seats").await;
+
+    operators[0].stop(Signal::KILL).await;
+    let killed_in = founding_of(&sentry).tick_at(std::time::SystemTime::now()).0;
+    let has_gone_on = async || (nia.newest_tick().await > killed_in + 30).then_some(());
+    until("the world to go on", has_gone_on).await;
+    assert!(sentry.newest_tick().await <= killed_in + 1, "the sentry follows another witness");
+}

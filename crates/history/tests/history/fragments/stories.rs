@@ -575,3 +575,20 @@ fn the_frozen_vectors_are_what_seats_write_and_restore_every_tick() {
         });
     }
 }
+
+#[test]
+fn no_chapter_is_coded_whose_last_tick_a_reopening_would_not_find_in_the_archive() {
+    simulate(|context| async move {
+        let mut world = World::stopped(context, 16).await;
+        for first in ["000000000024-", "000000000030-"] {
+            world.archives[0].delete_file(&world.files(0, first).await[0]).await.unwrap();
+        }
+        (0..16).for_each(|node| world.start(node));
+        world.tick().await;
+        world.chain.append(&world.history(0), 24..=LAST + 2).await;
+        let is_coded = async || !world.files(0, "000000000020.").await.is_empty();
+        world.until("the last chapter is coded", is_coded).await;
+        let newest = world.archives[0].newest_after(Tick(0), &world.chain.committee.founding).await;
+        assert_eq!(newest.record.unwrap().tick(), Tick(LAST + 3));
+    });
+}
