@@ -7,6 +7,7 @@ use super::BODY_BYTES_MAX;
 use crate::{Gateway, Serving, limits::PATIENCE, occupancy::Visitor, server::NICENESS};
 use axum::{Router, body::Body};
 use bytes::Bytes;
+use hollowmere_host::watch;
 use hollowmere_network::links::followers::{Call, Link, Listener, Request};
 use hollowmere_protocol::keys::SecretKey;
 use std::{
@@ -34,6 +35,8 @@ struct Service {
 pub struct LinkServer {
     service: Service,
     runtime: runtime::Handle,
+    /// The listener holds the only sender.
+    listening: watch::Receiver<()>,
     _running: oneshot::Sender<()>,
 }
 
@@ -58,12 +61,19 @@ impl Serving {
             Listener::new(socket, key, &gateway.source.founding().id())?
         };
         let service = Service { gateway, router, is_for_sentry: false };
-        runtime.spawn(service.clone().listen(listener));
-        Ok(LinkServer { service: Service { is_for_sentry: true, ..service }, runtime, _running })
+        let (held, listening) = watch::channel(());
+        runtime.spawn(service.clone().listen(listener, held));
+        let service = Service { is_for_sentry: true, ..service };
+        Ok(LinkServer { service, runtime, listening, _running })
     }
 }
 
 impl LinkServer {
+    /// Ends once no call can be taken any more, as after a panic in the listener.
+    pub async fn failed(&self) {
+        let _ = self.listening.clone().changed().await;
+    }
+
     /// Serves a sentry that this witness has dialled, until the link closes.
     pub fn answer_sentry(&self, link: Link) {
         let service = self.service.clone();
@@ -77,7 +87,7 @@ impl LinkServer {
 }
 
 impl Service {
-    async fn listen(self, listener: Listener) {
+    async fn listen(self, listener: Listener, _held: watch::Sender<()>) {
         while let Some(call) = listener.next_call().await {
             if let Some(visitor) = self.enter(call.address()).await {
                 tokio::spawn(self.clone().take_call(call, visitor));
