@@ -71,6 +71,9 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [forgetting](forgetting.md) | When may a witness vote whose log may be old or lost, and how are two processes on one key noticed? |
 | [rejoin](rejoin.md) | Why does one handshake cover both votes and attestations, and where does it live? |
 | [restarts](restarts.md) | When may a witness vote, if a restored disk looks like a power cut? |
+| [known certificates](known-certificates.md) | How does a witness never sign against a certificate that it has? |
+| [unseen restores](unseen-restores.md) | Which forks and losses can no witness prevent? |
+| [ageing](ageing.md) | What ages out in a long fault, and what happens then? |
 | [reopening](reopening.md) | How do operators resume a world that has too few logs left? |
 | [errors-and-absence](errors-and-absence.md) | What does a node do with a file that it cannot read? |
 | [deployments](deployments.md) | What may log readers, editors, proxies and stray files do to a witness? |
@@ -122,6 +125,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [shared history](shared-history.md) | When may a seat delete old history? |
 | [growing](growing.md) | How does a world add and remove seats and slots? |
 | [cold keys](cold-keys.md) | How does an offline key vote, and replace a stolen hot one? |
+| [counting](counting.md) | How does the counting of votes change while old histories still replay? |
 | [follower links](follower-links.md) | How does a far follower keep up, and a witness hide behind one? |
 | [bugs in rules](bugs-in-rules.md) | How is one call undone, and how do timers and migrations run? |
 | [named entities](named-entities.md) | How does a stream follow what is far away? |
@@ -267,7 +271,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [N71](bugs/N71-cookies-under-one-domain.md) | a witness's cookies can lock a browser out of others under its domain | fixed in Chromium |
 | [N72](bugs/N72-a-clock-that-is-ahead.md) | a client whose clock is ahead never says that it is live | fixed |
 | [N73](bugs/N73-late-after-a-long-halt.md) | after a long halt, new ticks are late until the overdue ones are certified | open |
-| [N74](bugs/N74-short-split-on-far-links.md) | on far links, a bare quorum can miss its allowance after a short split | open |
+| [N74](bugs/N74-short-split-on-far-links.md) | on far links, a bare quorum can miss its allowance after a short split | fixed |
 | [N75](bugs/N75-sent-away-with-a-spent-budget.md) | soon after a halt, players whom a leaver sends away can wait for seconds | fixed |
 | [N76](bugs/N76-held-up-answers-slow-a-download.md) | after answers that were held up, a download can wait twice for 6 s | fixed |
 | [N77](bugs/N77-newcomer-on-far-links.md) | on far links, a newcomer does not take its seat while the world moves | fixed |
@@ -307,7 +311,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [unreadable label](bugs/faultcheck-unreadable-label.md) | a folder whose label cannot be read is not checked | fixed |
 | [false claims](bugs/faultcheck-unreadable-file-claims-all.md) | one unreadable history file makes a node claim every tick | fixed |
 | [older checkpoint](bugs/faultcheck-older-checkpoint-wins.md) | the state for a fixed build can be replaced by an older one | fixed |
-| [copy after a storm](bugs/peers-copy-stalls-after-a-storm.md) | a download can wait 12 s for records | open |
-| [destroyed tick](bugs/sharing-stops-at-a-destroyed-tick.md) | no chapter after a destroyed tick is shared | open |
+| [copy after a storm](bugs/peers-copy-stalls-after-a-storm.md) | a download can wait 12 s for records | fixed |
+| [destroyed tick](bugs/sharing-stops-at-a-destroyed-tick.md) | no chapter after a destroyed tick is shared | fixed |
 | [second reading](bugs/second-reading-of-seats.md) | twelve faults in seats, cold keys and shared history | half fixed |
 | [web tests](bugs/web-tests-under-load.md) | tests that have failed on a busy machine | open |

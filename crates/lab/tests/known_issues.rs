@@ -27,6 +27,13 @@ fn judge(workload: &Workload) -> Judged {
     sim::judge(&sim::play(workload, workload.simulator).unwrap()).unwrap()
 }
 
+#[test]
+#[should_panic(expected = "the world halts again at the switch")]
+fn a_world_that_was_reopened_in_a_notice_needs_no_second_reopening() {
+    let Judged { report, .. } = judged("a-reopening-early-in-a-notice");
+    assert!(report.reopenings <= 1, "the world halts again at the switch");
+}
+
 /// Even on links without parity, where each lost packet costs a resend.
 #[test]
 fn lost_packets_make_hardly_a_tick_of_a_bare_quorum_late() {
