@@ -1,6 +1,6 @@
 # Kills in a halt put a reopening off beyond a restored witness's allowance
 
-**Open.** Seed 1000000000060 found it. Nothing is lost.
+**Open.** Seeds 1000000000060 and 1000000000336 found it, among the first 340 that lose folders separately. Nothing is lost.
 
 **How it showed.** Of four witnesses one is lost, one restored, one vouched and one sure, so only a reopening can end the halt. All are killed 7 s after the last has returned. The restored one signs again 2.4 s after its allowance.
 

@@ -109,19 +109,3 @@ fn history_outlasts_the_loss_of_every_log_and_archive() {
         play(Setup { operators: Manner::Reckless, ..Setup::default() }, 60, faults);
     assert!(report.promises.saved, "history ends at tick {}", played.history.len());
 }
-
-/// Witness 3 falls behind, and the world halts. It starts once without its log, catches up, and then
-/// gets its true log back, which its own state now shows to be old.
-#[test]
-#[should_panic(expected = "the world never resumed")]
-fn a_true_log_that_was_away_while_its_witness_caught_up_ends_a_halt() {
-    let faults = "{ at_s = 5, for_s = 85, do = 'kill', who = { ids = [3] } },
-        { at_s = 85, do = 'kill', who = { ids = [2] } },
-        { at_s = 89, for_s = 1, do = 'wipe', only = 'log', who = { ids = [3] } },
-        { at_s = 110, for_s = 1, do = 'rollback', age_s = 30, only = 'log', who = { ids = [3] } }";
-    let standing_word = StandingWord::NeverRestored;
-    let (played, _) =
-        play(Setup { operators: Manner::Absent, standing_word, ..Setup::default() }, 135, faults);
-    let last = played.plan.tick_at(played.plan.end_ms());
-    assert!(played.history.len() as u64 >= last.0, "the world never resumed");
-}

@@ -125,7 +125,12 @@ async fn a_state_that_was_never_read_stays_unknown_once_a_backup_has_taken_its_p
     let (mut world, _) = world_beyond_its_backups().await;
     put_back(&world, 0, "log archive");
     (1..3).for_each(|id| put_back(&world, id, "log archive state"));
-    let _ = hide_checkpoint(&world, 0);
+    // All of them, since an earlier one might show the log to be old.
+    shell(
+        &world,
+        0,
+        "for it in data/state/files/checkpoint-*; do rm $it; ln -s $PWD/$it $it; done",
+    );
     start_with_false_words(&mut world, 0..3);
     let standing = async || world.nodes[0].report().await?.status.standing;
     until("the doubt", async || standing().await.filter(|&it| it == Standing::Unsure)).await;

@@ -506,3 +506,17 @@ fn no_base_is_signed_or_attested_whose_ticks_contradict_an_earlier_certificate()
         assert!((0..4).all(|seat| story.notice(seat).stop.unwrap().attestations.is_empty()));
     }
 }
+
+/// Known issue: see `journal/bugs/base-on-another-branch.md`.
+#[test]
+#[should_panic(expected = "it needs a waiver")]
+fn attestations_on_a_branch_that_a_certificate_has_outweighed_hold_up_no_reopening() {
+    let mut story = Story::new();
+    for seat in 0..4 {
+        story.witnesses[seat].facts.attested = [11, 12].map(|it| (Tick(it), Hash([1; 32]))).into();
+        story.save(seat, 11);
+    }
+    story.stop(0..4);
+    story.all(0..4, story.approval(0));
+    assert!(story.has_signed(0), "it needs a waiver");
+}
