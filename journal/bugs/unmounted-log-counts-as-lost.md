@@ -16,4 +16,5 @@ The mark holds only what binds the key: the last statement that it signed, and t
 **Test.** Those in `crates/hollowmere/tests/disks/returning.rs`, and in `crates/witness/src/driver/reopening/records.rs`.
 
 **What an independent test of the fix found.** A witness that was behind caught up on the wrong log, and so put later ticks into its true state folder and archive. Those then showed the true log to be old.
-A lost witness now notes how far its disks had come (`only-followed-after`). Later certificates are waited for, like shown ones, and tell nothing against a log that reaches the noted tick. The note goes when the world moves on with the witness.
+A lost witness now notes which ticks it has only followed (`only-followed.json`). Their certificates are waited for, like shown ones, and tell nothing against a log that reaches the tick before them. The note goes when the world moves on with the witness.
+Our first note had no end, and was written even while the archive was unread. A second independent test showed that it then excused a log that really was old.

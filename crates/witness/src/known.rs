@@ -11,15 +11,22 @@
 
 use crate::reopening::Source;
 use hollowmere_protocol::{Certified, Header, Tick};
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+
+/// The ticks that a node came to while it was lost, and signed nothing.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Followed {
+    after: Tick,
+    through: Tick,
+}
 
 #[derive(Default)]
 pub struct Known {
     /// A few from each source.
     certificates: BTreeMap<Tick, Certified>,
     reached: Tick,
-    /// The node wrote its later ticks while it was lost, and signed nothing.
-    pub followed_after: Option<Tick>,
+    pub followed: Option<Followed>,
     awaited: Option<Header>,
     unread: BTreeSet<Source>,
     is_settled: bool,
@@ -37,9 +44,25 @@ impl Known {
 
     /// The node itself has written this one, to its state or its archive.
     pub fn add_reached(&mut self, certified: Certified) {
-        let followed_after = self.followed_after.filter(|&tick| tick < certified.tick());
+        let covers = |it: &Followed| (it.after.next()..=it.through).contains(&certified.tick());
+        let followed_after = self.followed.filter(covers).map(|it| it.after);
         self.reached = self.reached.max(followed_after.unwrap_or(certified.tick()));
         if followed_after.is_some() { self.add_awaited(certified) } else { self.add(certified) }
+    }
+
+    /// The node is lost, and has come to the tick `through`. Returns what to note, if that is news.
+    /// While a source is unread, nobody knows which ticks the node had before.
+    pub fn follow(&mut self, through: Tick) -> Option<Followed> {
+        let so_far =
+            self.followed.unwrap_or(Followed { after: self.reached, through: self.reached });
+        if through <= so_far.through
+            || self.reached > so_far.after
+            || self.unread().next().is_some()
+        {
+            return None;
+        }
+        self.followed = Some(Followed { through, ..so_far });
+        self.followed
     }
 
     /// Others have told the node of this one, so its log may be whole and still end earlier.
@@ -149,9 +172,18 @@ mod tests {
     #[test]
     fn a_tick_that_was_only_followed_is_awaited_and_an_earlier_log_is_still_old() {
         let world = TestCommittee::of(4);
-        let mut known = Known { followed_after: Some(Tick(5)), ..Known::default() };
-        known.add_reached(world.certify(Header { tick: Tick(9), ..world.founding.first_header() }));
+        let at = |tick| world.certify(Header { tick: Tick(tick), ..world.founding.first_header() });
+        let mut lost = Known::default();
+        lost.add_reached(at(5));
+        lost.set_unread(Source::Archive, true);
+        assert!(lost.follow(Tick(9)).is_none());
+        lost.set_unread(Source::Archive, false);
+        let mut known = Known { followed: lost.follow(Tick(9)), ..Known::default() };
+        known.add_reached(at(9));
         assert_eq!((known.reached(), known.awaited()), (Tick(5), Some(Tick(9))));
+        known.add_reached(at(12));
+        assert_eq!(known.reached(), Tick(12), "the lost node never came to that tick");
+        assert!(known.follow(Tick(20)).is_none());
     }
 
     #[test]

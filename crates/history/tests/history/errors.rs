@@ -45,7 +45,7 @@ fn an_archive_that_cannot_be_read_is_not_one_that_ends_with_the_log() {
     mend();
     assert_eq!(newest().unwrap(), Some(Tick(60)));
     fs::write(file, "cut").unwrap();
-    assert_eq!(newest().unwrap(), None, "damage is no error");
+    assert!(newest().unwrap_err().to_string().contains("tick 60 is damaged"));
 }
 
 #[test]

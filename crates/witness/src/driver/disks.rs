@@ -76,8 +76,8 @@ impl Disks {
     /// the archive's hand-overs, which may give it one.
     pub async fn read_all(&self, context: &impl Runtime, has_seat: bool) -> Result<(), Error> {
         let disk = self.config.disk.clone();
-        let followed_after = blocking(context, move || followed::read(&*disk)).await?;
-        self.update(|known| known.followed_after = followed_after);
+        let followed = blocking(context, move || followed::read(&*disk)).await?;
+        self.update(|known| known.followed = followed);
         self.read_state(context).await?;
         self.read_archive(context, FIRST_PATIENCE, has_seat).await;
         self.read_shown(context).await?;
@@ -192,11 +192,11 @@ impl Disks {
     }
 
     /// For a witness that is lost. If the note cannot be written, its true log counts as old.
-    pub async fn note_following(&self, context: &impl Runtime) -> Result<(), Error> {
-        if let (None, reached) = self.known(|known| (known.followed_after, known.reached())) {
-            self.update(|known| known.followed_after = Some(reached));
+    pub async fn note_following(&self, context: &impl Runtime, through: Tick) -> Result<(), Error> {
+        let news = self.known.lock().follow(through);
+        if let Some(followed) = news {
             let disk = self.config.disk.clone();
-            let _ = blocking(context, move || followed::write(&*disk, reached)).await?;
+            let _ = blocking(context, move || followed::write(&*disk, followed)).await?;
         }
         Ok(())
     }

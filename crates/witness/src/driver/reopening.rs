@@ -204,13 +204,13 @@ impl<E: Runtime> Driver<E> {
         for shown in shown {
             disks.keep_shown(context, shown).await?;
         }
+        let saved = history.newest().max(facts.saved.map_or(Tick(0), |header| header.tick));
         disks.update(|known| {
-            let state = facts.saved.map_or(Tick(0), |header| header.tick);
-            known.handle_progress(history.newest().max(state), &facts.executed);
+            known.handle_progress(saved, &facts.executed);
             known.set_unread(Source::Log, history.may_hide_later_ticks());
         });
         if self.replica.has_only_followed() {
-            disks.note_following(context).await?;
+            disks.note_following(context, saved).await?;
         }
         if self.replica.has_moved_on()
             && disks.newest_tick() == history.newest()
