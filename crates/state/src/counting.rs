@@ -8,6 +8,7 @@
 use crate::{
     Records, Storage,
     ballot::{tagged, untagged},
+    election,
     pledges::Statements,
 };
 use hollowmere_protocol::{
@@ -90,5 +91,6 @@ pub(crate) fn end_tick(
         && awaited_seats(storage, tick, founding).is_empty()
     {
         storage.set_record(COUNTING_ID, Counting::record(tick.next()));
+        election::forget_consents(storage);
     }
 }

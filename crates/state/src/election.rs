@@ -80,6 +80,14 @@ pub fn is_elected(world: &World, card: &Card) -> bool {
     Election::of(world).elected.contains(&card.hash())
 }
 
+/// For the end of the first counting, which also heard old builds. The others consent again by themselves.
+pub(crate) fn forget_consents(storage: &mut impl Storage) {
+    let election = Election::of(storage);
+    if !election.ready.is_empty() {
+        storage.set_record(ELECTION_ID, tagged(&Election { ready: Vec::new(), ..election }));
+    }
+}
+
 /// Whether a door should let `action` in for `tick`, which follows `world`.
 pub(crate) fn admits(action: &Action, world: &World, tick: Tick, founding: &Founding) -> bool {
     vote_of(action, world, tick, founding).is_some()

@@ -97,6 +97,22 @@ fn a_newcomer_with_an_old_build_gets_no_seat_under_the_corrected_counting() {
 }
 
 #[test]
+fn no_consent_that_the_first_counting_heard_gives_a_seat_under_the_corrected_one() {
+    let mut story = Story::of(5);
+    story.upgrade(0..4);
+    story.elect(0..4, &Motion::Remove { seats: vec![4] });
+    story.elect(0..4, &add(1..4));
+    story.idle_until(story.first_tick() - 2);
+    assert_eq!(story.consent(1..4), 3);
+    story.settle(0..0);
+    story.tick(vec![]);
+    assert!(story.counting().is_corrected());
+    assert!(!story.is_changing(), "their builds are unknown");
+    story.consent(1..4);
+    assert!(story.is_changing());
+}
+
+#[test]
 fn a_quorum_that_a_removal_makes_adopts_at_once_and_not_by_a_vote_against() {
     let [mut older, new] = [Origin::Older, Origin::New].map(|origin| {
         let mut story = Story::founded(5, origin);
