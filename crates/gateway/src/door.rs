@@ -6,6 +6,9 @@
 //! is not, those who wait share the lane's next room max-min fairly by network, address, connection
 //! and citizen, whoever came first: see [`Backlog`].
 //!
+//! The seats' actions wait apart and go first, so that no crowd of players keeps a vote out. They take at
+//! most a quarter of what players want too, since a seat may cheat and anybody can forge.
+//!
 //! A signature is checked only when its action's turn has come. So a refusal costs no check, a
 //! forgery costs its sender a turn, and an unchecked action spends nothing that is a citizen's.
 
@@ -52,7 +55,9 @@ pub struct Door {
 }
 
 struct State {
-    backlog: Backlog<Unchecked>,
+    players: Backlog<Unchecked>,
+    /// The actions under reserved ids: votes, consents, pledges and adoptions.
+    seats: Backlog<Unchecked>,
     checks: Budget,
     wary_until: Instant,
     was_pool_full: bool,
@@ -88,6 +93,13 @@ struct Unchecked {
     ticket: Ticket,
 }
 
+/// The actions whose signatures are checked together.
+struct Pool {
+    actions: Vec<Action>,
+    tickets: Vec<Ticket>,
+    work: u64,
+}
+
 struct Ticket {
     id: ActionId,
     caller: CallerId,
@@ -111,7 +123,8 @@ impl Door {
     pub fn new(founding: Arc<Founding>, limits: &Limits) -> Self {
         let checks = limits.bounds(&founding).signature_checks_per_s;
         let state = State {
-            backlog: Backlog::new(founding.tick_length()),
+            players: Backlog::new(founding.tick_length()),
+            seats: Backlog::new(founding.tick_length()),
             checks: Budget::per_second(checks, checks),
             wary_until: Instant::default(),
             was_pool_full: false,
@@ -138,7 +151,8 @@ impl Door {
         let record = newest.world.record(action.citizen);
         let record = record.as_deref();
         let tick = newest.certified.tick() + 1;
-        if amendment::is_reserved(action.citizen) {
+        let is_seats = amendment::is_reserved(action.citizen);
+        if is_seats {
             let is_vote =
                 Ballot::<Amendment>::cast_by(&action, &newest.world, tick, &self.founding)
                     .is_some()
@@ -153,8 +167,7 @@ impl Door {
 
         let revokes =
             matches!(AccountVerb::decode(&action.verb), Some(AccountVerb::RevokeKey { .. }))
-                || amendment::is_reserved(action.citizen)
-                    && cold_keys::is_lasting_word(&action, tick);
+                || is_seats && cold_keys::is_lasting_word(&action, tick);
         let (id, origin) = (action.id(), sender.origin);
         let joining = action.is_join().then(|| {
             let life = self.founding.tick_length() * (Action::LIFE_TICKS as u32 + 1);
@@ -172,7 +185,8 @@ impl Door {
         };
         let mut state = self.state.lock();
         state.may_enter(&ticket, now)?;
-        state.backlog.push(Unchecked { action, ticket }, now);
+        let backlog = if is_seats { &mut state.seats } else { &mut state.players };
+        backlog.push(Unchecked { action, ticket }, now);
         Ok(())
     }
 
@@ -185,7 +199,7 @@ impl Door {
         rng: &mut impl CryptoRng,
         mut submit: impl FnMut(CheckedAction) -> Result<(), Reason>,
     ) -> bool {
-        let (actions, tickets) = self.state.lock().take_pool(room as u64, now);
+        let Pool { actions, tickets, .. } = self.state.lock().take_pool(room as u64, now);
         if actions.is_empty() {
             return false;
         }
@@ -219,7 +233,8 @@ impl Door {
 
     /// The units of work that wait.
     pub fn backlog(&self) -> u64 {
-        self.state.lock().backlog.work()
+        let state = self.state.lock();
+        state.players.work() + state.seats.work()
     }
 }
 
@@ -235,31 +250,55 @@ pub(crate) fn refusal_given(is_current: bool, reason: Reason) -> Reason {
 }
 
 impl State {
-    fn take_pool(&mut self, mut room: u64, now: Instant) -> (Vec<Action>, Vec<Ticket>) {
+    fn take_pool(&mut self, room: u64, now: Instant) -> Pool {
         self.sweep(now);
-        let (checks, is_wary) = (self.checks.left(now) as usize, now < self.wary_until);
-        let pool_max = if is_wary { WARY_POOL_MAX } else { Door::POOL_MAX };
+        let (checks, wanted) = (self.checks.left(now), self.players.work());
+        let pool_max = self.pool_max(now);
         let count = checks.min(pool_max);
+        let capacity = count.min(room).min(wanted + self.seats.work()) as usize;
+        let (actions, tickets) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
+        let mut pool = Pool { actions, tickets, work: 0 };
+        let seats_part =
+            |all: u64, one: u64| all.saturating_sub(wanted).max(all / 4).max(one).min(all);
+        let for_seats = (seats_part(room, Action::WORK_MAX as u64), seats_part(count, 1));
+        self.fill(&mut pool, |it| &mut it.seats, for_seats, now);
+        let rest = (room - pool.work, checks - pool.actions.len() as u64);
+        self.fill(&mut pool, |it| &mut it.players, rest, now);
+        self.was_pool_full = pool.actions.len() as u64 == pool_max;
+        self.checks.spend(pool.actions.len() as u64, now);
+        pool
+    }
+
+    fn pool_max(&self, now: Instant) -> u64 {
+        (if now < self.wary_until { WARY_POOL_MAX } else { Door::POOL_MAX }) as u64
+    }
+
+    /// Adds to `pool` from one backlog, up to so much work and so many actions.
+    fn fill(
+        &mut self,
+        pool: &mut Pool,
+        backlog: impl Fn(&mut Self) -> &mut Backlog<Unchecked>,
+        (mut room, checks): (u64, u64),
+        now: Instant,
+    ) {
+        let mut count = checks.min(self.pool_max(now) - pool.actions.len() as u64);
         // While forgers are about, the door's time is short too.
-        let is_contended = self.backlog.open(room, if is_wary { count } else { checks }, now);
-        let capacity = count.min(self.backlog.work().min(room) as usize);
-        let (mut actions, mut tickets) =
-            (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
-        while actions.len() < count
-            && let Some(Unchecked { action, ticket }) = self.backlog.pop(room)
+        let servable = if now < self.wary_until { count } else { checks };
+        let is_contended = backlog(self).open(room, servable as usize, now);
+        while count > 0
+            && let Some(Unchecked { action, ticket }) = backlog(self).pop(room)
         {
             // Its citizen's or its sender's earlier actions may have been decided since it came.
             if is_contended && let Err(reason) = self.may_enter(&ticket, now) {
                 ticket.refuse(reason);
                 continue;
             }
-            room -= action.work() as u64;
-            actions.push(action);
-            tickets.push(ticket);
+            let work = action.work() as u64;
+            (room, count) = (room - work, count - 1);
+            pool.work += work;
+            pool.actions.push(action);
+            pool.tickets.push(ticket);
         }
-        self.was_pool_full = actions.len() == pool_max;
-        self.checks.spend(actions.len() as u64, now);
-        (actions, tickets)
     }
 
     /// Changes nothing, since the action may be forged.

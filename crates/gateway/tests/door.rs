@@ -110,6 +110,34 @@ fn an_allowance_is_spent_only_by_its_own_citizen() {
 }
 
 #[test]
+fn votes_pass_a_crowd_of_players_and_take_a_quarter_of_the_room_at_most() {
+    use hollowmere_state::amendment::{Amendment, voter_id};
+    let porch = Porch::new(400, Limits::default());
+    for citizen in 0..400 {
+        porch.offer(porch.sign(citizen, 0), &sender("192.0.2.1", citizen.into()), 0);
+    }
+    let (founding, key) = (&porch.stage.founding, porch.stage.committee.keys[0].ed25519());
+    for sequence in 0..16 {
+        let verb = Amendment::NONE.verb().into();
+        let vote = Action::sign(founding, key, voter_id(0), sequence, Tick(50), verb);
+        porch.offer(vote, &sender("192.0.2.1", 400), 0);
+    }
+    let serve = |room: usize| {
+        let (mut votes, mut players_work) = (0, 0);
+        porch.door.serve(room, Instant::from_ms(1), &mut rand::rng(), |action| {
+            match action.citizen == voter_id(0) {
+                true => votes += 1,
+                false => players_work += action.work(),
+            }
+            Ok(())
+        });
+        (votes, players_work)
+    };
+    assert_eq!(serve(Action::WORK_MAX), (1, 0));
+    assert_eq!(serve(20 * Action::WORK_MAX), (5, 15 * Action::WORK_MAX));
+}
+
+#[test]
 fn a_thiefs_votes_do_not_use_up_the_allowance_for_calling_off_a_cold_key() {
     use hollowmere_state::{
         cold_keys,

@@ -32,8 +32,7 @@ impl Handle {
             {
                 again_at = newest.certified.tick() + AGAIN_TICKS;
                 let verb = verb.into();
-                // A busy door is like a lost action.
-                let _ = self.submit(CheckedAction::sign(
+                self.door.submit_own(CheckedAction::sign(
                     &self.founding,
                     key,
                     id,

@@ -104,8 +104,7 @@ impl Sharer<'_> {
         let verb = statement.verb().into();
         let action =
             CheckedAction::sign(founding, self.key, pledger_id(seat), sequence, expiry, verb);
-        // A busy door is like a lost action: the state shows that it must be sent again.
-        let _ = self.handle.submit(action);
+        self.handle.door().submit_own(action);
     }
 }
 

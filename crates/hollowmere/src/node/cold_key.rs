@@ -2,9 +2,8 @@
 
 use std::{convert::Infallible, fmt, str::FromStr, time::Duration};
 
-use hollowmere_gateway::json;
 use hollowmere_protocol::{
-    Action, Domain, EntityProof, Epoch, Founding, Tick, WitnessId, decode, encode,
+    Action, Domain, Epoch, Founding, Tick, WitnessId, decode, encode,
     keys::{PublicKey, WitnessKey},
 };
 use hollowmere_state::{
@@ -109,8 +108,7 @@ pub async fn pursue(
         if let Some(ports) = ports() {
             ports.post_to_all("actions", encode(&vec![&action]).into(), PATIENCE);
         }
-        // A full lane takes it at the next look.
-        let _ = handle.submit(action.check(founding).expect("it was just signed"));
+        handle.door().submit_own(action.check(founding).expect("it was just signed"));
     }
 }
 
@@ -143,12 +141,8 @@ async fn look_here(handle: &Handle, least: Tick) -> Seen {
 async fn look_elsewhere(ports: Option<Remotes>, founding: &Founding) -> Option<Seen> {
     let ports = ports?;
     let port = (0..ports.urls().len()).choose(&mut rand::rng())?;
-    let (_, body) = ports.get(port, &format!("/v1/entities/{COLD_KEYS_ID}")).await.ok()?;
-    let json::Entity { certificate, proof, .. } = serde_json::from_slice(&body).ok()?;
-    let (certified, proof) =
-        (certificate.verify(founding).ok()?, decode::<EntityProof>(&proof).ok()?);
-    proof.verify(COLD_KEYS_ID, &certified.header).ok()?;
-    Some((certified.tick().next(), ColdKeys::from_record(Some(&proof.record))))
+    let (tick, record) = ports.record(port, COLD_KEYS_ID, founding).await?;
+    Some((tick.next(), ColdKeys::from_record(Some(&record))))
 }
 
 #[cfg(test)]

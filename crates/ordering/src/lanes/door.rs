@@ -1,10 +1,13 @@
 //! Where admitted actions wait for the next batch, and how much room the lane has for more.
-//! Nothing is decided here: `gateway::Door` reads the room, and chooses who gets it.
+//! The witness's own actions get new room first. `gateway::Door` reads the rest, and chooses who gets it.
 
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::{Action, CheckedAction};
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
+
+/// So many of the witness's own actions wait for room: a consent, an adoption, a vote and a pledge.
+const OWN_MAX: usize = 4;
 
 /// Starts closed.
 #[derive(Clone, Default)]
@@ -13,9 +16,20 @@ pub struct Door(Arc<Mutex<Waiting>>);
 #[derive(Default)]
 struct Waiting {
     actions: Vec<Action>,
+    /// These have no room yet.
+    own: VecDeque<Action>,
     room: DoorRoom,
     next_seal: Option<Instant>,
     load: LaneLoad,
+}
+
+impl Waiting {
+    fn admit_own(&mut self) {
+        while let Some(room) = self.own.front().and_then(|action| self.room.after(action)) {
+            self.room = room;
+            self.actions.extend(self.own.pop_front());
+        }
+    }
 }
 
 /// What lanes demanded in the newest final cut, in units of work for a tick.
@@ -58,6 +72,16 @@ impl Door {
         waiting.room = waiting.room.after(&action).ok_or(Busy)?;
         waiting.actions.push(action.into_action());
         Ok(())
+    }
+
+    /// For what the witness says for its seat. In a full lane that waits, and the oldest gives way.
+    pub fn submit_own(&self, action: CheckedAction) {
+        let mut waiting = self.0.lock();
+        if waiting.own.len() == OWN_MAX {
+            waiting.own.pop_front();
+        }
+        waiting.own.push_back(action.into_action());
+        waiting.admit_own();
     }
 
     /// In units of work.
@@ -105,5 +129,26 @@ impl Door {
     pub(crate) fn open_within(&self, room: DoorRoom) {
         let mut waiting = self.0.lock();
         waiting.room = waiting.actions.iter().try_fold(room, DoorRoom::after).unwrap_or_default();
+        waiting.admit_own();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Scene;
+
+    #[test]
+    fn the_witnesss_newest_own_actions_get_a_full_lanes_next_room_and_no_more() {
+        let (scene, door) = (Scene::new(), Door::default());
+        let actions = scene.actions(OWN_MAX + 1);
+        for action in &actions {
+            door.submit_own(action.clone().check(&scene.founding).unwrap());
+        }
+        assert_eq!(door.take(), []);
+        door.open_for(1);
+        assert_eq!((door.room(), &door.take()[..]), (0, &actions[1..2]));
+        door.open_for(OWN_MAX);
+        assert_eq!((door.room(), &door.take()[..]), (1, &actions[2..]));
     }
 }
