@@ -7,4 +7,4 @@
   Rust's `Fate::in_tick` also prefers an action's own receipt within a tick, as the other two clients did.
 - **Not chosen:** a top bit in pledges' numbers. That changes the rules, and an old follower would diverge at every pledge.
 - **Cost.** A witness's action that was really displaced stays `pending` until its expiry. A lying gateway can still prove the false fate for a pair that an old build made.
-- **Tests.** `an_applied_pledge_is_not_proved_displaced_by_a_vote_with_its_number` in `gateway/tests/limits.rs`, and `no_vote_takes_a_number_of_the_witnesss_own_…` in `state/tests/succession/owners.rs`.
+- **Tests.** `an_applied_pledge_is_not_proved_displaced_by_a_vote_with_its_number` and `a_counted_nomination_is_not_proved_displaced_…` in `gateway/tests/limits.rs`, and `no_vote_takes_a_number_of_the_witnesss_own_…` in `state/tests/succession/owners.rs`.

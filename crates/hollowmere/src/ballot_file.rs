@@ -63,14 +63,19 @@ impl BallotFile {
         Ok(founding)
     }
 
-    /// All that a signature would do, read from the very bytes that are signed.
-    pub fn describe(&self, founding: &Founding) -> anyhow::Result<String> {
-        // The seat's number is the one that it had when the ballot was made.
-        let committee = founding.committees.at(self.first_tick.next());
+    /// The number that the voter's seat had when the ballot was made.
+    pub fn seat(&self, founding: &Founding) -> anyhow::Result<WitnessId> {
         let has_id = |&seat: &WitnessId| {
             [voter_id(seat), nominator_id(seat), pledger_id(seat)].contains(&self.voter)
         };
-        let seat = committee.witness_ids().find(has_id).context("this ballot is no seat's")?;
+        let committee = founding.committees.at(self.first_tick.next());
+        committee.witness_ids().find(has_id).context("this ballot is no seat's")
+    }
+
+    /// All that a signature would do, read from the very bytes that are signed.
+    pub fn describe(&self, founding: &Founding) -> anyhow::Result<String> {
+        let (committee, seat) =
+            (founding.committees.at(self.first_tick.next()), self.seat(founding)?);
         let until = founding.boundary(self.expiry(self.stretch_count() - 1));
         let mut lines = vec![
             format!("world  {:?}, {}", founding.name, founding.id()),

@@ -150,7 +150,7 @@ impl Vote {
         encode(&(VERB_TAG, epoch, self))
     }
 
-    pub(crate) fn of_verb(verb: &[u8], epochs: std::ops::RangeInclusive<Epoch>) -> Option<Self> {
+    pub fn of_verb(verb: &[u8], epochs: std::ops::RangeInclusive<Epoch>) -> Option<Self> {
         let (named, vote): (Epoch, Self) = decode(verb.strip_prefix(&[VERB_TAG])?).ok()?;
         epochs.contains(&named).then_some(vote)
     }

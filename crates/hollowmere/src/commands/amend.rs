@@ -52,7 +52,7 @@ pub async fn run(program: Program, args: Args) -> anyhow::Result<()> {
         range.start(),
         range.end()
     );
-    let mut voter = Voter::connect(&voter, &founding, amendment::voter_id).await?;
+    let voter = Voter::connect(&voter, &founding, amendment::voter_id).await?;
     let now = voter.now;
     let notice_ticks = founding.notice_ticks;
     ensure!(

@@ -3,26 +3,30 @@
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
 use anyhow::{Context, bail, ensure};
-use bytes::Bytes;
-use hollowmere_protocol::encode;
-use hollowmere_state::{cold_keys, last_sequence, succession::nominator_id};
+use hollowmere_protocol::{Action, Fate, Tick};
+use hollowmere_state::{
+    cold_keys::{self, COLD_KEYS_ID, ColdKeys},
+    last_sequence,
+    succession::{self, nominator_id},
+};
 
-use super::voter::{self, Voter};
+use super::{
+    ports::Ports,
+    voter::{self, Voter},
+    withdraw,
+};
 use crate::{
     ballot_file::BallotFile,
     files,
     node::{cold_key::ColdKey, config, key_file},
-    remote::Remotes,
     seating,
 };
 
-/// A vote is sent again after so many ticks without its receipt, so many times.
-const AGAIN_TICKS: usize = 5;
-const TRIES: usize = 6;
+/// No further copy of a vote is sent once so many ticks have passed without it.
+const TRYING_TICKS: u64 = Action::LIFE_TICKS * 3 / 4;
 
 #[derive(clap::Subcommand)]
 pub enum Step {
@@ -75,7 +79,7 @@ pub async fn run(step: Step) -> anyhow::Result<()> {
         Step::Replace { new_key, voter } => {
             let key = new_key.0.context("a seat cannot give up its cold key")?;
             let founding = Arc::new(files::read_founding(&voter.config.clone().load()?.founding)?);
-            let mut voter = Voter::connect(&voter, &founding, nominator_id).await?;
+            let voter = Voter::connect(&voter, &founding, nominator_id).await?;
             ensure!(
                 voter.custody.cold_key().is_some(),
                 "this seat has no cold key; set `cold_key`"
@@ -105,46 +109,56 @@ async fn submit(path: &Path, config: &config::Config) -> anyhow::Result<()> {
     let ballot: BallotFile = files::read_json(path, "a ballot")?;
     let founding = Arc::new(ballot.check()?);
     ballot.action(&founding, 0, ballot.first_tick)?;
-    let urls = voter::find_world(config, &founding).await?;
-    let (remotes, mut player) =
-        (Remotes::new(&*urls)?, voter::watch(&founding, &urls, ballot.voter, None));
-    let (mut seen, _) = voter::next_record(&mut player).await?;
-    for (place, sequence) in (0..ballot.votes.len()).zip(ballot.first_sequence..) {
-        let mut sent = Vec::new();
-        for waited in 0.. {
-            if seen.receipts.iter().any(|receipt| sent.contains(&receipt.action)) {
-                break;
-            }
-            let last = seen.record.as_ref().and_then(|it| last_sequence(&it.1));
-            match last >= Some(sequence) {
-                // An earlier run of this command may have ended halfway.
-                true if place + 1 < ballot.votes.len() => break,
-                true => bail!(
-                    "this ballot's number is used: the ballot has been cast already, or another of \
-                     your seat's took its place. Unless `hollowmere status` shows the votes as you \
-                     meant them, make a new one"
-                ),
-                false => {}
-            }
-            ensure!(
-                waited < TRIES * AGAIN_TICKS,
-                "the ballot was not counted. If the seats or your cold key have changed, make a new one"
-            );
-            if waited % AGAIN_TICKS == 0 {
-                let action = ballot.action(&founding, place, seen.tick())?;
-                sent.push(action.id());
-                remotes.post_to_all(
-                    "actions",
-                    Bytes::from(encode(&vec![action])),
-                    Duration::from_secs(5),
-                );
-            }
-            (seen, _) = voter::next_record(&mut player).await?;
-        }
+    let ports = Ports::find(config, &founding).await?;
+    let (mut tick, record) = ports.present_record(ballot.voter).await?;
+    let committee = founding.committees.at(tick.next());
+    let mut withdrawn = succession::standing(Some(&record), committee, tick.next());
+    withdrawn.retain(|it| {
+        ballot.votes.iter().any(|vote| withdraw::takes_back(&vote.verb, it, committee))
+    });
+    for place in 0..ballot.votes.len() {
+        tick = cast(&ballot, place, &ports, tick).await?;
     }
-    println!("Counted in tick {}. `hollowmere status` shows the votes.", seen.tick());
-    if let Some(accepted) = seating::accepted(founding.committees.at(seen.tick())) {
+    withdraw::refuse_if_accepted(&withdrawn, &ports, tick, committee).await?;
+    println!("Counted in tick {tick}. `hollowmere status` shows the votes.");
+    if let Some(accepted) = seating::accepted(founding.committees.at(tick)) {
         println!("{accepted}, which no ballot calls off");
     }
     Ok(())
+}
+
+/// Returns a tick by which the vote at `place` has counted. It gives up only while no copy that it sent is alive.
+async fn cast(
+    ballot: &BallotFile,
+    place: usize,
+    ports: &Ports,
+    start: Tick,
+) -> anyhow::Result<Tick> {
+    let (seat, mut least) = (ballot.seat(&ports.founding)?, start);
+    loop {
+        let (now, record) = ports.record_from(ballot.voter, least).await?;
+        match last_sequence(&record) >= Some(ballot.first_sequence + place as u64) {
+            // An earlier run of this command may have ended halfway.
+            true if place + 1 < ballot.votes.len() => return Ok(now),
+            true => bail!(
+                "this ballot's number is used: the ballot has been cast already, or another of \
+                 your seat's took its place. Unless `hollowmere status` shows the votes as you \
+                 meant them, make a new one"
+            ),
+            false => {}
+        }
+        let keys = ColdKeys::from_record(Some(&ports.record_from(COLD_KEYS_ID, now).await?.1));
+        ensure!(
+            keys.and_then(|keys| keys.custody(seat).cold_key()) == Some(ballot.cold_key),
+            "the ballot was not counted, since the seats or your cold key have changed; make a new one"
+        );
+        ensure!(
+            least < start + TRYING_TICKS,
+            "the ballot was not counted. Submit it again, or make a new one if the seats have changed"
+        );
+        match ports.settle(&ballot.action(&ports.founding, place, now)?, now).await? {
+            Fate::Applied { tick, .. } => return Ok(tick),
+            rejected => least = rejected.tick(),
+        }
+    }
 }

@@ -13,6 +13,7 @@ pub mod join;
 pub mod look;
 pub mod move_out;
 pub mod nominate;
+mod ports;
 pub mod reopen;
 pub mod replay;
 pub mod retire;

@@ -92,7 +92,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let arrivals = args.arrivals()?;
     let config = args.voter.config.clone().load()?;
     let founding = Arc::new(files::read_founding(&config.founding)?);
-    let mut voter = Voter::connect(&args.voter, &founding, succession::nominator_id).await?;
+    let voter = Voter::connect(&args.voter, &founding, succession::nominator_id).await?;
     let next_tick = voter.now.next();
     let committee = founding.committees.at(next_tick);
     let epoch = committee.epoch();
@@ -124,7 +124,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     match standing.iter().find(|it| it.subject() == motion.subject()) {
         Some(earlier) if *earlier == motion => {}
         Some(earlier) => {
-            eprintln!("This replaces your vote to {}.", seating::motion(earlier, committee))
+            eprintln!("This replaces your vote to {}.", seating::motion(earlier, committee));
+            let accepted = voter.ports.change_after(voter.now).await?;
+            if let Some(change) = accepted.filter(|it| motion_for(it.kind.clone()) == *earlier) {
+                eprintln!(
+                    "That is accepted, and holds from tick {} all the same.",
+                    change.first_tick
+                );
+            }
         }
         None => ensure!(
             standing.len() < MOTIONS_MAX,

@@ -8,23 +8,24 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
-use hollowmere_client::{ActError, Config, Event, Fate, Follow, Health, Player, Seen};
 use hollowmere_gateway::json;
 use hollowmere_protocol::{
-    CommitteeChange, EntityId, Founding, FoundingRecord, HANDOVER_ID, Tick, WitnessId,
-    keys::SecretKey,
+    Action, EntityId, Fate, Founding, FoundingRecord, Tick, WitnessId, keys::SecretKey,
 };
 use hollowmere_state::{
     cold_keys::{COLD_KEYS_ID, ColdKeys, Custody},
     next_sequence,
 };
 
+use super::ports::Ports;
 use crate::{
     ballot_file::{BallotFile, FiledVote},
-    chain, files,
-    node::{addresses, config, key_file},
-    remote::{Remotes, is_sound_url},
+    files,
+    node::{config, key_file},
 };
+
+/// Of a vote that the hot key casts.
+const LIFE_TICKS: u64 = 30;
 
 #[derive(clap::Args, Clone)]
 #[group(id = "voter-args")]
@@ -45,8 +46,8 @@ pub struct Args {
 
 pub struct Voter {
     args: Args,
-    player: Player,
-    urls: Arc<[String]>,
+    pub ports: Ports,
+    key: Option<SecretKey>,
     id: EntityId,
     pub seat: WitnessId,
     pub custody: Custody,
@@ -72,7 +73,7 @@ impl Voter {
                 format!("the key in {}", path.context("voting needs your `key`")?.display())
             }
         };
-        let urls = find_world(&config, founding).await?;
+        let ports = Ports::find(&config, founding).await?;
 
         let committee = founding.committees.at(founding.tick_at(SystemTime::now()));
         let named = committee.cards().iter().find(|card| Some(&card.name) == args.holder.as_ref());
@@ -80,17 +81,13 @@ impl Voter {
         let seat = public.and_then(|public| committee.witness_with(&public));
         let seat = seat.with_context(|| format!("{who} has no seat now"))?;
         let (id, custody) = (id_of(seat), Custody::Hot);
-        let mut player = watch(founding, &urls, id, key);
-
-        eprintln!("Waiting for a certified tick.");
-        let (seen, record) = next_record(&mut player).await?;
-        let next = founding.committees.at(seen.tick().next());
+        let (now, record) = ports.present_record(id).await?;
+        let next = founding.committees.at(now.next());
         ensure!(
             public.and_then(|public| next.witness_with(&public)) == Some(seat),
             "the seats are changing just now; run this again"
         );
-        let mut voter =
-            Self { args: args.clone(), player, urls, id, seat, custody, now: seen.tick(), record };
+        let mut voter = Self { args: args.clone(), ports, key, id, seat, custody, now, record };
         if let Some(keys) = ColdKeys::from_record(Some(&voter.look_up(COLD_KEYS_ID).await?)) {
             voter.custody = keys.custody(seat);
         }
@@ -102,28 +99,12 @@ impl Voter {
 
     /// The proved record of any id, in tick `now` or a later one.
     pub async fn look_up(&self, id: EntityId) -> anyhow::Result<Bytes> {
-        self.look_up_from(id, self.now).await
-    }
-
-    /// The change of the committee that is accepted and still to come after `tick`, by the certified state.
-    pub async fn change_after(&self, tick: Tick) -> anyhow::Result<Option<CommitteeChange>> {
-        let change = CommitteeChange::of_record(&self.look_up_from(HANDOVER_ID, tick).await?);
-        Ok(change.filter(|change| change.first_tick > tick))
-    }
-
-    async fn look_up_from(&self, id: EntityId, least: Tick) -> anyhow::Result<Bytes> {
-        let mut player = watch(self.player.client().founding(), &self.urls, id, None);
-        loop {
-            let (seen, record) = next_record(&mut player).await?;
-            if seen.tick() >= least {
-                return Ok(record);
-            }
-        }
+        Ok(self.ports.record_from(id, self.now).await?.1)
     }
 
     /// Returns the tick in which the last vote was counted, or `None` if they wait for the cold key.
-    pub async fn cast(&mut self, verbs: Vec<Vec<u8>>) -> anyhow::Result<Option<Tick>> {
-        let founding = self.player.client().founding();
+    pub async fn cast(&self, verbs: Vec<Vec<u8>>) -> anyhow::Result<Option<Tick>> {
+        let founding = &self.ports.founding;
         let first_sequence = next_sequence(self.id, Some(&self.record), self.now, founding);
         let Some(cold_key) = self.custody.cold_key() else {
             if let Custody::Announced { key: Some(_), due, .. } = self.custody {
@@ -165,54 +146,18 @@ impl Voter {
     }
 
     /// With the witness's own key. Returns the tick in which the last vote was counted.
-    async fn cast_hot(&mut self, first_sequence: u64, verbs: Vec<Vec<u8>>) -> anyhow::Result<Tick> {
-        self.player.skip_to_sequence(first_sequence);
+    async fn cast_hot(&self, first_sequence: u64, verbs: Vec<Vec<u8>>) -> anyhow::Result<Tick> {
+        let key = self.key.as_ref().context("voting needs your `key`")?;
         let mut last = self.now;
-        for verb in verbs {
-            match self.player.perform(verb).await? {
-                (_, Fate::Applied { tick, .. }) => last = tick,
+        for (place, verb) in (0..).zip(verbs) {
+            let (sequence, expiry) = (first_sequence.saturating_add(place), last + LIFE_TICKS);
+            let vote =
+                Action::sign(&self.ports.founding, key, self.id, sequence, expiry, verb.into());
+            match self.ports.settle(&vote, last).await? {
+                Fate::Applied { tick, .. } => last = tick,
                 _ => bail!("the vote was not counted; cast it again"),
             }
         }
         Ok(last)
-    }
-}
-
-/// The public URLs that these settings lead to. Teaches `founding` the hand-overs.
-pub async fn find_world(
-    config: &config::Config,
-    founding: &Founding,
-) -> anyhow::Result<Arc<[String]>> {
-    let mut urls = vec![config::local_url(config.listen_public)];
-    urls.extend(config.follow.iter().cloned());
-    // A newcomer needs no address list.
-    let (listed, _) = addresses::read(&config.addresses, founding).unwrap_or_default();
-    let listed = listed.into_iter().filter_map(|address| address.public_url);
-    urls.extend(listed.filter(|url| is_sound_url(url)));
-    chain::fetch(&Remotes::new(&urls)?, founding).await?;
-    Ok(urls.into())
-}
-
-pub fn watch(
-    founding: &Arc<Founding>,
-    urls: &Arc<[String]>,
-    id: EntityId,
-    key: Option<SecretKey>,
-) -> Player {
-    let client = Config::new(Follow::Citizen(id), key, (0..urls.len()).collect());
-    Player::new(founding.clone(), urls.clone(), client)
-}
-
-pub async fn next_record(player: &mut Player) -> anyhow::Result<(Arc<Seen>, Bytes)> {
-    loop {
-        match player.next().await {
-            Event::Tick(seen) => {
-                if let Some((_, record)) = seen.record.clone() {
-                    return Ok((seen, record));
-                }
-            }
-            Event::Health(Health::TwoChains) => bail!(ActError::TwoChains),
-            _ => {}
-        }
     }
 }

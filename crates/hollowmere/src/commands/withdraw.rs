@@ -1,21 +1,17 @@
 //! `hollowmere nominate --withdraw`: takes back nominations that stand, and says which.
 
 use anyhow::{bail, ensure};
-use hollowmere_protocol::{Committee, Tick, WitnessId};
+use hollowmere_protocol::{Committee, Epoch, Tick, WitnessId};
 use hollowmere_state::{
     motion::{Motion, Vote},
     succession,
 };
 
-use super::{nominate::motion_for, voter::Voter};
+use super::{nominate::motion_for, ports::Ports, voter::Voter};
 use crate::seating;
 
 /// Without a `name`, it takes back all.
-pub async fn run(
-    name: Option<&str>,
-    mut voter: Voter,
-    committee: &Committee,
-) -> anyhow::Result<()> {
+pub async fn run(name: Option<&str>, voter: Voter, committee: &Committee) -> anyhow::Result<()> {
     let standing = succession::standing(Some(&voter.record), committee, voter.now.next());
     let (meant, votes) = match name {
         None => (standing, vec![Vote::Withdraw(None)]),
@@ -27,9 +23,9 @@ pub async fn run(
     };
     let verbs = votes.iter().map(|vote| vote.verb(committee.epoch())).collect();
     let Some(tick) = voter.cast(verbs).await? else {
-        return refuse_if_accepted(&meant, &voter, voter.now, committee).await;
+        return refuse_if_accepted(&meant, &voter.ports, voter.now, committee).await;
     };
-    refuse_if_accepted(&meant, &voter, tick, committee).await?;
+    refuse_if_accepted(&meant, &voter.ports, tick, committee).await?;
     let deeds = Vec::from_iter(meant.iter().map(|it| seating::motion(it, committee)));
     match name {
         None => println!("Counted in tick {tick}: you nominate nobody."),
@@ -74,14 +70,20 @@ fn named(name: &str, standing: Vec<Motion>, committee: &Committee) -> anyhow::Re
     Ok(meant)
 }
 
+/// Whether `verb` is that of a vote which takes back `motion`.
+pub fn takes_back(verb: &[u8], motion: &Motion, committee: &Committee) -> bool {
+    let vote = Vote::of_verb(verb, Epoch(0)..=committee.epoch());
+    matches!(vote, Some(Vote::Withdraw(subject)) if subject.is_none_or(|it| it == motion.subject()))
+}
+
 /// A withdrawal that comes after the acceptance counts, and calls nothing off.
-async fn refuse_if_accepted(
+pub async fn refuse_if_accepted(
     meant: &[Motion],
-    voter: &Voter,
+    ports: &Ports,
     tick: Tick,
     committee: &Committee,
 ) -> anyhow::Result<()> {
-    let Some(change) = voter.change_after(tick).await? else { return Ok(()) };
+    let Some(change) = ports.change_after(tick).await? else { return Ok(()) };
     let accepted = motion_for(change.kind);
     if meant.contains(&accepted) {
         bail!(

@@ -6,7 +6,7 @@ mod memory;
 pub mod turn;
 pub mod words;
 
-pub use ask::Answer;
+pub use ask::{Answer, prove_present};
 pub use citizen_file::CitizenFile;
 
 use crate::{
@@ -228,7 +228,7 @@ impl Visit {
 
     /// To be awaited before a question about the present, since this machine's clock may be behind.
     pub async fn prove_present(&self) {
-        self.present.get_or_init(|| ask::prove_present(&self.remotes, &self.founding)).await;
+        self.present.get_or_init(|| prove_present(&self.remotes, &self.founding)).await;
     }
 
     fn proved(&self) -> Option<Tick> {

@@ -1,5 +1,10 @@
 //! A seat of a released world adopts a cold key, votes with it, and replaces a stolen hot key alone.
 
+use axum::{
+    Router,
+    body::Bytes,
+    http::{Method, Uri},
+};
 use futures::future::join_all;
 use hollowmere_protocol::{EntityProof, Tick, decode};
 use hollowmere_state::{
@@ -9,9 +14,9 @@ use hollowmere_state::{
 use rustix::process::Signal;
 
 use crate::{
-    founded, founded_with, founding_of,
+    founded, founded_by, founded_with, founding_of,
     guide::{Person, get, step, until},
-    says, signs_on, start,
+    http, says, signs_on, start,
     stored::{unpack, vouches_if_asked},
 };
 
@@ -86,6 +91,65 @@ async fn founders_who_have_cold_keys_still_vote_to_share_history_by_their_settin
     ada.run(&format!("hollowmere cold replace {}", new_key(ada).await)).await;
     cast(ada, &offline).await;
     says(ada, "so `share_history` does nothing. Run `hollowmere share-history`").await;
+}
+
+/// Starts the world, and waits until the first operator votes by a cold key that is in its own folder.
+async fn start_cold(operators: &mut [Person]) {
+    let key = new_key(&operators[0]).await;
+    operators[0].set("COLD_KEY", key);
+    operators[0].run(step("cold-adopt")).await;
+    start(operators, step("run")).await;
+    says(&operators[0], "yours does").await;
+}
+
+#[tokio::test]
+async fn a_cold_withdrawal_that_comes_too_late_fails() {
+    let (_home, mut operators) =
+        founded_by(["ada", "bram", "cleo", "dag", "eve"], step("assemble")).await;
+    start_cold(&mut operators).await;
+    let (ada, remove) = (&operators[0], "hollowmere nominate --remove eve");
+    let (sign, submit) = (step("cold-sign"), step("cold-submit"));
+    for script in [remove, sign, submit, "hollowmere nominate --withdraw eve", sign] {
+        ada.run(script).await;
+    }
+    join_all(operators[1..4].iter().map(|operator| operator.run(remove))).await;
+    says(ada, "accepted there are no seats for eve").await;
+    ada.is_refused(submit, "too late").await;
+}
+
+#[tokio::test]
+async fn a_ballot_is_not_given_up_while_a_copy_that_was_sent_can_still_count() {
+    let (home, mut operators) = founded().await;
+    start_cold(&mut operators).await;
+    let (ada, courier) = (&operators[0], Person::new(home.path(), "courier"));
+    ada.run(&[step("against"), step("cold-sign")].join("\n")).await;
+
+    // The courier's only port lets no action through for 40 ticks, as the ticks after a halt carry none.
+    let (has_sent, mut sent) = tokio::sync::watch::channel(false);
+    let (open, is_open) = tokio::sync::watch::channel(false);
+    let url = ada.url.clone();
+    let relay = move |method: Method, uri: Uri, body: Bytes| async move {
+        if uri.path().ends_with("/actions") && !*is_open.borrow() {
+            has_sent.send_replace(true);
+            return Bytes::new();
+        }
+        let answer = http().request(method, format!("{url}{uri}")).body(body).send().await;
+        answer.unwrap().bytes().await.unwrap()
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let submit = format!(
+        "cp ../ada/{{founding,ballot}}.json .; hollowmere cold submit ballot.json --follow http://{}",
+        listener.local_addr().unwrap()
+    );
+    tokio::spawn(axum::serve(listener, Router::new().fallback(relay)).into_future());
+    let opening = async {
+        sent.changed().await.unwrap();
+        let due = ada.newest_tick().await + 40;
+        until("40 ticks", async || (ada.newest_tick().await >= due).then_some(())).await;
+        open.send_replace(true);
+    };
+    let (said, ()) = tokio::join!(courier.run(&submit), opening);
+    assert!(said.contains("Counted in tick"), "{said}");
 }
 
 async fn record(witness: &Person, id: u32) -> Option<Vec<u8>> {

@@ -5,7 +5,7 @@ use hollowmere_state::counting::COUNTING_ID;
 use rustix::process::Signal;
 
 use crate::{
-    founded_by,
+    founded, founded_by,
     guide::{Person, get, step, until},
     says, signs_on, start,
     stored::{unpack, vouches_if_asked},
@@ -32,6 +32,24 @@ async fn a_withdrawal_by_name_takes_back_the_vote_to_remove_that_witness_or_says
     ada.run(remove).await;
     says(ada, "accepted there are no seats for eve").await;
     ada.is_refused("hollowmere nominate --withdraw eve", "too late").await;
+    let said = operators[1].run("hollowmere nominate --remove dag 2>&1").await;
+    assert!(said.contains("That is accepted, and holds from tick"), "{said}");
+}
+
+#[tokio::test]
+async fn an_operator_votes_while_players_have_all_the_places() {
+    let (home, mut operators) = founded().await;
+    join_all(operators.iter().map(|it| it.run("echo 'players = 1' >> hollowmere.toml"))).await;
+    start(&mut operators, step("run")).await;
+    let ada = &operators[0];
+    let mut watchers = ["one", "two", "three", "four"].map(|name| Person::new(home.path(), name));
+    for (watcher, operator) in watchers.iter_mut().zip(&operators) {
+        watcher.start(&format!("hollowmere watch --at {}", operator.url));
+        let url = format!("{}/v1/status", operator.url);
+        until("a full gateway", async || get(&url).await.filter(|it| it.1["players"] == 1)).await;
+    }
+    let said = ada.run("hollowmere amend --tick-work 52000 --first-tick 1000000").await;
+    assert!(said.contains("Counted in tick"), "{said}");
 }
 
 #[tokio::test]
