@@ -21,9 +21,12 @@ Seeds 1 to 12, on 2076f081:
 | The same at nine tenths, and at their floor while a certificate is late | 1,173; 1,847 | 37 | 5,841 |
 | B: the brake goes by the slowest of the last four ticks too | 1,402; 2,144 | 26 | 5,881 |
 | A, and B with eight ticks | 1,210; 2,177 | 32 | 5,331 |
-| A, B and C: late doors hold back at any cap | 1,336; 1,783 | **0** | 5,452 |
+| C: late doors hold back at any cap | 1,112; 1,572 | 17 | 5,939 |
+| A, B and C | 1,336; 1,783 | 0 | 5,452 |
+| A at a half, B with eight ticks, C, and a door's floor halved | 1,191; **1,399** | 0 | 4,541 |
 
-Only the last ends the late ticks, and it gives the test no more margin. But above the least cap, cheats can take the share that honest doors give up, and it was not run beside cheats.
+Only the last gives a wide margin: no tick of any run took over 1,491 ms, and the median wait after the rush fell from 38 s to 18 s. But it certifies a quarter fewer actions, and was chosen on these same seeds.
+Above the least cap, cheats can also take the share that honest doors give up. It was not run beside cheats, or with any other workload.
 
 ## The slow leader
 
