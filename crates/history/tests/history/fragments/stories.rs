@@ -90,6 +90,22 @@ fn nothing_goes_before_the_world_has_chosen_nor_in_a_halt_nor_after_a_stop() {
     });
 }
 
+/// Known issue: see `journal/unseen-restores.md`.
+#[test]
+#[should_panic(expected = "shared ticks are lost")]
+fn shared_ticks_outlast_more_losses_at_once_than_the_slack() {
+    simulate(|context| async move {
+        let mut world = World::new(context, 16).await;
+        world.until_each_has(0..16, 0, 3).await;
+        (3..16).for_each(|node| world.wipe(node));
+        let tasks = Tasks::new(world.context.child("replay"));
+        assert!(
+            are_restored_by(&tasks, &world.chain, &world.archives[..3]).await,
+            "shared ticks are lost"
+        );
+    });
+}
+
 #[test]
 fn a_wiped_seat_is_repaired_in_a_halt_and_rot_is_mended() {
     simulate(|context| async move {
@@ -558,4 +574,21 @@ fn the_frozen_vectors_are_what_seats_write_and_restore_every_tick() {
             assert!(are_restored_by(&tasks, &world.chain, &[frozen]).await);
         });
     }
+}
+
+#[test]
+fn no_chapter_is_coded_whose_last_tick_a_reopening_would_not_find_in_the_archive() {
+    simulate(|context| async move {
+        let mut world = World::stopped(context, 16).await;
+        for first in ["000000000024-", "000000000030-"] {
+            world.archives[0].delete_file(&world.files(0, first).await[0]).await.unwrap();
+        }
+        (0..16).for_each(|node| world.start(node));
+        world.tick().await;
+        world.chain.append(&world.history(0), 24..=LAST + 2).await;
+        let is_coded = async || !world.files(0, "000000000020.").await.is_empty();
+        world.until("the last chapter is coded", is_coded).await;
+        let newest = world.archives[0].newest_after(Tick(0), &world.chain.committee.founding).await;
+        assert_eq!(newest.record.unwrap().tick(), Tick(LAST + 3));
+    });
 }
