@@ -135,24 +135,18 @@ def encoded_certificate(r: Reader) -> bytes:
 
 
 def restore(archives: list[Path], world_id: bytes) -> Iterator[tuple[int, int, bytes, list[bytes]]]:
-    """Each pack of each chapter that has a manifest: its first and last tick, its bytes, and its encoded certificates, which are not verified.
-
-    A blank manifest gives neither bytes nor certificates.
-    """
+    """Each pack of each chapter that has a manifest: its first and last tick, its bytes, and its encoded certificates, which are not verified."""
     tag, last_hashes = world_id.hex()[:8], {}
     for chapter in sorted({path.parent.name for archive in archives for path in archive.glob(f"fragments/*/*.{tag}.manifest")}):
         folders = [archive / "fragments" / chapter for archive in archives]
         manifest = unsealed(folders, f"*.{tag}.manifest")
+        certificates = decode(lambda r: r.list(encoded_certificate), unsealed(folders, f"all.{tag}.certificates"))
         r = Reader(manifest)
         world, k, previous, state_hash = r.hash(), r.uint(1), r.hash(), r.hash()
         packs = r.list(lambda r: CodedPack(k, r.uint(8), r.uint(8), r.uint(4), r.hash()))
         require(world == world_id and r.at == len(manifest), "a manifest is malformed")
         require(previous == (EMPTY if int(chapter) == 1 else last_hashes.get((k, int(chapter) - 1), previous)), "the manifests form no chain")
-        last_hashes[k, packs[-1].last] = H("manifest", manifest)
-        if (state_hash, [(pack.length, pack.root) for pack in packs]) == (EMPTY, [(0, EMPTY)]):
-            yield packs[0].first, packs[0].last, b"", []
-            continue
-        certificates = decode(lambda r: r.list(encoded_certificate), unsealed(folders, f"all.{tag}.certificates"))
         require(state_hash == decode(Certificate.read, certificates[-1]).header.state_hash(), "a manifest names another state")
+        last_hashes[k, packs[-1].last] = H("manifest", manifest)
         for pack in packs:
             yield pack.first, pack.last, pack.restore(folders, tag), certificates[pack.first - int(chapter):pack.last + 1 - int(chapter)]

@@ -1,7 +1,6 @@
 """Decodes the shared history in some seats' archives, and holds every tick against its header.
 
 Written from docs/archive-format.md. The headers must lead from the founding record to the state hash that this prints.
-After a chapter that is not shared they begin anew, and each such stretch gets a line of its own.
 """
 
 import json
@@ -9,7 +8,6 @@ from argparse import ArgumentParser
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
-from itertools import groupby
 from pathlib import Path
 from struct import pack
 
@@ -80,16 +78,11 @@ def unpack(data: bytes, first: int, last: int) -> Iterator[tuple[bytes, list[byt
 
 
 def shared_ticks(founding: dict, archives: list[Path]) -> Iterator[Tick]:
-    state_hash, reached = first_header(founding).state_hash(), 0
+    state_hash = first_header(founding).state_hash()
     for first, last, data, certificates in restore(archives, world_id(founding)):
-        require(first == reached + 1, f"no manifest names tick {reached + 1}")
-        reached = last
-        if not data:
-            state_hash = None
-            continue
         for certificate, (inputs, outcomes, receipts) in zip(certificates, unpack(data, first, last), strict=True):
             header = decode(Certificate.read, certificate).header
-            require((header.previous, header.inputs, header.receipts) == (state_hash or header.previous, H("inputs", inputs), receipts),
+            require((header.previous, header.inputs, header.receipts) == (state_hash, H("inputs", inputs), receipts),
                     f"tick {header.tick} is not what its header says")
             state_hash = header.state_hash()
             yield Tick(header.tick, state_hash, len(outcomes), FRAME_HEAD_BYTES + len(certificate + inputs + listed(outcomes)))
@@ -102,9 +95,7 @@ def main() -> None:
     args = parser.parse_args()
     ticks = list(shared_ticks(json.loads(args.founding.read_bytes()), args.archives))
     require(ticks, "these archives hold no shared history")
-    for _, stretch in groupby(enumerate(ticks), lambda it: it[1].number - it[0]):
-        run = [tick for _, tick in stretch]
-        print(f"Ticks {run[0].number} to {run[-1].number}, with {sum(it.action_count for it in run)} actions, lead to {run[-1].state_hash.hex()}.")
+    print(f"Ticks 1 to {ticks[-1].number}, with {sum(it.action_count for it in ticks)} actions, lead to {ticks[-1].state_hash.hex()}.")
 
 
 if __name__ == "__main__":

@@ -41,7 +41,7 @@ Two reviews, both by models, read the rules before any world had deleted anythin
 - Stopping took a quorum, so 21 cheats and one dead seat could keep deletion going.
 - Nothing read a chapter back from the peers before its whole copy went.
 
-A [destroyed tick](bugs/sharing-stops-at-a-destroyed-tick.md) also stopped all later sharing. The first run with processes found another bug: requests for fragments began like the question for a peer's newest tick.
+One finding is [still open](bugs/sharing-stops-at-a-destroyed-tick.md). The first run with processes found another bug: requests for fragments began like the question for a peer's newest tick.
 
 ## The model
 

@@ -115,7 +115,7 @@ async fn in_a_halt_at_the_switch_status_judges_by_the_committee_that_must_sign_n
     world.start(newcomer);
     let first_tick = nominate(&world, [(0, 0), (1, 1), (2, 2)], (1, 2), newcomer).await;
     world.kill(newcomer);
-    attests(&world, 0, first_tick - 1).await;
+    crate::reopening::reaches(&world, 0, first_tick - 1).await;
     is_advised(&world, 0, "does not hear witness-5, witness-3").await;
     is_advised(&world, 2, "it has no part in the next tick").await;
     world.start(newcomer);
