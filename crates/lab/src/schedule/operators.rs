@@ -12,6 +12,8 @@ use crate::workload::Harm;
 pub struct Knowledge {
     /// When its own disk was last wiped or restored.
     pub disk_replaced_ms: Option<u64>,
+    /// Whether a file of its own may be lost for good.
+    pub was_disk_damaged: bool,
     /// Whether some fault is in force whose end the operators await before they reopen.
     pub awaits_a_repair: bool,
     pub is_any_fault_in_force: bool,
@@ -40,7 +42,10 @@ impl Schedule {
     pub(super) fn knowledge(&self, machine: usize) -> Knowledge {
         let replacements = self.log.faults_of(machine).filter(|it| it.harm.replaces_a_disk());
         let disk_replaced_ms = replacements.map(|fault| fault.started_ms).max();
-        let mut knowledge = Knowledge { disk_replaced_ms, ..Knowledge::default() };
+        let was_disk_damaged =
+            self.log.faults_of(machine).any(|it| matches!(it.harm, Harm::CorruptDisk { .. }));
+        let mut knowledge =
+            Knowledge { disk_replaced_ms, was_disk_damaged, ..Knowledge::default() };
         let mut faulty = BTreeSet::<usize>::new();
         for Injected { index, harm, witnesses, .. } in self.log.of_seats().in_force() {
             knowledge.is_any_fault_in_force = true;
