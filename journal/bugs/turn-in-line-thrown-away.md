@@ -8,8 +8,9 @@
 | Cause | Fix | Test |
 | --- | --- | --- |
 | Each drawn id got a stream of its own, only to show whether it was vacant. A turn belongs to an address and a citizen, so each draw waited through the whole line | The id is first looked up over HTTP, which needs no place. Only a verified proof counts, from any tick, since no id becomes vacant again | `a_newcomer_opens_no_stream_for_an_id_that_is_taken`, and `no stream is opened for an id that is taken` in TypeScript and Python |
-| A first tick that was old by a clock that is ahead closed the link that had just got the place | A client in line asks for a proof of the present, and judges its first tick by that | `a clock that is ahead costs no turn in line`, in all three |
+| A first tick that was old by a clock that is ahead closed the link that had just got the place | A client in line [fetches the hand-overs](waiter-learns-no-hand-overs.md), asks for a proof of the present, and judges its first tick by that | `a clock that is ahead costs no turn in line`, in all three |
 | The page closed the stream through which it had joined, and opened another to play | It plays on the same one | `a newcomer plays on the stream through which it joined` |
 
 - **What remains.** A newcomer waits again if its id is taken while it stands in line, if its join expires, or if no witness answered the lookup of a taken id.
+- **What this fix missed.** The second row held only until the first hand-over. [A halt](halt-wipes-the-line.md) and [the welcome screen](page-waits-behind-itself.md) also cost turns. Those entries say what remains of each.
 - **Cost.** One HTTP request for each draw, and one proof for a client that is put in line. In Rust, two silent witnesses can add 6 s to a draw. `hollowmere-client` now always depends on `serde_json`.

@@ -44,6 +44,8 @@ class Stream:
         # The link that is being asked, and since when.
         self._recalling: tuple[Link, int] | None = None
         self.clock, self.has_withheld, self.was_put_in_line = Clock(), asyncio.Event(), asyncio.Event()
+        # The witness that has last said to wait.
+        self.line_url = ""
         # For each witness that was sent an action, whether it has said that it takes no join from here.
         self.is_door_shut: dict[str, bool] = {}
         # The witnesses that have called an action unauthorised. Of a join, that says that the game refuses it.
@@ -152,6 +154,7 @@ class Stream:
                 action = next((key for key, it in self._actions.items() if it.body.id == event.action), -1)
                 self._tell(Input("refused", number, action=action, reason=event.reason))
             case Wait():
+                self.line_url = link.url
                 self.was_put_in_line.set()
                 self._places[self._urls.index(link.url)] = event
                 self._tell(Input("wait", number, ahead=event.ahead, return_ms=event.return_ms))

@@ -11,6 +11,7 @@ import pytest
 from test_witnesses import story
 
 from hollowmere import Client, Closed, Fate, Key, client, layouts, stream
+from hollowmere.policy import Input
 from hollowmere.scenes import Doubt
 from hollowmere.verifier import Found, Tick
 
@@ -43,7 +44,8 @@ class Town:
         founding.age_s = lambda number: self.now - slow_s - number * TICK_S
         founding.tick_now = lambda: int((self.now - slow_s) / TICK_S)
         self.present = Mock(reached=(0, 0.0), confirm=AsyncMock())
-        gateways = Mock(founding=founding, all=lambda: self.urls, present=self.present)
+        self.learn_from = AsyncMock()
+        gateways = Mock(founding=founding, all=lambda: self.urls, present=self.present, learn_from=self.learn_from)
         self.client = Client(gateways, layouts.FollowTicks(), None)
         self.dead = set(self.urls)
         self.run(down_s)
@@ -423,6 +425,45 @@ async def test_a_clock_that_is_ahead_costs_no_turn_in_line(monkeypatch: pytest.M
     town.full.remove("http://w0")
     town.run(4.5)
     assert (town.client.url, town.client.tick.number) == ("http://w0", town.newest)
+
+
+@story
+async def test_a_clock_that_is_ahead_costs_no_turn_after_a_hand_over(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch, slow_s=-30, is_full=True)
+
+    def prove(*_: object) -> None:
+        if town.learn_from.await_count:
+            town.present.reached = (town.newest, town.now)
+
+    town.present.confirm.side_effect = prove
+    await spin()
+    town.run(60)
+    town.full.remove("http://w0")
+    town.run(4.5)
+    assert (town.client.url, town.client.tick.number) == ("http://w0", town.newest)
+
+
+@story
+async def test_a_waiter_learns_of_a_new_seat_and_gets_in_there(monkeypatch: pytest.MonkeyPatch) -> None:
+    town, nia = Town(monkeypatch, is_full=True), "http://nia"
+    await spin()
+    town.behind[nia], town.stuck_at[nia] = 0, math.inf
+    town.learn_from.side_effect = lambda _: town.urls.append(nia)
+    town.run(35)
+    await spin()
+    town.run(3)
+    assert town.client.url == nia
+
+
+@story
+async def test_a_waiter_keeps_coming_back_to_a_gateway_that_is_not_ready(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch, is_full=True)
+    tell = town.client._stream._tell
+    monkeypatch.setattr(
+        town.client._stream, "_tell", lambda it: tell(Input("not_ready", it.link) if it.type == "wait" else it)
+    )
+    town.run(60)
+    assert town.client.place_in_line == layouts.Wait(7, 30, 4000)
 
 
 def test_many_runs_on_one_key_draw_different_numbers_and_those_do_not_run_out() -> None:

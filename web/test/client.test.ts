@@ -5,7 +5,9 @@ import { Founding, Key, World, type Client, type Fate, type Health } from "../sr
 import { Choice } from "../src/client/policy/choice.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
 import { leapFrom } from "../src/client/leap.ts";
-import { verifyPresent } from "../src/client/protocol/present.ts";
+import { encode, toHex } from "../src/client/borsh.ts";
+import { Handover } from "../src/client/protocol/layouts.ts";
+import { PresentProof, verifyPresent } from "../src/client/protocol/present.ts";
 import { FOUNDING, handover, KEY, presentProof, ScriptedWorld } from "./scripted.ts";
 
 const START = 1_000;
@@ -558,6 +560,52 @@ test("a clock that is ahead costs no turn in line", async () => {
   client.on("left", ({ why }) => troubles.push(why));
   await pass(8);
   expect([client.url, client.tick?.tick, troubles]).toEqual(["http://w0", script.newest, []]);
+});
+
+/** From now on the witnesses show it over HTTP, and prove the present in the script's epoch. */
+function publish(change: Handover): void {
+  const founding = new Founding(FOUNDING.record);
+  founding.learn(change);
+  vi.stubGlobal("fetch", async (url: string, { body }: { body: Uint8Array }) => {
+    if (url.endsWith("/v1/handovers")) return Response.json([{ proof: toHex(encode(Handover, change)) }]);
+    const proof = presentProof(toHex(body), script.newest, [0, 1, 2], founding.committees[script.epoch]);
+    return new Response(encode(PresentProof, proof));
+  });
+}
+
+test("a clock that is ahead costs no turn after a hand-over", async () => {
+  vi.setSystemTime(Date.now() + 30_000);
+  publish(handover(START, ""));
+  script.epoch = 1;
+  for (const witness of script.witnesses) witness.is = "full";
+  await play();
+  await pass(25);
+  script.witnesses[0]!.is = "honest";
+  const troubles: string[] = [];
+  client.on("left", ({ why }) => troubles.push(why));
+  await pass(8);
+  expect([client.url, client.tick?.tick, troubles]).toEqual(["http://w0", script.newest, []]);
+});
+
+test("a waiter learns of a new seat, and gets in once that opens", async () => {
+  for (const witness of script.witnesses) witness.is = "full";
+  await play();
+  await pass(40);
+  script.witnesses.push({ ...script.witnesses[0]!, url: "http://nia", is: "unsure" });
+  publish(handover(START + 1_000, "http://nia"));
+  await pass(40);
+  script.witnesses[4]!.is = "honest";
+  await pass(40);
+  expect(client.url).toBe("http://nia");
+});
+
+test("a waiter keeps coming back to a gateway that is not ready", async () => {
+  for (const witness of script.witnesses) witness.is = "full";
+  await play();
+  await pass(5);
+  for (const witness of script.witnesses) witness.is = "unsure";
+  await pass(60, { isHalted: true });
+  expect(client.placeInLine?.ahead).toBe(7);
 });
 
 test("an outage of our own network is not taken for a halted world", async () => {

@@ -43,6 +43,14 @@ test("a newcomer plays on the stream through which it joined, and needs no secon
   await ada.sees(`via ${new URL(proxy.url).host}`);
 });
 
+test("a newcomer does not wait in line behind its own welcome screen", async () => {
+  const { url, proxy } = await stage.behindProxy();
+  proxy.places = 1;
+  const ada = await stage.open(url);
+  await ada.sees(`via ${new URL(proxy.url).host}`);
+  await ada.join("Ada");
+});
+
 test("an id that cannot exist is not blamed on a halt", async () => {
   const visitor = await stage.open(`${stage.url}#entity/16779474`);
   await visitor.sees("There is no such id");

@@ -124,9 +124,14 @@ export function handover(first_tick: number, url: string, founding = FOUNDING): 
 }
 
 /** The word of these seats that they have signed no tick after `signed`. */
-export function presentProof(challenge: string, signed: number, seats = [0, 1, 2]) {
-  const sign = (seat: number) => ed25519.sign(probeBytes(FOUNDING.id, challenge, signed), secretOf(seat + 1));
-  return { path: [], epoch: 0, answers: seats.map((seat) => ({ seat, signed, signature: sign(seat) })) };
+export function presentProof(
+  challenge: string,
+  signed: number,
+  seats = [0, 1, 2],
+  { id, epoch } = FOUNDING.committees[0]!,
+) {
+  const sign = (seat: number) => ed25519.sign(probeBytes(id, challenge, signed), secretOf(seat + 1));
+  return { path: [], epoch, answers: seats.map((seat) => ({ seat, signed, signature: sign(seat) })) };
 }
 
 export interface Witness {

@@ -67,6 +67,8 @@ export async function passPost(witness: string, request: IncomingMessage, respon
 export async function startProxy(witness: string, delayMs = 0) {
   const proxy = {
     isShut: false,
+    /** A hello beyond so many streams is put in line. */
+    places: Infinity,
     /** Its streams stay open, and bring nothing. */
     isMute: false,
     doctorUpdate: (_: Update) => {},
@@ -87,12 +89,19 @@ export async function startProxy(witness: string, delayMs = 0) {
     if (answer?.ok) proxy.doctorAnswer(json);
     response.writeHead(answer?.status ?? 502, { "access-control-allow-origin": "*" }).end(JSON.stringify(json));
   });
+  const seated = new Set<unknown>();
   const streams = new WebSocketServer({ server }).on("connection", (player) => {
+    player.on("close", () => seated.delete(player));
     if (proxy.isShut) return player.terminate();
     const upstream = new WebSocket(`${witness.replace("http", "ws")}/v1/stream`);
     const opened = new Promise((resolve) => upstream.on("open", resolve));
     player.on("message", (frame: Buffer) => {
       const request = decode(Request, frame);
+      if (request.type === "hello") {
+        if (seated.size >= proxy.places)
+          return player.send(encode(Reply, { type: "wait", ahead: 0, estimate_s: null, return_ms: 2_000 }));
+        seated.add(player);
+      }
       const pass = () => void opened.then(() => late(() => upstream.send(frame)));
       if (request.type === "submit" && !proxy.passesAction(request.action, pass)) {
         const [action, reason] = [actionId(request.action.body), proxy.refusal];

@@ -3,7 +3,8 @@
 
 use bytes::Bytes;
 use hollowmere_protocol::{
-    Certificate, EntityId, EntityProof, Founding, Hash, Tick, WitnessId, api, decode, present,
+    Certificate, EntityId, EntityProof, Founding, Handover, Hash, Tick, WitnessId, api, decode,
+    present,
 };
 use hyper_util::client::{
     legacy::connect::{HttpConnector, proxy::Tunnel},
@@ -47,13 +48,19 @@ pub(crate) async fn record_at(founding: &Founding, address: &str, id: EntityId) 
     let answer = json_at(address, &format!("/v1/entities/{id}")).await?;
     let certificate: Certificate = serde_json::from_value(answer["certificate"].clone()).ok()?;
     if certificate.header.epoch > founding.committees.newest().epoch() {
-        for handover in json_at(address, "/v1/handovers").await?.as_array()? {
-            founding.learn(decode(&proof_in(handover)?).ok()?).ok()?;
+        for handover in handovers_at(address).await? {
+            founding.learn(handover).ok()?;
         }
     }
     let proof: EntityProof = decode(&proof_in(&answer)?).ok()?;
     proof.verify(id, &certificate.verify(founding).ok()?.header).ok()?;
     Some(proof.record)
+}
+
+/// Oldest first, and not verified.
+pub(crate) async fn handovers_at(address: &str) -> Option<Vec<Handover>> {
+    let answer = json_at(address, "/v1/handovers").await?;
+    answer.as_array()?.iter().map(|handover| decode(&proof_in(handover)?).ok()).collect()
 }
 
 async fn json_at(address: &str, path: &str) -> Option<serde_json::Value> {

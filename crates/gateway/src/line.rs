@@ -27,8 +27,8 @@ type Turn = (u64, u64);
 pub struct Line {
     /// Sorted.
     order: VecDeque<(Turn, Waiter)>,
-    /// Each waiter's turn, and when that lapses.
-    turns: HashMap<Waiter, (Turn, Instant)>,
+    /// Each waiter's turn, when it last came, and for how many milliseconds that keeps the turn.
+    turns: HashMap<Waiter, (Turn, Instant, u32)>,
     /// Counts the arrivals that were not put back for their network.
     clock: u64,
     arrivals: u64,
@@ -58,8 +58,7 @@ impl Line {
         let turn = self.turn_of(waiter, goes_first);
         let ahead = self.rank(turn);
         let return_ms = return_ms(ahead as u32);
-        let lapses_at = now + Duration::from_millis((return_ms + Wait::GRACE_MS).into());
-        if self.turns.insert(waiter, (turn, lapses_at)).is_none() {
+        if self.turns.insert(waiter, (turn, now, return_ms + Wait::GRACE_MS)).is_none() {
             self.order.insert(ahead, (turn, waiter));
             self.arrivals += 1;
             self.clock += u64::from(turn.0 == self.clock + 1);
@@ -72,9 +71,14 @@ impl Line {
         Wait { ahead: ahead as u32, estimate_s: self.estimate_s(ahead, free), return_ms }
     }
 
+    /// Keeps the waiter's turn, if it has one, for as long again as it was last told.
+    pub fn renew(&mut self, waiter: Waiter, now: Instant) {
+        self.turns.entry(waiter).and_modify(|(_, came_at, _)| *came_at = now);
+    }
+
     /// The waiter has a place, whether or not it stood in line.
     pub fn admit(&mut self, waiter: Waiter) {
-        if let Some((turn, _)) = self.turns.remove(&waiter) {
+        if let Some((turn, ..)) = self.turns.remove(&waiter) {
             let rank = self.rank(turn);
             self.order.remove(rank);
             if rank == 0 {
@@ -104,7 +108,9 @@ impl Line {
         let freed = free - std::mem::replace(&mut self.free_before, free);
         self.freed = (self.freed + freed as f64).max(0.0) * kept;
         self.freed_in_s = (self.freed_in_s + elapsed_s) * kept;
-        self.turns.retain(|_, (_, lapses_at)| now < *lapses_at);
+        self.turns.retain(|_, &mut (_, came_at, kept_ms)| {
+            now < came_at + Duration::from_millis(kept_ms.into())
+        });
         self.order.retain(|(_, waiter)| self.turns.contains_key(waiter));
         self.stamps.clear();
         for &(turn, waiter) in &self.order {
@@ -113,7 +119,7 @@ impl Line {
     }
 
     fn turn_of(&self, waiter: Waiter, goes_first: bool) -> Turn {
-        if let Some(&(turn, _)) = self.turns.get(&waiter) {
+        if let Some(&(turn, ..)) = self.turns.get(&waiter) {
             return turn;
         }
         let earliest = if goes_first { 0 } else { self.clock + 1 };

@@ -9,7 +9,12 @@
 //!
 //! Both numbers shrink to what the gateway [bears](Bearing). If it has more streams than that, the newest must leave.
 
-use crate::{Bounds, Fair, Pace, Sender, bearing::Bearing, crowding::Crowding, line::Line};
+use crate::{
+    Bounds, Fair, Pace, Sender,
+    bearing::Bearing,
+    crowding::Crowding,
+    line::{Line, Waiter},
+};
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::api::{Follow, Goodbye, Hello, Reply};
 use hollowmere_witness::LaneLoad;
@@ -106,8 +111,7 @@ impl Places {
     ) -> Result<(Place, Option<Reply>), Reply> {
         let State { inside, by_age, bearing, line, crowding } = &mut *self.state.lock();
         let Bounds { players, streams, network_places, .. } = self.bounds_by(bearing);
-        let citizen = if let Follow::Citizen(id) = hello.follow { Some(id) } else { None };
-        let (path, waiter) = (sender.path(), (sender.origin, citizen));
+        let (path, waiter @ (_, citizen)) = (sender.path(), waiter_of(sender, hello));
         let (count, neighbours) = (inside.weight(&[]), inside.weight(&path[..1]));
         let free = players as i64 - count as i64;
         line.sweep(free, now);
@@ -135,6 +139,11 @@ impl Places {
         let is_crowded = can_move && (free <= 0 || crowding.excess(count + 1) > 0);
         let advice = is_crowded.then(|| place.ask_to_move(now));
         Ok((place, advice))
+    }
+
+    /// For a hello that the gateway was not ready for. Its waiter has come back all the same.
+    pub fn keep_turn(&self, sender: &Sender, hello: &Hello, now: Instant) {
+        self.state.lock().line.renew(waiter_of(sender, hello), now);
     }
 
     /// Takes what a round has done in this time. Returns how many streams were told to leave for that.
@@ -187,6 +196,10 @@ impl Places {
             self.to_ask.store(crowding.review(inside.weight(&[]), load), Relaxed);
         }
     }
+}
+
+fn waiter_of(sender: &Sender, hello: &Hello) -> Waiter {
+    (sender.origin, if let Follow::Citizen(id) = hello.follow { Some(id) } else { None })
 }
 
 impl Place {

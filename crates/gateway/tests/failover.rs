@@ -796,6 +796,29 @@ fn in_a_full_world_a_newcomer_keeps_its_best_place_and_knocks_seldom() {
 }
 
 #[test]
+fn a_waiter_keeps_coming_back_to_a_gateway_that_is_not_ready() {
+    let mut town = Town::new(4, 1, 1);
+    town.moods.fill(Mood::Full(7));
+    town.run(5000);
+    town.moods.fill(Mood::CatchingUp);
+    town.run(60_000);
+    assert_eq!(town.people[0].client.place_in_line().map(|it| it.ahead), Some(7));
+}
+
+#[test]
+fn a_waiter_who_has_stopped_looking_gets_in_at_a_new_seat_once_that_opens() {
+    let mut town = Town::with(13, 1, 1, |it| Config { gateways: (0..12).collect(), ..it });
+    town.moods.fill(Mood::Full(7));
+    town.moods[12] = Mood::CatchingUp;
+    town.run(640_000);
+    town.people[0].client.add_gateway(12);
+    town.run(60_000);
+    town.moods[12] = Mood::Honest;
+    town.run(25_000);
+    assert_eq!(town.people[0].client.gateway(), Some(12));
+}
+
+#[test]
 fn a_clock_that_is_ahead_costs_no_turn_in_line() {
     let mut town = Town::new(4, 1, 1);
     town.moods.fill(Mood::Full(7));

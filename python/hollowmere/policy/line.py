@@ -16,7 +16,9 @@ RETRY_MS, RETURNS_MAX = 3000, 3
 @dataclass
 class Place:
     gateway: int
+    # `NEVER` at a new gateway that has named no place yet.
     ahead: int
+    return_ms: int
     return_at: int
     returns: int = 0
 
@@ -28,13 +30,30 @@ class Line:
 
     @property
     def best(self) -> int | None:
-        return min(self._places, key=lambda it: it.ahead).gateway if self._places else None
+        named = [it for it in self._places if it.ahead < NEVER]
+        return min(named, key=lambda it: it.ahead).gateway if named else None
 
     def handle_wait(self, gateway: int, ahead: int, return_ms: int, now: int) -> None:
-        place = Place(gateway, ahead, now + clamp(return_ms, RETURN_MS_MIN, RETURN_MS_MAX))
+        return_ms = clamp(return_ms, RETURN_MS_MIN, RETURN_MS_MAX)
+        place = Place(gateway, ahead, return_ms, now + return_ms)
         self._places = [*(it for it in self._places if it.gateway != gateway), place]
         if self._looks < FIRST_LOOKS:
             self._places = [it for it in self._places if it.gateway == self.best]
+
+    def handle_not_ready(self, gateway: int, now: int) -> None:
+        """A gateway that is not ready keeps its line."""
+        for it in self._places:
+            if it.gateway == gateway:
+                it.return_at, it.returns = now + it.return_ms, 0
+
+    def handle_new(self, gateway: int) -> None:
+        """A new seat is the likeliest to have room, so a waiter asks there until it opens."""
+        if not self._places:
+            return
+        self._places = [it for it in self._places if it.gateway != gateway]
+        if len(self._places) >= PLACES_MAX:
+            self._places.remove(max(self._places, key=lambda it: it.ahead))
+        self._places.append(Place(gateway, NEVER, LOOK_MS, LONG_AGO))
 
     @property
     def due_at(self) -> int | None:

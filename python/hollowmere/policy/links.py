@@ -120,6 +120,7 @@ class Links:
     def add(self, gateway: int) -> None:
         """Leavers' addresses stay among those to try, so each newcomer brings one more free try."""
         self.choice.add(gateway)
+        self.line.handle_new(gateway)
         self._redials.free = clamp(len(self.choice.order), self._redials.free, 8)
 
     @property
@@ -166,6 +167,7 @@ class Links:
                     self._send_copies(link, now)
                 self.outputs.append(self._hello(link) if link.has_stream else link.ping(now))
             case "not_ready":
+                self.line.handle_not_ready(link.gateway, now)
                 self._stalled.add(link.gateway)
                 self._handle_lost(link, False, now)
             case "lost" | "wait":

@@ -84,6 +84,7 @@ impl Client {
             Reply::Wait(_) if wire.has_answered => return Err(Trouble::Goodbye(Goodbye::Busy)),
             Reply::Wait(wait @ Wait { ahead, return_ms, .. }) => {
                 self.places.insert(gateway, wait);
+                self.put_in_line_by = Some(gateway);
                 let (ahead, return_ms) = (ahead.into(), return_ms.into());
                 self.tell(Input::Wait { link, ahead, return_ms }, now);
                 self.events.extend(self.place_in_line().map(Event::InLine));
@@ -106,7 +107,7 @@ impl Client {
         Ok(())
     }
 
-    fn handle_handover(&mut self, handover: Handover) -> Result<(), Lie> {
+    pub(crate) fn handle_handover(&mut self, handover: Handover) -> Result<(), Lie> {
         let is_second_chain = match self.founding.learn(handover) {
             // A tick that was shown may turn out to be certified by a committee that had retired.
             Ok(_) => self.seen.as_ref().is_some_and(|seen| {

@@ -104,6 +104,8 @@ pub struct Client {
     stalled: BTreeSet<Gateway>,
     /// A tick that the world had reached by that instant, as a proof of the present showed.
     reached: Option<(Tick, Instant)>,
+    /// The gateway that has last said to wait, until the driver takes it.
+    pub(crate) put_in_line_by: Option<Gateway>,
     /// What full gateways last said.
     places: BTreeMap<Gateway, Wait>,
     names: Vec<Name>,
@@ -151,6 +153,7 @@ impl Client {
             present: Present::ByClock,
             stalled: BTreeSet::new(),
             reached: None,
+            put_in_line_by: None,
             places: BTreeMap::new(),
             names: Vec::new(),
         };

@@ -17,7 +17,9 @@ const RETURNS_MAX: i64 = 3;
 
 struct Place {
     gateway: Gateway,
+    /// `NEVER` at a new gateway that has named no place yet.
     ahead: i64,
+    return_ms: Ms,
     return_at: Ms,
     /// Since the gateway last answered.
     returns: i64,
@@ -32,18 +34,49 @@ pub struct Line {
 
 impl Line {
     pub fn best(&self) -> Option<Gateway> {
-        self.places.iter().min_by_key(|place| place.ahead).map(|place| place.gateway)
+        let named = self.places.iter().filter(|place| place.ahead < NEVER);
+        named.min_by_key(|place| place.ahead).map(|place| place.gateway)
     }
 
     pub fn handle_wait(&mut self, gateway: Gateway, ahead: i64, return_ms: Ms, now: Ms) {
-        let return_at =
-            now + return_ms.clamp(Wait::RETURN_MS_MIN.into(), Wait::RETURN_MS_MAX.into());
+        let return_ms = return_ms.clamp(Wait::RETURN_MS_MIN.into(), Wait::RETURN_MS_MAX.into());
         self.places.retain(|place| place.gateway != gateway);
-        self.places.push(Place { gateway, ahead, return_at, returns: 0 });
+        self.places.push(Place {
+            gateway,
+            ahead,
+            return_ms,
+            return_at: now + return_ms,
+            returns: 0,
+        });
         if self.looks < FIRST_LOOKS {
             let best = self.best();
             self.places.retain(|place| Some(place.gateway) == best);
         }
+    }
+
+    /// A gateway that is not ready keeps its line.
+    pub fn handle_not_ready(&mut self, gateway: Gateway, now: Ms) {
+        if let Some(place) = self.places.iter_mut().find(|place| place.gateway == gateway) {
+            (place.return_at, place.returns) = (now + place.return_ms, 0);
+        }
+    }
+
+    /// A new seat is the likeliest to have room, so a waiter asks there until it opens.
+    pub fn handle_new(&mut self, gateway: Gateway) {
+        let Some(worst) = self.places.iter().map(|place| place.ahead).max() else { return };
+        self.places.retain(|place| place.gateway != gateway);
+        if self.places.len() >= PLACES_MAX
+            && let Some(at) = self.places.iter().position(|place| place.ahead == worst)
+        {
+            self.places.remove(at);
+        }
+        self.places.push(Place {
+            gateway,
+            ahead: NEVER,
+            return_ms: LOOK_MS,
+            return_at: LONG_AGO,
+            returns: 0,
+        });
     }
 
     /// When to dial next. `None` if the client is in no line.

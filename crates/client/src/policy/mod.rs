@@ -192,6 +192,7 @@ impl Policy {
             Input::Crowded { link } => links.handle_crowded(link, now),
             Input::Lost { link, has_lied } => links.handle_lost(link, has_lied, now),
             Input::NotReady { link } => {
+                links.handle_not_ready(link, now);
                 links.handle_stalled(link);
                 links.handle_lost(link, false, now);
             }

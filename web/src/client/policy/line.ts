@@ -11,20 +11,38 @@ const [RETURN_MS_MIN, RETURN_MS_MAX] = [2_000, 60_000];
 const [RETRY_MS, RETURNS_MAX] = [3_000, 3];
 
 export class Line {
-  #places: { gateway: number; ahead: number; returnAt: number; returns: number }[] = [];
+  /** `ahead` is `NEVER` at a new gateway that has named no place yet. */
+  #places: { gateway: number; ahead: number; returnMs: number; returnAt: number; returns: number }[] = [];
   #looks = 0;
   #lookedAt = 0;
 
   get best(): number | null {
     const least = Math.min(...this.#places.map(({ ahead }) => ahead));
-    return this.#places.find(({ ahead }) => ahead === least)?.gateway ?? null;
+    return this.#places.find(({ ahead }) => ahead === least && ahead < NEVER)?.gateway ?? null;
   }
 
   handleWait(gateway: number, ahead: number, returnMs: number, now: number): void {
-    const returnAt = now + clamp(returnMs, RETURN_MS_MIN, RETURN_MS_MAX);
-    this.#places = [...this.#places.filter((it) => it.gateway !== gateway), { gateway, ahead, returnAt, returns: 0 }];
+    returnMs = clamp(returnMs, RETURN_MS_MIN, RETURN_MS_MAX);
+    const place = { gateway, ahead, returnMs, returnAt: now + returnMs, returns: 0 };
+    this.#places = [...this.#places.filter((it) => it.gateway !== gateway), place];
     const { best } = this;
     if (this.#looks < FIRST_LOOKS) this.#places = this.#places.filter((it) => it.gateway === best);
+  }
+
+  /** A gateway that is not ready keeps its line. */
+  handleNotReady(gateway: number, now: number): void {
+    const place = this.#places.find((it) => it.gateway === gateway);
+    if (place) [place.returnAt, place.returns] = [now + place.returnMs, 0];
+  }
+
+  /** A new seat is the likeliest to have room, so a waiter asks there until it opens. */
+  handleNew(gateway: number): void {
+    if (this.#places.length === 0) return;
+    const most = Math.max(...this.#places.map(({ ahead }) => ahead));
+    this.#places = this.#places.filter((it) => it.gateway !== gateway);
+    const worst = this.#places.findIndex(({ ahead }) => ahead === most);
+    if (this.#places.length >= PLACES_MAX) this.#places.splice(worst, 1);
+    this.#places.push({ gateway, ahead: NEVER, returnMs: LOOK_MS, returnAt: LONG_AGO, returns: 0 });
   }
 
   /** When to dial next. Null if the client is in no line. */

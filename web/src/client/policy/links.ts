@@ -139,6 +139,7 @@ export class Links {
   /** Leavers' addresses stay among those to try, so each newcomer brings one more free try. */
   add(gateway: number): void {
     this.choice.add(gateway);
+    this.line.handleNew(gateway);
     this.#redials.free = clamp(this.choice.count, this.#redials.free, 8);
   }
 
@@ -185,7 +186,11 @@ export class Links {
     if (!link) return;
     if (input.type === "opened") return this.#handleOpened(link, now);
     if (input.type === "lost") return this.#handleLost(link, input.has_lied, now);
-    if (input.type === "not_ready") return (this.#stalled.add(link.gateway), this.#handleLost(link, false, now));
+    if (input.type === "not_ready") {
+      this.line.handleNotReady(link.gateway, now);
+      this.#stalled.add(link.gateway);
+      return this.#handleLost(link, false, now);
+    }
     if (input.type === "wait") {
       this.#handleLost(link, false, now);
       if (!this.own) this.line.handleWait(link.gateway, input.ahead, input.return_ms, now);

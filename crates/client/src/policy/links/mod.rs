@@ -192,6 +192,7 @@ impl Links {
     /// Leavers' addresses stay among those to try, so each newcomer brings one more free try.
     pub fn add(&mut self, gateway: Gateway) {
         self.choice.add(gateway);
+        self.line.handle_new(gateway);
         self.redials.free = self.choice.count().clamp(self.redials.free, 8);
     }
 
@@ -454,6 +455,11 @@ impl Links {
         if self.own().is_none() {
             self.line.handle_wait(gateway, ahead, return_ms, now);
         }
+    }
+
+    pub fn handle_not_ready(&mut self, id: LinkId, now: Ms) {
+        let Some(gateway) = self.get(id).map(|link| link.gateway) else { return };
+        self.line.handle_not_ready(gateway, now);
     }
 
     pub fn handle_crowded(&mut self, id: LinkId, now: Ms) {
