@@ -315,3 +315,96 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [destroyed tick](bugs/sharing-stops-at-a-destroyed-tick.md) | no chapter after a destroyed tick is shared | fixed |
 | [second reading](bugs/second-reading-of-seats.md) | twelve faults in seats, cold keys and shared history | half fixed |
 | [web tests](bugs/web-tests-under-load.md) | tests that have failed on a busy machine | open |
+| [a slip makes liars](bugs/a-slip-makes-liars.md) | a number given as text made a library drop every honest witness | fixed |
+| [addresses that were not reached](bugs/addresses-that-were-not-reached.md) | a NAT's new port, a name's fifth address, a sentry's second, and a narrow path | half fixed |
+| [applied pledge proved displaced](bugs/applied-pledge-proved-displaced.md) | an applied pledge was proved displaced | fixed |
+| [archive on large sectors](bugs/archive-on-large-sectors.md) | an archive on a disk with sectors over 4 KiB could not be used | fixed |
+| [backup ends an unknown state](bugs/backup-ends-an-unknown-state.md) | an unreadable state stopped being unknown once a backup took its place | fixed |
+| [bad sector under pages](bugs/bad-sector-under-pages.md) | one unreadable sector under `pages` is never mended | fixed |
+| [ballot given up and counted](bugs/ballot-given-up-and-counted.md) | `cold submit` gave up a ballot that then counted | fixed |
+| [base on another branch](bugs/base-on-another-branch.md) | a certificate did not bind a later base | fixed |
+| [batches full links](bugs/batches-full-links.md) | a rush can halt a world whose links are far slower than their operators said | open |
+| [bucket prefix rewritten](bugs/bucket-prefix-rewritten.md) | a bucket's prefix was silently rewritten | fixed |
+| [busy doors starve votes](bugs/busy-doors-starve-votes.md) | players at full doors kept votes out | fixed |
+| [cancelled call keeps its place](bugs/cancelled-call-keeps-its-place.md) | a Python call that timed out left a client running | fixed |
+| [catchup far followers](bugs/catchup-far-followers.md) | a follower that is far from its sources, on a lossy path, stays seconds behind | open |
+| [cold ballot names another seat](bugs/cold-ballot-names-another-seat.md) | in a removal's notice, `cold sign` named the wrong seat | fixed |
+| [damage waited for a filling](bugs/damage-waited-for-a-filling.md) | a damaged segment waited for the end of a long filling | fixed |
+| [damaged head hid earlier states](bugs/damaged-head-hid-earlier-states.md) | a damaged `head` hid all earlier archived states | fixed |
+| [dead lane after a long fault](bugs/dead-lane-after-a-long-fault.md) | after a fault of over five minutes, a witness took actions and never got them applied | fixed |
+| [dev loses its udp port](bugs/dev-loses-its-udp-port.md) | `dev` and the tests lost their UDP ports | fixed |
+| [draft omits a holder](bugs/draft-omits-a-holder.md) | a test of reopening waited for ever, one time in twenty | fixed |
+| [earlier nominations unseen](bugs/earlier-nominations-unseen.md) | nominations of 0.1.0 vanished from `status`, and still counted | fixed |
+| [export deletes its tables](bugs/export-deletes-its-tables.md) | an export deleted its tables when its oldest file was moved away | fixed |
+| [fates never come after a skip](bugs/fates-never-come-after-a-skip.md) | after a skip, Python's waiting actions got their fates minutes late or never | fixed |
+| [findings had one copy](bugs/findings-had-one-copy.md) | a kill or a damaged note gave unstable rules a second try | fixed |
+| [follower feeds the leavers](bugs/follower-feeds-the-leavers.md) | after a removal, a follower dropped actions while the leavers ran | fixed |
+| [founding needs vouches](bugs/founding-needs-vouches.md) | a world that is founded under the service unit needs vouches | open |
+| [fragment drafts stayed](bugs/fragment-drafts-stayed.md) | what a kill left of a fragment stayed for good | fixed |
+| [full archive forgotten](bugs/full-archive-forgotten.md) | a full archive deleted history if its setting was lost before the vote to share | fixed |
+| [halt wipes the line](bugs/halt-wipes-the-line.md) | a halt of 10 s wiped the line | fixed |
+| [hint stops every witness](bugs/hint-stops-every-witness.md) | one verb stopped every witness, if a game's hint panicked on it | fixed |
+| [history file that reads again](bugs/history-file-that-reads-again.md) | a history file that read again was denied | fixed |
+| [ids that are no slot](bugs/ids-that-are-no-slot.md) | the libraries followed ids that are no citizen's | fixed |
+| [index claimed unsearched ticks](bugs/index-claimed-unsearched-ticks.md) | the index claimed ticks that it had not searched | fixed |
+| [interrupted export never resumes](bugs/interrupted-export-never-resumes.md) | an interrupted export failed at every later run | fixed |
+| [kills put a reopening off](bugs/kills-put-a-reopening-off.md) | kills in a halt put a reopening off beyond a restored witness's allowance | open |
+| [last state has a rotten page](bugs/last-state-has-a-rotten-page.md) | one flipped bit in the last state halts the world | fixed |
+| [late archive never compared](bugs/late-archive-never-compared.md) | an archive that read again after its witness had rejoined was not compared | fixed |
+| [late in a flood after a wipe](bugs/late-in-a-flood-after-a-wipe.md) | two ticks were late when a witness was wiped during a flood | open |
+| [late votes seemed to call off](bugs/late-votes-seemed-to-call-off.md) | votes after an acceptance seemed to call it off | fixed |
+| [log pruned the last copy](bugs/log-pruned-the-last-copy.md) | the log pruned the last copy of ticks whose segment had vanished | fixed |
+| [log wrote over a returned disk](bugs/log-wrote-over-a-returned-disk.md) | the history log wrote over, and removed, the files of a disk that had returned | fixed |
+| [lookups take the logs threads](bugs/lookups-take-the-logs-threads.md) | slow name lookups took the threads that sync the log | fixed |
+| [lost network taken for a halt](bugs/lost-network-taken-for-a-halt.md) | clients said that the world had halted when only their own network was down | fixed |
+| [newcomer stopped in the notice](bugs/newcomer-stopped-in-the-notice.md) | a newcomer that was stopped before its seat began stayed stopped, and the world halted at the switch | fixed |
+| [newcomers sentry drops actions](bugs/newcomers-sentry-drops-actions.md) | during the notice, a newcomer's sentry takes actions and drops them | open |
+| [no way after an expired move](bugs/no-way-after-an-expired-move.md) | TypeScript's `walkTo` said that there was no way when a move had expired | fixed |
+| [old newcomers seated after the switch](bugs/old-newcomers-seated-after-the-switch.md) | newcomers with an old build were seated under the corrected counting | fixed |
+| [old reopening ends a stop](bugs/old-reopening-ends-a-stop.md) | a reopening of an earlier epoch, shown late, ends a signer's stop | fixed |
+| [outside late after stalled links](bugs/outside-late-after-stalled-links.md) | in one flood, the world stood still for 9 s after short stalls of its links | open |
+| [packing certificate length](bugs/packing-certificate-length.md) | history took every certificate to be as long as the founders' | fixed |
+| [page file end never moved](bugs/page-file-end-never-moved.md) | the store took its page file for as long as it was at the start | fixed |
+| [page small false words](bugs/page-small-false-words.md) | the page dropped a join without a word, and other small faults | half fixed |
+| [page waits behind itself](bugs/page-waits-behind-itself.md) | the page waited in line behind itself | fixed |
+| [panic beside strangers bars a start](bugs/panic-beside-strangers-bars-a-start.md) | a panic in a thread that reads strangers' packets barred the witness from starting | fixed |
+| [passing faults cost the mark](bugs/passing-faults-cost-the-mark.md) | passing faults cost a witness its mark | half fixed |
+| [piped key and a failed write](bugs/piped-key-and-a-failed-write.md) | with a piped key, one failed write hung or ended the witness | fixed |
+| [player forgets a newcomer](bugs/player-forgets-a-newcomer.md) | Rust's `Player` forgot a living witness after seats were renumbered | fixed |
+| [ready while actions expire](bugs/ready-while-actions-expire.md) | after a long halt, the public status says `ready` while actions expire | open |
+| [reboot across a switch](bugs/reboot-across-a-switch.md) | one reboot across a change of seats, beside one dead seat, halted the world | fixed |
+| [receipts never told](bugs/receipts-never-told.md) | receipts that a client had verified were never told | fixed |
+| [rejoin as a lapsed citizen](bugs/rejoin-as-a-lapsed-citizen.md) | `rejoin` returned a client for a citizen that had lapsed | fixed |
+| [removal to dead seats](bugs/removal-to-dead-seats.md) | a removal handed the world to dead seats | fixed |
+| [reopening across a removal](bugs/reopening-across-a-removal.md) | a reopening across a removal takes renumbered witnesses for forgers | fixed |
+| [reopening ignores a damaged state](bugs/reopening-ignores-a-damaged-state.md) | a reopening ignores the certificate of a damaged state | fixed |
+| [reopening ignores archives](bugs/reopening-ignores-archives.md) | a reopening ignores the certified ticks in its members' own archives | fixed |
+| [replay cleared its folder](bugs/replay-cleared-its-folder.md) | `replay --work` deleted whatever lay in the place of its state | fixed |
+| [replay gave up on a slow tick](bugs/replay-gave-up-on-a-slow-tick.md) | `replay` gave up on a tick that was still arriving | fixed |
+| [rotation takes a name](bugs/rotation-takes-a-name.md) | one seat vetoed a quorum's candidate by taking its name | fixed |
+| [scrub forgot its place](bugs/scrub-forgot-its-place.md) | a restart lost the scrub's place, and the rot that it had found | fixed |
+| [sentry takes a newcomer](bugs/sentry-takes-a-newcomer.md) | after any newcomer, every sentry kept closing the link to its witness | fixed |
+| [shared history needed a state](bugs/shared-history-needed-a-state.md) | a world that shared its history stayed halted once every state was lost | fixed |
+| [shared reads stalled followers](bugs/shared-reads-stalled-followers.md) | readers of shared history stalled a witness's followers | fixed |
+| [shown after a lost hand over](bugs/shown-after-a-lost-hand-over.md) | `reopen show` refused a true certificate from after a lost hand-over | fixed |
+| [shown certificate forgotten](bugs/shown-certificate-forgotten.md) | a restart forgets the certificate from `reopen show` | fixed |
+| [shown fork ignored](bugs/shown-fork-ignored.md) | a shown certificate of another branch was accepted in silence | fixed |
+| [six seeds](bugs/six-seeds.md) | random simulations that fail on time | open |
+| [start hangs on the folders lock](bugs/start-hangs-on-the-folders-lock.md) | a witness that learned a hand-over while it opened its state hung for good | fixed |
+| [state set aside is forgotten](bugs/state-set-aside-is-forgotten.md) | a witness sets an unreadable state aside, forgets it, and signs a second branch | fixed |
+| [status judges by the wrong committee](bugs/status-judges-by-the-wrong-committee.md) | in a halt, `status` advised a risky step where a safe one would do | fixed |
+| [stream takes another way](bugs/stream-takes-another-way.md) | Rust's stream failed where its lookups worked | fixed |
+| [testcheck rotten pieces](bugs/testcheck-rotten-pieces.md) | an honest holder of a rotten copy was blamed | fixed |
+| [thief with the links](bugs/thief-with-the-links.md) | a thief who held a seat's links could adopt a cold key | fixed |
+| [turn in line thrown away](bugs/turn-in-line-thrown-away.md) | a newcomer at the front of the line went to its back | fixed |
+| [two changes at once](bugs/two-changes-at-once.md) | a wiped witness that learns two changes of seats at once reports a disk failure | open |
+| [two kept chains](bugs/two-kept-chains.md) | the command line and the libraries did not read each other's chain | fixed |
+| [two tests depend on their seed](bugs/two-tests-depend-on-their-seed.md) | the tests of a rush and of a slow leader fail with some seeds | open |
+| [unfit mark folder passes for a reboot](bugs/unfit-mark-folder-passes-for-a-reboot.md) | a mark folder that could not be used passed for a reboot | fixed |
+| [unmounted log counts as lost](bugs/unmounted-log-counts-as-lost.md) | a log disk that was away for a while counted as lost | fixed |
+| [unreadable chain taken for none](bugs/unreadable-chain-taken-for-none.md) | Python and TypeScript took an unreadable chain for none | fixed |
+| [vote against adopts](bugs/vote-against-adopts.md) | after a removal, a vote against an amendment adopted it | fixed |
+| [votes on sharing lose their owner](bugs/votes-on-sharing-lose-their-owner.md) | a vote on sharing followed the hot key, and not the owner | fixed |
+| [votes wait in line](bugs/votes-wait-in-line.md) | no operator could vote while players had all the places | fixed |
+| [waiter learns no hand overs](bugs/waiter-learns-no-hand-overs.md) | a waiter learned no hand-overs | fixed |
+| [withdrawal by name](bugs/withdrawal-by-name.md) | `nominate --withdraw NAME` left the vote to remove NAME standing | fixed |
