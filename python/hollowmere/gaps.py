@@ -20,9 +20,15 @@ class Sought:
 
     number: Number
     ticks: range
+    # The first tick of the gap that holds them.
+    gap: int
     next: int
     # The second pass, which takes no witness's word for any tick.
     is_thorough: bool = False
+
+    def rank(self) -> tuple[int, bool, int]:
+        """The least is asked first. A gap's second passes wait for its first ones, and so share one walk through it."""
+        return self.gap, self.is_thorough, self.next
 
 
 class Gaps:
@@ -37,14 +43,14 @@ class Gaps:
             # Only within the action's life is a number sure to be used at most once.
             ticks = range(max(gap.start, body.expiry - LIFE_TICKS), min(gap.stop, body.expiry + 1))
             if ticks and (not kept or kept.has_used(body.key, body.sequence)):
-                self._sought.append(Sought((body.key, body.sequence), ticks, ticks.start))
+                self._sought.append(Sought((body.key, body.sequence), ticks, gap.start, ticks.start))
 
     def numbers(self) -> set[Number]:
         """Those of which a skipped tick may still hold a receipt."""
         return {it.number for it in self._sought}
 
     def question(self) -> range | None:
-        if not (first := min(self._sought, key=lambda it: (it.next, not it.is_thorough), default=None)):
+        if not (first := min(self._sought, key=Sought.rank, default=None)):
             return None
         return range(first.next, first.next + 1 if first.is_thorough else first.ticks.stop)
 

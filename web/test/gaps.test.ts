@@ -72,3 +72,26 @@ test("after a long halt, an action that did not apply needs no old tick", () => 
   gaps.open(GAP, keysAfter(0), { keys: keysAfter(0), actedAt: 990 }, [], [ACTION]);
   expect(gaps.question()).toBeNull();
 });
+
+/** What is asked of an honest witness, if no tick has a receipt. */
+function questions(gaps: Gaps): string[] {
+  const all = [];
+  for (let asked; (asked = gaps.question()); all.push(`${asked.from}-${asked.through}`))
+    gaps.handleAnswer(asked.from, asked.through, []);
+  return all;
+}
+
+const expiring = (expiry: number) => ({ ...ACTION, sequence: BigInt(expiry), expiry });
+
+test("actions of many expiries share one walk through a gap", () => {
+  const [gaps, pending] = [new Gaps(), Array.from({ length: 100 }, (_, at) => expiring(at + 1))];
+  gaps.open({ from: 1, through: 100 }, [], null, [], pending);
+  expect(questions(gaps).length).toBeLessThanOrEqual(200);
+});
+
+test("a later gap holds up no second pass", () => {
+  const gaps = new Gaps();
+  gaps.open({ from: 1, through: 18 }, [], null, [], [expiring(2)]);
+  gaps.open({ from: 20, through: 38 }, [], null, [], [expiring(21)]);
+  expect(questions(gaps)).toEqual(["1-2", "1-1", "2-2", "20-21", "20-20", "21-21"]);
+});

@@ -32,6 +32,8 @@ struct Sought {
     /// `None` for any number at all, so that no receipt ends the search.
     number: Option<Number>,
     ticks: Range<Tick>,
+    /// The first tick of the gap that holds `ticks`.
+    gap: Tick,
     /// The first tick that is still to be searched.
     next: Tick,
     /// The second pass, which takes no witness's word for any tick.
@@ -41,6 +43,12 @@ struct Sought {
 impl Sought {
     fn is_long(&self) -> bool {
         self.ticks.end - self.ticks.start > SHORT_TICKS_MAX
+    }
+
+    /// The least is asked first. A gap's second passes wait for its first ones, and so share one walk through it.
+    fn rank(&self) -> impl Ord + use<> {
+        let is_second_pass = self.is_thorough && self.number.is_some();
+        (self.is_long(), self.gap, is_second_pass, self.next, !self.is_thorough)
     }
 }
 
@@ -67,10 +75,10 @@ impl Gaps {
             match listed.filter(|_| self.sought.len() < SOUGHT_MAX) {
                 Some(numbers) => {
                     for number in numbers.into_iter().filter(|number| !shown.contains(number)) {
-                        self.seek(Some(number), ticks.clone());
+                        self.seek(gap.start, Some(number), ticks.clone());
                     }
                 }
-                None => self.seek(None, ticks),
+                None => self.seek(gap.start, None, ticks),
             }
         }
         for action in pending {
@@ -78,15 +86,15 @@ impl Gaps {
             if kept.is_none_or(|after| window(after, action.key).is_used(action.sequence)) {
                 let (first, last) = action.life().into_inner();
                 let ticks = gap.start.max(first)..gap.end.min(last.saturating_add(1));
-                self.seek(Some((action.key, action.sequence)), ticks);
+                self.seek(gap.start, Some((action.key, action.sequence)), ticks);
             }
         }
     }
 
-    fn seek(&mut self, number: Option<Number>, ticks: Range<Tick>) {
+    fn seek(&mut self, gap: Tick, number: Option<Number>, ticks: Range<Tick>) {
         if !ticks.is_empty() {
             let (next, is_thorough) = (ticks.start, number.is_none());
-            self.sought.push(Sought { number, ticks, next, is_thorough });
+            self.sought.push(Sought { number, ticks, gap, next, is_thorough });
         }
     }
 
@@ -102,7 +110,7 @@ impl Gaps {
 
     /// The first and the last tick to ask for.
     pub fn question(&self) -> Option<(Tick, Tick)> {
-        let first = self.sought.iter().min_by_key(|it| (it.is_long(), it.next, !it.is_thorough))?;
+        let first = self.sought.iter().min_by_key(|it| it.rank())?;
         Some((first.next, if first.is_thorough { first.next } else { first.ticks.end - 1 }))
     }
 
@@ -168,4 +176,39 @@ fn window(keys: &[Key], public: PublicKey) -> Window {
 
 pub fn first_free_sequence(record: &[u8], key: PublicKey) -> u64 {
     window(&keys(record).unwrap_or_default().0, key).next()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEY: PublicKey = PublicKey([1; 32]);
+
+    /// What is asked of an honest witness, if no tick has a receipt.
+    fn questions(mut gaps: Gaps) -> Vec<(u64, u64)> {
+        let mut asked = Vec::new();
+        while let Some((from, through)) = gaps.question() {
+            gaps.handle_answer(from, through, &[]);
+            asked.push((from.0, through.0));
+        }
+        asked
+    }
+
+    #[test]
+    fn actions_of_many_expiries_share_one_walk_through_a_gap() {
+        let mut gaps = Gaps::default();
+        for expiry in 1..=100 {
+            gaps.seek(Tick(1), Some((KEY, expiry)), Tick(1)..Tick(expiry + 1));
+        }
+        let count = questions(gaps).len();
+        assert!(count <= 200, "{count} questions");
+    }
+
+    #[test]
+    fn a_later_gap_holds_up_no_second_pass() {
+        let mut gaps = Gaps::default();
+        gaps.seek(Tick(1), Some((KEY, 0)), Tick(1)..Tick(3));
+        gaps.seek(Tick(20), Some((KEY, 1)), Tick(20)..Tick(22));
+        assert_eq!(questions(gaps), [(1, 2), (1, 1), (2, 2), (20, 21), (20, 20), (21, 21)]);
+    }
 }

@@ -33,6 +33,8 @@ type Window = Keys[number]["window"];
 interface Sought extends Ticks {
   /** Null for any number at all, so that no receipt ends the search. */
   number: Numbered | null;
+  /** The first tick of the gap that holds these. */
+  gap: number;
   next: number;
   /** The second pass, which takes no witness's word for any tick. */
   isThorough: boolean;
@@ -40,6 +42,15 @@ interface Sought extends Ticks {
 
 const isLong = ({ from, through }: Ticks) => through - from >= SHORT_TICKS_MAX;
 const isSame = (one: Numbered | null) => (other: Numbered) => one?.key === other.key && one.sequence === other.sequence;
+const isSecondPass = ({ isThorough, number }: Sought) => isThorough && number !== null;
+
+/** The least is asked first. A gap's second passes wait for its first ones, and so share one walk through it. */
+const byRank = (one: Sought, other: Sought): number =>
+  +isLong(one) - +isLong(other) ||
+  one.gap - other.gap ||
+  +isSecondPass(one) - +isSecondPass(other) ||
+  one.next - other.next ||
+  +other.isThorough - +one.isThorough;
 
 const windowOf = (keys: Keys, key: Hex): Window =>
   keys.find((known) => known.public === key)?.window ?? { highest: 0n, used: "00".repeat(64) };
@@ -96,18 +107,18 @@ export class Gaps {
       // No receipt is later than the citizen's last action.
       const ticks = { from: gap.from, through: Math.min(gap.through, after.actedAt) };
       const listed = kept && this.#sought.length < SOUGHT_MAX ? usedSince(before, kept) : null;
-      for (const number of listed ?? [null]) if (!shown.some(isSame(number))) this.#seek(number, ticks);
+      for (const number of listed ?? [null]) if (!shown.some(isSame(number))) this.#seek(gap.from, number, ticks);
     }
     for (const { key, sequence, expiry } of pending) {
       if (kept && !isUsed(windowOf(kept, key), sequence)) continue;
       // Only within the action's life is a number sure to be used at most once.
       const [from, through] = [Math.max(gap.from, expiry - LIFE_TICKS), Math.min(gap.through, expiry)];
-      this.#seek({ key, sequence }, { from, through });
+      this.#seek(gap.from, { key, sequence }, { from, through });
     }
   }
 
-  #seek(number: Numbered | null, { from, through }: Ticks): void {
-    if (from <= through) this.#sought.push({ number, from, through, next: from, isThorough: number === null });
+  #seek(gap: number, number: Numbered | null, { from, through }: Ticks): void {
+    if (from <= through) this.#sought.push({ number, from, through, gap, next: from, isThorough: number === null });
   }
 
   /** Whether a skipped tick may hold a receipt of this number. */
@@ -121,9 +132,7 @@ export class Gaps {
   }
 
   question(): Ticks | null {
-    const [first] = this.#sought.toSorted(
-      (one, other) => +isLong(one) - +isLong(other) || one.next - other.next || +other.isThorough - +one.isThorough,
-    );
+    const [first] = this.#sought.toSorted(byRank);
     return first ? { from: first.next, through: first.isThorough ? first.next : first.through } : null;
   }
 
