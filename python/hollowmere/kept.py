@@ -3,11 +3,15 @@
 import os
 import secrets
 import warnings
+from collections.abc import Callable
 from pathlib import Path
+from typing import TypeVar
 
 from .borsh import Lie, check
 from .founding import Founding
 from .layouts import Handover
+
+T = TypeVar("T")
 
 
 def keep_chain(founding: Founding, file: Path) -> None:
@@ -48,7 +52,8 @@ def keep_chain_at_home(founding: Founding) -> None:
         except OSError as error:
             warnings.warn(f"cannot keep the chain of hand-overs in {folder}: {error}", stacklevel=1)
 
-    while (kept := _read(folder / str(len(founding.handovers) + 1))) is not None:
+    for epoch in range(len(founding.handovers) + 1, _last_kept(folder) + 1):
+        kept = (folder / str(epoch)).read_bytes()
         try:
             check(founding.learn(Handover.decode(kept)), "it repeats a hand-over")
         except Lie as error:
@@ -56,11 +61,24 @@ def keep_chain_at_home(founding: Founding) -> None:
     founding.on_handover = save
 
 
+def _last_kept(folder: Path) -> int:
+    """Every file up to this one is needed."""
+    names = _unless_absent(folder, lambda path: os.listdir(path)) or []
+    return max((int(name) for name in names if name.isdecimal()), default=0)
+
+
 def _read(file: Path) -> bytes | None:
+    return _unless_absent(file, Path.read_bytes)
+
+
+def _unless_absent(path: Path, read: Callable[[Path], T]) -> T | None:
     """To go on without a file that cannot be read would be to trust the keys that its hand-overs retired."""
     try:
-        return file.read_bytes()
+        return read(path)
     except (FileNotFoundError, NotADirectoryError):
+        # A link that leads nowhere may stand for a volume that is not mounted.
+        if any(it.is_symlink() and not it.exists() for it in (path, *path.parents)):
+            raise
         return None
 
 

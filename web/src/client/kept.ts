@@ -7,7 +7,8 @@ import { Handover } from "./protocol/layouts.ts";
 
 interface Shelf {
   place: string;
-  read(epoch: number): Hex | null;
+  names(): string[];
+  read(epoch: number): Hex;
   write(epoch: number, handover: Hex): void;
 }
 
@@ -20,17 +21,26 @@ function inFiles(world: Hex): Shelf {
     : path.join(process.getBuiltinModule("node:os").homedir(), ".local/state");
   const place = path.join(state, "hollowmere", `${world}.chain`);
   const fileOf = (name: unknown) => path.join(place, `${name}`);
+  /** A link that leads nowhere may stand for a volume that is not mounted. */
+  const isCutOff = (at: string): boolean => {
+    if (fs.existsSync(at) || at === path.dirname(at)) return false;
+    try {
+      return fs.lstatSync(at).isSymbolicLink();
+    } catch {
+      return isCutOff(path.dirname(at));
+    }
+  };
   return {
     place,
-    read(epoch) {
+    names() {
       try {
-        return toHex(fs.readFileSync(fileOf(epoch)));
+        return fs.readdirSync(place);
       } catch (error) {
-        // To go on without a file that is there would be to trust the keys that its hand-over retired.
-        if (["ENOENT", "ENOTDIR"].includes((error as { code: string }).code)) return null;
+        if (["ENOENT", "ENOTDIR"].includes((error as { code: string }).code) && !isCutOff(place)) return [];
         throw error;
       }
     },
+    read: (epoch) => toHex(fs.readFileSync(fileOf(epoch))),
     write(epoch, handover) {
       const draft = fileOf(`${crypto.randomUUID()}.new`);
       fs.mkdirSync(place, { recursive: true });
@@ -55,7 +65,12 @@ function inStorage(world: Hex): Shelf {
   const place = `hollowmere-chain:${world}`;
   return {
     place,
-    read: (epoch) => storage.getItem(`${place}:${epoch}`),
+    names: () => Object.keys(storage).flatMap((key) => (key.startsWith(place) ? [key.slice(place.length + 1)] : [])),
+    read(epoch) {
+      const handover = storage.getItem(`${place}:${epoch}`);
+      if (handover === null) throw new Error(`entry ${epoch} is missing`);
+      return handover;
+    },
     write: (epoch, handover) => storage.setItem(`${place}:${epoch}`, handover),
   };
 }
@@ -77,15 +92,19 @@ export function keepChain(founding: Founding): void {
   if (!shelf) return;
   const chain: Hex[] = [];
   try {
-    for (let hex; (hex = shelf.read(chain.length + 1)) !== null; chain.push(hex))
-      founding.learn(decode(Handover, fromHex(hex)));
+    // Every entry up to the last is needed: to go on without one would be to trust the keys that it retired.
+    const epochs = shelf.names().filter((name) => /^\d+$/.test(name));
+    const last = Math.max(0, ...epochs.map(Number));
+    while (chain.length < last) chain.push(shelf.read(chain.length + 1));
+    for (const hex of chain) founding.learn(decode(Handover, fromHex(hex)));
   } catch (error) {
     throw new Error(`The chain of hand-overs in ${shelf.place} is refused: ${(error as Error).message}`);
   }
   founding.on("handover", ({ hex }) => {
     chain.push(hex);
     try {
-      for (const [at, handover] of chain.entries()) if (shelf.read(at + 1) === null) shelf.write(at + 1, handover);
+      const names = shelf.names();
+      for (const [at, handover] of chain.entries()) if (!names.includes(`${at + 1}`)) shelf.write(at + 1, handover);
     } catch (error) {
       console.warn(`Cannot keep the chain of hand-overs in ${shelf.place}: ${(error as Error).message}`);
     }
