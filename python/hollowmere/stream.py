@@ -78,6 +78,10 @@ class Stream:
         first_tick = 0 if first_tick <= reached + 1 else first_tick
         self._tell(Input("act", action=number, is_urgent=is_urgent, life_ms=life_ms, first_tick=first_tick))
 
+    def withdraw(self, action: Action) -> bool:
+        """Sends it no more. Returns whether a copy is on its way."""
+        return self._policy.withdraw(action.body.sequence)
+
     def settle(self, action: Action, is_expired: bool) -> None:
         self._tell(Input("settled", action=action.body.sequence, is_expired=is_expired))
         del self._actions[action.body.sequence]

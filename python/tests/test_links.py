@@ -321,6 +321,38 @@ async def test_an_action_counts_its_life_from_a_tick_that_the_world_is_proved_to
     action.cancel()
 
 
+async def give_up_on_an_action(town: Town, after_s: float) -> None:
+    town.client.key, town.client._follow, town.client.founding.id = Key(), layouts.FollowCitizen(0), bytes(32)
+    call = asyncio.create_task(town.client.act(b"hello"))
+    await spin()
+    town.run(after_s)
+    call.cancel()
+    await spin()
+
+
+@pytest.mark.parametrize("was_sent", [False, True])
+@story
+async def test_a_cancelled_action_is_sent_no_more(monkeypatch: pytest.MonkeyPatch, was_sent: bool) -> None:
+    town = Town(monkeypatch)
+    town.dead = set(town.urls)
+    town.run(0 if was_sent else 0.5)
+    await give_up_on_an_action(town, 0)
+    kept, town.dead = len(town.client._waiting), {town.urls[0]}
+    town.run(20)
+    assert sum(link.submit.call_count for link, _ in town.links) == kept == was_sent
+    assert not town.client._waiting
+
+
+@story
+async def test_a_caller_that_gives_up_soon_still_leaves_a_witness_that_swallows_actions(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    town = Town(monkeypatch)
+    for _ in range(20):
+        await give_up_on_an_action(town, 0.5)
+    assert any(link.submit.called for link, _ in town.links[1:])
+
+
 async def actions_across_a_gap(town: Town, count: int, used: int | None) -> list[asyncio.Task[Fate]]:
     """The record after the gap marks the first `used` of their numbers. For None it is no citizen's."""
     key = town.client.key = Key()

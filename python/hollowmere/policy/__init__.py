@@ -16,6 +16,10 @@ class Policy:
         self._sender = Sender(settings.tick_ms)
         self._links = Links(settings, self._sender, now)
 
+    def withdraw(self, action: int) -> bool:
+        """Sends it no more, though it must still be settled. Returns whether a copy is on its way."""
+        return self._sender.withdraw(action)
+
     def handle(self, event: Input, now: int) -> list[Output]:
         links = self._links
         # The first four come whether or not frames lie unread, so they must judge no witness.

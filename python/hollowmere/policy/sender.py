@@ -46,13 +46,18 @@ class Waiting:
     refusals: int = 0
     # When a tick came that used the allowance up, and so may have dropped the last copy without a refusal.
     dropped_at: int = NEVER
+    # Its caller has given up. No further copy is sent, but the one that is on its way still judges the witness.
+    is_withdrawn: bool = False
 
     def take_back(self) -> None:
         self.is_shared |= self.sent_at is not None
         self.sent_at, self.misses = None, 0
 
+    def is_alive(self, now: int) -> bool:
+        return now < self.give_up_at and not (self.is_withdrawn and self.sent_at is None)
+
     def is_held(self, now: int) -> bool:
-        return self.sent_at is None and now < self.give_up_at
+        return self.sent_at is None and self.is_alive(now)
 
 
 class Sender:
@@ -112,7 +117,7 @@ class Sender:
         """Second copies of the actions that are on their way, as far as the credit goes."""
         copies = []
         for it in self._waiting:
-            if it.sent_at is not None and now < it.give_up_at and self._credit >= COPY:
+            if it.sent_at is not None and now < it.give_up_at and not it.is_withdrawn and self._credit >= COPY:
                 self._credit, it.is_shared = self._credit - COPY, True
                 copies.append(it.action)
         return copies
@@ -141,12 +146,18 @@ class Sender:
                 self._rate, self._halved_at = max(self._rate // 2, RATE_MIN), now
             self._quiet_ticks = 0
 
+    def withdraw(self, action: int) -> bool:
+        """Returns whether a copy is on its way."""
+        if it := self._find(action):
+            it.is_withdrawn = True
+        return bool(it and it.sent_at is not None)
+
     def settle(self, action: int, is_expired: bool) -> None:
         if not (it := self._find(action)):
             return
         self._waiting.remove(it)
         if is_expired:
-            self._is_shedding = True
+            self._is_shedding |= not it.is_withdrawn
         else:
             self.patience.handle_receipt(-1 if it.is_shared else max(it.misses, it.is_delayed))
             self._barren_ticks = self._ignored_ticks = 0
@@ -162,7 +173,7 @@ class Sender:
         # The way from a player into a tick is about a third of the way from its boundary back to the player.
         missed_before = now - clamp(age_ms, 500, 5000) * 4 // 3
         self._spent = min(max(0, self._spent - ALLOWANCE_PER_TICK) + receipts, ALLOWANCE_BURST)
-        alive = [it for it in self._waiting if now < it.give_up_at]
+        alive = [it for it in self._waiting if it.is_alive(now)]
         for it in alive:
             it.is_delayed |= age_ms >= 2 * self._tick_ms
             if counts and it.sent_at is not None and it.sent_at <= missed_before:
@@ -199,7 +210,7 @@ class Sender:
         return next((it for it in self._waiting if it.action == action), None)
 
     def _last_calls(self, now: int) -> list[Waiting]:
-        return [it for it in self._waiting if not self._is_shedding and it.last_call_at <= now < it.give_up_at]
+        return [it for it in self._waiting if not self._is_shedding and it.last_call_at <= now and it.is_alive(now)]
 
     def _is_stuck(self, waiting: Waiting) -> bool:
         """A door that is merely full still delivers, and seldom refuses one action twice."""
