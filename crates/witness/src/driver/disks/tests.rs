@@ -1,3 +1,6 @@
+mod holes;
+mod swapped;
+
 use super::*;
 use crate::Role;
 use commonware_runtime::{Clock, Runner, Supervisor, deterministic};

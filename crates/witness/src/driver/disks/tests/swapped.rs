@@ -1,0 +1,152 @@
+//! Starts of one witness, between which some of its folders are exchanged for others.
+
+use super::*;
+use hollowmere_rules::Hollowmere;
+use hollowmere_state::{Disk, Store};
+use hollowmere_testing::{Town, first_world};
+use std::{io, time::UNIX_EPOCH};
+
+#[derive(Clone)]
+struct Folders {
+    state: Arc<dyn Disk>,
+    archive: Archive,
+}
+
+impl Folders {
+    fn empty() -> Self {
+        Self { state: Arc::new(MemoryDisk::default()), archive: Archive::memory() }
+    }
+
+    /// Each start has a log of its own, without ticks. The log folder's notes stay.
+    async fn start(&self, context: &deterministic::Context, town: &Town) -> Disks {
+        let (Self { state, archive }, founding) = (self.clone(), town.committee.founding.clone());
+        let role = Role::Follower { peers: Peers::new(0..0, |_, _, _| async { None }) };
+        let mut config = Config::new(founding, &Hollowmere, role, state, archive, Threads::ONE);
+        context.sleep(Duration::from_secs(1)).await;
+        let now = context.current().duration_since(UNIX_EPOCH).unwrap();
+        config.history.partition = format!("log-{}", now.as_secs());
+        let history = History::open(context.child("history"), config.history.clone()).await;
+        let disks = Disks::new(config, history.unwrap(), Tick(0));
+        disks.read_all(context, true).await.unwrap();
+        disks
+    }
+
+    async fn archive_next_tick(&self, town: &mut Town) {
+        let record = next_record(town);
+        let mut writer = self.archive.write(&town.committee.founding);
+        writer.push(&record).await.unwrap();
+        writer.finish().await.unwrap();
+    }
+}
+
+pub(super) fn town() -> Town {
+    let params = Town::params(120, 0);
+    Town::new(4, &params, first_world(&params))
+}
+
+pub(super) fn next_record(town: &mut Town) -> TickRecord {
+    let (inputs, executed) = town.tick();
+    TickRecord::new(town.certified().certificate().clone(), inputs, &executed.receipts)
+}
+
+/// Whether the witness knows of this tick, or knows that it may have missed one.
+fn heeds(disks: &Disks, tick: Tick) -> bool {
+    disks.newest_tick() >= tick || disks.known(|known| known.unread().next().is_some())
+}
+
+#[test]
+#[should_panic(expected = "the empty mount point counts as the archive")]
+fn an_archive_that_is_not_mounted_is_unknown() {
+    deterministic::Runner::default().start(async |context| {
+        let (mut town, own) = (town(), Folders::empty());
+        own.start(&context, &town).await;
+        own.archive_next_tick(&mut town).await;
+        let unmounted = Folders { archive: Archive::memory(), ..own.clone() };
+        let is_heeded = heeds(&unmounted.start(&context, &town).await, Tick(1));
+        assert_eq!(own.start(&context, &town).await.newest_tick(), Tick(1));
+        assert!(is_heeded, "the empty mount point counts as the archive");
+    });
+}
+
+/// A lost witness follows one tick into its true archive, and then starts on all its true folders.
+fn is_true_log_old_after_a_start_on(wrong: fn(Folders) -> Folders) -> bool {
+    deterministic::Runner::default().start(async |context| {
+        let (mut town, own) = (town(), Folders::empty());
+        let lost = wrong(own.clone()).start(&context, &town).await;
+        lost.note_following(&context, Tick(1)).await.unwrap();
+        own.archive_next_tick(&mut town).await;
+        let back = own.start(&context, &town).await;
+        assert_eq!(back.newest_tick(), Tick(1));
+        back.elsewhere().borrow().beyond_history > Tick(0)
+    })
+}
+
+#[test]
+fn a_start_without_the_log_does_not_make_it_old() {
+    assert!(!is_true_log_old_after_a_start_on(|own| own));
+}
+
+#[test]
+#[should_panic(expected = "the true log counts as old")]
+fn a_start_without_the_log_and_the_state_does_not_make_the_log_old() {
+    let wrong = |own: Folders| Folders { archive: own.archive, ..Folders::empty() };
+    assert!(!is_true_log_old_after_a_start_on(wrong), "the true log counts as old");
+}
+
+struct UnreadableCheckpoints(Arc<dyn Disk>);
+
+impl Disk for UnreadableCheckpoints {
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        self.0.list()
+    }
+    fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if name.starts_with("checkpoint-") {
+            return Err(io::Error::other("a bad sector"));
+        }
+        self.0.read(name, offset, buffer)
+    }
+    fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write(name, offset, bytes)
+    }
+    fn sync(&self, name: &str) -> io::Result<()> {
+        self.0.sync(name)
+    }
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+}
+
+/// A state folder that was empty before these ticks, and got a checkpoint of each.
+fn state_of_next_ticks(town: &mut Town, tick_count: usize) -> Arc<dyn Disk> {
+    let (disk, founding) = (Arc::new(MemoryDisk::default()), town.committee.founding.clone());
+    let (store, _) = Store::open(disk.clone(), &founding, &Threads::ONE).unwrap();
+    let world = store.first_world(&Hollowmere, &founding, &Threads::ONE).unwrap();
+    for _ in 0..tick_count {
+        town.header.tick = town.header.tick.next();
+        store.checkpoint(&world, &town.certified()).unwrap();
+    }
+    disk
+}
+
+/// The state folder is wiped after a backup with two checkpoints, gets new ones, and becomes unreadable.
+fn does_backup_end_the_doubt(new_checkpoint_count: usize) -> bool {
+    deterministic::Runner::default().start(async |context| {
+        let (mut town, mut own) = (town(), Folders::empty());
+        let backup = state_of_next_ticks(&mut town, 2);
+        let later = state_of_next_ticks(&mut town, new_checkpoint_count);
+        own.state = Arc::new(UnreadableCheckpoints(later));
+        assert!(heeds(&own.start(&context, &town).await, town.header.tick));
+        own.state = backup;
+        !heeds(&own.start(&context, &town).await, town.header.tick)
+    })
+}
+
+#[test]
+#[should_panic(expected = "the backup passes for the state that was never read")]
+fn a_state_stays_unknown_behind_a_backup_whose_checkpoint_numbers_are_as_high() {
+    assert!(!does_backup_end_the_doubt(3));
+    assert!(!does_backup_end_the_doubt(2), "the backup passes for the state that was never read");
+}
