@@ -408,3 +408,11 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [votes wait in line](bugs/votes-wait-in-line.md) | no operator could vote while players had all the places | fixed |
 | [waiter learns no hand overs](bugs/waiter-learns-no-hand-overs.md) | a waiter learned no hand-overs | fixed |
 | [withdrawal by name](bugs/withdrawal-by-name.md) | `nominate --withdraw NAME` left the vote to remove NAME standing | fixed |
+| [archived state beyond a hole](bugs/archived-state-beyond-a-hole.md) | no witness loads an archived state, so a world with holes can halt for good | open |
+| [backup with as high a number](bugs/backup-with-as-high-a-number.md) | a backup ends an unknown state if its checkpoints' numbers are as high | open |
+| [cancelled act sent later](bugs/cancelled-act-sent-later.md) | Python sent an action after its call was cancelled | fixed |
+| [chain with a hole](bugs/chain-with-a-hole.md) | a kept chain with a hole, or behind a dangling link, was taken for none | fixed |
+| [dead names under node](bugs/dead-names-under-node.md) | under Node, names whose lookups hang hold up the sound ones | half fixed |
+| [fates crawl after an outage](bugs/fates-crawl-after-an-outage.md) | after a long outage, fates came many minutes late | fixed |
+| [late disk condemns a true log](bugs/late-disk-condemns-a-true-log.md) | a start without the disk of log and state makes the true log old | open |
+| [unmounted archive counts as read](bugs/unmounted-archive-counts-as-read.md) | an archive whose disk is not mounted counts as read | open |

@@ -37,3 +37,8 @@ Only memory that did not go back can tell the runs apart.
 A quorum whose first results agree sees what it would see under sound rules. Executing each tick *k* times would cut the chance of a coin toss at *k* times the cost, and never to nothing.
 It would do nothing against rules that differ only on a machine or in a process that no witness runs. [luck.md](luck.md) has the figures, and what finds such a tick afterwards.
 The test is `fickle_rules_get_no_signature_even_if_a_quorum_agrees_at_its_first_try` in `crates/witness/src/replica/tests/luck.rs`.
+
+## Seeds beyond the promises
+
+The odd seeds from 10^12 on have false words and reckless operators, and fail only on a panic or on a signature against a known certificate. Of the first 25, nine fork, five lose saved ticks and four never resume.
+Two of those four go from one round of a reopening to the next. In 1000000000021 a waiver spoils the round, and the next plain stop drops the waiver. We did not trace 1000000000015. The lab's operators never leave a spoiler out, as `status` advises.

@@ -4,7 +4,7 @@ use hollowmere_lab::sim::{self, Judged};
 use rayon::prelude::*;
 
 #[test]
-fn seeds_that_lose_folders_separately_keep_every_promise() {
+fn in_seeds_that_lose_folders_separately_no_key_signs_against_a_certificate() {
     (sim::FIRST_WITH_FOLDERS..sim::FIRST_WITH_FOLDERS + 50).into_par_iter().for_each(|seed| {
         assert!(sim::draw(seed).contains("Folders are lost separately"));
         let (_, Judged { report, failures, .. }) = sim::run_seed(seed).unwrap();

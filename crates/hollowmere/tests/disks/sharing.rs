@@ -46,13 +46,16 @@ async fn half_of_the_seats_lose_their_fragments_and_every_tick_still_replays() {
             world.recovers(id).await;
         }
     }
+    // Each later chapter gets a segment before it is coded, so the folder is never empty.
+    let later = format!("{:012}", world.founding.tick_at(std::time::SystemTime::now()).next().0);
     let last = diary.last_tick().to_string();
     for id in SEATS {
         let node = &world.nodes[id];
         let has_let_go = async || {
             (node.report().await?.sharing?.whole_from > diary.last_tick()).then_some(())?;
             let verify = ["verify", "--from=data/archive", "--from=data/log", "--tick", &last];
-            let is_gone = node.files("archive/00000000").is_empty();
+            let segments = node.files("archive/00000000");
+            let is_gone = segments.iter().all(|it| it.file_name().unwrap() > later.as_str());
             (is_gone && !world.command(id).args(verify).output().ok()?.status.success())
                 .then_some(())
         };
