@@ -320,7 +320,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [applied pledge proved displaced](bugs/applied-pledge-proved-displaced.md) | an applied pledge was proved displaced | fixed |
 | [archive on large sectors](bugs/archive-on-large-sectors.md) | an archive on a disk with sectors over 4 KiB could not be used | fixed |
 | [backup ends an unknown state](bugs/backup-ends-an-unknown-state.md) | an unreadable state stopped being unknown once a backup took its place | fixed |
-| [bad sector under pages](bugs/bad-sector-under-pages.md) | one unreadable sector under `pages` is never mended | fixed |
+| [bad sector under pages](bugs/bad-sector-under-pages.md) | one unreadable sector under `pages` is never mended | half fixed |
 | [ballot given up and counted](bugs/ballot-given-up-and-counted.md) | `cold submit` gave up a ballot that then counted | fixed |
 | [base on another branch](bugs/base-on-another-branch.md) | a certificate did not bind a later base | fixed |
 | [batches full links](bugs/batches-full-links.md) | a rush can halt a world whose links are far slower than their operators said | open |

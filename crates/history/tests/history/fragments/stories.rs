@@ -497,9 +497,11 @@ fn no_chapter_is_coded_whose_last_tick_a_reopening_would_not_find_in_the_archive
         for first in ["000000000024-", "000000000030-"] {
             world.archives[0].delete_file(&world.files(0, first).await[0]).await.unwrap();
         }
-        (0..16).for_each(|node| world.start(node));
+        world.start(0);
         world.tick().await;
-        world.chain.append(&world.history(0), 24..=LAST + 2).await;
+        // Too little to fill the log's file. Peers then give the other ticks.
+        world.chain.append(&world.history(0), LAST..=LAST).await;
+        (1..16).for_each(|node| world.start(node));
         let is_coded = async || !world.files(0, "000000000020.").await.is_empty();
         world.until("the last chapter is coded", is_coded).await;
         let newest = world.archives[0].newest_after(Tick(0), &world.chain.committee.founding).await;
