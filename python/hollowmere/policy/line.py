@@ -58,15 +58,17 @@ class Line:
     @property
     def due_at(self) -> int | None:
         """When to dial next. None if the client is in no line."""
-        if not (count := len(self._places)):
+        if not self._places:
             return None
+        count = max(1, sum(it.ahead < NEVER for it in self._places))
         later_at = NEVER if count >= PLACES_MAX else self._looked_at + (LOOK_MS << (count - 1))
         return min(LONG_AGO if self._looks + 1 < FIRST_LOOKS else later_at, *(it.return_at for it in self._places))
 
     def take_turn(self, now: int) -> int | None:
         """The gateway to return to now, or None for a look at one more."""
         self._places = [it for it in self._places if it.returns < RETURNS_MAX or now < it.return_at]
-        for it in self._places:
+        # A turn lapses, so a new seat waits for it.
+        for it in sorted(self._places, key=lambda it: it.ahead == NEVER):
             if it.return_at <= now:
                 it.return_at, it.returns = now + RETRY_MS, it.returns + 1
                 return it.gateway

@@ -33,9 +33,13 @@ pub struct Line {
 }
 
 impl Line {
+    /// The places at which the client has a turn.
+    fn named(&self) -> impl Iterator<Item = &Place> {
+        self.places.iter().filter(|place| place.ahead < NEVER)
+    }
+
     pub fn best(&self) -> Option<Gateway> {
-        let named = self.places.iter().filter(|place| place.ahead < NEVER);
-        named.min_by_key(|place| place.ahead).map(|place| place.gateway)
+        self.named().min_by_key(|place| place.ahead).map(|place| place.gateway)
     }
 
     pub fn handle_wait(&mut self, gateway: Gateway, ahead: i64, return_ms: Ms, now: Ms) {
@@ -82,7 +86,7 @@ impl Line {
     /// When to dial next. `None` if the client is in no line.
     pub fn due_at(&self) -> Option<Ms> {
         let return_at = self.places.iter().map(|place| place.return_at).min()?;
-        Some(return_at.min(match self.places.len() {
+        Some(return_at.min(match self.named().count().max(1) {
             _ if self.looks + 1 < FIRST_LOOKS => LONG_AGO,
             PLACES_MAX.. => NEVER,
             count => self.looked_at + (LOOK_MS << (count - 1)),
@@ -92,11 +96,41 @@ impl Line {
     /// The gateway to return to now, or `None` for a look at one more.
     pub fn take_turn(&mut self, now: Ms) -> Option<Gateway> {
         self.places.retain(|place| place.returns < RETURNS_MAX || now < place.return_at);
-        let Some(place) = self.places.iter_mut().find(|place| place.return_at <= now) else {
+        // A turn lapses, so a new seat waits for it.
+        let due = self.places.iter_mut().filter(|place| place.return_at <= now);
+        let Some(place) = due.min_by_key(|place| place.ahead == NEVER) else {
             (self.looks, self.looked_at) = (self.looks + 1, now);
             return None;
         };
         (place.return_at, place.returns) = (now + RETRY_MS, place.returns + 1);
         Some(place.gateway)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LATER: Ms = Wait::RETURN_MS_MAX as Ms;
+
+    #[test]
+    fn new_seats_put_off_neither_a_turn_nor_a_look() {
+        let mut line = Line { looks: FIRST_LOOKS, looked_at: -LOOK_MS, ..Line::default() };
+        line.handle_wait(0, 0, LATER, 0);
+        (1..6).for_each(|gateway| line.handle_new(gateway));
+        line.handle_wait(0, 0, LATER, 0);
+        assert_eq!(line.take_turn(LATER), Some(0));
+        (1..6).for_each(|gateway| line.handle_not_ready(gateway, 0));
+        assert_eq!(line.due_at(), Some(0));
+    }
+
+    /// Known issue: see `journal/bugs/silent-gateways-cost-a-turn.md`.
+    #[test]
+    #[should_panic(expected = "a silent gateway goes first")]
+    fn a_gateway_that_answered_goes_before_one_that_did_not() {
+        let mut line = Line { looks: FIRST_LOOKS, ..Line::default() };
+        (0..2).for_each(|gateway| line.handle_wait(gateway, 0, LATER, 0));
+        line.take_turn(LATER);
+        assert_eq!(line.take_turn(LATER + RETRY_MS), Some(1), "a silent gateway goes first");
     }
 }

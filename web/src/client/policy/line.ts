@@ -47,8 +47,8 @@ export class Line {
 
   /** When to dial next. Null if the client is in no line. */
   get dueAt(): number | null {
-    const count = this.#places.length;
-    if (count === 0) return null;
+    if (this.#places.length === 0) return null;
+    const count = Math.max(1, this.#places.filter((it) => it.ahead < NEVER).length);
     const laterAt = count >= PLACES_MAX ? NEVER : this.#lookedAt + (LOOK_MS << (count - 1));
     return Math.min(this.#looks + 1 < FIRST_LOOKS ? LONG_AGO : laterAt, ...this.#places.map((it) => it.returnAt));
   }
@@ -56,7 +56,9 @@ export class Line {
   /** The gateway to return to now, or null for a look at one more. */
   takeTurn(now: number): number | null {
     this.#places = this.#places.filter((it) => it.returns < RETURNS_MAX || now < it.returnAt);
-    const place = this.#places.find((it) => it.returnAt <= now);
+    // A turn lapses, so a new seat waits for it.
+    const due = this.#places.filter((it) => it.returnAt <= now);
+    const place = due.find((it) => it.ahead < NEVER) ?? due[0];
     if (place) [place.returnAt, place.returns] = [now + RETRY_MS, place.returns + 1];
     else [this.#looks, this.#lookedAt] = [this.#looks + 1, now];
     return place?.gateway ?? null;

@@ -499,12 +499,12 @@ fn no_chapter_is_coded_whose_last_tick_a_reopening_would_not_find_in_the_archive
         }
         world.start(0);
         world.tick().await;
-        // Too little to fill the log's file. Peers then give the other ticks.
+        // The first fills the log's file, and the second lies alone in the next. Peers give the other ticks.
+        world.chain.append(&world.history(0), 26..=26).await;
         world.chain.append(&world.history(0), LAST..=LAST).await;
         (1..16).for_each(|node| world.start(node));
         let is_coded = async || !world.files(0, "000000000020.").await.is_empty();
         world.until("the last chapter is coded", is_coded).await;
-        let newest = world.archives[0].newest_after(Tick(0), &world.chain.committee.founding).await;
-        assert_eq!(newest.record.unwrap().tick(), Tick(LAST + 3));
+        assert_eq!(world.files(0, &format!("{LAST:012}-")).await.len(), 1);
     });
 }
