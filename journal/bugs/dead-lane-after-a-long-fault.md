@@ -17,5 +17,5 @@ It goes by the wall clock less the amount by which that is ahead of the peers', 
 
 **Cost.** At most 32 batches stay in memory and in the log, as they did for 512 ticks. After a long halt `/ready` is 503 until the world is near its clock. No message or stored format changes.
 
-**Tests.** `crates/lab/tests/long_faults.rs` has [every length](../ageing.md). It rests on *knocks*: one action at one witness, with no second try. Every simulated run now ends with one at each honest witness.
+**Tests.** `crates/lab/tests/long_faults.rs` has [every length](../ageing.md). It rests on *knocks*: one action at one witness, with no second try. A simulated run ends with one at each honest witness, unless it ends in a blackout, which they would delay.
 `an_owner_serves_its_batch_in_flight_however_many_ticks_have_passed_it_over` and `a_lane_that_is_left_out_says_so_and_takes_no_action_until_a_cut_names_it` are in `crates/ordering/src/orderer/tests.rs`.

@@ -208,7 +208,10 @@ impl Director {
             .for_each(|it| drop(it.into_drive(&self.stage)));
         let seen = observers.players.held_through();
         let (bots, observers) = (bots.finish(now), observers.finish(now));
-        let seen = seen.max(self.knock_at_the_end(&bots).await);
+        // A blackout must come just as the clients stop, or their last ticks would have time to reach the disks.
+        if !self.stage.setup.ends_in_blackout {
+            self.knock_at_the_end(&bots).await;
+        }
         let has_survived = !self.stage.setup.ends_in_blackout || self.black_out(seen).await;
         self.gather_chain();
         let Self { context, stage, machines, chain, schedule, leaders, usage, knocks, .. } = self;
@@ -248,14 +251,12 @@ impl Director {
         self.knocks.poll(|number| self.machines.get(&number)?.honest_witness(), now_ms)
     }
 
-    /// Returns the newest tick that any witness then shows.
-    async fn knock_at_the_end(&mut self, bots: &[Record]) -> Tick {
+    async fn knock_at_the_end(&mut self, bots: &[Record]) {
         self.knock(bots, now_ms(&self.context), true);
         while self.awaits_a_receipt(now_ms(&self.context)) {
             self.context.sleep(Duration::from_millis(LOOK_MS)).await;
             log::set_time(now_ms(&self.context) as i64 - self.stage.plan.start_ms as i64);
         }
-        self.newest_shown()
     }
 
     fn newest_shown(&self) -> Tick {
