@@ -9,20 +9,22 @@ const lookups = [];
 async function join(url, name) {
   const page = await browser.newPage();
   page.setDefaultTimeout(120_000);
-  const own = [];
-  lookups.push(own);
-  page.on("request", (request) => request.url().includes("/v1/entities/") && own.push(request.url()));
-  // A join looks up each id that it draws, before it opens a stream for it.
-  const forgetDraws = () => own.splice(0);
-  page.on("websocket", forgetDraws);
+  const slotCount = (await (await fetch(new URL("/v1/founding", url))).json()).world.citizen_slots;
+  // Only while it joins may a page look anything up: each citizen's slot that it draws, once.
+  let drawn;
+  page.on("request", (request) => {
+    const id = Number(request.url().match(/\/v1\/entities\/(\d+)$/)?.[1]);
+    if (drawn && id < slotCount && !drawn.has(id)) drawn.add(id);
+    else if (request.url().includes("/v1/entities/")) lookups.push(request.url());
+  });
   const click = (name) => page.getByRole("button", { name }).click();
-  const shows = async (id, hasText) => {
-    await page.locator(id, { hasText }).waitFor();
-    page.off("websocket", forgetDraws);
-  };
+  const shows = (id, hasText) => page.locator(id, { hasText }).waitFor();
   await page.goto(url);
   await page.fill("#name", name);
+  drawn = new Set();
   await click("Join");
+  await page.locator("#play:visible, #last:has-text('refused')").first().waitFor();
+  drawn = undefined;
   return { page, click, shows };
 }
 
@@ -56,7 +58,7 @@ const refused = async (url) => (await join(url, "Raider")).shows("#last", "The g
 try {
   const [game, url] = process.argv.slice(2);
   await Promise.all(game === "template" ? [template(url)] : [marches(url), refused(url)]);
-  assert.deepEqual(lookups.flat(), []);
+  assert.deepEqual(lookups, []);
 } finally {
   await browser.close();
 }
