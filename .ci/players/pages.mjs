@@ -10,10 +10,13 @@ async function join(url, name) {
   const page = await browser.newPage();
   page.setDefaultTimeout(120_000);
   const slotCount = (await (await fetch(new URL("/v1/founding", url))).json()).world.citizen_slots;
-  // Only while it joins may a page look anything up: each citizen's slot that it draws, once.
+  // Only while it joins may a page look anything up: each citizen's slot that it draws, until one answer has come.
   let drawn;
+  const idOf = (request) => Number(request.url().match(/\/v1\/entities\/(\d+)$/)?.[1]);
+  page.on("requestfailed", (request) => drawn?.delete(idOf(request)));
+  page.on("response", (response) => response.ok() || drawn?.delete(idOf(response)));
   page.on("request", (request) => {
-    const id = Number(request.url().match(/\/v1\/entities\/(\d+)$/)?.[1]);
+    const id = idOf(request);
     if (drawn && id < slotCount && !drawn.has(id)) drawn.add(id);
     else if (request.url().includes("/v1/entities/")) lookups.push(request.url());
   });
