@@ -494,15 +494,19 @@ fn the_frozen_vectors_are_what_seats_write_and_restore_every_tick() {
 fn no_chapter_is_coded_whose_last_tick_a_reopening_would_not_find_in_the_archive() {
     simulate(|context| async move {
         let mut world = World::stopped(context, 16).await;
-        for first in ["000000000024-", "000000000030-"] {
-            world.archives[0].delete_file(&world.files(0, first).await[0]).await.unwrap();
+        let archive = world.archives[0].clone();
+        archive.delete_file(&world.files(0, "000000000024-").await[0]).await.unwrap();
+        let chain = world.chain.clone();
+        let mut writer = archive.write(&chain.committee.founding);
+        for tick in 24..LAST {
+            writer.push(&chain.at(tick)).await.unwrap();
         }
+        writer.finish().await.unwrap();
         world.start(0);
         world.tick().await;
-        // The first fills the log's file, and the second lies alone in the next. Peers give the other ticks.
+        // The first fills the log's file, and the second lies alone in the next.
         world.chain.append(&world.history(0), 26..=26).await;
         world.chain.append(&world.history(0), LAST..=LAST).await;
-        (1..16).for_each(|node| world.start(node));
         let is_coded = async || !world.files(0, "000000000020.").await.is_empty();
         world.until("the last chapter is coded", is_coded).await;
         assert_eq!(world.files(0, &format!("{LAST:012}-")).await.len(), 1);
