@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use crate::{
     CITIZENS,
-    passing::{hide_checkpoint, shell, state_tick},
+    passing::{shell, state_tick},
     players::Players,
     reopening::{agreed, approve, lose_every_log, reaches, step, stop_as_advised},
     stop,
@@ -46,6 +46,15 @@ fn put_back(world: &World, id: usize, folders: &str) {
         world,
         id,
         &format!("for it in {folders}; do rm -r data/$it && mv backup/$it data; done"),
+    );
+}
+
+/// All of them, since an earlier one might show the log to be old.
+fn hide_checkpoints(world: &World, id: usize) {
+    shell(
+        world,
+        id,
+        "for it in data/state/files/checkpoint-*; do rm $it; ln -s $PWD/$it $it; done",
     );
 }
 
@@ -103,7 +112,7 @@ async fn a_state_that_was_never_read_tells_against_false_words_also_once_it_is_m
     let (mut world, _) = world_beyond_its_backups().await;
     put_back(&world, 0, "log archive");
     (1..3).for_each(|id| put_back(&world, id, "log archive state"));
-    let _ = hide_checkpoint(&world, 0);
+    hide_checkpoints(&world, 0);
     start_with_false_words(&mut world, 0..3);
     assert_witness_0_signs_nothing(&world).await;
 
@@ -125,12 +134,7 @@ async fn a_state_that_was_never_read_stays_unknown_once_a_backup_has_taken_its_p
     let (mut world, _) = world_beyond_its_backups().await;
     put_back(&world, 0, "log archive");
     (1..3).for_each(|id| put_back(&world, id, "log archive state"));
-    // All of them, since an earlier one might show the log to be old.
-    shell(
-        &world,
-        0,
-        "for it in data/state/files/checkpoint-*; do rm $it; ln -s $PWD/$it $it; done",
-    );
+    hide_checkpoints(&world, 0);
     start_with_false_words(&mut world, 0..3);
     let standing = async || world.nodes[0].report().await?.status.standing;
     until("the doubt", async || standing().await.filter(|&it| it == Standing::Unsure)).await;
