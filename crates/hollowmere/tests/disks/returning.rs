@@ -4,8 +4,7 @@
 
 use std::{fs, path::PathBuf, time::SystemTime};
 
-use hollowmere::node::folder::{files_in, files_under};
-use hollowmere_state::{Certificates, Folder};
+use hollowmere::node::folder::files_under;
 use hollowmere_witness::PhaseLabel;
 
 use crate::{
@@ -23,22 +22,26 @@ async fn resumes(world: &World) {
 
 /// Starts witness 0 on an empty log folder, and returns where the true one lies.
 async fn start_on_an_empty_log(world: &mut World) -> PathBuf {
-    // The lost witness then fetches a state that is far beyond its true log.
+    // The lost witness then archives ticks that are far beyond its true log.
     world.kill(0);
-    reaches(world, 1, world.founding.tick_at(SystemTime::now()) + 12).await;
+    let far = world.founding.tick_at(SystemTime::now()) + 12;
+    reaches(world, 1, far).await;
     world.kill(3);
     let node = &world.nodes[0];
     let aside = node.folder.join("unmounted");
     fs::rename(node.folder.join("data/log"), &aside).unwrap();
-    let (files, founding) = (files_in(&node.folder.join("data/state")), world.founding.clone());
-    let state_tick =
-        || Certificates::on(&Folder::open(&files).unwrap(), &founding).in_place.map(|it| it.tick());
-    let last = state_tick();
+    let is_lost = async |world: &World| {
+        (world.nodes[0].report().await?.status.phase == PhaseLabel::Forgot).then_some(())
+    };
     world.start(0);
-    until("a checkpoint", async || (state_tick() > last).then_some(())).await;
-    let is_lost =
-        async || (world.nodes[0].report().await?.status.phase == PhaseLabel::Forgot).then_some(());
-    until("the witness to be lost", is_lost).await;
+    reaches(world, 0, far).await;
+    until("the witness to be lost", async || is_lost(world).await).await;
+    // A start seals the log's last file.
+    world.kill(0);
+    world.start(0);
+    let verify = format!("hollowmere verify --from data/archive --tick {far}");
+    until("the archive", async || shell(world, 0, &verify, &[]).ok()).await;
+    until("the witness to be lost again", async || is_lost(world).await).await;
     aside
 }
 
