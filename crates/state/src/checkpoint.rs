@@ -23,6 +23,16 @@ const PREFIX: &str = "checkpoint-";
 /// A file gets its number only once it is synced, so a torn one is never mistaken for a rotten one.
 pub(crate) const UNFINISHED: &str = "unfinished";
 
+/// Far more checkpoints than a node can write while the world is at one tick.
+const NUMBERS_PER_TICK: u64 = 100_000;
+
+/// Numbers rise, and are never below the tick's first. So a listing alone tells which of two folders
+/// has come further, even if one was wiped in between, or cannot be read.
+pub(crate) fn next_number(last: Option<u64>, claim: &Claim) -> u64 {
+    let of_tick = claim.tick().and_then(|tick| tick.0.checked_mul(NUMBERS_PER_TICK));
+    last.map_or(0, |last| last + 1).max(of_tick.unwrap_or(0))
+}
+
 pub(crate) fn file_name(number: u64) -> String {
     format!("{PREFIX}{number:010}")
 }

@@ -299,7 +299,7 @@ impl Store {
             return Ok(());
         }
         self.write(|| {
-            let number = saved.files.keys().next_back().map_or(0, |last| last + 1);
+            let number = checkpoint::next_number(saved.files.keys().next_back().copied(), &claim);
             let rewrite = std::mem::take(&mut *self.rewrite.lock());
             saved.vacated.extend(rewrite.vacated);
             let mut pacer = self.pacer(PAGE_FILE, pace);

@@ -8,17 +8,41 @@
 //! | a reopening's statement | No base leaves out [`Known::newest`], and none is signed while anything is unread. |
 //!
 //! Only a good read, or the world's moving on with this node, ends an unread source.
+//!
+//! A folder is [missing](Known::missing) if another has taken its place. That may be for good, so the
+//! operator can also give it up. Until then a witness that is not counted signs no statement, and no
+//! vouch counts without the archive. A state can be computed again, so no vouch waits for that.
 
 use crate::reopening::Source;
 use hollowmere_protocol::{Certified, Header, Tick};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    num::ParseIntError,
+    str::FromStr,
+};
 
 /// The ticks that a node came to while it was lost, and signed nothing.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Followed {
     after: Tick,
     through: Tick,
+}
+
+impl fmt::Display for Followed {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{}", self.after, self.through)
+    }
+}
+
+impl FromStr for Followed {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        let (after, through) = text.split_once('-').unwrap_or_default();
+        Ok(Self { after: Tick(after.parse()?), through: Tick(through.parse()?) })
+    }
 }
 
 #[derive(Default)]
@@ -29,6 +53,9 @@ pub struct Known {
     pub followed: Option<Followed>,
     awaited: Option<Header>,
     unread: BTreeSet<Source>,
+    missing: BTreeSet<Source>,
+    /// The operator has said that the missing folders are lost for good.
+    pub has_given_up: bool,
     is_settled: bool,
     fork: Option<[Certified; 2]>,
 }
@@ -44,17 +71,22 @@ impl Known {
 
     /// The node itself has written this one, to its state or its archive.
     pub fn add_reached(&mut self, certified: Certified) {
-        let covers = |it: &Followed| (it.after.next()..=it.through).contains(&certified.tick());
-        let followed_after = self.followed.filter(covers).map(|it| it.after);
+        self.add_archived(certified, &[]);
+    }
+
+    /// The archive's own `notes` were perhaps written without the true state, so they excuse only its ticks.
+    pub fn add_archived(&mut self, certified: Certified, notes: &[Followed]) {
+        let covers = |it: &&Followed| it.after < certified.tick() && certified.tick() <= it.through;
+        let followed_after = self.followed.iter().chain(notes).find(covers).map(|it| it.after);
         self.reached = self.reached.max(followed_after.unwrap_or(certified.tick()));
         if followed_after.is_some() { self.add_awaited(certified) } else { self.add(certified) }
     }
 
-    /// The node is lost, and has come to the tick `through`. Returns what to note, if that is news.
+    /// The node is lost, and has come from its log's tick `logged` to `through`. Returns what to note, if that is news.
     /// While a source is unread, nobody knows which ticks the node had before.
-    pub fn follow(&mut self, through: Tick) -> Option<Followed> {
-        let so_far =
-            self.followed.unwrap_or(Followed { after: self.reached, through: self.reached });
+    pub fn follow(&mut self, logged: Tick, through: Tick) -> Option<Followed> {
+        let after = self.reached.max(logged);
+        let so_far = self.followed.unwrap_or(Followed { after, through: after });
         if through <= so_far.through
             || self.reached > so_far.after
             || self.unread().next().is_some()
@@ -87,6 +119,16 @@ impl Known {
     pub fn set_unread(&mut self, source: Source, is_unread: bool) {
         self.unread.remove(&source);
         self.unread.extend(is_unread.then_some(source));
+    }
+
+    pub fn set_missing(&mut self, source: Source, is_missing: bool) {
+        self.missing.remove(&source);
+        self.missing.extend(is_missing.then_some(source));
+    }
+
+    /// The folders that the node last used, that are not in their places, and that may hold a later certificate.
+    pub fn missing(&self) -> impl Iterator<Item = Source> {
+        self.missing.iter().copied().filter(|_| !self.is_settled && !self.has_given_up)
     }
 
     /// History or the state has come to `saved`, and these results follow from final inputs.
@@ -176,14 +218,25 @@ mod tests {
         let mut lost = Known::default();
         lost.add_reached(at(5));
         lost.set_unread(Source::Archive, true);
-        assert!(lost.follow(Tick(9)).is_none());
+        assert!(lost.follow(Tick(0), Tick(9)).is_none());
         lost.set_unread(Source::Archive, false);
-        let mut known = Known { followed: lost.follow(Tick(9)), ..Known::default() };
+        let mut known = Known { followed: lost.follow(Tick(0), Tick(9)), ..Known::default() };
         known.add_reached(at(9));
         assert_eq!((known.reached(), known.awaited()), (Tick(5), Some(Tick(9))));
         known.add_reached(at(12));
         assert_eq!(known.reached(), Tick(12), "the lost node never came to that tick");
-        assert!(known.follow(Tick(20)).is_none());
+        assert!(known.follow(Tick(0), Tick(20)).is_none());
+    }
+
+    #[test]
+    fn a_note_in_the_archive_excuses_neither_the_state_nor_what_the_lost_log_had() {
+        let world = TestCommittee::of(4);
+        let at = |tick| world.certify(Header { tick: Tick(tick), ..world.founding.first_header() });
+        let (mut known, note) = (Known::default(), Known::default().follow(Tick(5), Tick(9)));
+        known.add_archived(at(9), note.as_slice());
+        assert_eq!(known.reached(), Tick(5));
+        known.add_reached(at(7));
+        assert_eq!(known.reached(), Tick(7));
     }
 
     #[test]

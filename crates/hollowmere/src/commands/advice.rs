@@ -2,7 +2,7 @@
 
 use hollowmere_witness::{
     PhaseLabel, Standing,
-    reopening::{Accepted, Step, Veto},
+    reopening::{Accepted, Source, Step, Veto},
 };
 
 use crate::admin::{Report, WitnessRow};
@@ -71,6 +71,7 @@ pub fn next_step(report: &Report) -> Option<String> {
         Step::Vetoed(veto @ Veto::Unread(_)) => format!(
             "{veto}: wait for that, or make it readable; only if it is lost for good, run `hollowmere reopen stop --waive`"
         ),
+        Step::Vetoed(Veto::Missing(_)) => missing(&reopening.missing),
         Step::Vetoed(veto @ Veto::Outdated) => format!("{veto}: {AGAIN}`"),
         Step::AwaitingSignatures(names) | Step::Entering(names) if names.is_empty() => {
             "wait, while this witness enters the reopened world".into()
@@ -138,6 +139,8 @@ fn in_a_halt(report: &Report) -> String {
     } else if at_least(Standing::Sure) > faults_max || at_least(Standing::Vouched) >= *quorum {
         "wait, since enough witnesses may vote; if the halt lasts, run `hollowmere reopen stop`"
             .into()
+    } else if status.is_unread && reopening.missing.contains(&Source::Archive) {
+        missing(&reopening.missing)
     } else if status.is_unread {
         "make this witness's state folder and archive readable, since no vouch counts until then; if that cannot be done and the halt lasts, run `hollowmere reopen stop`"
             .into()
@@ -147,6 +150,14 @@ fn in_a_halt(report: &Report) -> String {
         let unsure = names(&|row| may_vote(row) && row.standing == Some(Standing::Unsure));
         format!("wait for {} to vouch; if too few can, run `hollowmere reopen stop`", list(&unsure))
     }
+}
+
+/// Names them all, since one command gives them all up.
+fn missing(folders: &[Source]) -> String {
+    let names = Vec::from_iter(folders.iter().map(Source::to_string)).join(" and the ");
+    format!(
+        "this witness does not find the {names} that it last used, which may have a later tick: mount the disk; only if that is lost for good, run `hollowmere reopen give-up-folders`"
+    )
 }
 
 /// The flags that accept these risks, each after a space.

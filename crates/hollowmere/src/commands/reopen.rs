@@ -66,6 +66,8 @@ pub enum Step {
     },
     /// Take the stop back, if this witness has neither signed nor restarted since.
     Cancel(config::Args),
+    /// Say that the state folder or archive that `status` misses is lost for good, and not just unmounted.
+    GiveUpFolders(config::Args),
 }
 
 pub async fn run(step: Step) -> anyhow::Result<()> {
@@ -93,6 +95,11 @@ pub async fn run(step: Step) -> anyhow::Result<()> {
         Step::Cancel(config) => {
             Witness::of(config)?.order(Command::Cancel).await?;
             println!("The stop is cancelled.");
+            Ok(())
+        }
+        Step::GiveUpFolders(config) => {
+            Witness::of(config)?.order(Command::GiveUpFolders).await?;
+            println!("This witness goes on with the folders that it has.");
             Ok(())
         }
     }

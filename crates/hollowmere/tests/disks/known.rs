@@ -15,7 +15,7 @@ use crate::{
     CITIZENS,
     passing::{shell, state_tick},
     players::Players,
-    reopening::{agreed, approve, lose_every_log, reaches, step, stop_as_advised},
+    reopening::{agreed, approve, is_advised, lose_every_log, reaches, step, stop_as_advised},
     stop,
     world::{WITNESSES, World, until},
 };
@@ -198,4 +198,22 @@ async fn a_shown_certificate_of_another_branch_is_reported_as_a_fork() {
     let evidence =
         async || world.nodes[0].files("state").into_iter().find(|it| it.ends_with("fork-5.json"));
     until("the evidence", evidence).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_word_counts_without_the_last_archive_only_once_that_is_given_up() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    world.start_all().await;
+    reaches(&world, 0, Tick(5)).await;
+    let is_tag = |it: &std::path::PathBuf| it.parent().is_some_and(|it| it.ends_with("tag"));
+    until("the tag", async || world.nodes[0].files("log").into_iter().find(is_tag)).await;
+    WITNESSES.for_each(|id| world.kill(id));
+    world.forget_marks();
+    shell(&world, 0, "mv data/archive unmounted");
+    start_with_false_words(&mut world, 0..3);
+    is_advised(&world, 0, "`hollowmere reopen give-up-folders`").await;
+    let status = until("a report", async || world.nodes[0].report().await).await.status;
+    assert_eq!(status.standing, Some(Standing::Unsure));
+    step(&world, 0, "give-up-folders", &[]).unwrap();
+    reaches(&world, 0, status.saved + 5).await;
 }

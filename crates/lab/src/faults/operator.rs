@@ -6,7 +6,10 @@ use commonware_macros::select;
 use commonware_runtime::Clock;
 use hollowmere_host::time::WallClock;
 use hollowmere_protocol::{Epoch, Hash};
-use hollowmere_witness::{Handle, PhaseLabel, Standing, Status};
+use hollowmere_witness::{
+    Handle, PhaseLabel, Standing, Status,
+    reopening::{Command, Step},
+};
 
 use super::{Faults, reopener::Reopener};
 use crate::{
@@ -62,6 +65,11 @@ impl Operator {
             let has_forgotten = status.phase == PhaseLabel::Forgot;
             if let Some(start) = lost.poll(&status, has_forgotten, LOST_MS, at_ms) {
                 note(Kind::Lost, start, Hash::EMPTY);
+            }
+
+            // No simulated disk is only unmounted, so a folder that holds the witness up is lost for good.
+            if !view.missing.is_empty() && (status.is_unread || view.step != Step::Running) {
+                let _ = handle.reopen(Command::GiveUpFolders);
             }
 
             let is_true = conditions.knowledge.disk_replaced_ms < Some(self.last_sure_ms);

@@ -242,7 +242,8 @@ impl Drive {
     /// Flips one bit in each of `count` bytes.
     pub fn corrupt(&self, count: u64, rng: &mut impl Rng) {
         self.is_corrupted.store(true, Relaxed);
-        let segments: Vec<ObjectMeta> = at_once(self.archive.list(None).try_collect());
+        let mut segments: Vec<ObjectMeta> = at_once(self.archive.list(None).try_collect());
+        segments.retain(|it| it.size > 0);
         let in_archive = if segments.is_empty() { 0 } else { count / 3 };
         let sized = |file: Arc<Mutex<File>>| (file.clone(), file.lock().now.length());
         let stores = self.files().map(|files| files.into_iter().map(sized).collect::<Vec<_>>());

@@ -4,6 +4,7 @@
 
 mod followed;
 mod notes;
+mod tags;
 #[cfg(test)]
 mod tests;
 
@@ -16,6 +17,8 @@ use hollowmere_protocol::{Certified, Tick};
 use hollowmere_state::Certificates;
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+use tags::{Failure, InArchive, Tags};
+use tokio::sync::Notify;
 
 /// An archive that hangs must not keep a witness from starting.
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
@@ -25,6 +28,8 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const IDLE_RETRY_PAUSE: Duration = Duration::from_secs(20);
 /// Between two tries to compare the known certificates with history.
 const COMPARE_PAUSE: Duration = Duration::from_secs(5);
+/// A disk can be mounted over the archive of a running witness, so its tag is looked for so often.
+const TAG_PAUSE: Duration = Duration::from_secs(60);
 
 /// Lasts for one run of the driver.
 #[derive(Clone)]
@@ -39,13 +44,15 @@ pub struct Disks {
     elsewhere: watch::Sender<Elsewhere>,
     /// Held while the state folder's marker and its note in the log folder are brought into line.
     turn: Arc<tokio::sync::Mutex<()>>,
+    /// Wakes [`Self::keep_notes`].
+    news: Arc<Notify>,
 }
 
 impl Disks {
     pub fn new(config: Config, history: History, base: Tick) -> Self {
-        let (known, elsewhere, turn) = Default::default();
+        let (known, elsewhere, turn, news) = Default::default();
         let logged_at_start = history.newest_logged();
-        Self { config, history, base, logged_at_start, known, elsewhere, turn }
+        Self { config, history, base, logged_at_start, known, elsewhere, turn, news }
     }
 
     pub fn known<T>(&self, read: impl FnOnce(&Known) -> T) -> T {
@@ -59,7 +66,8 @@ impl Disks {
         let logged = self.base.max(self.history.newest_logged());
         let new = Elsewhere {
             beyond_history: Some(known.reached()).filter(|&it| it > logged).unwrap_or_default(),
-            is_unread: known.unread().any(|source| source != Source::Log),
+            is_unread: known.unread().any(|source| source != Source::Log)
+                || known.missing().any(|source| source == Source::Archive),
         };
         self.elsewhere.send_if_modified(|old| {
             // Ordering may not have looked yet.
@@ -77,15 +85,24 @@ impl Disks {
     pub async fn read_all(&self, context: &impl Runtime, has_seat: bool) -> Result<(), Error> {
         let disk = self.config.disk.clone();
         let followed = blocking(context, move || followed::read(&*disk)).await?;
-        self.update(|known| known.followed = followed);
+        let tags = Tags::read(context, &self.config).await?;
+        self.update(|known| {
+            known.followed = followed;
+            known.set_missing(Source::State, tags.is_state_missing());
+        });
         self.read_state(context).await?;
-        self.read_archive(context, FIRST_PATIENCE, has_seat).await;
+        self.read_archive(context, &tags, FIRST_PATIENCE, has_seat).await;
         self.read_shown(context).await?;
         // The log may have been put back to before the hand-over that another folder holds.
         let handover = self.handover_after(self.history.newest());
         self.update(|known| handover.into_iter().for_each(|it| known.add_awaited(it)));
         if let Some(unread) = self.known(|known| known.unread().next()) {
             tracing::warn!("the {unread} cannot be read, and no vouch counts until it can");
+        }
+        for missing in self.known(|known| Vec::from_iter(known.missing())) {
+            tracing::warn!(
+                "the {missing} is not the one that this witness last used; is its disk mounted?"
+            );
         }
         Ok(())
     }
@@ -94,11 +111,12 @@ impl Disks {
     pub async fn reread(self, context: impl Runtime, has_seat: bool) -> Result<(), Error> {
         let is_unread = |source| self.known(|known| known.unread().any(|it| it == source));
         let archive = async {
-            while self.known(|known| known.was_never_read(Source::Archive)) {
-                context
-                    .sleep(if is_unread(Source::Archive) { RETRY_PAUSE } else { IDLE_RETRY_PAUSE })
-                    .await;
-                self.read_archive(&context, LATER_PATIENCE, has_seat).await;
+            let is_missing = || self.known(|known| known.missing().any(|it| it == Source::Archive));
+            while self.known(|known| known.was_never_read(Source::Archive)) || is_missing() {
+                let is_awaited = is_unread(Source::Archive) || is_missing();
+                context.sleep(if is_awaited { RETRY_PAUSE } else { IDLE_RETRY_PAUSE }).await;
+                let Ok(tags) = Tags::read(&context, &self.config).await else { continue };
+                self.read_archive(&context, &tags, LATER_PATIENCE, has_seat).await;
             }
             Ok(())
         };
@@ -137,18 +155,30 @@ impl Disks {
         Ok(in_place.filter(|it| it.tick() > Tick(0)))
     }
 
-    async fn read_archive(&self, context: &impl Runtime, patience: Duration, has_seat: bool) {
-        let (archive, founding) =
-            (self.config.history.archive.clone(), self.config.founding.clone());
-        let after = self.logged_at_start;
-        let read = async move { archive.newest_after(after, &founding).await };
-        let Ok(newest) = context.timeout(patience, read).await else {
+    async fn read_archive(
+        &self,
+        context: &impl Runtime,
+        tags: &Tags,
+        patience: Duration,
+        has_seat: bool,
+    ) {
+        let (config, after) = (self.config.clone(), self.logged_at_start);
+        // The tags come first, since the disk may be mounted between the two reads.
+        let read = async move {
+            let noted = InArchive::read(&config).await.ok();
+            (noted, config.history.archive.newest_after(after, &config.founding).await)
+        };
+        let Ok((noted, newest)) = context.timeout(patience, read).await else {
             return self.update(|known| known.set_unread(Source::Archive, true));
         };
         // Ordering must know that the log is old before the replica goes beyond it.
         self.update(|known| {
-            newest.record.iter().cloned().chain(newest.state).for_each(|it| known.add_reached(it));
-            known.set_unread(Source::Archive, newest.error.is_some());
+            let found = newest.record.iter().cloned().chain(newest.state);
+            known.set_unread(Source::Archive, newest.error.is_some() || noted.is_none());
+            // Without the notes, nobody knows whether these ticks were only followed.
+            let Some(noted) = noted else { return found.for_each(|it| known.add_awaited(it)) };
+            found.for_each(|it| known.add_archived(it, &noted.followed));
+            known.set_missing(Source::Archive, tags.is_archive_missing(&noted));
         });
         if let Some(record) = newest.record.filter(|_| has_seat) {
             self.history.reach_into_archive(&record).await;
@@ -193,10 +223,44 @@ impl Disks {
 
     /// For a witness that is lost. If the note cannot be written, its true log counts as old.
     pub async fn note_following(&self, context: &impl Runtime, through: Tick) -> Result<(), Error> {
-        let news = self.known.lock().follow(through);
+        let news = self.known.lock().follow(self.logged_at_start, through);
         if let Some(followed) = news {
+            self.news.notify_one();
             let disk = self.config.disk.clone();
             let _ = blocking(context, move || followed::write(&*disk, followed)).await?;
+        }
+        Ok(())
+    }
+
+    /// The operator says that the missing folders are lost for good.
+    pub fn give_up_missing(&self) {
+        self.update(|known| known.has_given_up = true);
+        self.news.notify_one();
+    }
+
+    /// Writes the [tags], and the archive's copy of the note of [followed] ticks. Nothing waits for this.
+    pub async fn keep_notes(self, mut context: impl Runtime) -> Infallible {
+        loop {
+            let written = self.write_notes(&mut context).await;
+            let pause = if written.is_ok() { TAG_PAUSE } else { COMPARE_PAUSE };
+            let news = self.news.clone();
+            let _ = context.timeout(pause, async move { news.notified().await }).await;
+        }
+    }
+
+    async fn write_notes(&self, context: &mut impl Runtime) -> Result<(), Failure> {
+        let tags = Tags::read(context, &self.config).await?;
+        let noted = InArchive::read(&self.config).await?;
+        let (followed, is_settled, has_given_up) =
+            self.known(|known| (known.followed, known.is_settled(), known.has_given_up));
+        if is_settled || followed.is_some() {
+            noted.set_followed(&self.config, followed.filter(|_| !is_settled)).await?;
+        }
+        if is_settled
+            || has_given_up
+            || !(tags.is_state_missing() || tags.is_archive_missing(&noted))
+        {
+            tags.adopt(context, &self.config, &noted).await?;
         }
         Ok(())
     }
@@ -205,6 +269,7 @@ impl Disks {
     pub async fn settle(&self, context: &impl Runtime) -> Result<(), Error> {
         let _turn = self.turn.lock().await;
         self.update(Known::settle);
+        self.news.notify_one();
         // The note goes first, or it would bring the marker back.
         notes::set_state_unknown(context, None).await.map_err(Error::Notes)?;
         let disk = self.config.disk.clone();

@@ -219,6 +219,7 @@ impl<E: Runtime> Driver<E> {
             disks.settle(context).await?;
         }
         (facts.newest, facts.unread) = disks.known(|it| (it.newest().cloned(), it.unread().next()));
+        facts.missing = disks.known(|known| known.missing().collect());
         facts.kept = disks.newest_tick();
         // Until then the draft would give up the ticks that only the archive holds.
         let is_listed = history.is_listed() || disks.known(Known::is_settled);
@@ -245,6 +246,9 @@ impl<E: Runtime> Driver<E> {
         if facts.stopped.is_some() {
             let is_held = |&tick: &Tick| self.history.held_through(tick - 1) >= tick;
             facts.held = facts.recent_ticks().filter(is_held).collect();
+        }
+        if ceremony.lock().has_given_up_folders() && !self.disks.known(|it| it.has_given_up) {
+            self.disks.give_up_missing();
         }
         let shown = ceremony.lock().shown();
         self.add_known(&mut facts, shown).await?;

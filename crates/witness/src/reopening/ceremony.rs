@@ -50,6 +50,7 @@ pub struct Ceremony {
     /// By key, since a removal gives seats other numbers.
     notices: BTreeMap<PublicKey, (Instant, Notice)>,
     without: Vec<WitnessId>,
+    has_given_up_folders: bool,
     /// Rises with each stop and each signature, so that only a later nonce lets ordering rejoin.
     stop_number: u64,
     round: Option<Round>,
@@ -111,6 +112,7 @@ impl Ceremony {
             newest: None,
             notices: BTreeMap::new(),
             without: Vec::new(),
+            has_given_up_folders: false,
             stop_number: 0,
             round: None,
             changed: None,
@@ -148,6 +150,10 @@ impl Ceremony {
     /// The stop that ordering must obey.
     pub fn stop_number(&self) -> Option<u64> {
         self.round.as_ref().map(|_| self.stop_number)
+    }
+
+    pub fn has_given_up_folders(&self) -> bool {
+        self.has_given_up_folders
     }
 
     /// The ticks that may be passed without their records, oldest first.
@@ -213,6 +219,10 @@ impl Ceremony {
             Command::ShowHandover(bytes) => {
                 self.founding.learn(decode(&bytes).map_err(|_| HandoverError::Invalid)?)?;
             }
+            Command::GiveUpFolders if self.facts.missing.is_empty() => {
+                return Err(Refusal::NothingMissing);
+            }
+            Command::GiveUpFolders => self.has_given_up_folders = true,
             Command::Approve { hash, accepted } => self.approve(hash, accepted)?,
             Command::Cancel if self.round.as_ref().ok_or(Refusal::NotStopped)?.may_cancel => {
                 self.end_stop();

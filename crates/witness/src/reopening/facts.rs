@@ -20,6 +20,8 @@ pub struct Facts {
     pub newest: Option<Certified>,
     /// A part of the disks that may hold a later one.
     pub unread: Option<Source>,
+    /// The folders that the witness last used, and in whose places it has found others.
+    pub missing: Vec<Source>,
     /// The newest tick whose certificate outlasts a restart.
     pub kept: Tick,
     /// The newest state that the witness can serve, which may have outlived its history.
@@ -71,6 +73,8 @@ pub enum Veto {
     LacksBase(Tick),
     #[error("this witness has not been able to read its {0}, which may have a later tick")]
     Unread(Source),
+    #[error("this witness does not find the {0} that it last used, which may have a later tick")]
+    Missing(Source),
 }
 
 impl Facts {
@@ -100,6 +104,10 @@ impl Facts {
         }
         if let Some(source) = self.unread {
             return Err(Veto::Unread(source));
+        }
+        // A log that is known to be true has every tick that the other folders had.
+        if let Some(&source) = self.missing.first().filter(|_| !self.standing.is_counted()) {
+            return Err(Veto::Missing(source));
         }
         if self
             .newest

@@ -520,3 +520,15 @@ fn attestations_on_a_branch_that_a_certificate_has_outweighed_hold_up_no_reopeni
     story.all(0..4, story.approval(0));
     assert!(story.has_signed(0), "it needs a waiver");
 }
+
+#[test]
+fn a_missing_folder_keeps_only_an_uncounted_member_from_signing_even_if_it_waives() {
+    let mut story = Story::new();
+    assert_eq!(story.tell(0, Command::GiveUpFolders), Err(Refusal::NothingMissing));
+    (0..2).for_each(|seat| story.witnesses[seat].facts.missing = vec![Source::Archive]);
+    story.witnesses[0].facts.standing = Standing::Unsure;
+    story.all(0..4, Command::Stop { waive: true });
+    story.all(0..4, story.approval(1));
+    assert_eq!(story.view(0).step, Step::Vetoed(Veto::Missing(Source::Archive)));
+    assert_eq!([0, 1].map(|seat| story.has_signed(seat)), [false, true]);
+}

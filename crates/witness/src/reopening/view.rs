@@ -1,6 +1,6 @@
 //! What an operator can tell a witness about reopening, and what the operator sees.
 
-use super::{Accepted, Veto};
+use super::{Accepted, Source, Veto};
 use borsh::BorshSerialize;
 use hollowmere_protocol::{Certificate, CertificateError, HandoverError, Hash, Tick, WitnessId};
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,8 @@ pub enum Command {
     Cancel,
     /// An encoded hand-over, without which a later certificate cannot be verified.
     ShowHandover(Vec<u8>),
+    /// The [missing](View::missing) folders are lost for good.
+    GiveUpFolders,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,6 +42,8 @@ pub enum Refusal {
     Opening,
     #[error("this witness has not stopped")]
     NotStopped,
+    #[error("this witness misses neither its state folder nor its archive")]
+    NothingMissing,
     #[error("this witness knows no draft with that hash")]
     UnknownDraft,
     #[error("that draft has risks that were not accepted")]
@@ -66,6 +70,9 @@ pub struct View {
     /// The newest tick whose certificate the witness has on a disk.
     #[serde(default)]
     pub kept: Tick,
+    /// The folders that the witness last used, and in whose places it has found others.
+    #[serde(default)]
+    pub missing: Vec<Source>,
     /// The witnesses that are heard to have stopped, this one included.
     pub stopped: Vec<String>,
     /// The approved one, or else this witness's own.

@@ -1,5 +1,6 @@
 //! A lost witness follows the world, so its state and its archive pass the end of its true log, which
 //! may only be unmounted. This note in the state folder says that they then tell nothing against that log.
+//! The state folder may be unmounted too, so the archive gets [a copy](super::tags::InArchive).
 
 use crate::{driver::reports, known::Followed};
 use hollowmere_state::Disk;

@@ -24,6 +24,7 @@ impl Ceremony {
             step: self.round.as_ref().map_or(Step::Running, |it| self.step(it, statement.as_ref())),
             certified: self.facts.certified,
             kept: self.facts.kept,
+            missing: self.facts.missing.clone(),
             stopped: names(self.committee(), stops.keys().copied()),
             draft: statement.and_then(|statement| self.describe(statement, &stops)),
             generation,

@@ -28,6 +28,7 @@ impl Folders {
         let history = History::open(context.child("history"), config.history.clone()).await;
         let disks = Disks::new(config, history.unwrap(), Tick(0));
         disks.read_all(context, true).await.unwrap();
+        write_notes(context, &disks).await;
         disks
     }
 
@@ -37,6 +38,18 @@ impl Folders {
         writer.push(&record).await.unwrap();
         writer.finish().await.unwrap();
     }
+}
+
+async fn write_notes(context: &deterministic::Context, disks: &Disks) {
+    disks.write_notes(&mut context.child("notes")).await.unwrap();
+}
+
+async fn lose_log_folder(context: &deterministic::Context) {
+    commonware_runtime::Storage::remove(context, "tag", None).await.unwrap();
+}
+
+fn missing(disks: &Disks) -> Vec<Source> {
+    disks.known(|known| known.missing().collect())
 }
 
 pub(super) fn town() -> Town {
@@ -51,11 +64,11 @@ pub(super) fn next_record(town: &mut Town) -> TickRecord {
 
 /// Whether the witness knows of this tick, or knows that it may have missed one.
 fn heeds(disks: &Disks, tick: Tick) -> bool {
-    disks.newest_tick() >= tick || disks.known(|known| known.unread().next().is_some())
+    disks.newest_tick() >= tick
+        || disks.known(|known| known.unread().chain(known.missing()).next().is_some())
 }
 
 #[test]
-#[should_panic(expected = "the empty mount point counts as the archive")]
 fn an_archive_that_is_not_mounted_is_unknown() {
     deterministic::Runner::default().start(async |context| {
         let (mut town, own) = (town(), Folders::empty());
@@ -68,12 +81,60 @@ fn an_archive_that_is_not_mounted_is_unknown() {
     });
 }
 
+#[test]
+fn a_folder_stays_missing_through_restarts_until_it_is_back() {
+    deterministic::Runner::default().start(async |context| {
+        let (town, own, empty) = (town(), Folders::empty(), Folders::empty());
+        assert_eq!(missing(&own.start(&context, &town).await), []);
+        let no_state = Folders { state: empty.state.clone(), ..own.clone() };
+        let no_archive = Folders { archive: empty.archive.clone(), ..own.clone() };
+        for (folders, expected) in [
+            (&no_state, &[Source::State][..]),
+            (&no_archive, &[Source::Archive]),
+            (&empty, &[Source::State, Source::Archive]),
+            (&own, &[]),
+        ]
+        .repeat(2)
+        {
+            let disks = folders.start(&context, &town).await;
+            assert_eq!(missing(&disks), expected);
+            assert_eq!(disks.elsewhere().borrow().is_unread, expected.contains(&Source::Archive));
+        }
+        lose_log_folder(&context).await;
+        assert_eq!(missing(&no_archive.start(&context, &town).await), [Source::Archive]);
+    });
+}
+
+#[test]
+fn folders_are_replaced_once_the_world_moves_on_or_the_operator_gives_them_up() {
+    for is_given_up in [false, true] {
+        deterministic::Runner::default().start(async |context| {
+            let (town, old, new) = (town(), Folders::empty(), Folders::empty());
+            old.start(&context, &town).await;
+            let disks = new.start(&context, &town).await;
+            if is_given_up {
+                disks.give_up_missing()
+            } else {
+                disks.settle(&context).await.unwrap()
+            }
+            assert!(missing(&disks).is_empty() && !disks.elsewhere().borrow().is_unread);
+            write_notes(&context, &disks).await;
+            assert_eq!(missing(&new.start(&context, &town).await), []);
+            assert_eq!(
+                missing(&old.start(&context, &town).await),
+                [Source::State, Source::Archive]
+            );
+        });
+    }
+}
+
 /// A lost witness follows one tick into its true archive, and then starts on all its true folders.
 fn is_true_log_old_after_a_start_on(wrong: fn(Folders) -> Folders) -> bool {
     deterministic::Runner::default().start(async |context| {
         let (mut town, own) = (town(), Folders::empty());
         let lost = wrong(own.clone()).start(&context, &town).await;
         lost.note_following(&context, Tick(1)).await.unwrap();
+        write_notes(&context, &lost).await;
         own.archive_next_tick(&mut town).await;
         let back = own.start(&context, &town).await;
         assert_eq!(back.newest_tick(), Tick(1));
@@ -87,7 +148,6 @@ fn a_start_without_the_log_does_not_make_it_old() {
 }
 
 #[test]
-#[should_panic(expected = "the true log counts as old")]
 fn a_start_without_the_log_and_the_state_does_not_make_the_log_old() {
     let wrong = |own: Folders| Folders { archive: own.archive, ..Folders::empty() };
     assert!(!is_true_log_old_after_a_start_on(wrong), "the true log counts as old");
@@ -145,7 +205,6 @@ fn does_backup_end_the_doubt(new_checkpoint_count: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the backup passes for the state that was never read")]
 fn a_state_stays_unknown_behind_a_backup_whose_checkpoint_numbers_are_as_high() {
     assert!(!does_backup_end_the_doubt(3));
     assert!(!does_backup_end_the_doubt(2), "the backup passes for the state that was never read");
