@@ -11,9 +11,14 @@ mod model;
 mod tests;
 
 use crate::{Error, Standing, Status, engine::Journal, generations};
-use commonware_runtime::Storage;
+use commonware_runtime::{Error::BlobAlreadyOpen, Storage};
 use hollowmere_host::{Runtime, wal::Log, watch};
 use hollowmere_protocol::{Epoch, Generation, keys::WitnessKey};
+use std::time::Duration;
+
+const CLOSE_PAUSE: Duration = Duration::from_millis(20);
+/// A log that stays open for longer has a write that hangs.
+const CLOSE_PAUSES_MAX: usize = 500;
 
 /// The newest generation that the witness has run, and its epoch.
 pub type Reopened = Option<(Epoch, Generation)>;
@@ -64,6 +69,22 @@ pub async fn is_whole_before(
     Ok(false)
 }
 
+/// An epoch that has just been ended keeps its log open until its tasks and their writes have ended too.
+async fn is_whole_once_closed(
+    context: &impl Runtime,
+    epoch: Epoch,
+    reopened: Reopened,
+    key: &WitnessKey,
+) -> Result<bool, Error> {
+    for _ in 0..CLOSE_PAUSES_MAX {
+        match is_whole_before(context, epoch, reopened, key).await {
+            Err(Error::Log(BlobAlreadyOpen(..))) => context.sleep(CLOSE_PAUSE).await,
+            judged => return judged,
+        }
+    }
+    is_whole_before(context, epoch, reopened, key).await
+}
+
 /// Makes this epoch's log if it has none and may have a whole one. `previous` is the status of the
 /// epoch before, if that is running.
 pub async fn inherit_log(
@@ -86,7 +107,7 @@ pub async fn inherit_log(
     }
     let is_whole = match is_whole {
         Some(is_whole) => is_whole,
-        None => is_whole_before(context, epoch, reopened, key).await?,
+        None => is_whole_once_closed(context, epoch, reopened, key).await?,
     };
     if is_whole { begin_whole_log(context, epoch, key).await } else { Ok(()) }
 }

@@ -242,3 +242,19 @@ fn a_log_outlives_its_instance_until_its_last_tick_is_no_longer_needed() {
         assert!(!is_kept().await);
     });
 }
+
+#[test]
+fn an_epoch_waits_for_the_log_of_an_ended_one_to_close() {
+    deterministic::Runner::default().start(async |context| {
+        let key = hollowmere_testing::TestCommittee::of(4).keys[0].clone();
+        found_log(&context, &key).await.unwrap();
+        let folder = Partition { storage: context.child("ended"), name: log_name(Epoch(0)) };
+        let file = folder.open(0).await.unwrap();
+        let close = async {
+            context.sleep(Duration::from_secs(1)).await;
+            drop(file);
+        };
+        futures::join!(inherit_log(&context, Epoch(2), None, &key, None), close).0.unwrap();
+        assert!(has_log(&context, &log_name(Epoch(2)), &key).await.unwrap());
+    });
+}
