@@ -1,13 +1,18 @@
-# No witness loads an archived state, so a world with holes can halt for good
+# No witness loaded an archived state, so a world with holes could halt for good
 
-**Open.** An independent test of [an earlier fix](reopening-ignores-archives.md) showed it on real processes.
+**Fixed.** An independent test of [an earlier fix](reopening-ignores-archives.md) showed it on real processes.
 
-**How it shows.** A reopening gives up some ticks. Later every witness loses its log and its state, and keeps its archive. That holds a state from after the hole and every later record, and `replay --since` verifies them.
-But the draft says that the base's state "is with nobody", and offers nothing to approve.
+**How it showed.** A reopening gave up some ticks. Later every witness lost its log and its state, and kept its archive. One held a state from after the hole and every later record, and `replay --since` verified them.
+But the draft said that the base's state "is with nobody", and offered nothing to approve.
 
-**Cause.** If no peer has a state, a witness can only [make the first one and replay](H18-every-state-lost.md), and no replay crosses a hole. Only `replay` reads archived states.
+**Cause.** If no peer had a state, a witness could only [make the first one and replay](H18-every-state-lost.md), and no replay crosses a hole.
 
-**What a fix needs.** When no peer has a state, the download should load the newest archived one after the last hole, from its own archive or a peer's, and check it against its certificate.
-`Download::is_in_vain` must then hold beyond a hole too, where it never does today. It has not been tried.
+**Fix.** If no peer has a state that would do, a witness loads the newest sound one in its own archive, checks it against its certificate, and serves it like any other.
+The first state is put off for up to ten minutes while a peer says that its archive has a state, or the witness's own archive cannot be read.
 
-**Test.** `a_witness_resumes_from_an_archived_state_beyond_a_hole` in `crates/witness/src/driver/disks/tests/holes.rs` is expected to fail. Its hole is a missing record, which no reopening has given up.
+No witness loads a peer's archived state. Its parts can be checked only all together, so a cheat could send false ones for ever.
+
+**Cost.** If every state is lost and no archive has one, a cheat can put the replay off by those ten minutes.
+If a holder needs longer to load, the others make the first state. Should they then stop at a hole, their operators must empty those state folders again.
+
+**Tests.** Both in `crates/witness/src/driver/disks/tests/holes.rs`. The wait for a peer's state was shown only on real processes.

@@ -69,7 +69,7 @@ pub use load::discard;
 pub use pace::Pace;
 pub use pages::{Damaged, NewPages, PageName};
 pub use play::{Play, call};
-pub use portable::import;
+pub use portable::{Import, import};
 pub use questions::check_params;
 pub use running::RunningCall;
 pub use scenes::{SceneDeltas, last_look};

@@ -60,10 +60,29 @@ pub fn import(
     threads: &Threads,
 ) -> io::Result<()> {
     let invalid = |what: &str| io::Error::new(io::ErrorKind::InvalidData, what);
-    let store = Store::load(disk, threads)?.0;
-    let (mut entities, mut next_id) = (Entities::default(), 0);
+    let (store, mut import) = (Store::load(disk, threads)?.0, Import::default());
     for part in parts {
-        let part = decode::<Vec<Plain>>(part?.as_ref()).ok().filter(|part| {
+        import = import
+            .with(part?.as_ref(), &store, threads)?
+            .ok_or_else(|| invalid("a part is damaged"))?;
+    }
+    let snapshot = import.finish(certified, threads);
+    let snapshot = snapshot.ok_or_else(|| invalid("its entities are not the certified ones"))?;
+    store.checkpoint(snapshot.world(), certified)
+}
+
+/// The parts of a state that have been read so far.
+#[derive(Default)]
+pub struct Import {
+    entities: Entities,
+    next_id: EntityId,
+}
+
+impl Import {
+    /// Writes the next part's pages to the store. `None` if the part is damaged.
+    pub fn with(self, part: &[u8], store: &Store, threads: &Threads) -> io::Result<Option<Self>> {
+        let Self { entities, mut next_id } = self;
+        let part = decode::<Vec<Plain>>(part).ok().filter(|part| {
             part.iter().all(|(id, record, pages)| {
                 let free_ids =
                     std::mem::replace(&mut next_id, id.saturating_add(1))..1 << (2 * ENTITY_DEPTH);
@@ -74,15 +93,18 @@ pub fn import(
         let entity = |(id, record, pages): Plain| {
             (id, Entity { record: record.into(), pages: Pages::in_memory(pages) })
         };
-        let part = part.ok_or_else(|| invalid("a part is damaged"))?;
+        let Some(part) = part else { return Ok(None) };
         let part = Vec::from_iter(part.into_iter().map(entity));
-        store.pages.settle(&Vec::from_iter(part.iter().map(|(_, it)| it.pages.clone())))?;
-        entities = entities.with(part, threads);
+        let pages = Vec::from_iter(part.iter().map(|(_, it)| it.pages.clone()));
+        store.write(|| store.pages.settle(&pages))?;
+        Ok(Some(Self { entities: entities.with(part, threads), next_id }))
     }
-    // Scenes are derived only from records that a quorum has signed.
-    let world = (entities.root() == certified.header.entities)
-        .then(|| World::default().with_entities(entities, certified.tick(), threads).0);
-    let snapshot = world.and_then(|world| Snapshot::new(world, certified.clone()).ok());
-    let snapshot = snapshot.ok_or_else(|| invalid("its entities are not the certified ones"))?;
-    store.checkpoint(snapshot.world(), certified)
+
+    /// `None` unless this is the certified state. It is in no checkpoint yet.
+    pub fn finish(self, certified: &Certified, threads: &Threads) -> Option<Snapshot> {
+        // Scenes are derived only from records that a quorum has signed.
+        let world = (self.entities.root() == certified.header.entities)
+            .then(|| World::default().with_entities(self.entities, certified.tick(), threads).0)?;
+        Snapshot::new(world, certified.clone()).ok()
+    }
 }

@@ -2,9 +2,11 @@
 //! `state::catch_up`, which checks every piece.
 
 mod download;
+mod last_resort;
 mod mend;
 mod rounds;
 
+pub use last_resort::LastResort;
 pub use rounds::{Ask, Download, Progress, Wanted};
 
 use bytes::Bytes;

@@ -34,7 +34,7 @@ async fn offer_no_state(context: deterministic::Context, links: Links) {
 }
 
 /// The archive has the state of tick 3, and the records from `first` to tick 5.
-fn saved_after_two_minutes(first: Tick) -> Tick {
+fn saved_after_two_minutes(first: Tick, spoil: fn(&mut Vec<u8>)) -> Tick {
     deterministic::Runner::default().start(async |context| {
         context.sleep(Duration::from_secs(10)).await;
         let (mut town, archive) = (town(), Archive::memory());
@@ -59,8 +59,9 @@ fn saved_after_two_minutes(first: Tick) -> Tick {
         let lost = History::open(context.child("lost"), config.history.clone()).await.unwrap();
         let (mut writer, mut next) = (lost.write_state(&certified), Some(0));
         while let Some(from) = next {
-            let part;
+            let mut part;
             (part, next) = world.export_part(from).unwrap();
+            spoil(&mut part);
             writer.push(part).await.unwrap();
         }
         writer.finish().await.unwrap();
@@ -73,8 +74,21 @@ fn saved_after_two_minutes(first: Tick) -> Tick {
 }
 
 #[test]
-#[should_panic(expected = "the archived state is not loaded")]
 fn a_witness_resumes_from_an_archived_state_beyond_a_hole() {
-    assert_eq!(saved_after_two_minutes(Tick(1)), Tick(5));
-    assert_eq!(saved_after_two_minutes(Tick(2)), Tick(5), "the archived state is not loaded");
+    assert_eq!(saved_after_two_minutes(Tick(1), |_| ()), Tick(5));
+    assert_eq!(
+        saved_after_two_minutes(Tick(2), |_| ()),
+        Tick(5),
+        "the archived state is not loaded"
+    );
+}
+
+#[test]
+fn a_damaged_archived_state_is_passed_over_for_the_first() {
+    let spoilers: [fn(&mut Vec<u8>); 3] =
+        [Vec::clear, |part| part.truncate(9), |part| part[13] ^= 1];
+    for spoil in spoilers {
+        assert_eq!(saved_after_two_minutes(Tick(1), spoil), Tick(5));
+        assert_eq!(saved_after_two_minutes(Tick(2), spoil), Tick(0));
+    }
 }

@@ -1,0 +1,145 @@
+//! Where a witness gets a state when no peer has one: from its own archive, or else from the founding record.
+//!
+//! No replay crosses a hole in history, so the first state comes last. A peer's archived state is left to that
+//! peer, which serves it once it is loaded: its parts can be checked only all together, so a cheat could send them for ever.
+
+use super::{Download, Shared};
+use futures::future::join_all;
+use hollowmere_game::Game;
+use hollowmere_history::{Archive, ArchivedState, History, StateError, StateSource};
+use hollowmere_host::time::Instant;
+use hollowmere_network::Peers;
+use hollowmere_protocol::{Certified, Tick};
+use hollowmere_state::{Import, Snapshot};
+use std::{io, sync::Arc, time::Duration};
+
+const RETRY_PAUSE: Duration = Duration::from_secs(5);
+const PEER_PATIENCE: Duration = Duration::from_secs(12);
+const READ_PATIENCE: Duration = Duration::from_secs(60);
+/// How long the first state is put off while an archive may yet give a later one.
+const ARCHIVE_WAIT: Duration = Duration::from_secs(600);
+
+pub struct LastResort {
+    /// Taken when the first state is made.
+    game: Option<&'static dyn Game>,
+    archive: StateSource,
+    history: History,
+    /// All later states in the archive have proved damaged.
+    sound_through: Tick,
+    /// When peers were asked for their archived states, and whether any has one.
+    asked: Option<(Instant, bool)>,
+    try_at: Instant,
+}
+
+impl LastResort {
+    pub fn new(game: &'static dyn Game, archive: Archive, history: History) -> Self {
+        let (archive, try_at) = (StateSource::Archive(archive), Instant::default());
+        Self { game: Some(game), archive, history, sound_through: Tick::MAX, asked: None, try_at }
+    }
+
+    /// Gives nothing unless the download is in vain. Fails only if the state folder does.
+    pub(super) async fn poll(
+        &mut self,
+        shared: &Arc<Shared>,
+        (download, peers): (&Download, &Peers),
+        at_least: Tick,
+    ) -> io::Result<Option<Snapshot>> {
+        let now = shared.tasks.now();
+        if now < self.try_at || !download.is_in_vain(now) {
+            return Ok(None);
+        }
+        let loaded = self.load_archived(shared, at_least).await?;
+        self.try_at = shared.tasks.now() + RETRY_PAUSE;
+        let is_unread = match loaded {
+            Ok(Some(snapshot)) => return Ok(Some(snapshot)),
+            Ok(None) => false,
+            Err(error) => {
+                tracing::warn!(%error, "no peer has a state, and the archive's cannot be read");
+                true
+            }
+        };
+        if at_least > Tick(0) {
+            return Ok(None);
+        }
+        let (asked_at, has_peer_one) = match self.asked {
+            Some(asked) => asked,
+            None => *self.asked.insert((now, has_any_archived(shared, download, peers).await)),
+        };
+        let is_due = !(is_unread || has_peer_one) || now >= asked_at + ARCHIVE_WAIT;
+        let Some(game) = self.game.take_if(|_| is_due) else { return Ok(None) };
+        let owner = shared.clone();
+        shared.tasks.blocking(move || first_state(&owner, game)).await?
+    }
+
+    /// History has passed such a state, so it is as good as one in the state folder.
+    /// The outer error is that folder's, and the inner one the archive's.
+    async fn load_archived(
+        &mut self,
+        shared: &Arc<Shared>,
+        at_least: Tick,
+    ) -> io::Result<Result<Option<Snapshot>, StateError>> {
+        loop {
+            let newest = self.sound_through.min(self.history.newest());
+            let state =
+                match in_time(shared, self.archive.newest_by(&shared.founding, newest)).await {
+                    Ok(Some(state)) if state.certified.tick() >= at_least.max(Tick(1)) => state,
+                    other => return Ok(other.map(|_| None)),
+                };
+            let tick = state.certified.tick();
+            tracing::warn!(tick = tick.0, "no peer has a state: loading one from the archive");
+            match import(shared, state).await? {
+                Ok(None) | Err(StateError::Part(_)) => self.sound_through = tick - 1,
+                other => return Ok(other),
+            }
+            tracing::warn!(tick = tick.0, "that archived state is damaged");
+        }
+    }
+}
+
+async fn in_time<T>(
+    shared: &Shared,
+    read: impl Future<Output = Result<T, StateError>>,
+) -> Result<T, StateError> {
+    shared.tasks.timeout(READ_PATIENCE, read).await.unwrap_or(Err(StateError::Silent))
+}
+
+async fn import(
+    shared: &Arc<Shared>,
+    state: ArchivedState,
+) -> io::Result<Result<Option<Snapshot>, StateError>> {
+    let mut import = Import::default();
+    for number in 0..state.part_count {
+        let part = match in_time(shared, state.part(&shared.founding, number)).await {
+            Ok(part) => part,
+            Err(error) => return Ok(Err(error)),
+        };
+        let owner = shared.clone();
+        let add = move || import.with(&part, &owner.store, &owner.threads);
+        let Some(longer) = shared.tasks.blocking(add).await?? else { return Ok(Ok(None)) };
+        import = longer;
+    }
+    let threads = shared.threads.clone();
+    shared.tasks.blocking(move || import.finish(&state.certified, &threads)).await.map(Ok)
+}
+
+async fn has_any_archived(shared: &Shared, download: &Download, peers: &Peers) -> bool {
+    let Shared { tasks, founding, .. } = shared;
+    let ask = |peer| async move {
+        let source = StateSource::Peer(tasks.clone(), peers.clone(), peer);
+        let head = tasks.timeout(PEER_PATIENCE, source.newest_by(founding, Tick::MAX)).await;
+        matches!(head, Some(Ok(Some(_))))
+    };
+    join_all(download.peers_without_state().into_iter().map(ask)).await.contains(&true)
+}
+
+/// `None` if this build makes another one than the founders did.
+fn first_state(shared: &Shared, game: &dyn Game) -> io::Result<Option<Snapshot>> {
+    let Shared { founding, store, threads, .. } = shared;
+    tracing::warn!("no peer has a state: making the first one, to replay all history on it");
+    let world = store.first_world(game, founding, threads)?;
+    let first = Snapshot::new(world, Certified::of_founding(founding)).ok();
+    if first.is_none() {
+        tracing::error!("this build does not make the founding record's first state");
+    }
+    Ok(first)
+}
