@@ -7,7 +7,6 @@ use hollowmere_witness::{
 
 use crate::admin::{Report, WitnessRow};
 
-const AGAIN: &str = "all run `hollowmere reopen stop` again, and then `hollowmere reopen draft";
 /// A witness without a state cannot see a halt, but no world that moves is so far behind the clock.
 const HALT_TICKS: u64 = 8;
 
@@ -15,7 +14,20 @@ const HALT_TICKS: u64 = 8;
 pub fn next_step(report: &Report) -> Option<String> {
     let Report { reopening, quorum, .. } = report;
     let draft = reopening.draft.as_ref();
-    let without = |names: &[String]| format!("{AGAIN} --without {}`", argument(names));
+    let own_flag = if reopening.waives { " (you with `--waive`)" } else { "" };
+    let again = format!(
+        "all run `hollowmere reopen stop` again{own_flag}, and then `hollowmere reopen draft"
+    );
+    let without = |names: &[String]| format!("{again} --without {}`", argument(names));
+    let is_held_up = reopening.step != Step::Running
+        || report.status.phase == PhaseLabel::SplitVote
+        || is_halted(report);
+    if let Some(tick) = reopening.contradicted.filter(|_| is_held_up) {
+        return Some(format!(
+            "this witness has attested another result for tick {tick} than it has now: if its build has changed since, \
+             go back to that build; otherwise it attested a false branch, so run `hollowmere reopen stop --waive`"
+        ));
+    }
     Some(match &reopening.step {
         Step::Running if !is_halted(report) => return None,
         Step::Running if !report.witnesses.iter().any(|row| Some(&row.name) == report.own_name.as_ref()) => {
@@ -57,6 +69,11 @@ pub fn next_step(report: &Report) -> Option<String> {
         Step::Vetoed(veto @ Veto::Attested(_)) => format!(
             "{veto}: bring a witness that has that tick, or else run `hollowmere reopen stop --waive`"
         ),
+        Step::Vetoed(Veto::LacksBase(base))
+            if draft?.base_holders.is_empty() && *base > reopening.certified =>
+        {
+            format!("no member has the draft's result for tick {base} any more: {again}`")
+        }
         Step::Vetoed(Veto::LacksBase(base)) if draft?.base_holders.is_empty() => format!(
             "no member has reached tick {base}, which is certified: bring a witness or a follower's log that has it"
         ),
@@ -66,13 +83,13 @@ pub fn next_step(report: &Report) -> Option<String> {
             without(&draft?.base_holders)
         ),
         Step::Vetoed(veto @ Veto::Certified(_)) => format!(
-            "{veto}: wait until a member has reached that tick; if the draft is approved already, {AGAIN}`"
+            "{veto}: wait until a member has reached that tick; if the draft is approved already, {again}`"
         ),
         Step::Vetoed(veto @ Veto::Unread(_)) => format!(
             "{veto}: wait for that, or make it readable; only if it is lost for good, run `hollowmere reopen stop --waive`"
         ),
         Step::Vetoed(Veto::Missing(_)) => missing(&reopening.missing),
-        Step::Vetoed(veto @ Veto::Outdated) => format!("{veto}: {AGAIN}`"),
+        Step::Vetoed(veto @ Veto::Outdated) => format!("{veto}: {again}`"),
         Step::AwaitingSignatures(names) | Step::Entering(names) if names.is_empty() => {
             "wait, while this witness enters the reopened world".into()
         }
@@ -83,7 +100,7 @@ pub fn next_step(report: &Report) -> Option<String> {
             format!("wait for {} to attest the base; failing that, {}", list(names), without(names))
         }
         Step::Spoiled(names) => format!(
-            "{} spoiled this round, by a restart or another draft: {AGAIN}`; if it happens again, add `--without {}`",
+            "{} spoiled this round, by a restart or another draft: {again}`; if it happens again, add `--without {}`",
             list(names),
             argument(names)
         ),

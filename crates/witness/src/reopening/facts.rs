@@ -121,9 +121,19 @@ impl Facts {
             return Err(Veto::LacksBase(base));
         }
         // A certificate outweighs an attestation, so only uncertified ticks are compared.
+        self.attested_against(&self.executed).map_or(Ok(()), |tick| Err(Veto::Attested(tick)))
+    }
+
+    /// An attested tick that shows the newest attestations to be of another branch, so that no base will do.
+    pub(super) fn contradicted(&self, certified: Header) -> Option<Tick> {
+        let outweighed = self.attested_against(&[certified]).filter(|&tick| self.owed() > tick);
+        outweighed.or_else(|| self.attested_against(&self.executed))
+    }
+
+    fn attested_against(&self, headers: &[Header]) -> Option<Tick> {
         let is_contradicted = |&&(tick, hash): &&(Tick, Hash)| {
-            self.executed.iter().any(|header| header.tick == tick && header.state_hash() != hash)
+            headers.iter().any(|header| header.tick == tick && header.state_hash() != hash)
         };
-        self.attested.iter().find(is_contradicted).map_or(Ok(()), |it| Err(Veto::Attested(it.0)))
+        self.attested.iter().find(is_contradicted).map(|it| it.0)
     }
 }

@@ -532,3 +532,25 @@ fn a_missing_folder_keeps_only_an_uncounted_member_from_signing_even_if_it_waive
     assert_eq!(story.view(0).step, Step::Vetoed(Veto::Missing(Source::Archive)));
     assert_eq!([0, 1].map(|seat| story.has_signed(seat)), [false, true]);
 }
+
+#[test]
+fn a_member_that_attested_a_false_branch_is_told_so_at_every_step_until_it_waives() {
+    let mut story = Story::new();
+    // Only a certificate tells the first, and only its own result the second.
+    story.witnesses[0].facts.attested = [10, 12].map(|it| (Tick(it), Hash([1; 32]))).into();
+    story.witnesses[1].facts.attested = vec![(Tick(11), Hash([1; 32]))];
+    // A certificate outweighs all that the third has attested.
+    story.witnesses[2].facts.attested = vec![(Tick(10), Hash([1; 32]))];
+    let told = |story: &Story| [0, 1, 2, 3].map(|seat| story.view(seat).contradicted);
+    story.talk(0..4);
+    assert_eq!(told(&story), [Some(Tick(10)), Some(Tick(11)), None, None]);
+    story.stop(0..4);
+    story.all(0..4, story.approval(3));
+    assert_eq!(told(&story), [Some(Tick(10)), Some(Tick(11)), None, None]);
+    story.all(0..2, Command::Stop { waive: true });
+    assert_eq!(told(&story), [None; 4]);
+    story.stop(2..4);
+    story.talk(0..4);
+    story.all(0..4, story.approval(3));
+    assert_eq!(story.moves(), [Some(true); 4]);
+}

@@ -73,6 +73,12 @@ pub struct View {
     /// The folders that the witness last used, and in whose places it has found others.
     #[serde(default)]
     pub missing: Vec<Source>,
+    /// A tick for which the witness has attested another result than it has now. It signs no draft unless it waives that.
+    #[serde(default)]
+    pub contradicted: Option<Tick>,
+    /// Whether the present stop is a waiver, which a plain one would take back.
+    #[serde(default)]
+    pub waives: bool,
     /// The witnesses that are heard to have stopped, this one included.
     pub stopped: Vec<String>,
     /// The approved one, or else this witness's own.

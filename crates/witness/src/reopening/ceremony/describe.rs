@@ -19,12 +19,15 @@ impl Ceremony {
         let has_not_entered = |_: &Member, notice: Option<&Notice>| {
             notice.is_none_or(|notice| notice.entered != generation)
         };
+        let waives = self.round.as_ref().is_some_and(|round| round.waives);
         View {
             challenge: self.draw("command"),
             step: self.round.as_ref().map_or(Step::Running, |it| self.step(it, statement.as_ref())),
             certified: self.facts.certified,
             kept: self.facts.kept,
             missing: self.facts.missing.clone(),
+            contradicted: self.facts.contradicted(self.certified.header).filter(|_| !waives),
+            waives,
             stopped: names(self.committee(), stops.keys().copied()),
             draft: statement.and_then(|statement| self.describe(statement, &stops)),
             generation,
