@@ -32,32 +32,34 @@ const ASKED_AT_ONCE: usize = 3;
 pub fn load(disk: &dyn Disk, founding: &Founding) -> io::Result<Epoch> {
     // A bad sector must not stop the start. The log folder and the peers have the chain too, and
     // whatever cannot be verified without it is kept meanwhile.
-    Ok(try_load(disk, founding)?.unwrap_or_else(|error| {
+    let bytes = read(disk)?.inspect_err(|error| {
         tracing::warn!(%error, "the hand-overs in the state folder cannot be read");
-        Epoch(0)
-    }))
+    });
+    Ok(learn(founding, &bytes.unwrap_or_default()))
 }
 
 /// The outer error is the folder's, and the inner one the file's.
-fn try_load(disk: &dyn Disk, founding: &Founding) -> io::Result<io::Result<Epoch>> {
+fn read(disk: &dyn Disk) -> io::Result<io::Result<Vec<u8>>> {
     let Some((_, length)) = disk.list()?.into_iter().find(|(name, _)| name == FILE) else {
-        return Ok(Ok(Epoch(0)));
+        return Ok(Ok(Vec::new()));
     };
     let mut bytes = vec![0; length as usize];
-    Ok(disk.read(FILE, 0, &mut bytes).map(|()| learn(founding, &bytes)))
+    Ok(disk.read(FILE, 0, &mut bytes).map(|()| bytes))
 }
 
 /// Returns the last epoch that it wrote.
 pub(crate) fn save(disk: &dyn Disk, founding: &Founding) -> io::Result<Epoch> {
-    // A file that the start could not read may reach further than what is known.
-    if let Err(error) = try_load(disk, founding)? {
+    let old = read(disk)?.inspect(|bytes| _ = learn(founding, bytes));
+    let chain = founding.committees.handovers_after(Epoch(0));
+    let new = encode(&chain);
+    // A file that cannot be read, or only up to some damage, may reach further than what is known.
+    if !old.is_ok_and(|old| old.len() <= new.len()) {
         let file = unreadable_prefix(disk)? + FILE;
         disk.rename(FILE, &file)?;
-        tracing::warn!(%error, file, "the unreadable hand-overs are set aside");
+        tracing::warn!(file, "the unreadable hand-overs are set aside");
     }
-    let chain = founding.committees.handovers_after(Epoch(0));
     let _ = disk.remove(NEW_FILE);
-    disk.write(NEW_FILE, 0, &encode(&chain))?;
+    disk.write(NEW_FILE, 0, &new)?;
     disk.sync(NEW_FILE)?;
     disk.rename(NEW_FILE, FILE)?;
     Ok(Epoch(chain.len() as u64))
@@ -68,6 +70,11 @@ fn in_log_folder(context: &impl Runtime) -> impl Folder {
     Partition { storage: context.child("chain"), name: FILE.into() }
 }
 
+async fn read_from_log(folder: &impl Folder, number: u64) -> Option<Handover> {
+    let (file, length) = folder.open(number).await.ok()?;
+    decode(&file.read(0, length as usize).await.ok()?).ok()
+}
+
 /// Learns the hand-overs in the log folder. Returns the epoch up to which none needs writing again.
 pub(crate) async fn load_from_log(
     context: &impl Runtime,
@@ -76,9 +83,7 @@ pub(crate) async fn load_from_log(
     let folder = in_log_folder(context);
     let mut reached = Epoch(0);
     for number in folder.list().await? {
-        let Ok((file, length)) = folder.open(number).await else { continue };
-        let bytes = file.read(0, length as usize).await.unwrap_or_default();
-        let Ok(handover) = decode::<Handover>(&bytes) else { continue };
+        let Some(handover) = read_from_log(&folder, number).await else { continue };
         let (learner, copy) = (founding.clone(), handover.clone());
         let _ = blocking(context, move || learner.learn(copy)).await?;
         // The proof of a known hand-over is not checked again, so only equal bytes show it to be sound.
@@ -94,12 +99,26 @@ pub(crate) async fn load_from_log(
 pub(crate) async fn save_to_log(
     context: &impl Runtime,
     founding: &Founding,
+    saved: Epoch,
+) -> Result<Epoch, Error> {
+    save_to(&in_log_folder(context), founding, saved).await
+}
+
+async fn save_to(
+    folder: &impl Folder,
+    founding: &Founding,
     mut saved: Epoch,
 ) -> Result<Epoch, Error> {
-    let folder = in_log_folder(context);
+    let numbers = folder.list().await?;
     for handover in founding.committees.handovers_after(saved) {
         saved = saved.next();
-        let _ = folder.remove(saved.0).await;
+        if numbers.contains(&saved.0) {
+            // A sound file after a damaged one may be the only copy.
+            if read_from_log(folder, saved.0).await.as_ref() == Some(&handover) {
+                continue;
+            }
+            folder.remove(saved.0).await?;
+        }
         folder.open(saved.0).await?.0.write_and_sync(0, encode(&handover)).await?;
     }
     Ok(saved)
@@ -155,5 +174,61 @@ pub(crate) async fn fetch(
                 }
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use commonware_runtime::{Runner, deterministic};
+    use futures::future::BoxFuture;
+    use hollowmere_host::files::File;
+    use hollowmere_testing::{MemoryDisk, TestCommittee};
+
+    fn with_two_handovers() -> Arc<Founding> {
+        let mut world = TestCommittee::of(4);
+        world.hand_over(3, Tick(300));
+        world.hand_over(2, Tick(600));
+        world.founding
+    }
+
+    #[test]
+    fn a_damaged_chain_is_not_replaced_by_a_shorter_one() {
+        let (founding, disk) = (with_two_handovers(), MemoryDisk::default());
+        save(&disk, &founding).unwrap();
+        disk.write(FILE, 0, &[9]).unwrap();
+        let (length, forgetful) = (disk.list().unwrap()[0].1, founding.fresh());
+        forgetful.learn(founding.committees.handovers_after(Epoch(0)).remove(0)).unwrap();
+        assert_eq!(save(&disk, &forgetful).unwrap(), Epoch(1));
+        assert!(disk.list().unwrap().contains(&("unreadable-1.handovers".into(), length)));
+    }
+
+    /// Stands for a kill just after the second hand-over was removed.
+    struct Dying<F>(F);
+
+    impl<F: Folder> Folder for Dying<F> {
+        fn list(&self) -> BoxFuture<'_, Result<Vec<u64>, Error>> {
+            self.0.list()
+        }
+        fn open(&self, number: u64) -> BoxFuture<'_, Result<(Arc<dyn File>, u64), Error>> {
+            self.0.open(number)
+        }
+        fn remove(&self, number: u64) -> BoxFuture<'_, Result<(), Error>> {
+            Box::pin(async move {
+                self.0.remove(number).await?;
+                if number == 2 { Err(Error::Closed) } else { Ok(()) }
+            })
+        }
+    }
+
+    #[test]
+    fn mending_one_hand_over_in_the_log_removes_no_other() {
+        deterministic::Runner::default().start(async |context| {
+            let (founding, folder) = (with_two_handovers(), Dying(in_log_folder(&context)));
+            save_to_log(&context, &founding, Epoch(0)).await.unwrap();
+            folder.open(1).await.unwrap().0.write_and_sync(0, vec![9; 8]).await.unwrap();
+            let _ = save_to(&folder, &founding, Epoch(0)).await;
+            assert_eq!(load_from_log(&context, &founding.fresh().into()).await.unwrap(), Epoch(2));
+        });
     }
 }

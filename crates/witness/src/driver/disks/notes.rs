@@ -9,6 +9,7 @@ use hollowmere_host::{
     files::{Folder, Partition},
 };
 use hollowmere_protocol::{Certificate, Certified, Founding, Tick};
+use hollowmere_state::unreadable_prefix;
 
 /// The newest certificate that the witness was shown. Either folder may be lost alone, so each has a
 /// copy. In the log folder, a file's number is its tick.
@@ -62,7 +63,10 @@ pub async fn read_shown(
         shown.extend(read.await);
     }
     let is_unread = match shown.iter().map(Certified::tick).max() {
-        Some(newest) => numbers.last().is_some_and(|&last| Tick(last) > newest),
+        // The state folder's copy may be the only one of a later tick.
+        Some(newest) => {
+            in_state.is_err() || numbers.last().is_some_and(|&last| Tick(last) > newest)
+        }
         None => !numbers.is_empty() || !matches!(in_state, Ok(None)),
     };
     Ok((shown, is_unread))
@@ -72,19 +76,26 @@ fn parse(bytes: &[u8], founding: &Founding) -> Option<Certified> {
     serde_json::from_slice::<Certificate>(bytes).ok()?.verify(founding).ok()
 }
 
-/// One copy will do, since a witness with a full disk may be needed for a reopening.
+/// One copy will do, since a witness with a full disk may be needed for a reopening. A copy that
+/// cannot be read may be the last of its certificate, so it gives way only to one of its tick that is saved.
 pub async fn write_shown(
     context: &impl Runtime,
     config: &Config,
     shown: &Certified,
 ) -> Result<(), Error> {
     let text = format!("{:#}\n", serde_json::json!(shown.certificate()));
-    let (disk, bytes) = (config.disk.clone(), text.clone().into_bytes());
-    let in_state = blocking(context, move || reports::write(&*disk, SHOWN, &text)).await?;
+    let (disk, mut bytes) = (config.disk.clone(), text.clone().into_bytes());
+    let write =
+        move || reports::read(&*disk, SHOWN).and_then(|_| reports::write(&*disk, SHOWN, &text));
+    let in_state = blocking(context, write).await?;
     let (folder, number) = (shown_folder(context), shown.tick().0);
     let in_log = async {
-        let _ = folder.remove(number).await;
-        folder.open(number).await?.0.write_and_sync(0, bytes).await?;
+        if in_state.is_ok() {
+            let _ = folder.remove(number).await;
+        }
+        let (file, length) = folder.open(number).await?;
+        bytes.resize(bytes.len().max(length as usize), b' ');
+        file.write_and_sync(0, bytes).await?;
         for earlier in folder.list().await?.into_iter().filter(|&it| it < number) {
             folder.remove(earlier).await?;
         }
@@ -98,7 +109,8 @@ pub async fn remove_shown(context: &impl Runtime, config: &Config) -> Result<(),
     let (folder, disk) = (shown_folder(context), config.disk.clone());
     let remove = move || match reports::read(&*disk, SHOWN) {
         Ok(None) => Ok(()),
-        _ => disk.remove(SHOWN),
+        Ok(Some(_)) => disk.remove(SHOWN),
+        Err(_) => disk.rename(SHOWN, &(unreadable_prefix(&*disk)? + SHOWN)),
     };
     // A copy that stays does no harm, and the next start tries again.
     let _ = blocking(context, remove).await?;

@@ -153,14 +153,15 @@ fn a_start_without_the_log_and_the_state_does_not_make_the_log_old() {
     assert!(!is_true_log_old_after_a_start_on(wrong), "the true log counts as old");
 }
 
-struct UnreadableCheckpoints(Arc<dyn Disk>);
+/// The files whose names begin so cannot be read.
+struct Unreadable(Arc<dyn Disk>, &'static str);
 
-impl Disk for UnreadableCheckpoints {
+impl Disk for Unreadable {
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
         self.0.list()
     }
     fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        if name.starts_with("checkpoint-") {
+        if name.starts_with(self.1) {
             return Err(io::Error::other("a bad sector"));
         }
         self.0.read(name, offset, buffer)
@@ -197,7 +198,7 @@ fn does_backup_end_the_doubt(new_checkpoint_count: usize) -> bool {
         let (mut town, mut own) = (town(), Folders::empty());
         let backup = state_of_next_ticks(&mut town, 2);
         let later = state_of_next_ticks(&mut town, new_checkpoint_count);
-        own.state = Arc::new(UnreadableCheckpoints(later));
+        own.state = Arc::new(Unreadable(later, "checkpoint-"));
         assert!(heeds(&own.start(&context, &town).await, town.header.tick));
         own.state = backup;
         !heeds(&own.start(&context, &town).await, town.header.tick)
@@ -208,4 +209,19 @@ fn does_backup_end_the_doubt(new_checkpoint_count: usize) -> bool {
 fn a_state_stays_unknown_behind_a_backup_whose_checkpoint_numbers_are_as_high() {
     assert!(!does_backup_end_the_doubt(3));
     assert!(!does_backup_end_the_doubt(2), "the backup passes for the state that was never read");
+}
+
+#[test]
+fn an_earlier_certificate_does_not_replace_a_shown_one_that_cannot_be_read() {
+    deterministic::Runner::default().start(async |context| {
+        let (town, own) = (town(), Folders::empty());
+        let at = |tick| town.committee.certify(Header { tick: Tick(tick), ..town.header });
+        own.start(&context, &town).await.keep_shown(&context, at(9)).await.unwrap();
+        commonware_runtime::Storage::remove(&context, "shown", None).await.unwrap();
+        let failing =
+            Folders { state: Arc::new(Unreadable(own.state.clone(), "shown")), ..own.clone() };
+        failing.start(&context, &town).await.keep_shown(&context, at(5)).await.unwrap();
+        assert!(heeds(&failing.start(&context, &town).await, Tick(9)));
+        assert_eq!(own.start(&context, &town).await.newest_tick(), Tick(9));
+    });
 }
