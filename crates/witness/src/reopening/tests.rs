@@ -552,5 +552,5 @@ fn a_member_that_attested_a_false_branch_is_told_so_at_every_step_until_it_waive
     story.stop(2..4);
     story.talk(0..4);
     story.all(0..4, story.approval(3));
-    assert_eq!(story.moves(), [Some(true); 4]);
+    assert!((0..4).all(|seat| story.has_signed(seat)));
 }
