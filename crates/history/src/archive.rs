@@ -338,8 +338,23 @@ impl WorldArchive {
                 Ok(Some((object.meta.clone(), self.pool.run(object.bytes()).await?)))
             }
             Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(None),
+            // Some buckets refuse an absent key as they do a forbidden one.
+            Err(object_store::Error::PermissionDenied { .. })
+                if !self.is_folder() && !self.is_listed(path).await? =>
+            {
+                Ok(None)
+            }
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// For a bucket, which lists even what it cannot read.
+    async fn is_listed(&self, path: &Path) -> Result<bool, ArchiveError> {
+        Ok(self
+            .store
+            .list(path.parent().as_ref())
+            .try_any(|it| ready(it.location == *path))
+            .await?)
     }
 
     /// One frame, unchecked. This unpacks on the caller's thread.
@@ -438,10 +453,9 @@ impl WorldArchive {
                 self.set_aside(&path, stamp, "replaced").await?;
             }
             Ok(_) => {}
-            // A bucket cannot rename what it cannot read, but it still lists it.
+            // A bucket cannot rename what it cannot read.
             Err(_) if !self.is_folder() => {
-                let listing = self.store.list(path.parent().as_ref());
-                if listing.try_any(|it| ready(it.location == path)).await? {
+                if self.is_listed(&path).await? {
                     return Err(ArchiveError::Occupied(path.into()));
                 }
             }

@@ -120,3 +120,19 @@ fn an_unreadable_object_is_not_written_over_and_keeps_no_other_segment_out() {
         assert_eq!(reader.next().await.unwrap().as_ref(), Some(&*theirs.at(1)));
     });
 }
+
+#[test]
+fn a_refused_object_is_absent_only_if_the_bucket_does_not_list_it() {
+    let (bucket, founding) = (Bucket::default(), TestCommittee::of(4).founding);
+    let name = format!("handovers/00000001.{:.8}.handover", founding.id());
+    simulate(|_| async move {
+        let archive = Archive::new(bucket.clone());
+        let is_unread = async || {
+            bucket.cold.lock().push(name.as_str().into());
+            archive.newest_after(Tick(0), &founding).await.error.is_some()
+        };
+        assert!(!is_unread().await);
+        archive.put_file(&name, vec![1].into()).await.unwrap();
+        assert!(is_unread().await);
+    });
+}

@@ -165,18 +165,23 @@ impl Disks {
         let (config, after) = (self.config.clone(), self.logged_at_start);
         // The tags come first, since the disk may be mounted between the two reads.
         let read = async move {
-            let noted = InArchive::read(&config).await.ok();
+            let noted = InArchive::read(&config).await;
             (noted, config.history.archive.newest_after(after, &config.founding).await)
         };
         let Ok((noted, newest)) = context.timeout(patience, read).await else {
             return self.update(|known| known.set_unread(Source::Archive, true));
         };
+        if let Some(error) = newest.error.as_ref().or(noted.as_ref().err())
+            && !self.known(|known| known.was_never_read(Source::Archive))
+        {
+            tracing::warn!(%error, "the archive's newest tick is not known");
+        }
         // Ordering must know that the log is old before the replica goes beyond it.
         self.update(|known| {
             let found = newest.record.iter().cloned().chain(newest.state);
-            known.set_unread(Source::Archive, newest.error.is_some() || noted.is_none());
+            known.set_unread(Source::Archive, newest.error.is_some() || noted.is_err());
             // Without the notes, nobody knows whether these ticks were only followed.
-            let Some(noted) = noted else { return found.for_each(|it| known.add_awaited(it)) };
+            let Ok(noted) = noted else { return found.for_each(|it| known.add_awaited(it)) };
             found.for_each(|it| known.add_archived(it, &noted.followed));
             known.set_missing(Source::Archive, tags.is_archive_missing(&noted));
         });
@@ -240,8 +245,14 @@ impl Disks {
 
     /// Writes the [tags], and the archive's copy of the note of [followed] ticks. Nothing waits for this.
     pub async fn keep_notes(self, mut context: impl Runtime) -> Infallible {
+        let mut has_warned = false;
         loop {
             let written = self.write_notes(&mut context).await;
+            if let Err(error) = &written
+                && !std::mem::replace(&mut has_warned, true)
+            {
+                tracing::warn!(%error, "cannot note which folders this witness uses; trying again");
+            }
             let pause = if written.is_ok() { TAG_PAUSE } else { COMPARE_PAUSE };
             let news = self.news.clone();
             let _ = context.timeout(pause, async move { news.notified().await }).await;
@@ -253,8 +264,10 @@ impl Disks {
         let noted = InArchive::read(&self.config).await?;
         let (followed, is_settled, has_given_up) =
             self.known(|known| (known.followed, known.is_settled(), known.has_given_up));
+        // Neither write may keep the other from being tried.
+        let mut written = Ok(());
         if is_settled || followed.is_some() {
-            noted.set_followed(&self.config, followed.filter(|_| !is_settled)).await?;
+            written = noted.set_followed(&self.config, followed.filter(|_| !is_settled)).await;
         }
         if is_settled
             || has_given_up
@@ -262,7 +275,7 @@ impl Disks {
         {
             tags.adopt(context, &self.config, &noted).await?;
         }
-        Ok(())
+        Ok(written?)
     }
 
     /// The world has moved on with this witness, and history has passed every known tick.
