@@ -417,4 +417,4 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [late disk condemns a true log](bugs/late-disk-condemns-a-true-log.md) | a start without the disk of log and state makes the true log old | open |
 | [unmounted archive counts as read](bugs/unmounted-archive-counts-as-read.md) | an archive whose disk is not mounted counts as read | open |
 | [silent gateways cost a turn](bugs/silent-gateways-cost-a-turn.md) | two silent gateways cost a waiter its turn at a healthy one | half fixed |
-| [slow readers pass their bound](bugs/slow-readers-pass-their-bound.md) | slow readers once held more memory than their bound | open |
+| [slow readers pass their bound](bugs/slow-readers-pass-their-bound.md) | slow readers once held more memory than their bound | fixed in the test |

@@ -8,6 +8,7 @@ use hollowmere_network::{
 };
 use hollowmere_protocol::{Founding, WitnessId, keys::WitnessKey};
 use parking_lot::Mutex;
+use rand::{SeedableRng, rngs::StdRng};
 use std::{
     collections::BTreeMap,
     net::SocketAddr,
@@ -87,6 +88,8 @@ pub struct Net {
     pub do_lookups_hang: bool,
     path: Path,
     seed: u64,
+    /// What the links draw from.
+    rng: StdRng,
     began_at: Instant,
     machines: BTreeMap<usize, Machine>,
     lines: BTreeMap<(usize, usize), Line>,
@@ -110,6 +113,7 @@ impl Net {
             do_lookups_hang: false,
             path,
             seed,
+            rng: StdRng::seed_from_u64(seed),
             began_at,
             machines,
             lines,
@@ -143,7 +147,7 @@ impl Net {
             inbox: tray.clone(),
         };
         change(&mut setup);
-        let links = Links::new(setup, tray.clone(), self.began_at + self.now);
+        let links = Links::new(setup, tray.clone(), &mut self.rng, self.began_at + self.now);
         self.machines.insert(machine, Machine { links, tray, wake_at: self.now });
     }
 

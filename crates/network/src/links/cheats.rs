@@ -27,8 +27,6 @@ struct Pair {
 
 impl Pair {
     fn new(world: &TestCommittee, known_to_witness: &Arc<Founding>) -> Self {
-        // Budgets count from the first moment that they are asked about.
-        coarse(Instant::now());
         let (inbox, now) = (Inbox::new(4), Instant::now());
         inbox.handle_chain_loaded();
         let end = |seat: usize, founding: &Arc<Founding>, inbox| {
@@ -41,7 +39,7 @@ impl Pair {
                 inbox: Arc::new(inbox),
             };
             let sent = Arc::<Sent>::default();
-            (Links::new(setup, sent.clone(), now), sent)
+            (Links::new(setup, sent.clone(), &mut StdRng::seed_from_u64(seat as u64), now), sent)
         };
         let witness = end(0, known_to_witness, inbox.clone());
         Self { ends: [witness, end(3, &world.founding, Inbox::new(4))], inbox, now }

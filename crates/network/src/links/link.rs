@@ -23,7 +23,7 @@ pub const PARITY_ROUND_TRIP_MIN: Duration = Duration::from_millis(10);
 /// At least so much of a full datagram is messages.
 pub const PAYLOAD_BYTES_MIN: usize = DATAGRAM_BYTES - 64;
 /// In one call of the kernel, which takes up to 64 kB.
-const DATAGRAMS_AT_ONCE: usize = 48;
+pub const DATAGRAMS_AT_ONCE: usize = 48;
 
 /// What links say to each other. One that cannot be decoded is skipped.
 #[derive(BorshSerialize, BorshDeserializeBounded)]
@@ -228,6 +228,8 @@ impl Link {
             if stats.frame_tx.stream > before.frame_tx.stream {
                 buffer.chunks(each_bytes).for_each(|datagram| self.protect(datagram, now));
             }
+            self.protector.count_sent(buffer.len().div_ceil(each_bytes));
+            self.send_parity(wire, now);
             buffer.clear();
         }
         self.greeting.take_if(|_| stats.udp_rx.datagrams > 0);
@@ -235,16 +237,20 @@ impl Link {
             self.send(wire, &greeting, greeting.len());
             self.greeting = Some((greeting, now + CALL_EVERY));
         }
-        while let Some(parity) = self.protector.poll(now) {
-            let bytes = parity.concat();
-            self.parity_bytes += bytes.len() as u64;
-            self.send(wire, &bytes, parity[0].len());
-        }
+        self.send_parity(wire, now);
         let greeting = self.greeting.as_ref().map(|(_, due)| *due);
         let overdue = Some(self.overdue_at()).filter(|&at| at > now);
         let timers = [self.connection.poll_timeout(), self.protector.next_due(), greeting, overdue];
         let pauses = self.streams.iter().map(|(_, reader)| reader.paused_until);
         self.wake_at = Some(pauses.chain(timers).flatten().fold(now + KEEP_ALIVE, Instant::min));
+    }
+
+    fn send_parity(&mut self, wire: &dyn Wire, now: Instant) {
+        while let Some(parity) = self.protector.poll(now) {
+            let bytes = parity.concat();
+            self.parity_bytes += bytes.len() as u64;
+            self.send(wire, &bytes, parity[0].len());
+        }
     }
 
     fn poll_transmit(&mut self, buffer: &mut Vec<u8>, now: Instant) -> Option<Transmit> {

@@ -46,12 +46,13 @@ use hollowmere_protocol::{
 use link::{Hello, Link};
 use parity::ConnectionId;
 use quinn_proto::{ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, Transmit};
+use rand::{CryptoRng, RngExt};
 use roster::Roster;
 use std::{
     collections::BTreeMap,
     net::{IpAddr, SocketAddr},
     ops::{Index, IndexMut},
-    sync::{Arc, LazyLock},
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 use twins::Twins;
@@ -93,8 +94,9 @@ pub trait Wire: Send + Sync + 'static {
 
 /// A moment as a [`Budget`] counts it.
 fn coarse(now: Instant) -> time::Instant {
-    static FIRST: LazyLock<Instant> = LazyLock::new(Instant::now);
-    time::Instant::from_ms(now.saturating_duration_since(*FIRST).as_millis() as u64)
+    static FIRST: OnceLock<Instant> = OnceLock::new();
+    let first = *FIRST.get_or_init(|| now);
+    time::Instant::from_ms(now.saturating_duration_since(first).as_millis() as u64)
 }
 
 /// Every connection, in whatever stage.
@@ -146,9 +148,10 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(setup: Setup, wire: Arc<dyn Wire>, now: Instant) -> Self {
-        let (world, process) = (setup.founding.id(), rand::random());
-        let (endpoint, dialling) = quic::endpoint(&setup.key, &world, setup.versions);
+    /// All chance that shapes the traffic comes from `rng`, so that a test's course can be repeated.
+    pub fn new(setup: Setup, wire: Arc<dyn Wire>, rng: &mut impl CryptoRng, now: Instant) -> Self {
+        let (world, process) = (setup.founding.id(), rng.random());
+        let (endpoint, dialling) = quic::endpoint(&setup.key, &world, setup.versions, rng.random());
         Self {
             wire,
             endpoint,

@@ -8,7 +8,7 @@
 //!
 //! A tag is a datagram's last four bytes, and its shard is `length (u16) || datagram || zeros`.
 
-use super::{coarse, loss::parity_count, quic::CONNECTION_ID_BYTES};
+use super::{coarse, link::DATAGRAMS_AT_ONCE, loss::parity_count, quic::CONNECTION_ID_BYTES};
 use bytes::{Buf, Bytes};
 use hollowmere_host::Budget;
 use std::{
@@ -25,6 +25,8 @@ pub const REPEATS: [Duration; 3] =
     [GROUP_TIME, Duration::from_millis(25), Duration::from_millis(60)];
 /// QUIC takes no datagram that is further behind.
 const DATAGRAMS_KEPT: usize = 128;
+/// Parity waits for its time only until so many datagrams have followed the first of its group.
+const WAIT_DATAGRAMS_MAX: u64 = (DATAGRAMS_KEPT - DATAGRAMS_AT_ONCE) as u64 / 2;
 const SHARDS_KEPT: usize = 16;
 /// Each takes about 0.2 ms. The busiest lane needs 12 at a loss of 5%.
 const DECODES_PER_S: u64 = 30;
@@ -59,20 +61,42 @@ fn datagram_in(mut shard: &[u8]) -> Option<Vec<u8>> {
 pub struct Protector {
     open: Option<Group>,
     /// Each entry's datagrams have one length, and leave together.
-    waiting: Vec<(Instant, Vec<Vec<u8>>)>,
+    waiting: Vec<(Due, Vec<Vec<u8>>)>,
+    /// All that the link has sent, with parity or without.
+    sent_count: u64,
+}
+
+/// At this time, or before a download leaves the group so far behind that QUIC would refuse it.
+#[derive(Clone, Copy)]
+struct Due {
+    at: Instant,
+    sent_count: u64,
 }
 
 struct Group {
     began_at: Instant,
+    sent_before_count: u64,
     id: ConnectionId,
     loss: f64,
     datagrams: Vec<Vec<u8>>,
 }
 
+impl Group {
+    fn due_after(&self, wait: Duration) -> Due {
+        Due { at: self.began_at + wait, sent_count: self.sent_before_count + WAIT_DATAGRAMS_MAX }
+    }
+}
+
 impl Protector {
+    /// So many datagrams have left at once. Those that need parity were handed in before.
+    pub fn count_sent(&mut self, count: usize) {
+        self.sent_count += count as u64;
+    }
+
     pub fn handle_sent(&mut self, datagram: &[u8], loss: f64, now: Instant) {
         let Some(id) = connection_id(datagram) else { return };
-        let new = Group { began_at: now, id, loss, datagrams: Vec::new() };
+        let sent_before_count = self.sent_count;
+        let new = Group { began_at: now, sent_before_count, id, loss, datagrams: Vec::new() };
         let group = self.open.get_or_insert(new);
         group.datagrams.push(datagram.to_vec());
         if let Some(full) = self.open.take_if(|group| group.datagrams.len() == GROUP_MAX) {
@@ -82,19 +106,22 @@ impl Protector {
 
     pub fn next_due(&self) -> Option<Instant> {
         let closing = self.open.as_ref().map(|group| group.began_at + GROUP_TIME);
-        self.waiting.iter().map(|(due, _)| *due).chain(closing).min()
+        self.waiting.iter().map(|(due, _)| due.at).chain(closing).min()
     }
 
     /// Parity datagrams of one length.
     pub fn poll(&mut self, now: Instant) -> Option<Vec<Vec<u8>>> {
-        if let Some(group) = self.open.take_if(|group| now >= group.began_at + GROUP_TIME) {
+        let sent_count = self.sent_count;
+        let has_come = |due: Due| due.at <= now || due.sent_count <= sent_count;
+        if let Some(group) = self.open.take_if(|group| has_come(group.due_after(GROUP_TIME))) {
             self.close(group, now);
         }
-        let due = self.waiting.iter().position(|(due, _)| *due <= now)?;
+        let due = self.waiting.iter().position(|(due, _)| has_come(*due))?;
         Some(self.waiting.swap_remove(due).1)
     }
 
-    fn close(&mut self, Group { began_at, id, loss, datagrams }: Group, now: Instant) {
+    fn close(&mut self, group: Group, now: Instant) {
+        let Group { id, loss, ref datagrams, .. } = group;
         let (count, parity) = (datagrams.len(), parity_count(datagrams.len(), loss).max(1));
         let mut head = [&[MARK][..], &id, &[count as u8, parity as u8]].concat();
         head.extend(datagrams.iter().filter_map(|it| it.last_chunk()).flat_map(|tag: &Tag| tag));
@@ -104,12 +131,12 @@ impl Protector {
         if let [only] = &datagrams[..] {
             let repeat = wrap(0, &shard(only, shard_bytes));
             let times = REPEATS.iter().take(parity);
-            self.waiting.extend(times.map(|&later| (began_at + later, vec![repeat.clone()])));
+            self.waiting.extend(times.map(|&later| (group.due_after(later), vec![repeat.clone()])));
         } else {
             let shards = datagrams.iter().map(|datagram| shard(datagram, shard_bytes));
             let shards = reed_solomon_simd::encode(count, parity, shards).expect("they are even");
             let wrapped = shards.iter().enumerate().map(|(index, shard)| wrap(index, shard));
-            self.waiting.push((now, wrapped.collect()));
+            self.waiting.push((group.due_after(now - group.began_at), wrapped.collect()));
         }
     }
 }

@@ -27,7 +27,12 @@ pub const CONNECTION_ID_BYTES: usize = 8;
 pub const SILENCE_MAX: Duration = Duration::from_secs(5);
 pub const KEEP_ALIVE: Duration = Duration::from_millis(500);
 
-pub fn endpoint(key: &SecretKey, world: &Hash, versions: &[&str]) -> (Endpoint, ClientConfig) {
+pub fn endpoint(
+    key: &SecretKey,
+    world: &Hash,
+    versions: &[&str],
+    seed: [u8; 32],
+) -> (Endpoint, ClientConfig) {
     let (client, server) = tls::configs(key, Namespace::new("hollowmere/link", world), versions);
     let transport = Arc::new(transport());
     let client = QuicClientConfig::try_from(client).expect("the cipher is QUIC's first");
@@ -46,6 +51,7 @@ pub fn endpoint(key: &SecretKey, world: &Hash, versions: &[&str]) -> (Endpoint, 
     config.min_reset_interval(Duration::ZERO);
     // That bit tells QUIC's datagrams from parity.
     config.grease_quic_bit(false);
+    config.rng_seed(Some(seed));
     (Endpoint::new(Arc::new(config), Some(Arc::new(server)), false, None), client)
 }
 

@@ -92,7 +92,7 @@ pub fn connect(
     let (reports, sent_bytes) = (Mutex::default(), sockets.sent_bytes.clone());
     let network =
         Arc::new(Network { messages, waker, favored: Mutex::default(), reports, sent_bytes });
-    let links = Links::new(setup, wire, Instant::now());
+    let links = Links::new(setup, wire, &mut rand::rng(), Instant::now());
     let driver = Driver { links, sockets, poll, handed, network: Arc::downgrade(&network) };
     thread::Builder::new().name("links".into()).spawn(move || driver.run())?;
     Ok(network)

@@ -39,6 +39,17 @@ fn loss_does_not_slow_a_download_and_votes_pass_it() {
     }
 }
 
+/// QUIC takes no datagram that a download has left far behind, so parity must not wait for its time.
+#[test]
+fn no_lost_vote_waits_for_a_resend_beside_a_quick_download() {
+    for seed in 1..=3 {
+        let (mut net, _) = pair(Path { loss: 0.01, ..hops_of(100) }, seed);
+        let mut counts = (0, 0);
+        let [votes, _] = net.play(TICKS, 1, |net| download(net, &mut counts));
+        assert!(votes.last() <= Some(&ms(200)), "seed {seed}: {:?}", votes.last());
+    }
+}
+
 #[test]
 fn a_download_fills_a_narrow_link_but_not_its_queue() {
     for queue_ms in [10, 1_000] {

@@ -39,3 +39,12 @@ fn a_path_that_drops_large_packets_carries_everything() {
         assert!(delays.last() < Some(&ms(1_000)), "{:?}", delays.last());
     }
 }
+
+#[test]
+fn a_seed_decides_the_whole_course() {
+    let [first, second] = [(); 2].map(|()| {
+        let (mut net, _) = pair(Path { loss: 0.05, ..hops_of(100) }, 1);
+        (net.play(10, 1, |_| {}), net.sent)
+    });
+    assert_eq!(first, second);
+}
