@@ -21,3 +21,4 @@ A backup of a folder bears its tag. Both belong to the [uncounted reopenings and
 **Tests.** `an_archive_that_is_not_mounted_is_unknown` and the two after it in `crates/witness/src/driver/disks/tests/swapped.rs`,
 `a_missing_folder_keeps_only_an_uncounted_member_from_signing_even_if_it_waives` in `crates/witness/src/reopening/tests.rs`,
 and `a_word_counts_without_the_last_archive_only_once_that_is_given_up` in `crates/hollowmere/tests/disks/known.rs`.
+`a_witness_that_has_lost_its_log_and_its_state_misses_its_archive` in `swapped.rs` is expected to fail.

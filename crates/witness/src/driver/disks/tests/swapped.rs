@@ -225,3 +225,17 @@ fn an_earlier_certificate_does_not_replace_a_shown_one_that_cannot_be_read() {
         assert_eq!(own.start(&context, &town).await.newest_tick(), Tick(9));
     });
 }
+
+/// Known issue: see `journal/bugs/unmounted-archive-counts-as-read.md`.
+#[test]
+#[should_panic(expected = "no folder is left to tell of the archive")]
+fn a_witness_that_has_lost_its_log_and_its_state_misses_its_archive() {
+    deterministic::Runner::default().start(async |context| {
+        let (mut town, own) = (town(), Folders::empty());
+        own.start(&context, &town).await;
+        own.archive_next_tick(&mut town).await;
+        lose_log_folder(&context).await;
+        let wiped = Folders::empty().start(&context, &town).await;
+        assert!(heeds(&wiped, Tick(1)), "no folder is left to tell of the archive");
+    });
+}
