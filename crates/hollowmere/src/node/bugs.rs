@@ -32,6 +32,8 @@ const PASSING_EXIT_STATUS: i32 = 75;
 const PLAYERS_THREADS: [&str; 3] = ["gateway", "door", "followers"];
 /// This one reads strangers' handshakes and decides no vote, but a witness cannot go on without it.
 const LINKS_THREAD: &str = "links";
+/// zstd takes its memory from the C library, and has its own words for a refusal.
+const ZSTD_SHORTAGES: [&str; 2] = ["not enough memory", "zstd returned null pointer"];
 
 pub fn file_in(log_folder: &Path) -> PathBuf {
     log_folder.join("stopped-by-a-bug")
@@ -106,6 +108,7 @@ pub fn stop_at_the_first(log_folder: &Path) {
 fn is_shortage(panic: &str) -> bool {
     let errors = [Errno::AGAIN, Errno::NOMEM, Errno::MFILE, Errno::NFILE].map(io::Error::from);
     errors.iter().any(|it| panic.contains(&format!("{it}")) || panic.contains(&format!("{it:?}")))
+        || ZSTD_SHORTAGES.iter().any(|it| panic.contains(it))
 }
 
 /// Appends, since another thread may have panicked first.
@@ -131,5 +134,18 @@ impl<R: Runner> Runner for Watched<R> {
             stop_at_the_first(&self.log_folder);
             root(context)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memory_that_zstd_was_refused_is_a_shortage() {
+        let refusal = io::Error::other("Allocation error : not enough memory");
+        assert!(is_shortage(&format!("writing to memory cannot fail: {refusal:?}")));
+        assert!(is_shortage("zstd returned null pointer when creating new context"));
+        assert!(!is_shortage("writing to memory cannot fail: Destination buffer is too small"));
     }
 }
