@@ -113,6 +113,14 @@ test("an index that leaves a tick out is noticed, and one that makes a tick up i
   expect(inventing.lies).toEqual(["the index named a tick in which the citizen did nothing"]);
 });
 
+test("an index that has stopped growing is still asked", async () => {
+  const stopped = await startProxy(indexUrl);
+  onTestFinished(() => stopped.close());
+  stopped.doctorAnswer = (answer) => answer.others && Object.assign(answer, { covered: null, others: [] });
+  const { id, tick } = ada.fates[0]!;
+  expect((await new Explorer(new World(world.founding, [stopped.url])).action(id))?.value).toMatchObject({ tick });
+});
+
 test("an index hides nothing while another is honest", async () => {
   const hide = (answer: any) => (answer.ticks &&= answer.ticks.filter((it: number) => it !== ada.fates[5]!.tick));
   const actions = await wholePast((await deceived(hide, true)).explorer);

@@ -144,7 +144,7 @@ export class Explorer {
     const askThrough = async (url: string) => {
       const known = await getJson(`${url}/v1/index`).catch(() => null);
       const named = Array.isArray(known?.others) ? new Gateways(known.others).all().slice(0, NAMED_MAX) : [];
-      await Promise.all([...(known?.covered ? [url] : []), ...named].map(ask));
+      await Promise.all([...(known?.is_kept || known?.covered ? [url] : []), ...named].map(ask));
     };
     await Promise.all(this.world.gateways.all().slice(0, GATEWAYS_ASKED).map(askThrough));
     return found;

@@ -50,7 +50,8 @@ pub(super) async fn actions(
     responses((status = 200, description = "Its own word", body = json::Indexes), Problems))]
 pub(super) async fn indexes(State(gateway): Shared) -> Json<json::Indexes> {
     let covered = gateway.config.index.as_deref().map(Index::covered).and_then(covered);
-    Json(json::Indexes { covered, others: super::publishable(&gateway.config.indexes) })
+    let is_kept = gateway.config.index.is_some();
+    Json(json::Indexes { is_kept, covered, others: super::publishable(&gateway.config.indexes) })
 }
 
 /// Where to look for an action

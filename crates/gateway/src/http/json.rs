@@ -227,7 +227,9 @@ pub struct Covered {
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Indexes {
-    /// Null if this node keeps no index, or has nothing in it yet.
+    /// Whether this node keeps an index.
+    pub is_kept: bool,
+    /// Null if it keeps none, or the index lacks the newest ticks.
     pub covered: Option<Covered>,
     /// URLs of other nodes that keep one.
     pub others: Vec<String>,
