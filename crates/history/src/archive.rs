@@ -77,11 +77,15 @@ pub enum ArchiveError {
 impl Archive {
     /// A folder, which is made if need be, or `s3://bucket/prefix` with the `AWS_*` variables.
     pub fn open(location: &str) -> Result<Self, ArchiveError> {
-        match location.split_once("://") {
+        match bucket::place_in(location)? {
             None => Self::folder(location.as_ref()),
-            Some(("s3", place)) => Self::bucket(place, AmazonS3Builder::from_env()),
-            Some(_) => Err(ArchiveError::Location(location.to_owned())),
+            Some(place) => Self::bucket(place, AmazonS3Builder::from_env()),
         }
+    }
+
+    /// Refuses what [`Self::open`] would by its text alone, so it needs no credentials.
+    pub fn check_location(location: &str) -> Result<(), ArchiveError> {
+        bucket::place_in(location)?.map(bucket::split).transpose().map(drop)
     }
 
     /// `place` is `BUCKET/PREFIX`. This is refused without credentials, and sends no request.

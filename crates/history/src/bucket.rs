@@ -18,12 +18,25 @@ pub(crate) fn open(
     given: AmazonS3Builder,
     resolver: Resolver,
 ) -> Result<[Arc<dyn ObjectStore>; 2], ArchiveError> {
-    let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-    let prefix = literal(prefix)?;
+    let (bucket, prefix) = split(place)?;
     let given = given.with_http_connector(Names(AssertUnwindSafe(resolver)));
     let [usual, uploads] = settings(given.with_bucket_name(bucket))?;
     Ok([usual.build()?, uploads.build()?]
         .map(|it| Arc::new(PrefixStore::new(it, prefix.clone())) as _))
+}
+
+/// The `BUCKET/PREFIX` of a location, or `None` for a folder.
+pub(crate) fn place_in(location: &str) -> Result<Option<&str>, ArchiveError> {
+    match location.split_once("://") {
+        None => Ok(None),
+        Some(("s3", place)) => Ok(Some(place)),
+        Some(_) => Err(ArchiveError::Location(location.to_owned())),
+    }
+}
+
+pub(crate) fn split(place: &str) -> Result<(&str, Path), ArchiveError> {
+    let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+    Ok((bucket, literal(prefix)?))
 }
 
 /// The keys begin with the very prefix that was named. One with signs that are not safe in every store is
@@ -133,6 +146,8 @@ mod tests {
             [("~åsa", "%7E%C3%A5sa"), ("100%", "100%25"), ("a//b", "a/b"), ("./a", "%2E/a")]
         {
             assert!(open(prefix).is_err_and(|it| it.to_string().contains(escaped)), "{prefix}");
+            let check = |prefix| crate::Archive::check_location(&format!("s3://bucket/{prefix}"));
+            assert!(check(prefix).is_err() && check(escaped).is_ok(), "{prefix}");
             assert_eq!(open(escaped).unwrap(), format!("PrefixObjectStore({escaped})"));
         }
     }

@@ -48,7 +48,7 @@ impl<'a> Turn<'a> {
     }
 
     /// Gives this turn up before it waits for the other.
-    async fn move_to(&mut self, turns: &'a Semaphore) {
+    pub async fn move_to(&mut self, turns: &'a Semaphore) {
         if self.0.take_if(|(own, _)| !std::ptr::eq(*own, turns)).is_some() {
             *self = Self::take(turns).await;
         }
@@ -156,7 +156,7 @@ impl Shared {
         stretch: Stretch,
         check: impl Fn(Part, Origin) -> F,
     ) -> Result<T, NoFrame> {
-        let why = match self.read_stretch(stretch, &check).await {
+        let why = match self.read_stretch(turn, stretch, &check).await {
             Err(why) => why,
             read => return read,
         };
@@ -266,8 +266,9 @@ impl Shared {
     }
 
     /// The first copy that passes `check`: that in the log, or else one in the archive.
-    async fn read_stretch<T, F: Future<Output = Option<T>>>(
-        &self,
+    async fn read_stretch<'a, T, F: Future<Output = Option<T>>>(
+        &'a self,
+        turn: &mut Turn<'a>,
         stretch: Stretch,
         check: &impl Fn(Part, Origin) -> F,
     ) -> Result<T, NoFrame> {
@@ -297,6 +298,7 @@ impl Shared {
                 }
             }
         }
+        turn.move_to(&self.serving_archived).await;
         let from_archive = async {
             let mut has_moved = false;
             loop {

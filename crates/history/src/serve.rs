@@ -173,7 +173,10 @@ impl Shared {
         let (offset, length, hash) = match form {
             Form::Certificate => (0, inputs_at, None),
             Form::Piece(hash) => (inputs_at + number * PIECE_BYTES, PIECE_BYTES, Some(hash)),
-            Form::State(question) => return self.answer_on_state(request.from, question).await,
+            Form::State(question) => {
+                turn.move_to(&self.serving_archived).await;
+                return self.answer_on_state(request.from, question).await;
+            }
             _ => return self.read_records(turn, request, form).await,
         };
         let fits = move |bytes: &[u8]| hash.is_none_or(|hash| pieces::hash(number, bytes) == hash);

@@ -3,8 +3,14 @@
 use super::archive::{copy_into, holder, questions_until_whole, segments};
 use super::*;
 use commonware_utils::probability;
-use futures::{FutureExt, executor::block_on};
+use futures::{
+    FutureExt, StreamExt,
+    executor::block_on,
+    future::{join, join_all},
+};
 use hollowmere_history::{lacks, whole_through};
+use hollowmere_protocol::encode;
+use object_store::{ObjectStore, limit::LimitStore, local::LocalFileSystem};
 use std::fs;
 use std::os::unix::fs::{FileTypeExt, symlink};
 use std::os::unix::net::UnixListener;
@@ -28,7 +34,7 @@ fn is_unreadable(file: &Path) -> bool {
 
 /// History takes this for a bucket.
 pub(super) fn bucket_in(folder: &Path) -> Archive {
-    Archive::new(object_store::local::LocalFileSystem::new_with_prefix(folder).unwrap())
+    Archive::new(LocalFileSystem::new_with_prefix(folder).unwrap())
 }
 
 #[test]
@@ -294,4 +300,52 @@ fn a_copy_whose_sync_failed_counts_only_once_it_was_written_anew_and_read_from_t
     for step in ["INJECTED", "INJECTED", "rename", "DONTNEED"] {
         assert!(lines.any(|line| line.contains(step)), "{step} in {calls}");
     }
+}
+
+#[test]
+fn readers_who_wait_for_a_bucket_that_hangs_hold_up_no_answer_from_the_log() {
+    let (chain, folder) = (Chain::new(61, |_| 1), tempfile::tempdir().unwrap());
+    simulate(|context| async move {
+        copy_into(&chain, folder.path()).await;
+        let bucket = LocalFileSystem::new_with_prefix(folder.path()).unwrap();
+        let bucket = Arc::new(LimitStore::new(bucket, 1));
+        let history = chain.open(&context, "a", &Archive::new(bucket.clone())).await;
+        chain.append(&history, 61..=61).await;
+        assert!(history.get(Tick(1)).await.is_some());
+        // A listing that is never read to its end keeps the bucket's only connection.
+        let mut listing = bucket.list(None);
+        listing.next().await;
+
+        let ask = |tick: u64| history.answer(encode(&(Tick(tick), 1u16, 0u16, false)).into());
+        let newest = async {
+            seconds(&context, 1).await;
+            let began_at = context.current();
+            assert!(ask(61).await.ends_with(&encode(&*chain.at(61))));
+            context.current().duration_since(began_at).unwrap()
+        };
+        let took = join(join_all((2..20).map(ask)), newest).await.1;
+        assert!(took < Duration::from_secs(1), "it took {took:?} of simulated time");
+    });
+}
+
+#[test]
+fn a_bucket_fails_for_as_long_as_a_log_file_cannot_be_read_back_from_it() {
+    let (chain, folder) = (Chain::new(100, |_| 10), tempfile::tempdir().unwrap());
+    let (chain, folder) = (&chain, folder.path());
+    let archived = async |context: &Context| {
+        let history = chain.open(context, "a", &bucket_in(folder)).await;
+        chain.append(&history, 1..=100).await;
+        seconds(context, 30).await;
+        history
+    };
+    simulate(|context| async move { drop(archived(&context).await) });
+    let files = fs::read_dir(folder.join("00000000")).unwrap();
+    let mend = make_unreadable(&files.map(|it| it.unwrap().path()).min().unwrap());
+    simulate(|context| async move {
+        let history = archived(&context).await;
+        assert!(history.status().archive_error.is_some());
+        mend();
+        seconds(&context, 700).await;
+        assert_eq!(history.status().archive_error, None);
+    });
 }

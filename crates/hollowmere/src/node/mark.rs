@@ -93,7 +93,7 @@ impl SealedMark {
                 );
                 None
             }
-            Err(error) => bail!("cannot read the mark in {shown}, the `mark_folder`: {error:#}"),
+            Err(error) => bail!("{}: {error:#}", unreadable(folder)),
         };
         let seal = Seal::beside(key_file, world, key);
         let found = file.as_ref().map(MarkFile::read).transpose();
@@ -239,6 +239,18 @@ impl MarkFile {
             }
         }
     }
+}
+
+/// Fails where a start would, and changes nothing.
+pub fn check(folder: &Path, world: Hash, key: PublicKey) -> anyhow::Result<()> {
+    if !has_no_mark(folder, world, key) {
+        open_folder(folder).with_context(|| unreadable(folder))?;
+    }
+    Ok(())
+}
+
+fn unreadable(folder: &Path) -> String {
+    format!("cannot read the mark in {}, the `mark_folder`", folder.display())
 }
 
 /// Refuses a folder that a backup could hold, or in which another user could forge a mark.
@@ -388,6 +400,7 @@ mod tests {
         machine.sign("first");
         open_to_all();
         assert!(machine.start("first").is_err_and(|it| it.to_string().contains("with mode 700")));
+        //CHECK
         fs::remove_dir_all(&folder).and(fs::create_dir(&folder)).unwrap();
         open_to_all();
         assert_eq!(machine.start("first").unwrap().read(), None, "an empty one hides nothing");

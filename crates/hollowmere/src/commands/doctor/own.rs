@@ -61,7 +61,9 @@ pub(super) async fn check_witness_link(config: &Config) -> Finding {
 fn check_folders(config: &Config, founding: &Founding) -> anyhow::Result<()> {
     bugs::refuse_to_start_after_one(&config.log_folder)?;
     let key = config.key.as_deref().map(key_file::read).transpose()?;
-    Label::log(founding.id(), key.map(|key| key.ed25519().public())).check(&config.log_folder)?;
+    let key = key.map(|key| key.ed25519().public());
+    Label::log(founding.id(), key).check(&config.log_folder)?;
+    key.map(|key| crate::node::mark::check(&config.mark_folder, founding.id(), key)).transpose()?;
     Label::state(founding.id()).check(&config.state_folder)?;
     foreign::find(&config.log_folder)?;
     for folder in [&config.log_folder, &config.state_folder] {
@@ -73,6 +75,9 @@ fn check_folders(config: &Config, founding: &Founding) -> anyhow::Result<()> {
 
 /// A bucket is judged by the running node alone, which has the credentials.
 pub(super) async fn check_archive(config: &Config) -> Finding {
+    if let Err(error) = hollowmere_history::Archive::check_location(&config.archive) {
+        return Finding::Bad(error.to_string());
+    }
     if !config.archive.contains("://")
         && let Err(error) = check_writable(config.archive.as_ref())
     {
