@@ -418,3 +418,10 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [unmounted archive counts as read](bugs/unmounted-archive-counts-as-read.md) | an archive whose disk is not mounted counts as read | open |
 | [silent gateways cost a turn](bugs/silent-gateways-cost-a-turn.md) | two silent gateways cost a waiter its turn at a healthy one | half fixed |
 | [slow readers pass their bound](bugs/slow-readers-pass-their-bound.md) | slow readers once held more memory than their bound | fixed in the test |
+| [bucket without downloads seemed healthy](bugs/bucket-without-downloads-seemed-healthy.md) | a bucket that refused every download passed for healthy | fixed |
+| [doctor passed what a start refuses](bugs/doctor-passed-what-a-start-refuses.md) | `doctor` passed two settings that a start refuses | fixed |
+| [full disk hid the index](bugs/full-disk-hid-the-index.md) | a nearly full disk hid the whole index | fixed |
+| [going back broke the replay](bugs/going-back-broke-the-replay.md) | going back before the switch of counting left a history that could not be replayed | fixed |
+| [hung bucket stalled followers](bugs/hung-bucket-stalled-followers.md) | a bucket that hung stalled a witness's followers | fixed |
+| [parity came too late](bugs/parity-came-too-late.md) | beside a quick download, a vote's parity came too late | fixed |
+| [zstd shortage counted as a bug](bugs/zstd-shortage-counted-as-a-bug.md) | memory that zstd was refused counted as a bug | fixed |

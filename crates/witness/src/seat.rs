@@ -22,13 +22,18 @@ type Word = (EntityId, u64, Vec<u8>);
 impl Handle {
     /// Consents to an elected removal that leaves this seat, for as long as the witness signs. In an older
     /// world it also says that this build has the [corrected counting](counting).
-    pub async fn speak_for_seat(&self, key: &SecretKey) -> Infallible {
+    /// `is_upgraded` tells by a peer's name whether it runs such a build now.
+    pub async fn speak_for_seat(
+        &self,
+        key: &SecretKey,
+        is_upgraded: impl Fn(&str) -> bool,
+    ) -> Infallible {
         let (mut recent, mut again_at) = (self.watch(), Tick(0));
         while recent.changed().await.is_ok() {
             let newest = recent.borrow_and_update().newest_if_current().cloned();
             if let Some(newest) = newest.filter(|it| again_at <= it.certified.tick())
                 && let expiry = newest.certified.tick() + LIFE_TICKS
-                && let Some((id, sequence, verb)) = self.word(key, &newest, expiry)
+                && let Some((id, sequence, verb)) = self.word(key, &newest, expiry, &is_upgraded)
             {
                 again_at = newest.certified.tick() + AGAIN_TICKS;
                 let verb = verb.into();
@@ -45,7 +50,13 @@ impl Handle {
         std::future::pending().await
     }
 
-    fn word(&self, key: &SecretKey, newest: &SavedTick, expiry: Tick) -> Option<Word> {
+    fn word(
+        &self,
+        key: &SecretKey,
+        newest: &SavedTick,
+        expiry: Tick,
+        is_upgraded: impl Fn(&str) -> bool,
+    ) -> Option<Word> {
         let (world, tick) = (&newest.world, newest.certified.tick().next());
         let committee = self.founding.committees.at(tick);
         let seat = committee.witness_with(&key.public())?;
@@ -59,11 +70,16 @@ impl Handle {
         }
         // Where history is shared, the keeper's pledges say it.
         let last = Statements::read(world, seat, tick, &self.founding).pledge;
-        let has_said = last.as_ref().is_some_and(|it| it.value.knows_corrected_counting());
-        (!has_said && pledges::sharing(world).is_none()).then(|| {
-            let pledge = Pledge { nonce: Pledge::nonce_from(0), ..Pledge::default() };
-            let sequence = last.map_or(0, |last| last.sequence + 1);
-            (pledger_id(seat), sequence, Statement::Pledge(pledge).verb())
-        })
+        // A word outlives its build. If old builds certified the tick of the last word, no new one could replay it.
+        let awaited = counting::awaited_seats(world, tick, &self.founding);
+        let are_all_words_true = (committee.witness_ids().zip(committee.cards()))
+            .all(|(seat, card)| awaited.contains(&seat) || is_upgraded(&card.name));
+        (awaited.contains(&seat) && are_all_words_true && pledges::sharing(world).is_none()).then(
+            || {
+                let pledge = Pledge { nonce: Pledge::nonce_from(0), ..Pledge::default() };
+                let sequence = last.map_or(0, |last| last.sequence + 1);
+                (pledger_id(seat), sequence, Statement::Pledge(pledge).verb())
+            },
+        )
     }
 }

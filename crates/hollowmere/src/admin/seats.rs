@@ -77,7 +77,12 @@ impl Admin {
         let sharer = world.zip(key).filter(|_| self.config.share_history);
         let idle =
             sharer.and_then(|(world, key)| seating::idle_setting(world, founding, tick, &key));
-        seating::lines(world, founding, tick).into_iter().chain(idle).collect()
+        let own = founding.committees.cards().find(|card| Some(card.ed25519) == key);
+        let is_upgraded = |name: &str| {
+            own.is_some_and(|card| card.name == name)
+                || self.ties.network.as_ref().is_none_or(|it| it.is_upgraded(name))
+        };
+        seating::lines(world, founding, tick, is_upgraded).into_iter().chain(idle).collect()
     }
 
     /// How many seconds ago two processes last showed this witness's key.

@@ -58,7 +58,9 @@ use std::{
 use twins::Twins;
 
 /// The versions of the protocol between witnesses that this build speaks, newest first.
-pub const VERSIONS: &[&str] = &["hollowmere/1"];
+/// The second differs only in saying that a build has the corrected counting of votes.
+pub const VERSIONS: &[&str] = &["hollowmere/2", FIRST_VERSION];
+pub const FIRST_VERSION: &str = "hollowmere/1";
 /// No witness sends a longer datagram.
 const DATAGRAM_BYTES_MAX: usize = 1400;
 const CHORES_EVERY: Duration = Duration::from_millis(50);

@@ -1,6 +1,6 @@
 //! What an operator is told of each link.
 
-use super::{Links, twins};
+use super::{Links, tls, twins};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -11,6 +11,9 @@ pub struct LinkReport {
     pub down: Option<String>,
     /// As the peer itself says.
     pub build: String,
+    /// The newest version of the protocol that both ends speak.
+    #[serde(default)]
+    pub version: String,
     /// Whether two live processes show its key.
     pub has_twin: bool,
     pub round_trip_ms: f64,
@@ -46,6 +49,7 @@ impl Links {
                 name,
                 down: None,
                 build: link.hello.iter().map(|hello| printable(&hello.build)).collect(),
+                version: tls::version_of(&link.connection).unwrap_or_default(),
                 has_twin: twins::are_twins(
                     peer.contact.links.iter().filter_map(|&it| self.table[it].beacon),
                 ),

@@ -76,6 +76,13 @@ pub fn lot_of(connection: &Connection) -> Option<u64> {
     Some(u64::from_le_bytes(lot))
 }
 
+/// The version of the protocol on which the two ends have agreed.
+pub fn version_of(connection: &Connection) -> Option<String> {
+    let agreed = connection.crypto_session().handshake_data()?;
+    let agreed = agreed.downcast::<quinn_proto::crypto::rustls::HandshakeData>().ok()?;
+    String::from_utf8(agreed.protocol?).ok()
+}
+
 pub fn parse(shown: &CertificateDer) -> Option<PublicKey> {
     decode(shown.strip_prefix(&KEY_PREFIX)?).ok()
 }
