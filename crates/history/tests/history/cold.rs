@@ -81,6 +81,16 @@ impl ObjectStore for Bucket {
     }
 }
 
+/// Each run begins a new log file.
+async fn leave_in_a_file_of_its_own(context: &Context, config: Config, record: Arc<TickRecord>) {
+    let run = context.child("run").spawn(|context| async move {
+        let history = History::open(context.child("history"), config).await.unwrap();
+        history.append(record).await.unwrap();
+    });
+    run.await.unwrap();
+    seconds(context, 1).await;
+}
+
 #[test]
 fn an_unreadable_object_is_not_written_over_and_keeps_no_other_segment_out() {
     let (theirs, mut ours) =
@@ -96,14 +106,7 @@ fn an_unreadable_object_is_not_written_over_and_keeps_no_other_segment_out() {
         assert_eq!(cold.len(), 2, "a segment and a hand-over");
         bucket.cold.lock().clone_from(&cold);
 
-        // A run leaves tick 1 in a file of its own.
-        let (config, first) = (ours.config("a", &archive), ours.at(1));
-        let run = context.child("run").spawn(|context| async move {
-            let history = History::open(context.child("history"), config).await.unwrap();
-            history.append(first).await.unwrap();
-        });
-        run.await.unwrap();
-        seconds(&context, 1).await;
+        leave_in_a_file_of_its_own(&context, ours.config("a", &archive), ours.at(1)).await;
         let history = ours.open(&context, "a", &archive).await;
         ours.append(&history, 2..=200).await;
         seconds(&context, 100).await;
@@ -134,5 +137,30 @@ fn a_refused_object_is_absent_only_if_the_bucket_does_not_list_it() {
         assert!(!is_unread().await);
         archive.put_file(&name, vec![1].into()).await.unwrap();
         assert!(is_unread().await);
+    });
+}
+
+#[test]
+fn a_bucket_fails_for_as_long_as_a_log_file_cannot_be_read_back_from_it() {
+    let chain = Chain::new(200, |_| 10);
+    simulate(|context| async move {
+        let bucket = Bucket::default();
+        let archive = Archive::new(bucket.clone());
+        let mut writer = archive.write(&chain.committee.founding);
+        writer.push(&chain.at(1)).await.unwrap();
+        writer.finish().await.unwrap();
+        let uploaded = segments(&archive).await;
+        *bucket.cold.lock() = uploaded;
+
+        leave_in_a_file_of_its_own(&context, chain.config("a", &archive), chain.at(1)).await;
+        let history = chain.open(&context, "a", &archive).await;
+        chain.append(&history, 2..=200).await;
+        for _ in 0..20 {
+            seconds(&context, 5).await;
+            assert!(history.status().archive_error.is_some());
+        }
+        bucket.cold.lock().clear();
+        seconds(&context, 40).await;
+        assert_eq!(history.status().archive_error, None);
     });
 }

@@ -327,25 +327,3 @@ fn readers_who_wait_for_a_bucket_that_hangs_hold_up_no_answer_from_the_log() {
         assert!(took < Duration::from_secs(1), "it took {took:?} of simulated time");
     });
 }
-
-#[test]
-fn a_bucket_fails_for_as_long_as_a_log_file_cannot_be_read_back_from_it() {
-    let (chain, folder) = (Chain::new(100, |_| 10), tempfile::tempdir().unwrap());
-    let (chain, folder) = (&chain, folder.path());
-    let archived = async |context: &Context| {
-        let history = chain.open(context, "a", &bucket_in(folder)).await;
-        chain.append(&history, 1..=100).await;
-        seconds(context, 30).await;
-        history
-    };
-    simulate(|context| async move { drop(archived(&context).await) });
-    let files = fs::read_dir(folder.join("00000000")).unwrap();
-    let mend = make_unreadable(&files.map(|it| it.unwrap().path()).min().unwrap());
-    simulate(|context| async move {
-        let history = archived(&context).await;
-        assert!(history.status().archive_error.is_some());
-        mend();
-        seconds(&context, 700).await;
-        assert_eq!(history.status().archive_error, None);
-    });
-}
