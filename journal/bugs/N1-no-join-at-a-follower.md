@@ -12,6 +12,6 @@ A follower of a private URL or of another follower knows no witness that a playe
 
 **Cost.** Such a follower's sources are public, and its players may move to them.
 
-**Attack.** Only read. The URLs are advice that a client verifies like any other, so they can bring no false answer. A user and password stay private, but a secret in a URL's path is published, unless the follower has the list.
+**Attack.** Only read. The URLs are advice that a client verifies like any other, so they can bring no false answer. A user and password stay private, and [so does a path now](secret-in-a-followed-path.md).
 
 **Tests.** `a_player_who_knows_only_a_follower_can_join`, in `crates/hollowmere/tests/operators/tools.rs`. The plot passes too.

@@ -90,11 +90,11 @@ async fn a_player_who_knows_only_a_follower_can_join() {
     player.set("URL", &follower.url);
     player.run(r#"hollowmere join Ada --at "$URL"; hollowmere act say hello"#).await;
 
-    // It gives no password away, nor a private source if it has a list of public ones.
+    // It gives no password or path away, nor a private source if it has a list of public ones.
     let with_password = ada.url.replace("://", "://eve:secret@");
     let private = ada.url.replace("127.0.0.1", "localhost");
     for (prepare, source, named) in [
-        ("true", format!("{with_password},{}", bram.url), 1),
+        ("true", format!("{with_password},{}/secret,{}", ada.url, bram.url), 1),
         ("cp ../ada/addresses.txt .", private, 4),
     ] {
         follower.stop(Signal::TERM).await;
