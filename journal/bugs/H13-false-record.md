@@ -8,7 +8,7 @@
 
 **Fix.** A record whose count of outcomes is not that of its inputs is refused before the outcomes are decoded, whether it comes from a peer, a log or somebody's archive. A longer piece is a lie.
 
-**Cost.** None. A false record still takes about three times its size, and may have 512 MiB like the largest true one. So a source that can send that within 30 s can still take over 1.5 GB for a moment.
+**Cost.** None. A false record still takes about three times its size. That size [was bounded later](false-record-of-any-size.md).
 
 **Attack.** Only read. No honest answer holds a piece that is too long, and the log, the archive and the fetch all decode by the new way.
 

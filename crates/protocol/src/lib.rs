@@ -49,7 +49,7 @@ pub use handover::{
     Arrival, ChangeKind, CommitteeChange, HANDOVER_ID, Handover, HandoverError, Resize, SeatChange,
 };
 pub use hash::{Domain, Hash};
-pub use hollowmere_game::{Area, Entity, EntityId, IDS_MAX, WorldParams};
+pub use hollowmere_game::{Area, Entity, EntityId, IDS_MAX, OUTCOME_BYTES_MAX, WorldParams};
 pub use listing::{ActionsProof, Verbs};
 pub use ordinal::{Epoch, Tick};
 pub use receipt::{Receipt, Receipts, ReceiptsProof};

@@ -1,7 +1,7 @@
 //! Carries a [`Plan`]'s requests to peers, and checks the outlines that they answer with.
 
 use super::LOOK_AGAIN;
-use super::check::{Checked, Outlined};
+use super::check::{Checked, Outlined, answer_bytes_max};
 use super::plan::{Ask, Outcome, Plan};
 use crate::segment::RECORD_BYTES_MAX;
 use crate::serve::{ANSWER_BYTES_MAX, Answer, Form, Request};
@@ -100,12 +100,20 @@ impl Driver {
         }
     }
 
-    async fn download<T>(&self, ask: Ask) -> Result<Answer, Outcome<T>> {
+    /// Only the certified size of the tick's inputs entitles a peer to more than one message.
+    async fn download<T: Checked>(&self, ask: Ask) -> Result<Answer, Outcome<Outlined<T>>> {
         let mut answer = self.exchange(ask, 0).await?;
         if answer.pieces > 1 {
             let bytes_max = if ask.urgent { RECORD_BYTES_MAX } else { EARLY_OUTLINE_BYTES_MAX };
             if usize::from(answer.pieces) * ANSWER_BYTES_MAX > bytes_max {
                 return Err(Outcome::Large);
+            }
+            let (start, founding) = (answer.records[0].clone(), self.founding.clone());
+            let measure = move || answer_bytes_max::<T>(&start, ask.peer, ask.from, &founding);
+            let misfit = misfit(&self.founding, &answer);
+            let true_max = self.tasks.compute(measure).await.ok_or(misfit)?;
+            if usize::from(answer.pieces) > true_max.div_ceil(ANSWER_BYTES_MAX) {
+                return Err(Outcome::Lied);
             }
             // All from one peer: two honest ones may hold different certificates for the tick.
             let rest = (1..answer.pieces).map(|piece| self.exchange(ask, piece));
@@ -139,20 +147,25 @@ impl Driver {
     }
 }
 
+/// What the answer counts as if it fails a check. Asked before the check, during which the chain may grow.
+fn misfit<T>(founding: &Founding, answer: &Answer) -> Outcome<T> {
+    let may_be_true = answer.records.last().is_some_and(|last| {
+        decode_first::<Certificate>(&mut &last[..]).is_ok_and(|it| it.is_beyond_the_chain(founding))
+    });
+    if may_be_true { Outcome::Silent } else { Outcome::Lied }
+}
+
 fn verify<T: Checked>(
     founding: &Founding,
     peer: WitnessId,
     from: Tick,
     answer: Answer,
 ) -> Outcome<Outlined<T>> {
-    // Asked first, since the chain may grow during the check.
-    let may_be_true = answer.records.last().is_some_and(|last| {
-        decode_first::<Certificate>(&mut &last[..]).is_ok_and(|it| it.is_beyond_the_chain(founding))
-    });
+    let misfit = misfit(founding, &answer);
     let (mut records, mut bytes) = (Vec::new(), 0);
     for (outline, tick) in answer.records.iter().zip(from.through(Tick::MAX)) {
         let Some(outlined) = Outlined::check(outline, peer, tick, founding) else {
-            return if may_be_true { Outcome::Silent } else { Outcome::Lied };
+            return misfit;
         };
         bytes += outlined.bytes;
         records.push(outlined);

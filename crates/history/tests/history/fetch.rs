@@ -2,7 +2,7 @@ use super::*;
 use commonware_runtime::Spawner;
 use hollowmere_history::{CertifiedInputs, Checked, Fetch};
 use hollowmere_host::Tasks;
-use hollowmere_protocol::{FoundingRecord, encode};
+use hollowmere_protocol::{FoundingRecord, OUTCOME_BYTES_MAX, decode, encode};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::SystemTime;
@@ -332,6 +332,59 @@ fn uneven_ticks_come_in_order_and_one_too_large_for_a_message_in_pieces() {
         _ => 0,
     });
     assert!(race(&chain, a_third_bad(), 1_000).0 > 10.0);
+}
+
+#[test]
+fn a_tick_of_the_shortest_actions_with_the_longest_outcomes_is_fetched() {
+    let mut chain = Chain { committee: TestCommittee::of(4), records: Vec::new() };
+    chain.push_with_outcome(100_000, Bytes::new(), vec![1; OUTCOME_BYTES_MAX].into());
+    simulate(|context| async move {
+        let history = chain.open(&context, "holder", &Archive::memory()).await;
+        chain.append(&history, 1..=1).await;
+        let (founding, peers) = (&chain.committee.founding, peers_of(&[history]));
+        let tasks = Tasks::new(context.child("fetch"));
+        let mut fetch = Fetch::start(&tasks, founding, &peers, Tick(1)..Tick(2));
+        assert!(tasks.timeout(Duration::from_secs(10), fetch.next()).await == Some(chain.at(1)));
+    });
+}
+
+#[test]
+fn a_source_gets_to_send_no_more_than_the_certified_inputs_allow() {
+    // The true outline of a small tick, that of a large one under too few signatures, and noise.
+    for (action_count, signer_count, pieces) in [(10, 3, 170u16), (40_000, 2, 2), (10, 0, 170)] {
+        let chain = Chain::new(1, |_| action_count);
+        simulate(|context| async move {
+            let history = chain.open(&context, "holder", &Archive::memory()).await;
+            chain.append(&history, 1..=1).await;
+            let start = match signer_count {
+                0 => vec![7; 64],
+                _ => encode(
+                    &chain.committee.certificate(chain.at(1).certificate.header, 0..signer_count),
+                ),
+            };
+            let (holder, asked) = (peers_of(&[history]), Arc::new(Mutex::new(Vec::new())));
+            let noted = asked.clone();
+            let cheat = Peers::new(0..1, move |peer, topic, request: Bytes| {
+                let (holder, start, noted) = (holder.clone(), start.clone(), noted.clone());
+                async move {
+                    let (_, _, piece, ..): (Tick, u16, u16, bool, u8) = decode(&request).ok()?;
+                    noted.lock().unwrap().push(piece);
+                    let answer = holder.ask(peer, topic, request).await?;
+                    let (newest, _, mut records): (Tick, u16, Vec<Vec<u8>>) =
+                        decode(&answer).ok()?;
+                    for record in &mut records {
+                        record.resize(3 << 20, 0);
+                        record[..start.len()].copy_from_slice(&start);
+                    }
+                    Some(encode(&(newest, pieces, records)).into())
+                }
+            });
+            let tasks = Tasks::new(context.child("fetch"));
+            let _fetch = Fetch::start(&tasks, &chain.committee.founding, &cheat, Tick(1)..Tick(2));
+            seconds(&context, 1).await;
+            assert_eq!(asked.lock().unwrap().iter().max(), Some(&0), "{signer_count} signers");
+        });
+    }
 }
 
 #[test]

@@ -49,6 +49,10 @@ impl Chain {
     }
 
     fn push(&mut self, action_count: u32, verb: Bytes) {
+        self.push_with_outcome(action_count, verb, Bytes::from_static(b"ok"));
+    }
+
+    fn push_with_outcome(&mut self, action_count: u32, verb: Bytes, outcome: Bytes) {
         let first = self.committee.founding.first_header();
         let parent = self.records.last().map_or(first, |last| last.certificate.header);
         let tick = parent.tick + 1;
@@ -61,7 +65,7 @@ impl Chain {
             Action { body, signature: Signature(random.random()) }
         });
         let inputs = Inputs::new(actions.collect());
-        let receipt = |it: &Action| (it.citizen, Receipt::new(it, Bytes::from_static(b"ok")));
+        let receipt = |it: &Action| (it.citizen, Receipt::new(it, outcome.clone()));
         let receipts = Receipts::new(inputs.iter().map(receipt));
         let (previous, inputs_root) = (parent.state_hash(), inputs.root());
         let header =
