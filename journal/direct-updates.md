@@ -61,7 +61,7 @@ That trial is the first with `link_mbit_s`: 4 witnesses at 100 Mbit/s, 2,600 pla
 | With them, twice on a quiet machine | 5,924 / 16,443; 6,475 / 16,955 | 1,090 / 8,128; 1,086 / 8,044 | | 26; 30 |
 
 The trial was not run again with the fixes. The skips are real: the gateways let streams fall 16 ticks behind and told nobody, and the checker excuses a skip only after a halt or where doors refused.
-So those fixes gained next to nothing here. Pacing did its job in both: no tick took over 650 ms. Before the crowd the p99 of most seconds was 1.2 to 1.3 s.
+So those fixes gained next to nothing here. Pacing did its job in both: no tick took over 650 ms. Before the crowd the p99 of most seconds was 1.2 to 1.3 s. [Trailing](trailing.md) later ended the skips.
 
 ## Questions that were open
 

@@ -1,6 +1,6 @@
-//! How many streams a gateway bears, going by its last rounds.
+//! How many usual streams a gateway bears, going by its last rounds.
 //!
-//! The limits are reckoned for usual updates on an idle machine. In a dense world, or beside other work, a round
+//! The limits are reckoned for an idle machine. Beside other work, or other traffic, a round
 //! may take longer than a tick. Then every player would fall behind, and would ask other gateways that are no better off.
 
 use std::time::Duration;
@@ -8,14 +8,18 @@ use std::time::Duration;
 /// One slow round may be a stall of the machine, so the best of so many counts.
 const ROUNDS: usize = 3;
 /// A write takes the processor about as long as two updates take to make.
-const OLD_UPDATES_PER_STREAM: u64 = 3;
+const EXTRA_UPDATES_PER_STREAM: u64 = 3;
+/// So many updates without surroundings are about as long as a usual one.
+const TRAILING_PER_STREAM: u64 = 4;
 
 /// What one round has done.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Pace {
     pub streams: u64,
-    /// Beyond the first for each stream.
-    pub old_updates: u64,
+    /// Beyond the first for each stream. A long update counts as several.
+    pub extra_updates: u64,
+    /// Streams besides those, which wait for the link and get no surroundings meanwhile.
+    pub trailing: u64,
     /// For the link, or the rate of bytes.
     pub has_waited: bool,
 }
@@ -23,7 +27,7 @@ pub struct Pace {
 pub struct Bearing {
     tick_length: Duration,
     /// With so few streams, they are not what makes a round slow.
-    floor: u64,
+    pub floor: u64,
     /// How many streams each of the last rounds would have served in a tick's time, the newest first.
     rounds: [u64; ROUNDS],
     /// How many they would have served at least.
@@ -33,7 +37,8 @@ pub struct Bearing {
 impl Pace {
     pub(crate) fn add(&mut self, other: Self) {
         self.streams += other.streams;
-        self.old_updates += other.old_updates;
+        self.extra_updates += other.extra_updates;
+        self.trailing += other.trailing;
         self.has_waited |= other.has_waited;
     }
 }
@@ -44,8 +49,9 @@ impl Bearing {
     }
 
     pub fn handle_round(&mut self, pace: Pace, took: Duration) {
-        let per_stream = if pace.has_waited { 1 } else { OLD_UPDATES_PER_STREAM };
-        let served = pace.streams + pace.old_updates / per_stream;
+        let per_stream = if pace.has_waited { 1 } else { EXTRA_UPDATES_PER_STREAM };
+        let served =
+            pace.streams + pace.extra_updates / per_stream + pace.trailing / TRAILING_PER_STREAM;
         // The time of a short round is mostly chance.
         let short = self.tick_length / 4;
         self.rounds.rotate_right(1);

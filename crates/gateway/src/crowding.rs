@@ -18,7 +18,7 @@ const ASKED_DIVISOR: u64 = 8;
 #[derive(Default)]
 pub struct Crowding {
     /// So few players are no burden, however few the others have. They stay with the witness that is near.
-    floor: u64,
+    pub floor: u64,
     players: f64,
     own: f64,
     median: f64,

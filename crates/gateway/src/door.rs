@@ -137,6 +137,10 @@ impl Door {
         Self { founding, state: state.into() }
     }
 
+    pub(crate) fn set_checks_per_s(&self, checks: u64) {
+        self.state.lock().checks.change_to(Budget::per_second(checks, checks));
+    }
+
     /// Refuses the action, or queues it for [`Self::serve`], which may still refuse it.
     pub fn offer(
         &self,

@@ -202,6 +202,22 @@ mod tests {
         assert_eq!([4, 64].map(ticks_needed), [Some(2), Some(15)]);
     }
 
+    /// `journal/bugs/neighbours-kept-from-joining.md`
+    #[test]
+    #[should_panic(expected = "no door takes the neighbour")]
+    fn a_script_keeps_no_neighbour_at_its_address_from_joining() {
+        let mut world = Doors::new(4);
+        for _ in 0..20 {
+            world.flood_all(|_| ipv4(1));
+            world.tick += 1;
+        }
+        assert_eq!(world.join(0, ipv4(2)), Ok(()));
+        assert!(
+            (0..4).any(|door| world.join(door, ipv4(1)).is_ok()),
+            "no door takes the neighbour"
+        );
+    }
+
     /// A tenth of them come 200 to an address. Each tries one door after another.
     #[test]
     fn honest_newcomers_join_at_the_full_rate_beside_the_attacker() {

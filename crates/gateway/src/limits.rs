@@ -22,7 +22,7 @@ const OLD_TICKS_PER_S_MIN: u64 = 20_000;
 pub(crate) const OLD_TICKS_PER_ADDRESS_PER_S: u64 = 1_000;
 /// What a player takes of the link in a tick: an update in a busy world, and the player's actions, which
 /// go to every other witness. A player sends 0.45 actions of 132 bytes.
-const UPDATE_BYTES: u64 = 3_750;
+pub(crate) const UPDATE_BYTES: u64 = 3_750;
 const ACTION_BYTES: u64 = 60;
 /// So many take about half of a core.
 const STREAMS_PER_CORE: u64 = 8_000;

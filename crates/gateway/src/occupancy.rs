@@ -10,7 +10,14 @@ use crate::{Fair, Limits, Origin, Sender};
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, net::IpAddr, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    net::IpAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 /// Connections that were displaced and are not closed yet. Each still has a file descriptor.
@@ -20,7 +27,7 @@ const LOBBY_SHARE: u64 = 32;
 
 pub(crate) struct Occupancy {
     limits: Limits,
-    memory_bytes: u64,
+    memory_bytes: AtomicU64,
     descriptors: Arc<Semaphore>,
     state: Mutex<State>,
 }
@@ -80,7 +87,12 @@ pub(crate) struct Held {
 impl Occupancy {
     pub fn new(limits: Limits, memory_bytes: u64) -> Arc<Self> {
         let descriptors = Arc::new(Semaphore::new(limits.connections as usize + LEAVING_MAX));
+        let memory_bytes = memory_bytes.into();
         Arc::new(Self { limits, memory_bytes, descriptors, state: Mutex::default() })
+    }
+
+    pub fn set_memory_bytes(&self, bytes: u64) {
+        self.memory_bytes.store(bytes, Relaxed);
     }
 
     /// Leave to accept one connection. Without this wait, a flood of newcomers could displace
@@ -171,7 +183,7 @@ impl Visitor {
         let holding = Holding { leave: self.stay.leave.clone(), own_bytes, shared };
         state.count(&holding);
         state.memory.push(&path, weight, holding);
-        while state.bytes > occupancy.memory_bytes {
+        while state.bytes > occupancy.memory_bytes.load(Relaxed) {
             let loser = state.memory.pop_heaviest().expect("all bytes have a holder");
             state.release(&loser);
             loser.leave.notify_one();

@@ -41,7 +41,6 @@ const ROUND_PERCENT_KEPT: u64 = 95;
 const BORNE_MIN: u64 = 256;
 
 pub struct Places {
-    bounds: Bounds,
     tick_ms: u64,
     state: Mutex<State>,
     /// Every stream reads these two with every message, so they are outside the lock.
@@ -50,6 +49,7 @@ pub struct Places {
 }
 
 struct State {
+    bounds: Bounds,
     /// Each stream's call to leave.
     inside: Fair<Arc<Notify>>,
     /// Their paths, by the numbers of their connections.
@@ -84,6 +84,7 @@ pub struct Attendance {
 impl Places {
     pub fn new(bounds: Bounds, tick_length: Duration) -> Arc<Self> {
         let state = State {
+            bounds,
             inside: Fair::default(),
             by_age: BTreeMap::new(),
             bearing: Bearing::new(tick_length, bounds.players_at_ease.max(BORNE_MIN)),
@@ -91,12 +92,23 @@ impl Places {
             crowding: Crowding::new(bounds.players_at_ease),
         };
         Arc::new(Self {
-            bounds,
             tick_ms: tick_length.as_millis() as u64,
             state: state.into(),
             review_at_ms: AtomicU64::new(0),
             to_ask: AtomicU64::new(0),
         })
+    }
+
+    pub fn bounds(&self) -> Bounds {
+        self.state.lock().bounds
+    }
+
+    /// Fewer places cost nobody the one that it has.
+    pub fn set_bounds(&self, bounds: Bounds) {
+        let state = &mut *self.state.lock();
+        state.bounds = bounds;
+        state.bearing.floor = bounds.players_at_ease.max(BORNE_MIN);
+        state.crowding.floor = bounds.players_at_ease;
     }
 
     /// For a hello that the session has accepted. Returns the place and what to say before the status,
@@ -109,8 +121,8 @@ impl Places {
         leave: Arc<Notify>,
         now: Instant,
     ) -> Result<(Place, Option<Reply>), Reply> {
-        let State { inside, by_age, bearing, line, crowding } = &mut *self.state.lock();
-        let Bounds { players, streams, network_places, .. } = self.bounds_by(bearing);
+        let State { bounds, inside, by_age, bearing, line, crowding } = &mut *self.state.lock();
+        let Bounds { players, streams, network_places, .. } = borne(*bounds, bearing);
         let (path, waiter @ (_, citizen)) = (sender.path(), waiter_of(sender, hello));
         let (count, neighbours) = (inside.weight(&[]), inside.weight(&path[..1]));
         let free = players as i64 - count as i64;
@@ -148,12 +160,12 @@ impl Places {
 
     /// Takes what a round has done in this time. Returns how many streams were told to leave for that.
     pub fn handle_round(&self, pace: Pace, took: Duration) -> u64 {
-        let State { inside, by_age, bearing, .. } = &mut *self.state.lock();
+        let State { bounds, inside, by_age, bearing, .. } = &mut *self.state.lock();
         bearing.handle_round(pace, took);
         let count = inside.weight(&[]);
         let kept = bearing.streams(ROUND_PERCENT_KEPT);
         while count > bearing.streams(100) && inside.weight(&[]) > kept {
-            let leave = if inside.weight_max() > self.bounds.network_places {
+            let leave = if inside.weight_max() > bounds.network_places {
                 inside.pop_heaviest()
             } else {
                 inside.remove(&by_age.pop_last().expect("each stream has an age").1).pop()
@@ -169,14 +181,9 @@ impl Places {
         self.state.lock().bearing.proven_streams() as usize
     }
 
-    fn bounds_by(&self, bearing: &Bearing) -> Bounds {
-        let (bounds, borne) = (self.bounds, bearing.streams(ROUND_PERCENT_OPEN));
-        Bounds { players: bounds.players.min(borne), streams: bounds.streams.min(borne), ..bounds }
-    }
-
     pub fn attendance(&self, now: Instant) -> Attendance {
-        let State { inside, bearing, line, crowding, .. } = &mut *self.state.lock();
-        let (count, bounds) = (inside.weight(&[]), self.bounds_by(bearing));
+        let State { bounds, inside, bearing, line, crowding, .. } = &mut *self.state.lock();
+        let (count, bounds) = (inside.weight(&[]), borne(*bounds, bearing));
         let free = bounds.players as i64 - count as i64;
         line.sweep(free, now);
         Attendance {
@@ -200,6 +207,11 @@ impl Places {
 
 fn waiter_of(sender: &Sender, hello: &Hello) -> Waiter {
     (sender.origin, if let Follow::Citizen(id) = hello.follow { Some(id) } else { None })
+}
+
+fn borne(bounds: Bounds, bearing: &Bearing) -> Bounds {
+    let borne = bearing.streams(ROUND_PERCENT_OPEN);
+    Bounds { players: bounds.players.min(borne), streams: bounds.streams.min(borne), ..bounds }
 }
 
 impl Place {

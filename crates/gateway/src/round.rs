@@ -4,6 +4,9 @@
 //! the pace of the link, and gives each all the light updates that it lacks in one write. So a player who is behind costs
 //! less for each tick than one who is not. Any other stream is woken, so none needs a timer.
 //!
+//! If the link is too full for all, the heaviest streams come last, and those that a round does not reach are passed over:
+//! they leave the rounds until the link has had room for all that they lack.
+//!
 //! Rounds have threads of their own, which no rush of logins or flood of messages holds up. Each round tells
 //! [`crate::Places`] how many streams it served in what time.
 
@@ -14,7 +17,7 @@ use parking_lot::Mutex;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -37,8 +40,10 @@ struct Round {
     /// The first seat that no task has taken.
     next: AtomicUsize,
     /// The gateway's count when it began.
-    updates_before: u64,
+    bytes_before: u64,
     done: Mutex<Done>,
+    /// It has ended, and its tasks pass over the seats that they still hold.
+    is_link_full: AtomicBool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -53,25 +58,36 @@ impl Round {
         self.seats.get(self.next.fetch_add(SEATS_AT_ONCE, Relaxed)..)?.chunks(SEATS_AT_ONCE).next()
     }
 
-    /// Called as the next round begins, which takes over the seats that this one has not reached.
-    fn end(&self, gateway: &Gateway, is_cut_short: bool) {
-        self.next.store(self.seats.len(), Relaxed);
+    /// Called as the next round begins. Returns whether the link is full. If not, that round takes over the seats
+    /// that this one has not reached.
+    fn end(&self, gateway: &Gateway, is_cut_short: bool) -> bool {
+        let reached = self.next.swap(self.seats.len(), Relaxed);
         let Done { mut pace, bytes, took } = *self.done.lock();
         let mut took = if is_cut_short { self.began.elapsed() } else { took };
-        let per_s = gateway.bounds.player_bytes_per_s.max(1);
-        let time_of = |bytes: u64| Duration::from_secs_f64(bytes as f64 / per_s as f64);
-        if time_of(gateway.player_bytes.stream_backlog())
-            > gateway.source.founding().tick_length() / 4
-        {
-            // The streams that it woke are still waiting to send, so it has lasted until now.
-            let streams = gateway.counters.updates.load(Relaxed) - self.updates_before;
-            (pace, took) = (Pace { streams, ..Pace::default() }, self.began.elapsed());
-        } else if time_of(bytes) > took {
+        let per_s = gateway.bounds().player_bytes_per_s.max(1);
+        let at_the_rate = Duration::from_secs_f64(bytes as f64 / per_s as f64);
+        if at_the_rate > took {
             // It was quick only by what the rate had saved up.
-            (pace.has_waited, took) = (true, time_of(bytes));
+            (pace.has_waited, took) = (true, at_the_rate);
         }
         let sent_away = gateway.places.handle_round(pace, took);
         gateway.counters.sent_away.fetch_add(sent_away, Relaxed);
+        // A rush of ticks ends a round sooner, and says nothing of the link.
+        let is_long = took > gateway.source.founding().tick_length() * 3 / 4;
+        let is_link_full = is_long && pace.has_waited && self.has_used_the_link(gateway, took);
+        self.is_link_full.store(is_link_full, Relaxed);
+        if is_link_full && let Some(seats) = self.seats.get(reached..) {
+            seats.iter().for_each(|seat| seat.pass_over());
+        }
+        is_link_full
+    }
+
+    /// A starved thread waits for the link too. But players are sure of a fifth of it, so with far less it is not what is short.
+    fn has_used_the_link(&self, gateway: &Gateway, took: Duration) -> bool {
+        let link_per_s = u64::from(gateway.config.limits.link_mbit_s) * 125_000;
+        let sure_per_s = gateway.bounds().player_bytes_per_s.min(link_per_s / 5);
+        let bytes = gateway.counters.bytes_sent.load(Relaxed) - self.bytes_before;
+        2 * bytes > sure_per_s * took.as_millis() as u64 / 1000
     }
 
     fn note(&self, pace: Pace, bytes: u64) {
@@ -84,25 +100,26 @@ impl Round {
     async fn deliver(self: Arc<Self>, gateway: Arc<Gateway>, sender: u64) {
         let (mut frame, mut owed_bytes, mut seat_count) = (Frame::default(), 0, 0);
         while let Some(few) = self.take() {
-            let (mut few, mut pace, mut sent_bytes) = (few.iter(), Pace::default(), 0);
+            let mut few = few.iter();
             while few.len() > 0 {
                 // Each payment is for the writes before it, and returns when the link has room for more.
                 let owed = std::mem::take(&mut owed_bytes);
-                pace.has_waited |= gateway.player_bytes.pay_for_round(sender, owed).await;
+                let has_waited = gateway.player_bytes.pay_for_round(sender, owed).await;
+                if self.is_link_full.load(Relaxed) {
+                    return few.for_each(|seat| seat.pass_over());
+                }
+                let mut pace = Pace { has_waited, ..Pace::default() };
                 let (ticks, mut updates) = (Ticks::new(&gateway), 0);
                 while owed_bytes < BYTES_AT_ONCE
                     && let Some(seat) = few.next()
                 {
-                    let (count, bytes) = seat.deliver(&gateway, &ticks, &mut frame);
+                    let (count, bytes) = seat.deliver(&gateway, &ticks, &mut frame, &mut pace);
                     (updates, owed_bytes) = (updates + count, owed_bytes + bytes);
-                    pace.streams += 1;
-                    pace.old_updates += count.saturating_sub(1);
                 }
                 gateway.counters.updates.fetch_add(updates, Relaxed);
                 gateway.counters.bytes_sent.fetch_add(owed_bytes, Relaxed);
-                sent_bytes += owed_bytes;
+                self.note(pace, owed_bytes);
             }
-            self.note(pace, sent_bytes);
             gateway.audience.note_delivery();
             // On one thread, the next round and the queues of other payers need a turn too.
             seat_count += SEATS_AT_ONCE;
@@ -139,25 +156,28 @@ pub(crate) async fn announce(gateway: Arc<Gateway>) {
         let proven = gateway.places.proven_streams();
         if now >= begin_at {
             (announced, begin_at, planned) = (newest, now + heartbeat, None);
-            if let Some(round) = round.take() {
-                round.end(&gateway, !tasks.is_empty());
-                tasks.detach_all();
-            }
+            let is_link_full = round.take().is_some_and(|it| it.end(&gateway, !tasks.is_empty()));
+            tasks.detach_all();
             let executed = recent.newest().and_then(|newest| newest.executed.as_deref());
             let broadcast = executed.map(|executed| gateway.broadcast(executed));
-            let (seats, delivery_us) = gateway.audience.begin_round(broadcast.as_deref(), proven);
+            let (mut seats, delivery_us) =
+                gateway.audience.begin_round(broadcast.as_deref(), proven);
+            if is_link_full {
+                seats.sort_by_cached_key(|seat| seat.weight_class());
+            }
             gateway.counters.delivery_us.store(delivery_us, Relaxed);
             gateway.broadcasts.forget_crowds();
             let threads = Handle::current().metrics().num_workers();
             let threads = seats.len().div_ceil(SEATS_PER_THREAD_MIN).clamp(1, threads);
-            let (updates_before, done) = (gateway.counters.updates.load(Relaxed), Mutex::default());
-            let new = Arc::new(Round { began: now, seats, next: 0.into(), updates_before, done });
+            let (next, done, is_link_full) = Default::default();
+            let bytes_before = gateway.counters.bytes_sent.load(Relaxed);
+            let new = Arc::new(Round { began: now, seats, next, bytes_before, done, is_link_full });
             for sender in senders.by_ref().take(threads) {
                 tasks.spawn(new.clone().deliver(gateway.clone(), sender));
             }
             round = Some(new);
             let gateway = gateway.clone();
-            tokio::spawn(async move { gateway.forget_idle() });
+            tokio::spawn(async move { gateway.keep_house() });
         }
         // At most once between two rounds, however often the tick is executed anew.
         let upcoming = upcomings.borrow_and_update().clone();

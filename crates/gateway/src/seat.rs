@@ -3,9 +3,14 @@
 //!
 //! Only one of the two can write at a time, since the stream takes both back before it does anything.
 
-use crate::{Gateway, Session, broadcast::Ticks, frame::Frame, socket::Writer};
+use crate::{
+    Gateway, Pace, Session, broadcast::Ticks, frame::Frame, limits::UPDATE_BYTES, socket::Writer,
+};
 use parking_lot::Mutex;
-use std::ops::{Deref, DerefMut};
+use std::{
+    ops::{Deref, DerefMut},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 use tokio::sync::Notify;
 
 /// A stream that is behind gets updates in one write until they are this long, which the kernel takes at once.
@@ -15,6 +20,8 @@ pub(crate) struct Seat {
     /// Tells the stream to send what is due.
     pub wake: Notify,
     address: u64,
+    /// Rounds only wake such a stream, until it has paid for all that it lacks.
+    awaits_link: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -24,6 +31,8 @@ struct State {
     unsent: Option<Unsent>,
     /// What the address has paid for ahead, since all seats share the lock that paying takes.
     credit_bytes: u64,
+    /// How many usual updates each of the last that a round made was as long as.
+    weight: u64,
 }
 
 /// Updates that were made, and that the stream must send before anything else.
@@ -39,7 +48,27 @@ pub(crate) struct Lendable(Option<Box<Session>>);
 
 impl Seat {
     pub fn new(address: u64) -> Self {
-        Self { wake: Notify::new(), address, state: Mutex::default() }
+        Self { wake: Notify::new(), address, awaits_link: false.into(), state: Mutex::default() }
+    }
+
+    /// For a seat that a round did not reach, since the link was full.
+    pub fn pass_over(&self) {
+        self.set_awaits_link(true);
+        self.wake.notify_one();
+    }
+
+    pub fn awaits_link(&self) -> bool {
+        self.awaits_link.load(Relaxed)
+    }
+
+    pub fn set_awaits_link(&self, awaits_link: bool) {
+        self.awaits_link.store(awaits_link, Relaxed);
+    }
+
+    /// On a full link, lower classes are served first. Updates of about the same length have the same class,
+    /// and a stream that is only woken has the lowest.
+    pub fn weight_class(&self) -> Option<u32> {
+        (!self.awaits_link()).then(|| self.state.lock().weight.max(1).ilog2())
     }
 
     pub fn lend(&self, session: &mut Lendable, writer: Writer) {
@@ -54,8 +83,20 @@ impl Seat {
 
     /// Sends the light updates that are due, and wakes the stream for anything else. `frame` is room to work in.
     /// Returns the number of updates, and the bytes for which the caller has to pay the rate in all.
-    pub fn deliver(&self, gateway: &Gateway, ticks: &Ticks, frame: &mut Frame) -> (u64, u64) {
-        let State { lent, unsent, credit_bytes } = &mut *self.state.lock();
+    pub fn deliver(
+        &self,
+        gateway: &Gateway,
+        ticks: &Ticks,
+        frame: &mut Frame,
+        pace: &mut Pace,
+    ) -> (u64, u64) {
+        if self.awaits_link() {
+            pace.trailing += 1;
+            self.wake.notify_one();
+            return (0, 0);
+        }
+        pace.streams += 1;
+        let State { lent, unsent, credit_bytes, weight } = &mut *self.state.lock();
         let (mut count, mut bytes, mut is_served) = (0, 0, false);
         if let Some((session, writer)) = lent.as_mut().filter(|_| unsent.is_none()) {
             while frame.len() < WRITE_BYTES && session.push_light(frame, ticks) {
@@ -71,6 +112,8 @@ impl Seat {
                 *unsent = Some(Unsent::Unpaid(frame.clone()));
             } else if count > 0 {
                 (*credit_bytes, bytes) = (*credit_bytes - length, length);
+                let updates = ((length + UPDATE_BYTES / 2) / UPDATE_BYTES).max(count);
+                (*weight, pace.extra_updates) = (updates / count, pace.extra_updates + updates - 1);
                 let written = writer.try_send(frame);
                 *unsent = (written < frame.len()).then(|| Unsent::Begun(frame.clone(), written));
                 is_served = unsent.is_none() && !session.is_behind(&ticks.recent);

@@ -89,6 +89,8 @@ pub struct Counters {
     pub asked_to_move: AtomicU64,
     /// Streams that were ended since rounds took longer than a tick.
     pub sent_away: AtomicU64,
+    /// Updates that went late and without surroundings, since the link was full.
+    pub trailing_updates: AtomicU64,
     /// Streams that were cut off for not reading.
     pub slow_readers: AtomicU64,
     /// Requests that counted as the proxy's own, since their `X-Forwarded-For` could not be read.
@@ -112,7 +114,6 @@ pub struct Load {
 pub struct Gateway {
     pub(crate) source: Arc<dyn Source>,
     pub(crate) config: Config,
-    pub bounds: Bounds,
     pub(crate) places: Arc<Places>,
     pub(crate) audience: Audience,
     pub(crate) broadcasts: Broadcasts,
@@ -150,7 +151,6 @@ impl Gateway {
         let bounds = limits.bounds(source.founding());
         let per_address = u64::from(limits.player_mb_per_address_per_s) * MB;
         Arc::new(Self {
-            bounds,
             places: Places::new(bounds, source.founding().tick_length()),
             audience: Audience::default(),
             broadcasts: Broadcasts::default(),
@@ -187,14 +187,30 @@ impl Gateway {
         routes: Router,
         threads: usize,
     ) -> io::Result<Serving> {
+        self.serve_on(address, routes, |serving| {
+            let (gateway, naps) = (self.clone(), Naps::default());
+            let readers = (threads / 2).max(threads.min(2));
+            let connections = serving.add_runtime(readers, move || naps.take(&gateway))?;
+            Ok([connections, serving.add_runtime(threads, || ())?])
+        })
+    }
+
+    /// Serves the API on the caller's runtime, and so by that runtime's clock, which a test can pause.
+    pub fn serve_here(self: &Arc<Self>, address: SocketAddr) -> io::Result<Serving> {
+        self.serve_on(address, Router::new(), |_| Ok([Handle::current(), Handle::current()]))
+    }
+
+    fn serve_on(
+        self: &Arc<Self>,
+        address: SocketAddr,
+        routes: Router,
+        runtimes: impl FnOnce(&mut Serving) -> io::Result<[Handle; 2]>,
+    ) -> io::Result<Serving> {
         let listener = listen(address)?;
         let address = listener.local_addr()?;
         let router = http::router(self, routes);
         let mut serving = Serving { gateway: self.clone(), address, router, runtimes: Vec::new() };
-        let (gateway, naps) = (self.clone(), Naps::default());
-        let readers = (threads / 2).max(threads.min(2));
-        let handle = serving.add_runtime(readers, move || naps.take(&gateway))?;
-        let rounds = serving.add_runtime(threads, || ())?;
+        let [handle, rounds] = runtimes(&mut serving)?;
         let gateway = self.clone();
         let door = thread::Builder::new().name("door".into()).spawn(move || {
             hollowmere_host::yield_to_voting(NICENESS);
@@ -211,6 +227,23 @@ impl Gateway {
             async move { futures::future::join_all(gateway.shapers().map(Shaper::run)).await },
         );
         Ok(serving)
+    }
+
+    pub fn bounds(&self) -> Bounds {
+        self.places.bounds()
+    }
+
+    /// The bounds follow from the number of seats, which a hand-over may have changed.
+    fn follow_committee(&self) {
+        let bounds = self.config.limits.bounds(self.source.founding());
+        if bounds != self.bounds() {
+            self.occupancy.set_memory_bytes(bounds.memory_bytes);
+            self.door.set_checks_per_s(bounds.signature_checks_per_s);
+            self.messages.set_rate(bounds.messages_per_s);
+            self.old_ticks.set_rate(bounds.old_ticks_per_s);
+            self.old_certificates.set_rate(bounds.old_ticks_per_s);
+            self.places.set_bounds(bounds);
+        }
     }
 
     pub(crate) fn recent(&self) -> Arc<Recent> {
@@ -259,7 +292,9 @@ impl Gateway {
         ]
     }
 
-    pub(crate) fn forget_idle(&self) {
+    /// Called with each round.
+    pub(crate) fn keep_house(&self) {
+        self.follow_committee();
         self.shapers().into_iter().for_each(Shaper::forget_idle);
         self.turns.forget_idle();
     }

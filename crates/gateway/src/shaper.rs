@@ -6,6 +6,7 @@
 //! Each rate is first split between running streams and all else. Anybody can ask for a crowd and
 //! hang up, at no cost, but to take from the streams' half it has to stay and read.
 //! The usual updates of a round are paid for together, and are a third class, which has most of the rate while it lasts.
+//! Streams that are catching up have a fourth, in which none can ask for more than the ticks that it lacks.
 
 use crate::{Fair, clock::now, occupancy::Visitor, uplink::Uplink};
 use foldhash::HashMap;
@@ -23,6 +24,7 @@ type Path = [u64; 4];
 const STREAM: u64 = 0;
 const REQUEST: u64 = 1;
 const ROUND: u64 = 2;
+const CATCH_UP: u64 = 3;
 /// So a rush of logins makes a round a quarter longer at most.
 const ROUND_SHARES: u64 = 8;
 /// A round has nothing in the queue while it writes. Its turn is kept for this long, or a long piece could get between
@@ -146,7 +148,7 @@ impl<T> Line<T> {
 
     fn push(&mut self, piece: Piece<T>) {
         let Piece { path, cost, .. } = piece;
-        let shares = if path[0] == ROUND { ROUND_SHARES } else { 1 };
+        let shares = if matches!(path[0], ROUND | CATCH_UP) { ROUND_SHARES } else { 1 };
         self.waiting.push(&path, cost.div_ceil(shares), piece);
     }
 
@@ -217,6 +219,11 @@ impl Shaper {
         self.pay_as(STREAM, visitor.sender.path(), cost).await;
     }
 
+    /// The same for a stream that trails while it waits in [`Self::pay`], and for what that sum fell short by.
+    pub async fn pay_for_catch_up(&self, visitor: &Visitor, cost: u64) {
+        self.pay_as(CATCH_UP, visitor.sender.path(), cost).await;
+    }
+
     async fn pay_as(&self, class: u64, [network, address, connection]: [u64; 3], cost: u64) {
         let (path, now) = ([class, network, address, connection], now());
         if self.schedule.lock().try_pay(path, cost, now) {
@@ -255,9 +262,9 @@ impl Shaper {
         waiting.weight(&[]) - waiting.weight(&[ROUND])
     }
 
-    /// The part of that which is streams' frames.
-    pub fn stream_backlog(&self) -> u64 {
-        self.schedule.lock().all.waiting.weight(&[STREAM])
+    /// Changes the rate in all.
+    pub fn set_rate(&self, per_s: u64) {
+        self.schedule.lock().all.budget.change_to(Budget::per_second(per_s, per_s));
     }
 
     pub fn forget_idle(&self) {

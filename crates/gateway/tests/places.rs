@@ -177,6 +177,33 @@ fn the_players_of_a_dead_witness_pass_the_line() {
 }
 
 #[test]
+fn moves_in_a_full_world_leave_the_reserve_to_the_players_of_a_dead_witness() {
+    let house = House::of(900);
+    let mut inside = VecDeque::from(house.fill(900));
+    let mut waiters = (10_000..).peekable();
+    for mover in 1_000..1_400 {
+        inside.extend(house.ask(mover, resume(mover), 0));
+        inside.pop_front();
+        if let Ok(guest) = house.log_in(*waiters.peek().unwrap(), 0) {
+            inside.push_back(guest);
+            waiters.next();
+        }
+    }
+    let orphans = Vec::from_iter((2_000..2_300).flat_map(|id| house.ask(id, resume(id), 0)));
+    assert_eq!(orphans.len(), 300);
+}
+
+/// `journal/bugs/resume-passes-the-line.md`
+#[test]
+#[should_panic(expected = "a newcomer has passed the line")]
+fn a_newcomer_gains_nothing_by_claiming_to_resume() {
+    let house = House::of(900);
+    let _inside = house.fill(900);
+    assert!((1_000..2_000).all(|citizen| house.log_in(citizen, 0).is_err()));
+    assert!(house.ask(2_000, resume(2_000), 0).is_err(), "a newcomer has passed the line");
+}
+
+#[test]
 fn networks_that_hold_every_place_and_fill_the_line_keep_nobody_out() {
     for networks in [1, 72] {
         let house = House::of(15_000);
@@ -244,7 +271,7 @@ impl Strained {
             }
             took += each + each * *lacked as u32 / if self.is_link_short { 1 } else { 3 };
             pace.streams += 1;
-            pace.old_updates += std::mem::take(lacked);
+            pace.extra_updates += std::mem::take(lacked);
         }
         self.house.places.handle_round(pace, took);
         let is_sent_away =
@@ -365,4 +392,17 @@ fn the_bounds_have_room_for_the_targets_and_stay_within_the_link() {
         assert!(follower >= actions * 146 * 5 / 4, "{it:?}");
         assert!(it.player_bytes_per_s + it.follower_bytes_per_s < link, "{it:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_gateway_takes_up_the_limits_of_a_new_number_of_seats() {
+    let limits = Limits::default();
+    let (backstage, serving) = stage::port::Backstage::serve_paused(Stage::new(4, 4, 0), limits);
+    let before = serving.gateway.load().attendance.places;
+    backstage.stage.lock().committee.add_seats(1, Tick(600));
+    let wanted = limits.bounds(&backstage.founding).players;
+    assert_ne!(before, wanted);
+    backstage.advance();
+    tokio::time::sleep(Duration::from_millis(2 * TICK_MS)).await;
+    assert_eq!(serving.gateway.load().attendance.places, wanted);
 }

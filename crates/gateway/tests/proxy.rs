@@ -41,8 +41,8 @@ fn send(from: Ipv4Addr, to: SocketAddr, request: &str) -> Option<TcpStream> {
     stream.write_all(request.as_bytes()).ok().map(|()| stream)
 }
 
-/// Whether a player is served while one address keeps beginning requests. `None` without nginx.
-fn is_served_beside(unfinished: &str) -> Option<bool> {
+/// Whether a player is served while an address in each of so many networks keeps beginning requests. `None` without nginx.
+fn is_served_beside(networks: usize, unfinished: &str) -> Option<bool> {
     if !fs::exists(NGINX).unwrap() || !fs::exists(STREAM_MODULE).unwrap() {
         assert!(std::env::var_os("CI").is_none(), ".ci/run installs nginx");
         eprintln!("skipped: nginx or its stream module is not installed");
@@ -87,10 +87,10 @@ fn is_served_beside(unfinished: &str) -> Option<bool> {
         assert_eq!(proxy.0.try_wait().unwrap(), None, "nginx refuses the configuration");
         sleep(Duration::from_millis(50));
     }
-    let begin = |_| {
+    let begin = |number: usize| {
         // Until nginx has read something, it may close a connection to make room.
         sleep(Duration::from_millis(50));
-        send(Ipv4Addr::new(127, 0, 9, 1), address, unfinished)
+        send(Ipv4Addr::new(127, 0, 9 + (number % networks) as u8, 1), address, unfinished)
     };
     let _held = Vec::from_iter((0..3 * CONNECTIONS).map(begin));
     Some(is_served())
@@ -99,11 +99,19 @@ fn is_served_beside(unfinished: &str) -> Option<bool> {
 #[test]
 fn one_address_that_never_ends_its_bodies_locks_no_player_out_of_the_proxy() {
     let request = "POST /v1/actions HTTP/1.1\r\nHost: a\r\nContent-Length: 500\r\n\r\nx";
-    assert_ne!(is_served_beside(request), Some(false));
+    assert_ne!(is_served_beside(1, request), Some(false));
 }
 
 #[test]
 fn one_address_that_never_ends_its_headers_locks_no_player_out_of_the_proxy() {
-    let is_served = is_served_beside("GET /v1/status HTTP/1.1\r\nHost: a\r\n");
+    let is_served = is_served_beside(1, "GET /v1/status HTTP/1.1\r\nHost: a\r\n");
     assert_ne!(is_served, Some(false), "the player is not served");
+}
+
+/// `journal/bugs/many-addresses-fill-the-proxy.md`
+#[test]
+#[should_panic(expected = "the player is not served")]
+fn forty_networks_that_never_end_their_headers_lock_no_player_out_of_the_proxy() {
+    let is_served = is_served_beside(40, "GET /v1/status HTTP/1.1\r\nHost: a\r\n");
+    assert_eq!(is_served, Some(true), "the player is not served");
 }

@@ -30,6 +30,11 @@ impl Budget {
         Self::new(amount, Duration::from_secs(1), burst)
     }
 
+    /// Takes the rate and the burst of `other`, and is full again no sooner or later for that.
+    pub fn change_to(&mut self, other: Self) {
+        *self = Self { full_at_ps: self.full_at_ps, ..other };
+    }
+
     /// Spends all of `amount` or, if less is left, nothing.
     pub fn try_spend(&mut self, amount: u64, now: Instant) -> bool {
         let is_covered = amount <= self.left(now);

@@ -16,7 +16,10 @@ use hollowmere_protocol::{
     packed::Packing,
 };
 use parking_lot::Mutex;
-use std::{sync::Arc, time::SystemTime};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 use tokio_tungstenite::tungstenite::{Error, Message, client::IntoClientRequest};
 
 pub struct Backstage {
@@ -42,6 +45,24 @@ pub struct Backstage {
 
 impl Backstage {
     pub fn serve(stage: Stage, limits: Limits, threads: usize) -> (Arc<Self>, Serving) {
+        let (backstage, gateway) = Self::with_gateway(stage, limits);
+        (backstage, gateway.serve(([127, 0, 0, 1], 0).into(), <_>::default(), threads).unwrap())
+    }
+
+    /// For a test whose clock is paused, so that work takes no time however busy the machine is.
+    pub fn serve_paused(stage: Stage, limits: Limits) -> (Arc<Self>, Serving) {
+        // A paused clock would leap to the next timer while bytes are still in the kernel.
+        tokio::spawn(async {
+            loop {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        });
+        let (backstage, gateway) = Self::with_gateway(stage, limits);
+        (backstage, gateway.serve_here(([127, 0, 0, 1], 0).into()).unwrap())
+    }
+
+    fn with_gateway(stage: Stage, limits: Limits) -> (Arc<Self>, Arc<Gateway>) {
         let backstage = Arc::new(Self {
             founding: stage.founding.clone(),
             recent: watch::Sender::new(stage.recent(stage.newest()).into()),
@@ -57,8 +78,7 @@ impl Backstage {
             admissions: Mutex::default(),
         });
         let gateway = Gateway::new(backstage.clone(), Config { limits, ..Config::default() });
-        let serving = gateway.serve(([127, 0, 0, 1], 0).into(), <_>::default(), threads).unwrap();
-        (backstage, serving)
+        (backstage, gateway)
     }
 
     /// Certifies a tick of all that was admitted.

@@ -244,6 +244,7 @@ impl Admin {
             ("turned_away", "Connections and requests beyond the limits", &counters.turned_away),
             ("told_to_wait", "Hellos that found no place", &counters.told_to_wait),
             ("asked_to_move", "Players asked to use another witness", &counters.asked_to_move),
+            ("trailing_updates", "Sent late, since the link was full", &counters.trailing_updates),
             ("sent_away", "Streams ended since updates fell behind the ticks", &counters.sent_away),
             ("slow_readers", "Streams cut off for not reading", &counters.slow_readers),
             (

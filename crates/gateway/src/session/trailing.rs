@@ -1,0 +1,81 @@
+//! What a stream lacks, and what it gets while it waits for the link to have room for that.
+//!
+//! Such a stream *trails*: it is sent each tick once that is old enough to go without surroundings. That takes under a
+//! kilobyte, however large the crowd, so the player misses no tick and learns every fate. `journal/trailing.md` has the reasons.
+
+use super::Session;
+use crate::{Recent, SavedTick, frame::Frame};
+use hollowmere_protocol::{
+    Area, Tick,
+    api::{self, Follow},
+};
+
+/// Of an update without scenes. A busy tick's proofs take more.
+const UPDATE_BYTES_LEAST: usize = 400;
+/// About what packing leaves of a delta.
+const PACKED_PERCENT: usize = 55;
+/// The rule for crowds thins longer deltas.
+const DELTA_BYTES_MAX: usize = 150_000;
+
+impl Session {
+    /// The first and the last tick that the player lacks, if the next thing to send is a tick from memory with
+    /// surroundings or names.
+    pub(crate) fn lacking(&self, recent: &Recent) -> Option<(Tick, Tick)> {
+        let newest = recent.newest_if_current()?.certified.tick();
+        let skips = self.next <= newest && api::may_skip(self.next, self.skip_from, newest);
+        let first = if skips { newest } else { self.next };
+        let can_be_heavy = self.follow? != Follow::Ticks || self.named_bytes > 0;
+        let is_next = can_be_heavy && self.committee.next().is_none();
+        recent.get(first).filter(|_| is_next).map(|_| (first, newest))
+    }
+
+    /// About how long the updates of those ticks are. Copies nothing.
+    pub(crate) fn lacking_bytes(&self, recent: &Recent) -> usize {
+        let Some((first, _)) = self.lacking(recent) else { return 0 };
+        let (mut held, mut bytes) = (self.centre.filter(|_| first == self.next), 0);
+        for saved in recent.ticks.iter().filter(|saved| saved.certified.tick() >= first) {
+            let centre = match self.follow {
+                Some(Follow::Area(area)) => Some(area),
+                _ => self.citizen().and_then(|citizen| saved.world.area_of(citizen)),
+            };
+            bytes += UPDATE_BYTES_LEAST + centre.map_or(0, |it| self.scene_bytes(saved, it, held));
+            bytes += self.named_bytes;
+            held = centre;
+        }
+        bytes
+    }
+
+    /// The next reply that proves the names is taken to be as long as the last.
+    pub(crate) fn note_named_bytes(&mut self, bytes: usize) {
+        self.named_bytes = bytes;
+    }
+
+    fn scene_bytes(&self, saved: &SavedTick, centre: Area, held: Option<Area>) -> usize {
+        let side = self.founding.world.areas_per_side;
+        let viewer = self.follow.map_or(0, Follow::viewer);
+        match saved.executed.as_deref() {
+            Some(executed) if held == Some(centre) => {
+                let areas = centre.surroundings(side);
+                let deltas = areas.iter().filter_map(|&area| executed.deltas.get(area));
+                let length: usize = deltas.map(|delta| delta.0.len()).sum();
+                length.min(DELTA_BYTES_MAX) * PACKED_PERCENT / 100
+            }
+            executed => {
+                let held = held.filter(|_| executed.is_some());
+                saved.world.new_scenes_length((centre, side), viewer, held, &self.meter)
+            }
+        }
+    }
+
+    /// The next tick as history would give it, if it is still in memory and a player takes it in that form.
+    pub(crate) fn poll_trailing(&mut self, recent: &Recent) -> Option<Frame> {
+        let (first, newest) = self.lacking(recent)?;
+        // One tick more than a player asks for, since its clock may be slow.
+        let is_old = first == self.next && newest.since(first) > api::YOUNG_TICKS;
+        let saved = recent.get(first).filter(|_| is_old)?;
+        let receipts = self.prove(&saved.executed.as_ref()?.receipts);
+        self.restore_proofs(recent);
+        let update = self.bare_update(&saved.certified, receipts);
+        Some(Frame::new(&self.pack(update)))
+    }
+}

@@ -1,0 +1,153 @@
+//! Crowds that need several times what a gateway may send, on a paused clock.
+
+mod stage;
+
+use futures::future::join_all;
+use hollowmere_gateway::{Limits, Serving};
+use hollowmere_protocol::{
+    Area, Tick,
+    api::{Follow, Hello, Reply, Request, Update, YOUNG_TICKS},
+    named::Name,
+};
+use hollowmere_rules::Verb;
+use stage::{
+    Stage,
+    port::{Backstage, Raw},
+    say,
+};
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+const CITIZENS: u32 = 800;
+const TO_THE_CROWD: Verb = Verb::Travel { area: hollowmere_rules::Area { x: 0, y: 0 } };
+
+fn serve(mb_per_s: u32) -> (std::sync::Arc<Backstage>, Serving) {
+    let limits = Limits {
+        players: Some(600),
+        player_mb_per_s: Some(mb_per_s),
+        trust_forwarded_for: true,
+        ..Limits::default()
+    };
+    Backstage::serve_paused(Stage::new(4, CITIZENS, 0), limits)
+}
+
+/// A stream that has a network to itself, and that allows the gateway to skip.
+async fn enter(backstage: &Backstage, serving: &Serving, number: u32, follow: Follow) -> Raw {
+    let address = format!("10.{}.{}.1", number / 256, number % 256);
+    let mut stream = Raw::open_from(serving, &address).await.unwrap();
+    let hello = Hello { skip_from: Tick(0), ..backstage.hello(follow, None) };
+    stream.send(Request::Hello(hello)).await;
+    assert_eq!(stream.tick().await, Some(Tick(0)));
+    stream
+}
+
+/// All citizens gather in tick 1, and talk in every later one.
+async fn gather_and_talk(backstage: &Backstage, last: u64) {
+    for tick in 1..=last {
+        let verb = if tick == 1 { TO_THE_CROWD } else { say(&(tick % 10).to_string().repeat(100)) };
+        let act = |citizen| backstage.stage.lock().sign(citizen, tick, Tick(tick + 9), &verb);
+        *backstage.lane.lock() = Some((0..CITIZENS).map(act).collect());
+        backstage.advance();
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}
+
+async fn read_every_tick(backstage: &Backstage, stream: &mut Raw, last: u64) -> Vec<Update> {
+    let mut updates = Vec::new();
+    for tick in (1..=last).map(Tick) {
+        let update = match stream.reply().await {
+            Some(Reply::Update(update)) => update,
+            other => panic!("{other:?} came in place of tick {tick}"),
+        };
+        assert_eq!(update.certificate.header.tick, tick);
+        let age = backstage.stage.lock().newest().since(tick);
+        assert!(update.surroundings.is_some() || update.receipts.is_none() || age > YOUNG_TICKS);
+        updates.push(update);
+    }
+    updates
+}
+
+#[tokio::test(start_paused = true)]
+async fn players_who_wait_for_the_link_skip_no_tick_and_miss_no_receipt() {
+    const LAST: u64 = 24;
+    let (backstage, serving) = serve(1);
+    let mut streams = Vec::new();
+    for citizen in 1..=60 {
+        streams.push(enter(&backstage, &serving, citizen, Follow::Citizen(citizen)).await);
+    }
+    let read = |stream| read_every_tick(&backstage, stream, LAST - YOUNG_TICKS - 1);
+    let (all, ()) =
+        tokio::join!(join_all(streams.iter_mut().map(read)), gather_and_talk(&backstage, LAST));
+    assert!(all.iter().flatten().all(|it| it.receipts.as_ref().unwrap().receipts.len() == 1));
+    assert!(serving.gateway.counters.trailing_updates.load(Relaxed) > 0);
+
+    // Once the others have gone, one who trailed is shown the present.
+    let trailed = all.iter().position(|it| it.last().unwrap().surroundings.is_none()).unwrap();
+    let mut stream = streams.swap_remove(trailed);
+    drop(streams);
+    for tick in LAST - YOUNG_TICKS..=LAST {
+        let Some(Reply::Update(update)) = stream.reply().await else { panic!("no update") };
+        assert!(update.certificate.header.tick == Tick(tick) && update.surroundings.is_some());
+    }
+}
+
+async fn newer_streams_are_served_beside_old_ones(follow: Follow, names: Vec<Name>) {
+    const LAST: u64 = 12;
+    let (backstage, serving) = serve(5);
+    for number in 0..300 {
+        let mut watcher = enter(&backstage, &serving, number, follow).await;
+        watcher.send(Request::Name(names.clone())).await;
+        tokio::spawn(
+            async move { while futures::StreamExt::next(&mut watcher.0).await.is_some() {} },
+        );
+    }
+    let mut newer = Vec::new();
+    for number in 300..320 {
+        newer.push(enter(&backstage, &serving, number, Follow::Ticks).await);
+    }
+    let read = |stream| read_every_tick(&backstage, stream, LAST);
+    tokio::join!(join_all(newer.iter_mut().map(read)), gather_and_talk(&backstage, LAST));
+    assert_eq!(serving.gateway.counters.sent_away.load(Relaxed), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_streams_that_watch_a_crowd_cost_no_newer_one_its_place() {
+    newer_streams_are_served_beside_old_ones(Follow::Area(Area { x: 0, y: 0 }), Vec::new()).await;
+}
+
+fn most_names() -> Vec<Name> {
+    (0..64).map(|number| Name { entity: number * 12, page: None }).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_streams_that_name_many_entities_cost_no_newer_one_its_place() {
+    newer_streams_are_served_beside_old_ones(Follow::Ticks, most_names()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn streams_whose_names_wait_for_the_link_skip_no_tick() {
+    const LAST: u64 = 30;
+    let (backstage, serving) = serve(1);
+    let mut streams = Vec::new();
+    for number in 0..150 {
+        let mut stream = enter(&backstage, &serving, number, Follow::Ticks).await;
+        stream.send(Request::Name(most_names())).await;
+        stream.send(Request::Ping(0)).await;
+        assert_eq!(stream.reply().await, Some(Reply::Pong(0)));
+        streams.push(stream);
+    }
+    let read = async |stream: &mut Raw| {
+        for tick in (1..LAST - YOUNG_TICKS).map(Tick) {
+            let (came, is_named) = match stream.reply().await {
+                Some(Reply::Named(_)) => (stream.tick().await.unwrap(), true),
+                Some(Reply::Update(update)) => (update.certificate.header.tick, false),
+                other => panic!("{other:?} came in place of tick {tick}"),
+            };
+            assert_eq!(came, tick);
+            assert!(is_named || backstage.stage.lock().newest().since(tick) > YOUNG_TICKS);
+        }
+    };
+    tokio::join!(
+        join_all(streams.iter_mut().map(|it| read(it))),
+        gather_and_talk(&backstage, LAST)
+    );
+}
