@@ -108,6 +108,26 @@ fn the_rate_of_calls_from_one_address_grows_with_the_committee() {
 }
 
 #[test]
+fn a_second_link_gets_a_key_no_more_room_for_unread_answers() {
+    let world = TestCommittee::of(4);
+    let mut pair = Pair::new(&world, &world.founding);
+    for _ in 0..2 {
+        let Pair { ends: [_, another_process], .. } = Pair::new(&world, &world.founding);
+        pair.ends[1] = another_process;
+        pair.run_ms(3_000);
+        let witness = &mut pair.ends[0].0;
+        for _ in 0..20 {
+            witness.handle_message(To::One(3), Channel::Asks, vec![0; 3 << 20].into(), pair.now);
+        }
+        pair.now += CHORES_EVERY;
+        witness.poll(pair.now);
+        let links = witness.table.find(Link::is_welcomed);
+        let queued: usize = links.iter().map(|&it| witness.table[it].queued_bytes()).sum();
+        assert!((20..=32).contains(&(queued >> 20)), "{} MiB wait", queued >> 20);
+    }
+}
+
+#[test]
 fn false_hand_overs_have_a_rate() {
     let mut world = TestCommittee::of(4);
     let wiped = Arc::new(world.founding.fresh());

@@ -9,6 +9,7 @@ use super::{
     Table,
     link::{Control, Link},
     quic::{KEEP_ALIVE, SILENCE_MAX},
+    streams::QUEUED_ANSWER_BYTES_MAX,
 };
 use hollowmere_host::Budget;
 use quinn_proto::{ConnectionHandle, Side};
@@ -66,13 +67,21 @@ impl Contact {
         }
     }
 
-    /// A link that should end: one too many, or a spare whose last messages have had time to arrive.
+    /// A link that should end: one too many, a spare whose last messages have had time to arrive, or one
+    /// whose answers take the room of those on the chosen link.
     pub fn surplus(&self, table: &Table, now: Instant) -> Option<ConnectionHandle> {
         let (chosen, process) = self.chosen.unzip();
         let is_spent =
             |link: &Link| link.process() == process && now >= link.chosen_at + SILENCE_MAX;
+        let queued: usize = self.links.iter().map(|&it| table[it].queued_answer_bytes()).sum();
+        let is_in_the_way =
+            |link: &Link| queued > QUEUED_ANSWER_BYTES_MAX && link.queued_answer_bytes() > 0;
         let mut others = self.links.iter().copied().filter(|&handle| Some(handle) != chosen);
-        others.find(|&handle| self.links.len() > LINKS_MAX || is_spent(&table[handle]))
+        others.find(|&handle| {
+            self.links.len() > LINKS_MAX
+                || is_spent(&table[handle])
+                || is_in_the_way(&table[handle])
+        })
     }
 
     /// See [`super::twins`].

@@ -164,6 +164,10 @@ impl Link {
         self.unsent_bytes + queued.sum::<usize>()
     }
 
+    pub fn queued_answer_bytes(&self) -> usize {
+        self.streams.get(Class::Asks as usize).map_or(0, |(writer, _)| writer.queued_bytes())
+    }
+
     /// `None` stands for any stream.
     pub fn handle_readable(&mut self, stream: Option<StreamId>) {
         for (index, (_, reader)) in (0..).zip(&mut self.streams) {
