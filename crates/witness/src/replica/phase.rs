@@ -62,10 +62,11 @@ impl Phase {
         *readiness
     }
 
-    /// The one word that tells an operator most. `ordering` is `None` for a follower.
+    /// The one word that tells an operator most. `ordering` is `None` for a follower, and its
+    /// epoch's first tick is due at `begins_at`.
     pub fn label(
         &self,
-        ordering: Option<&ordering::Status>,
+        (ordering, begins_at): (Option<&ordering::Status>, Instant),
         certified_tip: Tick,
         now: Now,
     ) -> PhaseLabel {
@@ -81,10 +82,11 @@ impl Phase {
         };
         let is_halted = execution.is_overdue(HALT, now);
         let is_waiting = is_halted || execution.base_tick() == Tick(0);
-        let stands_still = ordering.is_some_and(|it| it.is_halted);
+        // An epoch that has hardly begun looks halted to its ordering, while the world moves on.
+        let stands_still = ordering.is_some_and(|it| it.is_halted)
+            && (is_waiting || now.instant >= begins_at + HALT);
         match ordering.map(|it| (it.standing, it.is_voting)) {
             _ if execution.has_diverged() => PhaseLabel::Diverged,
-            // An epoch that has not begun looks halted to its ordering, while the world moves on.
             Some((Standing::Lost, _)) if is_waiting && stands_still => PhaseLabel::Forgot,
             Some((Standing::Unsure, true))
                 if (is_waiting || stands_still) && !execution.is_disputed() =>
