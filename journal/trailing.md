@@ -24,7 +24,7 @@ Their updates then need about twice the players' half, and each also wants the c
 
 ## Figures
 
-In turn, on 3 cores of a busy machine, three runs each. The figures of this entry are from a build that also had speed work which was not kept.
+In turn, on 3 cores of a busy machine, three runs each. These figures, and those on the processor below, are from a build that also had speed work which was not kept.
 
 | | d66bea8a | Trailing |
 | --- | --- | --- |
@@ -37,6 +37,16 @@ In turn, on 3 cores of a busy machine, three runs each. The figures of this entr
 
 The goal was 5 s. The link is still full in those seconds, as each player who leaves the crowd wants the scenes of its home.
 Under a small `in-and-out` attack, one run each, both builds withstood it, and the attacked witness took 9.2 and 10.3 s of processor time.
+
+The build that was kept also counts named entities in the sum. The same kind of trial, in turn, on 4 cores of a very busy machine:
+
+| | d66bea8a | Trailing |
+| --- | --- | --- |
+| Findings of skipped ticks | 10; 34; 95 | 0; 0; 0 |
+| Refusals as expired | 1,260; 764; 1,038 | 0; 0; 0 |
+| Wait p99 before the crowd, ms | 1,648; 1,775; 1,742 | 1,596; 1,939; 1,723 |
+| Wait p50 in the crowd, ms | 10,470; 10,284; 10,175 | 4,951; 5,038; 5,018 |
+| Wait p99 in the crowd, ms | never; 17,997; 25,486 | 5,666; 5,894; 5,919 |
 
 ## What failed
 

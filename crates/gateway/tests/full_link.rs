@@ -146,8 +146,5 @@ async fn streams_whose_names_wait_for_the_link_skip_no_tick() {
             assert!(is_named || backstage.stage.lock().newest().since(tick) > YOUNG_TICKS);
         }
     };
-    tokio::join!(
-        join_all(streams.iter_mut().map(|it| read(it))),
-        gather_and_talk(&backstage, LAST)
-    );
+    tokio::join!(join_all(streams.iter_mut().map(read)), gather_and_talk(&backstage, LAST));
 }
