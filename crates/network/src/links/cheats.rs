@@ -27,8 +27,10 @@ struct Pair {
 
 impl Pair {
     fn new(world: &TestCommittee, known_to_witness: &Arc<Founding>) -> Self {
-        // Budgets count from the first moment that they are asked about.
-        coarse(Instant::now());
+        Self::seeded(world, known_to_witness, 0)
+    }
+
+    fn seeded(world: &TestCommittee, known_to_witness: &Arc<Founding>, seed: u64) -> Self {
         let (inbox, now) = (Inbox::new(4), Instant::now());
         inbox.handle_chain_loaded();
         let end = |seat: usize, founding: &Arc<Founding>, inbox| {
@@ -41,7 +43,15 @@ impl Pair {
                 inbox: Arc::new(inbox),
             };
             let sent = Arc::<Sent>::default();
-            (Links::new(setup, sent.clone(), now), sent)
+            (
+                Links::new(
+                    setup,
+                    sent.clone(),
+                    &mut StdRng::seed_from_u64(seed + seat as u64),
+                    now,
+                ),
+                sent,
+            )
         };
         let witness = end(0, known_to_witness, inbox.clone());
         Self { ends: [witness, end(3, &world.founding, Inbox::new(4))], inbox, now }
@@ -111,8 +121,8 @@ fn the_rate_of_calls_from_one_address_grows_with_the_committee() {
 fn a_second_link_gets_a_key_no_more_room_for_unread_answers() {
     let world = TestCommittee::of(4);
     let mut pair = Pair::new(&world, &world.founding);
-    for _ in 0..2 {
-        let Pair { ends: [_, another_process], .. } = Pair::new(&world, &world.founding);
+    for seed in 0..2 {
+        let Pair { ends: [_, another_process], .. } = Pair::seeded(&world, &world.founding, seed);
         pair.ends[1] = another_process;
         pair.run_ms(3_000);
         let witness = &mut pair.ends[0].0;
