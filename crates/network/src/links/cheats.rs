@@ -23,6 +23,8 @@ struct Pair {
     ends: [(Links, Arc<Sent>); 2],
     inbox: Inbox,
     now: Instant,
+    /// Datagrams of this length are lost.
+    lost_bytes: Option<usize>,
 }
 
 impl Pair {
@@ -54,7 +56,12 @@ impl Pair {
             )
         };
         let witness = end(0, known_to_witness, inbox.clone());
-        Self { ends: [witness, end(3, &world.founding, Inbox::new(4))], inbox, now }
+        Self {
+            ends: [witness, end(3, &world.founding, Inbox::new(4))],
+            inbox,
+            now,
+            lost_bytes: None,
+        }
     }
 
     fn run_ms(&mut self, ms: u64) {
@@ -63,7 +70,7 @@ impl Pair {
             for from in 0..2 {
                 self.ends[from].0.poll(self.now);
                 let sent = std::mem::take(&mut *self.ends[from].1.0.lock());
-                for datagram in sent {
+                for datagram in sent.into_iter().filter(|it| Some(it.len()) != self.lost_bytes) {
                     self.ends[1 - from].0.handle_datagram(home(from), None, &datagram, self.now);
                 }
             }
@@ -121,6 +128,8 @@ fn the_rate_of_calls_from_one_address_grows_with_the_committee() {
 fn a_second_link_gets_a_key_no_more_room_for_unread_answers() {
     let world = TestCommittee::of(4);
     let mut pair = Pair::new(&world, &world.founding);
+    // A stateless reset would end the first link.
+    pair.lost_bytes = Some(21);
     for seed in 0..2 {
         let Pair { ends: [_, another_process], .. } = Pair::seeded(&world, &world.founding, seed);
         pair.ends[1] = another_process;
@@ -133,7 +142,7 @@ fn a_second_link_gets_a_key_no_more_room_for_unread_answers() {
         witness.poll(pair.now);
         let links = witness.table.find(Link::is_welcomed);
         let queued: usize = links.iter().map(|&it| witness.table[it].queued_bytes()).sum();
-        assert!((20..=32).contains(&(queued >> 20)), "{} MiB wait", queued >> 20);
+        assert!((28..=40).contains(&(queued >> 20)), "{} MiB wait", queued >> 20);
     }
 }
 

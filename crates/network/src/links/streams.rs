@@ -17,7 +17,7 @@ pub const WINDOW_BYTES: u32 = 2 * STREAM_WINDOW_BYTES + (2 << 20);
 /// The longest frame from a key that has no seat. A hand-over has about 2 kB.
 pub const STRANGER_BYTES_MAX: usize = 16 << 10;
 /// On all links to one key together, with the message that fills a queue.
-pub const QUEUED_ANSWER_BYTES_MAX: usize = 7 * MESSAGE_BYTES_MAX;
+pub const QUEUED_ANSWER_BYTES_MAX: usize = 9 * MESSAGE_BYTES_MAX;
 const QUEUED_FRAMES_MAX: usize = 4096;
 
 /// A stream. Each keeps its own order, and goes ahead of those below it.
@@ -44,7 +44,7 @@ impl Class {
             + if self == Self::Urgent { URGENT_BYTES_MAX } else { MESSAGE_BYTES_MAX }
     }
 
-    /// An honest peer has at most eight long answers on their way, of 3 MiB each.
+    /// An honest peer has at most eight answers on their way.
     fn queued_bytes_max(self) -> usize {
         match self {
             Self::Urgent => 4 * URGENT_BYTES_MAX,
