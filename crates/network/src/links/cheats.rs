@@ -23,10 +23,16 @@ struct Pair {
     ends: [(Links, Arc<Sent>); 2],
     inbox: Inbox,
     now: Instant,
+    /// Datagrams of this length are lost.
+    lost_bytes: Option<usize>,
 }
 
 impl Pair {
     fn new(world: &TestCommittee, known_to_witness: &Arc<Founding>) -> Self {
+        Self::seeded(world, known_to_witness, 0)
+    }
+
+    fn seeded(world: &TestCommittee, known_to_witness: &Arc<Founding>, seed: u64) -> Self {
         let (inbox, now) = (Inbox::new(4), Instant::now());
         inbox.handle_chain_loaded();
         let end = |seat: usize, founding: &Arc<Founding>, inbox| {
@@ -39,10 +45,23 @@ impl Pair {
                 inbox: Arc::new(inbox),
             };
             let sent = Arc::<Sent>::default();
-            (Links::new(setup, sent.clone(), &mut StdRng::seed_from_u64(seat as u64), now), sent)
+            (
+                Links::new(
+                    setup,
+                    sent.clone(),
+                    &mut StdRng::seed_from_u64(seed + seat as u64),
+                    now,
+                ),
+                sent,
+            )
         };
         let witness = end(0, known_to_witness, inbox.clone());
-        Self { ends: [witness, end(3, &world.founding, Inbox::new(4))], inbox, now }
+        Self {
+            ends: [witness, end(3, &world.founding, Inbox::new(4))],
+            inbox,
+            now,
+            lost_bytes: None,
+        }
     }
 
     fn run_ms(&mut self, ms: u64) {
@@ -51,7 +70,7 @@ impl Pair {
             for from in 0..2 {
                 self.ends[from].0.poll(self.now);
                 let sent = std::mem::take(&mut *self.ends[from].1.0.lock());
-                for datagram in sent {
+                for datagram in sent.into_iter().filter(|it| Some(it.len()) != self.lost_bytes) {
                     self.ends[1 - from].0.handle_datagram(home(from), None, &datagram, self.now);
                 }
             }
@@ -103,6 +122,28 @@ fn the_rate_of_calls_from_one_address_grows_with_the_committee() {
     world.add_seats(5, Tick(300));
     witness.poll(now);
     assert_eq!(admitted(&mut witness), 38);
+}
+
+#[test]
+fn a_second_link_gets_a_key_no_more_room_for_unread_answers() {
+    let world = TestCommittee::of(4);
+    let mut pair = Pair::new(&world, &world.founding);
+    // A stateless reset would end the first link.
+    pair.lost_bytes = Some(21);
+    for seed in 0..2 {
+        let Pair { ends: [_, another_process], .. } = Pair::seeded(&world, &world.founding, seed);
+        pair.ends[1] = another_process;
+        pair.run_ms(3_000);
+        let witness = &mut pair.ends[0].0;
+        for _ in 0..20 {
+            witness.handle_message(To::One(3), Channel::Asks, vec![0; 3 << 20].into(), pair.now);
+        }
+        pair.now += CHORES_EVERY;
+        witness.poll(pair.now);
+        let links = witness.table.find(Link::is_welcomed);
+        let queued: usize = links.iter().map(|&it| witness.table[it].queued_bytes()).sum();
+        assert!((28..=40).contains(&(queued >> 20)), "{} MiB wait", queued >> 20);
+    }
 }
 
 #[test]
