@@ -31,4 +31,4 @@ A third reader, by reading, found that the first tick fills the budget only once
 **Tests.** In `crates/lab/tests/players.rs`: `no_action_expires_after_a_pause_in_which_the_heirs_bid_is_lost`, `a_pause_keeps_its_limits_with_other_seeds` and the two of a flood.
 Also `a_bid_is_repeated_as_often_as_the_vote_to_nullify`, and one test of the last call each in `web/` and `python/`.
 In `crates/gateway/tests/failover.rs`, `an_action_outlasts_a_run_of_eight_cheats` and `no_action_expires_if_the_first_21_witnesses_censor` pass.
-`no_action_expires_in_a_long_run_of_censors` was removed: all its 64 witnesses censored, so no client could pass it. What remains has no failing test.
+`no_action_expires_in_a_long_run_of_censors` was removed: all its 64 witnesses censored, so no client could pass it. `no_action_expires_if_the_first_21_witnesses_say_that_they_are_busy` shows what remains, and is expected to fail. No test shows cheats that sit on connections.

@@ -14,6 +14,7 @@ Three ways to rank spoilers last were weighed, and none was built.
 - If each witness keeps its own list, one that has restarted draws another leader than the rest, which is how [H4](H4-different-deputies.md) halted a world.
 
 A sound rule would have final cuts bar a failed heir together with the leader before it, of whom one is faulty. That was not built either. It leaves the deputies out, and cuts would have to carry a list that every witness holds before it can rank a bid.
+Nor would it mend the first test below. Its log shows two failed terms, the leader's and then the heir's first view, and no cut is final between them. The first cut that could carry the bar is the one that is late.
 
 **What remains.** Until a view is final again, a leader and its failed heir already rank last. Without lost packets, two spoiled terms take 1,950 ms, so a late tick needs a third spoiler, and nothing that is certified marks that one beforehand.
 With the leader among the cheats, the chance of that is 20/63 x 19/62, or 9.7%, and 19 of 200 were measured. For 5 of 16 it is 5.7%, and the same command without loss gave 4 of 100, with 2,743 ms at worst.

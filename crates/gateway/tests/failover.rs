@@ -627,14 +627,25 @@ fn an_action_outlasts_a_run_of_eight_cheats() {
 }
 
 /// No client can tell a censor before it has tried it, and this one's order begins with all that there may be.
-#[test]
-fn no_action_expires_if_the_first_21_witnesses_censor() {
+fn act_beside_21_cheats(mood: Mood) {
     let mut town = Town::with(64, 1, 1, |it| Config { gateways: (0..64).collect(), ..it });
     town.act_every_ms = 0;
     town.run(3500);
-    town.moods[..21].fill(Mood::Censor);
+    town.moods[..21].fill(mood);
     town.people[0].act(&say("hello"), town.now).unwrap();
     assert!(!town.finish().is_empty(), "the action expired");
+}
+
+#[test]
+fn no_action_expires_if_the_first_21_witnesses_censor() {
+    act_beside_21_cheats(Mood::Censor);
+}
+
+/// To the client this looks like an overload, in which it must open few connections. Known issue T4.
+#[test]
+#[should_panic(expected = "the action expired")]
+fn no_action_expires_if_the_first_21_witnesses_say_that_they_are_busy() {
+    act_beside_21_cheats(Mood::Busy);
 }
 
 #[test]
