@@ -31,6 +31,7 @@ a full door that doubles its demand missed with 15 and 52, and one that keeps it
 - *45 s in place of 30* (d472601): **eased, and now fixed.** A player who acts seldom met a late action in too few ticks. In all three clients the tick of a late receipt now counts too, and the test allows 30 s again. Such a player also leaves a world that is late everywhere a little sooner.
 - *A slow leader's first 3 s* (fcfcdef): **eased, and open.** Players waited 2.8 s in the first second, before it can know that it is slow. It now holds its second slow round against what peers said after the first, and so resigns a round sooner (`answers_to_the_first_slow_round_count_after_the_second_and_only_then`).
   That run's wait fell to 2.5 s, but 8 seeds of 32 still pass 2.6 s in some second, where 12 did. `players_do_not_wait_for_a_leader_whose_checks_are_slow_before_it_resigns` in `crates/lab/tests/work.rs` excuses nothing, looks for such a seed, and is expected to fail.
+  Since [a slow witness sends its players away sooner](two-tests-depend-on-their-seed.md#the-slow-leader), 5 seeds of 70 do, so it looks among 299 in place of 99.
   **Attack.** Liars still cannot make a majority. A peer whose clock lags the leader's by more than the way between them answers for the round before, so a leader can resign needlessly as a load begins. In 33 simulated runs of equal, erratic machines under bursts, leaders resigned 14 times, and 16 before. Seeking a seed from 1 on is no less strict than seed 1 alone.
 - *Slow machines' 12 s* (2a1fbd1, fcfcdef): the test was wrong, since nobody can serve 1.5 times the cap in time. Only waits are excused; no tick may be late, and both loads are run.
 - *Seed 3200238* (84ff5be): the bots were wrong. They queued what their one reading bot could not send, and the judge laid that to the world. With the change undone the frozen seed still fails.

@@ -4,12 +4,20 @@ use hollowmere_lab::{
     sim::{self, Judged},
     workload::Workload,
 };
+use rayon::prelude::*;
 
 /// Twelve seconds of a rush between quiet ones.
-fn rush(tick_work: u32, link: &str, machines: &str, online: u32, actions_per_s: u32) -> Judged {
+fn rush(
+    seed: u64,
+    tick_work: u32,
+    link: &str,
+    machines: &str,
+    online: u32,
+    actions_per_s: u32,
+) -> Judged {
     let workload: Workload = format!(
         "name = 'rush'
-        seed = 1
+        seed = {seed}
         world = {{ witnesses = 7, citizens = 1200, entities = 3000, state_mb = 1, tick_work = {tick_work} }}
         network = {{ {link} round_trip_ms = 200 }}
         simulator = {{ {machines} sharing_nothing = 0, ends_in_blackout = false }}
@@ -27,15 +35,32 @@ fn rush(tick_work: u32, link: &str, machines: &str, online: u32, actions_per_s: 
 
 #[test]
 fn machines_that_cannot_bear_the_least_cap_are_on_time_again_after_a_rush() {
-    let Judged { report, .. } = rush(960, "", "scale = 650,", 200, 600);
+    let Judged { report, .. } = rush(1, 960, "", "scale = 650,", 200, 600);
     let mut after = report.series.ticks.iter().filter(|it| (20.0..25.0).contains(&it.at_s));
     assert!(after.all(|it| it.tick_ms.is_some_and(|ms| ms < 2_000)), "{report}");
 }
 
+#[test]
+fn on_such_machines_ticks_are_on_time_while_the_rush_lasts() {
+    (2..=4).into_par_iter().for_each(|seed| {
+        let Judged { report, .. } = rush(seed, 960, "", "scale = 650,", 200, 600);
+        // The first half of the rush is left for the doors to notice it.
+        let mut after = report.series.ticks.iter().filter(|it| it.at_s >= 9.0);
+        assert!(after.all(|it| it.tick_ms.is_some_and(|ms| ms < 2_000)), "{report}");
+    });
+}
+
+#[test]
+fn links_that_are_far_slower_than_their_operators_said_recover_from_a_rush() {
+    let Judged { report, .. } = rush(1, 9_600, "witness_mbit_s = 0.5,", "", 600, 1_400);
+    assert!(report.series.ticks.iter().all(|it| it.tick_ms.is_some()), "the world has halted");
+    assert!(report.promises.exactly_once, "{report}");
+}
+
 /// A known issue: see `journal/bugs/batches-full-links.md`.
 #[test]
-#[should_panic(expected = "the world has halted")]
-fn links_that_are_far_slower_than_their_operators_said_recover_from_a_rush() {
-    let Judged { report, .. } = rush(9_600, "witness_mbit_s = 0.5,", "", 600, 1_400);
-    assert!(report.series.ticks.iter().all(|it| it.tick_ms.is_some()), "the world has halted");
+#[should_panic(expected = "the rush makes ticks late")]
+fn on_such_links_no_tick_is_late_as_the_rush_begins() {
+    let Judged { report, .. } = rush(1, 9_600, "witness_mbit_s = 0.5,", "", 600, 1_400);
+    assert_eq!(report.ticks_late, 0, "the rush makes ticks late");
 }

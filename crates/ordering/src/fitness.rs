@@ -1,4 +1,4 @@
-//! When a leader resigns because its machine is too slow.
+//! When a machine is too slow to lead, or to keep its players waiting for it.
 //!
 //! A leader names only the batches that it has checked. So if its checks fall behind, every player's
 //! actions are late while every tick is on time, and voters see nothing wrong until the rule against
@@ -12,6 +12,8 @@ use std::collections::BTreeMap;
 /// A leader may take this much longer than most to check a tick's last batches. A change of leader
 /// costs the players about as much, once.
 const LAG_MS_MAX: u16 = 200;
+/// A verdict is remembered for so many rounds, since a slow machine has quick rounds too.
+const OUTPACED_ROUNDS: u32 = 16;
 
 #[derive(Default)]
 pub struct Fitness {
@@ -19,6 +21,7 @@ pub struct Fitness {
     checks_ms: [u16; 2],
     /// What peers have said of theirs since the last verdict.
     peers_ms: BTreeMap<WitnessId, u16>,
+    outpaced_rounds_left: u32,
 }
 
 impl Fitness {
@@ -41,7 +44,16 @@ impl Fitness {
     pub fn poll_unfit(&mut self, witness_count: usize) -> bool {
         let own_ms = self.checks_ms[0].min(self.checks_ms[1]);
         let peers_ms = std::mem::take(&mut self.peers_ms).into_values();
-        peers_ms.filter(|ms| own_ms > ms.saturating_add(LAG_MS_MAX)).count() > witness_count / 2
+        let quicker_count = peers_ms.filter(|ms| own_ms > ms.saturating_add(LAG_MS_MAX)).count();
+        let is_unfit = quicker_count > witness_count / 2;
+        self.outpaced_rounds_left =
+            if is_unfit { OUTPACED_ROUNDS } else { self.outpaced_rounds_left.saturating_sub(1) };
+        is_unfit
+    }
+
+    /// Whether a recent round has found it unfit.
+    pub fn is_outpaced(&self) -> bool {
+        self.outpaced_rounds_left > 0
     }
 
     pub fn handle_round(&mut self, check_ms: Option<i64>) {
@@ -65,6 +77,9 @@ mod tests {
             is_unfit
         });
         assert_eq!(verdicts, [false, true, false]);
+        assert!(fitness.is_outpaced());
+        (0..OUTPACED_ROUNDS).for_each(|_| _ = fitness.poll_unfit(4));
+        assert!(!fitness.is_outpaced());
     }
 
     #[test]

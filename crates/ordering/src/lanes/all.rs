@@ -269,6 +269,10 @@ impl Lanes {
         self.honest_check_ms = honest_ms.min(self.check_ms);
     }
 
+    pub fn handle_link_delay(&mut self, delay: Duration) {
+        self.reports.link_delay = delay;
+    }
+
     /// A whole report also tells the cap that this machine has `borne`. Returns when to call again.
     pub fn poll_report(
         &mut self,

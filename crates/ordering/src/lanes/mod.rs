@@ -15,6 +15,7 @@ pub(crate) mod shares;
 #[cfg(test)]
 mod tests;
 mod timing;
+mod uplink;
 
 pub(crate) use all::Lanes;
 #[cfg(test)]

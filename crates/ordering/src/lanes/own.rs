@@ -102,9 +102,10 @@ impl OwnLane {
         let competing = self.waiting(|meant| self.overflowed(meant) || meant >= tick);
         let in_all = (BACKLOG_SHARES * self.share).saturating_sub(self.waiting(|_| true));
         let sent = self.in_flight.iter().filter(|(_, meant)| *meant >= tick);
-        let sent_bytes: usize = sent.map(|(batch, _)| batch.bytes.len()).sum();
+        let unsealed = self.unsealed.iter().map(Action::encoded_len);
+        let byte_count: usize = sent.map(|(batch, _)| batch.bytes.len()).chain(unsealed).sum();
         let work = self.share.saturating_sub(competing).min(in_all);
-        DoorRoom { work, bytes: self.bytes_max.saturating_sub(sent_bytes) }
+        DoorRoom { work, bytes: self.bytes_max.saturating_sub(byte_count) }
     }
 
     /// The work that the door has admitted for `tick` so far.

@@ -76,13 +76,23 @@ pub fn braked(cap: u32, uncertified_work: usize) -> u32 {
     (cap as usize * 5 / 2).saturating_sub(uncertified_work).min(cap as usize) as u32
 }
 
-/// What a door admits in a tick, if the cap is as low as it can be and this witness wants it lower still.
+/// What a door admits in a tick of an overload, if that is less than the least cap allows.
 ///
-/// All doors then hold back alike, as if the cap went down to a quarter of its least. Cheats gain
-/// nothing by that: at the least cap every lane's share is one batch, whatever it demands.
-pub fn below_least_cap(founding: &EpochFounding, demands: &[Demand], wanted: u32) -> Option<usize> {
-    let least = *founding.tick_work_range().start();
-    (wanted < least && cap(founding, demands) == least as usize)
+/// It aims at three fifths of what is `borne`. That figure times only execution, while checks need
+/// the same cores, and late ticks catch up only in the time that is left over. All doors hold back
+/// alike, as if the cap went down to a quarter of its least.
+///
+/// Stronger machines first wait for the cap to fall, since above the least cap cheats could take
+/// what honest doors give up. Weak ones would be seconds behind by then.
+pub fn below_least_cap(
+    founding: &EpochFounding,
+    demands: &[Demand],
+    borne: u32,
+    uncertified_work: usize,
+) -> Option<usize> {
+    let (aim, least) = (borne / 5 * 3, *founding.tick_work_range().start());
+    let wanted = braked(aim, uncertified_work);
+    (aim < least || wanted < least && cap(founding, demands) == least as usize)
         .then(|| even_share(founding, wanted.max(least / 4)).max(2 * Action::WORK_MAX))
 }
 
@@ -118,6 +128,19 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn only_a_weak_machines_door_holds_back_before_the_cap_has_fallen() {
+        let founding = TestCommittee::of(4).founding.in_first_epoch();
+        let (usual, least) = (founding.tick_work, *founding.tick_work_range().start());
+        let admitted = |cap, borne, uncertified: u32| {
+            below_least_cap(&founding, &[Demand { work: 0, cap }; 4], borne, uncertified as usize)
+        };
+        assert_eq!(admitted(usual, least, 0), Some(least as usize / 5 * 3 / 4));
+        assert_eq!(admitted(usual, usual, 3 * usual), None);
+        assert_eq!(admitted(least, usual, 3 * usual), Some(least as usize / 16));
+        assert_eq!(admitted(least, usual, 0), None);
     }
 
     #[test]

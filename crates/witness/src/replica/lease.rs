@@ -129,6 +129,8 @@ pub struct Probes {
     lease_until: Instant,
     wary_until: Instant,
     is_round_wanted: bool,
+    /// Probes that no request waits for are at least so far apart.
+    pub link_delay: Duration,
 }
 
 /// A nonce, and the root to sign if followers wait for the answer.
@@ -158,6 +160,7 @@ impl Probes {
             lease_until: Instant::default(),
             wary_until: Instant::default(),
             is_round_wanted: false,
+            link_delay: Duration::ZERO,
         }
     }
 
@@ -175,7 +178,7 @@ impl Probes {
         if !std::mem::take(&mut self.is_round_wanted) && !is_due {
             return None;
         }
-        self.next_at = now.instant + PROBE_INTERVAL;
+        self.next_at = now.instant + PROBE_INTERVAL.max(self.link_delay);
         let nonce = self.ask(now);
         if let Some(root) = self.root {
             self.challenges.insert(nonce, Challenge { root, answers: BTreeMap::new() });

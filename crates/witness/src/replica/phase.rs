@@ -17,6 +17,9 @@ use std::{sync::Arc, time::Duration};
 
 /// A replica keeps up while it reaches, within this time, the newest tick that it knew of.
 const BEHIND_MAX: Duration = Duration::from_secs(2);
+/// The same for serving, on a machine that is much slower than most. Its players are better off
+/// anywhere else, which in a general overload they are not.
+const OUTPACED_BEHIND_MAX: Duration = Duration::from_millis(600);
 /// Once the next tick is this late, the status speaks of a halt.
 const HALT: Duration = Duration::from_millis(2_500);
 /// A voter is stalled once it has signed nothing for this long, while so many ticks were certified.
@@ -137,6 +140,10 @@ pub struct ReadinessCheck {
 }
 
 impl ReadinessCheck {
+    pub fn handle_outpaced(&mut self, is_outpaced: bool) {
+        self.saving.is_outpaced = is_outpaced;
+    }
+
     pub fn poll(
         &mut self,
         executed: Tick,
@@ -165,12 +172,14 @@ struct KeepingUp {
     /// A tick known to be certified, and since when the replica has been trying to reach it.
     goal: Option<(Tick, Instant)>,
     keeps_up: bool,
+    is_outpaced: bool,
 }
 
 impl KeepingUp {
     fn poll(&mut self, reached: Tick, known: Tick, now: Instant) -> bool {
         let (goal, since) = *self.goal.get_or_insert((known, now));
-        let in_time = now - since <= BEHIND_MAX;
+        let in_time =
+            now - since <= if self.is_outpaced { OUTPACED_BEHIND_MAX } else { BEHIND_MAX };
         if reached >= known {
             self.goal = None;
             self.keeps_up = true;
