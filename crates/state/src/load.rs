@@ -58,6 +58,7 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
             page_file_length = length;
         }
     }
+    file.restore_length(page_file_length);
 
     let reader = checkpoint::Reader { disk, prefix: "", error: Default::default() };
     let mut claim = Claim::Unfinished;

@@ -307,6 +307,7 @@ impl Store {
             let mut writer = Writer::new(self.pacer(UNFINISHED, pace));
             let whole =
                 self.write_frames((&mut writer, &mut pacer), saved, entities, rewrite.blocks)?;
+            self.pages.pad()?;
             // Only now, since a page may have been filled while the frames were written.
             self.in_turn(|| self.pages.disk.sync(PAGE_FILE))?;
             let length = writer.commit(number, claim.clone())?;

@@ -452,11 +452,13 @@ fn a_damaged_index_gives_its_certificate_and_stays_unknown_once_it_is_gone() {
     assert!(Certificates::on(&*disk, &founding).unknown.is_some());
 }
 
-/// The second block of `pages` can be neither read nor written in part, as under the kernel's cache.
-struct BadBlock(Arc<MemoryDisk>);
+/// The block of `pages` with this number can be neither read nor written in part, as under the kernel's
+/// cache. As on ext4, a file that ends within it cannot grow.
+struct BadBlock(Arc<MemoryDisk>, u64);
 
 impl BadBlock {
-    fn check(name: &str, is_hit: bool) -> io::Result<()> {
+    fn check(&self, name: &str, start: u64, end: u64) -> io::Result<()> {
+        let is_hit = start < (self.1 + 1) * 4_096 && end > self.1 * 4_096;
         if name == "pages" && is_hit { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
     }
 }
@@ -466,11 +468,12 @@ impl Disk for BadBlock {
         self.0.list()
     }
     fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        Self::check(name, offset < 8_192 && offset + buffer.len() as u64 > 4_096)?;
+        self.check(name, offset, offset + buffer.len() as u64)?;
         self.0.read(name, offset, buffer)
     }
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        Self::check(name, offset < 8_192 && offset + bytes.len() as u64 > 4_096)?;
+        let length = self.list()?.iter().find(|file| file.0 == name).map_or(0, |file| file.1);
+        self.check(name, offset.min(length), offset + bytes.len() as u64)?;
         self.0.write(name, offset, bytes)
     }
     fn sync(&self, name: &str) -> io::Result<()> {
@@ -486,11 +489,41 @@ impl Disk for BadBlock {
 
 #[test]
 fn pages_in_a_bad_sector_are_mended_elsewhere_and_its_free_slots_fail_no_checkpoint() {
+    mend_beside_a_bad_block(|_| 1);
+}
+
+#[test]
+fn so_are_pages_in_the_last_sector_of_the_file() {
+    mend_beside_a_bad_block(|length| (length - 1) / 4_096);
+}
+
+#[test]
+fn a_page_file_that_an_earlier_release_ended_within_a_block_opens_and_is_padded() {
+    let (new, old) = (Arc::new(MemoryDisk::default()), Arc::new(MemoryDisk::default()));
+    let mut town = founded(new.clone(), 120, 2);
+    let end = move_in(&mut town, new.clone()).page_file_bytes();
+    assert_ne!(end % 4_096, 0);
+    for (name, length) in new.list().unwrap() {
+        let mut bytes = vec![0; if name == "pages" { end } else { length } as usize];
+        new.read(&name, 0, &mut bytes).and_then(|()| old.write(&name, 0, &bytes)).unwrap();
+        old.sync(&name).unwrap();
+    }
+    let store = move_in(&mut town, old.clone());
+    town.tick();
+    store.checkpoint(&town.world, &town.certified()).unwrap();
+    assert_eq!(page_file(&old).len() % 4_096, 0);
+    let left = old.after_power_loss(|| false);
+    assert_eq!(checkpoint_on(left, &town.committee.founding), town.certified());
+}
+
+/// `block` is given the length of the page file.
+fn mend_beside_a_bad_block(block: fn(u64) -> u64) {
     let disk = Arc::new(MemoryDisk::default());
     let mut town = founded(disk.clone(), 120, 2);
     let (peer, founding) = (town.world.clone(), town.committee.founding.clone());
     let budget = Budget { patch_bytes: 0, ..Budget::of(&founding) };
-    let failing = Arc::new(BadBlock(disk.clone()));
+    let block = block(page_file(&disk).len() as u64);
+    let failing = Arc::new(BadBlock(disk.clone(), block));
     let (store, opened) = Store::open_within(budget, failing, &founding, &Threads::ONE).unwrap();
     town.world = opened.world().clone();
     drop(opened);
@@ -503,6 +536,6 @@ fn pages_in_a_bad_sector_are_mended_elsewhere_and_its_free_slots_fail_no_checkpo
         town.tick();
         store.checkpoint(&town.world, &town.certified()).unwrap();
     }
-    let left = BadBlock(Arc::new(disk.after_power_loss(|| false)));
+    let left = BadBlock(Arc::new(disk.after_power_loss(|| false)), block);
     assert_eq!(checkpoint_on(left, &founding), town.certified());
 }

@@ -10,7 +10,7 @@ use crate::{
     space::{Space, slot_length},
 };
 use hollowmere_protocol::Hash;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use std::{
     io,
     num::NonZeroU64,
@@ -70,12 +70,19 @@ pub(crate) struct PageFile {
     patch_budget: usize,
     /// The end of `space`, for those who must not wait for its lock.
     end: AtomicU64,
+    /// Nothing has been written beyond this.
+    length: AtomicU64,
 }
 
 impl PageFile {
     pub fn new(disk: Arc<dyn Disk>, patch_budget: usize) -> Arc<Self> {
-        let (space, released, patch_bytes, end) = Default::default();
-        Arc::new(Self { disk, space, released, patch_bytes, patch_budget, end })
+        let (space, released, patch_bytes, end, length) = Default::default();
+        Arc::new(Self { disk, space, released, patch_bytes, patch_budget, end, length })
+    }
+
+    /// Before the first page is placed.
+    pub fn restore_length(&self, length: u64) {
+        self.length.store(length, Relaxed);
     }
 
     /// Marks slots that were found on disk as taken. They must come in order and not overlap.
@@ -170,8 +177,7 @@ impl PageFile {
             (location.expect("a page is short, and the file is under 128 TiB"), page, bytes)
         });
         let mut slots: Vec<_> = slots.collect();
-        self.end.store(space.end(), Relaxed);
-        drop(space);
+        self.extend(space)?;
 
         slots.sort_unstable_by_key(|slot| slot.0);
         let mut buffer = Vec::new();
@@ -194,6 +200,27 @@ impl PageFile {
         Ok(())
     }
 
+    /// For a file that an earlier release wrote.
+    pub fn pad(&self) -> io::Result<()> {
+        self.extend(self.space.lock())
+    }
+
+    /// Makes room for the slots that were just taken. The file always ends with a whole block, since a
+    /// file system must read a partial one to extend the file, and a bad sector there would forbid that.
+    fn extend(&self, space: MutexGuard<Space>) -> io::Result<()> {
+        self.end.store(space.end(), Relaxed);
+        let length = self.length.load(Relaxed);
+        let wanted = length.max(space.end()).next_multiple_of(BLOCK_BYTES as u64);
+        if wanted > length {
+            // Under the lock, or this byte could land on another writer's page.
+            match self.disk.write(PAGE_FILE, wanted - 1, &[0]) {
+                Err(error) if !is_bad_sector(&error) => return Err(error),
+                _ => self.length.store(wanted, Relaxed),
+            }
+        }
+        Ok(())
+    }
+
     /// Writes whole blocks after the last slot, which needs no read, and says where. The slots that the
     /// bytes were meant for stay out of use until the next start.
     fn append_blocks(&self, bytes: &mut Vec<u8>) -> io::Result<u64> {
@@ -201,8 +228,7 @@ impl PageFile {
         let mut space = self.space.lock();
         let (end, start) = (space.end(), space.end().next_multiple_of(BLOCK_BYTES as u64));
         space.take_from_end(start - end + bytes.len() as u64);
-        self.end.store(space.end(), Relaxed);
-        drop(space);
+        self.extend(space)?;
         self.disk.write(PAGE_FILE, start, bytes).map(|()| start)
     }
 
