@@ -14,6 +14,7 @@ mod process;
 mod proxies;
 mod seats;
 mod sentries;
+mod service;
 mod sizes;
 mod stored;
 mod votes;

@@ -113,17 +113,3 @@ async fn a_key_that_came_through_a_pipe_outlasts_a_start_afresh() {
         signs_on(ada).await;
     }
 }
-
-/// As with the service unit, whose user and mark folder are not those of the operator who endorsed.
-#[tokio::test]
-#[should_panic(expected = "a new world waits for vouches")]
-async fn a_new_world_starts_although_its_witnesses_have_other_mark_folders_than_their_endorsements()
-{
-    let (_home, mut operators) = founded().await;
-    let elsewhere = format!("HOLLOWMERE_MARK_FOLDER+=.service\n{}", step("run"));
-    operators.iter_mut().for_each(|operator| operator.start(&elsewhere));
-    let standing = async || {
-        operators[0].admin("/status").await?.1["status"]["standing"].as_str().map(String::from)
-    };
-    assert_ne!(until("a standing", standing).await, "unsure", "a new world waits for vouches");
-}
