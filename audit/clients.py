@@ -324,8 +324,7 @@ class Flooder(Watcher):
         super().__init__(http, f"flooder {number}", node)
         self.chance = random.Random(f"{seed} {self.name}")
         self.key = SigningKey(self.chance.randbytes(32))
-        world = self.world.founding["world"]  # any door takes joins for the first quarter of the slots
-        first = world["citizens"] + (world["citizen_slots"] - world["citizens"]) // 4 - 1000 * (number + 1)
+        first = common_slots_end(self.world) - 1000 * (number + 1)
         self.citizens = range(first, first + citizen_count)
 
     def sign(self, citizen, sequence, verb):
@@ -355,6 +354,32 @@ class Flooder(Watcher):
                     with suppress(*UNREACHABLE):
                         await self.socket.send_bytes(protocol.submit(self.sign(citizen, sequence, game.dear_verb(self.chance))))
             await pause
+
+
+class Knocker:
+    """Has a citizen for each door, and sends each of their actions once. A player's retries would hide a door that loses actions."""
+
+    LIFE_TICKS, PATIENCE_S = 40, 30
+
+    def __init__(self, world, seed):
+        self.world, self.sequences = world, itertools.count(1)
+        self.key = SigningKey(random.Random(f"{seed} knocker").randbytes(32))
+        end = common_slots_end(world)
+        self.citizens = range(end - len(world.nodes), end)
+
+    def sign(self, citizen, sequence, verb):
+        action = Action.sign(self.world.id, citizen, self.key, sequence, self.world.newest + self.LIFE_TICKS, verb)
+        self.world.note("signed", client="knocker", action=action.encode().hex(), forged=False)
+        return action
+
+    async def post(self, http, node, action):
+        return await http.ask(node, "/v1/actions", self.PATIENCE_S, action=action.id().hex(), json=action.json())
+
+
+def common_slots_end(world):
+    """Any door takes joins for the first quarter of the slots."""
+    sizes = world.founding["world"]
+    return sizes["citizens"] + (sizes["citizen_slots"] - sizes["citizens"]) // 4
 
 
 async def explore(http, node, seed):

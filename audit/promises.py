@@ -441,6 +441,17 @@ def gets_through(e):
             yield e.fate(action)[0] != "expired", f"action {action.id().hex()}, signed at {event['at']:.3f}, expired"
 
 
+def first_try(e):
+    """After a fault, each node gets ready for players, and then gets an action applied that is sent once, unless the next fault comes first."""
+    for knock in e.events["knock"]:
+        action = e.actions.get(bytes.fromhex(knock["action"] or ""))
+        fate = e.fate(action)[0] if action else "never sent, since the node was not ready"
+        is_disturbed = (any(knock["began"] < fault["at"] < knock["at"] for fault in e.events["fault"])
+                        or any(flood["began"] < knock["at"] and knock["began"] < flood["at"] for flood in e.events["flood"]))
+        if fate == "applied" or not is_disturbed:
+            yield fate == "applied", f"after {knock['after']}, the one action at node {knock['node']} was {fate}"
+
+
 def never_back(e):
     """A node never gives an older tick as its newest than it had given before it was asked."""
     for node in e.starts:
@@ -678,7 +689,7 @@ def verify_finds_it(e):
 
 UNTIMED = [certified, proved, no_fork, halts, in_order, never_lost, catches_up_first, at_most_once, one_fate, effects_once,
            true_refusals, replays, recovers, greets, never_early, final_is_certified, under_the_cap, recalls, windows_are_true, typed, sees_itself,
-           seeded, one_price, goods_are_conserved, pages_are_complete]
+           seeded, one_price, goods_are_conserved, pages_are_complete, first_try]
 TIMED = [on_time, in_allowance, gets_through, never_back, in_sight, keeps_talking, recalls_in_time, notice_is_kept]
 ALL = UNTIMED + TIMED + [replaced_in_time, twins_are_noticed, queries_are_refused]
 ALL_FLOODED = UNTIMED + TIMED + [works_when_overloaded, fair_door, door_answers, joins_by_site]

@@ -403,6 +403,11 @@ def an_effect_without_a_receipt(evidence):
     evidence.records.append((citizen, 0, record))
 
 
+def a_ready_door_that_loses_an_action(evidence):
+    action = evidence.actions[bytes.fromhex(evidence.events["knock"][-1]["action"])]
+    del evidence.ticks[evidence.fate(action)[1]][1][action.citizen]
+
+
 def an_honest_action_dropped(evidence):
     evidence.ticks = {tick: ([], {}) for tick in range(max(evidence.ticks) + 200)}
 
@@ -485,7 +490,7 @@ DOCTORED_RECORDS = {
 DOCTORED_FACTS = {
     an_action_applied_twice: promises.at_most_once, a_receipt_that_history_lacks: promises.one_fate,
     an_effect_without_a_receipt: promises.effects_once, an_honest_action_dropped: promises.gets_through,
-    an_amendment_without_notice: promises.notice_is_kept,
+    an_amendment_without_notice: promises.notice_is_kept, a_ready_door_that_loses_an_action: promises.first_try,
 }
 FLOODED_RECORDS = {
     an_unused_number_refused_as_used: promises.true_refusals, a_living_action_refused_as_expired: promises.true_refusals,

@@ -10,8 +10,9 @@ import random
 import time
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 
+import game
 import offences
-from clients import UNREACHABLE, Flooder, Http, Onlooker, Watcher, explore, probe
+from clients import UNREACHABLE, Flooder, Http, Knocker, Onlooker, Watcher, explore, probe
 from protocol import AMENDMENT, boundary
 from world import ADMIN_PORT, PEER_PORT, PUBLIC_PORT, UNKNOWN_PEER_PORT, rot, tear
 
@@ -30,6 +31,7 @@ class Stage:
         self.spare = len(self.world.witnesses) - self.world.founding["quorum"]
         self.mended = None  # when the fault ended, if that was before its story did
         self.watching = {}
+        self.knocker, self.knocks = Knocker(self.world, seed), []
 
     def watch(self, node):
         work = (Watcher(self.http, f"watcher {node}", node).follow(), probe(self.http, node, self.players, self.seed),
@@ -83,6 +85,37 @@ class Stage:
         mended, self.mended = self.mended or time.time(), None
         await self.recover()
         self.world.note("story", name=name, began=began, mended=mended, load=os.getloadavg()[0])
+        # In the background, since a story's next fault may be meant for this very moment.
+        doors = [node for node in self.world.nodes if node in self.world.witnesses or node == self.world.follower]
+        self.knocks += [self.tasks.create_task(self.knock(name, time.time(), *it)) for it in zip(doors, self.knocker.citizens)]
+
+    async def is_decided(self, action):
+        for node in list(self.world.nodes):
+            if answer := await self.http.ask(node, "/v1/fate/" + action.encode().hex()):
+                return answer["fate"] != "pending"
+
+    async def let_the_knocker_join(self):
+        async def join(citizen):
+            action = self.knocker.sign(citizen, 0, game.join("knocker"))
+
+            async def is_in():
+                await self.knocker.post(self.http, self.world.witnesses[citizen % len(self.world.witnesses)], action)
+                return await self.is_decided(action)
+            await self.until("the knocker could not join", is_in)
+        await asyncio.gather(*map(join, self.knocker.citizens))
+
+    async def knock(self, after, began, node, citizen):
+        """One action, as soon as the node tells players that it is ready."""
+        async with Http.open(self.world, 210 + node) as http:
+            async def is_ready():
+                return (await http.ask(node, "/v1/status") or {}).get("ready")
+            action = None
+            with suppress(Stuck):  # the checker then finds no action, or no fate
+                await self.until("", is_ready)
+                action = self.knocker.sign(citizen, next(self.knocker.sequences), game.say("knock"))
+                await self.knocker.post(http, node, action)
+                await self.until("", lambda: self.is_decided(action))
+            self.world.note("knock", after=after, node=node, began=began, action=action and action.id().hex())
 
     async def reopen(self, nodes, approvers=None):
         await self.until("the operators saw no draft to approve", lambda: self.world.try_to_reopen(nodes, approvers))

@@ -61,6 +61,7 @@ async def pulse(world):
 async def act_out(stage, stories):
     await stage.ticks(1)
     await stage.recover()
+    await stage.let_the_knocker_join()
     for story in stories:
         print(story.__name__, flush=True)
         began = time.time()
@@ -68,6 +69,7 @@ async def act_out(stage, stories):
             await story(stage, stage.world)
             await stage.mend(story.__name__, began)
             await stage.ticks(1)
+            await asyncio.gather(*stage.knocks)
         except Stuck as stuck:
             stage.world.note("stuck", what=f"in {story.__name__}, {stuck}")
             await start_all_anew(stage, stage.world)
