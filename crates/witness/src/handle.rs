@@ -129,6 +129,7 @@ pub struct Handle {
     pub(crate) status: watch::Receiver<Status>,
     pub(crate) stores: watch::Receiver<Option<Stores>>,
     pub(crate) door: Door,
+    pub(crate) are_sources_shut: watch::Sender<bool>,
     pub(crate) word: watch::Sender<Word>,
     pub(crate) ceremony: Option<Arc<Mutex<Ceremony>>>,
 }
@@ -206,6 +207,18 @@ impl Handle {
 
     pub fn reopening(&self) -> View {
         self.ceremony.as_ref().map(|ceremony| ceremony.lock().view()).unwrap_or_default()
+    }
+
+    /// Whether an action that is admitted now has a way into a tick. If not, a node admits none, and
+    /// does not tell players that it is ready.
+    pub fn takes_actions(&self) -> bool {
+        let is_shut = self.status.borrow().is_shut || *self.are_sources_shut.borrow();
+        !is_shut && self.recent.borrow().newest_if_current().is_some()
+    }
+
+    /// Whoever forwards a follower's actions says here whether its sources take none.
+    pub fn set_sources_shut(&self, are_shut: bool) {
+        self.are_sources_shut.send_replace(are_shut);
     }
 
     /// Puts an action into this witness's lane. That is no promise: only a receipt is.

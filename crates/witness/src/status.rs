@@ -17,6 +17,9 @@ pub struct Status {
     #[serde(default)]
     pub epoch: Option<Epoch>,
     pub phase: PhaseLabel,
+    /// Whether an action would only expire in this witness's lane. Its ticks are served all the same.
+    #[serde(default)]
+    pub is_shut: bool,
     pub leader: Option<WitnessId>,
     pub failed_term: Option<FailedTerm>,
     pub ordered: Tick,

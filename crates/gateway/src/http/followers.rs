@@ -100,6 +100,10 @@ async fn admit_all(
     if actions.len() > FORWARDED_ACTIONS_MAX {
         return Err(Reason::Oversized.into());
     }
+    // An empty batch is a follower's probe.
+    if actions.is_empty() && !gateway.source.takes_actions() {
+        return Ok(encode(&vec![Some(Reason::NotReady)]).into_response());
+    }
     Ok(encode(&gateway.admit_all(actions, visitor).await).into_response())
 }
 

@@ -123,7 +123,7 @@ async fn status(State(gateway): Shared) -> Json<json::Status> {
         world: founding.id(),
         witness: gateway.seat(),
         leader: status.leader,
-        ready: is_current && recent.newest_if_current().is_some(),
+        ready: is_current && recent.current && gateway.source.takes_actions(),
         phase: json!(status.phase).as_str().unwrap_or("stopped").to_owned(),
         newest: newest.map(|tick| tick.0),
         age_ms: newest.map(|tick| age(tick).as_millis() as u64),

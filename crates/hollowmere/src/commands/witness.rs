@@ -75,8 +75,9 @@ fn start_follower(
     let remotes = node.followed()?;
     let config = node.witness_config(Role::Follower { peers: remotes.peers() })?;
     let handle = witness::start(context.child("node"), config);
-    let door = handle.door().clone();
-    let forwarding = follower::forward(remotes.clone(), move || {
+    let (door, served) = (handle.door().clone(), handle.clone());
+    let forwarding = follower::forward(remotes.clone(), move |are_sources_shut| {
+        served.set_sources_shut(are_sources_shut);
         let actions = door.take();
         door.open_for(8192);
         actions

@@ -14,19 +14,24 @@ use crate::{
     http, metric, players, says, start,
 };
 
-/// The status with which a join from `address` is answered.
+/// The status with which an action from `address` is answered.
+async fn post(door: &Person, address: &str, action: &Action) -> u16 {
+    let body = json!({
+        "world": hex::encode(action.world), "citizen": action.citizen, "key": action.key,
+        "sequence": action.sequence, "expiry": action.expiry.0, "verb": hex::encode(&action.verb),
+        "signature": action.signature,
+    });
+    let request = http().post(format!("{}/v1/actions", door.url)).json(&body);
+    request.header("x-forwarded-for", address).send().await.unwrap().status().as_u16()
+}
+
+/// The same for a join, once the door is ready.
 async fn join(door: &Person, founding: &Founding, address: &str, citizen: EntityId) -> u16 {
     let (key, expiry) = (SecretKey::from_seed(&rand::random()), door.newest_tick().await + 90);
     let verb = AccountVerb::Join { name: "tester".into() }.encode().into();
     let join = Action::sign(founding, &key, citizen, 0, Tick(expiry), verb);
-    let body = json!({
-        "world": hex::encode(join.world), "citizen": citizen, "key": join.key, "sequence": 0,
-        "expiry": expiry, "verb": hex::encode(&join.verb), "signature": join.signature,
-    });
     until("a door that is ready", async || {
-        let request = http().post(format!("{}/v1/actions", door.url)).json(&body);
-        let answer = request.header("x-forwarded-for", address).send().await.unwrap();
-        Some(answer.status().as_u16()).filter(|&status| status != 503)
+        Some(post(door, address, &join).await).filter(|&status| status != 503)
     })
     .await
 }
@@ -102,11 +107,7 @@ async fn a_sentry_takes_no_newcomer_for_its_witness() {
     nia.run(step("newcomer")).await;
     nia.run(step("apply")).await;
     nia.start(step("run"));
-    let hash = nia.run(step("group-hash")).await[..64].to_owned();
-    for operator in &mut operators[1..] {
-        operator.set("GROUP_HASH", &hash);
-        operator.run(step("add")).await;
-    }
+    add(&nia, &mut operators[1..]).await;
     says(&sentry, "accepted there are new seats").await;
 
     operators[0].stop(Signal::KILL).await;
@@ -114,4 +115,51 @@ async fn a_sentry_takes_no_newcomer_for_its_witness() {
     let has_gone_on = async || (nia.newest_tick().await > killed_in + 30).then_some(());
     until("the world to go on", has_gone_on).await;
     assert!(sentry.newest_tick().await <= killed_in + 1, "the sentry follows another witness");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_newcomers_sentry_takes_no_action_before_the_seat_begins() {
+    let (home, mut operators) = founded().await;
+    start(&mut operators, step("run")).await;
+    let (founding, key) = (founding_of(&operators[0]), SecretKey::from_seed(&[1; 32]));
+    let citizen = founding.committees.founders().slots().own(0).next().unwrap();
+    let urls = operators.iter().map(|it| it.url.clone()).collect();
+    let mut player = players::player(&founding, &urls, citizen, &key);
+    let verb = AccountVerb::Join { name: "tester".into() }.encode();
+    patiently("a join", players::outcome_of(&mut player, verb)).await;
+
+    let [mut sentry, mut nia] = ["east", "nia"].map(|name| Person::new(home.path(), name));
+    nia.set("WORLD_URL", &operators[1].url);
+    nia.set("SENTRY_URLS", &sentry.url);
+    nia.run(step("newcomer")).await;
+    nia.run(step("apply")).await;
+    sentry.set("NAME", "nia");
+    sentry.run("cp ../nia/founding.json ../nia/nia.card.json .").await;
+    sentry.start(step("sentry"));
+    nia.start(step("private"));
+    add(&nia, &mut operators[1..]).await;
+    says(&sentry, "accepted there are new seats").await;
+    sentry.reaches_phase("following").await;
+
+    // The notice has 200 ticks, after which the sentry is rightly ready.
+    let is_shut = async || {
+        let status = get(&format!("{}/v1/status", sentry.url)).await?.1;
+        let verb = hollowmere_rules::Verb::Say { text: "hello".into() }.encode().into();
+        let tick = status["newest"].as_u64()?;
+        let action =
+            Action::sign(&founding, &key, citizen, (1 << 50) + tick, Tick(tick + 20), verb);
+        let is_refused =
+            status["ready"] == false && post(&sentry, "127.0.0.1", &action).await == 503;
+        (is_refused && get(&format!("{}/v1/ticks/newest", sentry.url)).await?.0 == 200)
+            .then_some(())
+    };
+    until("a sentry that serves ticks and refuses actions", is_shut).await;
+}
+
+async fn add(newcomer: &Person, voters: &mut [Person]) {
+    let hash = newcomer.run(step("group-hash")).await[..64].to_owned();
+    for voter in voters {
+        voter.set("GROUP_HASH", &hash);
+        voter.run(step("add")).await;
+    }
 }

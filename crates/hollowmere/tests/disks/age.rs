@@ -142,7 +142,8 @@ async fn a_day_under_load() {
     world.start(FOLLOWER);
     let players = Players::start_asking(&world.founding, world.urls(0..=FOLLOWER), 0..10, true);
     let remotes = Remotes::new(&*world.urls(WITNESSES)).unwrap();
-    let load = forward(remotes, crowd(world.founding.clone(), 10, per_s));
+    let take = crowd(world.founding.clone(), 10, per_s);
+    let load = forward(remotes, move |_| take());
     let samples = tokio::select! {
         samples = watch_until(&world, 5, ticks) => samples,
         () = load => unreachable!("it runs for ever"),
