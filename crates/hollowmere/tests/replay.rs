@@ -327,3 +327,34 @@ fn a_log_that_cannot_be_looked_into_is_not_an_empty_archive() {
     std::os::unix::fs::symlink("files", case.folder.path().join("log/files")).unwrap();
     case.expect("replay --from whole --from log", false, "cannot read log");
 }
+
+#[test]
+fn a_replay_from_one_seats_archive_ends_with_its_last_whole_tick() {
+    let vectors = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../vectors/fragments");
+    let founding = hollowmere::files::read_founding(&vectors.join("founding.json")).unwrap().into();
+    let (all, one) = (vectors.join("16-seats"), tempfile::tempdir().unwrap());
+    let open = |path: &Path| {
+        hollowmere::replay::Source::open(&founding, &[path.to_str().unwrap()]).unwrap()
+    };
+    let archive = Archive::folder(one.path()).unwrap();
+    let (mut source, mut writer) = (open(&all), archive.write(&founding));
+    for tick in Tick(1).through(Tick(5)) {
+        block_on(writer.push(&source.get(tick).unwrap())).unwrap();
+    }
+    block_on(writer.finish()).unwrap();
+    let end_with_fragments = |prefix: &str| {
+        for chapter in fs::read_dir(all.join("fragments")).unwrap() {
+            for file in fs::read_dir(chapter.unwrap().path()).unwrap().map(Result::unwrap) {
+                let name = file.file_name().into_string().unwrap();
+                let copy = one.path().join(file.path().strip_prefix(&all).unwrap());
+                if name.starts_with(prefix) || !name.ends_with(".fragment") {
+                    fs::create_dir_all(copy.parent().unwrap()).unwrap();
+                    fs::write(copy, fs::read(file.path()).unwrap()).unwrap();
+                }
+            }
+        }
+        open(one.path()).newest_in_reach()
+    };
+    assert!(source.newest() > Tick(5));
+    assert_eq!(["4-12-", "4-"].map(end_with_fragments), [Tick(5), source.newest()]);
+}

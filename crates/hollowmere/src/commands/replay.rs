@@ -53,7 +53,13 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     program.check(&founding)?;
     let mut source = Source::open(&founding, &args.from)?;
     let (newest, from) = (source.newest(), args.from.join(" and "));
-    let to = args.to.unwrap_or(newest);
+    let to = args.to.unwrap_or_else(|| source.newest_in_reach());
+    if args.to.is_none() && to < newest {
+        eprintln!(
+            "The replay ends with tick {to}. The fragments in {from} do not give the later ticks \
+             up to {newest}: for those, name the log folder or more archives too."
+        );
+    }
     ensure!(args.to.is_some() || newest > Tick(0), "there is no tick of this world in {from}");
     ensure!(args.since.is_none_or(|since| since <= to), "--since is after the last tick, {to}");
     ensure!(source.may_have(to), "the newest tick in {from} is {newest}");

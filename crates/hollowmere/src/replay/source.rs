@@ -36,6 +36,8 @@ pub struct Source {
     coded: Vec<Arc<CodedReader>>,
     peers: Option<Peers>,
     newest: Tick,
+    /// The same without the chapters that are only in fragments.
+    newest_whole: Tick,
     /// What gave the last tick, and the tick that it would give next.
     cursor: Option<(Cursor, Tick)>,
 }
@@ -86,6 +88,7 @@ impl Source {
         })?;
         let found =
             runtime.block_on(fragments::in_archives(&Tasks::on_tokio(), founding, &archives));
+        let newest_whole = newest;
         let newest = found.iter().map(|(_, last)| *last).fold(newest, Tick::max);
         let coded = found.into_iter().map(|(it, _)| Arc::new(CodedReader::new(it))).collect();
         Ok(Self {
@@ -95,6 +98,7 @@ impl Source {
             coded,
             peers,
             newest,
+            newest_whole,
             cursor: None,
         })
     }
@@ -102,6 +106,14 @@ impl Source {
     /// As it was when the source was opened.
     pub fn newest(&self) -> Tick {
         self.newest
+    }
+
+    /// Where a replay ends. A seat codes a chapter whose end may still be only in its log, and its archive
+    /// then names ticks that its own fragments cannot give.
+    pub fn newest_in_reach(&mut self) -> Tick {
+        let whole = self.newest_whole;
+        let ends_there = (Tick(1)..self.newest).contains(&whole) && self.get(whole + 1).is_err();
+        if ends_there { whole } else { self.newest }
     }
 
     /// Another witness may have shown a tick a moment before these get it, so that one is worth a wait.
