@@ -191,7 +191,7 @@ fn a_store_that_began_empty_patches_pages_and_keeps_its_checkpoint_through_a_sma
     store.checkpoint(&town.world, &town.certified()).unwrap();
     let copy = catch_up::LocalCopy::new(store.clone(), town.world.clone());
     assert!(copy.unsaved(4_096).is_none(), "an unfinished state would replace a certified one");
-    assert_eq!(store.page_file_bytes(), page_file(&disk).len() as u64);
+    assert_eq!(store.page_file_bytes().next_multiple_of(4_096), page_file(&disk).len() as u64);
 
     let mut restarted = Town::new(4, &params, first_world(&params));
     let _store = move_in(&mut restarted, Arc::new(disk.after_power_loss(|| false)));

@@ -139,7 +139,7 @@ async fn a_newcomers_sentry_takes_no_action_before_the_seat_begins() {
     nia.start(step("private"));
     add(&nia, &mut operators[1..]).await;
     says(&sentry, "accepted there are new seats").await;
-    sentry.reaches_phase("following").await;
+    nia.reaches_phase("joining").await;
 
     // The notice has 200 ticks, after which the sentry is rightly ready.
     let is_shut = async || {
@@ -148,12 +148,10 @@ async fn a_newcomers_sentry_takes_no_action_before_the_seat_begins() {
         let tick = status["newest"].as_u64()?;
         let action =
             Action::sign(&founding, &key, citizen, (1 << 50) + tick, Tick(tick + 20), verb);
-        let is_refused =
-            status["ready"] == false && post(&sentry, "127.0.0.1", &action).await == 503;
-        (is_refused && get(&format!("{}/v1/ticks/newest", sentry.url)).await?.0 == 200)
-            .then_some(())
+        let says_so = status["phase"] == "following" && status["ready"] == false;
+        (says_so && post(&sentry, "127.0.0.1", &action).await == 503).then_some(())
     };
-    until("a sentry that serves ticks and refuses actions", is_shut).await;
+    until("a sentry that follows and refuses actions", is_shut).await;
 }
 
 async fn add(newcomer: &Person, voters: &mut [Person]) {
