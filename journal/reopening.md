@@ -41,6 +41,6 @@ The rules were model-checked for four and seven seats before they were built ([r
 
 - A member that restarts between signing and entering is an outsider. Beside a bare quorum that costs a new round.
 - If a generation attests ticks but certifies none, outsiders cannot fetch those ticks. A next round that needs the outsiders then needs waivers.
-- A reopening during a hand-over's notice leaves the next epoch as it is. If too many of its logs are lost, the next committee needs a ceremony of its own.
+- A reopening [late in a hand-over's notice](bugs/reopening-beside-a-hand-over.md) leaves the next epoch as it is. If too many of its logs are lost, the next committee needs a ceremony of its own.
 - A certificate that an operator has shown is kept only in memory, by every witness that has heard of it.
 - The ceremony has not been timed with 64 real witnesses.

@@ -13,6 +13,9 @@ So a newcomer that had a lease while it followed knows that no earlier process h
 
 **What we did not do.** The finder proposed that it be enough to have run since before the consent was certified. A process cannot tell that from certificates alone: stale sources could replay the notice to a restored newcomer.
 
-**Cost.** None that we know of. A newcomer that reboots in the notice still starts unsure, so two reboots beside a dead seat can still need a vouch.
+**Cost.** None that we know of.
 
-**Test.** `a_reboot_across_the_switch_beside_a_dead_seat_needs_no_operator` in `crates/lab/tests/succession.rs`.
+**What is left.** A newcomer that reboots in the notice still starts unsure, so two reboots beside a dead seat can still need a vouch. It has no lane in the old epoch for a nonce, and once it is seated it gets no lease before its first tick.
+A lease would also help only in the first 72 ticks of the 200. A fix for all of them needs a new question to the old committee, "have you voted on your last tick?", and was not built.
+
+**Test.** `a_reboot_across_the_switch_beside_a_dead_seat_needs_no_operator` in `crates/lab/tests/succession.rs`. `nor_does_one_after_a_reboot_of_the_newcomer` there is expected to fail.

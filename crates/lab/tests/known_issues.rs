@@ -28,9 +28,15 @@ fn judge(workload: &Workload) -> Judged {
 }
 
 #[test]
+fn a_world_that_was_reopened_early_in_a_notice_needs_no_second_reopening() {
+    let Judged { report, failures, .. } = judged("a-reopening-early-in-a-notice");
+    assert!(report.reopenings == 1 && failures.is_empty(), "{failures:?}\n{report}");
+}
+
+#[test]
 #[should_panic(expected = "the world halts again at the switch")]
-fn a_world_that_was_reopened_in_a_notice_needs_no_second_reopening() {
-    let Judged { report, .. } = judged("a-reopening-early-in-a-notice");
+fn a_world_that_was_reopened_late_in_a_notice_needs_no_second_reopening() {
+    let Judged { report, .. } = judged("a-reopening-late-in-a-notice");
     assert!(report.reopenings <= 1, "the world halts again at the switch");
 }
 

@@ -435,3 +435,20 @@ fn a_reboot_across_the_switch_beside_a_dead_seat_needs_no_operator() {
     );
     all_pass(vec![workload(4, 160.0, &faults, "operators = 'absent', ends_in_blackout = false")]);
 }
+
+/// Known issue: see `journal/bugs/reboot-across-a-switch.md`. A fault hits both machines of a seat.
+#[test]
+#[should_panic(expected = "the world waits for a vouch")]
+fn nor_does_one_after_a_reboot_of_the_newcomer() {
+    let faults = format!(
+        "{}, {{ at_s = 20, do = 'kill', who = {{ ids = [3] }} }},
+        {{ at_s = 70, for_s = 2, do = 'power_loss', who = {{ ids = [{LEAVER}] }} }},
+        {{ at_s = {:.1}, for_s = 18, do = 'power_loss', who = {{ ids = [0] }} }}",
+        succession("hand_over"),
+        *FIRST_TICK_S - 12.0
+    );
+    let workload = workload(4, 160.0, &faults, "operators = 'absent', ends_in_blackout = false");
+    let report = play(&workload, None).1.report;
+    assert!(report.ticks >= 190, "{report}");
+    assert!(report.ticks > 230, "the world waits for a vouch\n{report}");
+}

@@ -33,7 +33,7 @@ mod wants;
 mod witness_set;
 
 pub use actor::{Config, Ordering, Progress, Status, Work, start};
-pub use cuts::{Agenda, ClosedCut, Fork, TICKS_AHEAD_MAX, UNSAVED_TICKS_MAX};
+pub use cuts::{Agenda, ClosedCut, Fork, TICKS_AHEAD_MAX, UNSAVED_TICKS_MAX, is_epoch_untouched};
 pub use epochs::{found_log, is_whole_before};
 pub use generations::{begin_generation, delete_generation};
 pub use lanes::{Busy, Door, LaneLoad};

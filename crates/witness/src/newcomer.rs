@@ -3,7 +3,7 @@
 use crate::{Config, Recent, Role, replica::Lease};
 use hollowmere_host::{Runtime, watch};
 use hollowmere_network::Peers;
-use hollowmere_ordering::TICKS_AHEAD_MAX;
+use hollowmere_ordering::is_epoch_untouched;
 use hollowmere_protocol::{
     Action, Card, Epoch, Founding, HANDOVER_ID, Tick,
     keys::{PublicKey, WitnessKey},
@@ -78,9 +78,7 @@ impl Newcomer {
 
 /// For a newcomer that has just learned of its seat, with the last lease that it had as a follower.
 ///
-/// Nobody votes in an epoch until the tick before it is final, and no tick is final further than
-/// [`TICKS_AHEAD_MAX`] beyond a certified one. So a lease from early in the notice shows that no earlier
-/// process has voted with this key.
+/// A lease from early in the notice [shows](is_epoch_untouched) that no earlier process has voted with this key.
 pub(crate) fn trust_its_log(Config { role, founding, mark, .. }: &Config, lease: Lease) {
     let Role::Witness { key, .. } = role else { return };
     let key = key.ed25519().public();
@@ -93,7 +91,7 @@ pub(crate) fn trust_its_log(Config { role, founding, mark, .. }: &Config, lease:
 }
 
 fn is_early(lease: Lease, first_tick: Tick) -> bool {
-    lease != Lease::default() && (lease.tick + TICKS_AHEAD_MAX).next() < first_tick
+    lease != Lease::default() && is_epoch_untouched(lease.tick, first_tick)
 }
 
 /// The verb with which this card accepts, if it is elected.

@@ -366,7 +366,8 @@ fn a_nonce_of_the_epoch_before_mends_this_ones_log_but_no_sure_mark_or_reopening
         story.context.sleep(Duration::from_secs(1)).await;
     };
     two_starts([Mark::default(), mark_of(Sure)], first, async |mut story| {
-        let reopened = Status { has_rejoined: true, is_reopened: true, ..<_>::default() };
+        let reopened =
+            Status { has_rejoined: true, reopened_after: Some(Tick(0)), ..<_>::default() };
         story.rejoin.handle_previous(&reopened);
         for (has_rejoined, standing) in [(false, Lost), (true, Sure)] {
             story.rejoin.handle_previous(&Status {
