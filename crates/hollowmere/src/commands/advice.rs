@@ -2,12 +2,11 @@
 
 use hollowmere_witness::{
     PhaseLabel, Standing,
-    reopening::{Accepted, Step, Veto},
+    reopening::{Accepted, Source, Step, Veto},
 };
 
 use crate::admin::{Report, WitnessRow};
 
-const AGAIN: &str = "all run `hollowmere reopen stop` again, and then `hollowmere reopen draft";
 /// A witness without a state cannot see a halt, but no world that moves is so far behind the clock.
 const HALT_TICKS: u64 = 8;
 
@@ -15,7 +14,20 @@ const HALT_TICKS: u64 = 8;
 pub fn next_step(report: &Report) -> Option<String> {
     let Report { reopening, quorum, .. } = report;
     let draft = reopening.draft.as_ref();
-    let without = |names: &[String]| format!("{AGAIN} --without {}`", argument(names));
+    let own_flag = if reopening.waives { " (you with `--waive`)" } else { "" };
+    let again = format!(
+        "all run `hollowmere reopen stop` again{own_flag}, and then `hollowmere reopen draft"
+    );
+    let without = |names: &[String]| format!("{again} --without {}`", argument(names));
+    let is_held_up = reopening.step != Step::Running
+        || report.status.phase == PhaseLabel::SplitVote
+        || is_halted(report);
+    if let Some(tick) = reopening.contradicted.filter(|_| is_held_up) {
+        return Some(format!(
+            "this witness has attested another result for tick {tick} than it has now: if its build has changed since, \
+             go back to that build; otherwise it attested a false branch, so run `hollowmere reopen stop --waive`"
+        ));
+    }
     Some(match &reopening.step {
         Step::Running if !is_halted(report) => return None,
         Step::Running if !report.witnesses.iter().any(|row| Some(&row.name) == report.own_name.as_ref()) => {
@@ -57,6 +69,11 @@ pub fn next_step(report: &Report) -> Option<String> {
         Step::Vetoed(veto @ Veto::Attested(_)) => format!(
             "{veto}: bring a witness that has that tick, or else run `hollowmere reopen stop --waive`"
         ),
+        Step::Vetoed(Veto::LacksBase(base))
+            if draft?.base_holders.is_empty() && *base > reopening.certified =>
+        {
+            format!("no member has the draft's result for tick {base} any more: {again}`")
+        }
         Step::Vetoed(Veto::LacksBase(base)) if draft?.base_holders.is_empty() => format!(
             "no member has reached tick {base}, which is certified: bring a witness or a follower's log that has it"
         ),
@@ -66,12 +83,13 @@ pub fn next_step(report: &Report) -> Option<String> {
             without(&draft?.base_holders)
         ),
         Step::Vetoed(veto @ Veto::Certified(_)) => format!(
-            "{veto}: wait until a member has reached that tick; if the draft is approved already, {AGAIN}`"
+            "{veto}: wait until a member has reached that tick; if the draft is approved already, {again}`"
         ),
         Step::Vetoed(veto @ Veto::Unread(_)) => format!(
             "{veto}: wait for that, or make it readable; only if it is lost for good, run `hollowmere reopen stop --waive`"
         ),
-        Step::Vetoed(veto @ Veto::Outdated) => format!("{veto}: {AGAIN}`"),
+        Step::Vetoed(Veto::Missing(_)) => missing(&reopening.missing),
+        Step::Vetoed(veto @ Veto::Outdated) => format!("{veto}: {again}`"),
         Step::AwaitingSignatures(names) | Step::Entering(names) if names.is_empty() => {
             "wait, while this witness enters the reopened world".into()
         }
@@ -82,7 +100,7 @@ pub fn next_step(report: &Report) -> Option<String> {
             format!("wait for {} to attest the base; failing that, {}", list(names), without(names))
         }
         Step::Spoiled(names) => format!(
-            "{} spoiled this round, by a restart or another draft: {AGAIN}`; if it happens again, add `--without {}`",
+            "{} spoiled this round, by a restart or another draft: {again}`; if it happens again, add `--without {}`",
             list(names),
             argument(names)
         ),
@@ -138,6 +156,8 @@ fn in_a_halt(report: &Report) -> String {
     } else if at_least(Standing::Sure) > faults_max || at_least(Standing::Vouched) >= *quorum {
         "wait, since enough witnesses may vote; if the halt lasts, run `hollowmere reopen stop`"
             .into()
+    } else if status.is_unread && reopening.missing.contains(&Source::Archive) {
+        missing(&reopening.missing)
     } else if status.is_unread {
         "make this witness's state folder and archive readable, since no vouch counts until then; if that cannot be done and the halt lasts, run `hollowmere reopen stop`"
             .into()
@@ -147,6 +167,14 @@ fn in_a_halt(report: &Report) -> String {
         let unsure = names(&|row| may_vote(row) && row.standing == Some(Standing::Unsure));
         format!("wait for {} to vouch; if too few can, run `hollowmere reopen stop`", list(&unsure))
     }
+}
+
+/// Names them all, since one command gives them all up.
+fn missing(folders: &[Source]) -> String {
+    let names = Vec::from_iter(folders.iter().map(Source::to_string)).join(" and the ");
+    format!(
+        "this witness does not find the {names} that it last used, which may have a later tick: mount the disk; only if that is lost for good, run `hollowmere reopen give-up-folders`"
+    )
 }
 
 /// The flags that accept these risks, each after a space.

@@ -20,6 +20,8 @@ pub struct Facts {
     pub newest: Option<Certified>,
     /// A part of the disks that may hold a later one.
     pub unread: Option<Source>,
+    /// The folders that the witness last used, and in whose places it has found others.
+    pub missing: Vec<Source>,
     /// The newest tick whose certificate outlasts a restart.
     pub kept: Tick,
     /// The newest state that the witness can serve, which may have outlived its history.
@@ -71,6 +73,8 @@ pub enum Veto {
     LacksBase(Tick),
     #[error("this witness has not been able to read its {0}, which may have a later tick")]
     Unread(Source),
+    #[error("this witness does not find the {0} that it last used, which may have a later tick")]
+    Missing(Source),
 }
 
 impl Facts {
@@ -101,6 +105,10 @@ impl Facts {
         if let Some(source) = self.unread {
             return Err(Veto::Unread(source));
         }
+        // A log that is known to be true has every tick that the other folders had.
+        if let Some(&source) = self.missing.first().filter(|_| !self.standing.is_counted()) {
+            return Err(Veto::Missing(source));
+        }
         if self
             .newest
             .as_ref()
@@ -113,9 +121,19 @@ impl Facts {
             return Err(Veto::LacksBase(base));
         }
         // A certificate outweighs an attestation, so only uncertified ticks are compared.
+        self.attested_against(&self.executed).map_or(Ok(()), |tick| Err(Veto::Attested(tick)))
+    }
+
+    /// An attested tick that shows the newest attestations to be of another branch, so that no base will do.
+    pub(super) fn contradicted(&self, certified: Header) -> Option<Tick> {
+        let outweighed = self.attested_against(&[certified]).filter(|&tick| self.owed() > tick);
+        outweighed.or_else(|| self.attested_against(&self.executed))
+    }
+
+    fn attested_against(&self, headers: &[Header]) -> Option<Tick> {
         let is_contradicted = |&&(tick, hash): &&(Tick, Hash)| {
-            self.executed.iter().any(|header| header.tick == tick && header.state_hash() != hash)
+            headers.iter().any(|header| header.tick == tick && header.state_hash() != hash)
         };
-        self.attested.iter().find(is_contradicted).map_or(Ok(()), |it| Err(Veto::Attested(it.0)))
+        self.attested.iter().find(is_contradicted).map(|it| it.0)
     }
 }

@@ -28,6 +28,7 @@ impl Folders {
         let history = History::open(context.child("history"), config.history.clone()).await;
         let disks = Disks::new(config, history.unwrap(), Tick(0));
         disks.read_all(context, true).await.unwrap();
+        write_notes(context, &disks).await;
         disks
     }
 
@@ -37,6 +38,18 @@ impl Folders {
         writer.push(&record).await.unwrap();
         writer.finish().await.unwrap();
     }
+}
+
+async fn write_notes(context: &deterministic::Context, disks: &Disks) {
+    disks.write_notes(&mut context.child("notes")).await.unwrap();
+}
+
+async fn lose_log_folder(context: &deterministic::Context) {
+    commonware_runtime::Storage::remove(context, "tag", None).await.unwrap();
+}
+
+fn missing(disks: &Disks) -> Vec<Source> {
+    disks.known(|known| known.missing().collect())
 }
 
 pub(super) fn town() -> Town {
@@ -51,11 +64,11 @@ pub(super) fn next_record(town: &mut Town) -> TickRecord {
 
 /// Whether the witness knows of this tick, or knows that it may have missed one.
 fn heeds(disks: &Disks, tick: Tick) -> bool {
-    disks.newest_tick() >= tick || disks.known(|known| known.unread().next().is_some())
+    disks.newest_tick() >= tick
+        || disks.known(|known| known.unread().chain(known.missing()).next().is_some())
 }
 
 #[test]
-#[should_panic(expected = "the empty mount point counts as the archive")]
 fn an_archive_that_is_not_mounted_is_unknown() {
     deterministic::Runner::default().start(async |context| {
         let (mut town, own) = (town(), Folders::empty());
@@ -68,12 +81,60 @@ fn an_archive_that_is_not_mounted_is_unknown() {
     });
 }
 
+#[test]
+fn a_folder_stays_missing_through_restarts_until_it_is_back() {
+    deterministic::Runner::default().start(async |context| {
+        let (town, own, empty) = (town(), Folders::empty(), Folders::empty());
+        assert_eq!(missing(&own.start(&context, &town).await), []);
+        let no_state = Folders { state: empty.state.clone(), ..own.clone() };
+        let no_archive = Folders { archive: empty.archive.clone(), ..own.clone() };
+        for (folders, expected) in [
+            (&no_state, &[Source::State][..]),
+            (&no_archive, &[Source::Archive]),
+            (&empty, &[Source::State, Source::Archive]),
+            (&own, &[]),
+        ]
+        .repeat(2)
+        {
+            let disks = folders.start(&context, &town).await;
+            assert_eq!(missing(&disks), expected);
+            assert_eq!(disks.elsewhere().borrow().is_unread, expected.contains(&Source::Archive));
+        }
+        lose_log_folder(&context).await;
+        assert_eq!(missing(&no_archive.start(&context, &town).await), [Source::Archive]);
+    });
+}
+
+#[test]
+fn folders_are_replaced_once_the_world_moves_on_or_the_operator_gives_them_up() {
+    for is_given_up in [false, true] {
+        deterministic::Runner::default().start(async |context| {
+            let (town, old, new) = (town(), Folders::empty(), Folders::empty());
+            old.start(&context, &town).await;
+            let disks = new.start(&context, &town).await;
+            if is_given_up {
+                disks.give_up_missing()
+            } else {
+                disks.settle(&context).await.unwrap()
+            }
+            assert!(missing(&disks).is_empty() && !disks.elsewhere().borrow().is_unread);
+            write_notes(&context, &disks).await;
+            assert_eq!(missing(&new.start(&context, &town).await), []);
+            assert_eq!(
+                missing(&old.start(&context, &town).await),
+                [Source::State, Source::Archive]
+            );
+        });
+    }
+}
+
 /// A lost witness follows one tick into its true archive, and then starts on all its true folders.
 fn is_true_log_old_after_a_start_on(wrong: fn(Folders) -> Folders) -> bool {
     deterministic::Runner::default().start(async |context| {
         let (mut town, own) = (town(), Folders::empty());
         let lost = wrong(own.clone()).start(&context, &town).await;
         lost.note_following(&context, Tick(1)).await.unwrap();
+        write_notes(&context, &lost).await;
         own.archive_next_tick(&mut town).await;
         let back = own.start(&context, &town).await;
         assert_eq!(back.newest_tick(), Tick(1));
@@ -87,20 +148,20 @@ fn a_start_without_the_log_does_not_make_it_old() {
 }
 
 #[test]
-#[should_panic(expected = "the true log counts as old")]
 fn a_start_without_the_log_and_the_state_does_not_make_the_log_old() {
     let wrong = |own: Folders| Folders { archive: own.archive, ..Folders::empty() };
     assert!(!is_true_log_old_after_a_start_on(wrong), "the true log counts as old");
 }
 
-struct UnreadableCheckpoints(Arc<dyn Disk>);
+/// The files whose names begin so cannot be read.
+struct Unreadable(Arc<dyn Disk>, &'static str);
 
-impl Disk for UnreadableCheckpoints {
+impl Disk for Unreadable {
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
         self.0.list()
     }
     fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        if name.starts_with("checkpoint-") {
+        if name.starts_with(self.1) {
             return Err(io::Error::other("a bad sector"));
         }
         self.0.read(name, offset, buffer)
@@ -137,7 +198,7 @@ fn does_backup_end_the_doubt(new_checkpoint_count: usize) -> bool {
         let (mut town, mut own) = (town(), Folders::empty());
         let backup = state_of_next_ticks(&mut town, 2);
         let later = state_of_next_ticks(&mut town, new_checkpoint_count);
-        own.state = Arc::new(UnreadableCheckpoints(later));
+        own.state = Arc::new(Unreadable(later, "checkpoint-"));
         assert!(heeds(&own.start(&context, &town).await, town.header.tick));
         own.state = backup;
         !heeds(&own.start(&context, &town).await, town.header.tick)
@@ -145,8 +206,36 @@ fn does_backup_end_the_doubt(new_checkpoint_count: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the backup passes for the state that was never read")]
 fn a_state_stays_unknown_behind_a_backup_whose_checkpoint_numbers_are_as_high() {
     assert!(!does_backup_end_the_doubt(3));
     assert!(!does_backup_end_the_doubt(2), "the backup passes for the state that was never read");
+}
+
+#[test]
+fn an_earlier_certificate_does_not_replace_a_shown_one_that_cannot_be_read() {
+    deterministic::Runner::default().start(async |context| {
+        let (town, own) = (town(), Folders::empty());
+        let at = |tick| town.committee.certify(Header { tick: Tick(tick), ..town.header });
+        own.start(&context, &town).await.keep_shown(&context, at(9)).await.unwrap();
+        commonware_runtime::Storage::remove(&context, "shown", None).await.unwrap();
+        let failing =
+            Folders { state: Arc::new(Unreadable(own.state.clone(), "shown")), ..own.clone() };
+        failing.start(&context, &town).await.keep_shown(&context, at(5)).await.unwrap();
+        assert!(heeds(&failing.start(&context, &town).await, Tick(9)));
+        assert_eq!(own.start(&context, &town).await.newest_tick(), Tick(9));
+    });
+}
+
+/// Known issue: see `journal/bugs/unmounted-archive-counts-as-read.md`.
+#[test]
+#[should_panic(expected = "no folder is left to tell of the archive")]
+fn a_witness_that_has_lost_its_log_and_its_state_misses_its_archive() {
+    deterministic::Runner::default().start(async |context| {
+        let (mut town, own) = (town(), Folders::empty());
+        own.start(&context, &town).await;
+        own.archive_next_tick(&mut town).await;
+        lose_log_folder(&context).await;
+        let wiped = Folders::empty().start(&context, &town).await;
+        assert!(heeds(&wiped, Tick(1)), "no folder is left to tell of the archive");
+    });
 }
