@@ -10,6 +10,7 @@ from nacl.signing import VerifyKey
 
 EMPTY = bytes(32)
 LIFE_TICKS = 100
+IDS_MAX = 2**24 - 1024
 LAST_ID, FULL_PAGE = 2**24 - 1, 50
 SKIP_TICKS, NEVER_SKIP = 16, 2**64 - 1
 FIRST_VOTER, AMENDMENT = 2**24 - 257, 2**24 - 1  # the entities of docs/amendments.md
@@ -426,8 +427,10 @@ class Action(namedtuple("Action", "world citizen key sequence expiry verb signat
     def fate_in(self, tick, receipts):
         """The table of section 6, for one tick of the action's life."""
         rivals = [r for r in receipts if (r.key, r.sequence) == (self.key, self.sequence)]
-        if rivals:
-            return "applied" if any(r.action == self.id() for r in rivals) else "displaced"
+        if any(r.action == self.id() for r in rivals):
+            return "applied"
+        if rivals and self.citizen < IDS_MAX:
+            return "displaced"
         return "expired" if tick == self.expiry else None
 
 

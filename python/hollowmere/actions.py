@@ -12,6 +12,7 @@ from .borsh import Lie, check
 from .founding import Founding
 from .layouts import AccountOutcome, AccountResult, Action, ActionBody, FateProof, Receipt
 from .proofs import verify_receipts
+from .seats import IDS_MAX
 
 LIFE_TICKS = 100
 VERB_BYTES_MAX = 256
@@ -69,7 +70,8 @@ def fate_in(tick: int, receipts: list[Receipt], action: Action) -> Fate | None:
     for receipt in rivals:
         if receipt.action == body.id:
             return Fate(action, "applied", tick, receipt.outcome)
-    if rivals:
+    # A seat's key numbers each kind of action apart, so under its ids a used number proves nothing.
+    if rivals and body.citizen < IDS_MAX:
         return Fate(action, "displaced", tick)
     return Fate(action, "expired", tick) if tick == body.expiry else None
 

@@ -465,6 +465,14 @@ impl Story {
         let mut hidden = proof(&[2]);
         hidden.ticks[0].1.receipts.clear();
         let [applied, displaced, lost] = &self.actions;
+        let [vote, pledge] = [applied, displaced]
+            .map(|it| Action { body: ActionBody { citizen: IDS_MAX, ..it.body.clone() }, ..*it });
+        let receipts = Receipts::new([(IDS_MAX, Receipt::new(&vote, "done".into()))]);
+        let header = Header { receipts: receipts.root(), ..self.states[1].header };
+        let of_vote = FateProof {
+            certificate: self.committee.certificate(header, 1..4),
+            ticks: vec![(header, receipts.prove(IDS_MAX))],
+        };
         let cases = [
             ("its own receipt", Some("applied"), applied, proof(&[2])),
             ("another's receipt under its number", Some("displaced"), displaced, proof(&[2])),
@@ -473,6 +481,8 @@ impl Story {
             ("the middle of its life is missing", None, lost, proof(&[1, 3])),
             ("the end of its life is missing", None, lost, proof(&[1, 2])),
             ("the receipt is hidden", None, applied, hidden),
+            ("a seat's own receipt", Some("applied"), &vote, of_vote.clone()),
+            ("another's receipt under a seat's number", None, &pledge, of_vote),
         ];
         let case = |(name, fate, action, proof): (&str, Option<&str>, &Action, FateProof)| {
             let found =

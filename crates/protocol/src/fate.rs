@@ -1,8 +1,8 @@
 //! What became of an action. It follows from its citizen's receipts alone, tick by tick.
 
 use crate::{
-    Action, ActionId, Certificate, CertificateError, Founding, Header, Receipt, ReceiptsProof,
-    Tick, merkle::BadProof,
+    Action, ActionId, Certificate, CertificateError, Founding, Header, IDS_MAX, Receipt,
+    ReceiptsProof, Tick, merkle::BadProof,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
@@ -28,13 +28,15 @@ impl Fate {
         }
         let number = (action.sequence, action.key);
         let numbered = receipts.iter().filter(|receipt| (receipt.sequence, receipt.key) == number);
-        // Under a witness's id, a vote and a pledge with one number may both have applied.
         match numbered.min_by_key(|receipt| receipt.action != action.id()) {
             Some(receipt) if receipt.action == action.id() => {
                 Some(Self::Applied { tick, outcome: receipt.outcome.clone() })
             }
-            Some(receipt) => Some(Self::Displaced { tick, by: receipt.action }),
-            None => (tick == action.expiry).then_some(Self::Expired { tick }),
+            // A seat's key numbers each kind of action apart, so under its ids a used number proves nothing.
+            Some(receipt) if action.citizen < IDS_MAX => {
+                Some(Self::Displaced { tick, by: receipt.action })
+            }
+            _ => (tick == action.expiry).then_some(Self::Expired { tick }),
         }
     }
 

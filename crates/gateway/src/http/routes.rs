@@ -15,7 +15,7 @@ use hollowmere_protocol::{
     Action, ActionError, Area, Certified, ENTITY_DEPTH, EntityId, Fate, FateProof, FoundingRecord,
     Hash, PageProof, Receipts, ReceiptsProof, Tick, api::Reason, decode, encode,
 };
-use hollowmere_state::{Describer, amendment::is_reserved};
+use hollowmere_state::Describer;
 use hollowmere_witness::PhaseLabel;
 use serde_json::json;
 use std::{
@@ -228,7 +228,7 @@ async fn fate(
     }
     let citizen = in_tree(action.citizen)?;
     let (describer, mut ticks) = (gateway.describer()?, Vec::new());
-    let (mut is_confirmed, mut displaced) = (false, None);
+    let mut is_confirmed = false;
     for tick in FateProof::first_tick(&action).through(action.expiry) {
         let _held = visitor.hold(borsh::object_length(&ticks).unwrap_or(0) as u64, &[]);
         if !is_confirmed && !gateway.holds(tick)? {
@@ -245,17 +245,8 @@ async fn fate(
         }
         ticks.push((certified.header, receipts));
         let Some(fate) = fate else { continue };
-        let (certificate, ticks) = (certified.certificate().clone(), std::mem::take(&mut ticks));
-        let proof = encode(&FateProof { certificate, ticks });
-        let answer = Json(json::Fate::new(describer, &action, Some(&fate), proof));
-        match fate {
-            Fate::Applied { .. } => return Ok(answer),
-            // A witness's key numbers each kind of action apart, so this one may still apply.
-            Fate::Displaced { .. } if is_reserved(action.citizen) && tick < action.expiry => {
-                displaced.get_or_insert(answer);
-            }
-            Fate::Displaced { .. } | Fate::Expired { .. } => return Ok(displaced.unwrap_or(answer)),
-        }
+        let proof = encode(&FateProof { certificate: certified.certificate().clone(), ticks });
+        return Ok(Json(json::Fate::new(describer, &action, Some(&fate), proof)));
     }
     Ok(Json(json::Fate::new(describer, &action, None, Vec::new())))
 }

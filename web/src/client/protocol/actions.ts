@@ -7,6 +7,7 @@ import type { Certified, Founding } from "./founding.ts";
 import { actionId, stateHash } from "./hashes.ts";
 import { ActionBody, type Action, type FateProof, type Receipt } from "./layouts.ts";
 import { verifyReceipts } from "./proofs.ts";
+import { IDS_MAX } from "./seats.ts";
 
 export const LIFE_TICKS = 100;
 export const VERB_BYTES_MAX = 256;
@@ -40,7 +41,8 @@ export function fateIn(tick: number, receipts: Receipt[], body: ActionBody, id =
   if (tick < body.expiry - LIFE_TICKS || tick > body.expiry) return null;
   const own = receipts.find((receipt) => receipt.action === id);
   if (own) return { type: "applied", outcome: own.outcome };
-  if (receipts.some(({ key, sequence }) => key === body.key && sequence === body.sequence))
+  // A seat's key numbers each kind of action apart, so under its ids a used number proves nothing.
+  if (body.citizen < IDS_MAX && receipts.some(({ key, sequence }) => key === body.key && sequence === body.sequence))
     return { type: "displaced" };
   return tick === body.expiry ? { type: "expired" } : null;
 }
