@@ -13,7 +13,10 @@ use hollowmere_network::Topic;
 use hollowmere_protocol::{Action, api::Reason, decode, encode};
 use parking_lot::Mutex;
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 use tokio::{sync::oneshot, time::timeout};
@@ -37,7 +40,8 @@ pub(crate) type Asks = Arc<Mutex<Fair<oneshot::Sender<()>>>>;
 /// One request in progress, until it is dropped.
 pub(super) struct Ask {
     all: Asks,
-    path: [u64; 3],
+    /// The sender's path, and a number of its own, since one stream can have several requests.
+    path: [u64; 4],
     /// Is closed when the request loses its place.
     place: oneshot::Receiver<()>,
 }
@@ -75,10 +79,11 @@ pub(super) async fn answer(
     let mut ask = Ask::new(&gateway.asks, &visitor.sender);
     if let Some((answer, read_bytes)) = ask.unless_displaced(answer).await {
         let cost = answer.len().max(read_bytes / READ_BYTES_PER_BYTE) as u64;
-        let (answer, payer) = (hold(answer, &visitor), gateway.clone());
+        let (answer, payer, path) =
+            (hold(answer, &visitor), gateway.clone(), visitor.sender.path());
         // The work is done, so the place stays taken until it is paid for, even if the connection goes.
         let paying = tokio::spawn(async move {
-            ask.unless_displaced(payer.follower_bytes.pay_at(ask.path, cost)).await
+            ask.unless_displaced(payer.follower_bytes.pay_at(path, cost)).await
         });
         if let Ok(Some(())) = paying.await {
             return Ok((Extension(Paid), answer).into_response());
@@ -105,7 +110,10 @@ async fn admit_all(
 
 impl Ask {
     pub fn new(all: &Asks, sender: &Sender) -> Self {
-        let (mut asks, path) = (all.lock(), sender.path());
+        static COUNT: AtomicU64 = AtomicU64::new(0);
+        let [network, address, connection] = sender.path();
+        let path = [network, address, connection, COUNT.fetch_add(1, Relaxed)];
+        let mut asks = all.lock();
         let (holder, place) = oneshot::channel();
         if asks.weight(&path[..1]) < ASKS_MAX / 2 {
             asks.push(&path, 1, holder);
@@ -128,5 +136,21 @@ impl Ask {
 impl Drop for Ask {
     fn drop(&mut self) {
         self.all.lock().remove(&self.path);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_that_ends_takes_no_other_of_its_connection_with_it() {
+        let (all, sender) =
+            (Asks::default(), Sender::new(std::net::IpAddr::from([127, 0, 0, 1]).into(), 0));
+        let [first, mut second] = [(); 2].map(|()| Ask::new(&all, &sender));
+        drop(first);
+        assert_eq!(second.unless_displaced(async {}).await, Some(()));
+        drop(second);
+        assert!(all.lock().is_empty());
     }
 }
