@@ -1,13 +1,15 @@
-# Two silent gateways cost a waiter its turn at a healthy one
+# Silent gateways cost a waiter its turn at a healthy one
 
-**Half fixed.**
+**Fixed** in all three clients.
 
-**Who found it.** An independent test of the fixes for the line.
+**Who found it.** Independent tests of the clients and of the fixes for the line.
 
-**How it showed.** A waiter had places at two paused witnesses, or had learned of two silent newcomers. Its turn at a third lapsed. During the notice of a growth by five seats, waiters also stopped looking for room.
+**How it showed.** A waiter had places at two paused witnesses, or had learned of two silent newcomers. Its turn at a third lapsed. During the notice of a growth by five seats, waiters also stopped looking for room. One waiter stayed in a line for 30 s while another gateway had room.
 
-**Cause.** The client returns to the first place that is due, and a silent call takes 3 s. New seats also counted as places, each of which doubles the pause between looks.
+**Cause.** The client returned to the first place that was due, and a silent call took 3 s, while a turn has a grace of 5 s. New seats counted as places, each of which doubles the pause between looks. A look could go to a gateway at which the client stood already.
 
-**Fix.** In all three clients, a new seat puts off neither a turn nor a look: `new_seats_put_off_neither_a_turn_nor_a_look` in `crates/client/src/policy/line.rs`.
+**Fix.** Gateways that answered go first, the most overdue one before the others. The calls that come before such a return share 4 s. The order alone is not enough, since gateways that fall silent together have all answered their last call. A new seat puts off neither a turn nor a look, and a look goes where the client has no place.
 
-**What is left.** Silent gateways at which the waiter has turns still go first. `a_gateway_that_answered_goes_before_one_that_did_not` is expected to fail.
+**Cost.** With six places, a call can be given up after 0.7 s if an earlier one is unanswered too and another turn is due.
+
+**Tests.** `crates/client/src/policy/tests/traces/stories.rs`, with two to six gateways. TypeScript and Python repeat its recorded traces.

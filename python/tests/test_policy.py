@@ -15,7 +15,8 @@ def test_the_policy_repeats_every_recorded_trace() -> None:
         if isinstance(step, dict):
             policy = Policy(Settings(**step["settings"]), step["at"])
             continue
-        now, event, outputs, *state = step
+        # This client reports no health, and so no halt.
+        now, event, outputs, *state, _is_line_halted = step
         assert policy.handle(Input(**event), now) == [Output(**it) for it in outputs], f"line {number}"
         assert [policy.wake_at(now), policy.has_asked_around, policy.best_line] == state, f"line {number}"
     assert len(lines) > 1000

@@ -18,7 +18,7 @@ test("the policy repeats every recorded trace", () => {
     policy.handle(input, now);
     for (let output; (output = policy.pollOutput());) outputs.push(output);
     expect(
-      [now, input, outputs, policy.wakeAt(now), policy.hasAskedAround, policy.bestLine],
+      [now, input, outputs, policy.wakeAt(now), policy.hasAskedAround, policy.bestLine, policy.isLineHalted],
       `line ${index + 1}`,
     ).toEqual(step);
   }

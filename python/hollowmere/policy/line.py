@@ -11,6 +11,8 @@ PLACES_MAX = 6
 RETURN_MS_MIN, RETURN_MS_MAX = 2000, 60_000
 # A return that gets no answer is repeated after this long, and so often.
 RETRY_MS, RETURNS_MAX = 3000, 3
+# A gateway keeps a turn for 5 s beyond the time that it named. The calls that come before a return share this much.
+DELAY_MS_MAX = 4000
 
 
 @dataclass
@@ -26,12 +28,15 @@ class Place:
 class Line:
     def __init__(self) -> None:
         self._places: list[Place] = []
-        self._looks = self._looked_at = 0
+        self._looks = self._looked_at = self._called_at = 0
 
     @property
     def best(self) -> int | None:
         named = [it for it in self._places if it.ahead < NEVER]
         return min(named, key=lambda it: it.ahead).gateway if named else None
+
+    def has(self, gateway: int) -> bool:
+        return any(it.gateway == gateway for it in self._places)
 
     def handle_wait(self, gateway: int, ahead: int, return_ms: int, now: int) -> None:
         return_ms = clamp(return_ms, RETURN_MS_MIN, RETURN_MS_MAX)
@@ -64,11 +69,19 @@ class Line:
         later_at = NEVER if count >= PLACES_MAX else self._looked_at + (LOOK_MS << (count - 1))
         return min(LONG_AGO if self._looks + 1 < FIRST_LOOKS else later_at, *(it.return_at for it in self._places))
 
+    @property
+    def urgent_at(self) -> int:
+        """When a call that is still unanswered must give way, lest a turn lapse at a gateway that answers."""
+        named = [it for it in self._places if it.ahead < NEVER]
+        return_at = min((it.return_at for it in named if not it.returns), default=NEVER)
+        return max(return_at, self._called_at + DELAY_MS_MAX // max(1, len(named)))
+
     def take_turn(self, now: int) -> int | None:
         """The gateway to return to now, or None for a look at one more."""
         self._places = [it for it in self._places if it.returns < RETURNS_MAX or now < it.return_at]
-        # A turn lapses, so a new seat waits for it.
-        for it in sorted(self._places, key=lambda it: it.ahead == NEVER):
+        self._called_at = now
+        # A turn lapses, so new seats and silent gateways wait for it.
+        for it in sorted(self._places, key=lambda it: (it.ahead == NEVER, it.returns, it.return_at)):
             if it.return_at <= now:
                 it.return_at, it.returns = now + RETRY_MS, it.returns + 1
                 return it.gateway

@@ -173,6 +173,8 @@ class Links:
             case "lost" | "wait":
                 self._handle_lost(link, event.has_lied, now)
                 if event.type == "wait" and not self.own:
+                    # Only a gateway that is ready names a place.
+                    self._stalled.clear()
                     self.line.handle_wait(link.gateway, event.ahead, event.return_ms, now)
             case "status" if link.has_stream:
                 self._handle_status(link, event.newest, now)
@@ -423,7 +425,7 @@ class Links:
         held_until = self._held_until(self._rival) if self._rival else LONG_AGO
         unanswered_at = self._own.heard_at + SILENCE_MS if self._own else LONG_AGO
         if (due_at := self.line.due_at) is not None:
-            return max(due_at, held_until, unanswered_at)
+            return min(max(due_at, held_until, unanswered_at), self.line.urgent_at)
         wanted_at = min(self._doubt_at(self.own), self._blame_at()) if self.own else unanswered_at
         return max(wanted_at, held_until, self._redials.ready_at if self._is_redial() else LONG_AGO)
 
@@ -471,9 +473,15 @@ class Links:
         trial_ms = TRIAL_MS_MAX if follows_silence else self._trial_ms()
         self._close_second()
         gateway = None if self.line.due_at is None else self.line.take_turn(now)
-        if gateway is None:
+        self._dial(self._next_without_a_place() if gateway is None else gateway, "rival", trial_ms, now)
+
+    def _next_without_a_place(self) -> int:
+        """The next gateway in whose line the client does not stand, if there is one."""
+        for _ in range(len(self.choice.order)):
             gateway = self.choice.next(self._own.gateway if self._own else None)
-        self._dial(gateway, "rival", trial_ms, now)
+            if not self.line.has(gateway):
+                break
+        return gateway
 
     def _search(self, own: Link, now: int) -> None:
         """Seeks a witness that is nearer, or not crowded. One step for each timely tick, so a slow world is spared."""

@@ -92,7 +92,7 @@ export class Monitor {
     // What was said before our own network went down says nothing of the world now.
     if (policy.isSilent(now)) this.stalled.clear();
     const isDue = quietMs > HALT_MS && (hasWaited || policy.hasAskedAround);
-    if (policy.bestLine !== null) this.finding = "connecting";
+    if (policy.bestLine !== null) this.finding = policy.isLineHalted ? "halted" : "connecting";
     else if (isDue && !newest && now < this.turnedAwayAt + TURNED_AWAY_MS) this.finding = "halted";
     else if (isDue && policy.isSilent(now)) this.finding = "unreachable";
     else if (!newest) this.finding = "connecting";

@@ -24,6 +24,7 @@ impl Client {
             Some(_) if now.instant < self.live_until() => Health::Live,
             Some(_) if self.awaits_first_proof() => Health::Connecting,
             Some(_) if now.instant < self.seen_at + LATE => Health::CatchingUp,
+            _ if self.policy.is_line_halted() => Health::Halted,
             _ if self.place_in_line().is_some() => Health::Connecting,
             Some(_) if is_halted => Health::Halted,
             None if is_turned_away && now.instant >= self.seen_at + LATE => Health::Halted,

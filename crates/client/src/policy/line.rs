@@ -14,6 +14,8 @@ const PLACES_MAX: usize = 6;
 /// A return that gets no answer is repeated after this long, and so often.
 const RETRY_MS: Ms = 3000;
 const RETURNS_MAX: i64 = 3;
+/// A gateway keeps a turn for 5 s beyond the time that it named. The calls that come before a return share this much.
+const DELAY_MS_MAX: Ms = 4000;
 
 struct Place {
     gateway: Gateway,
@@ -30,6 +32,7 @@ pub struct Line {
     places: Vec<Place>,
     looks: i64,
     looked_at: Ms,
+    called_at: Ms,
 }
 
 impl Line {
@@ -40,6 +43,10 @@ impl Line {
 
     pub fn best(&self) -> Option<Gateway> {
         self.named().min_by_key(|place| place.ahead).map(|place| place.gateway)
+    }
+
+    pub fn has(&self, gateway: Gateway) -> bool {
+        self.places.iter().any(|place| place.gateway == gateway)
     }
 
     pub fn handle_wait(&mut self, gateway: Gateway, ahead: i64, return_ms: Ms, now: Ms) {
@@ -93,12 +100,22 @@ impl Line {
         }))
     }
 
+    /// When a call that is still unanswered must give way, lest a turn lapse at a gateway that answers.
+    pub fn urgent_at(&self) -> Ms {
+        let answering = self.named().filter(|place| place.returns == 0);
+        let share_ms = DELAY_MS_MAX / self.named().count().max(1) as Ms;
+        answering.map(|place| place.return_at).fold(NEVER, Ms::min).max(self.called_at + share_ms)
+    }
+
     /// The gateway to return to now, or `None` for a look at one more.
     pub fn take_turn(&mut self, now: Ms) -> Option<Gateway> {
         self.places.retain(|place| place.returns < RETURNS_MAX || now < place.return_at);
-        // A turn lapses, so a new seat waits for it.
+        self.called_at = now;
+        // A turn lapses, so new seats and silent gateways wait for it.
         let due = self.places.iter_mut().filter(|place| place.return_at <= now);
-        let Some(place) = due.min_by_key(|place| place.ahead == NEVER) else {
+        let Some(place) =
+            due.min_by_key(|place| (place.ahead == NEVER, place.returns, place.return_at))
+        else {
             (self.looks, self.looked_at) = (self.looks + 1, now);
             return None;
         };
@@ -124,9 +141,7 @@ mod tests {
         assert_eq!(line.due_at(), Some(0));
     }
 
-    /// Known issue: see `journal/bugs/silent-gateways-cost-a-turn.md`.
     #[test]
-    #[should_panic(expected = "a silent gateway goes first")]
     fn a_gateway_that_answered_goes_before_one_that_did_not() {
         let mut line = Line { looks: FIRST_LOOKS, ..Line::default() };
         (0..2).for_each(|gateway| line.handle_wait(gateway, 0, LATER, 0));

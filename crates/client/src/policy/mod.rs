@@ -249,6 +249,11 @@ impl Policy {
         self.links.line.best()
     }
 
+    /// Whether the client has a place in line, and the gateways have since said that they are not ready.
+    pub fn is_line_halted(&self) -> bool {
+        self.links.is_line_halted()
+    }
+
     pub fn gateway_count(&self) -> usize {
         self.links.choice.count() as usize
     }

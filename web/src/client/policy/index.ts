@@ -75,4 +75,9 @@ export class Policy {
   get bestLine(): number | null {
     return this.#links.line.best;
   }
+
+  /** Whether we have a place in line, and the gateways have since said that they are not ready. */
+  get isLineHalted(): boolean {
+    return this.#links.isLineHalted;
+  }
 }

@@ -143,6 +143,11 @@ export class Links {
     this.#redials.free = clamp(this.choice.count, this.#redials.free, 8);
   }
 
+  /** One gateway that is not ready may only be starting. */
+  get isLineHalted(): boolean {
+    return this.line.best !== null && this.#stalled.size >= clamp(this.choice.count, 1, 2);
+  }
+
   /** The own link, once it has answered. */
   get own(): Link | null {
     return this.#own?.greetingMs === null ? null : this.#own;
@@ -193,8 +198,10 @@ export class Links {
     }
     if (input.type === "wait") {
       this.#handleLost(link, false, now);
-      if (!this.own) this.line.handleWait(link.gateway, input.ahead, input.return_ms, now);
-      return;
+      if (this.own) return;
+      // Only a gateway that is ready names a place.
+      this.#stalled.clear();
+      return this.line.handleWait(link.gateway, input.ahead, input.return_ms, now);
     }
     this.#handleHeard(link, now);
     if (input.type === "status") this.#handleStatus(link, input.newest, now);
@@ -439,7 +446,7 @@ export class Links {
     if (this.choice.count === 0) return NEVER;
     const heldUntil = this.#rival ? this.#heldUntil(this.#rival) : LONG_AGO;
     const [{ dueAt }, unansweredAt] = [this.line, this.#own ? this.#own.heardAt + SILENCE_MS : LONG_AGO];
-    if (dueAt !== null) return Math.max(dueAt, heldUntil, unansweredAt);
+    if (dueAt !== null) return Math.min(Math.max(dueAt, heldUntil, unansweredAt), this.line.urgentAt);
     const wantedAt = this.own ? Math.min(this.#doubtAt(this.own), this.#blameAt()) : unansweredAt;
     return Math.max(wantedAt, heldUntil, this.#isRedial ? this.#redials.readyAt : LONG_AGO);
   }
@@ -498,7 +505,15 @@ export class Links {
     const trialMs = followsSilence ? TRIAL_MS_MAX : this.#trialMs();
     this.#closeSecond();
     const place = this.line.dueAt === null ? null : this.line.takeTurn(now);
-    this.#dial(place ?? this.choice.next(this.#own?.gateway), "rival", trialMs, now);
+    this.#dial(place ?? this.#nextWithoutAPlace(), "rival", trialMs, now);
+  }
+
+  /** The next gateway in whose line we do not stand, if there is one. */
+  #nextWithoutAPlace(): number {
+    for (let left = this.choice.count; ; left--) {
+      const gateway = this.choice.next(this.#own?.gateway);
+      if (left <= 1 || !this.line.has(gateway)) return gateway;
+    }
   }
 
   /** Seeks a witness that is nearer, or not crowded. One step for each timely tick, so a slow world is spared. */

@@ -49,7 +49,10 @@ impl Links {
         let held_until = self.rival().map_or(LONG_AGO, |rival| self.held_until(rival));
         let wanted_at = match (self.own(), self.line.due_at()) {
             _ if self.choice.count() == 0 => NEVER,
-            (_, Some(due_at)) => return due_at.max(held_until).max(self.unanswered_at()),
+            (_, Some(due_at)) => {
+                let free_at = held_until.max(self.unanswered_at());
+                return due_at.max(free_at).min(self.line.urgent_at());
+            }
             (None, _) => self.unanswered_at(),
             (Some(own), _) => self.doubt_at(own).min(self.blame_at()),
         };
@@ -126,9 +129,17 @@ impl Links {
         let trial_ms = if follows_silence { TRIAL_MS_MAX } else { self.trial_ms() };
         self.close_second();
         let place = self.line.due_at().and_then(|_| self.line.take_turn(now));
-        let own = self.own.as_ref().map(|own| own.gateway);
-        let gateway = place.unwrap_or_else(|| self.choice.next(own));
+        let gateway = place.unwrap_or_else(|| self.next_without_a_place());
         self.dial(gateway, Role::Rival, trial_ms, now);
+    }
+
+    /// The next gateway in whose line the client does not stand, if there is one.
+    fn next_without_a_place(&mut self) -> Gateway {
+        let own = self.own.as_ref().map(|own| own.gateway);
+        (1..self.choice.count())
+            .map(|_| self.choice.next(own))
+            .find(|&gateway| !self.line.has(gateway))
+            .unwrap_or_else(|| self.choice.next(own))
     }
 
     /// Seeks a witness that is nearer, or not crowded. One step for each timely tick, so a slow world is spared.

@@ -453,8 +453,15 @@ impl Links {
         let Some(gateway) = self.get(id).map(|link| link.gateway) else { return };
         self.handle_lost(id, false, now);
         if self.own().is_none() {
+            // Only a gateway that is ready names a place.
+            self.stalled.clear();
             self.line.handle_wait(gateway, ahead, return_ms, now);
         }
+    }
+
+    /// One gateway that is not ready may only be starting.
+    pub fn is_line_halted(&self) -> bool {
+        self.line.best().is_some() && self.stalled.len() as i64 >= self.choice.count().clamp(1, 2)
     }
 
     pub fn handle_not_ready(&mut self, id: LinkId, now: Ms) {

@@ -1,15 +1,20 @@
-//! Records `vectors/policy.jsonl`: the policy among pretend witnesses whose moods change at random.
+//! Records `vectors/policy.jsonl`: the policy among pretend witnesses whose moods change at random, or by a story.
 //! `UPDATE_VECTORS=1` rewrites the file. `docs/client-policy.md` has its format.
+
+mod stories;
 
 use super::TICK_MS;
 use crate::{
     Gateway, LinkId,
     policy::{ActionNumber, Input, Ms, Output, Policy, Settings},
 };
-use hollowmere_protocol::api::Reason;
+use hollowmere_protocol::api::{Reason, Wait};
 use serde_json::json;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+const START: Ms = 60_000;
+/// No full gateway names a later return.
+const RETURN_MS_MAX: Ms = 9000;
 const STEP_MS: Ms = 25;
 const TRACE_MS: Ms = 70_000;
 const TRACES: u32 = 26;
@@ -29,6 +34,8 @@ enum Mood {
     Full,
     Crowded,
     Reminiscing,
+    /// Only in stories.
+    NotReady,
 }
 
 const MOODS: [Mood; 13] = {
@@ -73,10 +80,50 @@ struct World {
     seen: i64,
     /// For each action, the tick that settles it, and whether by expiry.
     fates: BTreeMap<ActionNumber, (i64, bool)>,
+    /// When the client's turn at each gateway lapses, and where one has.
+    turns: BTreeMap<Gateway, Ms>,
+    lapsed: BTreeSet<Gateway>,
     lines: Vec<String>,
 }
 
 impl World {
+    fn new(seed: u32, moods: Vec<Mood>) -> Self {
+        let settings = Settings {
+            tick_ms: TICK_MS,
+            gateways: (0..moods.len()).collect(),
+            finds_nearest: !seed.is_multiple_of(3),
+            luck: i64::from(seed) * 377 % 1000,
+            after: if seed % 5 == 4 { 80 } else { -1 },
+        };
+        Self {
+            seed,
+            draws: 0,
+            now: START,
+            lines: vec![json!({ "at": START, "settings": settings }).to_string()],
+            seen: settings.after,
+            policy: Policy::new(settings, START),
+            wake_at: START,
+            moods,
+            wires: BTreeMap::new(),
+            fates: BTreeMap::new(),
+            turns: BTreeMap::new(),
+            lapsed: BTreeSet::new(),
+        }
+    }
+
+    /// What the witnesses and the timer do at this moment.
+    fn step(&mut self) {
+        let lapsed = self.turns.extract_if(.., |_, until| *until < self.now);
+        self.lapsed.extend(lapsed.map(|(gateway, _)| gateway));
+        for link in Vec::from_iter(self.wires.keys().copied()) {
+            self.serve(link);
+        }
+        if self.now >= self.wake_at {
+            let age_ms = if self.draw(10) == 0 { 9000 } else { 0 };
+            self.tell(Input::Timeout { age_ms });
+        }
+    }
+
     fn draw(&mut self, below: usize) -> usize {
         self.draws += 1;
         hollowmere_rules::hash(self.seed, self.draws, 0) as usize % below
@@ -88,7 +135,9 @@ impl World {
         self.wake_at = self.policy.wake_at(self.now);
         assert!(self.wake_at > self.now || !matches!(input, Input::Timeout { .. }), "a busy loop");
         let (asked, line) = (self.policy.has_asked_around(), self.policy.best_line());
-        self.lines.push(json!([self.now, input, outputs, self.wake_at, asked, line]).to_string());
+        let halted = self.policy.is_line_halted();
+        let step = json!([self.now, input, outputs, self.wake_at, asked, line, halted]);
+        self.lines.push(step.to_string());
         for output in outputs {
             let link = match output {
                 Output::Dial { link, gateway } => {
@@ -133,7 +182,15 @@ impl World {
             (Some(Output::Dial { .. }), _) => Input::Opened { link },
             (Some(Output::Ping { .. }), _) => Input::Pong { link },
             (Some(Output::Hello { .. }), Mood::Full) => {
-                Input::Wait { link, ahead: luck as i64, return_ms: 9 * luck as Ms }
+                let return_ms = RETURN_MS_MAX * luck as Ms / 1000;
+                let lasts_ms = return_ms.max(Wait::RETURN_MS_MIN.into()) + Ms::from(Wait::GRACE_MS);
+                self.turns.insert(wire.gateway, now + lasts_ms);
+                Input::Wait { link, ahead: luck as i64, return_ms }
+            }
+            (Some(Output::Hello { .. }), Mood::NotReady) => {
+                let renewed = now + RETURN_MS_MAX + Ms::from(Wait::GRACE_MS);
+                self.turns.entry(wire.gateway).and_modify(|until| *until = renewed);
+                Input::NotReady { link }
             }
             (Some(hello @ Output::Hello { .. }), Mood::Crowded) if wire.spoke_at == 0 => {
                 wire.spoke_at = now;
@@ -212,37 +269,13 @@ impl World {
 }
 
 fn trace(seed: u32) -> Vec<String> {
-    let (count, start) = ([4, 7, 13, 4, 2, 64, 1][seed as usize % 7], 60_000);
-    let settings = Settings {
-        tick_ms: TICK_MS,
-        gateways: (0..count).collect(),
-        finds_nearest: !seed.is_multiple_of(3),
-        luck: i64::from(seed) * 377 % 1000,
-        after: if seed % 5 == 4 { 80 } else { -1 },
-    };
-    let mut world = World {
-        seed,
-        draws: 0,
-        now: start,
-        lines: vec![json!({ "at": start, "settings": settings }).to_string()],
-        seen: settings.after,
-        policy: Policy::new(settings, start),
-        wake_at: start,
-        moods: vec![Mood::Honest; count],
-        wires: BTreeMap::new(),
-        fates: BTreeMap::new(),
-    };
+    let count = [4, 7, 13, 4, 2, 64, 1][seed as usize % 7];
+    let mut world = World::new(seed, vec![Mood::Honest; count]);
     // Every other trace begins with its mood everywhere, and for long.
     let is_lasting = seed.is_multiple_of(2);
     world.moods[..if is_lasting { count } else { 1 }].fill(MOODS[seed as usize % MOODS.len()]);
-    while world.now < start + TRACE_MS {
-        for link in Vec::from_iter(world.wires.keys().copied()) {
-            world.serve(link);
-        }
-        if world.now >= world.wake_at {
-            let age_ms = if world.draw(10) == 0 { 9000 } else { 0 };
-            world.tell(Input::Timeout { age_ms });
-        }
+    while world.now < START + TRACE_MS {
+        world.step();
         if world.seen >= 0 && world.draw(if seed % 4 == 3 { 15 } else { 80 }) == 0 {
             let (action, is_urgent) = (world.draws.into(), world.draw(15) == 0);
             let expiry = world.now / TICK_MS + if is_urgent { 96 } else { 20 };
@@ -250,7 +283,7 @@ fn trace(seed: u32) -> Vec<String> {
             let life_ms = expiry * TICK_MS - world.now;
             world.tell(Input::Act { action, is_urgent, life_ms, first_tick: expiry - 100 });
         }
-        if world.draw(180) == 0 && (!is_lasting || world.now > start + 40_000) {
+        if world.draw(180) == 0 && (!is_lasting || world.now > START + 40_000) {
             world.change_moods();
         }
         world.now += STEP_MS;
@@ -261,7 +294,8 @@ fn trace(seed: u32) -> Vec<String> {
 #[test]
 fn the_recorded_traces_are_this_policys() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/policy.jsonl");
-    let traces = Vec::from_iter((0..TRACES).flat_map(trace)).join("\n") + "\n";
+    let traces =
+        Vec::from_iter((0..TRACES).flat_map(trace).chain(stories::recorded())).join("\n") + "\n";
     for why in ["lost", "silent", "stale", "far", "crowded", "swallowing"] {
         assert!(
             traces.contains(&format!(r#""why":"{why}""#)),

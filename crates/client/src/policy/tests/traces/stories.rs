@@ -1,0 +1,75 @@
+//! Stories of a full world, which the random traces are too short for. Each asserts its promise, and is recorded.
+
+use super::{Input, Mood::*, Ms, STEP_MS, World};
+
+impl World {
+    fn pass(&mut self, duration_ms: Ms) {
+        for _ in 0..duration_ms / STEP_MS {
+            self.step();
+            self.now += STEP_MS;
+        }
+    }
+
+    /// A waiter who has a turn at each of so many gateways.
+    fn waiting_at(count: usize, seed: u32) -> Self {
+        let mut world = Self::new(seed, vec![Full; count]);
+        world.pass((10_000 << count) - 10_000);
+        assert_eq!(world.turns.len(), count, "a look went where the client had a place");
+        // The first looks give up all places but the best.
+        world.lapsed.clear();
+        world
+    }
+}
+
+pub fn recorded() -> impl Iterator<Item = String> {
+    [silence(3, 1), silence(4, 2), halt(1), growth(1)].into_iter().flat_map(|world| world.lines)
+}
+
+fn silence(count: usize, seed: u32) -> World {
+    let mut world = World::waiting_at(count, seed);
+    world.moods[1..].fill(Paused);
+    world.pass(40_000);
+    assert!(!world.lapsed.contains(&0), "the turn lapsed, with {count} gateways and seed {seed}");
+    world
+}
+
+fn halt(seed: u32) -> World {
+    let mut world = World::waiting_at(2, seed);
+    for (moods, is_halted) in [([NotReady, Full], false), ([NotReady; 2], true), ([Full; 2], false)]
+    {
+        world.moods = moods.into();
+        world.pass(20_000);
+        assert_eq!(world.policy.is_line_halted(), is_halted);
+        assert!(world.lapsed.is_empty() && world.policy.best_line().is_some());
+    }
+    world
+}
+
+fn growth(seed: u32) -> World {
+    let mut world = World::waiting_at(1, seed);
+    world.moods.extend([Paused, Paused, NotReady]);
+    (1..4).for_each(|gateway| world.tell(Input::Add { gateway }));
+    world.pass(30_000);
+    assert!(world.lapsed.is_empty());
+    world.moods[3] = Honest;
+    world.pass(30_000);
+    assert_eq!(world.policy.own().map(|(_, gateway)| gateway), Some(3));
+    world
+}
+
+#[test]
+fn silent_gateways_cost_no_turn_at_one_that_answers() {
+    for count in 2..=6 {
+        (0..40).for_each(|seed| drop(silence(count, seed)));
+    }
+}
+
+#[test]
+fn a_waiter_learns_of_a_halt_and_keeps_its_turns() {
+    (0..40).for_each(|seed| drop(halt(seed)));
+}
+
+#[test]
+fn a_waiter_keeps_its_turn_beside_silent_newcomers_and_enters_at_one_that_opens() {
+    (0..40).for_each(|seed| drop(growth(seed)));
+}
