@@ -1,11 +1,12 @@
-# Under Node, names whose lookups hang hold up the sound ones
+# Under Node, names whose lookups hang held up the sound ones
 
-**Partly fixed.** A world opens behind one dead name. That name can still delay later connections, and two dead names still fail `World.open`.
+**Fixed.**
 
 - **Found by** an independent test of the clients.
 - **How it showed.** Of four named addresses, the first's lookups timed out after 20 s. `World.open` threw "No witness gave the founding record", with timeouts for the healthy witnesses.
-- **Cause.** Node looks up two names at a time, and an aborted request does not end its lookup. `discover` made two requests at once.
-- **Fix.** Under Node it asks in turn. The same bot then joins, though only after 40 s.
-- **Open.** Any two lookups that hang hold up all others. Node's `fetch` takes no `lookup` function through which requests could share one. A larger `UV_THREADPOOL_SIZE` allows more lookups at a time.
-- **Cost.** One more round trip in `World.open` under Node.
-- **Test.** `web/test/dead-names.test.ts`, in which "a world opens behind two dead names" is expected to fail.
+- **Cause.** Node runs two of the system's lookups at a time, and an aborted request does not end its own. Every request to a dead name began another.
+- **Fix.** A name has one lookup at a time, which all requests and streams share. One that has stood behind two others for 500 ms is also asked of the name server, which needs none of Node's threads.
+  Node's `fetch` takes no lookup function, so requests now go through `node:http`, as the stream does.
+- **Not chosen.** Making `World.open` ask in turn was the first fix: the bot joined after 40 s, and two dead names still stopped it. A child process for each lookup would be exact, but a library should start none.
+- **Cost.** A program's own `fetch` or dispatcher no longer sees the library's requests. A name that only the hosts file has still waits behind two dead ones.
+- **Test.** `web/test/dead-names.test.ts`.

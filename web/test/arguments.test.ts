@@ -2,6 +2,7 @@
 
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { Explorer, World } from "../src/client/index.ts";
+import * as node from "../src/client/node.ts";
 import { startDevWorld, type DevWorld } from "./dev-world.ts";
 
 let dev: DevWorld;
@@ -71,8 +72,8 @@ test("many lookups of fates take turns", async () => {
   const me = await world.join("Ada");
   const { signed, type } = await me.act({ type: "say", text: "word" }).finally(() => me.close());
   let [running, most] = [0, 0];
-  const real = fetch;
-  const spy = vi.spyOn(globalThis, "fetch").mockImplementation((url, options) => {
+  const real = node.fetchInNode;
+  const spy = vi.spyOn(node, "fetchInNode").mockImplementation((url, options) => {
     if (!`${url}`.includes("/fate/")) return real(url, options);
     most = Math.max(most, ++running);
     return real(url, options).finally(() => running--);

@@ -10,6 +10,12 @@ import { Handover } from "../src/client/protocol/layouts.ts";
 import { PresentProof, verifyPresent } from "../src/client/protocol/present.ts";
 import { FOUNDING, handover, KEY, presentProof, ScriptedWorld } from "./scripted.ts";
 
+// So that a stand-in for `fetch` sees every request.
+vi.mock("../src/client/node.ts", async (real) => ({
+  ...(await real()),
+  fetchInNode: (url: string, question: RequestInit) => fetch(url, question),
+}));
+
 const START = 1_000;
 const HELLO = { type: "say", text: "hello" } as const;
 
@@ -605,7 +611,10 @@ test("a waiter keeps coming back to a gateway that is not ready", async () => {
   await pass(5);
   for (const witness of script.witnesses) witness.is = "unsure";
   await pass(60, { isHalted: true });
-  expect(client.placeInLine?.ahead).toBe(7);
+  expect([client.placeInLine?.ahead, client.health]).toEqual([7, "halted"]);
+  for (const witness of script.witnesses) witness.is = "full";
+  await pass(10);
+  expect(client.health).toBe("connecting");
 });
 
 test("an outage of our own network is not taken for a halted world", async () => {

@@ -5,32 +5,47 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo, LookupFunction } from "node:net";
 import { expect, onTestFinished, test, vi } from "vitest";
+import { WebSocketServer } from "ws";
 import { World } from "../src/client/index.ts";
+import { connectWebSocket } from "../src/client/socket.ts";
 import { FOUNDING } from "./scripted.ts";
 
-/** Opens a world whose one sound address comes after names whose lookups never end. */
-async function openBehind(...deadNames: string[]): Promise<World> {
+/** A gateway at `sound.test`. Every other name's lookup lasts until the test ends. Returns a name's URL. */
+async function serve({ isInDns }: { isInDns: boolean }): Promise<(name: string) => string> {
   const server = createServer(({ url }, response) =>
     response.end(JSON.stringify(url!.endsWith("founding") ? FOUNDING.record : { gateways: [] })),
   );
+  new WebSocketServer({ server }).on("connection", (player) => player.close());
   await once(server.listen(0, "127.0.0.1"), "listening");
-  onTestFinished(() => (vi.restoreAllMocks(), server.close().closeAllConnections()));
+  const hanging: (() => void)[] = [];
+  onTestFinished(() => {
+    for (const end of hanging) end();
+    server.close().closeAllConnections();
+    vi.restoreAllMocks();
+  });
   const real = dns.lookup;
-  let freeThreads = 2;
   const lookup: LookupFunction = (name, options, answer) => {
-    if (deadNames.includes(name)) freeThreads--;
-    else if (freeThreads > 0) real("127.0.0.1", options, answer);
+    if (name === "sound.test" && hanging.length < 2) real("127.0.0.1", options, answer);
+    else hanging.push(() => answer(new Error("timed out"), ""));
   };
   vi.spyOn(dns, "lookup").mockImplementation(lookup as never);
-  const urls = [...deadNames, "sound.test"].map((name) => `http://${name}:${(server.address() as AddressInfo).port}`);
-  return World.open(urls, FOUNDING.id, { keepsChain: false });
+  const resolve4 = async (name: string) => (name === "sound.test" && isInDns ? ["127.0.0.1"] : new Promise(() => {}));
+  vi.spyOn(dns.promises, "resolve4").mockImplementation(resolve4 as never);
+  vi.spyOn(dns.promises, "resolve6").mockRejectedValue(new Error("no data"));
+  return (name) => `http://${name}.test:${(server.address() as AddressInfo).port}`;
 }
 
-test("a world opens behind one dead name", async () => {
-  expect((await openBehind("dead.test")).founding.id).toBe(FOUNDING.id);
-});
+const opens = (url: string) =>
+  new Promise<boolean>((resolve) =>
+    connectWebSocket(url, { opened: () => resolve(true), frame() {}, closed: () => resolve(false) }),
+  );
 
-// journal/bugs/dead-names-under-node.md
-test.fails("a world opens behind two dead names", async () => {
-  await openBehind("dead.test", "gone.test");
+test.each([
+  { what: "a name of the hosts file, behind many calls to a dead name", dead: ["dead", "dead"], isInDns: false },
+  { what: "a name of the DNS, behind several dead names", dead: ["dead", "gone", "lost"], isInDns: true },
+])("a world and its stream open at $what", async ({ dead, isInDns }) => {
+  const urlOf = await serve({ isInDns });
+  for (const name of dead) void opens(urlOf(name));
+  const world = await World.open(["dead", "sound"].map(urlOf), FOUNDING.id, { keepsChain: false });
+  expect([world.founding.id, await opens(urlOf("sound"))]).toEqual([FOUNDING.id, true]);
 });

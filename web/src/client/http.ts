@@ -1,5 +1,7 @@
 // HTTP to a gateway. No redirect is followed, since a witness could aim one at the player's own network.
 
+import { fetchInNode } from "./node.ts";
+
 const TIMEOUT_MS = 5_000;
 /** Of an answer once it is decompressed. Only a scene, with every sight in words, can be longer than a reply. */
 const [ANSWER_BYTES_MAX, SCENE_BYTES_MAX] = [4 << 20, 16 << 20];
@@ -13,9 +15,9 @@ export class Behind extends Error {}
 
 /** A POST if there is a body, and otherwise a GET. */
 export async function request(url: string, body?: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
-  const [method, signal] = [body ? "POST" : "GET", AbortSignal.timeout(TIMEOUT_MS)];
-  const response = await fetch(url, { method, body, signal, headers: HEADERS, redirect: "manual" });
-  if (!response.ok) {
+  const question = { method: body ? "POST" : "GET", body, signal: AbortSignal.timeout(TIMEOUT_MS), headers: HEADERS };
+  const response = await (IS_NODE ? fetchInNode(url, question) : fetch(url, { ...question, redirect: "manual" }));
+  if (response.status !== 200) {
     const target = response.headers.get("location");
     const trouble = `${url} answered ${response.status}${target ? `, and redirects to ${JSON.stringify(target)}` : ""}`;
     throw new (response.status === 503 ? Behind : Error)(trouble);

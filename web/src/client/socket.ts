@@ -1,5 +1,6 @@
 import NodeSocket from "ws";
 import { HEADERS, IS_NODE } from "./http.ts";
+import { wayTo } from "./node.ts";
 
 const REPLY_BYTES_MAX = 4 << 20;
 
@@ -18,18 +19,15 @@ export interface SocketHandlers {
 /** Opens a gateway's stream. Tests put their own in its place. */
 export type Connect = (url: string, handlers: SocketHandlers) => Socket;
 
-/** Node's own WebSocket cannot bound a frame. Its global agent has the proxy of `fetch`, under `NODE_USE_ENV_PROXY=1`. */
-function openInNode(address: string): WebSocket {
-  const [http, https] = [process.getBuiltinModule("node:http"), process.getBuiltinModule("node:https")];
-  const agent = (address.startsWith("wss") ? https : http).globalAgent;
-  return new NodeSocket(address, { agent, headers: HEADERS, maxPayload: REPLY_BYTES_MAX }) as unknown as WebSocket;
-}
+/** Node's own WebSocket cannot bound a frame. */
+const openInNode = (url: string, address: string) =>
+  new NodeSocket(address, { ...wayTo(url), headers: HEADERS, maxPayload: REPLY_BYTES_MAX }) as unknown as WebSocket;
 
 export const connectWebSocket: Connect = (url, handlers) => {
   const address = `${url.replace(/^http/, "ws")}/v1/stream`;
   let socket: WebSocket;
   try {
-    socket = IS_NODE ? openInNode(address) : new WebSocket(address);
+    socket = IS_NODE ? openInNode(url, address) : new WebSocket(address);
   } catch {
     // A malformed address, or plain http from a secure page.
     const timer = setTimeout(handlers.closed);
