@@ -6,6 +6,7 @@ from dataclasses import replace
 from typing import Any
 
 import pytest
+from aiohttp import web
 from conftest import Dev
 from test_cheats import relay, witness_with
 from test_witnesses import story
@@ -55,6 +56,32 @@ async def test_no_stream_is_opened_for_an_id_that_is_taken(dev: Dev, monkeypatch
         monkeypatch.setattr(secrets, "choice", lambda of: draws.pop() if draws and type(of[0]) is int else choose(of))
         await world.join("Bram")
         assert not draws and followed and layouts.FollowCitizen(taken) not in followed
+
+
+@story
+async def test_a_newcomer_whose_join_expires_keeps_the_place_for_which_it_has_waited(dev: Dev) -> None:
+    real, is_full, senders = dev.url.rstrip("/"), True, dict[int, object]()
+
+    async def lose_the_first_join(frame: bytes) -> bool:
+        if not frame.startswith(layouts.Submit.tag):
+            return True
+        expiry = layouts.Submit.decode(frame).action.body.expiry
+        senders.setdefault(expiry, world._clients[-1])
+        return expiry != min(senders)
+
+    async def stream(request: web.Request) -> web.StreamResponse:
+        nonlocal is_full
+        if not (is_full := is_full and not world.place_in_line):
+            return await relay(real, lose_the_first_join, lambda _: False)(request)
+        player = web.WebSocketResponse()
+        await player.prepare(request)
+        async for _ in player:
+            await player.send_bytes(layouts.Wait(0, None, 2000).encode())
+        return player
+
+    async with witness_with(stream, real, names_others=False) as url, World.open(url) as world:
+        client = await world.join("Ada")
+        assert len(senders) > 1 and set(senders.values()) == {client}
 
 
 @story

@@ -5,7 +5,7 @@ import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { promisify } from "node:util";
 import { afterAll, beforeAll, expect, test, vi } from "vitest";
-import { Key, World } from "../src/client/index.ts";
+import { Key, World, type Client } from "../src/client/index.ts";
 import { IDS_MAX } from "../src/client/protocol/seats.ts";
 import { HOLLOWMERE, startDevWorld, type DevWorld } from "./dev-world.ts";
 import { startProxy } from "./servers.ts";
@@ -55,6 +55,35 @@ test("no stream is opened for an id that is taken, since each would wait through
   vi.spyOn(crypto, "getRandomValues").mockImplementationOnce((array) => array);
   (await world.join("Bram", { key })).close();
   expect(play.mock.calls.map(([id]) => id)).not.toContain(world.founding.record.world.citizens);
+});
+
+/** A join that waits in line. `whileWaiting` runs before it is let in. Returns how many streams it needed. */
+async function joinInLine(
+  whileWaiting: (door: Awaited<ReturnType<typeof startProxy>>, id: number) => unknown,
+): Promise<number> {
+  const door = Object.assign(await startProxy(dev.witnesses[1]!.url), { places: 0 });
+  doors.push(door);
+  const world = await World.open(door.url, dev.id);
+  const play = vi.spyOn(world, "play");
+  let joining!: Promise<Client>;
+  await new Promise((onInLine) => (joining = world.join("Ada", { onInLine })));
+  await whileWaiting(door, play.mock.calls[0]![0]);
+  door.places = Infinity;
+  (await joining).close();
+  return play.mock.calls.length;
+}
+
+test("a newcomer whose join expires keeps the place for which it has waited", async () => {
+  let lost: number | undefined;
+  expect(await joinInLine((door) => (door.passesAction = ({ body }) => body.expiry !== (lost ??= body.expiry)))).toBe(
+    1,
+  );
+});
+
+// journal/bugs/turn-in-line-thrown-away.md
+test.fails("a newcomer whose id is taken while it waits keeps its place", async () => {
+  const other = await World.open(dev.witnesses[1]!.url, dev.id);
+  expect(await joinInLine(async (_, drawn) => (await other.join("Bram", { drawn })).close())).toBe(1);
 });
 
 test("an id that could become a slot is not followed while it is none", async () => {
