@@ -8,6 +8,7 @@ use std::{
 use anyhow::{Context, ensure};
 use hollowmere_protocol::{Arrival, Card, ChangeKind, Committee, Domain, Hash, Resize, WitnessId};
 use hollowmere_state::{
+    cold_keys::Custody,
     counting::{COUNTING_ID, Counting},
     election,
     motion::{Candidate, MOTIONS_MAX, Motion, Subject},
@@ -161,6 +162,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         seating::motion(&motion, committee),
         committee.quorum()
     );
+    if let Custody::Announced { key: Some(_), due, .. } = voter.custody {
+        println!(
+            "But your cold key takes over in tick {due}, which ends this vote. Cast it again then."
+        );
+    }
     Ok(())
 }
 

@@ -4,8 +4,8 @@ use std::fmt::Write;
 
 use anyhow::Context;
 use hollowmere_gateway::Attendance;
-use hollowmere_protocol::WitnessId;
-use hollowmere_witness::{Names, Status, Work};
+use hollowmere_protocol::{Tick, WitnessId};
+use hollowmere_witness::{Names, Work};
 
 use super::advice;
 use crate::{
@@ -39,7 +39,19 @@ pub(super) async fn fetch(url: &str) -> anyhow::Result<Report> {
     let answer = super::local_http()?.get(format!("{url}/status")).send().await;
     let answer = answer
         .with_context(|| format!("no witness answers at {url}; start it, or pass its --config"))?;
-    answer.json().await.with_context(|| format!("{url} is not a witness's admin port"))
+    read_report(url, &answer.bytes().await?)
+}
+
+fn read_report(url: &str, answer: &[u8]) -> anyhow::Result<Report> {
+    serde_json::from_slice(answer).with_context(|| {
+        let answer: serde_json::Value = serde_json::from_slice(answer).unwrap_or_default();
+        match answer["build"].is_string() && answer["world"].is_string() {
+            true => {
+                format!("the node at {url} runs another build; ask it with that build's program")
+            }
+            false => format!("{url} is not a witness's admin port"),
+        }
+    })
 }
 
 fn render(report: &Report) -> Result<String, std::fmt::Error> {
@@ -154,7 +166,7 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
     let width = witnesses.iter().map(|row| row.name.len()).max().unwrap_or(0);
     let cells = witnesses.iter().map(|row| {
         let mark = if row.leads { '*' } else { ' ' };
-        format!("{mark}{:<width$} {:<10}", row.name.escape_debug().to_string(), state(row, status))
+        format!("{mark}{:<width$} {:<10}", row.name.escape_debug().to_string(), state(row, report))
     });
     for line in cells.collect::<Vec<_>>().chunks(COLUMNS) {
         writeln!(out, "{}", line.join(" ").trim_end())?;
@@ -173,6 +185,7 @@ fn render_seats(report: &Report, out: &mut String) -> std::fmt::Result {
     let has_links = report.status.witness.is_some();
     match report.spare_seats() {
         _ if !has_links => writeln!(out)?,
+        _ if report.due == Tick(0) => writeln!(out, "; the first tick is not due yet")?,
         ..0 => writeln!(out, "; too few sign")?,
         0 => writeln!(out, "; THE NEXT LOSS HALTS THE WORLD")?,
         spare => writeln!(out, "; the world can lose {spare} more")?,
@@ -185,7 +198,7 @@ fn render_seats(report: &Report, out: &mut String) -> std::fmt::Result {
 }
 
 /// A follower has no links to witnesses, and sees only who is in the certificates.
-fn state(row: &WitnessRow, status: &Status) -> String {
+fn state(row: &WitnessRow, Report { status, due, .. }: &Report) -> String {
     let has_links = status.witness.is_some();
     match row.behind {
         _ if row.signing => "signs".into(),
@@ -195,6 +208,7 @@ fn state(row: &WitnessRow, status: &Status) -> String {
         _ if row.is_unsure => "UNSURE".into(),
         Some(ticks @ 1..) => format!("LAGS {ticks}"),
         Some(0) if stands_still(status) => "waits".into(),
+        _ if *due == Tick(0) => "waits".into(),
         _ => "NOT SIGNING".into(),
     }
 }
@@ -202,4 +216,16 @@ fn state(row: &WitnessRow, status: &Status) -> String {
 fn median(values: &mut [i64]) -> Option<i64> {
     values.sort_unstable();
     values.get(values.len() / 2).copied()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::read_report;
+
+    #[test]
+    fn a_node_of_another_build_is_not_taken_for_another_program() {
+        let said = |answer: &[u8]| read_report("there", answer).err().unwrap().to_string();
+        assert!(said(br#"{"world": "00", "build": "0.1.0"}"#).contains("runs another build"));
+        assert!(said(b"<html>").contains("not a witness's admin port"));
+    }
 }

@@ -163,16 +163,38 @@ async fn custody(witness: &Person) -> Option<Custody> {
     Some(ColdKeys::from_record(Some(&record(witness, COLD_KEYS_ID).await?))?.custody(0))
 }
 
-#[tokio::test]
-async fn the_owner_calls_off_a_thiefs_cold_key_although_the_thiefs_copy_has_the_seats_links() {
+async fn with_old_seats(notice: &str) -> (tempfile::TempDir, [Person; 4]) {
     // A seat's first ticks, in which an adoption needs no notice, are all due at once.
     let earlier = r#"STARTS=$(date -u -d '-205 sec' +%FT%TZ)"#;
     let quicker = r#"sed -i 's/"tick_ms": 600/"tick_ms": 200/' "$SHARED/draft.json""#;
     let (home, mut operators) =
-        founded_with(&[earlier, step("assemble"), quicker].join("\n")).await;
+        founded_with(&[earlier, &format!("NOTICE={notice}"), step("assemble"), quicker].join("\n"))
+            .await;
     start(&mut operators, step("run")).await;
-    let [ada, bram, ..] = &mut operators;
+    let bram = &operators[1];
     until("an old seat", async || (bram.newest_tick().await > FRESH_TICKS).then_some(())).await;
+    (home, operators)
+}
+
+#[tokio::test]
+async fn a_nomination_in_the_notice_of_an_adoption_says_when_it_ends() {
+    let (_home, mut operators) = with_old_seats("3600s").await;
+    let ada = &mut operators[0];
+    ada.stop(Signal::TERM).await;
+    ada.set("COLD_KEY", new_key(ada).await);
+    ada.run(step("cold-adopt")).await;
+    ada.start(step("run"));
+    until("the announcement", async || custody(ada).await).await;
+    signs_on(ada).await;
+    let said = ada.run("hollowmere init eve --dir eve; hollowmere nominate --seat dag --card eve/eve.card.json \
+ --address 127.0.0.1:1 --url http://127.0.0.1:1").await;
+    assert!(said.contains("which ends this vote"), "{said}");
+}
+
+#[tokio::test]
+async fn the_owner_calls_off_a_thiefs_cold_key_although_the_thiefs_copy_has_the_seats_links() {
+    let (home, mut operators) = with_old_seats("3s").await;
+    let [ada, bram, ..] = &mut operators;
     ada.stop(Signal::TERM).await;
 
     let mut thief = Person::new(home.path(), "thief");

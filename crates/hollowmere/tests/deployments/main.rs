@@ -44,6 +44,14 @@ async fn founded_by<const N: usize>(names: [&str; N], assemble: &str) -> (TempDi
     (home, operators)
 }
 
+#[tokio::test]
+async fn before_the_first_tick_is_due_status_blames_nobody_for_not_signing() {
+    let (_home, [mut ada, ..]) = founded_with(&["STARTS=3600s", step("assemble")].join("\n")).await;
+    ada.start(step("run"));
+    says(&ada, "the first tick is not due yet").await;
+    assert!(!ada.run("hollowmere status").await.contains("NOT SIGNING"));
+}
+
 /// The first operator starts with `script`, and the others as the guide says.
 async fn start(operators: &mut [Person], script: &str) {
     operators[0].start(script);

@@ -23,8 +23,10 @@ pub(super) async fn check_node(config: &Config, founding: &Founding) -> Finding 
         return Finding::Bad(format!("{error:#}"));
     }
     let url = local_url(config.listen_admin);
-    let Ok(report) = status::fetch(&url).await else {
-        return Finding::Doubt(format!("it does not answer at {url}; start it"));
+    let report = match status::fetch(&url).await {
+        Ok(report) => report,
+        Err(error) if error.is::<serde_json::Error>() => return Finding::Doubt(error.to_string()),
+        Err(_) => return Finding::Doubt(format!("it does not answer at {url}; start it")),
     };
     if report.world != founding.id() {
         return Finding::Bad(format!("another world's node has {url}; change `listen_admin`"));
