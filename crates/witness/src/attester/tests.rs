@@ -78,6 +78,21 @@ fn nothing_is_signed_before_the_inputs_are_final_and_43_previews_match() {
     assert_eq!(story.signs(), Some(story.good.state_hash()));
 }
 
+/// Known issue: see `journal/bugs/dispute-over-a-lost-parent.md`.
+#[test]
+#[should_panic(expected = "equal builds seem to differ")]
+fn previews_that_build_on_a_parent_which_lost_are_no_dispute() {
+    let mut story = story();
+    story.execute_final(story.good);
+    story.previews(1..32, story.good);
+    story.previews(32..64, Header { previous: Hash([9; 32]), ..story.good });
+    assert_eq!(
+        story.attester.comparison(Tick(1)),
+        Comparison::Pending,
+        "equal builds seem to differ"
+    );
+}
+
 #[test]
 fn an_even_split_signs_nothing_and_resumes_once_a_fixed_build_runs() {
     let mut story = story();
