@@ -132,3 +132,21 @@ test("logging out also ends a tab that has read its key and is still opening", a
   await tab.page.getByLabel("Your name").or(tab.page.getByLabel("Your citizen")).waitFor();
   expect(await tab.page.getByLabel("Your citizen").count()).toBe(0);
 });
+
+test.each(["before", "after"])("a key that was revoked %s the log-out is not offered for ever", async (when) => {
+  const ada = await stage.enter("Ada");
+  const twin = await stage.twinOf(ada);
+  const revoke = () => twin.act({ type: "replace_key", key: new Key().public });
+  const offer = `Play as citizen ${twin.citizen}`;
+  await ada.press("Keys");
+  if (when === "before") await revoke().then(() => ada.sees("This key was revoked"));
+  await ada.press("Log out");
+  await ada.page.getByLabel("Your name").waitFor();
+  if (when === "after") {
+    const { tick } = await revoke();
+    await expect.poll(() => ada.tick()).toBeGreaterThan(tick);
+    await ada.press(offer);
+    await ada.sees("That key may not act for this citizen");
+  }
+  expect(await ada.page.getByText(offer).count()).toBe(0);
+});

@@ -65,6 +65,35 @@ const faultsIn = (part: Locator): Promise<string[]> =>
     return faults;
   });
 
+/** A function in the page that gives the top of the arrow's head, if that is drawn. */
+const arrowFinder = ({ page }: Player) =>
+  page.evaluateHandle(() => () => {
+    const canvas = document.querySelector<HTMLCanvasElement>("#map canvas")!;
+    const { data, width } = canvas.getContext("2d")!.getImageData(0, 0, canvas.width, canvas.height);
+    // The arrow is the only thing of its colour that is 12 pixels wide.
+    const pixels = new Uint32Array(data.buffer);
+    const at = pixels.findIndex(
+      (_, i) => pixels[i] === 0xff5ed7ff && pixels.subarray(i, i + 12).every((it) => it === 0xff5ed7ff),
+    );
+    return at < 0 ? null : new DOMRect(at % width, Math.floor(at / width), 12, 8);
+  });
+
+test("under the arrow is its tree, also where the arrow had to leave that", async () => {
+  const ada = await stage.enter("Ada", stage.url, SCREENS.laptop);
+  await reloadWith(
+    ada,
+    `me.career.quest = 1;
+    tick.things &&= tick.things.filter((it) => it.kind !== "tree" || Math.abs(it.tile.x - me.walk.to.x) > 16);`,
+  );
+  const findArrow = await arrowFinder(ada);
+  async function underArrow(): Promise<string> {
+    const arrow = await findArrow.evaluate((find) => find()?.toJSON());
+    if (arrow) await ada.page.mouse.move(arrow.x + 10, arrow.y + 15);
+    return (await ada.page.locator(".hint").allTextContents()).join();
+  }
+  await expect.poll(underArrow).toContain("Gather wood");
+});
+
 test("the arrow's point stays clear of a notice, wherever under it the goal is", () => {
   const notice = { left: 99, top: 300, right: 276, bottom: 323 } as DOMRect;
   // A sprite is drawn 8 units below its place.
@@ -114,35 +143,32 @@ describe.each(Object.entries(SCREENS))("on a %s", (screen, device) => {
     await ada.sees("Save my key");
     await ada.seesTicks(3);
     await ada.shoot(`${screen}-fourth-quest`);
-    const covered = await ada.page.evaluate(async () => {
-      // A notice may have come since the map was last drawn. Preact asks for frames too, but takes no time from them.
-      const request = window.requestAnimationFrame.bind(window);
-      await new Promise(
-        (resolve) =>
-          (window.requestAnimationFrame = (draw) => request((now) => (draw(now), draw.length && resolve(null)))),
-      );
-      const canvas = document.querySelector<HTMLCanvasElement>("#map canvas")!;
-      const { data, width } = canvas.getContext("2d")!.getImageData(0, 0, canvas.width, canvas.height);
-      // The arrow is the only thing of its colour that is 12 pixels wide.
-      const pixels = new Uint32Array(data.buffer);
-      const at = pixels.findIndex(
-        (_, i) => pixels[i] === 0xff5ed7ff && pixels.subarray(i, i + 12).every((it) => it === 0xff5ed7ff),
-      );
-      if (at < 0) return ["there is no arrow"];
-      const purse = document.querySelector(".purse")!;
-      const parts = {
-        arrow: new DOMRect(at % width, Math.floor(at / width), 12, 8),
-        citizen: new DOMRect(innerWidth / 2 - 15, innerHeight / 2 - 45, 30, 55),
-        purse: purse.getBoundingClientRect(),
-      };
-      return [...document.querySelectorAll(".bar, .card, .dock, .chat, .notices li")].flatMap((cover) => {
-        const { left, right, top, bottom } = cover.getBoundingClientRect();
-        return Object.entries(parts)
-          .filter(([name]) => cover !== purse || name !== "purse")
-          .filter(([, it]) => it.left < right && left < it.right && it.top < bottom && top < it.bottom)
-          .map(([name]) => `${cover.className || "a notice"} covers the ${name}`);
-      });
-    });
+    const covered = await ada.page.evaluate(
+      async (findArrow) => {
+        // A notice may have come since the map was last drawn. Preact asks for frames too, but takes no time from them.
+        const request = window.requestAnimationFrame.bind(window);
+        await new Promise(
+          (resolve) =>
+            (window.requestAnimationFrame = (draw) => request((now) => (draw(now), draw.length && resolve(null)))),
+        );
+        const arrow = findArrow();
+        if (!arrow) return ["there is no arrow"];
+        const purse = document.querySelector(".purse")!;
+        const parts = {
+          arrow,
+          citizen: new DOMRect(innerWidth / 2 - 15, innerHeight / 2 - 45, 30, 55),
+          purse: purse.getBoundingClientRect(),
+        };
+        return [...document.querySelectorAll(".bar, .card, .dock, .chat, .notices li")].flatMap((cover) => {
+          const { left, right, top, bottom } = cover.getBoundingClientRect();
+          return Object.entries(parts)
+            .filter(([name]) => cover !== purse || name !== "purse")
+            .filter(([, it]) => it.left < right && left < it.right && it.top < bottom && top < it.bottom)
+            .map(([name]) => `${cover.className || "a notice"} covers the ${name}`);
+        });
+      },
+      await arrowFinder(ada),
+    );
     expect(covered).toEqual([]);
     expect(await faultsIn(ada.page.locator(".tip"))).toEqual([]);
   });

@@ -22,6 +22,16 @@ export interface Kept {
   isLent?: boolean;
   /** Made to replace another key, by an action that may apply up to this tick. */
   awaitedUntil?: number;
+  /** A record has shown that it cannot act. It is kept all the same, but the page does not offer to play with it. */
+  isDead?: boolean;
+}
+
+/** Whether a record of this tick shows that the key cannot act, and is not about to. */
+export function isDeadIn(me: Citizen, tick: number, key: Kept): boolean {
+  if (key.isDrawn || liveKey(me, key.public)) return false;
+  if (me.keys.some((it) => it.public === key.public)) return true;
+  // The page of 0.1.0 noted neither tick with a key that it had only just announced.
+  return tick > (key.awaitedUntil ?? (key.safeUntil === undefined && key.isDrawn === undefined ? Infinity : 0));
 }
 
 /** An owner's key if there is one. A drawn id counts only if the citizen is that key's alone. */

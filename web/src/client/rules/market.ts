@@ -3,6 +3,7 @@
 import type { Citizen, Good, Order, Pool } from "./layouts.ts";
 
 export const ORDERS_MAX = 8;
+export const OFFER_TICKS = 200;
 export const OFFER_LOTS_MAX = 4;
 export const DAY_TICKS = 144_000;
 export const PRICE_MAX = 20_000;

@@ -20,3 +20,7 @@ export function firstClear(tip: Tile, middle: Tile, size: number, covers: DOMRec
   }
   return tip;
 }
+
+/** Whether a spot is on the arrow that has this point, or on the tile at which that seems to point. Both are in tiles. */
+export const isAtArrow = (point: Tile, spot: Tile): boolean =>
+  Math.abs(spot.x - point.x) < 0.5 && Math.abs(spot.y - point.y - 0.25) < 1;

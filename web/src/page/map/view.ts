@@ -10,7 +10,7 @@ import { isDangerous, outcomeInWords, thingInWords } from "../words.ts";
 import { isMishap } from "../errands.ts";
 import { Camera } from "./camera.ts";
 import { Chunks, isWaystone } from "./chunks.ts";
-import { findCovers, firstClear } from "./clearing.ts";
+import { findCovers, firstClear, isAtArrow } from "./clearing.ts";
 import { Clock } from "./clock.ts";
 import { Figure } from "./figure.ts";
 import { Frames } from "./frames.ts";
@@ -42,6 +42,8 @@ export class MapView {
   #inView: Figure[] = [];
   #pointer: Tile | null = null;
   #pointedOut: Figure | undefined;
+  /** Where the arrow's point was last drawn, if that is not over its figure. */
+  #strayArrow: Tile | null = null;
   /** Read at the first frame after each change, since cards are drawn only after its listeners have run. */
   #covers: DOMRect[] | null = null;
   /** When the player last touched anything, or the own citizen last moved. */
@@ -136,6 +138,7 @@ export class MapView {
 
   /** The nearest to the spot, except that neither a crowd nor the player ever hides what can be worked on. */
   #figureAt(spot: Tile): Figure | undefined {
+    if (this.#strayArrow && isAtArrow(this.#strayArrow, spot)) return this.#pointedOut;
     const gap = ({ at, height }: Figure) => Math.hypot(at.x - spot.x, at.y - height / 2 - spot.y);
     const under = this.#inView.filter((figure) => figure.covers(spot)).sort((one, other) => gap(one) - gap(other));
     const things = under.filter(({ thing }) => thing.type !== "citizen");
@@ -219,6 +222,7 @@ export class MapView {
         -10,
       );
     }
+    this.#strayArrow = null;
     if (this.#pointedOut && own && errand?.target === undefined) {
       // One that is out of view, or under a card, is pointed at from the edge.
       const { left, top, right, bottom } = this.#camera.bounds(-0.5);
@@ -228,7 +232,9 @@ export class MapView {
       const camera = this.#camera;
       this.#covers ??= findCovers();
       const clear = firstClear(camera.toScreen(tip), camera.toScreen(own.at), camera.tilePixels, this.#covers);
-      mark("arrow", camera.toTile(clear), 1e9);
+      const point = camera.toTile(clear);
+      if (Math.hypot(point.x - at.x, point.y + up - at.y) > 0.01) this.#strayArrow = point;
+      mark("arrow", point, 1e9);
     }
     return stamps;
   }

@@ -1,7 +1,7 @@
 // Giving and trading face to face.
 
 import { useEffect, useState } from "preact/hooks";
-import { distance, GOODS, ITEMS, OFFER_LOTS_MAX, REACH, spare, walkPosition } from "../../client/index.ts";
+import { distance, GOODS, ITEMS, OFFER_LOTS_MAX, OFFER_TICKS, REACH, spare, walkPosition } from "../../client/index.ts";
 import type { Good, Lot, Offer, Terms } from "../../client/index.ts";
 import "../style/barter.css";
 import { count, duration, figure, lotsInWords, nameOf } from "../words.ts";
@@ -14,11 +14,24 @@ const READING_MS = 2_000;
 
 const isOpenTo = (offer: Offer | null | undefined, id: number, now: number) => offer?.to === id && now <= offer.until;
 
+/** Whether the player has accepted this very offer in vain. It stands, but its maker had put some of the goods away. */
+const wasUncovered = ({ deeds }: Props["game"], maker: number, { terms, until }: Offer) =>
+  deeds.own.some(
+    ({ verb, fate }) =>
+      verb.type === "accept" &&
+      verb.from === maker &&
+      JSON.stringify(verb.terms) === JSON.stringify(terms) &&
+      fate?.outcome?.type === "failed" &&
+      fate.outcome.failure === "no_such_offer" &&
+      fate.tick > until - OFFER_TICKS,
+  );
+
 /** Points to offers from those in sight. */
 export function Offers({ game }: Props) {
   const makers = [];
   for (const thing of game.things.values()) {
     if (thing.type !== "citizen" || !isOpenTo(thing.offer, game.saved.citizen!, game.now)) continue;
+    if (wasUncovered(game, thing.id, thing.offer!)) continue;
     const isShown = game.panel === "person" && game.person?.id === thing.id;
     if (!isShown && !game.saved.muted.includes(thing.id)) makers.push(thing);
   }
@@ -59,6 +72,9 @@ export function Barter({ game, id }: Props & { id: number }) {
           isPossible={Boolean(isNear) && canPay(theirs.wants)}
         />
       )}
+      {theirs && wasUncovered(game, id, other!.offer!) && (
+        <p class="error">When you accepted, their bag no longer had all that they offer.</p>
+      )}
       {isOpenTo(me.offer, id, game.now) ? (
         <section class="terms" aria-label="Your offer">
           <h3>Waiting for them to accept</h3>
@@ -67,6 +83,7 @@ export function Barter({ game, id }: Props & { id: number }) {
           <ActButton game={game} verb={{ type: "retract" }}>
             Take it back
           </ActButton>
+          <Shortfall game={game} lots={me.offer!.terms.gives} />
           <small>It expires in {duration((me.offer!.until - game.now) * game.record.tick_ms)}.</small>
         </section>
       ) : (
