@@ -9,9 +9,22 @@
 | `a newcomer whom a door sends elsewhere joins at another` | It asserted that the client ends at the open door. If that witness stalls with the join in its hands, the client rightly goes back to the other for its ticks. A proxy that fell mute at the join gave just that result. | The open door is now behind a proxy, which is shut until the other has refused, and which must see the join. |
 
 **Not traced.** After `logging out also ends a tab that is still waiting for its first tick`, the clean-up did not end in 240 s. Seven closes in the middle of a logout, on two overloaded cores, each took under 3 s.
-The same clean-up also waited for ever for a witness that had failed to start again. That test restarts two, and `dev` reserves their ports only for TCP. It now fails at once with that witness's log, so the next failure will tell the two apart.
+The same clean-up also waited for ever for a witness that had failed to start again. That test restarts two, and `dev` could then [lose their UDP ports](dev-loses-its-udp-port.md), which is the likely cause. The clean-up now fails at once with that witness's log.
 
-Beside a world of 16 witnesses on the same two cores, the claim's test once failed at its last step, where the quest is to be done. The claim had probably expired, since it lives for 12 s.
+## Actions that wait out a halt
+
+Beside a world of 16 witnesses on the same two cores, the claim's test once failed at its last step, where the quest is to be done.
+An action lives for 12 s of wall-clock time, in a halt too. After a longer halt it races the overdue ticks: of four actions that waited 13 s, one expired. Three tests used a halt only to keep an action pending, and then needed it to apply.
+
+| Test | Now |
+| --- | --- |
+| `a click sends no claim while…` | The first claim is always lost. The page must report that, and the other tab's click must then finish the quest |
+| `what was pending at a reload is reported…` | The first action applies before the halt, while the page's stream is mute |
+| `two tabs that do the same in one tick…` | The proxy alone holds both actions, and no witness restarts |
+
+`a key that one tab announced…` slept for 1 s, and now waits until its action is stored.
+
+`two tabs act at once…`, `a split halts the world…` and Python's `test_no_tick_or_action_is_lost_or_doubled…` test that an action outlives a short halt. They are unchanged, and can fail if the machine stretches that halt beyond 12 s.
 
 ## Proxies that spoiled their own tests
 

@@ -3,6 +3,7 @@
 import { expect, onTestFinished, test } from "vitest";
 import { decode } from "../src/client/borsh.ts";
 import { Key, Verb } from "../src/client/index.ts";
+import { earn } from "./patron.ts";
 import type { Player } from "./player.ts";
 import { Stage } from "./stage.ts";
 
@@ -21,16 +22,22 @@ test("what was pending at a reload is reported, as applied or by name as rejecte
   const sent = new Set<bigint>();
   // The first action is passed on, and the others are lost.
   proxy.passesAction = ({ body }) => [...sent.add(body.sequence)][0] === body.sequence;
-  await stage.halt(ada);
+  // An action that waits out a halt may expire. So the first applies before it, and the page is not told.
+  const twin = await stage.twinOf(ada);
+  const coins = twin.me.bag.coin;
   await ada.press("Bank");
-  for (const amount of [1, 2]) await deposit(ada, amount);
+  proxy.isMute = true;
+  await Promise.all([twin.next(({ me }) => me && me.bag.coin < coins), deposit(ada, 1)]);
+  await stage.split();
+  await deposit(ada, 2);
   await ada.press("Keys");
   await ada.press("Replace this key");
-  // The replacement is signed, but no witness would take it this far into a halt.
-  await expect.poll(async () => [sent.size >= 2, await ada.storedActions()]).toEqual([true, 3]);
+  await expect.poll(() => ada.storedActions()).toBe(3);
   await ada.page.reload();
   await expect.poll(() => ada.page.locator(".deeds .pending").count()).toBe(3);
 
+  proxy.dropStreams();
+  proxy.isMute = false;
   await stage.dev.control("heal");
   await ada.press("Proofs");
   await ada.sees("Deposited 1 coin");
@@ -151,8 +158,8 @@ test.each(Object.entries(TELLERS))(
     await stage.halt(ada);
     for (const { page } of [ada, tab]) await page.evaluate(removeOther);
     const [claims, others] = [new Set<bigint>(), new Set<bigint>()];
-    proxy.passesAction = ({ body }) =>
-      Boolean((decode(Verb, body.verb).type === "finish" ? claims : others).add(body.sequence));
+    // Whether an action outlives a halt depends on the machine's speed, so these are lost for certain.
+    proxy.passesAction = ({ body }) => !(decode(Verb, body.verb).type === "finish" ? claims : others).add(body.sequence);
     await ada.press("Finish the quest");
     await expect.poll(() => claims.size).toBe(1);
     // Without a lock, the other tab can know of the claim only once the browser has passed the write on.
@@ -164,6 +171,10 @@ test.each(Object.entries(TELLERS))(
     await expect.poll(() => others.size).toBe(1);
     expect(claims.size).toBe(1);
     await stage.dev.control("heal");
+    await ada.sees("was not done: it did not reach the witnesses in time");
+    proxy.passesAction = () => true;
+    await tab.page.locator(".deeds .pending").first().waitFor({ state: "detached" });
+    await tab.press("Finish the quest");
     for (const { page } of [ada, tab]) await page.getByRole("heading", { name: "Firewood" }).waitFor();
   },
 );
@@ -190,6 +201,30 @@ test("a trade says why it cannot be accepted, what a second offer replaces, and 
   await ada.shoot("trade-explained");
   await ada.press("Bank");
   await ada.sees("A deposit takes what you earned first");
+});
+
+test("an offer whose goods were banked is no longer pointed to, once it was accepted in vain", async () => {
+  const ada = await stage.enter("Ada");
+  const [twin, bram] = await Promise.all([stage.twinOf(ada), stage.world.join("Bram")]);
+  onTestFinished(() => bram.close());
+  const wood = { good: "wood", amount: 1 } as const;
+  await earn(bram, wood);
+  await bram.walkTo(twin.position, 2);
+  const offer = () => bram.act({ type: "offer", to: twin.citizen, terms: { gives: [wood], wants: [] } });
+  await offer();
+  await bram.act({ type: "deposit", vault: 0, ...wood, amount: bram.me.bag.wood });
+  await ada.press("See offer");
+  await ada.press("Accept");
+  await ada.sees("their bag no longer had all that they offer");
+  await ada.press("Close");
+  await ada.page.locator(".panel").waitFor({ state: "detached" });
+  expect(await ada.page.getByText("See offer").count()).toBe(0);
+
+  await bram.act({ type: "withdraw", vault: 0, ...wood });
+  await earn(bram, wood);
+  await bram.walkTo(twin.position, 2);
+  await offer();
+  await ada.sees("See offer");
 });
 
 test("a short code, a file that holds null, a future tick and a sign-in without witnesses each get a plain sentence", async () => {

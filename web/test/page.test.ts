@@ -144,16 +144,12 @@ test("two tabs that do the same in one tick make two actions, though the first s
     await each.press("Bank");
     await each.page.getByLabel("Amount of coin").fill("1");
   }
-  // The world stands still, so that neither action expires before the other is signed.
-  await dev.control("stop", { witnesses: [2, 3] });
-  for (const each of tabs) await each.press("Deposit");
+  await Promise.all(tabs.map((each) => each.press("Deposit")));
   // With one number and one expiry, the two would be one action.
   await expect.poll(() => held.size).toBe(2);
   const [lower, higher] = [...held.keys()].sort((one, other) => Number(one - other));
   only.passesAction = ({ body }) => body.sequence !== lower;
-  // The tab would send it again only if the world were back within the action's life.
   held.get(higher!)!();
-  await dev.control("start", { witnesses: [2, 3] });
   await expect.poll(() => ada.carries("coin")).toBe(coins - 2);
 });
 

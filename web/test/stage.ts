@@ -77,8 +77,12 @@ export class Stage {
     return watcher.me;
   }
 
+  split(): Promise<void> {
+    return this.dev.control("split", { sides: [[0, 1], [2, 3]] }); // prettier-ignore
+  }
+
   async halt(player: Player): Promise<void> {
-    await this.dev.control("split", { sides: [[0, 1], [2, 3]] }); // prettier-ignore
+    await this.split();
     await player.sees("No quorum: the world has stopped");
   }
 }
