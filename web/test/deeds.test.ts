@@ -159,7 +159,8 @@ test.each(Object.entries(TELLERS))(
     for (const { page } of [ada, tab]) await page.evaluate(removeOther);
     const [claims, others] = [new Set<bigint>(), new Set<bigint>()];
     // Whether an action outlives a halt depends on the machine's speed, so these are lost for certain.
-    proxy.passesAction = ({ body }) => !(decode(Verb, body.verb).type === "finish" ? claims : others).add(body.sequence);
+    proxy.passesAction = ({ body }) =>
+      !(decode(Verb, body.verb).type === "finish" ? claims : others).add(body.sequence);
     await ada.press("Finish the quest");
     await expect.poll(() => claims.size).toBe(1);
     // Without a lock, the other tab can know of the claim only once the browser has passed the write on.
