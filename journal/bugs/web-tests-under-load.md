@@ -11,6 +11,8 @@
 **Not traced.** After `logging out also ends a tab that is still waiting for its first tick`, the clean-up did not end in 240 s. Seven closes in the middle of a logout, on two overloaded cores, each took under 3 s.
 The same clean-up also waited for ever for a witness that had failed to start again. That test restarts two, and `dev` could then [lose their UDP ports](dev-loses-its-udp-port.md), which is the likely cause. The clean-up now fails at once with that witness's log.
 
+That check also failed `the index comes back after its follower is killed`, whenever `dev` noticed the kill before the next order. The test now announces its kill, and waits until `dev` has noticed.
+
 ## Actions that wait out a halt
 
 Beside a world of 16 witnesses on the same two cores, the claim's test once failed at its last step, where the quest is to be done.

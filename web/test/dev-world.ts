@@ -26,9 +26,11 @@ export async function startDevWorld(...flags: string[]) {
   const lines = createInterface(child.stdout);
   /** Fails the start, every order and the stop once a witness has ended unasked. */
   const failure = new AbortController();
+  const awaitedEnds: (() => void)[] = [];
   lines.on("line", (line) => {
     const log = /^A witness ended\. (.*) ends with/.exec(line)?.[1];
     if (!log) return;
+    if (awaitedEnds.length > 0) return awaitedEnds.shift()!();
     failure.abort(new Error(`A witness ended unasked:\n${readFileSync(log, "utf8")}`));
     console.error(failure.signal.reason);
   });
@@ -62,6 +64,11 @@ export async function startDevWorld(...flags: string[]) {
       const headers = { "content-type": "application/json" };
       const response = await fetch(`${url}/dev/${order}`, { method: "POST", headers, body: JSON.stringify(body) });
       if (!response.ok) throw new Error(await response.text());
+    },
+    /** Kills one of the world's processes, and returns once `dev` has noticed. */
+    kill(id: number): Promise<void> {
+      process.kill(id, "SIGKILL");
+      return new Promise((resolve) => awaitedEnds.push(resolve));
     },
     async stop(): Promise<void> {
       child.kill("SIGINT");

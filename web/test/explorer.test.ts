@@ -245,11 +245,11 @@ test("a stranger follows links from a tick to an action to its citizen, and is t
 test("the index comes back after its follower is killed, with its files and without them", async () => {
   const folder = join(dev.folder, "world/follower");
   for (const losesFiles of [false, true]) {
-    process.kill(await processIn(folder), "SIGKILL");
+    await dev.kill(await processIn(folder));
     await expect.poll(() => fetch(indexUrl).catch(() => "down")).toBe("down");
     if (losesFiles) await rm(join(folder, "data/index"), { recursive: true });
-    // The dev process must have noticed the end before it starts another.
-    await expect.poll(() => dev.control("start").then(() => fetch(indexUrl))).toBeTruthy();
+    await dev.control("start");
+    await expect.poll(() => fetch(indexUrl)).toBeTruthy();
     await expect.poll(async () => accountFor(ada.record, await wholePast(new Explorer(world))).isWhole).toBe(true);
   }
 });
