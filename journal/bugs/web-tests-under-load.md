@@ -1,6 +1,6 @@
 # Web tests that have failed on a busy machine
 
-**One is open.** Four tests each failed in one of three runs of the suite, beside other trials. Two had found faults in the page, and one asserted more than the client promises.
+**Two failures are not traced.** Four tests each failed in one of three runs of the suite, beside other trials. Two had found faults in the page, and one asserted more than the client promises.
 
 | Test | Cause | Fix |
 | --- | --- | --- |
@@ -12,6 +12,8 @@
 The same clean-up also waited for ever for a witness that had failed to start again. That test restarts two, and `dev` could then [lose their UDP ports](dev-loses-its-udp-port.md), which is the likely cause. The clean-up now fails at once with that witness's log.
 
 That check also failed `the index comes back after its follower is killed`, whenever `dev` noticed the kill before the next order. The test now announces its kill, and waits until `dev` has noticed.
+
+**Not traced.** `a join that one door refused and another lost is sent again` failed in one of three runs, beside about 15 other jobs on four cores. `join` said that the witnesses take no more newcomers. Probably the second door never answered within a rival's trial, so only the refusing one counted as tried.
 
 ## Actions that wait out a halt
 
