@@ -425,3 +425,18 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [hung bucket stalled followers](bugs/hung-bucket-stalled-followers.md) | a bucket that hung stalled a witness's followers | fixed |
 | [parity came too late](bugs/parity-came-too-late.md) | beside a quick download, a vote's parity came too late | fixed |
 | [zstd shortage counted as a bug](bugs/zstd-shortage-counted-as-a-bug.md) | memory that zstd was refused counted as a bug | fixed |
+| [a queue for each link](bugs/a-queue-for-each-link.md) | each link of a cheat held its own unread answers | fixed |
+| [absent keys refused](bugs/absent-keys-refused.md) | no vouch counted beside a bucket that refuses absent keys | fixed |
+| [dispute over a lost parent](bugs/dispute-over-a-lost-parent.md) | equal builds can seem to differ | open |
+| [false record of any size](bugs/false-record-of-any-size.md) | one source could take over a gigabyte with a false record of any tick | fixed |
+| [gateway limits after growth](bugs/gateway-limits-after-growth.md) | a gateway kept the limits of its old number of seats | fixed |
+| [heavy streams on a full link](bugs/heavy-streams-on-a-full-link.md) | on a full link, players skipped ticks, and heavy streams cost light ones their places | fixed |
+| [many addresses fill the proxy](bugs/many-addresses-fill-the-proxy.md) | some dozens of addresses can fill the shipped nginx | open |
+| [neighbours kept from joining](bugs/neighbours-kept-from-joining.md) | a script keeps the neighbours at its address from joining | open |
+| [newcomer logs a halt](bugs/newcomer-logs-a-halt.md) | a newcomer logged a halt at a switch that was on time | fixed |
+| [notes removed before rewritten](bugs/notes-removed-before-rewritten.md) | hand-overs and shown certificates could lose their last copy when they were rewritten | fixed |
+| [one request ends another](bugs/one-request-ends-another.md) | at a sentry, one join's answer refused the others of its stream | fixed |
+| [operators small false words](bugs/operators-small-false-words.md) | four small false words of the operator's commands | fixed |
+| [replay from one archive](bugs/replay-from-one-archive.md) | a replay from one archive of a sharing world could fail at its end | fixed |
+| [resume passes the line](bugs/resume-passes-the-line.md) | anybody passes the line by claiming to resume | open |
+| [secret in a followed path](bugs/secret-in-a-followed-path.md) | a follower published a secret in the path of a URL that it follows | fixed |
