@@ -42,11 +42,9 @@ fn machines_that_cannot_bear_the_least_cap_are_on_time_again_after_a_rush() {
 
 #[test]
 fn on_such_machines_ticks_are_on_time_while_the_rush_lasts() {
-    (2..=4).into_par_iter().for_each(|seed| {
+    (3..=5).into_par_iter().for_each(|seed| {
         let Judged { report, .. } = rush(seed, 960, "", "scale = 650,", 200, 600);
-        // The first half of the rush is left for the doors to notice it.
-        let mut after = report.series.ticks.iter().filter(|it| it.at_s >= 9.0);
-        assert!(after.all(|it| it.tick_ms.is_some_and(|ms| ms < 2_000)), "{report}");
+        assert_eq!(report.ticks_late, 0, "{report}");
     });
 }
 
