@@ -74,6 +74,8 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [known certificates](known-certificates.md) | How does a witness never sign against a certificate that it has? |
 | [unseen restores](unseen-restores.md) | Which forks and losses can no witness prevent? |
 | [ageing](ageing.md) | What ages out in a long fault, and what happens then? |
+| [trailing](trailing.md) | What do players get when a gateway's link cannot carry their updates? |
+| [suspected-wrong-answers](suspected-wrong-answers.md) | Which of the wrong answers that reading suggested are real? |
 | [reopening](reopening.md) | How do operators resume a world that has too few logs left? |
 | [errors-and-absence](errors-and-absence.md) | What does a node do with a file that it cannot read? |
 | [deployments](deployments.md) | What may log readers, editors, proxies and stray files do to a witness? |
@@ -305,7 +307,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [unreadable report](bugs/faultcheck-unreadable-report.md) | an unreadable report let unstable rules sign again | fixed |
 | [lost report](bugs/faultcheck-report-not-written.md) | a finding of unstable rules is lost if its report cannot be created | fixed |
 | [true log](bugs/restarts-true-log-taken-for-old.md) | a true log was taken for an old one after a kill | fixed |
-| [second reopening](bugs/reopening-beside-a-hand-over.md) | a reopening beside a hand-over is slow, and can need a second one | open |
+| [second reopening](bugs/reopening-beside-a-hand-over.md) | a reopening beside a hand-over is slow, and can need a second one | partly fixed |
 | [seed 6610218](bugs/seed-6610218.md) | a killed witness signs again after 11.3 s | open |
 | [skipped seam](bugs/faultcheck-seam-skipped.md) | a failed read skips the comparison of branches beside a hole | fixed |
 | [unreadable label](bugs/faultcheck-unreadable-label.md) | a folder whose label cannot be read is not checked | fixed |
@@ -314,7 +316,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [copy after a storm](bugs/peers-copy-stalls-after-a-storm.md) | a download can wait 12 s for records | fixed |
 | [destroyed tick](bugs/sharing-stops-at-a-destroyed-tick.md) | no chapter after a destroyed tick is shared | fixed |
 | [second reading](bugs/second-reading-of-seats.md) | twelve faults in seats, cold keys and shared history | half fixed |
-| [web tests](bugs/web-tests-under-load.md) | tests that have failed on a busy machine | open |
+| [web tests](bugs/web-tests-under-load.md) | tests that have failed on a busy machine | partly fixed |
 | [a slip makes liars](bugs/a-slip-makes-liars.md) | a number given as text made a library drop every honest witness | fixed |
 | [addresses that were not reached](bugs/addresses-that-were-not-reached.md) | a NAT's new port, a name's fifth address, a sentry's second, and a narrow path | half fixed |
 | [applied pledge proved displaced](bugs/applied-pledge-proved-displaced.md) | an applied pledge was proved displaced | fixed |
@@ -323,7 +325,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [bad sector under pages](bugs/bad-sector-under-pages.md) | one unreadable sector under `pages` is never mended | half fixed |
 | [ballot given up and counted](bugs/ballot-given-up-and-counted.md) | `cold submit` gave up a ballot that then counted | fixed |
 | [base on another branch](bugs/base-on-another-branch.md) | a certificate did not bind a later base | fixed |
-| [batches full links](bugs/batches-full-links.md) | a rush can halt a world whose links are far slower than their operators said | open |
+| [batches full links](bugs/batches-full-links.md) | a rush can halt a world whose links are far slower than their operators said | partly fixed |
 | [bucket prefix rewritten](bugs/bucket-prefix-rewritten.md) | a bucket's prefix was silently rewritten | fixed |
 | [busy doors starve votes](bugs/busy-doors-starve-votes.md) | players at full doors kept votes out | fixed |
 | [cancelled call keeps its place](bugs/cancelled-call-keeps-its-place.md) | a Python call that timed out left a client running | fixed |
@@ -339,7 +341,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [fates never come after a skip](bugs/fates-never-come-after-a-skip.md) | after a skip, Python's waiting actions got their fates minutes late or never | fixed |
 | [findings had one copy](bugs/findings-had-one-copy.md) | a kill or a damaged note gave unstable rules a second try | fixed |
 | [follower feeds the leavers](bugs/follower-feeds-the-leavers.md) | after a removal, a follower dropped actions while the leavers ran | fixed |
-| [founding needs vouches](bugs/founding-needs-vouches.md) | a world that is founded under the service unit needs vouches | open |
+| [founding needs vouches](bugs/founding-needs-vouches.md) | a world that is founded under the service unit needs vouches | fixed |
 | [fragment drafts stayed](bugs/fragment-drafts-stayed.md) | what a kill left of a fragment stayed for good | fixed |
 | [full archive forgotten](bugs/full-archive-forgotten.md) | a full archive deleted history if its setting was lost before the vote to share | fixed |
 | [halt wipes the line](bugs/halt-wipes-the-line.md) | a halt of 10 s wiped the line | fixed |
@@ -358,7 +360,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [lookups take the logs threads](bugs/lookups-take-the-logs-threads.md) | slow name lookups took the threads that sync the log | fixed |
 | [lost network taken for a halt](bugs/lost-network-taken-for-a-halt.md) | clients said that the world had halted when only their own network was down | fixed |
 | [newcomer stopped in the notice](bugs/newcomer-stopped-in-the-notice.md) | a newcomer that was stopped before its seat began stayed stopped, and the world halted at the switch | fixed |
-| [newcomers sentry drops actions](bugs/newcomers-sentry-drops-actions.md) | during the notice, a newcomer's sentry takes actions and drops them | open |
+| [newcomers sentry drops actions](bugs/newcomers-sentry-drops-actions.md) | during the notice, a newcomer's sentry takes actions and drops them | partly fixed |
 | [no way after an expired move](bugs/no-way-after-an-expired-move.md) | TypeScript's `walkTo` said that there was no way when a move had expired | fixed |
 | [old newcomers seated after the switch](bugs/old-newcomers-seated-after-the-switch.md) | newcomers with an old build were seated under the corrected counting | fixed |
 | [old reopening ends a stop](bugs/old-reopening-ends-a-stop.md) | a reopening of an earlier epoch, shown late, ends a signer's stop | fixed |
@@ -371,7 +373,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [passing faults cost the mark](bugs/passing-faults-cost-the-mark.md) | passing faults cost a witness its mark | half fixed |
 | [piped key and a failed write](bugs/piped-key-and-a-failed-write.md) | with a piped key, one failed write hung or ended the witness | fixed |
 | [player forgets a newcomer](bugs/player-forgets-a-newcomer.md) | Rust's `Player` forgot a living witness after seats were renumbered | fixed |
-| [ready while actions expire](bugs/ready-while-actions-expire.md) | after a long halt, the public status says `ready` while actions expire | open |
+| [ready while actions expire](bugs/ready-while-actions-expire.md) | after a long halt, the public status says `ready` while actions expire | fixed |
 | [reboot across a switch](bugs/reboot-across-a-switch.md) | one reboot across a change of seats, beside one dead seat, halted the world | fixed |
 | [receipts never told](bugs/receipts-never-told.md) | receipts that a client had verified were never told | fixed |
 | [rejoin as a lapsed citizen](bugs/rejoin-as-a-lapsed-citizen.md) | `rejoin` returned a client for a citizen that had lapsed | fixed |
@@ -397,9 +399,9 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [testcheck rotten pieces](bugs/testcheck-rotten-pieces.md) | an honest holder of a rotten copy was blamed | fixed |
 | [thief with the links](bugs/thief-with-the-links.md) | a thief who held a seat's links could adopt a cold key | fixed |
 | [turn in line thrown away](bugs/turn-in-line-thrown-away.md) | a newcomer at the front of the line went to its back | fixed |
-| [two changes at once](bugs/two-changes-at-once.md) | a wiped witness that learns two changes of seats at once reports a disk failure | open |
+| [two changes at once](bugs/two-changes-at-once.md) | a wiped witness that learns two changes of seats at once reports a disk failure | fixed |
 | [two kept chains](bugs/two-kept-chains.md) | the command line and the libraries did not read each other's chain | fixed |
-| [two tests depend on their seed](bugs/two-tests-depend-on-their-seed.md) | the tests of a rush and of a slow leader fail with some seeds | open |
+| [two tests depend on their seed](bugs/two-tests-depend-on-their-seed.md) | the tests of a rush and of a slow leader fail with some seeds | partly fixed |
 | [unfit mark folder passes for a reboot](bugs/unfit-mark-folder-passes-for-a-reboot.md) | a mark folder that could not be used passed for a reboot | fixed |
 | [unmounted log counts as lost](bugs/unmounted-log-counts-as-lost.md) | a log disk that was away for a while counted as lost | fixed |
 | [unreadable chain taken for none](bugs/unreadable-chain-taken-for-none.md) | Python and TypeScript took an unreadable chain for none | fixed |
@@ -408,20 +410,20 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [votes wait in line](bugs/votes-wait-in-line.md) | no operator could vote while players had all the places | fixed |
 | [waiter learns no hand overs](bugs/waiter-learns-no-hand-overs.md) | a waiter learned no hand-overs | fixed |
 | [withdrawal by name](bugs/withdrawal-by-name.md) | `nominate --withdraw NAME` left the vote to remove NAME standing | fixed |
-| [archived state beyond a hole](bugs/archived-state-beyond-a-hole.md) | no witness loads an archived state, so a world with holes can halt for good | open |
-| [backup with as high a number](bugs/backup-with-as-high-a-number.md) | a backup ends an unknown state if its checkpoints' numbers are as high | open |
+| [archived state beyond a hole](bugs/archived-state-beyond-a-hole.md) | no witness loads an archived state, so a world with holes can halt for good | fixed |
+| [backup with as high a number](bugs/backup-with-as-high-a-number.md) | a backup ends an unknown state if its checkpoints' numbers are as high | fixed |
 | [cancelled act sent later](bugs/cancelled-act-sent-later.md) | Python sent an action after its call was cancelled | fixed |
 | [chain with a hole](bugs/chain-with-a-hole.md) | a kept chain with a hole, or behind a dangling link, was taken for none | fixed |
 | [dead names under node](bugs/dead-names-under-node.md) | under Node, names whose lookups hang hold up the sound ones | half fixed |
 | [fates crawl after an outage](bugs/fates-crawl-after-an-outage.md) | after a long outage, fates came many minutes late | fixed |
-| [late disk condemns a true log](bugs/late-disk-condemns-a-true-log.md) | a start without the disk of log and state makes the true log old | open |
-| [unmounted archive counts as read](bugs/unmounted-archive-counts-as-read.md) | an archive whose disk is not mounted counts as read | open |
+| [late disk condemns a true log](bugs/late-disk-condemns-a-true-log.md) | a start without the disk of log and state makes the true log old | fixed |
+| [unmounted archive counts as read](bugs/unmounted-archive-counts-as-read.md) | an archive whose disk is not mounted counts as read | partly fixed |
 | [silent gateways cost a turn](bugs/silent-gateways-cost-a-turn.md) | two silent gateways cost a waiter its turn at a healthy one | half fixed |
 | [slow readers pass their bound](bugs/slow-readers-pass-their-bound.md) | slow readers once held more memory than their bound | fixed in the test |
 | [bucket without downloads seemed healthy](bugs/bucket-without-downloads-seemed-healthy.md) | a bucket that refused every download passed for healthy | fixed |
 | [doctor passed what a start refuses](bugs/doctor-passed-what-a-start-refuses.md) | `doctor` passed two settings that a start refuses | fixed |
 | [full disk hid the index](bugs/full-disk-hid-the-index.md) | a nearly full disk hid the whole index | fixed |
-| [going back broke the replay](bugs/going-back-broke-the-replay.md) | going back before the switch of counting left a history that could not be replayed | fixed |
+| [going back broke the replay](bugs/going-back-broke-the-replay.md) | going back before the switch of counting left a history that could not be replayed | partly fixed |
 | [hung bucket stalled followers](bugs/hung-bucket-stalled-followers.md) | a bucket that hung stalled a witness's followers | fixed |
 | [parity came too late](bugs/parity-came-too-late.md) | beside a quick download, a vote's parity came too late | fixed |
 | [zstd shortage counted as a bug](bugs/zstd-shortage-counted-as-a-bug.md) | memory that zstd was refused counted as a bug | fixed |
