@@ -298,7 +298,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [failed reads](bugs/keeping-errors-as-absence.md) | failed reads were taken for absence, and sound files were overwritten | fixed |
 | [follower ring](bugs/keeping-follower-ring.md) | followers that followed each other dropped actions | fixed |
 | [password](bugs/operators-password-in-status.md) | a password in the address list was shown to anybody | fixed |
-| [hung disk](bugs/operators-hung-state-disk.md) | a hung state disk is not reported while the witness still signs | open |
+| [hung disk](bugs/operators-hung-state-disk.md) | a hung state disk is not reported while the witness still signs | fixed |
 | [page's keys](bugs/page-keys-and-fates.md) | the page left keys behind, saved dying ones, hid fates, and acted twice on a double click | fixed |
 | [two ways out](bugs/clients-two-ways-out.md) | a client's lookups and its stream used different proxies | fixed |
 | [one index](bugs/clients-one-index-hid-an-action.md) | one index could hide an action from a citizen's past | fixed |
@@ -322,7 +322,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [applied pledge proved displaced](bugs/applied-pledge-proved-displaced.md) | an applied pledge was proved displaced | fixed |
 | [archive on large sectors](bugs/archive-on-large-sectors.md) | an archive on a disk with sectors over 4 KiB could not be used | fixed |
 | [backup ends an unknown state](bugs/backup-ends-an-unknown-state.md) | an unreadable state stopped being unknown once a backup took its place | fixed |
-| [bad sector under pages](bugs/bad-sector-under-pages.md) | one unreadable sector under `pages` is never mended | half fixed |
+| [bad sector under pages](bugs/bad-sector-under-pages.md) | one unreadable sector under `pages` is never mended | fixed |
 | [ballot given up and counted](bugs/ballot-given-up-and-counted.md) | `cold submit` gave up a ballot that then counted | fixed |
 | [base on another branch](bugs/base-on-another-branch.md) | a certificate did not bind a later base | fixed |
 | [batches full links](bugs/batches-full-links.md) | a rush can halt a world whose links are far slower than their operators said | partly fixed |
@@ -367,7 +367,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [outside late after stalled links](bugs/outside-late-after-stalled-links.md) | in one flood, the world stood still for 9 s after short stalls of its links | open |
 | [packing certificate length](bugs/packing-certificate-length.md) | history took every certificate to be as long as the founders' | fixed |
 | [page file end never moved](bugs/page-file-end-never-moved.md) | the store took its page file for as long as it was at the start | fixed |
-| [page small false words](bugs/page-small-false-words.md) | the page dropped a join without a word, and other small faults | half fixed |
+| [page small false words](bugs/page-small-false-words.md) | the page dropped a join without a word, and other small faults | fixed |
 | [page waits behind itself](bugs/page-waits-behind-itself.md) | the page waited in line behind itself | fixed |
 | [panic beside strangers bars a start](bugs/panic-beside-strangers-bars-a-start.md) | a panic in a thread that reads strangers' packets barred the witness from starting | fixed |
 | [passing faults cost the mark](bugs/passing-faults-cost-the-mark.md) | passing faults cost a witness its mark | half fixed |
@@ -418,7 +418,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [fates crawl after an outage](bugs/fates-crawl-after-an-outage.md) | after a long outage, fates came many minutes late | fixed |
 | [late disk condemns a true log](bugs/late-disk-condemns-a-true-log.md) | a start without the disk of log and state makes the true log old | fixed |
 | [unmounted archive counts as read](bugs/unmounted-archive-counts-as-read.md) | an archive whose disk is not mounted counts as read | partly fixed |
-| [silent gateways cost a turn](bugs/silent-gateways-cost-a-turn.md) | two silent gateways cost a waiter its turn at a healthy one | half fixed |
+| [silent gateways cost a turn](bugs/silent-gateways-cost-a-turn.md) | two silent gateways cost a waiter its turn at a healthy one | fixed |
 | [slow readers pass their bound](bugs/slow-readers-pass-their-bound.md) | slow readers once held more memory than their bound | fixed in the test |
 | [bucket without downloads seemed healthy](bugs/bucket-without-downloads-seemed-healthy.md) | a bucket that refused every download passed for healthy | fixed |
 | [doctor passed what a start refuses](bugs/doctor-passed-what-a-start-refuses.md) | `doctor` passed two settings that a start refuses | fixed |

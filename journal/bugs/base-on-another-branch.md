@@ -13,4 +13,6 @@ They signed the base 56 all the same, attested its ticks, and tick 25 got a seco
 To drop those attestations unasked would leave members counted whose word has just proved false, so that was not built.
 An unsure witness's held vote still completes quorums in its own engine while its archive is unread. That is how the false cuts became final, and it takes false words from over a third.
 
+**Cost.** A member that drops its results must execute those ticks again.
+
 **Test.** `no_base_is_signed_or_attested_whose_ticks_contradict_an_earlier_certificate` in `crates/witness/src/reopening/tests.rs`. `a_member_that_attested_a_false_branch_is_told_so_at_every_step_until_it_waives` has the way out. Beside them, `attestations_on_a_branch_that_a_certificate_has_outweighed_hold_up_no_reopening` is expected to fail.

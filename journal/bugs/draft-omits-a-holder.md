@@ -11,4 +11,6 @@ We moved a wipe through one tick in the simulator, in six steps. One step gave s
 
 **What we did not do.** A member could name every tick that it has executed. The newest such tick would then become the base, though nobody owes it, and members that lack its batches could not sign.
 
+**Cost.** None, since only the test changed.
+
 **Test.** `a-wiped-member-signs-a-base-that-only-its-peers-attested` in `crates/lab/tests/regressions/`.

@@ -8,4 +8,6 @@
 
 **Fix.** A witness tries until one read succeeds, every 20 s once nothing waits for it. It looks beyond the tick at which its log ended at the start.
 
+**Cost.** An unreadable archive is tried every 20 s.
+
 **Test.** `an_archive_that_reads_only_after_the_world_has_moved_on_is_still_compared` in `crates/witness/src/driver/disks/tests.rs`.

@@ -8,4 +8,6 @@
 
 **Fix.** Every certificate from the operator joins [the known ones](../known-certificates.md), which are compared with history within 5 s. A contradiction stops the witness and is written to `fork-TICK.json`.
 
+**Cost.** One look at history for each certificate that is shown.
+
 **Test.** `a_shown_certificate_of_another_branch_is_reported_as_a_fork` in `crates/hollowmere/tests/disks/known.rs`.

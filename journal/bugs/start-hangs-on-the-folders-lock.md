@@ -8,4 +8,6 @@
 
 **Fix.** Whatever the driver waits for goes on while it follows the chain.
 
+**Cost.** None that we know of.
+
 **Test.** `work_gets_a_lock_for_which_the_task_waited_first` in `crates/witness/src/driver/beside.rs`. No test forces that moment in a whole witness.

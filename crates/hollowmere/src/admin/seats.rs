@@ -77,10 +77,12 @@ impl Admin {
         let sharer = world.zip(key).filter(|_| self.config.share_history);
         let idle =
             sharer.and_then(|(world, key)| seating::idle_setting(world, founding, tick, &key));
-        let own = founding.committees.cards().find(|card| Some(card.ed25519) == key);
+        // A node without a seat has no links to go by.
+        let own =
+            founding.committees.at(tick).cards().iter().find(|card| Some(card.ed25519) == key);
+        let seated = own.zip(self.ties.network.as_ref());
         let is_upgraded = |name: &str| {
-            own.is_some_and(|card| card.name == name)
-                || self.ties.network.as_ref().is_none_or(|it| it.is_upgraded(name))
+            seated.is_none_or(|(own, links)| own.name == name || links.is_upgraded(name))
         };
         seating::lines(world, founding, tick, is_upgraded).into_iter().chain(idle).collect()
     }

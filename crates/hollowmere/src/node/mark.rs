@@ -244,7 +244,8 @@ impl MarkFile {
 /// Fails where a start would, and changes nothing.
 pub fn check(folder: &Path, world: Hash, key: PublicKey) -> anyhow::Result<()> {
     if !has_no_mark(folder, world, key) {
-        open_folder(folder).with_context(|| unreadable(folder))?;
+        let read = MarkFile::open(folder, world, key).and_then(|file| Ok(file.read()?));
+        read.with_context(|| unreadable(folder))?;
     }
     Ok(())
 }
@@ -332,6 +333,10 @@ mod tests {
             })
         }
 
+        fn check(&self, marks: &str) -> anyhow::Result<()> {
+            self.with(marks, |folder, _, founding, key| check(folder, founding.id(), key))
+        }
+
         fn sign(&self, marks: &str) {
             Mark::open(Arc::new(self.start(marks).unwrap())).handle_attested(Tick(1));
         }
@@ -389,6 +394,7 @@ mod tests {
         let file = machine.start("first").unwrap().file.unwrap();
         fs::create_dir(file.path.join(&file.name)).unwrap();
         assert!(machine.start("first").is_err_and(|it| it.to_string().contains("cannot read")));
+        assert!(machine.check("first").is_err());
     }
 
     #[test]
@@ -398,9 +404,10 @@ mod tests {
         let open_to_all =
             || fs::set_permissions(&folder, fs::Permissions::from_mode(0o755)).unwrap();
         machine.sign("first");
+        machine.check("first").unwrap();
         open_to_all();
         assert!(machine.start("first").is_err_and(|it| it.to_string().contains("with mode 700")));
-        //CHECK
+        assert!(machine.check("first").is_err());
         fs::remove_dir_all(&folder).and(fs::create_dir(&folder)).unwrap();
         open_to_all();
         assert_eq!(machine.start("first").unwrap().read(), None, "an empty one hides nothing");
