@@ -22,4 +22,6 @@ Once an honest witness leads, it does so for a million views, which is a week, o
 On longer round trips one spoiler can be enough: in the seed 8100936, at 281 ms, a `mutate` leader spoiled a view and died, its term took 9 hops and the next one with its draw 6, and so a tick took 2,088 ms.
 Nothing plain makes a spoiled term cheaper: its deadlines are those that an honest leader needs if one packet is lost.
 
-**Tests.** `leaders_in_a_row_that_spoil_their_terms_make_no_tick_late` in `crates/lab/tests/known_issues.rs` is expected to fail. So is `nor_does_one_such_leader_on_long_round_trips`, which is cut from that seed.
+**Tests.** `leaders_in_a_row_that_spoil_their_terms_make_no_tick_late` in `crates/lab/tests/known_issues.rs` is expected to fail. So is `nor_do_two_such_leaders_on_long_round_trips`, whose slowest tick takes about 2,630 ms with each of eight seeds.
+
+One spoiler has no failing test. The one that was cut from seed 8100936 searched 300 seeds for a late tick, and found none once other changes had shifted their courses. Nothing was done to mend it, so we take it to be rare and not gone. With the leader made to cheat, the slowest tick of 48 runs took 1,573 ms.

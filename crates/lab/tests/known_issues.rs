@@ -82,16 +82,11 @@ fn leaders_in_a_row_that_spoil_their_terms_make_no_tick_late() {
     play("leaders-in-a-row-spoil-their-terms");
 }
 
-/// Few seeds let the cheat lead and spoil its view, so the next ones are tried too. Known issue T7.
+/// Known issue T7.
 #[test]
 #[should_panic(expected = "BROKEN: TwoSeconds")]
-fn nor_does_one_such_leader_on_long_round_trips() {
-    let mut workload = read("one-leader-spoils-its-term");
-    for _ in 0..300 {
-        let Judged { report, failures, .. } = judge(&workload);
-        assert!(failures.is_empty() && report.ticks_late == 0, "{failures:?}\n{report}");
-        workload.seed += 1;
-    }
+fn nor_do_two_such_leaders_on_long_round_trips() {
+    play("two-leaders-spoil-their-terms");
 }
 
 /// The witness downloads, which costs a simulated one only round trips.
