@@ -72,16 +72,20 @@ async fn a_removal_waits_while_too_few_of_those_who_stay_are_running() {
     says(&operators[0], "accepted there are no seats for eve, finn, gus").await;
 }
 
+/// Three running seats of the world that 93ed34e left, and its fourth.
+async fn all_but_one_upgraded(home: &std::path::Path) -> Option<([Person; 3], Person)> {
+    let [ada, bram, cleo, _, eve, ..] = unpack("93ed34e", home).await?;
+    let mut early = [ada, bram, cleo];
+    early.iter_mut().for_each(|operator| operator.start(step("run")));
+    join_all(early.iter().map(vouches_if_asked)).await;
+    Some((early, eve))
+}
+
 /// It may come back with an old build, and those must not certify the tick of the last word.
 #[tokio::test]
 async fn the_counting_stays_while_a_seat_that_has_said_that_it_upgraded_cannot_show_it() {
     let home = tempfile::tempdir().unwrap();
-    let Some([ada, bram, cleo, _, mut eve, ..]) = unpack("93ed34e", home.path()).await else {
-        return;
-    };
-    let mut early = [ada, bram, cleo];
-    early.iter_mut().for_each(|operator| operator.start(step("run")));
-    join_all(early.iter().map(vouches_if_asked)).await;
+    let Some((mut early, mut eve)) = all_but_one_upgraded(home.path()).await else { return };
     let [ada, bram, _] = &mut early;
     for seat in 0..3 {
         let url = format!("{}/v1/entities/{}", bram.url, pledger_id(seat));
@@ -106,12 +110,7 @@ async fn the_counting_stays_while_a_seat_that_has_said_that_it_upgraded_cannot_s
 #[tokio::test]
 async fn a_released_world_gets_the_corrected_counting_once_its_last_seat_has_upgraded() {
     let home = tempfile::tempdir().unwrap();
-    let Some([ada, bram, cleo, _, mut eve, ..]) = unpack("93ed34e", home.path()).await else {
-        return;
-    };
-    let mut early = [ada, bram, cleo];
-    early.iter_mut().for_each(|operator| operator.start(step("run")));
-    join_all(early.iter().map(vouches_if_asked)).await;
+    let Some((early, mut eve)) = all_but_one_upgraded(home.path()).await else { return };
     says(&early[0], "until these seats have upgraded, or are gone: eve\n").await;
     let url = format!("{}/v1/entities/{COUNTING_ID}", early[0].url);
     let is_corrected =

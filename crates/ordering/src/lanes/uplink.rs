@@ -2,7 +2,7 @@
 //!
 //! A link may be far slower than its operator said. The peers' whole reports show that: they claim
 //! more and more of the lane, yet the oldest batch that they lack grows older. A stall, a lost batch
-//! or a recovery shows only one of the two. While most of the committee is behind in that way, the
+//! or a recovery shows only one of the two. While most who report are behind in that way, the
 //! door admits half of what arrives, so the queue drains. Then the limit rises, ever faster. A third
 //! of liars cannot set the limit.
 //!
@@ -95,7 +95,7 @@ impl Uplink {
     /// Call it once in each tick, with the last `round_trip` that was measured to a quorum.
     pub fn handle_tick(
         &mut self,
-        witness_count: usize,
+        faults_max: usize,
         tick: Duration,
         round_trip: Duration,
         now: Instant,
@@ -111,14 +111,19 @@ impl Uplink {
         let (mut rates, mut queues): (Vec<_>, Vec<_>) = behind.unzip();
         rates.sort_unstable();
         queues.sort_unstable();
-        self.limit = match rates.get(witness_count / 2) {
+        // More than this are most of those who run, this witness included, and not only liars.
+        let is_heard = |peer: &&Peer| {
+            now < peer.lagging.map_or(peer.level_at, |(_, last)| last.at) + REPORT_AGE_MAX
+        };
+        let too_few = faults_max.max(self.peers.values().filter(is_heard).count().div_ceil(2));
+        self.limit = match rates.get(too_few) {
             Some(rate) => Some((LIMIT_BYTES_MIN.max(rate / 2), 0)),
             None => self.limit.and_then(|(bytes, age)| {
                 Some((bytes.checked_add(bytes.checked_mul(age)? / 256)?, age + 1))
             }),
         };
         // Other messages may still be queued once the batches are through, and pings show that.
-        let queue = queues.iter().nth_back(witness_count / 2).copied().unwrap_or_default();
+        let queue = queues.iter().nth_back(too_few).copied().unwrap_or_default();
         let delay = queue.max(round_trip - idle);
         let is_full = self.limit.is_some() && delay > QUEUE_USUAL;
         self.delay = if is_full { delay.min(DELAY_MAX) } else { Duration::ZERO };
@@ -145,14 +150,23 @@ mod tests {
     /// The limit and the delay among seven, after so many ticks with three batches of 10 kB each.
     /// `height` is what each peer reports in each tick.
     fn after(tick_count: u64, height: impl Fn(WitnessId, u64) -> u64) -> (usize, u128) {
+        after_among(6, 2, tick_count, height)
+    }
+
+    fn after_among(
+        peer_count: WitnessId,
+        faults_max: usize,
+        tick_count: u64,
+        height: impl Fn(WitnessId, u64) -> u64,
+    ) -> (usize, u128) {
         let (mut uplink, ms) = (Uplink::default(), Duration::from_millis);
         for tick in 1..=tick_count {
             for height in 3 * tick - 2..=3 * tick {
                 uplink.handle_sent(height, 10_000, Instant::from_ms(200 * height));
             }
             let now = Instant::from_ms(600 * tick);
-            (1..7).for_each(|peer| uplink.handle_report(peer, height(peer, tick), now));
-            uplink.handle_tick(7, ms(600), ms(200), now);
+            (1..=peer_count).for_each(|peer| uplink.handle_report(peer, height(peer, tick), now));
+            uplink.handle_tick(faults_max, ms(600), ms(200), now);
         }
         (uplink.bytes_max(), uplink.delay().as_millis())
     }
@@ -176,6 +190,20 @@ mod tests {
         assert_eq!(after(10, |_, tick| 3 * tick.min(2)), UNLIMITED);
         assert_eq!(after(10, |_, tick| if tick < 4 { 6 } else { 3 * tick - 6 }), UNLIMITED);
         assert_eq!(after(15, |_, tick| if tick < 15 { 6 } else { 9 }), UNLIMITED);
+    }
+
+    #[test]
+    fn a_dead_seat_of_four_hides_no_queue_and_lets_no_liar_feign_one() {
+        assert_eq!(after_among(2, 1, 10, |_, tick| slow(tick)), (5_000, 2_800));
+        assert_eq!(after_among(1, 1, 10, |_, tick| slow(tick)), UNLIMITED);
+    }
+
+    /// Known issue: see `journal/bugs/batches-full-links.md`.
+    #[test]
+    #[should_panic(expected = "a sound door still refuses")]
+    fn the_door_takes_its_old_load_ten_seconds_after_a_dip() {
+        let (bytes, _) = after(27, |_, tick| if tick < 10 { slow(tick) } else { 3 * tick });
+        assert!(bytes >= 30_000, "a sound door still refuses");
     }
 
     #[test]
