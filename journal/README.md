@@ -442,3 +442,4 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [replay from one archive](bugs/replay-from-one-archive.md) | a replay from one archive of a sharing world could fail at its end | fixed |
 | [resume passes the line](bugs/resume-passes-the-line.md) | anybody passes the line by claiming to resume | open |
 | [secret in a followed path](bugs/secret-in-a-followed-path.md) | a follower published a secret in the path of a URL that it follows | fixed |
+| [act waits while a stream trails](bugs/act-waits-while-a-stream-trails.md) | while a stream trails, `act` does not return an applied fate | open |

@@ -11,7 +11,7 @@
 **Fix.** A stream pays for all the scenes and names that it lacks in one sum. While it waits, it gets each tick with only its certificate and receipts, as soon as clients take a tick in that form.
 A round counts a long update as several, and no longer counts the time for which heavy streams wait.
 
-**Cost.** A trailing player learns each fate seven ticks late, and sees no surroundings or names meanwhile. A client whose clock is over a second slow may take such a tick for withheld, and move to another witness.
+**Cost.** A trailing player gets each receipt seven ticks late, [which is not enough for `act`](act-waits-while-a-stream-trails.md), and sees no surroundings or names meanwhile. A client whose clock is over a second slow may take such a tick for withheld, and move to another witness.
 A gateway that lacks [processor time](../trailing.md#not-solved-the-processor) is no better off.
 
 **Tests.** All of `crates/gateway/tests/full_link.rs`, on a paused clock.

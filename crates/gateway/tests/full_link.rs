@@ -66,17 +66,39 @@ async fn read_every_tick(backstage: &Backstage, stream: &mut Raw, last: u64) -> 
     updates
 }
 
+/// Sixty players of the crowd, and their updates through the last tick that is old when `last` is certified.
+async fn trail(
+    backstage: &Backstage,
+    serving: &Serving,
+    last: u64,
+) -> (Vec<Raw>, Vec<Vec<Update>>) {
+    let mut streams = Vec::new();
+    for citizen in 1..=60 {
+        streams.push(enter(backstage, serving, citizen, Follow::Citizen(citizen)).await);
+    }
+    let read = |stream| read_every_tick(backstage, stream, last - YOUNG_TICKS - 1);
+    let (all, ()) =
+        tokio::join!(join_all(streams.iter_mut().map(read)), gather_and_talk(backstage, last));
+    (streams, all)
+}
+
+/// Known issue: see `journal/bugs/act-waits-while-a-stream-trails.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a receipt came without the record")]
+async fn players_who_wait_for_the_link_get_the_record_for_which_act_waits() {
+    let (backstage, serving) = serve(1);
+    let (_, all) = trail(&backstage, &serving, 24).await;
+    assert!(
+        all.iter().flatten().all(|it| it.record.is_some()),
+        "a receipt came without the record"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn players_who_wait_for_the_link_skip_no_tick_and_miss_no_receipt() {
     const LAST: u64 = 24;
     let (backstage, serving) = serve(1);
-    let mut streams = Vec::new();
-    for citizen in 1..=60 {
-        streams.push(enter(&backstage, &serving, citizen, Follow::Citizen(citizen)).await);
-    }
-    let read = |stream| read_every_tick(&backstage, stream, LAST - YOUNG_TICKS - 1);
-    let (all, ()) =
-        tokio::join!(join_all(streams.iter_mut().map(read)), gather_and_talk(&backstage, LAST));
+    let (mut streams, all) = trail(&backstage, &serving, LAST).await;
     assert!(all.iter().flatten().all(|it| it.receipts.as_ref().unwrap().receipts.len() == 1));
     assert!(serving.gateway.counters.trailing_updates.load(Relaxed) > 0);
 
