@@ -14,6 +14,8 @@ pub struct Knowledge {
     pub disk_replaced_ms: Option<u64>,
     /// Whether a file of its own may be lost for good.
     pub was_disk_damaged: bool,
+    /// Whether a disk of its own was ever replaced or damaged, even unseen.
+    pub may_have_lost_a_folder: bool,
     /// Whether some fault is in force whose end the operators await before they reopen.
     pub awaits_a_repair: bool,
     pub is_any_fault_in_force: bool,
@@ -44,8 +46,13 @@ impl Schedule {
         let disk_replaced_ms = replacements.map(|fault| fault.started_ms).max();
         let was_disk_damaged =
             self.log.faults_of(machine).any(|it| matches!(it.harm, Harm::CorruptDisk { .. }));
-        let mut knowledge =
-            Knowledge { disk_replaced_ms, was_disk_damaged, ..Knowledge::default() };
+        let may_have_lost_a_folder = self.log.faults_of(machine).any(|it| it.harm.loses_a_disk());
+        let mut knowledge = Knowledge {
+            disk_replaced_ms,
+            was_disk_damaged,
+            may_have_lost_a_folder,
+            ..Knowledge::default()
+        };
         let mut faulty = BTreeSet::<usize>::new();
         for Injected { index, harm, witnesses, .. } in self.log.of_seats().in_force() {
             knowledge.is_any_fault_in_force = true;

@@ -271,11 +271,16 @@ impl Director {
         tracing::info!("the power fails everywhere");
         self.machines.values_mut().for_each(|machine| machine.cut_power(&self.stage));
         for (&number, machine) in &mut self.machines {
-            let Knowledge { disk_replaced_ms, mut gone, .. } =
+            let Knowledge { disk_replaced_ms, may_have_lost_a_folder, mut gone, .. } =
                 self.schedule.conditions(number).knowledge;
             // Only a witness that was destroyed does not come back.
             gone.retain(|&seat| self.schedule.log().is_replaced(seat));
-            let knowledge = Knowledge { disk_replaced_ms, gone, ..Knowledge::default() };
+            let knowledge = Knowledge {
+                disk_replaced_ms,
+                may_have_lost_a_folder,
+                gone,
+                ..Knowledge::default()
+            };
             let conditions = Conditions { knowledge, ..Conditions::default() };
             machine.impose(&self.stage, conditions);
             machine.tend(&self.context, &self.stage);
