@@ -104,7 +104,9 @@ impl Shared {
                 {
                     (answer, read_bytes) = self.first_held(request.from).await;
                 }
-            } else if request.from <= *newest.borrow() {
+            } else if request.from <= *newest.borrow()
+                || (request.from, form) == (Tick::MAX, Form::State(states::Question::Head))
+            {
                 (answer, read_bytes) = self.read_for(request, form).await;
             }
         }

@@ -1,6 +1,6 @@
 //! Where a witness gets a state when no peer has one: from its own archive, or else from the founding record.
 //!
-//! No replay crosses a hole in history, so the first state comes last. A peer's archived state is left to that
+//! No replay crosses a hole in history, so the latest state in any archive comes first. A peer's archived state is left to that
 //! peer, which serves it once it is loaded: its parts can be checked only all together, so a cheat could send them for ever.
 
 use super::{Download, Shared};
@@ -15,8 +15,9 @@ use std::{io, sync::Arc, time::Duration};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
 const PEER_PATIENCE: Duration = Duration::from_secs(12);
+const GLANCE_PATIENCE: Duration = Duration::from_secs(2);
 const READ_PATIENCE: Duration = Duration::from_secs(60);
-/// How long the first state is put off while an archive may yet give a later one.
+/// How long a state is put off while an archive may yet give a later one.
 const ARCHIVE_WAIT: Duration = Duration::from_secs(600);
 
 pub struct LastResort {
@@ -26,18 +27,29 @@ pub struct LastResort {
     history: History,
     /// All later states in the archive have proved damaged.
     sound_through: Tick,
-    /// When peers were asked for their archived states, and whether any has one.
-    asked: Option<(Instant, bool)>,
+    /// When peers were first asked for their archived states.
+    asked_at: Option<Instant>,
+    /// Whether the archive was searched for a state beyond those that peers offer.
+    has_compared: bool,
     try_at: Instant,
 }
 
 impl LastResort {
     pub fn new(game: &'static dyn Game, archive: Archive, history: History) -> Self {
         let (archive, try_at) = (StateSource::Archive(archive), Instant::default());
-        Self { game: Some(game), archive, history, sound_through: Tick::MAX, asked: None, try_at }
+        Self {
+            game: Some(game),
+            archive,
+            history,
+            sound_through: Tick::MAX,
+            asked_at: None,
+            has_compared: false,
+            try_at,
+        }
     }
 
-    /// Gives nothing unless the download is in vain. Fails only if the state folder does.
+    /// Gives nothing unless the download is in vain, or the archive has a later state than all peers offer.
+    /// Fails only if the state folder does.
     pub(super) async fn poll(
         &mut self,
         shared: &Arc<Shared>,
@@ -45,8 +57,28 @@ impl LastResort {
         at_least: Tick,
     ) -> io::Result<Option<Snapshot>> {
         let now = shared.tasks.now();
-        if now < self.try_at || !download.is_in_vain(now) {
+        if !download.is_in_vain(now) {
+            let offered = download.newest_offered().filter(|&it| it < self.history.newest());
+            let Some(offered) = offered.filter(|_| !self.has_compared) else { return Ok(None) };
+            self.has_compared = true;
+            // An archive that hangs must not hold up a download.
+            let own = shared.tasks.timeout(GLANCE_PATIENCE, self.newest_own(shared)).await;
+            if own <= Some(offered) {
+                return Ok(None);
+            }
+            return Ok(self.load_archived(shared, offered.next()).await?.unwrap_or_default());
+        }
+        if now < self.try_at {
             return Ok(None);
+        }
+        let is_overdue = now >= *self.asked_at.get_or_insert(now) + ARCHIVE_WAIT;
+        if !is_overdue {
+            // The holder of the latest waits for nobody, even if that one proves damaged.
+            let theirs = newest_of_peers(shared, download, peers).await;
+            if theirs >= at_least.max(Tick(1)) && theirs > self.newest_own(shared).await {
+                self.try_at = shared.tasks.now() + RETRY_PAUSE;
+                return Ok(None);
+            }
         }
         let loaded = self.load_archived(shared, at_least).await?;
         self.try_at = shared.tasks.now() + RETRY_PAUSE;
@@ -58,17 +90,16 @@ impl LastResort {
                 true
             }
         };
-        if at_least > Tick(0) {
-            return Ok(None);
-        }
-        let (asked_at, has_peer_one) = match self.asked {
-            Some(asked) => asked,
-            None => *self.asked.insert((now, has_any_archived(shared, download, peers).await)),
-        };
-        let is_due = !(is_unread || has_peer_one) || now >= asked_at + ARCHIVE_WAIT;
+        let is_due = at_least == Tick(0) && (!is_unread || is_overdue);
         let Some(game) = self.game.take_if(|_| is_due) else { return Ok(None) };
         let owner = shared.clone();
         shared.tasks.blocking(move || first_state(&owner, game)).await?
+    }
+
+    /// The tick of the newest archived state, sound or not, or else 0.
+    async fn newest_own(&self, shared: &Shared) -> Tick {
+        let head = in_time(shared, self.archive.newest_by(&shared.founding, Tick::MAX)).await;
+        head.ok().flatten().map_or(Tick(0), |it| it.certified.tick())
     }
 
     /// History has passed such a state, so it is as good as one in the state folder.
@@ -122,14 +153,16 @@ async fn import(
     shared.tasks.blocking(move || import.finish(&state.certified, &threads)).await.map(Ok)
 }
 
-async fn has_any_archived(shared: &Shared, download: &Download, peers: &Peers) -> bool {
+/// The tick of the newest state in the archives of those without a state, or else 0.
+async fn newest_of_peers(shared: &Shared, download: &Download, peers: &Peers) -> Tick {
     let Shared { tasks, founding, .. } = shared;
     let ask = |peer| async move {
         let source = StateSource::Peer(tasks.clone(), peers.clone(), peer);
         let head = tasks.timeout(PEER_PATIENCE, source.newest_by(founding, Tick::MAX)).await;
-        matches!(head, Some(Ok(Some(_))))
+        Some(head?.ok()??.certified.tick())
     };
-    join_all(download.peers_without_state().into_iter().map(ask)).await.contains(&true)
+    let ticks = join_all(download.peers_without_state().into_iter().map(ask)).await;
+    ticks.into_iter().flatten().max().unwrap_or_default()
 }
 
 /// `None` if this build makes another one than the founders did.

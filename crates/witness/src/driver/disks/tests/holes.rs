@@ -1,4 +1,4 @@
-//! A witness that has only its archive left, beside peers that have no state either.
+//! Witnesses that have only their archives left, beside peers that have no state either.
 
 use super::{
     swapped::{next_record, town},
@@ -24,40 +24,55 @@ impl Outbox for Links {
     }
 }
 
-async fn offer_no_state(context: deterministic::Context, links: Links) {
+async fn serve(
+    context: deterministic::Context,
+    links: Links,
+    offered: Option<Tick>,
+    history: History,
+) {
     let inbox = links.1[usize::from(links.0)].clone();
-    let answer = |topic, _| {
-        let offer = (topic == Topic::Snapshot).then(|| encode(&Answer::Ticks(Vec::new())));
-        std::future::ready(Bytes::from(offer.unwrap_or_default()))
+    let answer = move |topic, request| {
+        let history = history.clone();
+        async move {
+            match topic {
+                Topic::Snapshot => encode(&Answer::Ticks(Vec::from_iter(offered))).into(),
+                Topic::History => history.answer(request).await,
+                _ => Bytes::new(),
+            }
+        }
     };
     Asker::new(Arc::new(links), 0).serve(&Tasks::new(context), 3, &inbox, answer).await;
 }
 
-/// The archive has the state of tick 3, and the records from `first` to tick 5.
-fn saved_after_two_minutes(first: Tick, spoil: fn(&mut Vec<u8>)) -> Tick {
-    deterministic::Runner::default().start(async |context| {
-        context.sleep(Duration::from_secs(10)).await;
-        let (mut town, archive) = (town(), Archive::memory());
-        let founding = town.committee.founding.clone();
-        let mut records = Vec::from_iter((1..=3).map(|_| next_record(&mut town)));
-        let (world, certified) = (town.world.clone(), town.certified());
-        records.extend((4..=5).map(|_| next_record(&mut town)));
-        let mut writer = archive.write(&founding);
-        for record in records.iter().filter(|it| it.certificate.header.tick >= first) {
-            writer.push(record).await.unwrap();
+/// Its archive has the records from `first` to tick 5, and perhaps one state.
+async fn with_archive(
+    context: &deterministic::Context,
+    links: Links,
+    (first, state): (Tick, Option<Tick>),
+    spoil: fn(&mut Vec<u8>),
+) -> (Config, History) {
+    let (mut town, archive, seat) = (town(), Archive::memory(), usize::from(links.0));
+    let founding = town.committee.founding.clone();
+    let (mut writer, mut archived) = (archive.write(&founding), None);
+    for tick in (1..=5).map(Tick) {
+        let record = next_record(&mut town);
+        if tick >= first {
+            writer.push(&record).await.unwrap();
         }
-        writer.finish().await.unwrap();
+        if Some(tick) == state {
+            archived = Some((town.world.clone(), town.certified()));
+        }
+    }
+    writer.finish().await.unwrap();
 
-        let inboxes = [(); 4].map(|()| Inbox::new(4));
-        for links in (1..4).map(|seat| Links(seat, inboxes.clone())) {
-            context.child("peer").spawn(|context| offer_no_state(context, links));
-        }
-        let (key, inbox) = (town.committee.keys[0].clone(), inboxes[0].clone());
-        let role = Role::Witness { key, inbox, outbox: Arc::new(Links(0, inboxes)) };
-        let disk = Arc::new(MemoryDisk::default());
-        let mut config = Config::new(founding, &Hollowmere, role, disk, archive, Threads::ONE);
-        let lost = History::open(context.child("lost"), config.history.clone()).await.unwrap();
-        let (mut writer, mut next) = (lost.write_state(&certified), Some(0));
+    let (key, inbox) = (town.committee.keys[seat].clone(), links.1[seat].clone());
+    let role = Role::Witness { key, inbox, outbox: Arc::new(links) };
+    let disk = Arc::new(MemoryDisk::default());
+    let mut config = Config::new(founding, &Hollowmere, role, disk, archive, Threads::ONE);
+    config.history.partition = format!("lost-{seat}");
+    let lost = History::open(context.child("lost"), config.history.clone()).await.unwrap();
+    if let Some((world, certified)) = &archived {
+        let (mut writer, mut next) = (lost.write_state(certified), Some(0));
         while let Some(from) = next {
             let mut part;
             (part, next) = world.export_part(from).unwrap();
@@ -65,12 +80,68 @@ fn saved_after_two_minutes(first: Tick, spoil: fn(&mut Vec<u8>)) -> Tick {
             writer.push(part).await.unwrap();
         }
         writer.finish().await.unwrap();
+    }
+    config.history.partition = "empty".into();
+    (config, lost)
+}
 
-        config.history.partition = "empty".into();
+/// What the three peers say of themselves. They never give a page.
+#[derive(Clone, Copy, Default)]
+struct Others {
+    offered: Option<Tick>,
+    archived: Option<Tick>,
+}
+
+fn saved_after(
+    minutes: u64,
+    own: (Tick, Option<Tick>),
+    spoil: fn(&mut Vec<u8>),
+    others: Others,
+) -> Tick {
+    deterministic::Runner::default().start(async |context| {
+        context.sleep(Duration::from_secs(10)).await;
+        let inboxes = [(); 4].map(|()| Inbox::new(4));
+        let links = |seat| Links(seat, inboxes.clone());
+        let (_, history) =
+            with_archive(&context, links(1), (Tick(5), others.archived), |_| ()).await;
+        for links in (1..4).map(links) {
+            let history = history.clone();
+            context
+                .child("peer")
+                .spawn(move |context| serve(context, links, others.offered, history));
+        }
+        let (config, _) = with_archive(&context, links(0), own, spoil).await;
         let witness = crate::start(context.child("node"), config);
-        context.sleep(Duration::from_secs(120)).await;
+        context.sleep(Duration::from_secs(60 * minutes)).await;
         witness.status().saved
     })
+}
+
+/// The archive has the state of tick 3, and the records from `first` to tick 5.
+fn saved_after_two_minutes(first: Tick, spoil: fn(&mut Vec<u8>)) -> Tick {
+    saved_after(2, (first, Some(Tick(3))), spoil, Others::default())
+}
+
+#[test]
+fn an_earlier_state_is_put_off_for_ten_minutes_while_a_peer_has_archived_a_later_one() {
+    let others = Others { archived: Some(Tick(3)), ..Others::default() };
+    let saved = |minutes, own| saved_after(minutes, (Tick(1), own), |_| (), others);
+    for own in [None, Some(Tick(1))] {
+        assert_eq!([saved(2, own), saved(11, own)], [Tick(0), Tick(5)]);
+    }
+    assert_eq!(saved(2, Some(Tick(3))), Tick(5));
+}
+
+#[test]
+fn the_holder_of_the_latest_state_waits_for_nobody_even_if_that_is_damaged() {
+    let others = Others { archived: Some(Tick(2)), ..Others::default() };
+    assert_eq!(saved_after(2, (Tick(1), Some(Tick(3))), Vec::clear, others), Tick(5));
+}
+
+#[test]
+fn an_archived_state_is_loaded_if_peers_offer_only_earlier_ones() {
+    let others = Others { offered: Some(Tick(1)), ..Others::default() };
+    assert_eq!(saved_after(2, (Tick(3), Some(Tick(3))), |_| (), others), Tick(5));
 }
 
 #[test]

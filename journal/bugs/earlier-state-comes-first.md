@@ -1,0 +1,15 @@
+# Witnesses took a state from before a hole, though an archive had a later one
+
+**Fixed.** An independent test of [loading archived states](archived-state-beyond-a-hole.md) showed it on real processes.
+
+**How it showed.** All lost their logs and states. The holder of the only state beyond a hole started 8 s after the others. All four stopped at the hole.
+
+**Cause.** Peers were asked for their newest state by a tick beyond their history, and never answered. A witness with an earlier state of its own asked nobody. And once a peer offered any state, the holder never loaded its own.
+
+**Fix.** Peers answer that question. A witness asks before it loads anything, and waits up to ten minutes while a peer has archived a later state than it has.
+The holder of the latest waits for nobody, so damaged states cannot make two wait for each other. A witness also loads its own state if that is later than all that peers offer.
+
+**Cost.** If no peer has a state, a cheat can put off the loading of an archived one by ten minutes. A download of a state that history has passed begins with a look at the archive, of at most 2 s.
+A quorum waits only a minute for a holder that is down, and may then still take an earlier state.
+
+**Tests.** The first three in `crates/witness/src/driver/disks/tests/holes.rs`.
