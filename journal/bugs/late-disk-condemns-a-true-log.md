@@ -7,7 +7,8 @@ Back on its true disk it was lost for good, and refused a vouch. The world staye
 
 **Cause.** The note that those ticks were only followed went into the wrong state folder. Without it, the archive showed the true log to be old.
 
-**Fix.** The archive gets a copy of the note. That copy excuses only the archive's ticks, since it was written without a look at the true state. No note excuses a tick that the log already had when the witness started as lost.
+**Fix.** The archive gets a note of its own. Each note excuses only the ticks of its own folder, and none that the log had before it began to follow.
+The first version had two faults: it [excused an unread archive](note-in-an-unread-archive.md), and failed if the [disks came back one by one](disks-come-back-one-by-one.md).
 
 **Cost.** A lost witness writes an empty file to its archive whenever it has come further. Nothing waits for that write, so an archive that takes a segment and not the note still makes the true log old.
 

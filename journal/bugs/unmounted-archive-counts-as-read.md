@@ -10,6 +10,7 @@ It signed a reopening with the older base, with no veto and no waiver, and the w
 **Fix.** A witness gives its archive, its state folder and its log folder one random tag, in that order. A folder that lacks the tag of a later one is not the one that was last used, and the true one is missing.
 Then an uncounted witness signs no statement, and without its archive no vouch counts. That ends when the folder is back, the world moves on with the witness, or its operator runs `reopen give-up-folders`.
 In the last two cases the folders get a new tag, so a mount point that was once used does not pass later. Folders of earlier releases have no tags, and get one at their first start.
+An archive that is [swapped under a running witness](archive-away-for-a-moment.md) has a rule of its own.
 
 `reopen stop --waive` does not serve for this. It also gives up the witness's attestations, and after a power cut a lost archive would then force a reopening where a vouch will do.
 

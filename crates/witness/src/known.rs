@@ -30,6 +30,13 @@ pub struct Followed {
     through: Tick,
 }
 
+impl Followed {
+    /// The one note that takes the place of both. Where they differ on what a true log must have, it asks for more.
+    pub fn with(self, other: Self) -> Self {
+        Self { after: self.after.max(other.after), through: self.through.max(other.through) }
+    }
+}
+
 impl fmt::Display for Followed {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}-{}", self.after, self.through)
@@ -50,7 +57,10 @@ pub struct Known {
     /// A few from each source.
     certificates: BTreeMap<Tick, Certified>,
     reached: Tick,
+    /// The state folder's note.
     pub followed: Option<Followed>,
+    /// How far the node has come in this run while it was lost.
+    pub followed_through: Option<Tick>,
     awaited: Option<Header>,
     unread: BTreeSet<Source>,
     missing: BTreeSet<Source>,
@@ -69,32 +79,32 @@ impl Known {
         }
     }
 
-    /// The node itself has written this one, to its state or its archive.
+    /// The node itself has written this one to its state.
     pub fn add_reached(&mut self, certified: Certified) {
-        self.add_archived(certified, &[]);
+        let note = self.followed;
+        self.add_written(certified, note.as_slice());
     }
 
-    /// The archive's own `notes` were perhaps written without the true state, so they excuse only its ticks.
-    pub fn add_archived(&mut self, certified: Certified, notes: &[Followed]) {
+    /// The same for any folder. Only its own `notes` excuse its ticks, since others were perhaps written without it.
+    pub fn add_written(&mut self, certified: Certified, notes: &[Followed]) {
         let covers = |it: &&Followed| it.after < certified.tick() && certified.tick() <= it.through;
-        let followed_after = self.followed.iter().chain(notes).find(covers).map(|it| it.after);
+        let followed_after = notes.iter().filter(covers).map(|it| it.after).max();
         self.reached = self.reached.max(followed_after.unwrap_or(certified.tick()));
         if followed_after.is_some() { self.add_awaited(certified) } else { self.add(certified) }
     }
 
-    /// The node is lost, and has come from its log's tick `logged` to `through`. Returns what to note, if that is news.
+    /// The followed ticks beyond all that the folders had, and beyond the log's own tick `logged`.
     /// While a source is unread, nobody knows which ticks the node had before.
+    pub fn following(&self, logged: Tick) -> Option<Followed> {
+        let (after, through) = (self.reached.max(logged), self.followed_through?);
+        (after < through && self.unread().next().is_none()).then_some(Followed { after, through })
+    }
+
+    /// The node is lost, and has come to `through`. Returns the state folder's note, if that is news.
     pub fn follow(&mut self, logged: Tick, through: Tick) -> Option<Followed> {
-        let after = self.reached.max(logged);
-        let so_far = self.followed.unwrap_or(Followed { after, through: after });
-        if through <= so_far.through
-            || self.reached > so_far.after
-            || self.unread().next().is_some()
-        {
-            return None;
-        }
-        self.followed = Some(Followed { through, ..so_far });
-        self.followed
+        self.followed_through = self.followed_through.max(Some(through));
+        let note = self.followed.into_iter().fold(self.following(logged)?, Followed::with);
+        (self.followed.replace(note) != Some(note)).then_some(note)
     }
 
     /// Others have told the node of this one, so its log may be whole and still end earlier.
@@ -225,7 +235,7 @@ mod tests {
         assert_eq!((known.reached(), known.awaited()), (Tick(5), Some(Tick(9))));
         known.add_reached(at(12));
         assert_eq!(known.reached(), Tick(12), "the lost node never came to that tick");
-        assert!(known.follow(Tick(0), Tick(20)).is_none());
+        assert_eq!(known.follow(Tick(0), Tick(20)).unwrap().to_string(), "12-20");
     }
 
     #[test]
@@ -233,7 +243,7 @@ mod tests {
         let world = TestCommittee::of(4);
         let at = |tick| world.certify(Header { tick: Tick(tick), ..world.founding.first_header() });
         let (mut known, note) = (Known::default(), Known::default().follow(Tick(5), Tick(9)));
-        known.add_archived(at(9), note.as_slice());
+        known.add_written(at(9), note.as_slice());
         assert_eq!(known.reached(), Tick(5));
         known.add_reached(at(7));
         assert_eq!(known.reached(), Tick(7));

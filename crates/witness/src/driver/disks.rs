@@ -9,8 +9,12 @@ mod tags;
 mod tests;
 
 use super::{Error, blocking};
-use crate::{Config, known::Known, reopening::Source};
-use hollowmere_history::History;
+use crate::{
+    Config,
+    known::{Followed, Known},
+    reopening::Source,
+};
+use hollowmere_history::{ArchiveError, History, Newest};
 use hollowmere_host::{Runtime, watch};
 use hollowmere_ordering::Elsewhere;
 use hollowmere_protocol::{Certified, Tick};
@@ -31,6 +35,20 @@ const COMPARE_PAUSE: Duration = Duration::from_secs(5);
 /// A disk can be mounted over the archive of a running witness, so its tag is looked for so often.
 const TAG_PAUSE: Duration = Duration::from_secs(60);
 
+/// One look at the archive: its notes, and its newest certificates.
+type Look = (Result<InArchive, ArchiveError>, Newest);
+
+/// Tells the archives that one run has met by their tags.
+#[derive(Default)]
+struct Archives {
+    /// Those of the one whose ticks are in [`Known`].
+    read: Option<BTreeSet<u64>>,
+    /// Those that this run has given to its folders, or found in all of them.
+    adopted: BTreeSet<u64>,
+    /// Where history ended when an adopted archive was last seen.
+    seen_at: Tick,
+}
+
 /// Lasts for one run of the driver.
 #[derive(Clone)]
 pub struct Disks {
@@ -40,6 +58,9 @@ pub struct Disks {
     base: Tick,
     /// Where history's log ended when this run began.
     logged_at_start: Tick,
+    /// The same without the ticks that this log has only [followed].
+    own_logged: Tick,
+    archives: Arc<Mutex<Archives>>,
     known: Arc<Mutex<Known>>,
     elsewhere: watch::Sender<Elsewhere>,
     /// Held while the state folder's marker and its note in the log folder are brought into line.
@@ -49,10 +70,38 @@ pub struct Disks {
 }
 
 impl Disks {
-    pub fn new(config: Config, history: History, base: Tick) -> Self {
-        let (known, elsewhere, turn, news) = Default::default();
+    pub async fn open(
+        context: &impl Runtime,
+        config: Config,
+        history: hollowmere_history::Config,
+        base: Tick,
+    ) -> Result<(Self, History), Error> {
+        let followed_after = followed::read_in_log(context).await.map_err(Error::Notes)?;
+        // Once history is open it archives the followed ticks, which would pass for the archive's own.
+        let look = match followed_after {
+            Some(after) => look_at_archive(context, &config, after, FIRST_PATIENCE).await,
+            None => None,
+        };
+        let history = History::open(context.child("history"), history).await?;
+        let (archives, known, elsewhere, turn, news) = Default::default();
         let logged_at_start = history.newest_logged();
-        Self { config, history, base, logged_at_start, known, elsewhere, turn, news }
+        let own_logged = logged_at_start.min(followed_after.unwrap_or(Tick::MAX));
+        let disks = Self {
+            config,
+            history: history.clone(),
+            base,
+            logged_at_start,
+            own_logged,
+            archives,
+            known,
+            elsewhere,
+            turn,
+            news,
+        };
+        if let Some(look) = look {
+            disks.add_archive(&look);
+        }
+        Ok((disks, history))
     }
 
     pub fn known<T>(&self, read: impl FnOnce(&Known) -> T) -> T {
@@ -162,31 +211,54 @@ impl Disks {
         patience: Duration,
         has_seat: bool,
     ) {
-        let (config, after) = (self.config.clone(), self.logged_at_start);
-        // The tags come first, since the disk may be mounted between the two reads.
-        let read = async move {
-            let noted = InArchive::read(&config).await;
-            (noted, config.history.archive.newest_after(after, &config.founding).await)
-        };
-        let Ok((noted, newest)) = context.timeout(patience, read).await else {
+        let Some(look) = look_at_archive(context, &self.config, self.own_logged, patience).await
+        else {
             return self.update(|known| known.set_unread(Source::Archive, true));
         };
-        if let Some(error) = newest.error.as_ref().or(noted.as_ref().err())
+        // The archive must not count as read and in place while only one of the two is known.
+        let is_missing = look.0.as_ref().ok().map(|noted| tags.is_archive_missing(noted));
+        if is_missing == Some(true) {
+            self.update(|known| known.set_missing(Source::Archive, true));
+        }
+        self.add_archive(&look);
+        if is_missing == Some(false) {
+            self.update(|known| known.set_missing(Source::Archive, false));
+        }
+        if let Some(record) =
+            look.1.record.filter(|it| has_seat && it.tick() > self.logged_at_start)
+        {
+            self.history.reach_into_archive(&record).await;
+        }
+    }
+
+    fn has_read(&self, archive: &InArchive) -> bool {
+        self.archives.lock().read.as_ref() == Some(&archive.tags)
+    }
+
+    fn add_archive(&self, (noted, newest): &Look) {
+        let error = newest.error.as_ref().or(noted.as_ref().err());
+        if let Some(error) = error
             && !self.known(|known| known.was_never_read(Source::Archive))
         {
             tracing::warn!(%error, "the archive's newest tick is not known");
         }
+        let was_read = noted.as_ref().is_ok_and(|it| self.has_read(it));
+        // What the log has given to an archive since it was read tells nothing against another log.
+        let given = if was_read { self.history.newest_logged() } else { Tick(0) };
         // Ordering must know that the log is old before the replica goes beyond it.
         self.update(|known| {
-            let found = newest.record.iter().cloned().chain(newest.state);
-            known.set_unread(Source::Archive, newest.error.is_some() || noted.is_err());
-            // Without the notes, nobody knows whether these ticks were only followed.
-            let Ok(noted) = noted else { return found.for_each(|it| known.add_awaited(it)) };
-            found.for_each(|it| known.add_archived(it, &noted.followed));
-            known.set_missing(Source::Archive, tags.is_archive_missing(&noted));
+            known.set_unread(Source::Archive, error.is_some());
+            for found in newest.record.iter().chain(&newest.state).cloned() {
+                match noted {
+                    Ok(_) if found.tick() <= given => known.add(found),
+                    Ok(noted) => known.add_written(found, &noted.followed),
+                    // Without the notes, nobody knows whether these ticks were only followed.
+                    Err(_) => known.add_awaited(found),
+                }
+            }
         });
-        if let Some(record) = newest.record.filter(|_| has_seat) {
-            self.history.reach_into_archive(&record).await;
+        if let (Ok(noted), None) = (noted, error) {
+            self.archives.lock().read = Some(noted.tags.clone());
         }
     }
 
@@ -228,9 +300,15 @@ impl Disks {
 
     /// For a witness that is lost. If the note cannot be written, its true log counts as old.
     pub async fn note_following(&self, context: &impl Runtime, through: Tick) -> Result<(), Error> {
-        let news = self.known.lock().follow(self.logged_at_start, through);
-        if let Some(followed) = news {
+        let before = self.known(|known| known.followed_through);
+        if before.is_none() {
+            let _ = followed::write_in_log(context, self.own_logged).await;
+        }
+        let news = self.known.lock().follow(self.own_logged, through);
+        if news.is_some() || before < Some(through) {
             self.news.notify_one();
+        }
+        if let Some(followed) = news {
             let disk = self.config.disk.clone();
             let _ = blocking(context, move || followed::write(&*disk, followed)).await?;
         }
@@ -240,10 +318,11 @@ impl Disks {
     /// The operator says that the missing folders are lost for good.
     pub fn give_up_missing(&self) {
         self.update(|known| known.has_given_up = true);
+        self.archives.lock().adopted.clear();
         self.news.notify_one();
     }
 
-    /// Writes the [tags], and the archive's copy of the note of [followed] ticks. Nothing waits for this.
+    /// Writes the [tags], and the archive's note of [followed] ticks. Nothing waits for this.
     pub async fn keep_notes(self, mut context: impl Runtime) -> Infallible {
         let mut has_warned = false;
         loop {
@@ -261,21 +340,60 @@ impl Disks {
 
     async fn write_notes(&self, context: &mut impl Runtime) -> Result<(), Failure> {
         let tags = Tags::read(context, &self.config).await?;
-        let noted = InArchive::read(&self.config).await?;
-        let (followed, is_settled, has_given_up) =
-            self.known(|known| (known.followed, known.is_settled(), known.has_given_up));
+        let mut noted = InArchive::read(&self.config).await?;
         // Neither write may keep the other from being tried.
-        let mut written = Ok(());
-        if is_settled || followed.is_some() {
-            written = noted.set_followed(&self.config, followed.filter(|_| !is_settled)).await;
-        }
-        if is_settled
-            || has_given_up
-            || !(tags.is_state_missing() || tags.is_archive_missing(&noted))
-        {
-            tags.adopt(context, &self.config, &noted).await?;
+        let written = self.write_followed(context, &tags, &noted).await;
+        let may_replace = self.known(|known| known.is_settled() || known.has_given_up);
+        let may_adopt = match tags.is_archive_missing(&noted) {
+            true => may_replace && self.has_taken_over(&noted).await,
+            false => may_replace || !tags.is_state_missing(),
+        };
+        if may_adopt {
+            let was_read = self.has_read(&noted);
+            let tag = tags.adopt(context, &self.config, &mut noted).await;
+            let archives = &mut *self.archives.lock();
+            if was_read {
+                archives.read = Some(noted.tags);
+            }
+            archives.adopted.insert(tag?);
+            archives.seen_at = self.history.newest();
         }
         Ok(written?)
+    }
+
+    /// Only an archive that was read gets a note, or that would excuse its own ticks.
+    async fn write_followed(
+        &self,
+        context: &impl Runtime,
+        tags: &Tags,
+        noted: &InArchive,
+    ) -> Result<(), ArchiveError> {
+        if self.known(Known::is_settled) {
+            return noted.set_followed(&self.config, None).await;
+        }
+        let is_read =
+            || self.has_read(noted) && !self.known(|it| it.was_never_read(Source::Archive));
+        if self.known(|known| known.followed_through.is_some()) && !is_read() {
+            self.read_archive(context, tags, LATER_PATIENCE, true).await;
+        }
+        let following = self.known(|known| known.following(self.own_logged));
+        let Some(following) = following.filter(|_| is_read()) else { return Ok(()) };
+        let note = noted.followed.iter().copied().fold(following, Followed::with);
+        noted.set_followed(&self.config, Some(note)).await
+    }
+
+    /// The archive of this run may be away only for a moment. So a stranger replaces it only once it has later ticks.
+    async fn has_taken_over(&self, other: &InArchive) -> bool {
+        let seen_at = {
+            let Archives { adopted, seen_at, .. } = &*self.archives.lock();
+            if adopted.is_empty() || !adopted.is_disjoint(&other.tags) {
+                return true;
+            }
+            *seen_at
+        };
+        tracing::warn!("another folder has taken the archive's place; is its disk mounted?");
+        let Config { history, founding, .. } = &self.config;
+        history.archive.newest_after(seen_at, founding).await.record.is_some()
     }
 
     /// The world has moved on with this witness, and history has passed every known tick.
@@ -283,6 +401,7 @@ impl Disks {
         let _turn = self.turn.lock().await;
         self.update(Known::settle);
         self.news.notify_one();
+        followed::remove_in_log(context).await.map_err(Error::Notes)?;
         // The note goes first, or it would bring the marker back.
         notes::set_state_unknown(context, None).await.map_err(Error::Notes)?;
         let disk = self.config.disk.clone();
@@ -306,4 +425,20 @@ impl Disks {
             context.sleep(COMPARE_PAUSE).await;
         }
     }
+}
+
+/// `None` if it takes too long.
+async fn look_at_archive(
+    context: &impl Runtime,
+    config: &Config,
+    after: Tick,
+    patience: Duration,
+) -> Option<Look> {
+    let config = config.clone();
+    // The tags come first, since the disk may be mounted between the two reads.
+    let read = async move {
+        let noted = InArchive::read(&config).await;
+        (noted, config.history.archive.newest_after(after, &config.founding).await)
+    };
+    context.timeout(patience, read).await.ok()
 }

@@ -48,7 +48,7 @@ impl Suffix {
 
 /// What a witness has noted in its archive. The files are empty, so one listing reads them all.
 pub struct InArchive {
-    tags: BTreeSet<u64>,
+    pub tags: BTreeSet<u64>,
     pub followed: Vec<Followed>,
 }
 
@@ -106,13 +106,13 @@ impl Tags {
         !self.in_log.union(&self.in_state).all(|tag| archive.tags.contains(tag))
     }
 
-    /// Makes the present folders those that were last used.
+    /// Makes the present folders those that were last used. `archive` stays true of the archive, even after a failure.
     pub async fn adopt(
         self,
         context: &mut impl Runtime,
         config: &Config,
-        archive: &InArchive,
-    ) -> Result<(), Failure> {
+        archive: &mut InArchive,
+    ) -> Result<u64, Failure> {
         let fits = !self.is_state_missing() && !self.is_archive_missing(archive);
         let tag = match self.in_state.first().filter(|_| fits) {
             Some(&tag) => tag,
@@ -122,12 +122,14 @@ impl Tags {
         if !archive.tags.contains(&tag) {
             let path = format!("{ARCHIVE_FOLDER}/{}", suffix.name("tag", tag));
             config.history.archive.put_file(&path, Vec::new().into()).await?;
+            archive.tags.insert(tag);
         }
         if !self.in_state.iter().eq([&tag]) {
             let write = move || tag_state(&*disk, &suffix, tag, self.in_state);
             blocking(context, write).await.map_err(Error::Task)?.map_err(Error::State)?;
         }
-        Ok(tag_log(&log_folder(context), tag, self.in_log).await.map_err(Error::Notes)?)
+        tag_log(&log_folder(context), tag, self.in_log).await.map_err(Error::Notes)?;
+        Ok(tag)
     }
 }
 

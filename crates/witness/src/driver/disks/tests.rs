@@ -1,4 +1,5 @@
 mod holes;
+mod mounted;
 mod swapped;
 
 use super::*;
@@ -26,9 +27,8 @@ fn an_archive_that_reads_only_after_the_world_has_moved_on_is_still_compared() {
         let disk = Arc::new(MemoryDisk::default());
         let config =
             Config::new(founding.clone(), &Fickle, role, disk, archive.clone(), Threads::ONE);
-        let history =
-            History::open(context.child("history"), config.history.clone()).await.unwrap();
-        let disks = Disks::new(config, history.clone(), Tick(0));
+        let (disks, history) =
+            Disks::open(&context, config.clone(), config.history, Tick(0)).await.unwrap();
         disks.update(|known| known.set_unread(Source::Archive, true));
         history.append(first_tick(Hash([1; 32]))).await.unwrap();
         disks.settle(&context).await.unwrap();

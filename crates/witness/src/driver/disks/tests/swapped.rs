@@ -7,32 +7,42 @@ use hollowmere_testing::{Town, first_world};
 use std::{io, time::UNIX_EPOCH};
 
 #[derive(Clone)]
-struct Folders {
-    state: Arc<dyn Disk>,
-    archive: Archive,
+pub(super) struct Folders {
+    pub state: Arc<dyn Disk>,
+    pub archive: Archive,
 }
 
 impl Folders {
-    fn empty() -> Self {
+    pub fn empty() -> Self {
         Self { state: Arc::new(MemoryDisk::default()), archive: Archive::memory() }
     }
 
     /// Each start has a log of its own, without ticks. The log folder's notes stay.
-    async fn start(&self, context: &deterministic::Context, town: &Town) -> Disks {
+    pub async fn start(&self, context: &deterministic::Context, town: &Town) -> Disks {
+        let now = context.current().duration_since(UNIX_EPOCH).unwrap();
+        self.start_on_log(context, town, &format!("log-{}", now.as_secs())).await
+    }
+
+    pub async fn start_on_log(
+        &self,
+        context: &deterministic::Context,
+        town: &Town,
+        log: &str,
+    ) -> Disks {
         let (Self { state, archive }, founding) = (self.clone(), town.committee.founding.clone());
         let role = Role::Follower { peers: Peers::new(0..0, |_, _, _| async { None }) };
         let mut config = Config::new(founding, &Hollowmere, role, state, archive, Threads::ONE);
+        config.history.partition = log.into();
+        let (disks, _) =
+            Disks::open(context, config.clone(), config.history, Tick(0)).await.unwrap();
+        // History wins the race to the archive.
         context.sleep(Duration::from_secs(1)).await;
-        let now = context.current().duration_since(UNIX_EPOCH).unwrap();
-        config.history.partition = format!("log-{}", now.as_secs());
-        let history = History::open(context.child("history"), config.history.clone()).await;
-        let disks = Disks::new(config, history.unwrap(), Tick(0));
         disks.read_all(context, true).await.unwrap();
         write_notes(context, &disks).await;
         disks
     }
 
-    async fn archive_next_tick(&self, town: &mut Town) {
+    pub async fn archive_next_tick(&self, town: &mut Town) {
         let record = next_record(town);
         let mut writer = self.archive.write(&town.committee.founding);
         writer.push(&record).await.unwrap();
@@ -40,15 +50,16 @@ impl Folders {
     }
 }
 
-async fn write_notes(context: &deterministic::Context, disks: &Disks) {
+pub(super) async fn write_notes(context: &deterministic::Context, disks: &Disks) {
     disks.write_notes(&mut context.child("notes")).await.unwrap();
 }
 
-async fn lose_log_folder(context: &deterministic::Context) {
+pub(super) async fn lose_log_folder(context: &deterministic::Context) {
     commonware_runtime::Storage::remove(context, "tag", None).await.unwrap();
+    followed::remove_in_log(context).await.unwrap();
 }
 
-fn missing(disks: &Disks) -> Vec<Source> {
+pub(super) fn missing(disks: &Disks) -> Vec<Source> {
     disks.known(|known| known.missing().collect())
 }
 
@@ -62,10 +73,9 @@ pub(super) fn next_record(town: &mut Town) -> TickRecord {
     TickRecord::new(town.certified().certificate().clone(), inputs, &executed.receipts)
 }
 
-/// Whether the witness knows of this tick, or knows that it may have missed one.
+/// Whether the witness knows of this tick, or knows that a read has failed.
 fn heeds(disks: &Disks, tick: Tick) -> bool {
-    disks.newest_tick() >= tick
-        || disks.known(|known| known.unread().chain(known.missing()).next().is_some())
+    disks.newest_tick() >= tick || disks.known(|known| known.unread().next().is_some())
 }
 
 #[test]
@@ -75,7 +85,7 @@ fn an_archive_that_is_not_mounted_is_unknown() {
         own.start(&context, &town).await;
         own.archive_next_tick(&mut town).await;
         let unmounted = Folders { archive: Archive::memory(), ..own.clone() };
-        let is_heeded = heeds(&unmounted.start(&context, &town).await, Tick(1));
+        let is_heeded = missing(&unmounted.start(&context, &town).await) == [Source::Archive];
         assert_eq!(own.start(&context, &town).await.newest_tick(), Tick(1));
         assert!(is_heeded, "the empty mount point counts as the archive");
     });
@@ -236,6 +246,9 @@ fn a_witness_that_has_lost_its_log_and_its_state_misses_its_archive() {
         own.archive_next_tick(&mut town).await;
         lose_log_folder(&context).await;
         let wiped = Folders::empty().start(&context, &town).await;
-        assert!(heeds(&wiped, Tick(1)), "no folder is left to tell of the archive");
+        assert!(
+            missing(&wiped).contains(&Source::Archive),
+            "no folder is left to tell of the archive"
+        );
     });
 }

@@ -1,0 +1,97 @@
+//! Disks that come one by one, or come and go under a running witness.
+
+use super::{
+    swapped::{Folders, lose_log_folder, missing, next_record, town, write_notes},
+    *,
+};
+use commonware_runtime::Spawner;
+
+/// The running witness finds this archive in the place of its own.
+async fn mount(context: &deterministic::Context, disks: &mut Disks, archive: &Archive) {
+    disks.config.history.archive = archive.clone();
+    write_notes(context, disks).await;
+}
+
+async fn follow(context: &deterministic::Context, disks: &Disks, through: Tick) {
+    disks.note_following(context, through).await.unwrap();
+    write_notes(context, disks).await;
+}
+
+#[test]
+fn an_archive_that_is_mounted_under_a_lost_witness_is_excused_only_the_ticks_after_its_own() {
+    deterministic::Runner::default().start(async |context| {
+        let (mut town, own) = (town(), Folders::empty());
+        own.start(&context, &town).await;
+        own.archive_next_tick(&mut town).await;
+        lose_log_folder(&context).await;
+        let mut lost = Folders::empty().start(&context, &town).await;
+        follow(&context, &lost, Tick(2)).await;
+        mount(&context, &mut lost, &own.archive).await;
+        own.archive_next_tick(&mut town).await;
+        assert_eq!(own.start(&context, &town).await.known(Known::reached), Tick(1));
+    });
+}
+
+#[test]
+fn a_note_in_the_state_folder_does_not_excuse_an_archive_that_was_away() {
+    deterministic::Runner::default().start(async |context| {
+        let (mut town, own) = (town(), Folders::empty());
+        own.start(&context, &town).await;
+        own.archive_next_tick(&mut town).await;
+        lose_log_folder(&context).await;
+        let unmounted = Folders { archive: Archive::memory(), ..own.clone() };
+        follow(&context, &unmounted.start(&context, &town).await, Tick(2)).await;
+        assert_eq!(own.start(&context, &town).await.known(Known::reached), Tick(1));
+    });
+}
+
+#[test]
+fn disks_that_come_back_one_by_one_ask_of_the_log_only_what_they_had() {
+    deterministic::Runner::default().start(async |context| {
+        let (mut town, own) = (town(), Folders::empty());
+        own.start(&context, &town).await;
+        own.archive_next_tick(&mut town).await;
+        lose_log_folder(&context).await;
+        // The log is closed when this task ends.
+        let without_disks = context.child("lost").spawn(|context| async move {
+            let lost = Folders::empty().start_on_log(&context, &town, "wrong").await;
+            lost.history.append(Arc::new(next_record(&mut town))).await.unwrap();
+            follow(&context, &lost, Tick(2)).await;
+            town
+        });
+        let town = without_disks.await.unwrap();
+        follow(&context, &own.start_on_log(&context, &town, "wrong").await, Tick(2)).await;
+
+        lose_log_folder(&context).await;
+        let back = own.start(&context, &town).await;
+        assert_eq!(back.newest_tick(), Tick(2), "the wrong log has given the archive its tick");
+        back.update(|known| known.add_reached(town.certified()));
+        assert_eq!(back.known(Known::reached), Tick(1));
+    });
+}
+
+/// What the start after a power cut misses on the first archive, and on the one that stood in for it.
+fn missing_after_a_stand_in(gets_a_tick: bool, is_seen_back: bool) -> [bool; 2] {
+    deterministic::Runner::default().start(async |context| {
+        let (mut town, own) = (town(), Folders::empty());
+        let stand_in = Folders { archive: Archive::memory(), ..own.clone() };
+        let mut disks = own.start(&context, &town).await;
+        disks.settle(&context).await.unwrap();
+        if gets_a_tick {
+            stand_in.archive_next_tick(&mut town).await;
+        }
+        mount(&context, &mut disks, &stand_in.archive).await;
+        if is_seen_back {
+            mount(&context, &mut disks, &own.archive).await;
+        }
+        [own.start(&context, &town).await, stand_in.start(&context, &town).await]
+            .map(|disks| !missing(&disks).is_empty())
+    })
+}
+
+#[test]
+fn an_archive_that_is_away_for_a_moment_gives_way_only_to_one_with_later_ticks() {
+    assert_eq!(missing_after_a_stand_in(false, false), [false, true]);
+    assert_eq!(missing_after_a_stand_in(true, false), [true, false]);
+    assert_eq!(missing_after_a_stand_in(true, true), [false, true]);
+}
