@@ -41,6 +41,7 @@ fn a_note_in_the_state_folder_does_not_excuse_an_archive_that_was_away() {
         lose_log_folder(&context).await;
         let unmounted = Folders { archive: Archive::memory(), ..own.clone() };
         follow(&context, &unmounted.start(&context, &town).await, Tick(2)).await;
+        followed::remove_in_log(&context).await.unwrap();
         assert_eq!(own.start(&context, &town).await.known(Known::reached), Tick(1));
     });
 }
