@@ -443,3 +443,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [resume passes the line](bugs/resume-passes-the-line.md) | anybody passes the line by claiming to resume | open |
 | [secret in a followed path](bugs/secret-in-a-followed-path.md) | a follower published a secret in the path of a URL that it follows | fixed |
 | [act waits while a stream trails](bugs/act-waits-while-a-stream-trails.md) | while a stream trails, `act` does not return an applied fate | open |
+| [archive away for a moment](bugs/archive-away-for-a-moment.md) | an archive that was away for a moment counted as missing once it was back | fixed |
+| [disks come back one by one](bugs/disks-come-back-one-by-one.md) | disks that came back one by one made the true log old | fixed |
+| [earlier state comes first](bugs/earlier-state-comes-first.md) | witnesses took a state from before a hole, though an archive had a later one | fixed |
+| [note in an unread archive](bugs/note-in-an-unread-archive.md) | the note of followed ticks excused an archive that was never read | fixed |
