@@ -447,3 +447,4 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [disks come back one by one](bugs/disks-come-back-one-by-one.md) | disks that came back one by one made the true log old | fixed |
 | [earlier state comes first](bugs/earlier-state-comes-first.md) | witnesses took a state from before a hole, though an archive had a later one | fixed |
 | [note in an unread archive](bugs/note-in-an-unread-archive.md) | the note of followed ticks excused an archive that was never read | fixed |
+| [unoptimised build overflowed its stack](bugs/unoptimised-build-overflowed-its-stack.md) | an unoptimised build overflowed its stack at every start | fixed |

@@ -28,8 +28,10 @@ pub(crate) async fn run_driver(
     shared: Shared,
 ) -> Result<Infallible, Error> {
     let place = config.check_place.clone();
+    // An unoptimised build keeps many copies of a future on the stack, and this one is large.
+    let run = move |context| Box::pin(driver::run(context, config, asker, shared));
     if place.is_none() {
-        return driver::run(context, config, asker, shared).await;
+        return run(context).await;
     }
     let clock = context.child("place");
     check(&clock, &place).await?;
@@ -40,7 +42,7 @@ pub(crate) async fn run_driver(
         }
     };
     select! {
-        ended = driver::run(context, config, asker, shared) => ended,
+        ended = run(context) => ended,
         moved = watch => moved,
     }
 }
