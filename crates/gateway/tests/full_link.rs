@@ -170,3 +170,23 @@ async fn streams_whose_names_wait_for_the_link_skip_no_tick() {
     };
     tokio::join!(join_all(streams.iter_mut().map(read)), gather_and_talk(&backstage, LAST));
 }
+
+/// Known issue: see `journal/bugs/heavy-streams-on-a-full-link.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a receipt is over four ticks late")]
+async fn players_who_wait_for_the_link_get_their_receipts_in_time() {
+    const LAST: u64 = 24;
+    let (backstage, serving) = serve(1);
+    let mut streams = Vec::new();
+    for citizen in 1..=60 {
+        streams.push(enter(&backstage, &serving, citizen, Follow::Citizen(citizen)).await);
+    }
+    let read = async |stream: &mut Raw| {
+        for _ in 1..LAST - YOUNG_TICKS {
+            let tick = stream.tick().await.unwrap();
+            let age = backstage.stage.lock().newest().since(tick);
+            assert!(age <= 4, "a receipt is over four ticks late");
+        }
+    };
+    tokio::join!(join_all(streams.iter_mut().map(read)), gather_and_talk(&backstage, LAST));
+}

@@ -15,12 +15,12 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use commonware_consensus::Viewable;
 use hollowmere_host::time::WallClock;
-use hollowmere_network::{Channel, Outbox, To, envelope};
+use hollowmere_network::{Backlog, Channel, Outbox, To, envelope};
 use hollowmere_ordering::{
     cuts::Cut,
     engine::{Vote, decode_vote},
 };
-use hollowmere_protocol::{Epoch, Hash, decode, decode_first};
+use hollowmere_protocol::{Epoch, Hash, WitnessId, decode, decode_first};
 use hollowmere_witness::message::{Message, Report};
 use parking_lot::Mutex;
 
@@ -120,7 +120,11 @@ impl<C: WallClock + Send + Sync + 'static> Tap<C> {
 }
 
 impl<C: WallClock + Send + Sync + 'static> Outbox for Tap<C> {
-    fn favor(&self, peer: hollowmere_protocol::WitnessId) {
+    fn backlogs(&self, epoch: Epoch) -> Vec<(WitnessId, Backlog)> {
+        self.inner.backlogs(epoch)
+    }
+
+    fn favor(&self, peer: WitnessId) {
         self.inner.favor(peer);
     }
 

@@ -3,7 +3,7 @@
 //! A message of a later epoch begins with a mark and the epoch's number. One of the founders' epoch
 //! has no such prefix, unless it begins with the mark itself, as a batch with a chosen signature can.
 
-use crate::{Channel, Outbox, To};
+use crate::{Backlog, Channel, Outbox, To};
 use bytes::Bytes;
 use hollowmere_protocol::{Epoch, WitnessId};
 use std::sync::Arc;
@@ -39,6 +39,10 @@ pub struct InEpoch(pub Epoch, pub Arc<dyn Outbox>);
 impl Outbox for InEpoch {
     fn send(&self, to: To, channel: Channel, message: Bytes) {
         self.1.send(to, channel, wrap(self.0, message));
+    }
+
+    fn backlogs(&self, epoch: Epoch) -> Vec<(WitnessId, Backlog)> {
+        self.1.backlogs(epoch)
     }
 
     fn favor(&self, peer: WitnessId) {

@@ -5,6 +5,7 @@
 
 mod address;
 mod ask;
+mod backlog;
 pub mod envelope;
 pub mod fetcher;
 mod inbox;
@@ -15,13 +16,14 @@ mod sockets;
 
 pub use address::{Address, AddressError, worth_dialling};
 pub use ask::{Asker, Peers, Topic};
+pub use backlog::Backlog;
 pub use inbox::Inbox;
 pub use peers::{Offence, PeerTable, Pong};
 pub use resolver::Resolver;
 pub use sockets::{Network, Sockets, connect, probe};
 
 use bytes::Bytes;
-use hollowmere_protocol::WitnessId;
+use hollowmere_protocol::{Epoch, WitnessId};
 
 /// No message is larger.
 pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
@@ -76,6 +78,11 @@ pub trait Outbox: Send + Sync + 'static {
     /// From now on this peer's copy of a message leaves first. All copies of a batch take tens of
     /// milliseconds to leave, and the leader needs its own a hop sooner than anybody else.
     fn favor(&self, _peer: WitnessId) {}
+
+    /// Of the links that are up, each with its peer's seat in the epoch.
+    fn backlogs(&self, _epoch: Epoch) -> Vec<(WitnessId, Backlog)> {
+        Vec::new()
+    }
 }
 
 pub trait Deliver: Send + Sync + 'static {

@@ -29,6 +29,7 @@ mod standing;
 mod steady_clock;
 #[cfg(test)]
 mod testing;
+mod uplink;
 mod wants;
 mod witness_set;
 

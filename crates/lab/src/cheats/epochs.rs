@@ -12,11 +12,11 @@ use commonware_runtime::{Clock, Spawner};
 use hollowmere_gateway::Source;
 use hollowmere_host::time::WallClock;
 use hollowmere_network::{
-    Channel, Deliver, Inbox, Outbox, To,
+    Backlog, Channel, Deliver, Inbox, Outbox, To,
     envelope::{self, InEpoch},
 };
 use hollowmere_ordering::lanes::Unpacker;
-use hollowmere_protocol::{Committee, Epoch, Founding, keys::WitnessKey};
+use hollowmere_protocol::{Committee, Epoch, Founding, WitnessId, keys::WitnessKey};
 use hollowmere_witness::{Config, Handle, Role};
 use parking_lot::Mutex;
 
@@ -149,6 +149,10 @@ impl Cheaters {
 }
 
 impl Outbox for Cheaters {
+    fn backlogs(&self, epoch: Epoch) -> Vec<(WitnessId, Backlog)> {
+        self.outbox.backlogs(epoch)
+    }
+
     fn send(&self, to: To, channel: Channel, message: Bytes) {
         let (epoch, contents) = envelope::open(message.clone());
         match self.seated_in(epoch) {

@@ -13,8 +13,8 @@ use std::{
 use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::{Clock, Spawner};
-use hollowmere_network::{Channel, Deliver, Outbox, To, envelope, links::Class};
-use hollowmere_protocol::WitnessId;
+use hollowmere_network::{Backlog, Channel, Deliver, Outbox, To, envelope, links::Class};
+use hollowmere_protocol::{Epoch, WitnessId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -151,6 +151,17 @@ impl<C: Clock + Spawner> FaultyOutbox<C> {
 }
 
 impl<C: Clock> Outbox for FaultyOutbox<C> {
+    fn backlogs(&self, epoch: Epoch) -> Vec<(WitnessId, Backlog)> {
+        let (now, own) = (self.clock.current(), usize::from(self.faults.witness()));
+        let peers = (0..).zip(self.faults.seatings().of(epoch)).filter(|(_, it)| **it != own);
+        let (line, cap) = &*self.shared.lock();
+        let peer_count = peers.clone().count();
+        let capped =
+            |peer| Some((peer, cap.backlog(now, line.stream(peer, Channel::Batches), peer_count)?));
+        let backlogs: Option<_> = peers.map(|(peer, _)| capped(peer)).collect();
+        backlogs.unwrap_or_else(|| self.inner.backlogs(epoch))
+    }
+
     fn favor(&self, peer: WitnessId) {
         self.inner.favor(peer);
     }

@@ -2,7 +2,10 @@
 
 use std::time::{Duration, SystemTime};
 
-use hollowmere_network::links::{Class, redundancy::*};
+use hollowmere_network::{
+    Backlog,
+    links::{Class, redundancy::*},
+};
 use hollowmere_testing::path::Line;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
@@ -29,6 +32,14 @@ impl Cap {
         let bits_per_s = network.witness_mbit_s.map(|mbit_s| mbit_s * 1e6);
         let queue = network.queue(witness, way);
         Self { bits_per_s, busy_until: vec![SystemTime::UNIX_EPOCH; links], queue }
+    }
+
+    /// Of a link that has an even part of the card. `None` if links have no queues of their own.
+    pub fn backlog(&self, now: SystemTime, link: usize, peer_count: usize) -> Option<Backlog> {
+        let bytes_per_s = self.bits_per_s? / 8.0 / peer_count as f64;
+        let time = self.busy_until.get(link)?.duration_since(now).unwrap_or_default();
+        let bytes = (time.as_secs_f64() * bytes_per_s) as usize;
+        Some(Backlog { bytes, bytes_per_s: bytes_per_s as usize, is_choked: false })
     }
 
     /// When the last byte has passed.

@@ -5,10 +5,14 @@ use super::{
     loss::{Counts, Loss},
     parity::{ConnectionId, Protector, Restorer},
     quic::{DATAGRAM_BYTES, KEEP_ALIVE},
-    streams::{self, Breach, Class, Frame, Reader, STRANGER_BYTES_MAX, WINDOW_BYTES, Writer},
+    streams::{
+        self, Breach, Class, Frame, Reader, STRANGER_BYTES_MAX, STREAM_WINDOW_BYTES, WINDOW_BYTES,
+        Writer,
+    },
     twins::Beacon,
     window,
 };
+use crate::Backlog;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_protocol::{Epoch, Handover, encode, keys::PublicKey};
@@ -75,6 +79,8 @@ pub struct Link {
     /// Upper estimates of what QUIC has taken and not yet sent: all of it, and all but the asks.
     unsent_bytes: usize,
     unsent_live_bytes: usize,
+    /// What QUIC had found lost when those estimates last grew by it.
+    lost_bytes: u64,
     protector: Protector,
     pub restorer: Restorer,
     restored_count_told: u64,
@@ -104,6 +110,7 @@ impl Link {
             streams: Vec::new(),
             unsent_bytes: 0,
             unsent_live_bytes: 0,
+            lost_bytes: 0,
             protector: Protector::default(),
             restorer: Restorer::default(),
             restored_count_told: 0,
@@ -164,6 +171,19 @@ impl Link {
         self.unsent_bytes + queued.sum::<usize>()
     }
 
+    /// A window's worth leaves in each round trip.
+    pub fn backlog(&self) -> Backlog {
+        let live = self.streams.iter().take(Class::Asks as usize);
+        let queued: usize = live.map(|(writer, _)| writer.queued_bytes()).sum();
+        let window = self.connection.congestion_state().window().min(STREAM_WINDOW_BYTES.into());
+        let bytes_per_s = (window as f64 / self.connection.rtt().as_secs_f64()) as usize;
+        Backlog {
+            bytes: self.unsent_live_bytes + queued,
+            bytes_per_s,
+            is_choked: window::is_choked(&self.connection),
+        }
+    }
+
     pub fn queued_answer_bytes(&self) -> usize {
         self.streams.get(Class::Asks as usize).map_or(0, |(writer, _)| writer.queued_bytes())
     }
@@ -221,6 +241,7 @@ impl Link {
     /// Sends all that is due, and notes when more will be.
     pub fn transmit(&mut self, wire: &dyn Wire, buffer: &mut Vec<u8>, now: Instant) {
         let mut stats = self.connection.stats();
+        self.count_lost(stats.path.lost_bytes);
         buffer.clear();
         while let Some(transmit) = self.poll_transmit(buffer, now) {
             let each_bytes = transmit.segment_size.unwrap_or(transmit.size);
@@ -249,6 +270,14 @@ impl Link {
         self.wake_at = Some(pauses.chain(timers).flatten().fold(now + KEEP_ALIVE, Instant::min));
     }
 
+    /// What was lost is sent again, ahead of all that still waits.
+    fn count_lost(&mut self, lost_bytes: u64) {
+        let new_bytes = lost_bytes - std::mem::replace(&mut self.lost_bytes, lost_bytes);
+        for unsent in [&mut self.unsent_bytes, &mut self.unsent_live_bytes] {
+            *unsent += if *unsent > 0 { new_bytes as usize } else { 0 };
+        }
+    }
+
     fn send_parity(&mut self, wire: &dyn Wire, now: Instant) {
         while let Some(parity) = self.protector.poll(now) {
             let bytes = parity.concat();
@@ -270,7 +299,7 @@ impl Link {
         self.sent_at + CALL_EVERY
     }
 
-    /// Downloads get no parity. QUIC does not say what a datagram holds, but it sends asks last, and
+    /// Downloads get no parity, nor does a path that has no room for it. QUIC does not say what a datagram holds, but it sends asks last, and
     /// leaves a datagram short only when no stream has more.
     fn protect(&mut self, datagram: &[u8], now: Instant) {
         let is_last = datagram.len() < PAYLOAD_BYTES_MIN;
@@ -281,6 +310,7 @@ impl Link {
         }
         if let Some(loss) = self.loss.to_mend()
             && is_live
+            && !window::is_narrow(&self.connection)
             && self.connection.min_rtt() >= PARITY_ROUND_TRIP_MIN
         {
             self.protector.handle_sent(datagram, loss, now);

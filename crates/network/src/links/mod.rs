@@ -35,12 +35,12 @@ pub mod redundancy {
     };
 }
 
-use crate::{Address, Channel, Deliver, To, envelope};
+use crate::{Address, Backlog, Channel, Deliver, To, envelope};
 use bytes::{Bytes, BytesMut};
 use callers::Callers;
 use hollowmere_host::{Budget, time};
 use hollowmere_protocol::{
-    Founding, WitnessId,
+    Epoch, Founding, WitnessId,
     keys::{PublicKey, SecretKey},
 };
 use link::{Hello, Link};
@@ -200,6 +200,17 @@ impl Links {
                 }
             }
         }
+    }
+
+    /// Of each link that is up, with its peer's seat in each epoch.
+    pub fn backlogs(&self) -> Vec<(Epoch, WitnessId, Backlog)> {
+        let mut backlogs = Vec::new();
+        for peer in self.roster.peers.values() {
+            let Some((handle, _)) = peer.contact.chosen else { continue };
+            let backlog = self.table[handle].backlog();
+            backlogs.extend(peer.seats.iter().map(|(&epoch, &seat)| (epoch, seat, backlog)));
+        }
+        backlogs
     }
 
     /// `to` is the own address at which it arrived.

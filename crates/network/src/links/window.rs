@@ -8,6 +8,9 @@
 //! - **Heavy loss:** more than 3% of the round's packets, beyond chance. A short queue shows only so.
 //!
 //! Either sign shrinks the window to below what the path carried, down to a floor.
+//!
+//! A path is *choked* if it loses a fifth of a round from a full queue. If that happens again soon,
+//! the path is *narrow*, and the floor gives way. Otherwise most packets would be lost, votes too.
 
 use super::quic::DATAGRAM_BYTES;
 use quinn_proto::{
@@ -31,6 +34,12 @@ const RESTING_BYTES_MIN: f64 = 128.0 * PACKET;
 const FLOOR_BYTES_PER_S: f64 = 250e3;
 /// More than a receiver waits for before it acknowledges.
 const FLOOR_BYTES_MIN: f64 = 16.0 * PACKET;
+/// The floor of a narrow path, while that is choked.
+const NARROW_BYTES_MIN: f64 = 3.0 * PACKET;
+const CHOKE_MEMORY: Duration = Duration::from_secs(3);
+/// For so long, the window of a narrow path grows only by use. Links share their uplink, and the
+/// bursts of one that stood wide open would choke the others.
+const NARROW_MEMORY: Duration = Duration::from_secs(15);
 const CEILING_BYTES: f64 = 8e6;
 /// Above the 25 ms for which an acknowledgement may be held back.
 const QUEUE_MAX: Duration = Duration::from_millis(40);
@@ -39,6 +48,7 @@ const QUEUE_WITH_LOSS_MAX: Duration = Duration::from_millis(15);
 /// Longer than a tick, in each of which the players' updates fill the uplink for a while.
 const BURST_TIME_MAX: Duration = Duration::from_millis(700);
 const LOSS_MAX: f64 = 0.03;
+const CHOKING_LOSS: f64 = 0.2;
 /// The path's least round trip is that of the last one or two such spans, since routes change.
 const PATH_MEMORY: Duration = Duration::from_secs(10);
 
@@ -53,9 +63,29 @@ impl ControllerFactory for Windows {
             least_since: now,
             drained_at: now,
             shrunk_at: None,
+            choked_at: None,
+            narrowed_at: None,
             is_lifted: Arc::default(),
         })
     }
+}
+
+fn floor_bytes(least: Duration) -> f64 {
+    FLOOR_BYTES_MIN.max(FLOOR_BYTES_PER_S * least.as_secs_f64())
+}
+
+fn copy_of(connection: &Connection) -> Box<Window> {
+    let window = connection.congestion_state().clone_box().into_any();
+    window.downcast().expect("every connection has one")
+}
+
+pub fn is_choked(connection: &Connection) -> bool {
+    copy_of(connection).choked_at.is_some()
+}
+
+/// Whether the window is below its usual floor.
+pub fn is_narrow(connection: &Connection) -> bool {
+    connection.congestion_state().window() < floor_bytes(connection.min_rtt()) as u64
 }
 
 /// One datagram, even if the window is full.
@@ -64,8 +94,7 @@ pub fn poll_beyond(
     buffer: &mut Vec<u8>,
     now: Instant,
 ) -> Option<Transmit> {
-    let window = connection.congestion_state().clone_box().into_any();
-    let window = window.downcast::<Window>().expect("every connection has one");
+    let window = copy_of(connection);
     window.is_lifted.store(true, Relaxed);
     let transmit = connection.poll_transmit(now, 1, buffer);
     window.is_lifted.store(false, Relaxed);
@@ -82,6 +111,8 @@ struct Window {
     /// The end of the last round that met no queue.
     drained_at: Instant,
     shrunk_at: Option<Instant>,
+    choked_at: Option<Instant>,
+    narrowed_at: Option<Instant>,
     /// Shared, since QUIC hands out only copies of its controller.
     is_lifted: Arc<AtomicBool>,
 }
@@ -91,6 +122,8 @@ struct Window {
 struct Round {
     began_at: Instant,
     quickest: Duration,
+    /// Of QUIC's own samples, which a lost acknowledgement does not lengthen.
+    slowest: Duration,
     acked_bytes: f64,
     lost_bytes: f64,
     is_over: bool,
@@ -101,15 +134,26 @@ impl Round {
         Self {
             began_at,
             quickest: Duration::MAX,
+            slowest: Duration::ZERO,
             acked_bytes: 0.0,
             lost_bytes: 0.0,
             is_over: false,
         }
     }
 
+    fn sent_bytes(&self) -> f64 {
+        self.acked_bytes + self.lost_bytes
+    }
+
+    /// Neither an outage nor random loss comes with a queue.
+    fn is_choked(&self, least: Duration) -> bool {
+        self.slowest > least + QUEUE_MAX
+            && self.lost_bytes > CHOKING_LOSS * self.sent_bytes() + PACKET
+    }
+
     /// If the path was congested, the share of the round's pace that it can carry.
     fn congestion(&self, least: Duration, may_be_a_burst: bool) -> Option<f64> {
-        let sent_bytes = self.acked_bytes + self.lost_bytes;
+        let sent_bytes = self.sent_bytes();
         if self.lost_bytes > LOSS_MAX * sent_bytes + 3.0 * PACKET {
             return Some(self.acked_bytes / sent_bytes);
         }
@@ -125,6 +169,17 @@ impl Window {
         self.shrunk_at.is_none_or(|at| sent >= at)
     }
 
+    /// One choked round may be another's burst. After a second, the path counts as narrow, and the
+    /// part of the window that was not in use goes at once.
+    fn note_choking(&mut self, round: &Round, least: Duration, now: Instant) {
+        self.choked_at.take_if(|at| now >= *at + CHOKE_MEMORY);
+        self.narrowed_at.take_if(|at| now >= *at + NARROW_MEMORY);
+        if round.is_choked(least) && self.choked_at.replace(now).is_some() {
+            self.bytes = self.bytes.min(round.sent_bytes().max(floor_bytes(least)));
+            self.narrowed_at = Some(now);
+        }
+    }
+
     fn end_round(&mut self, now: Instant) {
         let round = std::mem::replace(&mut self.round, Round::new(now));
         if now >= self.least_since + PATH_MEMORY {
@@ -132,7 +187,12 @@ impl Window {
         }
         self.least[0] = self.least[0].min(round.quickest);
         let least = self.least[0].min(self.least[1]);
-        let floor = FLOOR_BYTES_MIN.max(FLOOR_BYTES_PER_S * least.as_secs_f64());
+        self.note_choking(&round, least, now);
+        // The floor returns a packet at a time, or another's queue could starve the link for ever.
+        let floor = match self.choked_at.and(self.narrowed_at) {
+            Some(_) => NARROW_BYTES_MIN,
+            None => floor_bytes(least).min(self.bytes + PACKET),
+        };
         let resting = RESTING_BYTES_MIN.max(RESTING_BYTES_PER_S * least.as_secs_f64());
         let was_used = round.acked_bytes >= self.bytes / 2.0;
         if round.quickest <= least + QUEUE_MAX {
@@ -146,7 +206,9 @@ impl Window {
             }
             (None, None, true) => resting.max(self.bytes * 1.5),
             (None, None, false) => resting.max(self.bytes),
+            (None, Some(_), true) if self.bytes < floor_bytes(least) => self.bytes * 1.05 + PACKET,
             (None, Some(_), true) => self.bytes * 1.05,
+            (None, Some(_), false) if self.narrowed_at.is_some() => self.bytes,
             (None, Some(_), false) => resting.min(self.bytes * 1.25).max(self.bytes),
         };
         self.bytes = bytes.max(floor).min(CEILING_BYTES);
@@ -154,12 +216,13 @@ impl Window {
 }
 
 impl Controller for Window {
-    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
         if self.is_news(sent) {
             if self.round.acked_bytes == 0.0 {
                 self.round.began_at = now;
             }
             self.round.quickest = self.round.quickest.min(now - sent);
+            self.round.slowest = self.round.slowest.max(rtt.conservative());
             self.round.acked_bytes += bytes as f64;
             self.round.is_over |= sent >= self.round.began_at;
         }

@@ -7,12 +7,12 @@ pub use probe::probe;
 pub use udp::Sockets;
 
 use crate::{
-    Channel, Outbox, To,
+    Backlog, Channel, Outbox, To,
     links::{FIRST_VERSION, LinkReport, Links, Setup, Wire},
 };
 use bytes::Bytes;
 use futures::{FutureExt, future::LocalBoxFuture};
-use hollowmere_protocol::{WitnessId, keys::PublicKey};
+use hollowmere_protocol::{Epoch, WitnessId, keys::PublicKey};
 use mio::{Events, Poll, Token, Waker};
 use parking_lot::Mutex;
 use std::{
@@ -38,6 +38,7 @@ const REST: Duration = Duration::from_millis(2);
 /// A turn that took so many datagrams from one socket is followed by no rest, or the socket could overflow.
 const BUSY_DATAGRAMS: usize = 48;
 const REPORT_EVERY: Duration = Duration::from_millis(500);
+const BACKLOGS_EVERY: Duration = Duration::from_millis(20);
 
 type Message = (To, Channel, Bytes);
 type Lookup = (PublicKey, LocalBoxFuture<'static, io::Result<Vec<SocketAddr>>>);
@@ -48,6 +49,7 @@ pub struct Network {
     waker: Waker,
     favored: Mutex<Option<WitnessId>>,
     reports: Mutex<Vec<LinkReport>>,
+    backlogs: Mutex<Vec<(Epoch, WitnessId, Backlog)>>,
     sent_bytes: Arc<AtomicU64>,
 }
 
@@ -79,6 +81,11 @@ impl Outbox for Network {
         let _ = self.waker.wake();
     }
 
+    fn backlogs(&self, epoch: Epoch) -> Vec<(WitnessId, Backlog)> {
+        let all = self.backlogs.lock();
+        all.iter().filter(|it| it.0 == epoch).map(|&(_, seat, backlog)| (seat, backlog)).collect()
+    }
+
     fn favor(&self, peer: WitnessId) {
         *self.favored.lock() = Some(peer);
     }
@@ -95,9 +102,9 @@ pub fn connect(
     sockets.register(poll.registry())?;
     let (messages, handed) = mpsc::sync_channel(HANDED_MAX);
     let waker = Waker::new(poll.registry(), WAKER)?;
-    let (reports, sent_bytes) = (Mutex::default(), sockets.sent_bytes.clone());
-    let network =
-        Arc::new(Network { messages, waker, favored: Mutex::default(), reports, sent_bytes });
+    let (favored, reports, backlogs) = Default::default();
+    let sent_bytes = sockets.sent_bytes.clone();
+    let network = Arc::new(Network { messages, waker, favored, reports, backlogs, sent_bytes });
     let links = Links::new(setup, wire, &mut rand::rng(), Instant::now());
     let driver = Driver { links, sockets, poll, handed, network: Arc::downgrade(&network) };
     thread::Builder::new().name("links".into()).spawn(move || driver.run())?;
@@ -118,7 +125,7 @@ impl Driver {
         let mut lookups = Vec::new();
         // Sockets take turns, so that a flood on one holds up neither the others nor what we send.
         let mut readable = BTreeSet::new();
-        let mut report_at = Instant::now();
+        let [mut report_at, mut backlogs_at] = [Instant::now(); 2];
         let mut interrupting = None;
         while let Some(favored) = self.network.upgrade().map(|it| *it.favored.lock()) {
             self.links.favored = favored;
@@ -142,6 +149,12 @@ impl Driver {
             {
                 *network.reports.lock() = self.links.reports();
                 report_at = now + REPORT_EVERY;
+            }
+            if now >= backlogs_at
+                && let Some(network) = self.network.upgrade()
+            {
+                *network.backlogs.lock() = self.links.backlogs();
+                backlogs_at = now + BACKLOGS_EVERY;
             }
             if (1..BUSY_DATAGRAMS).contains(&most_received) && readable.is_empty() {
                 interrupting = self.handed.recv_timeout(now + REST - Instant::now()).ok();

@@ -167,3 +167,51 @@ fn a_queue_that_drains_in_every_tick_does_not_slow_the_lane() {
     });
     assert!(windows.iter().all(|&bytes| bytes >= 500_000), "{windows:?}");
 }
+
+/// Witness 0 of four, behind an uplink with a queue of 100 ms.
+fn behind_a_thin_uplink(mbit_s: f64) -> Net {
+    let (mut net, world) = (Net::new(hops_of(100), 1), TestCommittee::of(4));
+    (0..4).for_each(|seat| net.start(seat, &world.founding, &world.keys[seat]));
+    net.run_ms(3_000);
+    net.bottlenecks.insert(0, Bottleneck::new(mbit_s, ms(100)));
+    net
+}
+
+/// Sends a vote and a batch five times a second. Returns the Mbit/s that reached the uplink.
+fn offer(net: &mut Net, mbit_s: f64, seconds: u32) -> f64 {
+    let sent = |net: &Net| (1..4).map(|peer| net.sent[&(0, peer)].1).sum::<usize>();
+    let before = sent(net);
+    for _ in 0..5 * seconds {
+        net.send(0, To::All, Channel::Batches, vec![0; (mbit_s * 1e6 / 8.0 / 15.0) as usize]);
+        net.send(0, To::All, Channel::Votes, (net.now.as_millis() as u64).to_le_bytes().to_vec());
+        net.run_ms(200);
+    }
+    (sent(net) - before) as f64 * 8e-6 / f64::from(seconds)
+}
+
+#[test]
+fn links_below_the_windows_floor_send_little_in_vain_and_tell_their_backlogs() {
+    for mbit_s in [0.5, 1.0, 2.0, 7.0] {
+        let mut net = behind_a_thin_uplink(mbit_s);
+        offer(&mut net, 3.0 * mbit_s, 4);
+        net.heard.clear();
+        let sent = offer(&mut net, 3.0 * mbit_s, 8);
+        let votes = net.heard.iter().filter(|it| it.channel == Channel::Votes);
+        let sent_at = |vote: &[u8]| ms(u64::from_le_bytes(vote.try_into().unwrap()));
+        let quick_count = votes.filter(|it| it.at < sent_at(&it.message) + ms(600)).count();
+        let queues = Vec::from_iter(net.links(0).backlogs().iter().map(|it| it.2.time().as_secs()));
+        println!("{mbit_s}: {sent:.2} Mbit/s, {quick_count} of 120 votes, queues of {queues:?} s");
+        assert!(sent <= 1.5 * mbit_s && quick_count >= 90, "{mbit_s}");
+        assert!(queues.iter().all(|&seconds| seconds >= 2), "{mbit_s}");
+    }
+}
+
+#[test]
+fn a_dip_below_the_floor_leaves_no_backlog_after_eight_seconds() {
+    let mut net = behind_a_thin_uplink(0.5);
+    offer(&mut net, 1.5, 4);
+    net.bottlenecks.clear();
+    offer(&mut net, 1.5, 8);
+    let backlogs = net.links(0).backlogs();
+    assert!(backlogs.iter().all(|it| it.2.time() < ms(100)), "{backlogs:?}");
+}

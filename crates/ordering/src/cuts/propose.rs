@@ -37,6 +37,8 @@ pub struct Proposer<'a> {
     pub is_bid: bool,
     /// The last ticks took longer than usual, perhaps because of all that had to be passed on.
     pub is_late: bool,
+    /// The leader has no room to pass batches on, so it too names only what a quorum claims.
+    pub is_link_full: bool,
     /// False for a bid whose voters would fetch nothing. Later cuts can wait until it is final.
     pub is_fetched: bool,
     pub pace: Pace,
@@ -148,7 +150,7 @@ impl Proposer<'_> {
         // On probation, a lane's batch is named only once a quorum claims it.
         let is_on_probation = self.peers.is_penalized(owner, Offence::WithheldBatch, now)
             || self.peers.is_penalized(owner, Offence::FalseBatch, now);
-        let needs_quorum = self.is_bid || is_on_probation;
+        let needs_quorum = self.is_bid || self.is_link_full || is_on_probation;
         let (mut named, mut branch, mut at) = (Vec::new(), Vec::new(), base);
         loop {
             let price = |batch: &Arc<Batch>| {

@@ -40,6 +40,7 @@ impl Scene {
             voters,
             is_bid: false,
             is_late: false,
+            is_link_full: false,
             is_fetched: true,
             pace: Pace::default(),
         }

@@ -56,7 +56,7 @@ fn seal_for(tick: Tick, sealer: &mut Sealer, scene: &Scene) -> usize {
     let mut lanes = Lanes::new(scene.founding.clone(), scene.peers.clone(), Tick(0));
     let sealing = Sealing {
         work_max: None,
-        round_trip: None,
+        bytes_max: usize::MAX,
         is_leader: false,
         nonce: 7,
         announce: false,

@@ -15,7 +15,6 @@ pub(crate) mod shares;
 #[cfg(test)]
 mod tests;
 mod timing;
-mod uplink;
 
 pub(crate) use all::Lanes;
 #[cfg(test)]

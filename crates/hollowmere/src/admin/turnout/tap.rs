@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use hollowmere_network::{Channel, Deliver, Outbox, To, envelope};
+use hollowmere_network::{Backlog, Channel, Deliver, Outbox, To, envelope};
 use hollowmere_protocol::{Attestation, Epoch, WitnessId, decode};
 use hollowmere_witness::message::Message;
 use parking_lot::Mutex;
@@ -69,6 +69,10 @@ impl<T: Outbox> Outbox for Tapped<Arc<T>> {
             self.0.keep(None, channel, &message);
         }
         self.1.send(to, channel, message);
+    }
+
+    fn backlogs(&self, epoch: Epoch) -> Vec<(WitnessId, Backlog)> {
+        self.1.backlogs(epoch)
     }
 
     fn favor(&self, peer: WitnessId) {
