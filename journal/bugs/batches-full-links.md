@@ -1,40 +1,43 @@
 # A rush halted a world whose links were far slower than their operators said
 
-**Partly fixed.** The simulated world no longer halts, and every action gets its fate. **On real packets a steep rush still halts it.** The table is simulated.
+**Mostly fixed.** The world refuses what its links cannot carry, and keeps ticking. Ticks are still late in the first seconds of a steep rush.
 
-**How it showed.** The lab's test of a rush found it. Seven witnesses on links of 0.5 Mbit/s certified nothing more after a rush of 1,400 actions a second. A door admitted what fills half of the link that it was told of, which is 1 Gbit/s by default.
+**Who found it.** The lab's test of a rush, on modelled links. An independent test of the first fix showed that real packets still halted the world, and that a door now refused players for 20 s after a dip of its link.
 
-**Cause.** Doors went on admitting, and late ticks made witnesses repeat their messages at fixed times. In a trace with the doors shut and no batch sent, each witness still offered 80 to 130 kB/s to a link of 62:
-about 45 of claims, 22 of repeated quorums and 15 to 60 of attestations and probes. So the overload outlived its cause.
+**Cause.** A door admitted what fills half of the link that it was told of, which is 1 Gbit/s by default. The overload then fed itself in four ways:
 
-**Fix.** `lanes/uplink.rs` reads from the peers' claims whether the lane's queue both moves and grows. If it does at most of the peers that report, and at more than may cheat, the door admits half of what arrives, and whole reports, requests, probes and repeats are spaced by the queue's time, up to 3 s.
-Nothing changes before that, so lost messages are repeated as soon as ever. A door's room in bytes now also counts the actions that are not sealed yet.
+- Peers asked for batches that were only queued, and each answer joined the queue. In one trace, a witness queued the same batch of 44 kB for one peer three times in 0.7 s, on a link of 83 kB/s.
+- The congestion window never fell below 2 Mbit/s for each peer. Thinner links lost 50 to 100% of their packets, votes included.
+- A leader named batches that voters lacked, and had to pass them on over the same links.
+- Late ticks made witnesses repeat claims, quorums and probes, 80 to 130 kB/s on a link of 62.
 
-| Links and rush | Seeds | Halts | Late ticks in a run | Slowest tick, s | Actions certified in a run |
-| --- | --- | --- | --- | --- | --- |
-| 0.5 Mbit/s and 1,400 a second, with only a limit at the door | 5 | 5 | | | 1,973 |
-| The same with only the spacing | 5 | 5 | | | 152 |
-| The same with the fix | 20 | 0 | 24 | 8.7 to 18.1 | 5,960 |
-| 2 Mbit/s and 3,600 a second, before | 4 | 0 | 17 | 4.5 to 8.6 | 43,980 |
-| The same with the fix | 4 | 0 | 0.75 | 1.6 to 2.4 | 43,249 |
+**Fix.** Each link tells its backlog and its pace, and `ordering/src/uplink.rs` queues no more than that allows: [the rules](../../docs/witnesses/capacity.md#when-a-door-admits-less-than-its-share).
+The window's floor [gives way](../../docs/network.md#lost-packets) on a path whose queue keeps overflowing.
 
-**What remains.** On 0.5 Mbit/s, ticks were on time again from 5 s after the rush with 18 seeds of 20. Only a door that begins low and has to prove its link could avoid the late ticks, and that would refuse players at every step in the load on sound links.
-Repeats are spaced only after a rush, so a long halt of another cause may still fill such a link.
+These runs had four seats, real packets, round trips of 200 ms, a queue of 100 ms, and a very busy machine. Each figure is one run.
 
-An independent test of this fix then used real packets, with one or two runs of each:
+| Links and load | Before | With the fix |
+| --- | --- | --- |
+| 0.5 Mbit/s, and 720 long actions a second for 12 s | 76 ticks were overdue 48 s after the rush, and no door had refused anything. | The slowest tick took 3.0 s. |
+| 2 Mbit/s, and 3,500 actions a second for 15 s | | 7 and 4 ticks were late, the slowest at 3.0 s, all in the first 5 s. Waits were normal 12 and 14 s after the rush, for most of which clients still send its actions. |
+| A dip to 0.64 Mbit/s for 4 s | The door refused actions for 15 to 22 s afterwards. | It did for about 3 s. |
 
-| Links and seats | After the rush |
+**What remains.** A link shows that it is full only after 1 to 2 s, and what the door admits until then makes ticks late. Only a door that begins low and has to prove its link could avoid that, and it would refuse players at every step in the load on sound links.
+A witness that falls 8 s behind meanwhile downloads the state, which takes minutes on such links.
+
+**Cost.** While its uplink is full, a lane uses at most half of it, and a fetch from that witness takes at least 400 ms longer. Batches wait for a quorum's claims under such a leader. A cheat can then hold the door at a quarter of its room.
+On a path that others' traffic has choked, a link yields as a TCP flow would, where it kept 2 Mbit/s.
+
+**What else was tried.**
+
+| Design | Result |
 | --- | --- |
-| 2 Mbit/s, 7 seats | It recovered, and d66bea8a did not. |
-| 0.5 Mbit/s, 4 seats, which is below the window's floor | 93 ticks were overdue 48 s later. |
-| 7 Mbit/s, 4 seats, 14,000 actions a second | Ticks took up to 10 and 23 s (d66bea8a: 5 s). In the next 27 s, 0 to 139 of 500 actions a second were certified (d66bea8a: none). |
-| The same with one seat dead | No action was certified for 87 s. |
+| No answers until a peer has echoed a marker (17cceb65) | No help on modelled links, where repeats were most of the bytes. |
+| One late report limits the door (0255d9a4) | [It broke other tests.](../cost-of-a-peer.md#what-was-taken-out-again) |
+| The door admits half of what the peers' claims show to arrive, and that limit rises by age (b6068d43) | It ended the halt on modelled links, with 24 late ticks. Claims do not advance in a steep rush on real packets, so it missed those. It also caused the refusals after a dip. |
+| The door follows the slowest link that a quorum needs | On 2 Mbit/s, 21 to 56 ticks were late, up to 16 s. Each lane left another peer behind, and no quorum held them all. |
+| Below its floor, a window also yields to a queue without loss | One link fell to 10 kB/s while another to the same uplink had 170. A witness fell behind and downloaded, and 35 ticks were late. |
 
-The rule then counted dead seats as peers that are not behind. That is mended, and was not run on packets again. It also needs claims that advance, so it probably misses the steepest overloads. The links' own queued bytes would be a better sign, which was not built.
-
-**Cost.** On 2 Mbit/s, 1.7% of the rush's actions are now rejected, where all were certified late. Peers whose checks fall ever further behind look like a slow link, and limit the door too. After a dip of 4 s in its link, a door refuses up to three quarters of its actions for 15 to 22 s, since the limit rises slowly. A quicker rise was not tried.
-
-**What else was tried.** At 17cceb65 a peer got no more answers until it had echoed a marker, which did not help: answers are hardly any of the bytes. Nor did a smaller budget for answers.
-At 0255d9a4 one late report set the limit, and any longer round trip spaced the repeats. That [broke other tests](../cost-of-a-peer.md#what-was-taken-out-again). Spacing by pings alone also halted in 3 runs of 5 once the limit came 250 ms later, since pings measure the queue too late.
-
-**Tests.** `links_that_are_far_slower_than_their_operators_said_recover_from_a_rush` in `crates/lab/tests/overload.rs`, and those in `uplink.rs`. `on_such_links_no_tick_is_late_as_the_rush_begins` and `the_door_takes_its_old_load_ten_seconds_after_a_dip` are expected to fail. The halt on real packets has no failing test.
+**Tests.** `links_below_the_windows_floor_send_little_in_vain_and_tell_their_backlogs` in `crates/network/tests/links/congestion.rs`, on packets in virtual time.
+In `crates/ordering`, those in `uplink.rs`, `full_links_shut_the_door_and_get_no_copies_of_batches_until_they_have_drained` and `a_leader_whose_link_is_full_names_nothing_that_it_might_have_to_pass_on`.
+In `crates/lab/tests/overload.rs`, `on_such_links_ticks_are_on_time_five_seconds_into_the_rush`. `on_such_links_no_tick_is_late_as_the_rush_begins` there is expected to fail.

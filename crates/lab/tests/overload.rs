@@ -48,6 +48,15 @@ fn on_such_machines_ticks_are_on_time_while_the_rush_lasts() {
     });
 }
 
+/// A known issue: see `journal/bugs/two-tests-depend-on-their-seed.md`.
+#[test]
+#[should_panic(expected = "players are still behind")]
+fn on_such_machines_players_have_caught_up_ten_seconds_after_the_rush() {
+    let Judged { report, .. } = rush(3, 960, "", "scale = 650,", 200, 600);
+    let last = report.series.seconds.iter().find(|it| it.at_s == 24).unwrap();
+    assert!(last.wait_p50_ms.is_some_and(|ms| ms <= 2_600), "players are still behind");
+}
+
 #[test]
 fn links_that_are_far_slower_than_their_operators_said_recover_from_a_rush() {
     let Judged { report, .. } = rush(1, 9_600, "witness_mbit_s = 0.5,", "", 600, 1_400);
@@ -55,10 +64,21 @@ fn links_that_are_far_slower_than_their_operators_said_recover_from_a_rush() {
     assert!(report.promises.exactly_once, "{report}");
 }
 
-/// A known issue: see `journal/bugs/batches-full-links.md`.
+#[test]
+fn on_such_links_ticks_are_on_time_five_seconds_into_the_rush() {
+    (1..=3).into_par_iter().for_each(|seed| {
+        let Judged { report, .. } = rush(seed, 9_600, "witness_mbit_s = 0.5,", "", 600, 1_400);
+        let mut later = report.series.ticks.iter().filter(|it| it.at_s >= 8.0);
+        assert!(later.all(|it| it.tick_ms.is_some_and(|ms| ms <= 2_000)), "{report}");
+    });
+}
+
+/// A known issue: see `journal/bugs/batches-full-links.md`. Not every seed misses.
 #[test]
 #[should_panic(expected = "the rush makes ticks late")]
 fn on_such_links_no_tick_is_late_as_the_rush_begins() {
-    let Judged { report, .. } = rush(1, 9_600, "witness_mbit_s = 0.5,", "", 600, 1_400);
-    assert_eq!(report.ticks_late, 0, "the rush makes ticks late");
+    for seed in 1..=20 {
+        let Judged { report, .. } = rush(seed, 9_600, "witness_mbit_s = 0.5,", "", 600, 1_400);
+        assert_eq!(report.ticks_late, 0, "the rush makes ticks late");
+    }
 }

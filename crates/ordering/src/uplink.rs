@@ -88,12 +88,19 @@ impl Uplink {
         if self.is_full() { (ROUND + 2 * self.queue()).min(DELAY_MAX) } else { Duration::ZERO }
     }
 
-    /// The peer asks for this batch. Returns whether the link has room for it.
+    fn strained(&self, peer: WitnessId) -> Option<&Backlog> {
+        let backlog = self.backlogs.get(&peer);
+        backlog.filter(|it| self.is_full() || it.is_choked || it.time() > QUEUE_USUAL)
+    }
+
+    pub fn has_room(&self, peer: WitnessId) -> bool {
+        self.strained(peer).is_none_or(|backlog| backlog.time() <= QUEUE_SHORT)
+    }
+
+    /// The peer asks for this batch, and perhaps for its ancestors. Returns whether to answer now.
     pub fn handle_asked(&mut self, peer: WitnessId, batch: &Batch, now: Instant) -> bool {
-        let Some(backlog) = self.backlogs.get(&peer) else { return true };
-        let is_strained = self.is_full() || backlog.is_choked || backlog.time() > QUEUE_USUAL;
-        !is_strained
-            || backlog.time() <= QUEUE_SHORT
+        self.strained(peer).is_none()
+            || self.has_room(peer)
                 && now >= *self.asked_at.entry((peer, batch.head.digest)).or_insert(now) + COPY_TIME
     }
 

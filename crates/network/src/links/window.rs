@@ -34,7 +34,7 @@ const RESTING_BYTES_MIN: f64 = 128.0 * PACKET;
 const FLOOR_BYTES_PER_S: f64 = 250e3;
 /// More than a receiver waits for before it acknowledges.
 const FLOOR_BYTES_MIN: f64 = 16.0 * PACKET;
-/// The floor of a narrow path, while that is choked.
+/// The floor of a narrow path, while its queue overflows.
 const NARROW_BYTES_MIN: f64 = 3.0 * PACKET;
 const CHOKE_MEMORY: Duration = Duration::from_secs(3);
 /// For so long, the window of a narrow path grows only by use. Links share their uplink, and the
@@ -146,9 +146,12 @@ impl Round {
     }
 
     /// Neither an outage nor random loss comes with a queue.
+    fn has_overflowed(&self, least: Duration) -> bool {
+        self.lost_bytes > 0.0 && self.slowest > least + QUEUE_MAX
+    }
+
     fn is_choked(&self, least: Duration) -> bool {
-        self.slowest > least + QUEUE_MAX
-            && self.lost_bytes > CHOKING_LOSS * self.sent_bytes() + PACKET
+        self.has_overflowed(least) && self.lost_bytes > CHOKING_LOSS * self.sent_bytes() + PACKET
     }
 
     /// If the path was congested, the share of the round's pace that it can carry.
@@ -188,18 +191,19 @@ impl Window {
         self.least[0] = self.least[0].min(round.quickest);
         let least = self.least[0].min(self.least[1]);
         self.note_choking(&round, least, now);
-        // The floor returns a packet at a time, or another's queue could starve the link for ever.
-        let floor = match self.choked_at.and(self.narrowed_at) {
-            Some(_) => NARROW_BYTES_MIN,
-            None => floor_bytes(least).min(self.bytes + PACKET),
-        };
+        // Links that share a narrow path find their shares as TCP flows do: each yields to any
+        // overflow, and then regains a packet in each round.
+        let must_yield = self.narrowed_at.is_some() && round.has_overflowed(least);
+        let floor =
+            if must_yield { NARROW_BYTES_MIN } else { floor_bytes(least).min(self.bytes + PACKET) };
         let resting = RESTING_BYTES_MIN.max(RESTING_BYTES_PER_S * least.as_secs_f64());
         let was_used = round.acked_bytes >= self.bytes / 2.0;
         if round.quickest <= least + QUEUE_MAX {
             self.drained_at = now;
         }
         let may_be_a_burst = !was_used && now < self.drained_at + BURST_TIME_MAX;
-        let bytes = match (round.congestion(least, may_be_a_burst), self.shrunk_at, was_used) {
+        let congestion = round.congestion(least, may_be_a_burst).or(must_yield.then_some(1.0));
+        let bytes = match (congestion, self.shrunk_at, was_used) {
             (Some(share), ..) => {
                 self.shrunk_at = Some(now);
                 self.bytes * (0.8 * share).max(0.4)

@@ -151,6 +151,18 @@ fn a_batch_is_fetched_before_the_vote_and_a_bad_one_is_never_voted_for() {
 }
 
 #[test]
+fn a_leader_whose_link_is_full_names_nothing_that_it_might_have_to_pass_on() {
+    let mut scene = Scene::new();
+    let (head, first) =
+        (scene.hold(3, Head::default(), 1), Cut::first(scene.founding.committees.founders()));
+    let named = [false, true].map(|is_link_full| {
+        let leader = Proposer { is_link_full, ..scene.proposer() };
+        leader.propose(&first, Tick(0), at(600)).unwrap().cut.heads[3]
+    });
+    assert_eq!(named, [head, Head::default()]);
+}
+
+#[test]
 fn a_lane_that_voters_had_to_fetch_needs_a_quorum_of_claims_and_so_does_a_bid() {
     let mut scene = Scene::new();
     let head = scene.hold(3, Head::default(), 1);
