@@ -20,7 +20,10 @@ These runs had four seats, real packets, round trips of 200 ms, a queue of 100 m
 | --- | --- | --- |
 | 0.5 Mbit/s, and 720 long actions a second for 12 s | 76 ticks were overdue 48 s after the rush, and no door had refused anything. | The slowest tick took 3.0 s. |
 | 2 Mbit/s, and 3,500 actions a second for 15 s | | 7 and 4 ticks were late, the slowest at 3.0 s, all in the first 5 s. Waits were normal 12 and 14 s after the rush, for most of which clients still send its actions. |
+| 7 Mbit/s, one seat dead, and 14,000 a second for 15 s | No action was certified in the 87 s after the rush. | 4 ticks were late, the slowest at 3.1 s. The rush had 7,900 a second certified, and waits were normal 13 s after it. |
 | A dip to 0.64 Mbit/s for 4 s | The door refused actions for 15 to 22 s afterwards. | It did for about 3 s. |
+
+On modelled links of 0.5 Mbit/s, five seeds of seven have one late tick, of 2.3 s at most.
 
 **What remains.** A link shows that it is full only after 1 to 2 s, and what the door admits until then makes ticks late. Only a door that begins low and has to prove its link could avoid that, and it would refuse players at every step in the load on sound links.
 A witness that falls 8 s behind meanwhile downloads the state, which takes minutes on such links.
