@@ -71,16 +71,17 @@ await one.getByLabel("Your citizen").waitFor();
 await other.goto(process.argv[2]);
 await other.getByLabel("Your citizen").waitFor();
 
-for (const how of ["Log out", "Log out and forget key"]) {
-  const file = how === "Log out" ? undefined : await saveKey();
+for (const isSaved of [false, true]) {
+  const file = isSaved ? await saveKey() : undefined;
   await order("halt");
   await press(other, "Keys", "Replace this key");
   await sleep(1500);
-  await press(one, "Keys", how);
+  if (isSaved) expect("P25 P36", await button(one, "Log out and forget key").isDisabled(), "a key that is being replaced cannot be forgotten");
+  await press(one, "Keys", "Log out");
   await order("resume");
-  await expectEnded(`"${how}" in a halt`);
+  await expectEnded("logging out in a halt");
   await sleep(5000);
-  await expectControl(`"${how}" beside a change of key in a halt`, file);
+  await expectControl("logging out beside a change of key in a halt", file);
 }
 
 for (let round = 0; round < 6; round++) {

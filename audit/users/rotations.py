@@ -10,16 +10,21 @@ from plots import plot
 from stage import Stage
 
 
+async def adopt_cold_key(stage: Stage, node: int) -> str:
+    _, words = await stage.step(node, "cold-new", must=True)
+    cold_key = re.findall(r"cold-\w{20,}", words)[0]
+    await stage.step(node, "cold-adopt", must=True, COLD_KEY=cold_key)
+    await stage.kill(node)
+    stage.start(node)
+    await stage.recover("a restart with a cold key")
+    await asyncio.sleep(10)
+    return cold_key
+
+
 @plot(witnesses=4, users=1, newcomers=1)
 async def cold_rotation(stage: Stage, _: float) -> None:
     """A witness adopts a cold key and dies for good. That key alone seats a new one. All are killed at the acceptance and at the switch, and then the new key is needed."""
-    _, words = await stage.step(leaver := 3, "cold-new", must=True)
-    cold_key = re.findall(r"cold-\w{20,}", words)[0]
-    await stage.step(leaver, "cold-adopt", must=True, COLD_KEY=cold_key)
-    await stage.kill(leaver)
-    stage.start(leaver)
-    await stage.recover("a restart with a cold key")
-    await asyncio.sleep(10)
+    cold_key = await adopt_cold_key(stage, leaver := 3)
     await stage.kill(leaver)
     stage.nodes.remove(leaver)
 

@@ -27,6 +27,7 @@ HERE = Path(__file__).resolve().parent
 PAGES = "operating founding seats growing keys followers maintenance troubleshooting".split()
 GUIDE = "".join(Path(f"docs/{page}.md").read_text() for page in PAGES)
 UNREACHABLE = (aiohttp.ClientError, OSError, TimeoutError)
+FIRST_START_S = 600  # for so long after the first tick, an endorsement vouches for the log
 
 
 def idle_s():
@@ -83,7 +84,16 @@ class Stage(audit.World):
         self.start(*self.nodes)
         self.helpers.append(subprocess.Popen([sys.executable, HERE / "probe.py", self.folder, self.id.hex(), *map(self.host, range(len(self.nodes) + (1 + newcomers if newcomers else 0)))]))
         self.tasks.append(asyncio.create_task(self.watch_processes()))
+        if age_s > FIRST_START_S:
+            await asyncio.gather(*map(self.vouch_for_a_late_start, self.witnesses))
         await self.recover("the founding")
+
+    async def vouch_for_a_late_start(self, node: int) -> None:
+        async with asyncio.timeout(60):
+            while not (await self.get(node, "/ready", ADMIN_PORT)).get("tick"):
+                if await self.phase(node) == "unsure":
+                    await self.step(node, "vouch")
+                await asyncio.sleep(0.3)
 
     async def shut(self):
         for task in self.tasks:

@@ -176,6 +176,20 @@ fn the_world_moves_on_once_all_clocks_are_set_right() {
     play("all-clocks-were-ahead");
 }
 
+/// Known issue T9.
+#[test]
+#[should_panic(expected = "BROKEN: TwoSeconds")]
+fn one_clock_that_stays_behind_does_not_hold_up_a_quorum_whose_clocks_are_set_right() {
+    play("all-clocks-were-behind-and-one-still-is");
+}
+
+/// Kept here since no late tick is excused.
+#[test]
+fn withholders_beside_a_busy_lane_and_lost_packets_make_no_tick_late() {
+    let Judged { report, .. } = judged("withholders-beside-a-busy-lane");
+    assert!(report.ticks > 40 && report.ticks_late == 0, "{report}");
+}
+
 /// Mended. The judge allows 10 s after the dispute, and this no more than the regression once had.
 #[test]
 fn a_dispute_does_not_use_up_a_newcomers_allowance() {

@@ -39,3 +39,19 @@ async fn an_unreadable_state_that_is_moved_aside_in_a_halt_needs_no_restart() {
     world.recovers(0).await;
     assert!(fs::read(folder.join("moved/files/pages")).unwrap() == pages);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn witnesses_whose_checkpoints_have_all_rotted_still_give_a_wiped_one_their_state() {
+    let mut world = stopped_world(0).await;
+    world.start_all().await;
+    for node in &world.nodes[..3] {
+        let mut checkpoints = node.files("state/files");
+        checkpoints.retain(|it| it.to_string_lossy().contains("/checkpoint-"));
+        assert!(!checkpoints.is_empty());
+        checkpoints.iter().for_each(|it| fs::write(it, [0x5a; 4096]).unwrap());
+    }
+    world.wipe(3);
+    world.start(3);
+    world.recovers(3).await;
+    assert!(world.nodes[3].has_logged("Downloading"));
+}
