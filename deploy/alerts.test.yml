@@ -107,6 +107,8 @@ tests:
     input_series:
       - { series: 'hollowmere_phase{phase="signing",instance="a",job="hollowmere"}', values: 1 0x4 1 0x20 }
       - { series: 'hollowmere_phase{phase="following",instance="a",job="hollowmere"}', values: 0x30 }
+      - { series: 'hollowmere_phase{phase="signing",instance="leaver",job="hollowmere"}', values: 0x30 }
+      - { series: 'hollowmere_phase{phase="retired",instance="leaver",job="hollowmere"}', values: 1x30 }
     alert_rule_test:
       - { alertname: HollowmereNotSigning, eval_time: 12m }
       - alertname: HollowmereNotSigning

@@ -72,7 +72,7 @@ groups:
         annotations: { summary: "This witness has no link to one of its sentries." }
 
       - alert: HollowmereNotSigning
-        expr: max without (phase) (hollowmere_phase{phase=~"signing|following"}) == 0
+        expr: max without (phase) (hollowmere_phase{phase=~"signing|following|retired"}) == 0
         for: 10m
         labels: { severity: page }
         annotations: { summary: "This witness has not done its job for ten minutes." }

@@ -5,7 +5,7 @@ use serde::Serialize;
 use std::{collections::BTreeMap, fmt::Debug, path::Path, sync::atomic::Ordering::Relaxed};
 
 use hollowmere_gateway::Counters;
-use hollowmere_witness::Stages;
+use hollowmere_witness::{PhaseLabel, Stages};
 use prometheus_client::{
     encoding::{EncodeMetric, text},
     metrics::{
@@ -138,6 +138,10 @@ impl Admin {
         let phases = phases.map(|name| (name, (name == explain(&status.phase).0).into()));
         scrape.gauges("phase", "1 for the phase that it is in", "phase", phases);
         scrape.gauges("build", "This build's version", "version", [(&*report.build, 1)]);
+        scrape.counter("restarts", "Starts from disk after a disk error", status.restarts.into());
+        if report.is_retired() {
+            return;
+        }
         scrape.gauge("is_witness", "0 for a follower", status.witness.is_some().into());
         let ticks = [
             ("due", report.due),
@@ -174,7 +178,6 @@ impl Admin {
             "How long each stage of a tick took",
             self.timings.stages.clone(),
         );
-        scrape.counter("restarts", "Starts from disk after a disk error", status.restarts.into());
         let help = "For how long the checkpoint in progress has been running";
         scrape.gauge("checkpoint_running_seconds", help, status.checkpoint_s);
         scrape.counter(
@@ -327,8 +330,11 @@ impl Admin {
             "Whether the archive's last use failed",
             history.archive_error.is_some().into(),
         );
-        let help = "Whether the archive has been listed since the start";
-        scrape.gauge("history_archive_listed", help, history.missing_ticks.is_some().into());
+        // A retired witness looks for no holes.
+        if self.status().phase != PhaseLabel::Retired {
+            let help = "Whether the archive has been listed since the start";
+            scrape.gauge("history_archive_listed", help, history.missing_ticks.is_some().into());
+        }
         scrape.gauge(
             "history_unreadable_files",
             "Files of the history log that cannot be read",

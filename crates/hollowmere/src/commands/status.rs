@@ -61,6 +61,12 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
     let (phase, meaning) = explain(&status.phase);
     writeln!(out, "world    {:?}, {:.16}", report.name, report.world)?;
     writeln!(out, "here     {own_name} is {phase}: {meaning}")?;
+    if let Some(error) = status.disk_error() {
+        writeln!(out, "disk     {error}")?;
+    }
+    if report.is_retired() {
+        return Ok(out);
+    }
     writeln!(
         out,
         "tick     {} saved, {} due; {} players here",
@@ -84,9 +90,6 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
     }
     if let Some(error) = status.clock_error() {
         writeln!(out, "clock    {error}")?;
-    }
-    if let Some(error) = status.disk_error() {
-        writeln!(out, "disk     {error}")?;
     }
 
     if let Some(standing) = status.standing {
