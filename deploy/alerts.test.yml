@@ -401,3 +401,32 @@ tests:
         exp_alerts:
           - exp_labels: { job: hollowmere, severity: page }
             exp_annotations: { summary: "The witness does not answer." }
+
+  # The witness that saw ada's twin restarts after an hour. The one that saw bram's runs on.
+  - interval: 5m
+    input_series:
+      - { series: 'hollowmere_witness_twin{witness="ada"}', values: 0 1x11 0x600 }
+      - { series: 'hollowmere_witness_twin{witness="bram"}', values: 0 1x287 0x324 }
+    alert_rule_test:
+      - alertname: HollowmerePeerKeyUsedTwice
+        eval_time: 23h
+        exp_alerts:
+          - exp_labels: { severity: warn, witness: ada }
+            exp_annotations: { summary: "Two processes have used the key of ada." }
+          - exp_labels: { severity: warn, witness: bram }
+            exp_annotations: { summary: "Two processes have used the key of bram." }
+      - { alertname: HollowmerePeerKeyUsedTwice, eval_time: 24h30m }
+
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_witness_signing{witness="ada",instance="a"}', values: 0x20 }
+      - { series: 'hollowmere_quorum{instance="a"}', values: 1x20 }
+      - { series: 'hollowmere_is_witness{instance="a"}', values: 1x20 }
+      - { series: 'hollowmere_newest_tick{step="due",instance="a"}', values: 0x10 100+100x9 }
+    alert_rule_test:
+      - { alertname: HollowmereQuorumThin, eval_time: 10m }
+      - alertname: HollowmereQuorumThin
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warn }
+            exp_annotations: { summary: "Two thirds of the spare witnesses are gone." }

@@ -47,8 +47,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Another process uses this witness's key." }
 
+      # A restart of this witness clears the metric, so Prometheus's own record completes the day.
       - alert: HollowmerePeerKeyUsedTwice
-        expr: hollowmere_witness_twin == 1
+        expr: >-
+          hollowmere_witness_twin == 1
+          or max_over_time(hollowmere_witness_twin[1d]) == 1 unless hollowmere_witness_twin offset 1d == 1
         labels: { severity: warn }
         annotations: { summary: "Two processes have used the key of {{ $labels.witness }}." }
 
@@ -91,6 +94,7 @@ groups:
           sum without (witness) (hollowmere_witness_signing) - hollowmere_quorum
           < (count without (witness) (hollowmere_witness_signing) - hollowmere_quorum) / 3
           and hollowmere_is_witness == 1
+          unless on (instance, job) hollowmere_newest_tick{step="due"} == 0
         for: 5m
         labels: { severity: warn }
         annotations: { summary: "Two thirds of the spare witnesses are gone." }
