@@ -73,7 +73,8 @@ pub fn lines(
             |seat: &WitnessId| !is_upgraded(&committee.cards()[usize::from(*seat)].name);
         let behind = Vec::from_iter(committee.witness_ids().filter(is_behind));
         let until = match awaited[..] {
-            [] => "the seats have changed".into(),
+            [] if committee.next().is_some() => "the seats have changed".into(),
+            [] if behind.is_empty() => "every seat runs a new build".into(),
             _ => {
                 let seats = if behind.is_empty() { awaited } else { behind };
                 format!("these seats have upgraded, or are gone: {}", names(seats, committee))

@@ -2,7 +2,7 @@
 
 mod export;
 
-use std::{fs, path::Path, process::Command};
+use std::{fs, path::Path, process::Command, sync::Arc};
 
 use futures::executor::block_on;
 use hollowmere_history::Archive;
@@ -31,6 +31,8 @@ enum Lie {
     NoSeed(Tick),
     /// A quorum begins an epoch that the state does not.
     Epoch(Tick),
+    /// All seats say in ticks 8 to 10 that they have upgraded, but old builds certify the ticks up to this one.
+    Upgraded(Tick),
 }
 
 struct Case {
@@ -64,11 +66,17 @@ impl Case {
             if let Some(seed) = newcomer.filter(|_| tick == 1) {
                 actions.extend(change_of_seat(&committee, seed));
             }
+            if matches!(lie, Some(Lie::Upgraded(_))) && (8..=10).contains(&tick) {
+                actions.extend(committee.upgrade_words(tick - 8));
+            }
             let seed =
                 committee.tick_seed(0, Tick(tick + u64::from(lie == Some(Lie::Seed(Tick(tick))))));
             let inputs = Inputs::new(actions)
                 .with_seed((lie != Some(Lie::NoSeed(Tick(tick)))).then_some(seed));
-            let executed = executor.execute(&world, &header, &inputs).unwrap();
+            let mut executed = executor.execute(&world, &header, &inputs).unwrap();
+            if matches!(lie, Some(Lie::Upgraded(last)) if (8..=last.0).contains(&tick)) {
+                executed = Arc::unwrap_or_clone(executed.unswitched.unwrap());
+            }
             (world, header) = (executed.world, executed.header);
             header.entities.0[0] ^= u8::from(lie == Some(Lie::State(Tick(tick))));
             header.epoch += u64::from(lie == Some(Lie::Epoch(Tick(tick))));
@@ -98,6 +106,13 @@ impl Case {
         let mut writer = archive.write(&self.committee.founding);
         ticks.into_iter().for_each(|tick| block_on(writer.push(&self.records[tick - 1])).unwrap());
         block_on(writer.finish()).unwrap();
+    }
+
+    fn rescue(&self, archive: &str, tick: usize, inputs: &Inputs) {
+        let folder = self.folder.path().join(archive).join("inputs");
+        let name = format!("{tick:012}.{:.8}.inputs", self.committee.founding.id());
+        fs::create_dir_all(&folder).unwrap();
+        fs::write(folder.join(name), hollowmere_protocol::encode(inputs)).unwrap();
     }
 
     #[track_caller]
@@ -300,24 +315,31 @@ fn a_second_chain_stops_verify_and_replay() {
 #[test]
 fn rescued_inputs_take_a_replay_past_destroyed_records_if_the_next_tick_proves_them() {
     let case = Case::new(None);
-    let rescue = |archive: &str, tick: usize, inputs: &Inputs| {
-        let folder = case.folder.path().join(archive).join("inputs");
-        let name = format!("{tick:012}.{:.8}.inputs", case.committee.founding.id());
-        fs::create_dir_all(&folder).unwrap();
-        fs::write(folder.join(name), hollowmere_protocol::encode(inputs)).unwrap();
-    };
     case.archive("holed", (1..=7).chain(10..=20));
-    rescue("holed", 8, &case.records[7].inputs);
+    case.rescue("holed", 8, &case.records[7].inputs);
     case.expect("replay --from holed", false, "tick 9 is missing");
 
     // Every signature is true, but an action is left out.
     let fewer = Inputs::new(case.records[8].inputs[1..].to_vec());
-    rescue("holed", 9, &fewer.with_seed(Some(case.committee.tick_seed(0, Tick(9)))));
+    case.rescue("holed", 9, &fewer.with_seed(Some(case.committee.tick_seed(0, Tick(9)))));
     case.expect("replay --from holed --work kept", false, "inputs of ticks 8 to 9 are bad");
-    rescue("other", 9, &case.records[8].inputs);
+    case.rescue("other", 9, &case.records[8].inputs);
     case.expect("replay --from holed --from other --work kept", true, &case.hash(20));
     case.expect("replay --from holed --from other", true, "Ticks 8 to 9 have no record");
     case.expect("replay --from holed --from other --to 9", false, "replay to tick 10");
+}
+
+#[test]
+fn ticks_that_old_builds_certified_without_the_switch_of_counting_replay() {
+    for last_old in [8, 9, 10] {
+        let case = Case::new(Some(Lie::Upgraded(Tick(last_old))));
+        case.expect("replay --from whole", true, &case.hash(20));
+        case.archive("holed", (1..=7).chain(10..=20));
+        for tick in [8, 9] {
+            case.rescue("holed", tick, &case.records[tick - 1].inputs);
+        }
+        case.expect("replay --from holed", true, &case.hash(20));
+    }
 }
 
 #[test]

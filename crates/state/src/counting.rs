@@ -4,6 +4,9 @@
 //! the first counting, by which its history replays, until every seat has said that its build has the
 //! corrected one. A seat says so in the nonce of a pledge, which every build records alike. So all builds
 //! compute the same states until no seat has an old one.
+//!
+//! A word outlives its build, so a quorum that has gone back can certify the tick of the switch without
+//! the switch. The certificate then decides: see [`Executed::following`](crate::Executed::following).
 
 use crate::{
     Records, Storage,

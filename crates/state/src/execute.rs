@@ -41,6 +41,21 @@ pub struct Executed {
     pub record_bytes: usize,
     /// Up to 16 of the bugs that the rules met.
     pub faults: Vec<Fault>,
+    /// If the tick switches the [counting]: what builds compute that do not know the switch.
+    pub unswitched: Option<Arc<Self>>,
+}
+
+impl Executed {
+    /// The result that history has, if a quorum has gone back to old builds and certified theirs.
+    /// No witness previews or signs that result.
+    pub fn unswitched_as(&self, certified: &Header) -> Option<Arc<Self>> {
+        self.unswitched.clone().filter(|it| it.header == *certified)
+    }
+
+    /// What whoever follows history must compare with this certified header.
+    pub fn following(self, certified: &Header) -> Self {
+        self.unswitched_as(certified).map_or(self, Arc::unwrap_or_clone)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -120,7 +135,14 @@ impl Execute for Executor {
         inputs: &Inputs,
     ) -> Result<Executed, ExecuteError> {
         let threads = self.threads.for_items(inputs.len());
-        threads.run(|| self.execute_on(threads, parent, parent_header, inputs))
+        let execute = |may_switch| {
+            threads.run(|| self.execute_on(threads, parent, parent_header, inputs, may_switch))
+        };
+        let mut executed = execute(true)?;
+        if executed.changed.binary_search(&counting::COUNTING_ID).is_ok() {
+            executed.unswitched = Some(Arc::new(execute(false)?));
+        }
+        Ok(executed)
     }
 
     fn prefetch(&self, world: &World, actions: &[Action]) {
@@ -135,6 +157,7 @@ impl Executor {
         parent: &World,
         parent_header: &Header,
         inputs: &Inputs,
+        may_switch: bool,
     ) -> Result<Executed, ExecuteError> {
         let tick = parent_header.tick + 1;
         let previous = parent_header.state_hash();
@@ -163,7 +186,10 @@ impl Executor {
         let (seats, votes) = votes.split_at(votes.partition_point(|a| a.citizen <= HANDOVER_ID));
         let seats = succession::count(&mut draft, seats, tick, &self.founding);
         let votes = amendment::count_votes(&mut draft, votes, tick, &self.founding);
-        counting::end_tick(&mut draft, pledged.iter().any(Option::is_some), tick, &self.founding);
+        if may_switch {
+            let has_statement = pledged.iter().any(Option::is_some);
+            counting::end_tick(&mut draft, has_statement, tick, &self.founding);
+        }
         draft.move_to(&mut counted, 0);
 
         let ((world, deltas, changed, record_bytes), receipts) = threads.join(
@@ -205,6 +231,7 @@ impl Executor {
             page_bytes,
             record_bytes,
             faults,
+            unswitched: None,
         })
     }
 }

@@ -1,11 +1,13 @@
 //! A committee whose keys anyone can derive, for tests and trials.
 
 use hollowmere_protocol::{
-    Arrival, Attestation, Certificate, Certified, ChangeKind, CommitteeChange, Domain, Founding,
-    FoundingRecord, HANDOVER_ID, Handover, Header, Resize, Roots, Seed, Signers, Tick, WitnessId,
-    WorldParams,
+    Action, Arrival, Attestation, Certificate, Certified, ChangeKind, CommitteeChange, Domain,
+    Founding, FoundingRecord, HANDOVER_ID, Handover, Header, Resize, Roots, Seed, Signers, Tick,
+    WitnessId, WorldParams,
     keys::{BlsSignature, WitnessKey},
+    pledge::Pledge,
 };
+use hollowmere_state::pledges::{Statement, pledger_id};
 use std::sync::Arc;
 
 pub struct TestCommittee {
@@ -116,6 +118,17 @@ impl TestCommittee {
     /// The seed that this witness gives the tick if it leads.
     pub fn tick_seed(&self, leader: WitnessId, tick: Tick) -> Seed {
         Seed::sign(self.founding.committees.at(tick), leader, &self.keys[usize::from(leader)], tick)
+    }
+
+    /// The pledges in which all founders say that their builds have the corrected counting.
+    pub fn upgrade_words(&self, sequence: u64) -> Vec<Action> {
+        let pledge = Pledge { nonce: Pledge::nonce_from(0), ..Pledge::default() };
+        let verb = Statement::Pledge(pledge).verb();
+        let sign = |(seat, key): (WitnessId, &WitnessKey)| {
+            let (key, verb) = (key.ed25519(), verb.clone().into());
+            Action::sign(&self.founding, key, pledger_id(seat), sequence, Tick(15), verb)
+        };
+        (0..).zip(&self.keys).map(sign).collect()
     }
 
     pub fn certify(&self, header: Header) -> Certified {

@@ -261,12 +261,17 @@ impl Pipeline {
         }
         let case = self.case(tick)?;
         let own = case.result();
-        if own != certified.header {
+        let run = if own == certified.header {
+            self.ahead.pop_front().expect("it is the front")
+        } else if let Some(executed) = case.first.unswitched_as(&certified.header) {
+            let run = self.ahead.pop_front().expect("it is the front");
+            self.undo_from(tick);
+            Run { executed, ..run }
+        } else {
             self.undo_from(tick);
             // Other inputs are no divergence: it had executed a proposal that lost.
             return (own.inputs == certified.header.inputs).then_some(Settled::Diverged(case));
-        }
-        let run = self.ahead.pop_front().expect("it is the front");
+        };
         self.certificates.remove(&tick);
         self.records.remove(&tick);
         self.world = run.executed.world.clone();

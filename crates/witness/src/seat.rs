@@ -70,16 +70,19 @@ impl Handle {
         }
         // Where history is shared, the keeper's pledges say it.
         let last = Statements::read(world, seat, tick, &self.founding).pledge;
-        // A word outlives its build. If old builds certified the tick of the last word, no new one could replay it.
+        // A word outlives its build, and the switch would split the vote beside a seat that has gone back.
         let awaited = counting::awaited_seats(world, tick, &self.founding);
         let are_all_words_true = (committee.witness_ids().zip(committee.cards()))
-            .all(|(seat, card)| awaited.contains(&seat) || is_upgraded(&card.name));
-        (awaited.contains(&seat) && are_all_words_true && pledges::sharing(world).is_none()).then(
-            || {
-                let pledge = Pledge { nonce: Pledge::nonce_from(0), ..Pledge::default() };
-                let sequence = last.map_or(0, |last| last.sequence + 1);
-                (pledger_id(seat), sequence, Statement::Pledge(pledge).verb())
-            },
-        )
+            .all(|(it, card)| it == seat || awaited.contains(&it) || is_upgraded(&card.name));
+        // Old builds have certified the tick of the switch, and only another word brings it again.
+        let is_overdue = awaited.is_empty() && committee.next().is_none();
+        ((awaited.contains(&seat) || is_overdue)
+            && are_all_words_true
+            && pledges::sharing(world).is_none())
+        .then(|| {
+            let pledge = Pledge { nonce: Pledge::nonce_from(0), ..Pledge::default() };
+            let sequence = last.map_or(0, |last| last.sequence + 1);
+            (pledger_id(seat), sequence, Statement::Pledge(pledge).verb())
+        })
     }
 }

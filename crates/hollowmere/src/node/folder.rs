@@ -21,6 +21,8 @@ use serde::{Deserialize, Serialize};
 
 /// Raise it when a build can no longer read what earlier builds wrote.
 const FORMAT: u32 = 1;
+/// The same files in a world with the corrected counting. Builds that lack it refuse this number.
+const CORRECTED_FORMAT: u32 = 2;
 const LABEL_FILE: &str = "label";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,8 +56,8 @@ impl Label {
         let Some(found) = found else { return Ok(()) };
         let Self { holds, world, .. } = self;
         ensure!(
-            found.format == FORMAT,
-            "the folder {shown} is in format {}, and this build reads format {FORMAT}; \
+            (FORMAT..=CORRECTED_FORMAT).contains(&found.format),
+            "the folder {shown} is in format {}, and this build reads up to format {CORRECTED_FORMAT}; \
              run the build that wrote it, or start on an empty folder and let it catch up",
             found.format
         );
@@ -76,6 +78,20 @@ impl Label {
             found.witness.map_or("by a follower".into(), |key| format!("with the key {key:.16}"))
         );
         Ok(())
+    }
+
+    /// Keeps builds that lack the corrected counting from starting on this folder.
+    pub fn bar_old_builds(folder: &Path) -> io::Result<()> {
+        match Self::of(folder)?.ok_or(io::ErrorKind::NotFound)? {
+            found @ Self { format: FORMAT, .. } => {
+                Self { format: CORRECTED_FORMAT, ..found }.write(folder)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn write(&self, folder: &Path) -> io::Result<()> {
+        durable::replace(&folder.join(LABEL_FILE), self.to_text().as_bytes(), Readers::All)
     }
 
     /// `None` if it is missing or damaged.
@@ -129,7 +145,7 @@ impl DataFolder {
     pub fn claim(&self, label: &Label) {
         // A full disk must not stop the start: the witness waits for room by itself.
         let write =
-            |found: Option<Label>| found.map_or_else(|| self.write_label(label), |_| Ok(()));
+            |found: Option<Label>| found.map_or_else(|| label.write(&self.path), |_| Ok(()));
         if let Err(error) = Label::of(&self.path).and_then(write) {
             tracing::warn!(folder = %self.path.display(), %error, "cannot read or write the label");
         }
@@ -137,10 +153,6 @@ impl DataFolder {
 
     pub fn check(&self, wanted: &Label) -> anyhow::Result<()> {
         wanted.check(&self.path)
-    }
-
-    fn write_label(&self, label: &Label) -> io::Result<()> {
-        durable::replace(&self.path.join(LABEL_FILE), label.to_text().as_bytes(), Readers::All)
     }
 }
 
@@ -229,8 +241,12 @@ mod tests {
         assert!(refusal(Label::log(Hash([9; 32]), ADA)).contains("belongs to the world 0101"));
         assert!(refusal(Label::log(WORLD, None)).contains("with the key 0202"));
         assert!(refusal(Label::state(WORLD)).contains("swapped"));
-        folder.write_label(&Label { format: FORMAT + 1, ..Label::log(WORLD, ADA) }).unwrap();
-        assert!(refusal(Label::log(WORLD, ADA)).contains("is in format 2"));
+        Label::bar_old_builds(home.path()).unwrap();
+        folder.claim(&Label::log(WORLD, ADA));
+        assert_eq!(folder.label(), Some(Label { format: 2, ..Label::log(WORLD, ADA) }));
+        folder.check(&Label::log(WORLD, ADA)).unwrap();
+        Label { format: 3, ..Label::log(WORLD, ADA) }.write(home.path()).unwrap();
+        assert!(refusal(Label::log(WORLD, ADA)).contains("is in format 3"));
     }
 
     #[test]

@@ -156,7 +156,8 @@ impl Replay {
                     has_true_seed,
                     "tick {tick} is bad: a quorum certified a seed that is no witness's signature of it"
                 );
-                let execute = || executor.execute(&base, &parent, &record.inputs);
+                let execute =
+                    || Ok(executor.execute(&base, &parent, &record.inputs)?.following(next));
                 let retry::Tries { best: executed, other } =
                     retry::until_certified(&record.certificate.header, execute)
                         .with_context(|| format!("cannot execute tick {tick}"))?;

@@ -4,9 +4,9 @@
 //! tick before it, and that covers all earlier inputs. So they count only if they lead to that hash.
 
 use super::Export;
-use anyhow::{Context, anyhow, ensure};
-use hollowmere_protocol::{Founding, HandoverError, Header, Inputs};
-use hollowmere_state::{Execute, World, succession};
+use anyhow::{Context, anyhow, bail, ensure};
+use hollowmere_protocol::{Founding, HandoverError, Header, Inputs, Tick};
+use hollowmere_state::{Execute, World, counting::Counting, succession};
 
 /// The inputs of consecutive ticks, in each version that the sources have. None is trusted.
 #[derive(Default)]
@@ -22,32 +22,39 @@ impl Rescued {
         next: &Header,
         export: Option<&mut Export>,
     ) -> anyhow::Result<(World, Header)> {
-        let execute = |version: &Vec<Inputs>, mut export: Option<&mut Export>| {
-            let step = |parent, inputs| {
-                execute_one(founding, executor, parent, inputs, export.as_deref_mut())
-            };
-            let (world, header) = version.iter().try_fold(base.clone(), step)?;
-            ensure!(
-                header.state_hash() == next.previous,
-                "they do not give the hash that tick {} certifies",
-                next.tick
-            );
-            Ok((world, header))
-        };
         let (first, last) = (base.1.tick.next(), next.tick - 1);
         if first > last {
             return Ok(base);
         }
+        let execute = |version: &Vec<Inputs>, switch_from, mut export: Option<&mut Export>| {
+            let step = |parent, inputs| {
+                execute_one(founding, executor, parent, inputs, switch_from, export.as_deref_mut())
+            };
+            version.iter().try_fold(base.clone(), step)
+        };
+        // Only the hash tells whether old builds have certified some of these ticks without a switch.
+        let prove = |version| {
+            let mut switch_from = first;
+            loop {
+                let (world, header) = execute(version, switch_from, None)?;
+                if header.state_hash() == next.previous {
+                    return Ok((version, switch_from, (world, header)));
+                }
+                match Counting::of(&world) {
+                    Counting::Corrected { first_tick } if first_tick > switch_from => {
+                        switch_from = first_tick;
+                    }
+                    _ => bail!("they do not give the hash that tick {} certifies", next.tick),
+                }
+            }
+        };
         let none = Err(anyhow!("there are none"));
-        let passed = self
-            .0
-            .iter()
-            .fold(none, |passed, it| passed.or_else(|_| anyhow::Ok((it, execute(it, None)?))));
-        let (version, passed) = passed
+        let passed = self.0.iter().fold(none, |passed, it| passed.or_else(|_| prove(it)));
+        let (version, switch_from, passed) = passed
             .with_context(|| format!("the rescued inputs of ticks {first} to {last} are bad"))?;
         // Only now are they known to be true.
         if export.is_some() {
-            execute(version, export)?;
+            execute(version, switch_from, export)?;
         }
         eprintln!(
             "Ticks {first} to {last} have no record. Tick {} proves their rescued inputs.",
@@ -57,11 +64,13 @@ impl Rescued {
     }
 }
 
+/// No tick before `switch_from` switches the counting.
 fn execute_one(
     founding: &Founding,
     executor: &impl Execute,
     (world, parent): (World, Header),
     inputs: &Inputs,
+    switch_from: Tick,
     export: Option<&mut Export>,
 ) -> anyhow::Result<(World, Header)> {
     let tick = parent.tick.next();
@@ -71,10 +80,12 @@ fn execute_one(
         "tick {tick} has a false signature"
     );
     let executed = executor.execute(&world, &parent, inputs)?;
+    let executed =
+        executed.unswitched.as_deref().filter(|_| tick < switch_from).unwrap_or(&executed);
     if let Some(export) = export {
-        export.add_tick(inputs, &executed)?;
+        export.add_tick(inputs, executed)?;
     }
-    Ok((executed.world, executed.header))
+    Ok((executed.world.clone(), executed.header))
 }
 
 /// A seat that changes hands in the tick after `parent` must be the one that the state names. The
