@@ -35,7 +35,7 @@ impl Story {
     }
 
     fn previews(&mut self, from: std::ops::Range<WitnessId>, header: Header) {
-        from.for_each(|from| self.attester.handle_preview(from, preview_of(&header)));
+        from.for_each(|from| self.attester.handle_preview(from, preview_of(&header), Tick(0)));
     }
 
     fn attestation(&self, from: WitnessId, header: Header) -> Attestation {
@@ -78,19 +78,23 @@ fn nothing_is_signed_before_the_inputs_are_final_and_43_previews_match() {
     assert_eq!(story.signs(), Some(story.good.state_hash()));
 }
 
-/// Known issue: see `journal/bugs/dispute-over-a-lost-parent.md`.
 #[test]
-#[should_panic(expected = "equal builds seem to differ")]
 fn previews_that_build_on_a_parent_which_lost_are_no_dispute() {
     let mut story = story();
-    story.execute_final(story.good);
-    story.previews(1..32, story.good);
-    story.previews(32..64, Header { previous: Hash([9; 32]), ..story.good });
-    assert_eq!(
-        story.attester.comparison(Tick(1)),
-        Comparison::Pending,
-        "equal builds seem to differ"
-    );
+    let own = Header { tick: Tick(2), previous: story.good.state_hash(), ..story.good };
+    story.previews(1..32, own);
+    story.previews(32..64, Header { previous: story.bad.state_hash(), ..own });
+    story.attester.handle_saved(Tick(1));
+    story.attester.handle_executed(own);
+    story.attester.handle_final(Tick(2));
+    assert_eq!(story.attester.comparison(Tick(2)), Comparison::Pending);
+
+    let other = preview_of(&Header { entities: Hash([9; 32]), ..own });
+    // A report that was overtaken comes last.
+    for saved in [Tick(1), Tick(0)] {
+        (32..64).for_each(|from| story.attester.handle_preview(from, other, saved));
+        assert_eq!(story.attester.comparison(Tick(2)), Comparison::Disputed);
+    }
 }
 
 #[test]
