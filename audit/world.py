@@ -131,6 +131,9 @@ class World:
             code, status = await self.command(node, "status", "--json", f"--listen-admin={self.host(node)}:{ADMIN_PORT}")
             if not code and ((step := json.loads(status)["reopening"]["step"]) == "running" or "spoiled" in step or "awaiting_signatures" in step):
                 await reopen(node, "stop")
+            # No disk here is only unmounted. The releases have no such field.
+            if not code and json.loads(status)["reopening"].get("untagged"):
+                await reopen(node, "give-up-folders")
             return await reopen(node, "draft", "--json")
 
         first, *others = await asyncio.gather(*map(draft_of, nodes))

@@ -12,6 +12,7 @@
 //! A folder is [missing](Known::missing) if another has taken its place. That may be for good, so the
 //! operator can also give it up. Until then a witness that is not counted signs no statement, and no
 //! vouch counts without the archive. A state can be computed again, so no vouch waits for that.
+//! An [untagged](Known::untagged) folder may have taken another's place, and holds up the same statements.
 
 use crate::reopening::Source;
 use hollowmere_protocol::{Certified, Header, Tick};
@@ -52,6 +53,15 @@ impl FromStr for Followed {
     }
 }
 
+/// Whether a folder is the one that the witness last used.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Presence {
+    InPlace,
+    Missing,
+    /// No folder tells. This one is new, or of an earlier release, or a mount point beside a wiped log.
+    Untagged,
+}
+
 #[derive(Default)]
 pub struct Known {
     /// A few from each source.
@@ -63,8 +73,8 @@ pub struct Known {
     pub followed_through: Option<Tick>,
     awaited: Option<Header>,
     unread: BTreeSet<Source>,
-    missing: BTreeSet<Source>,
-    /// The operator has said that the missing folders are lost for good.
+    folders: BTreeMap<Source, Presence>,
+    /// The operator has said that any other folders than the present ones are lost for good.
     pub has_given_up: bool,
     is_settled: bool,
     fork: Option<[Certified; 2]>,
@@ -131,14 +141,23 @@ impl Known {
         self.unread.extend(is_unread.then_some(source));
     }
 
-    pub fn set_missing(&mut self, source: Source, is_missing: bool) {
-        self.missing.remove(&source);
-        self.missing.extend(is_missing.then_some(source));
+    pub fn set_presence(&mut self, source: Source, presence: Presence) {
+        self.folders.insert(source, presence);
     }
 
     /// The folders that the node last used, that are not in their places, and that may hold a later certificate.
     pub fn missing(&self) -> impl Iterator<Item = Source> {
-        self.missing.iter().copied().filter(|_| !self.is_settled && !self.has_given_up)
+        self.doubted(Presence::Missing)
+    }
+
+    /// The folders of which the node cannot know whether they are missing.
+    pub fn untagged(&self) -> impl Iterator<Item = Source> {
+        self.doubted(Presence::Untagged)
+    }
+
+    fn doubted(&self, presence: Presence) -> impl Iterator<Item = Source> {
+        let is_open = !self.is_settled && !self.has_given_up;
+        self.folders.iter().filter(move |it| is_open && *it.1 == presence).map(|it| *it.0)
     }
 
     /// History or the state has come to `saved`, and these results follow from final inputs.

@@ -89,6 +89,10 @@ pub fn next_step(report: &Report) -> Option<String> {
             "{veto}: wait for that, or make it readable; only if it is lost for good, run `hollowmere reopen stop --waive`"
         ),
         Step::Vetoed(Veto::Missing(_)) => missing(&reopening.missing),
+        Step::Vetoed(Veto::Untagged(_)) => format!(
+            "this witness cannot tell whether it has the {} that it last used, which may have a later tick: mount every disk; once none is left to mount, run `hollowmere reopen give-up-folders`",
+            folder_names(&reopening.untagged)
+        ),
         Step::Vetoed(veto @ Veto::Outdated) => format!("{veto}: {again}`"),
         Step::AwaitingSignatures(names) | Step::Entering(names) if names.is_empty() => {
             "wait, while this witness enters the reopened world".into()
@@ -170,8 +174,12 @@ fn in_a_halt(report: &Report) -> String {
 }
 
 /// Names them all, since one command gives them all up.
+fn folder_names(folders: &[Source]) -> String {
+    Vec::from_iter(folders.iter().map(Source::to_string)).join(" and the ")
+}
+
 fn missing(folders: &[Source]) -> String {
-    let names = Vec::from_iter(folders.iter().map(Source::to_string)).join(" and the ");
+    let names = folder_names(folders);
     format!(
         "this witness does not find the {names} that it last used, which may have a later tick: mount the disk; only if that is lost for good, run `hollowmere reopen give-up-folders`"
     )

@@ -66,7 +66,7 @@ pub enum Step {
     },
     /// Take the stop back, if this witness has neither signed nor restarted since.
     Cancel(config::Args),
-    /// Say that the state folder or archive that `status` misses is lost for good, and not just unmounted.
+    /// Say that any state folder or archive that is not in its place is lost for good, and not just unmounted.
     GiveUpFolders(config::Args),
 }
 

@@ -5,7 +5,7 @@ use std::{fs, io::Write, path::Path, process::Command};
 use hollowmere_protocol::Tick;
 use hollowmere_witness::{
     PhaseLabel,
-    reopening::{Draft, Step},
+    reopening::{Draft, Step, Veto},
 };
 
 use crate::{
@@ -67,12 +67,15 @@ async fn stop_in_the_halt(world: &World, id: usize) {
     until("a stop", async || step(world, id, "stop", &[]).ok()).await;
 }
 
-/// The draft that all these are advised to approve, once it `suits`.
+/// The draft that all these are advised to approve, once it `suits`. No disk is left to mount.
 pub async fn agreed(world: &World, ids: &[usize], suits: impl Fn(&Draft) -> bool) -> Draft {
     until("one draft", async || {
         let mut drafts = Vec::new();
         for &id in ids {
             let view = world.nodes[id].report().await?.reopening;
+            if matches!(view.step, Step::Vetoed(Veto::Untagged(_))) {
+                step(world, id, "give-up-folders", &[]).ok()?;
+            }
             drafts.push(view.draft.filter(|_| view.step == Step::Approve)?);
         }
         drafts.dedup_by_key(|draft| draft.hash);
@@ -185,6 +188,7 @@ async fn a_world_with_one_state_and_no_record_left_resumes_from_that_state_with_
     }
     WITNESSES.for_each(|id| world.start(id));
     stop_as_advised(&world, WITNESSES).await;
+    is_advised(&world, 1, "cannot tell whether it has the state and the archive").await;
 
     let draft = agreed(&world, &[0, 1, 2, 3], |draft| draft.base > Tick(0)).await;
     assert_eq!(draft.holes.last(), Some(&draft.base));

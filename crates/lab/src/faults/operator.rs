@@ -70,8 +70,8 @@ impl Operator {
             // No simulated disk is only unmounted, so a folder that holds the witness up is lost for good.
             // Without harm to a disk none may be missing, and the halt must show.
             let is_held_up = status.is_unread || view.step != Step::Running;
-            if !view.missing.is_empty() && is_held_up && conditions.knowledge.may_have_lost_a_folder
-            {
+            let is_lost = !view.missing.is_empty() && conditions.knowledge.may_have_lost_a_folder;
+            if is_held_up && (is_lost || !view.untagged.is_empty()) {
                 tracing::info!("the operator gives up its missing folders");
                 let _ = handle.reopen(Command::GiveUpFolders);
             }

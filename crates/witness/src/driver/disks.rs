@@ -11,7 +11,7 @@ mod tests;
 use super::{Error, blocking};
 use crate::{
     Config,
-    known::{Followed, Known},
+    known::{Followed, Known, Presence},
     reopening::Source,
 };
 use hollowmere_history::{ArchiveError, History, Newest};
@@ -137,7 +137,7 @@ impl Disks {
         let tags = Tags::read(context, &self.config).await?;
         self.update(|known| {
             known.followed = followed;
-            known.set_missing(Source::State, tags.is_state_missing());
+            known.set_presence(Source::State, tags.state());
         });
         self.read_state(context).await?;
         self.read_archive(context, &tags, FIRST_PATIENCE, has_seat).await;
@@ -161,8 +161,11 @@ impl Disks {
         let is_unread = |source| self.known(|known| known.unread().any(|it| it == source));
         let archive = async {
             let is_missing = || self.known(|known| known.missing().any(|it| it == Source::Archive));
-            while self.known(|known| known.was_never_read(Source::Archive)) || is_missing() {
-                let is_awaited = is_unread(Source::Archive) || is_missing();
+            let is_untagged = || self.known(|it| it.untagged().any(|it| it == Source::Archive));
+            let is_due = || self.known(|it| it.was_never_read(Source::Archive)) || is_missing();
+            while is_due() || is_untagged() {
+                let is_awaited =
+                    is_unread(Source::Archive) || is_missing() || has_seat && is_untagged();
                 context.sleep(if is_awaited { RETRY_PAUSE } else { IDLE_RETRY_PAUSE }).await;
                 let Ok(tags) = Tags::read(&context, &self.config).await else { continue };
                 self.read_archive(&context, &tags, LATER_PATIENCE, has_seat).await;
@@ -216,13 +219,13 @@ impl Disks {
             return self.update(|known| known.set_unread(Source::Archive, true));
         };
         // The archive must not count as read and in place while only one of the two is known.
-        let is_missing = look.0.as_ref().ok().map(|noted| tags.is_archive_missing(noted));
-        if is_missing == Some(true) {
-            self.update(|known| known.set_missing(Source::Archive, true));
+        let presence = look.0.as_ref().ok().map(|noted| tags.archive(noted));
+        if let Some(doubt) = presence.filter(|&it| it != Presence::InPlace) {
+            self.update(|known| known.set_presence(Source::Archive, doubt));
         }
         self.add_archive(&look);
-        if is_missing == Some(false) {
-            self.update(|known| known.set_missing(Source::Archive, false));
+        if presence == Some(Presence::InPlace) {
+            self.update(|known| known.set_presence(Source::Archive, Presence::InPlace));
         }
         if let Some(record) =
             look.1.record.filter(|it| has_seat && it.tick() > self.logged_at_start)
@@ -344,9 +347,9 @@ impl Disks {
         // Neither write may keep the other from being tried.
         let written = self.write_followed(context, &tags, &noted).await;
         let may_replace = self.known(|known| known.is_settled() || known.has_given_up);
-        let may_adopt = match tags.is_archive_missing(&noted) {
-            true => may_replace && self.has_taken_over(&noted).await,
-            false => may_replace || !tags.is_state_missing(),
+        let may_adopt = match tags.archive(&noted) {
+            Presence::InPlace => may_replace || tags.state() == Presence::InPlace,
+            _ => may_replace && self.has_taken_over(&noted).await,
         };
         if may_adopt {
             let was_read = self.has_read(&noted);

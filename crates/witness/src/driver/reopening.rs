@@ -220,6 +220,7 @@ impl<E: Runtime> Driver<E> {
         }
         (facts.newest, facts.unread) = disks.known(|it| (it.newest().cloned(), it.unread().next()));
         facts.missing = disks.known(|known| known.missing().collect());
+        facts.untagged = disks.known(|known| known.untagged().collect());
         facts.kept = disks.newest_tick();
         // Until then the draft would give up the ticks that only the archive holds.
         let is_listed = history.is_listed() || disks.known(Known::is_settled);

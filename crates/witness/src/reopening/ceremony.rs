@@ -219,7 +219,9 @@ impl Ceremony {
             Command::ShowHandover(bytes) => {
                 self.founding.learn(decode(&bytes).map_err(|_| HandoverError::Invalid)?)?;
             }
-            Command::GiveUpFolders if self.facts.missing.is_empty() => {
+            Command::GiveUpFolders
+                if self.facts.missing.is_empty() && self.facts.untagged.is_empty() =>
+            {
                 return Err(Refusal::NothingMissing);
             }
             Command::GiveUpFolders => self.has_given_up_folders = true,

@@ -22,6 +22,8 @@ pub struct Facts {
     pub unread: Option<Source>,
     /// The folders that the witness last used, and in whose places it has found others.
     pub missing: Vec<Source>,
+    /// The folders of which it cannot know that.
+    pub untagged: Vec<Source>,
     /// The newest tick whose certificate outlasts a restart.
     pub kept: Tick,
     /// The newest state that the witness can serve, which may have outlived its history.
@@ -75,6 +77,8 @@ pub enum Veto {
     Unread(Source),
     #[error("this witness does not find the {0} that it last used, which may have a later tick")]
     Missing(Source),
+    #[error("this witness cannot tell whether its {0} is the one that it last used")]
+    Untagged(Source),
 }
 
 impl Facts {
@@ -106,8 +110,10 @@ impl Facts {
             return Err(Veto::Unread(source));
         }
         // A log that is known to be true has every tick that the other folders had.
-        if let Some(&source) = self.missing.first().filter(|_| !self.standing.is_counted()) {
-            return Err(Veto::Missing(source));
+        let missing = self.missing.first().copied().map(Veto::Missing);
+        let untagged = self.untagged.first().copied().map(Veto::Untagged);
+        if let Some(veto) = missing.or(untagged).filter(|_| !self.standing.is_counted()) {
+            return Err(veto);
         }
         if self
             .newest

@@ -534,6 +534,18 @@ fn a_missing_folder_keeps_only_an_uncounted_member_from_signing_even_if_it_waive
 }
 
 #[test]
+fn an_untagged_folder_keeps_an_uncounted_member_from_signing() {
+    let mut story = Story::new();
+    (0..2).for_each(|seat| story.witnesses[seat].facts.untagged = vec![Source::State]);
+    story.witnesses[0].facts.standing = Standing::Lost;
+    story.stop(0..4);
+    story.all(0..4, story.approval(1));
+    assert_eq!(story.view(0).step, Step::Vetoed(Veto::Untagged(Source::State)));
+    assert_eq!([0, 1].map(|seat| story.has_signed(seat)), [false, true]);
+    assert_eq!(story.tell(0, Command::GiveUpFolders), Ok(()));
+}
+
+#[test]
 fn a_member_that_attested_a_false_branch_is_told_so_at_every_step_until_it_waives() {
     let mut story = Story::new();
     // Only a certificate tells the first, and only its own result the second.

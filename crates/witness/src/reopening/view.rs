@@ -25,7 +25,7 @@ pub enum Command {
     Cancel,
     /// An encoded hand-over, without which a later certificate cannot be verified.
     ShowHandover(Vec<u8>),
-    /// The [missing](View::missing) folders are lost for good.
+    /// The [missing](View::missing) folders are lost for good, and no [untagged](View::untagged) one hides another.
     GiveUpFolders,
 }
 
@@ -73,6 +73,9 @@ pub struct View {
     /// The folders that the witness last used, and in whose places it has found others.
     #[serde(default)]
     pub missing: Vec<Source>,
+    /// The folders of which it cannot know that.
+    #[serde(default)]
+    pub untagged: Vec<Source>,
     /// A tick for which the witness has attested another result than it has now. It signs no draft unless it waives that.
     #[serde(default)]
     pub contradicted: Option<Tick>,

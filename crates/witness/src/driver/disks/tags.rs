@@ -2,10 +2,14 @@
 //!
 //! All three folders get one random tag, as a file's name: first the archive, then the state folder, then
 //! the log folder. So a folder that lacks the tag of a later one in that order is not the one that was
-//! used with it, and the true one may have later ticks. Any other set of folders gets a new tag.
+//! used with it, and the true one may have later ticks. Where no later folder has a tag, as after a wipe,
+//! nothing tells a new folder from a mount point. So no folder without a tag passes for the true one.
 
 use super::super::{Error, blocking};
-use crate::{Config, Role, known::Followed};
+use crate::{
+    Config, Role,
+    known::{Followed, Presence},
+};
 use hollowmere_history::ArchiveError;
 use hollowmere_host::{
     Runtime,
@@ -98,12 +102,12 @@ impl Tags {
         Ok(Self { in_log: in_log.into_iter().collect(), in_state })
     }
 
-    pub fn is_state_missing(&self) -> bool {
-        !self.in_log.is_subset(&self.in_state)
+    pub fn state(&self) -> Presence {
+        presence(&self.in_state, &self.in_log)
     }
 
-    pub fn is_archive_missing(&self, archive: &InArchive) -> bool {
-        !self.in_log.union(&self.in_state).all(|tag| archive.tags.contains(tag))
+    pub fn archive(&self, archive: &InArchive) -> Presence {
+        presence(&archive.tags, &(&self.in_log | &self.in_state))
     }
 
     /// Makes the present folders those that were last used. `archive` stays true of the archive, even after a failure.
@@ -113,7 +117,7 @@ impl Tags {
         config: &Config,
         archive: &mut InArchive,
     ) -> Result<u64, Failure> {
-        let fits = !self.is_state_missing() && !self.is_archive_missing(archive);
+        let fits = [self.state(), self.archive(archive)] == [Presence::InPlace; 2];
         let tag = match self.in_state.first().filter(|_| fits) {
             Some(&tag) => tag,
             None => context.next_u64(),
@@ -130,6 +134,16 @@ impl Tags {
         }
         tag_log(&log_folder(context), tag, self.in_log).await.map_err(Error::Notes)?;
         Ok(tag)
+    }
+}
+
+fn presence(found: &BTreeSet<u64>, wanted: &BTreeSet<u64>) -> Presence {
+    if !wanted.is_subset(found) {
+        Presence::Missing
+    } else if found.is_empty() {
+        Presence::Untagged
+    } else {
+        Presence::InPlace
     }
 }
 

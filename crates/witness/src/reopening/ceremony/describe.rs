@@ -26,6 +26,7 @@ impl Ceremony {
             certified: self.facts.certified,
             kept: self.facts.kept,
             missing: self.facts.missing.clone(),
+            untagged: self.facts.untagged.clone(),
             contradicted: self.facts.contradicted(self.certified.header).filter(|_| !waives),
             waives,
             stopped: names(self.committee(), stops.keys().copied()),

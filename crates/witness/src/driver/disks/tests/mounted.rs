@@ -21,7 +21,7 @@ async fn follow(context: &deterministic::Context, disks: &Disks, through: Tick) 
 fn an_archive_that_is_mounted_under_a_lost_witness_is_excused_only_the_ticks_after_its_own() {
     deterministic::Runner::default().start(async |context| {
         let (mut town, own) = (town(), Folders::empty());
-        own.start(&context, &town).await;
+        own.take_part(&context, &town).await;
         own.archive_next_tick(&mut town).await;
         lose_log_folder(&context).await;
         let mut lost = Folders::empty().start(&context, &town).await;
@@ -36,7 +36,7 @@ fn an_archive_that_is_mounted_under_a_lost_witness_is_excused_only_the_ticks_aft
 fn a_note_in_the_state_folder_does_not_excuse_an_archive_that_was_away() {
     deterministic::Runner::default().start(async |context| {
         let (mut town, own) = (town(), Folders::empty());
-        own.start(&context, &town).await;
+        own.take_part(&context, &town).await;
         own.archive_next_tick(&mut town).await;
         lose_log_folder(&context).await;
         let unmounted = Folders { archive: Archive::memory(), ..own.clone() };
@@ -50,7 +50,7 @@ fn a_note_in_the_state_folder_does_not_excuse_an_archive_that_was_away() {
 fn disks_that_come_back_one_by_one_ask_of_the_log_only_what_they_had() {
     deterministic::Runner::default().start(async |context| {
         let (mut town, own) = (town(), Folders::empty());
-        own.start(&context, &town).await;
+        own.take_part(&context, &town).await;
         own.archive_next_tick(&mut town).await;
         lose_log_folder(&context).await;
         // The log is closed when this task ends.
@@ -76,8 +76,7 @@ fn missing_after_a_stand_in(gets_a_tick: bool, is_seen_back: bool) -> [bool; 2] 
     deterministic::Runner::default().start(async |context| {
         let (mut town, own) = (town(), Folders::empty());
         let stand_in = Folders { archive: Archive::memory(), ..own.clone() };
-        let mut disks = own.start(&context, &town).await;
-        disks.settle(&context).await.unwrap();
+        let mut disks = own.take_part(&context, &town).await;
         if gets_a_tick {
             stand_in.archive_next_tick(&mut town).await;
         }

@@ -23,6 +23,14 @@ impl Folders {
         self.start_on_log(context, town, &format!("log-{}", now.as_secs())).await
     }
 
+    /// A start after which the world moves on, so that the folders get their tag.
+    pub async fn take_part(&self, context: &deterministic::Context, town: &Town) -> Disks {
+        let disks = self.start(context, town).await;
+        disks.settle(context).await.unwrap();
+        write_notes(context, &disks).await;
+        disks
+    }
+
     pub async fn start_on_log(
         &self,
         context: &deterministic::Context,
@@ -82,7 +90,7 @@ fn heeds(disks: &Disks, tick: Tick) -> bool {
 fn an_archive_that_is_not_mounted_is_unknown() {
     deterministic::Runner::default().start(async |context| {
         let (mut town, own) = (town(), Folders::empty());
-        own.start(&context, &town).await;
+        own.take_part(&context, &town).await;
         own.archive_next_tick(&mut town).await;
         let unmounted = Folders { archive: Archive::memory(), ..own.clone() };
         let is_heeded = missing(&unmounted.start(&context, &town).await) == [Source::Archive];
@@ -95,7 +103,7 @@ fn an_archive_that_is_not_mounted_is_unknown() {
 fn a_folder_stays_missing_through_restarts_until_it_is_back() {
     deterministic::Runner::default().start(async |context| {
         let (town, own, empty) = (town(), Folders::empty(), Folders::empty());
-        assert_eq!(missing(&own.start(&context, &town).await), []);
+        own.take_part(&context, &town).await;
         let no_state = Folders { state: empty.state.clone(), ..own.clone() };
         let no_archive = Folders { archive: empty.archive.clone(), ..own.clone() };
         for (folders, expected) in [
@@ -120,7 +128,7 @@ fn folders_are_replaced_once_the_world_moves_on_or_the_operator_gives_them_up() 
     for is_given_up in [false, true] {
         deterministic::Runner::default().start(async |context| {
             let (town, old, new) = (town(), Folders::empty(), Folders::empty());
-            old.start(&context, &town).await;
+            old.take_part(&context, &town).await;
             let disks = new.start(&context, &town).await;
             if is_given_up {
                 disks.give_up_missing()
@@ -236,19 +244,46 @@ fn an_earlier_certificate_does_not_replace_a_shown_one_that_cannot_be_read() {
     });
 }
 
-/// Known issue: see `journal/bugs/unmounted-archive-counts-as-read.md`.
+fn untagged(disks: &Disks) -> Vec<Source> {
+    disks.known(|known| known.untagged().collect())
+}
+
 #[test]
-#[should_panic(expected = "no folder is left to tell of the archive")]
-fn a_witness_that_has_lost_its_log_and_its_state_misses_its_archive() {
+fn a_witness_that_has_lost_its_log_takes_no_mount_point_for_its_folder() {
+    deterministic::Runner::default().start(async |context| {
+        let (mut town, own, empty) = (town(), Folders::empty(), Folders::empty());
+        own.take_part(&context, &town).await;
+        lose_log_folder(&context).await;
+        let no_state = Folders { state: empty.state.clone(), ..own.clone() };
+        for _restart in 0..2 {
+            let disks = empty.start(&context, &town).await;
+            assert_eq!(untagged(&disks), [Source::State, Source::Archive]);
+            assert!(!disks.elsewhere().borrow().is_unread, "no vouch waits for a new archive");
+            assert_eq!(untagged(&no_state.start(&context, &town).await), [Source::State]);
+            empty.archive_next_tick(&mut town).await;
+        }
+        let back = own.start(&context, &town).await;
+        assert_eq!((untagged(&back), missing(&back)), (vec![], vec![]));
+
+        lose_log_folder(&context).await;
+        let disks = empty.start(&context, &town).await;
+        disks.give_up_missing();
+        write_notes(&context, &disks).await;
+        assert_eq!(untagged(&empty.start(&context, &town).await), []);
+    });
+}
+
+#[test]
+fn an_archive_that_is_mounted_under_a_wiped_witness_is_read_within_seconds() {
     deterministic::Runner::default().start(async |context| {
         let (mut town, own) = (town(), Folders::empty());
-        own.start(&context, &town).await;
+        own.take_part(&context, &town).await;
         own.archive_next_tick(&mut town).await;
         lose_log_folder(&context).await;
-        let wiped = Folders::empty().start(&context, &town).await;
-        assert!(
-            missing(&wiped).contains(&Source::Archive),
-            "no folder is left to tell of the archive"
-        );
+        let mut wiped = Folders::empty().start(&context, &town).await;
+        wiped.config.history.archive = own.archive;
+        let reread = wiped.clone().reread(context.child("reread"), true);
+        context.timeout(Duration::from_secs(2), reread).await.unwrap().unwrap();
+        assert_eq!((wiped.newest_tick(), untagged(&wiped)), (Tick(1), vec![Source::State]));
     });
 }
