@@ -182,6 +182,18 @@ impl Motions {
         self.0.into_iter().filter(move |(until, it)| tick <= *until && it.is_whole()).map(|it| it.1)
     }
 
+    /// Whether these motions are as `vote` would leave them.
+    pub fn reflect(&self, vote: &Vote) -> bool {
+        let on = |subject| self.0.iter().map(|it| &it.1).find(|it| it.subject() == subject);
+        let is_part_of = |subject| on(subject).is_some_and(|it| it.votes().contains(vote));
+        match vote {
+            Vote::For(motion) => is_part_of(motion.subject()),
+            Vote::AlsoAdd { .. } => is_part_of(Subject::Growth),
+            Vote::Withdraw(Some(subject)) => on(*subject).is_none(),
+            Vote::Withdraw(None) => self.is_empty(),
+        }
+    }
+
     /// Returns whether the vote counts.
     pub(crate) fn cast(&mut self, vote: Vote, tick: Tick, founding: &Founding) -> bool {
         self.0.retain(|&(until, _)| tick <= until);
@@ -220,5 +232,22 @@ impl Motions {
             |motion: &Motion| motion.candidates().iter().all(|it| !seated.contains(&it.card));
         let open = self.0.into_iter().filter(|(_, motion)| is_open(motion));
         Self(open.filter_map(|(until, it)| Some((until, it.carried_over(next, &heir)?))).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mixture_of_two_groups_reflects_neither() {
+        let group = |cards: [u8; 3]| {
+            let candidate =
+                |it| Candidate { card: Hash([it; 32]), address: String::new(), url: String::new() };
+            Motion::Add { count: 3, candidates: cards.map(candidate).into() }
+        };
+        let standing = Motions(vec![(Tick::MAX, group([1, 2, 6]))]);
+        let stands = |cards| group(cards).votes().iter().all(|vote| standing.reflect(vote));
+        assert_eq!([[1, 2, 3], [4, 5, 6], [1, 2, 6]].map(stands), [false, false, true]);
     }
 }

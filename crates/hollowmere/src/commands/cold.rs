@@ -119,6 +119,8 @@ async fn submit(path: &Path, config: &config::Config) -> anyhow::Result<()> {
     for place in 0..ballot.votes.len() {
         tick = cast(&ballot, place, &ports, tick).await?;
     }
+    let verbs = Vec::from_iter(ballot.votes.iter().map(|vote| vote.verb.clone()));
+    voter::check_whole(&verbs, &ports, ballot.voter, tick).await?;
     withdraw::refuse_if_accepted(&withdrawn, &ports, tick, committee).await?;
     println!("Counted in tick {tick}. `hollowmere status` shows the votes.");
     if let Some(accepted) = seating::accepted(founding.committees.at(tick)) {
@@ -137,9 +139,10 @@ async fn cast(
     let (seat, mut least) = (ballot.seat(&ports.founding)?, start);
     loop {
         let (now, record) = ports.record_from(ballot.voter, least).await?;
+        let is_reflected = || voter::is_reflected(&ballot.votes[place].verb, &record);
         match last_sequence(&record) >= Some(ballot.first_sequence + place as u64) {
             // An earlier run of this command may have ended halfway.
-            true if place + 1 < ballot.votes.len() => return Ok(now),
+            true if place + 1 < ballot.votes.len() && is_reflected() => return Ok(now),
             true => bail!(
                 "this ballot's number is used: the ballot has been cast already, or another of \
                  your seat's took its place. Unless `hollowmere status` shows the votes as you \

@@ -10,10 +10,11 @@ use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use hollowmere_gateway::json;
 use hollowmere_protocol::{
-    Action, EntityId, Fate, Founding, FoundingRecord, Tick, WitnessId, keys::SecretKey,
+    Action, EntityId, Epoch, Fate, Founding, FoundingRecord, Tick, WitnessId, keys::SecretKey,
 };
 use hollowmere_state::{
     cold_keys::{COLD_KEYS_ID, ColdKeys, Custody},
+    motion::{Motions, Vote},
     next_sequence,
 };
 
@@ -149,15 +150,46 @@ impl Voter {
     async fn cast_hot(&self, first_sequence: u64, verbs: Vec<Vec<u8>>) -> anyhow::Result<Tick> {
         let key = self.key.as_ref().context("voting needs your `key`")?;
         let mut last = self.now;
-        for (place, verb) in (0..).zip(verbs) {
+        for (place, verb) in (0..).zip(&verbs) {
             let (sequence, expiry) = (first_sequence.saturating_add(place), last + LIFE_TICKS);
-            let vote =
-                Action::sign(&self.ports.founding, key, self.id, sequence, expiry, verb.into());
+            let vote = Action::sign(
+                &self.ports.founding,
+                key,
+                self.id,
+                sequence,
+                expiry,
+                verb.clone().into(),
+            );
             match self.ports.settle(&vote, last).await? {
                 Fate::Applied { tick, .. } => last = tick,
                 _ => bail!("the vote was not counted; cast it again"),
             }
         }
+        check_whole(&verbs, &self.ports, self.id, last).await?;
         Ok(last)
     }
+}
+
+/// Whether a nominator's `record` is as the vote with this verb would leave it.
+pub fn is_reflected(verb: &[u8], record: &[u8]) -> bool {
+    let vote = Vote::of_verb(verb, Epoch(0)..=Epoch(u64::MAX));
+    vote.is_some_and(|vote| Motions::from_record(Some(record)).reflect(&vote))
+}
+
+/// The votes of one command count one by one, by tick `last`, and another command's can come between them.
+pub async fn check_whole(
+    verbs: &[Vec<u8>],
+    ports: &Ports,
+    id: EntityId,
+    last: Tick,
+) -> anyhow::Result<()> {
+    if verbs.len() > 1 {
+        let (_, record) = ports.record_from(id, last).await?;
+        ensure!(
+            verbs.iter().all(|verb| is_reflected(verb, &record)),
+            "this does not stand as a whole, since another vote of your seat or a change of seats \
+             came between its parts. See `hollowmere status`, and vote again"
+        );
+    }
+    Ok(())
 }

@@ -12,6 +12,8 @@ use hollowmere_state::{
     pledges::{Statements, pledger_id},
 };
 use rustix::process::Signal;
+use serde_json::Value;
+use std::fs;
 
 use crate::{
     founded, founded_by, founded_with, founding_of,
@@ -100,6 +102,37 @@ async fn start_cold(operators: &mut [Person]) {
     operators[0].run(step("cold-adopt")).await;
     start(operators, step("run")).await;
     says(&operators[0], "yours does").await;
+}
+
+#[tokio::test]
+async fn a_ballot_goes_on_only_after_its_own_first_half() {
+    let (home, mut operators) =
+        founded_by(["ada", "bram", "cleo", "dag", "eve"], step("assemble")).await;
+    start_cold(&mut operators).await;
+    Person::new(home.path(), "nia").run("hollowmere init nia").await;
+    let (ada, sign, submit) = (&operators[0], step("cold-sign"), step("cold-submit"));
+    let replace = "--seat eve --card ../nia/nia.card.json --address 127.0.0.1:1";
+    for what in ["--remove eve", replace] {
+        ada.run(&format!("hollowmere nominate {what}\n{sign}\n{submit}")).await;
+    }
+    let path = ada.folder.join("ballot.json");
+    // Ballots that are made in one tick get one number.
+    let make = async |what: &str, number: &mut Option<Value>| {
+        ada.run(&format!("hollowmere nominate {what}")).await;
+        let mut ballot: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        ballot["first_sequence"] = number.get_or_insert(ballot["first_sequence"].take()).clone();
+        ballot.to_string()
+    };
+    for (other, is_first_half) in [(replace, false), ("--withdraw remove", true)] {
+        let mut number = None;
+        let withdrawal = make("--withdraw eve", &mut number).await;
+        fs::write(&path, make(other, &mut number).await).unwrap();
+        ada.run(&format!("{sign}\n{submit}")).await;
+        fs::write(&path, withdrawal).unwrap();
+        let said = ada.attempt(&format!("{sign}\n{submit}")).await;
+        assert_eq!(said.is_ok(), is_first_half, "{said:?}");
+    }
+    ada.is_refused("hollowmere nominate --withdraw eve", "no nomination to withdraw").await;
 }
 
 #[tokio::test]
