@@ -414,7 +414,7 @@ impl Keeper<'_> {
         let plan = Plan::new(evidence, &stock, self.whole_from(terms))?;
         // Until a wiped seat has its manifests back, it names those that it knows to be true.
         let mut heads = plan::true_heads(evidence);
-        heads.extend(shelf.heads(terms, plan::pledged_end(evidence.tick, terms)));
+        heads.extend(shelf.heads(terms, plan::pledged_end(evidence)));
         // Not the archive's note, which nobody has vouched for.
         let whole_from = rounds.let_go_end.max(plan::given_up_end(evidence));
         let nonce = Pledge::nonce_from(self.shared.salt);

@@ -146,9 +146,12 @@ pub(super) fn given_up_end(evidence: &Evidence) -> u32 {
 }
 
 /// A pledge counts only where its newest manifest is known. So it names no chapter from this one on,
-/// which other seats may still have to code.
-pub(super) fn pledged_end(tick: Tick, terms: Terms) -> u32 {
-    terms.chapter_of(tick.saturating_sub(terms.days(3) / 2))
+/// which other seats may still have to code. Below 16 seats they code only what somebody has given up.
+pub(super) fn pledged_end(evidence: &Evidence) -> u32 {
+    let Evidence { tick, sharing: Sharing { terms, .. }, limits, .. } = evidence;
+    let due_end = terms.chapter_of(tick.saturating_sub(terms.days(3) / 2));
+    let given_up_end = pledges(evidence).map(|pledge| pledge.whole_from).max();
+    given_up_end.filter(|_| !limits.has_enough_seats).map_or(due_end, |end| end.min(due_end))
 }
 
 /// No chapter from this one on can have been deleted.

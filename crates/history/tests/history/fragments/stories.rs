@@ -225,6 +225,26 @@ fn history_follows_a_hand_over_a_new_seat_and_a_world_that_shrinks_below_16() {
 }
 
 #[test]
+fn below_16_seats_those_who_have_coded_one_more_chapter_still_count() {
+    simulate(|context| async move {
+        let mut world = World::new(context, 16).await;
+        world.until("a chapter is shared", async || world.status(5).whole_from > Tick(1)).await;
+        assert!((0..16).all(|node| world.status(node).whole_from <= TERMS.first_tick(2)));
+        (0..16).for_each(|node| world.kill(node));
+        world.state.lock().seats.truncate(15);
+        for node in 3..15 {
+            world.state.lock().seats[node].1.as_mut().unwrap().value.holdings.clear();
+            for name in world.files(node, "fragments/000000000020/").await {
+                world.archives[node].delete_file(&name).await.unwrap();
+            }
+        }
+        (0..15).for_each(|node| world.start(node));
+        world.days(3).await;
+        assert_eq!([0, 5].map(|node| world.slack(node)), [Some(7); 2]);
+    });
+}
+
+#[test]
 fn a_full_archive_keeps_everything_even_without_its_setting_and_refills_after_a_wipe() {
     simulate(|context| async move {
         let mut world = World::stopped(context, 16).await;
