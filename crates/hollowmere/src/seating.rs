@@ -97,6 +97,11 @@ fn awaited(
     if lacking > 0 {
         return Some(format!("{lacking} more of those who stay must vote"));
     }
+    if let Some(flaw) = election::flaw(motion, world, tick, founding)
+        && committee.next().is_none()
+    {
+        return Some(format!("it cannot be carried out: {flaw}"));
+    }
     let has_quorum = voters.len() >= committee.quorum();
     let obstacle = election::obstacle((motion, has_quorum), world, tick, founding);
     Some(match (obstacle.filter(|_| committee.next().is_none())?, motion) {

@@ -16,8 +16,8 @@ use crate::{
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
-    Action, Arrival, Card, ChangeKind, Committee, Domain, EntityId, Epoch, Founding, HANDOVER_ID,
-    Hash, Resize, Tick, WitnessId, decode, decode_first, encode,
+    Action, Arrival, Card, ChangeKind, Committee, Domain, EntityId, Epoch, Founding, FoundingError,
+    HANDOVER_ID, Hash, Resize, Tick, WitnessId, decode, decode_first, encode,
     keys::{BlsPublicKey, BlsSignature, PublicKey},
     safe_quorum,
 };
@@ -258,6 +258,16 @@ pub fn obstacle(
     founding: &Founding,
 ) -> Option<Obstacle> {
     Election::of(records).obstacle((motion, has_quorum), records, tick, founding)
+}
+
+/// Why a motion whose candidates are ready makes no valid committee in `tick`.
+pub fn flaw(
+    motion: &Motion,
+    records: &impl Records,
+    tick: Tick,
+    founding: &Founding,
+) -> Option<FoundingError> {
+    founding.check_change(tick, &Election::of(records).change_for(motion)?).err()
 }
 
 /// How a name begins that only this card's seat would choose. Every name leaves room for a longer one.

@@ -103,12 +103,19 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     let hash = hash_of(arrivals.iter().map(|arrival| &arrival.card));
     for Arrival { card, .. } in &arrivals {
-        let mut accepted = committee.next().into_iter().flat_map(|next| next.newcomers());
-        ensure!(
-            !accepted.any(|it| it.card.name == card.name && it.card != *card),
-            "another card named {:?} has just been given a seat, so this one needs a new name",
-            card.name
-        );
+        let accepted = committee.next().into_iter().flat_map(|next| next.newcomers());
+        for other in accepted.map(|it| &it.card).filter(|&other| other != card) {
+            ensure!(
+                other.name != card.name,
+                "another card named {:?} has just been given a seat, so this one needs a new name",
+                card.name
+            );
+            ensure!(
+                other.bls != card.bls && other.ed25519 != card.ed25519,
+                "another card with a key of {:?} has just been given a seat, so this one needs a new key",
+                card.name
+            );
+        }
     }
     let new_name = arrivals.first().map(|it| it.card.name.clone());
     let change = args.change(arrivals, committee)?;

@@ -9,7 +9,7 @@ use super::{
     newcomer,
 };
 use hollowmere_protocol::{
-    EntityId, Tick, WitnessId,
+    Card, EntityId, FoundingError, Tick, WitnessId,
     keys::WitnessKey,
     pledge::{self, Pledge, Terms},
 };
@@ -17,7 +17,7 @@ use hollowmere_state::{
     Ballot, Origin,
     amendment::{Amendment, voter_id},
     cold_keys::{self, FRESH_TICKS},
-    election::Consent,
+    election::{self, Consent},
     motion::{Motion, Motions, Vote},
     next_sequence,
     pledges::{Statement, Statements, pledger_id},
@@ -106,7 +106,11 @@ impl Story {
 
     /// The seat's cold key names this card, which consents. Returns whether the change is accepted.
     fn rotate(&mut self, key: &WitnessKey, name: &str) -> bool {
-        let (card, mut motion) = (key.card(name), replace(SEAT, 0));
+        self.rotate_to(key, key.card(name))
+    }
+
+    fn rotate_to(&mut self, key: &WitnessKey, card: Card) -> bool {
+        let mut motion = replace(SEAT, 0);
         if let Motion::Replace { candidate, .. } = &mut motion {
             candidate.card = card.hash();
         }
@@ -238,4 +242,31 @@ fn a_rotation_takes_no_name_that_anothers_candidate_could_have() {
         rotates(Origin::Older, true, &taken),
         "histories of the first counting replay as they were"
     );
+}
+
+/// While a seat nominates newcomer 1, another rotates to a card with that newcomer's public signing key.
+fn story_of_a_copied_key(origin: Origin) -> Story {
+    let mut story = Story::founded(5, origin);
+    story.adopt(0);
+    story.elect([0], &replace(SEAT, 1));
+    let (key, Card { bls, possession, .. }) = (newcomer(2).0, newcomer(1).1);
+    story.rotate_to(&key, Card { bls, possession, ..key.card("witness-4-2") });
+    story
+}
+
+/// Known issue: see `journal/bugs/rotation-takes-a-key.md`.
+#[test]
+#[should_panic(expected = "the candidate's key is taken")]
+fn a_rotation_takes_no_key_of_anothers_candidate() {
+    assert!(!story_of_a_copied_key(Origin::New).is_changing(), "the candidate's key is taken");
+}
+
+#[test]
+fn the_state_tells_why_a_candidate_whose_key_was_taken_gets_no_seat() {
+    let (mut story, motion) = (story_of_a_copied_key(Origin::Older), replace(SEAT, 1));
+    story.idle_until(story.first_tick());
+    story.elect(0..4, &motion);
+    story.consent(1..2);
+    let flaw = election::flaw(&motion, &story.world, story.header.tick, &story.committee.founding);
+    assert!(matches!(flaw, Some(FoundingError::DuplicateKey(_))), "{flaw:?}");
 }
