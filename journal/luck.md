@@ -68,7 +68,7 @@ and a review rests four times as long as it works. So 21 cheats add at most 17% 
 - **The inquiry after a start seemed cheap enough for every halt.** Two of the simulator's regressions failed: in `two-gateways-replay-a-halt`, ticks were on time again after 10 s in place of 4.1 s. Now the files alone guard a halt's first minute.
 - **A report that could not be read was passed over.** One failed read then [freed the build that it had stopped](bugs/faultcheck-unreadable-report.md).
 - **The entity that differs seemed to name the action.** It need not be the actor's. The report now plays the tick action by action, applies each 24 times, and names the first whose writes vary.
-  For rules that differ only between processes, it names the first action whose outcome differs, or else the first that wrote a differing entity, which may be innocent.
+  For rules that differ only between processes, it names the first action whose outcome differs, or else the first that wrote a differing entity, which may be innocent, [as the report says](bugs/innocent-action-named.md).
 
 ## Tests
 

@@ -19,6 +19,12 @@ Independent tests of d66bea8a left leads that they had read in the code or seen 
 | A rotation drops the vote on sharing | [votes on sharing](bugs/votes-on-sharing-lose-their-owner.md) |
 | A seat's applied action is proved displaced | [shared numbers](bugs/applied-pledge-proved-displaced.md) |
 | Four sentences of `status`, `doctor` and `nominate` | [small false words](bugs/operators-small-false-words.md) |
+| A false "no state hash has a quorum" | [lost parent](bugs/dispute-over-a-lost-parent.md) |
+| A review of rules that rarely differ names an innocent action | [innocent action](bugs/innocent-action-named.md) |
+| Below 16 seats, `status` gives shared history too little slack | [slack](bugs/slack-below-sixteen-seats.md) |
+| `replay` says that a busy witness "gives no certified tick" | [silent source](bugs/silent-source-called-wrong.md) |
+| Two `nominate --add` of one seat at once mix their groups | [half a ballot](bugs/half-a-ballot.md) |
+| A replay from one archive fails at the end of a coded chapter | It ends before that chapter's end: `a_replay_from_one_seats_archive_ends_with_its_last_whole_tick` |
 
 ## No wrong answer (read)
 
@@ -32,6 +38,8 @@ Independent tests of d66bea8a left leads that they had read in the code or seen 
 | A rightful key that has never acted is refused | The refusal says that the id may have changed hands. No record can tell the two cases apart |
 | After an interrupted `replace-key`, the file's `secret` is the dead key | The file has the live key too, and the next `act` finishes the change |
 | A client in line learns no fates | They come late, with its next place |
+| A node that was just cut off looks current to its operator for 2 s | `/status` and `/metrics` give the node's own phase and tick, which are true. No node can tell a cut from a late packet sooner. `/ready`, which claims the present, waits for a quorum |
+| Limits follow a new number of seats only at the next start | [Gateways' limits follow at once](bugs/gateway-limits-after-growth.md). The number of UDP sockets [does not](bugs/second-reading-of-seats.md), which costs packets and changes no answer |
 
 ## True, and beyond any client
 
@@ -50,13 +58,5 @@ The [threat model](../docs/threat-model.md) states these.
 
 | Suspicion | State |
 | --- | --- |
-| A false "no state hash has a quorum" | [Shown by a unit test](bugs/dispute-over-a-lost-parent.md) |
-| Limits follow a new number of seats only at the next start | [Known](bugs/second-reading-of-seats.md) |
-| A replay from one archive fails at the end of a coded chapter | [Known](shared-history.md) |
 | A pause of a gateway lets its turns lapse | Read. The line is swept only when somebody calls, so it cannot tell its own pause from waiters who left |
-| After a fork, a downloading node serves the other branch for a while | Not tried |
-| A review of rules that rarely differ names an innocent action | Not tried |
-| A node that was just cut off looks current to its operator for 2 s | Not tried |
-| Below 16 seats, `status` once gave shared history too little slack | Not tried |
-| `replay` once said that a busy witness "gives no certified tick" | Not tried. Probably [the stalled readers](bugs/shared-reads-stalled-followers.md) |
-| Two `nominate --add` of one seat at once may mix their groups | Not tried |
+| After a fork, a downloading node serves the other branch for a while | Shown by a test. [No node can prevent it](unseen-restores.md#downloads-after-a-fork) |

@@ -32,6 +32,13 @@ Only memory that did not go back can tell the runs apart.
 | Every copy of a tick's record and batches is destroyed. | A state does not determine the actions that led to it. The world can resume, and history keeps the hole. | `history_outlasts_the_loss_of_every_log_and_archive` |
 | Shared history loses more seats than its slack before repair ends. | Fewer fragments than a quarter hold fewer bytes than the ticks. Quicker repair narrows the window, but losses can come at once. Only more copies help, as in a full archive. | `shared_ticks_outlast_more_losses_at_once_than_the_slack` in `crates/history/tests/history/fragments/stories.rs` |
 
+## Downloads after a fork
+
+A node whose history ends at tick *t* is offered a later state. Only the headers in between show whether that state follows from *t*, since each names only its parent.
+If no peer gives tick *t* + 1, the node sees what it would see if that tick were destroyed, or its holders down, in a world that never forked. There it must download and serve.
+So after a fork it can serve the other branch until a peer gives that tick, and then it stops with the evidence.
+The test is `a_follower_finds_a_fork_beyond_a_tick_that_no_source_gives` in `crates/witness/src/driver/branch.rs`.
+
 ## Rules that agree by chance
 
 A quorum whose first results agree sees what it would see under sound rules. Executing each tick *k* times would cut the chance of a coin toss at *k* times the cost, and never to nothing.

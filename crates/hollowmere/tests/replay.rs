@@ -380,3 +380,10 @@ fn a_replay_from_one_seats_archive_ends_with_its_last_whole_tick() {
     assert!(source.newest() > Tick(5));
     assert_eq!(["4-12-", "4-"].map(end_with_fragments), [Tick(5), source.newest()]);
 }
+
+#[test]
+fn a_source_that_is_silent_is_not_called_a_wrong_one() {
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let replay = format!("replay --from http://{}", silent.local_addr().unwrap());
+    Case::new(None).expect(&replay, false, "it may be busy, so try again");
+}

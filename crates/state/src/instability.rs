@@ -82,6 +82,9 @@ pub struct UnstableAction {
     pub sequence: u64,
     /// In hex.
     pub verb: String,
+    /// Whether the action itself gave two results. Otherwise it may only have met another's.
+    #[serde(default)]
+    pub is_proved: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -142,6 +145,7 @@ impl Instability {
                 citizen: action.citizen,
                 sequence: action.sequence,
                 verb: hex::encode(&action.verb),
+                is_proved: traced.unrepeatable.is_some(),
             }),
             fields: fields.take(FIELDS_LISTED_MAX).collect(),
         }
@@ -151,8 +155,9 @@ impl Instability {
 impl fmt::Display for Instability {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "tick {} gave two results from the same inputs", self.tick)?;
-        if let Some(UnstableAction { citizen, sequence, verb }) = &self.action {
-            write!(f, ", at citizen {citizen}'s action {sequence} (verb {verb})")?;
+        if let Some(UnstableAction { citizen, sequence, verb, is_proved }) = &self.action {
+            let at = if *is_proved { "at" } else { "perhaps at" };
+            write!(f, ", {at} citizen {citizen}'s action {sequence} (verb {verb})")?;
         }
         let Some(UnstableField { entity, field, values: [one, other] }) = self.fields.first()
         else {

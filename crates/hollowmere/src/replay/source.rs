@@ -66,12 +66,17 @@ impl Source {
                 let remotes = Remotes::new(&urls)?;
                 chain::fetch(&remotes, founding).await?;
                 let peers = peers.insert(remotes.peers());
-                let ask = |&peer| timeout(STATUS_TIME_MAX, newest_of(founding, peers, peer, Tick(0)));
+                let ask =
+                    |&peer| timeout(STATUS_TIME_MAX, newest_of(founding, peers, peer, Tick(0)));
                 let answers = join_all(peers.ids().iter().map(ask)).await;
+                let advice = match answers.iter().any(Result::is_err) {
+                    true => "in time; it may be busy, so try again",
+                    false => "of this world; check that it runs, the URL and the founding record",
+                };
                 let shown = answers.into_iter().filter_map(|answer| answer.ok()?).max();
                 ensure!(
                     shown.is_some() || !places.is_empty(),
-                    "{} gives no certified tick of this world; check the URL and the founding record",
+                    "{} gave no certified tick {advice}",
                     urls.join(" or ")
                 );
                 newest = newest.max(shown.unwrap_or(Tick(0)));

@@ -77,6 +77,17 @@ mod tests {
 
     #[test]
     fn a_follower_whose_sources_answer_late_still_finds_the_fork() {
+        finds_the_fork_beside_sources_that_have_only(Tick(2));
+    }
+
+    /// Known issue: see `journal/unseen-restores.md`.
+    #[test]
+    #[should_panic(expected = "it would download the other branch")]
+    fn a_follower_finds_a_fork_beyond_a_tick_that_no_source_gives() {
+        finds_the_fork_beside_sources_that_have_only(Tick(3));
+    }
+
+    fn finds_the_fork_beside_sources_that_have_only(theirs: Tick) {
         deterministic::Runner::timed(Duration::from_secs(600)).start(|context| async move {
             let committee = TestCommittee::of(4);
             // No two of these ticks follow each other.
@@ -93,14 +104,14 @@ mod tests {
                 history
             };
             let (own, other) =
-                (history_of("own", Tick(1)).await, history_of("other", Tick(2)).await);
+                (history_of("own", Tick(1)).await, history_of("other", theirs).await);
             let (clock, up_at) = (context.child("clock"), context.current() + 10 * feeds::PATIENCE);
             let peers = Peers::new(0..2, move |_, topic, request| {
                 let (other, is_up) = (other.clone(), clock.current() >= up_at);
                 async move {
                     match topic {
                         _ if !is_up => None,
-                        Topic::Snapshot => Some(encode(&Answer::Ticks(vec![Tick(2)])).into()),
+                        Topic::Snapshot => Some(encode(&Answer::Ticks(vec![theirs])).into()),
                         _ => Some(other.answer(request).await),
                     }
                 }
