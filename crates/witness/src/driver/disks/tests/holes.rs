@@ -44,6 +44,24 @@ async fn serve(
     Asker::new(Arc::new(links), 0).serve(&Tasks::new(context), 3, &inbox, answer).await;
 }
 
+#[test]
+fn a_retired_witness_without_its_log_serves_its_archive() {
+    deterministic::Runner::default().start(async |context| {
+        let links = Links(3, [(); 4].map(|()| Inbox::new(4)));
+        let (config, _) = with_archive(&context, links, (Tick(1), None), |_| ()).await;
+        let mut later = town().committee;
+        for (seat, first_tick) in [(3, 300), (2, 600)] {
+            later.hand_over(seat, Tick(first_tick));
+            let handover = later.founding.committees.newest().handover().unwrap();
+            config.founding.learn(handover.clone()).unwrap();
+        }
+        let witness = crate::start(context.child("node"), config);
+        context.sleep(Duration::from_secs(60)).await;
+        assert_eq!(witness.status().phase, crate::PhaseLabel::Retired);
+        assert_eq!(witness.stores.borrow().as_ref().unwrap().history.newest(), Tick(5));
+    });
+}
+
 /// Its archive has the records from `first` to tick 5, and perhaps one state.
 async fn with_archive(
     context: &deterministic::Context,
