@@ -85,8 +85,12 @@ pub fn next_step(report: &Report) -> Option<String> {
         Step::Vetoed(veto @ Veto::Certified(_)) => format!(
             "{veto}: wait until a member has reached that tick; if the draft is approved already, {again}`"
         ),
-        Step::Vetoed(veto @ Veto::Unread(_)) => format!(
-            "{veto}: wait for that, or make it readable; only if it is lost for good, run `hollowmere reopen stop --waive`"
+        Step::Vetoed(Veto::Unread(source)) if reopening.unread.is_empty() => format!(
+            "you have said that the unread {source} is lost for good: run `hollowmere reopen stop --waive`"
+        ),
+        Step::Vetoed(Veto::Unread(_)) => format!(
+            "this witness has not been able to read the {}, which may have a later tick: wait for that, or make it readable; only if all that is lost for good, run `hollowmere reopen give-up-folders`",
+            folder_names(&reopening.unread)
         ),
         Step::Vetoed(Veto::Missing(_)) => missing(&reopening.missing),
         Step::Vetoed(Veto::Untagged(_)) => format!(

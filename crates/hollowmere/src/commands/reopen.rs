@@ -66,7 +66,7 @@ pub enum Step {
     },
     /// Take the stop back, if this witness has neither signed nor restarted since.
     Cancel(config::Args),
-    /// Say that any state folder or archive that is not in its place is lost for good, and not just unmounted.
+    /// Say that the folders which `status` names are lost for good, and not just unmounted or unreadable.
     GiveUpFolders(config::Args),
 }
 
@@ -99,7 +99,7 @@ pub async fn run(step: Step) -> anyhow::Result<()> {
         }
         Step::GiveUpFolders(config) => {
             Witness::of(config)?.order(Command::GiveUpFolders).await?;
-            println!("This witness goes on with the folders that it has.");
+            println!("That is given up. `hollowmere status` names any next step.");
             Ok(())
         }
     }

@@ -8,7 +8,7 @@ use hollowmere_host::time::WallClock;
 use hollowmere_protocol::{Epoch, Hash};
 use hollowmere_witness::{
     Handle, PhaseLabel, Standing, Status,
-    reopening::{Command, Step},
+    reopening::{Command, Step, Veto},
 };
 
 use super::{Faults, reopener::Reopener};
@@ -69,7 +69,10 @@ impl Operator {
 
             // No simulated disk is only unmounted, so a folder that holds the witness up is lost for good.
             // Without harm to a disk none may be missing, and the halt must show.
-            let is_held_up = status.is_unread || view.step != Step::Running;
+            let is_held_up = match view.step {
+                Step::Running => status.is_unread,
+                _ => !matches!(view.step, Step::Vetoed(Veto::Unread(_))),
+            };
             let is_lost = !view.missing.is_empty() && conditions.knowledge.may_have_lost_a_folder;
             if is_held_up && (is_lost || !view.untagged.is_empty()) {
                 tracing::info!("the operator gives up its missing folders");

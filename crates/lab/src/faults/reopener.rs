@@ -81,7 +81,14 @@ impl Reopener {
                 handle.reopen(Command::Without(named.map(|(seat, _)| seat).collect())).ok()?;
                 stop(false)
             }
-            Step::Vetoed(Veto::Unread(_)) if knowledge.was_disk_damaged => stop(true),
+            Step::Vetoed(Veto::Unread(_))
+                if knowledge.was_disk_damaged || self.manner == Manner::Reckless =>
+            {
+                if !view.unread.is_empty() {
+                    handle.reopen(Command::GiveUpFolders).ok()?;
+                }
+                stop(true)
+            }
             Step::Vetoed(_) => stop(self.manner == Manner::Reckless),
             _ => stop(false),
         }

@@ -218,13 +218,14 @@ impl<E: Runtime> Driver<E> {
         {
             disks.settle(context).await?;
         }
-        (facts.newest, facts.unread) = disks.known(|it| (it.newest().cloned(), it.unread().next()));
+        (facts.newest, facts.unread) =
+            disks.known(|it| (it.newest().cloned(), it.unread().collect()));
         facts.missing = disks.known(|known| known.missing().collect());
         facts.untagged = disks.known(|known| known.untagged().collect());
         facts.kept = disks.newest_tick();
         // Until then the draft would give up the ticks that only the archive holds.
         let is_listed = history.is_listed() || disks.known(Known::is_settled);
-        facts.unread = facts.unread.or((!is_listed).then_some(Source::Archive));
+        facts.unread.extend((!is_listed).then_some(Source::Archive));
         Ok(())
     }
 

@@ -6,7 +6,7 @@
 mod describe;
 
 use super::{
-    Command, Facts, Record, Refusal, Veto,
+    Command, Facts, Record, Refusal, Source, Step, Veto,
     notice::{self, Notice, Stop},
     statement::{Accepted, Member, Reopening, Statement},
 };
@@ -51,6 +51,8 @@ pub struct Ceremony {
     notices: BTreeMap<PublicKey, (Instant, Notice)>,
     without: Vec<WitnessId>,
     has_given_up_folders: bool,
+    /// What was unread when the operator gave it up. A waiver covers no other source.
+    given_up_unread: BTreeSet<Source>,
     /// Rises with each stop and each signature, so that only a later nonce lets ordering rejoin.
     stop_number: u64,
     round: Option<Round>,
@@ -113,6 +115,7 @@ impl Ceremony {
             notices: BTreeMap::new(),
             without: Vec::new(),
             has_given_up_folders: false,
+            given_up_unread: BTreeSet::new(),
             stop_number: 0,
             round: None,
             changed: None,
@@ -219,17 +222,26 @@ impl Ceremony {
             Command::ShowHandover(bytes) => {
                 self.founding.learn(decode(&bytes).map_err(|_| HandoverError::Invalid)?)?;
             }
-            Command::GiveUpFolders
-                if self.facts.missing.is_empty() && self.facts.untagged.is_empty() =>
-            {
-                return Err(Refusal::NothingMissing);
-            }
-            Command::GiveUpFolders => self.has_given_up_folders = true,
+            Command::GiveUpFolders => self.give_up_folders()?,
             Command::Approve { hash, accepted } => self.approve(hash, accepted)?,
             Command::Cancel if self.round.as_ref().ok_or(Refusal::NotStopped)?.may_cancel => {
                 self.end_stop();
             }
             Command::Cancel => return Err(Refusal::MayHaveSigned),
+        }
+        Ok(())
+    }
+
+    /// Gives up what `status` names: the unread sources, or else the missing and untagged folders.
+    fn give_up_folders(&mut self) -> Result<(), Refusal> {
+        let Facts { unread, missing, untagged, .. } = &self.facts;
+        let names_unread = matches!(self.view().step, Step::Vetoed(Veto::Unread(_)));
+        if names_unread && !unread.is_subset(&self.given_up_unread) {
+            self.given_up_unread.extend(unread);
+        } else if !missing.is_empty() || !untagged.is_empty() {
+            self.has_given_up_folders = true;
+        } else {
+            return Err(Refusal::NothingMissing);
         }
         Ok(())
     }
@@ -413,7 +425,8 @@ impl Ceremony {
         let mut facts = self.facts.clone();
         facts.attested.extend(self.record.base);
         if round.waives {
-            (facts.attested, facts.marked, facts.unread) = (Vec::new(), Tick(0), None);
+            (facts.attested, facts.marked) = (Vec::new(), Tick(0));
+            facts.unread = &facts.unread - &self.given_up_unread;
         }
         facts
     }

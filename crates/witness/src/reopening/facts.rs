@@ -3,6 +3,7 @@
 use hollowmere_ordering::Standing;
 use hollowmere_protocol::{Certified, Hash, Header, Tick};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 #[derive(Clone, Default)]
 pub struct Facts {
@@ -18,8 +19,8 @@ pub struct Facts {
     pub certified: Tick,
     /// The newest certificate that is [known](crate::known) from the disks.
     pub newest: Option<Certified>,
-    /// A part of the disks that may hold a later one.
-    pub unread: Option<Source>,
+    /// The parts of the disks that may hold a later one.
+    pub unread: BTreeSet<Source>,
     /// The folders that the witness last used, and in whose places it has found others.
     pub missing: Vec<Source>,
     /// The folders of which it cannot know that.
@@ -103,11 +104,12 @@ impl Facts {
         if self.certified > base {
             return Err(Veto::Certified(self.certified));
         }
+        // First, since the attested tick may be there.
+        if let Some(&source) = self.unread.first() {
+            return Err(Veto::Unread(source));
+        }
         if self.owed() > base {
             return Err(Veto::Attested(self.owed()));
-        }
-        if let Some(source) = self.unread {
-            return Err(Veto::Unread(source));
         }
         // A log that is known to be true has every tick that the other folders had.
         let missing = self.missing.first().copied().map(Veto::Missing);

@@ -396,16 +396,34 @@ fn a_certificate_on_one_members_disk_is_the_base_of_every_draft_and_no_waiver_gi
 #[test]
 fn a_member_that_cannot_read_a_disk_signs_only_after_a_waiver_which_uncounts_it() {
     let mut story = Story::new();
-    story.witnesses[0].facts.unread = Some(Source::Archive);
+    story.witnesses[0].facts.unread = [Source::Archive].into();
     story.stop(0..3);
     story.all(0..3, story.approval(0));
     assert_eq!(story.view(0).step, Step::Vetoed(Veto::Unread(Source::Archive)));
     assert!(!story.has_signed(0));
+    story.tell(0, Command::GiveUpFolders).unwrap();
+    story.talk(0..3);
+    assert!(!story.has_signed(0), "it is still counted");
     story.stop(0..3);
     story.tell(0, Command::Stop { waive: true }).unwrap();
     story.talk(0..3);
     story.all(0..3, story.approval(0));
     assert!(story.has_signed(0) && story.draft(1).counted == 2);
+}
+
+#[test]
+fn a_waiver_covers_no_unread_source_that_was_not_given_up() {
+    let mut story = Story::new();
+    story.witnesses[0].facts.unread = [Source::State].into();
+    story.witnesses[0].facts.marked = Tick(40);
+    story.stop(0..3);
+    assert_eq!(story.view(0).step, Step::Vetoed(Veto::Unread(Source::State)));
+    story.tell(0, Command::GiveUpFolders).unwrap();
+    story.witnesses[0].facts.unread.insert(Source::Archive);
+    story.all(0..3, Command::Stop { waive: true });
+    story.all(0..3, story.approval(1));
+    assert_eq!(story.view(0).step, Step::Vetoed(Veto::Unread(Source::Archive)));
+    assert!(!story.has_signed(0) && story.view(0).unread == [Source::Archive]);
 }
 
 #[test]

@@ -26,6 +26,7 @@ pub enum Command {
     /// An encoded hand-over, without which a later certificate cannot be verified.
     ShowHandover(Vec<u8>),
     /// The [missing](View::missing) folders are lost for good, and no [untagged](View::untagged) one hides another.
+    /// While [unread](View::unread) sources veto the draft, it means only that those are lost for good.
     GiveUpFolders,
 }
 
@@ -42,7 +43,7 @@ pub enum Refusal {
     Opening,
     #[error("this witness has not stopped")]
     NotStopped,
-    #[error("this witness misses neither its state folder nor its archive")]
+    #[error("no folder of this witness is left to give up")]
     NothingMissing,
     #[error("this witness knows no draft with that hash")]
     UnknownDraft,
@@ -70,6 +71,9 @@ pub struct View {
     /// The newest tick whose certificate the witness has on a disk.
     #[serde(default)]
     pub kept: Tick,
+    /// What the witness has not been able to read, and its operator has not given up.
+    #[serde(default)]
+    pub unread: Vec<Source>,
     /// The folders that the witness last used, and in whose places it has found others.
     #[serde(default)]
     pub missing: Vec<Source>,

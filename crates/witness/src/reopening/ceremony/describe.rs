@@ -25,6 +25,7 @@ impl Ceremony {
             step: self.round.as_ref().map_or(Step::Running, |it| self.step(it, statement.as_ref())),
             certified: self.facts.certified,
             kept: self.facts.kept,
+            unread: Vec::from_iter(&self.facts.unread - &self.given_up_unread),
             missing: self.facts.missing.clone(),
             untagged: self.facts.untagged.clone(),
             contradicted: self.facts.contradicted(self.certified.header).filter(|_| !waives),
