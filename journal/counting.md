@@ -24,7 +24,7 @@ They were weighed by reading. Only the chosen one was built.
 - A dead or unwilling seat keeps an older world on the first counting until a quorum replaces or removes it. `status` names it. That removal is itself counted the old way, so `nominate --remove` then checks that those who stay are linked to the voter's witness. That check sees the moment of each vote only, and not the moment at which a cold ballot is cast.
 - Followers and newcomers with an old build must upgrade before the last seat does.
 - A pledge's nonce has 40 random bits where it had 64. An old build's nonce passes for the mark once in 16 million starts.
-- Both countings stay in the code for ever. They differ in six places, each of which asks `Counting`.
+- Both countings stay in the code for ever. They differ in seven places, each of which asks `Counting`.
 - The simulator's worlds keep the first counting, so that its recorded seeds mean what they meant. Trials of real processes have the corrected one.
 
 ## What needed no switch

@@ -401,6 +401,16 @@ impl Card {
     pub fn check(&self) -> Result<(), FoundingError> {
         proven_key(self).map(drop)
     }
+
+    /// Whether this card's BLS key has made the signature.
+    pub fn has_signed(
+        &self,
+        namespace: &Namespace,
+        message: &[u8],
+        signature: &BlsSignature,
+    ) -> bool {
+        proven_key(self).is_ok_and(|key| signature.verify(&[&key], namespace, message))
+    }
 }
 
 impl Founding {

@@ -18,7 +18,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
     Action, Arrival, Card, ChangeKind, Committee, Domain, EntityId, Epoch, Founding, FoundingError,
     HANDOVER_ID, Hash, Resize, Tick, WitnessId, decode, decode_first, encode,
-    keys::{BlsPublicKey, BlsSignature, PublicKey},
+    keys::{BlsPublicKey, BlsSignature, Namespace, PublicKey, WitnessKey},
     safe_quorum,
 };
 use std::collections::BTreeMap;
@@ -60,16 +60,33 @@ impl Consent {
     }
 
     /// Also consents to be this cold key's own choice of a card. Otherwise any seat could elect another's
-    /// candidate alone, and keep the seat's vote.
-    pub fn verb_under(card: &Card, cold_key: Option<PublicKey>) -> Vec<u8> {
-        [Self::verb(card), cold_key.map(|key| encode(&key)).unwrap_or_default()].concat()
+    /// candidate alone, and keep the seat's vote. Under the corrected counting the card's BLS key signs
+    /// that, since anybody can copy such a key and its proof of possession into a card.
+    pub fn verb_under(
+        (key, card): (&WitnessKey, &Card),
+        cold_key: Option<PublicKey>,
+        counting: Counting,
+        founding: &Founding,
+    ) -> Vec<u8> {
+        let end = match cold_key {
+            Some(cold_key) if !counting.is_corrected() => encode(&cold_key),
+            // No seat can choose another name alone, and a long one would leave no room.
+            Some(cold_key) if Card::is_plain_name(&card.name) => {
+                let (namespace, message) = rotation_message(card, cold_key, founding);
+                encode(&key.sign_bls(&namespace, &message))
+            }
+            _ => Vec::new(),
+        };
+        [Self::verb(card), end].concat()
     }
 
     fn card_of(action: &Action, counting: Counting, tick: Tick) -> Option<Card> {
         let mut rest = action.verb.strip_prefix(&[VERB_TAG])?;
         let Self { name, bls, possession } = decode_first(&mut rest).ok()?;
         let consents = counting.hears_consent(action, tick)
-            && (rest.is_empty() || decode::<PublicKey>(rest).is_ok())
+            && (rest.is_empty()
+                || decode::<PublicKey>(rest).is_ok()
+                || counting.is_corrected() && decode::<BlsSignature>(rest).is_ok())
             && name.len() <= Acceptance::NAME_BYTES_MAX;
         consents.then_some(Card { name, ed25519: action.key, bls, possession })
     }
@@ -161,17 +178,19 @@ pub(crate) fn count(
     election.record_consents((actions, outcomes), voted_count, (committee, counting), tick);
 
     let motions = by_quorum.iter().chain(&alone).filter(|_| may_change && tick >= settled_at);
+    let mut has_checked_one = false;
     let change = motions
         .enumerate()
         .filter_map(|(at, it)| Some((at, it, election.change_for(it)?)))
-        .filter(|(at, _, kind)| {
-            *at < by_quorum.len() || is_owners_card(kind, actions, storage, tick)
-        })
         .filter(|&(at, it, _)| {
             election.obstacle((it, at < by_quorum.len()), storage, tick, founding).is_none()
         })
         .map(|(at, _, kind)| (at, kind))
-        .find(|(_, kind)| founding.check_change(tick, kind).is_ok());
+        .filter(|(_, kind)| founding.check_change(tick, kind).is_ok())
+        .find(|(at, kind)| {
+            *at < by_quorum.len()
+                || is_owners_card(kind, (actions, &mut has_checked_one), storage, tick, founding)
+        });
     if change.as_ref().is_some_and(|(at, _)| *at >= by_quorum.len()) {
         election.rotation = committee.epoch().next();
     }
@@ -181,17 +200,33 @@ pub(crate) fn count(
     change.map(|(_, kind)| kind)
 }
 
-/// Whether the card's consent, in this very tick, names the cold key of the seat that it would take.
+/// Whether the card's consent, in this very tick, is [under](Consent::verb_under) the cold key of the seat
+/// that it would take. A signature costs pairings, so a tick checks one.
 fn is_owners_card(
     kind: &ChangeKind,
-    actions: &[Action],
+    (actions, has_checked_one): (&[Action], &mut bool),
     records: &impl Records,
     tick: Tick,
+    founding: &Founding,
 ) -> bool {
     let ChangeKind::Replace(seat, Arrival { card, .. }) = kind else { return false };
-    let verb = Consent::verb_under(card, Custody::of(records, *seat).cold_key());
-    let card_of = |action| Consent::card_of(action, Counting::of(records), tick);
-    actions.iter().any(|it| it.verb == verb && card_of(it).as_ref() == Some(card))
+    let Some(cold_key) = Custody::of(records, *seat).cold_key() else { return false };
+    let (counting, start) = (Counting::of(records), Consent::verb(card));
+    let own =
+        actions.iter().filter(|it| Consent::card_of(it, counting, tick).as_ref() == Some(card));
+    let mut ends = own.filter_map(|it| it.verb.strip_prefix(&start[..]));
+    if !counting.is_corrected() {
+        return ends.any(|end| end == cold_key.0);
+    }
+    let (namespace, message) = rotation_message(card, cold_key, founding);
+    ends.filter_map(|end| decode(end).ok()).next_back().is_some_and(|signature| {
+        !std::mem::replace(has_checked_one, true)
+            && card.has_signed(&namespace, &message, &signature)
+    })
+}
+
+fn rotation_message(card: &Card, cold_key: PublicKey, founding: &Founding) -> (Namespace, Vec<u8>) {
+    (Namespace::new("hollowmere/rotation", &founding.id()), encode(&(card.hash(), cold_key)))
 }
 
 /// Each voter's record is read and written once, however many votes it has sent.

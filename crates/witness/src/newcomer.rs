@@ -56,7 +56,8 @@ impl Newcomer {
             let recent = recent.borrow_and_update().clone();
             if let Some(newest) = recent.newest_if_current()
                 && again_at <= Some(newest.certified.tick())
-                && let Some(verb) = acceptance(&newest.world, &card, self.cold_key, &founding)
+                && let Some(verb) =
+                    acceptance(&newest.world, (&key, &card), self.cold_key, &founding)
             {
                 tracing::info!("accepting a seat");
                 again_at = Some(newest.certified.tick() + AGAIN_TICKS);
@@ -97,13 +98,15 @@ fn is_early(lease: Lease, first_tick: Tick) -> bool {
 /// The verb with which this card accepts, if it is elected.
 fn acceptance(
     world: &World,
-    card: &Card,
+    (key, card): (&WitnessKey, &Card),
     cold_key: Option<PublicKey>,
     founding: &Founding,
 ) -> Option<Vec<u8>> {
     match succession::elected(world, founding).filter(|elected| elected.card == card.hash()) {
         Some(nomination) => Some(Acceptance::new(&nomination, card).verb()),
-        None => election::is_elected(world, card).then(|| Consent::verb_under(card, cold_key)),
+        None => election::is_elected(world, card).then(|| {
+            Consent::verb_under((key, card), cold_key, counting::Counting::of(world), founding)
+        }),
     }
 }
 

@@ -1,10 +1,11 @@
 //! A cold key against a thief of the hot one, and against its own seat's cheating.
 
 use super::{Story, motions::replace, newcomer};
-use hollowmere_protocol::{Action, Epoch, HANDOVER_ID, Tick, WitnessId, keys::WitnessKey};
+use hollowmere_protocol::{Action, Card, Epoch, HANDOVER_ID, Tick, WitnessId, keys::WitnessKey};
 use hollowmere_state::{
     amendment::{Amendment, voter_id},
     cold_keys::{self, Custody, FRESH_TICKS},
+    counting::Counting,
     election::Consent,
     last_sequence,
     motion::{Motion, Vote},
@@ -16,6 +17,12 @@ pub fn cold(number: u8) -> WitnessKey {
 }
 
 impl Story {
+    /// The verb of a consent under the cold key with this number.
+    pub fn consent_under(&self, own: (&WitnessKey, &Card), owner: Option<u8>) -> Vec<u8> {
+        let cold_key = owner.map(|it| cold(it).ed25519().public());
+        Consent::verb_under(own, cold_key, Counting::of(&self.world), &self.committee.founding)
+    }
+
     pub fn custody(&self, seat: WitnessId) -> Custody {
         Custody::of(&self.world, seat)
     }
@@ -98,7 +105,7 @@ fn a_cheat_rotates_once_spoils_no_ballot_and_loses_its_cold_key_with_its_seat() 
         assert_eq!(story.tick(story.ballot(&cold(0), nominator_id(0), verb)), 1);
         let (key, card) = newcomer(number);
         let mut consent = |owner: Option<u8>| {
-            let verb = Consent::verb_under(&card, owner.map(|it| cold(it).ed25519().public()));
+            let verb = story.consent_under((&key, &card), owner);
             story.tick(vec![story.sign(&key, HANDOVER_ID, 0, verb)]);
             story.in_office().next().is_some()
         };

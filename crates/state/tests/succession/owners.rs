@@ -17,7 +17,7 @@ use hollowmere_state::{
     Ballot, Origin,
     amendment::{Amendment, voter_id},
     cold_keys::{self, FRESH_TICKS},
-    election::{self, Consent},
+    election,
     motion::{Motion, Motions, Vote},
     next_sequence,
     pledges::{Statement, Statements, pledger_id},
@@ -106,17 +106,17 @@ impl Story {
 
     /// The seat's cold key names this card, which consents. Returns whether the change is accepted.
     fn rotate(&mut self, key: &WitnessKey, name: &str) -> bool {
-        self.rotate_to(key, key.card(name))
+        self.rotate_to(key, key.card(name), Some(0))
     }
 
-    fn rotate_to(&mut self, key: &WitnessKey, card: Card) -> bool {
+    fn rotate_to(&mut self, key: &WitnessKey, card: Card, owner: Option<u8>) -> bool {
         let mut motion = replace(SEAT, 0);
         if let Motion::Replace { candidate, .. } = &mut motion {
             candidate.card = card.hash();
         }
         let verb = Vote::For(motion).verb(self.header.epoch);
         assert_eq!(self.tick(self.ballot(&cold(0), nominator_id(SEAT), verb)), 1);
-        let verb = Consent::verb_under(&card, Some(cold(0).ed25519().public()));
+        let verb = self.consent_under((key, &card), owner);
         self.tick(vec![self.answer(key, verb)]);
         self.is_changing()
     }
@@ -250,13 +250,21 @@ fn story_of_a_copied_key(origin: Origin) -> Story {
     story.adopt(0);
     story.elect([0], &replace(SEAT, 1));
     let (key, Card { bls, possession, .. }) = (newcomer(2).0, newcomer(1).1);
-    story.rotate_to(&key, Card { bls, possession, ..key.card("witness-4-2") });
+    story.rotate_to(&key, Card { bls, possession, ..key.card("witness-4-2") }, Some(0));
     story
 }
 
-/// Known issue: see `journal/bugs/rotation-takes-a-key.md`.
 #[test]
-#[should_panic(expected = "the candidate's key is taken")]
+fn a_signed_consent_serves_only_the_cold_key_that_it_names() {
+    let rotates = |owner| {
+        let (mut story, (key, card)) = (Story::founded(5, Origin::New), newcomer(1));
+        story.adopt(0);
+        story.rotate_to(&key, card, owner)
+    };
+    assert_eq!([None, Some(1), Some(0)].map(rotates), [false, false, true]);
+}
+
+#[test]
 fn a_rotation_takes_no_key_of_anothers_candidate() {
     assert!(!story_of_a_copied_key(Origin::New).is_changing(), "the candidate's key is taken");
 }
