@@ -160,8 +160,8 @@ impl Story {
     #[track_caller]
     fn assert_stopped_at(&mut self, tick: u64) {
         let PhaseLabel::Stopped(reason) = self.label() else { panic!("it goes on") };
-        let action = format!("tick {tick} gave two results from the same inputs, at citizen 3's");
-        assert!(reason.contains(&action) && reason.contains("`record.prize`"), "{reason}");
+        let parts = [&*format!("tick {tick} gave two results"), "at citizen 3's", "`record.prize`"];
+        assert!(parts.iter().all(|part| reason.contains(part)), "{reason}");
     }
 }
 

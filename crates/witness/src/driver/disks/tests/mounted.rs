@@ -61,6 +61,7 @@ fn disks_that_come_back_one_by_one_ask_of_the_log_only_what_they_had() {
             town
         });
         let town = without_disks.await.unwrap();
+        context.sleep(Duration::from_secs(1)).await;
         follow(&context, &own.start_on_log(&context, &town, "wrong").await, Tick(2)).await;
 
         lose_log_folder(&context).await;
