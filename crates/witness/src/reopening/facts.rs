@@ -3,6 +3,7 @@
 use hollowmere_ordering::Standing;
 use hollowmere_protocol::{Certified, Hash, Header, Tick};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 #[derive(Clone, Default)]
 pub struct Facts {
@@ -18,10 +19,12 @@ pub struct Facts {
     pub certified: Tick,
     /// The newest certificate that is [known](crate::known) from the disks.
     pub newest: Option<Certified>,
-    /// A part of the disks that may hold a later one.
-    pub unread: Option<Source>,
+    /// The parts of the disks that may hold a later one.
+    pub unread: BTreeSet<Source>,
     /// The folders that the witness last used, and in whose places it has found others.
     pub missing: Vec<Source>,
+    /// The folders of which it cannot know that.
+    pub untagged: Vec<Source>,
     /// The newest tick whose certificate outlasts a restart.
     pub kept: Tick,
     /// The newest state that the witness can serve, which may have outlived its history.
@@ -75,6 +78,8 @@ pub enum Veto {
     Unread(Source),
     #[error("this witness does not find the {0} that it last used, which may have a later tick")]
     Missing(Source),
+    #[error("this witness cannot tell whether its {0} is the one that it last used")]
+    Untagged(Source),
 }
 
 impl Facts {
@@ -99,15 +104,18 @@ impl Facts {
         if self.certified > base {
             return Err(Veto::Certified(self.certified));
         }
+        // First, since the attested tick may be there.
+        if let Some(&source) = self.unread.first() {
+            return Err(Veto::Unread(source));
+        }
         if self.owed() > base {
             return Err(Veto::Attested(self.owed()));
         }
-        if let Some(source) = self.unread {
-            return Err(Veto::Unread(source));
-        }
         // A log that is known to be true has every tick that the other folders had.
-        if let Some(&source) = self.missing.first().filter(|_| !self.standing.is_counted()) {
-            return Err(Veto::Missing(source));
+        let missing = self.missing.first().copied().map(Veto::Missing);
+        let untagged = self.untagged.first().copied().map(Veto::Untagged);
+        if let Some(veto) = missing.or(untagged).filter(|_| !self.standing.is_counted()) {
+            return Err(veto);
         }
         if self
             .newest
