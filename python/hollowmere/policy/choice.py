@@ -16,6 +16,8 @@ class Choice:
         # The one that has waited longest for its turn comes first.
         self.order = list(order)
         self.liars, self._left = set[int](), set[int]()
+        # Those that were added, and have not yet been the client's own.
+        self.newcomers = set[int]()
         # Of those that were measured. NEVER for one that gave no answer, or did not keep up.
         self.round_trips_ms: dict[int, int] = {}
         self._probes = self._departures = self._rest_ticks = 0
@@ -25,6 +27,7 @@ class Choice:
     def add(self, gateway: int) -> None:
         if gateway not in self.order:
             self.order.append(gateway)
+        self.newcomers.add(gateway)
         self.liars.discard(gateway)
         self._left.discard(gateway)
         self.round_trips_ms.pop(gateway, None)
@@ -51,6 +54,11 @@ class Choice:
 
     def send_back(self, gateway: int) -> None:
         self.order.sort(key=lambda other: other == gateway)
+
+    def handle_not_ready(self, gateway: int) -> None:
+        """Newcomers serve nobody before their switch, so after one that is not ready all others come first."""
+        if gateway in self.newcomers:
+            self.order.sort(key=lambda it: it in self.newcomers)
 
     def bring_forward(self, gateway: int) -> None:
         self.order.sort(key=lambda other: other != gateway)

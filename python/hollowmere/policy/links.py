@@ -168,6 +168,7 @@ class Links:
                 self.outputs.append(self._hello(link) if link.has_stream else link.ping(now))
             case "not_ready":
                 self.line.handle_not_ready(link.gateway, now)
+                self.choice.handle_not_ready(link.gateway)
                 self._stalled.add(link.gateway)
                 self._handle_lost(link, False, now)
             case "lost" | "wait":
@@ -230,7 +231,9 @@ class Links:
         own, link.round_trip_ms = self.own, min(link.round_trip_ms, now - link.pinged_at)
         is_nearer = own and own.round_trip_ms > max(NEAR_MS, link.round_trip_ms + MARGIN_MS)
         is_near_enough = own and own.crowded_tries > 0 and link.round_trip_ms <= own.round_trip_ms + NEAR_MS
-        is_prompt = link.role == "scout" and link.round_trip_ms <= self._greeting_ms_least + NEAR_MS
+        # After the last scout the client must rest, so the further behind it is, the less choosy.
+        spare_ms = max(0, now - self._due_at) // 8 if self._scouts_due == 0 else 0
+        is_prompt = link.role == "scout" and link.round_trip_ms <= self._greeting_ms_least + NEAR_MS + spare_ms
         if is_prompt or (link.role == "probe" and (is_nearer or is_near_enough)):
             link.role = "rival" if is_prompt else "candidate"
             link.brought, link.heard_at, link.trial_at = self.newest, now, now
@@ -381,6 +384,7 @@ class Links:
     def _join(self, now: int) -> None:
         if self.own:
             self.outputs.append(Output("joined", gateway=self.own.gateway))
+            self.choice.newcomers.discard(self.own.gateway)
             self.has_joined, self._tries, self.line = True, 0, Line()
             self._grace_until = now + (2 * TRIAL_MS if self._newest_at is None else TRIAL_MS)
 

@@ -26,6 +26,8 @@ pub struct Choice {
     pub liars: BTreeSet<Gateway>,
     /// Those that the client left because of trouble.
     left: BTreeSet<Gateway>,
+    /// Those that were added, and have not yet been the client's own.
+    pub newcomers: BTreeSet<Gateway>,
     /// Of those that were measured. `NEVER` for one that gave no answer, or did not keep up.
     pub round_trips_ms: BTreeMap<Gateway, Ms>,
     /// Since the last departure.
@@ -46,6 +48,7 @@ impl Choice {
         if !self.order.contains(&gateway) {
             self.order.push(gateway);
         }
+        self.newcomers.insert(gateway);
         self.liars.remove(&gateway);
         self.left.remove(&gateway);
         self.round_trips_ms.remove(&gateway);
@@ -95,6 +98,13 @@ impl Choice {
 
     pub fn send_back(&mut self, gateway: Gateway) {
         self.order.sort_by_key(|&other| other == gateway);
+    }
+
+    /// Newcomers serve nobody before their switch, so after one that is not ready all others come first.
+    pub fn handle_not_ready(&mut self, gateway: Gateway) {
+        if self.newcomers.contains(&gateway) {
+            self.order.sort_by_key(|it| self.newcomers.contains(it));
+        }
     }
 
     /// Makes it the next.

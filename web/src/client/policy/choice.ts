@@ -12,6 +12,8 @@ const [REST_TICKS, DOUBLINGS_MAX] = [8, 9];
 
 export class Choice {
   readonly liars = new Set<number>();
+  /** Those that were added, and have not yet been our own. */
+  readonly newcomers = new Set<number>();
   /** Of those that were measured. `NEVER` for one that gave no answer, or did not keep up. */
   readonly roundTripsMs = new Map<number, number>();
   /** The one that has waited longest for its turn comes first. */
@@ -34,6 +36,7 @@ export class Choice {
 
   add(gateway: number): void {
     if (!this.#order.includes(gateway)) this.#order.push(gateway);
+    this.newcomers.add(gateway);
     for (const known of [this.liars, this.#left, this.roundTripsMs]) known.delete(gateway);
   }
 
@@ -60,6 +63,12 @@ export class Choice {
 
   sendBack(gateway: number): void {
     this.#order.sort((one, other) => Number(one === gateway) - Number(other === gateway));
+  }
+
+  /** Newcomers serve nobody before their switch, so after one that is not ready all others come first. */
+  handleNotReady(gateway: number): void {
+    if (!this.newcomers.has(gateway)) return;
+    this.#order.sort((one, other) => Number(this.newcomers.has(one)) - Number(this.newcomers.has(other)));
   }
 
   bringForward(gateway: number): void {

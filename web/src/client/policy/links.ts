@@ -193,6 +193,7 @@ export class Links {
     if (input.type === "lost") return this.#handleLost(link, input.has_lied, now);
     if (input.type === "not_ready") {
       this.line.handleNotReady(link.gateway, now);
+      this.choice.handleNotReady(link.gateway);
       this.#stalled.add(link.gateway);
       return this.#handleLost(link, false, now);
     }
@@ -259,7 +260,9 @@ export class Links {
     link.roundTripMs = Math.min(link.roundTripMs, now - link.pingedAt);
     const isNearer = own && own.roundTripMs > NEAR_MS && link.roundTripMs + MARGIN_MS < own.roundTripMs;
     const isNearEnough = own && own.crowdedTries > 0 && link.roundTripMs <= own.roundTripMs + NEAR_MS;
-    const isPrompt = link.role === "scout" && link.roundTripMs <= this.#greetingMsLeast + NEAR_MS;
+    // After the last scout we must rest, so the further behind we are, the less choosy.
+    const spareMs = this.#scoutsDue === 0 ? Math.floor(Math.max(0, now - this.#dueAt) / 8) : 0;
+    const isPrompt = link.role === "scout" && link.roundTripMs <= this.#greetingMsLeast + NEAR_MS + spareMs;
     if (isPrompt || (link.role === "probe" && (isNearer || isNearEnough))) {
       [link.role, link.brought, link.heardAt, link.trialAt] = [isPrompt ? "rival" : "candidate", this.newest, now, now];
       this.choice.sendBack(link.gateway);
@@ -402,6 +405,7 @@ export class Links {
   #join(now: number): void {
     if (!this.own) return;
     this.outputs.push({ type: "joined", gateway: this.own.gateway });
+    this.choice.newcomers.delete(this.own.gateway);
     [this.hasJoined, this.#tries, this.line] = [true, 0, new Line()];
     this.#graceUntil = now + (this.#newestAt === null ? 2 * TRIAL_MS : TRIAL_MS);
   }

@@ -316,7 +316,9 @@ impl Links {
             ..=NEAR_MS => LONG_AGO,
             own_ms => own_ms - MARGIN_MS - 1,
         });
-        let (newest, prompt_ms) = (self.newest, self.greeting_ms_least + NEAR_MS);
+        // After the last scout the client must rest, so the further behind it is, the less choosy.
+        let spare_ms = if self.scouts_due == 0 { (now - self.due_at).max(0) / 8 } else { 0 };
+        let (newest, prompt_ms) = (self.newest, self.greeting_ms_least + NEAR_MS + spare_ms);
         let Some(link) = self.get(id) else { return };
         link.round_trip_ms = link.round_trip_ms.min(now - link.pinged_at);
         let (gateway, round_trip_ms) = (link.gateway, link.round_trip_ms);
@@ -467,6 +469,7 @@ impl Links {
     pub fn handle_not_ready(&mut self, id: LinkId, now: Ms) {
         let Some(gateway) = self.get(id).map(|link| link.gateway) else { return };
         self.line.handle_not_ready(gateway, now);
+        self.choice.handle_not_ready(gateway);
     }
 
     pub fn handle_crowded(&mut self, id: LinkId, now: Ms) {
@@ -568,6 +571,7 @@ impl Links {
     fn join(&mut self, now: Ms) {
         let Some(gateway) = self.own().map(|own| own.gateway) else { return };
         self.outputs.push_back(Output::Joined { gateway });
+        self.choice.newcomers.remove(&gateway);
         (self.has_joined, self.tries, self.line) = (true, 0, Line::default());
         self.grace_until = now + if self.newest_at.is_some() { TRIAL_MS } else { 2 * TRIAL_MS };
     }

@@ -1,4 +1,4 @@
-//! Stories of a full world, which the random traces are too short for. Each asserts its promise, and is recorded.
+//! Stories that the random traces are too short for. Each asserts its promise, and is recorded.
 
 use super::{Input, Mood::*, Ms, STEP_MS, World};
 
@@ -22,7 +22,9 @@ impl World {
 }
 
 pub fn recorded() -> impl Iterator<Item = String> {
-    [silence(3, 1), silence(4, 2), halt(1), growth(1)].into_iter().flat_map(|world| world.lines)
+    [silence(3, 1), silence(4, 2), halt(1), growth(1), notice(1)]
+        .into_iter()
+        .flat_map(|world| world.lines)
 }
 
 fn silence(count: usize, seed: u32) -> World {
@@ -55,6 +57,25 @@ fn growth(seed: u32) -> World {
     world.pass(30_000);
     assert_eq!(world.policy.own().map(|(_, gateway)| gateway), Some(3));
     world
+}
+
+/// All four witnesses are down for a while, and five newcomers wait for their switch.
+fn notice(seed: u32) -> World {
+    let mut world = World::new(seed, vec![Honest; 4]);
+    world.pass(3_000);
+    world.moods.extend([NotReady; 5]);
+    (4..9).for_each(|gateway| world.tell(Input::Add { gateway }));
+    world.moods[..4].fill(Dead);
+    world.pass(7_000 + 500 * Ms::from(seed));
+    world.moods[..4].fill(Honest);
+    world.pass(5_000);
+    assert!(world.policy.own().is_some(), "the client still tries the newcomers, with seed {seed}");
+    world
+}
+
+#[test]
+fn newcomers_that_are_not_ready_put_off_the_return_to_a_witness_by_one_try_at_most() {
+    (0..40).for_each(|seed| drop(notice(seed)));
 }
 
 #[test]
