@@ -13,6 +13,6 @@ The first state is put off for up to ten minutes while a peer [shows a later sta
 No witness loads a peer's archived state. Its parts can be checked only all together, so a cheat could send false ones for ever.
 
 **Cost.** If every state is lost, a cheat can put the replay off by those ten minutes.
-If a holder needs longer to load, the others make the first state. Should they then stop at a hole, their operators must empty those state folders again.
+If a holder needs longer to load, the others make the first state. Should they then stop at a hole, they take the holder's state once it is served.
 
 **Tests.** All in `crates/witness/src/driver/disks/tests/holes.rs`.

@@ -10,6 +10,8 @@
 The holder of the latest waits for nobody, so damaged states cannot make two wait for each other. A witness also loads its own state if that is later than all that peers offer.
 
 **Cost.** If no peer has a state, a cheat can put off the loading of an archived one by ten minutes. A download of a state that history has passed begins with a look at the archive, of at most 2 s.
-A quorum waits only a minute for a holder that is down, and may then still take an earlier state.
 
-**Tests.** The first three in `crates/witness/src/driver/disks/tests/holes.rs`.
+**A later holder.** A quorum waits only a minute for a holder that is down, and then stopped at the hole for good. Each of its witnesses began a download every 8 s, but chose the state that most peers held, which was its own.
+A witness whose history goes on after a hole now prefers any later state, however few hold it. A cheat that names one and serves nothing can prolong such a download by 20 s.
+
+**Tests.** The first three and the last in `crates/witness/src/driver/disks/tests/holes.rs`.

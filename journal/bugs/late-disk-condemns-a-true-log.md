@@ -10,7 +10,9 @@ Back on its true disk it was lost for good, and refused a vouch. The world staye
 **Fix.** The archive gets a note of its own. Each note excuses only the ticks of its own folder, and none that the log had before it began to follow.
 The first version had two faults: it [excused an unread archive](note-in-an-unread-archive.md), and failed if the [disks came back one by one](disks-come-back-one-by-one.md).
 
-**Cost.** A lost witness writes an empty file to its archive whenever it has come further. Nothing waits for that write, so an archive that takes a segment and not the note still makes the true log old.
+The note also came after the segment, so a kill or a fault between the two still made the true log old. A lost witness's segment now waits until a fresh look has found its note in the archive.
+
+**Cost.** A lost witness writes an empty file to its archive whenever it has come further. While it cannot, or another folder is unread, followed ticks stay in its log. Only a log that has filled its disk is archived without the note.
 
 **Tests.** `a_start_without_the_log_and_the_state_does_not_make_the_log_old` in `crates/witness/src/driver/disks/tests/swapped.rs`,
-and `a_note_in_the_archive_excuses_neither_the_state_nor_what_the_lost_log_had` in `crates/witness/src/known.rs`.
+`a_lost_witness_archives_a_followed_tick_only_after_the_note_that_excuses_it` in `mounted.rs` beside it, and `a_note_in_the_archive_excuses_neither_the_state_nor_what_the_lost_log_had` in `crates/witness/src/known.rs`.

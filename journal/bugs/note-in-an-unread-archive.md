@@ -9,7 +9,6 @@ It was vouched, and with three false standing words the world forked.
 
 **Fix.** A note excuses only its own folder, and begins after all that this folder had. A witness tells by the tags whether it has read the archive that is in place, and reads any other before it writes a note there.
 
-**Cost.** The state folder's note no longer stands in for the archive's. A kill between a lost witness's segment and its note makes the true log old.
-So does a segment that reaches a newly mounted archive before the next look, which is at most a minute away. Both err towards a halt.
+**Cost.** The state folder's note no longer stands in for the archive's. So a lost witness's segments [wait for that note](late-disk-condemns-a-true-log.md).
 
 **Tests.** The first two in `crates/witness/src/driver/disks/tests/mounted.rs`.

@@ -27,7 +27,7 @@ use std::{
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Followed {
     after: Tick,
-    through: Tick,
+    pub through: Tick,
 }
 
 impl Followed {

@@ -3,6 +3,7 @@
 //! A read that fails shows nothing, not even an absence, so it is repeated until it succeeds.
 
 mod followed;
+mod held_back;
 mod notes;
 mod tags;
 #[cfg(test)]
@@ -14,6 +15,7 @@ use crate::{
     known::{Followed, Known},
     reopening::Source,
 };
+use held_back::HeldBack;
 use hollowmere_history::{ArchiveError, History, Newest};
 use hollowmere_host::{Runtime, watch};
 use hollowmere_ordering::Elsewhere;
@@ -67,13 +69,14 @@ pub struct Disks {
     turn: Arc<tokio::sync::Mutex<()>>,
     /// Wakes [`Self::keep_notes`].
     news: Arc<Notify>,
+    held_back: HeldBack,
 }
 
 impl Disks {
     pub async fn open(
         context: &impl Runtime,
         config: Config,
-        history: hollowmere_history::Config,
+        mut history: hollowmere_history::Config,
         base: Tick,
     ) -> Result<(Self, History), Error> {
         let followed_after = followed::read_in_log(context).await.map_err(Error::Notes)?;
@@ -82,8 +85,13 @@ impl Disks {
             Some(after) => look_at_archive(context, &config, after, FIRST_PATIENCE).await,
             None => None,
         };
+        let (held_back, news) = (HeldBack::default(), Arc::<Notify>::default());
+        if followed_after.is_some() {
+            held_back.begin();
+        }
+        history.before_archiving = Some(held_back.hook(news.clone()));
         let history = History::open(context.child("history"), history).await?;
-        let (archives, known, elsewhere, turn, news) = Default::default();
+        let (archives, known, elsewhere, turn) = Default::default();
         let logged_at_start = history.newest_logged();
         let own_logged = logged_at_start.min(followed_after.unwrap_or(Tick::MAX));
         let disks = Self {
@@ -97,6 +105,7 @@ impl Disks {
             elsewhere,
             turn,
             news,
+            held_back,
         };
         if let Some(look) = look {
             disks.add_archive(&look);
@@ -302,6 +311,9 @@ impl Disks {
     pub async fn note_following(&self, context: &impl Runtime, through: Tick) -> Result<(), Error> {
         let before = self.known(|known| known.followed_through);
         if before.is_none() {
+            if !self.known(Known::is_settled) {
+                self.held_back.begin();
+            }
             let _ = followed::write_in_log(context, self.own_logged).await;
         }
         let news = self.known.lock().follow(self.own_logged, through);
@@ -339,10 +351,12 @@ impl Disks {
     }
 
     async fn write_notes(&self, context: &mut impl Runtime) -> Result<(), Failure> {
+        let held_count = self.held_back.count();
         let tags = Tags::read(context, &self.config).await?;
         let mut noted = InArchive::read(&self.config).await?;
         // Neither write may keep the other from being tried.
         let written = self.write_followed(context, &tags, &noted).await;
+        let written = written.map(|through| self.held_back.release(held_count, through));
         let may_replace = self.known(|known| known.is_settled() || known.has_given_up);
         let may_adopt = match tags.is_archive_missing(&noted) {
             true => may_replace && self.has_taken_over(&noted).await,
@@ -362,14 +376,15 @@ impl Disks {
     }
 
     /// Only an archive that was read gets a note, or that would excuse its own ticks.
+    /// Returns the newest tick that this archive can take without telling against the true log.
     async fn write_followed(
         &self,
         context: &impl Runtime,
         tags: &Tags,
         noted: &InArchive,
-    ) -> Result<(), ArchiveError> {
+    ) -> Result<Tick, ArchiveError> {
         if self.known(Known::is_settled) {
-            return noted.set_followed(&self.config, None).await;
+            return noted.set_followed(&self.config, None).await.map(|()| Tick::MAX);
         }
         let is_read =
             || self.has_read(noted) && !self.known(|it| it.was_never_read(Source::Archive));
@@ -377,9 +392,11 @@ impl Disks {
             self.read_archive(context, tags, LATER_PATIENCE, true).await;
         }
         let following = self.known(|known| known.following(self.own_logged));
-        let Some(following) = following.filter(|_| is_read()) else { return Ok(()) };
+        let Some(following) = following.filter(|_| is_read()) else {
+            return Ok(self.own_logged.max(self.known(Known::reached)));
+        };
         let note = noted.followed.iter().copied().fold(following, Followed::with);
-        noted.set_followed(&self.config, Some(note)).await
+        noted.set_followed(&self.config, Some(note)).await.map(|()| note.through)
     }
 
     /// The archive of this run may be away only for a moment. So a stranger replaces it only once it has later ticks.
@@ -400,6 +417,7 @@ impl Disks {
     pub async fn settle(&self, context: &impl Runtime) -> Result<(), Error> {
         let _turn = self.turn.lock().await;
         self.update(Known::settle);
+        self.held_back.end();
         self.news.notify_one();
         followed::remove_in_log(context).await.map_err(Error::Notes)?;
         // The note goes first, or it would bring the marker back.

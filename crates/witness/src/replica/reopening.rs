@@ -61,7 +61,7 @@ impl Replica {
         if let (Some(execution), Some(newest)) = (self.phase.execution(), self.shown.newest())
             && execution.base_tick() < hole
         {
-            let wanted = Wanted { at_least: hole, preferred: None };
+            let wanted = Wanted::at_least(hole);
             let download = Download { local: newest.world.clone(), wanted };
             self.exit(Exit::Download { download, diverged: None });
         }

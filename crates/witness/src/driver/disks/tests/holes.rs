@@ -4,13 +4,14 @@ use super::{
     swapped::{next_record, town},
     *,
 };
+use crate::snapshot::Snapshots;
 use bytes::Bytes;
 use commonware_runtime::Spawner;
 use hollowmere_host::Tasks;
 use hollowmere_network::{Asker, Channel, Deliver, Inbox, Outbox, To, Topic};
 use hollowmere_protocol::{WitnessId, encode};
 use hollowmere_rules::Hollowmere;
-use hollowmere_state::catch_up::Answer;
+use hollowmere_state::{Store, catch_up::Answer};
 
 struct Links(WitnessId, [Inbox; 4]);
 
@@ -27,16 +28,17 @@ impl Outbox for Links {
 async fn serve(
     context: deterministic::Context,
     links: Links,
-    offered: Option<Tick>,
+    (offered, served): (Option<Tick>, Option<Snapshots>),
     history: History,
 ) {
     let inbox = links.1[usize::from(links.0)].clone();
     let answer = move |topic, request| {
-        let history = history.clone();
+        let (history, served) = (history.clone(), served.clone());
         async move {
-            match topic {
-                Topic::Snapshot => encode(&Answer::Ticks(Vec::from_iter(offered))).into(),
-                Topic::History => history.answer(request).await,
+            match (topic, served) {
+                (Topic::Snapshot, Some(served)) => served.answer(request).await,
+                (Topic::Snapshot, None) => encode(&Answer::Ticks(Vec::from_iter(offered))).into(),
+                (Topic::History, _) => history.answer(request).await,
                 _ => Bytes::new(),
             }
         }
@@ -44,17 +46,18 @@ async fn serve(
     Asker::new(Arc::new(links), 0).serve(&Tasks::new(context), 3, &inbox, answer).await;
 }
 
-/// Its archive has the records from `first` to tick 5, and perhaps one state.
+/// Its archive has the records from `first` to `last`, and perhaps one state.
 async fn with_archive(
     context: &deterministic::Context,
     links: Links,
     (first, state): (Tick, Option<Tick>),
+    last: u64,
     spoil: fn(&mut Vec<u8>),
 ) -> (Config, History) {
     let (mut town, archive, seat) = (town(), Archive::memory(), usize::from(links.0));
     let founding = town.committee.founding.clone();
     let (mut writer, mut archived) = (archive.write(&founding), None);
-    for tick in (1..=5).map(Tick) {
+    for tick in (1..=last).map(Tick) {
         let record = next_record(&mut town);
         if tick >= first {
             writer.push(&record).await.unwrap();
@@ -103,14 +106,14 @@ fn saved_after(
         let inboxes = [(); 4].map(|()| Inbox::new(4));
         let links = |seat| Links(seat, inboxes.clone());
         let (_, history) =
-            with_archive(&context, links(1), (Tick(5), others.archived), |_| ()).await;
+            with_archive(&context, links(1), (Tick(5), others.archived), 5, |_| ()).await;
         for links in (1..4).map(links) {
             let history = history.clone();
             context
                 .child("peer")
-                .spawn(move |context| serve(context, links, others.offered, history));
+                .spawn(move |context| serve(context, links, (others.offered, None), history));
         }
-        let (config, _) = with_archive(&context, links(0), own, spoil).await;
+        let (config, _) = with_archive(&context, links(0), own, 5, spoil).await;
         let witness = crate::start(context.child("node"), config);
         context.sleep(Duration::from_secs(60 * minutes)).await;
         witness.status().saved
@@ -162,4 +165,40 @@ fn a_damaged_archived_state_is_passed_over_for_the_first() {
         assert_eq!(saved_after_two_minutes(Tick(1), spoil), Tick(5));
         assert_eq!(saved_after_two_minutes(Tick(2), spoil), Tick(0));
     }
+}
+
+/// No archive has tick 1, which is too old for a reopening to name, so all stop at the first state.
+/// Then one peer loads its state of tick 3.
+#[test]
+fn a_witness_that_has_stopped_at_a_hole_takes_the_one_state_beyond_it_however_late() {
+    deterministic::Runner::default().start(async |context| {
+        context.sleep(Duration::from_secs(10)).await;
+        let (mut town, inboxes) = (town(), [(); 4].map(|()| Inbox::new(4)));
+        let (founding, links) =
+            (town.committee.founding.clone(), |seat| Links(seat, inboxes.clone()));
+        let (_, history) = with_archive(&context, links(1), (Tick(2), None), 135, |_| ()).await;
+        let peers = [1, 2, 3].map(links).map(|links| {
+            let (store, _) =
+                Store::open(Arc::new(MemoryDisk::default()), &founding, &Threads::ONE).unwrap();
+            let served = Snapshots::new(
+                context.child("served"),
+                founding.clone(),
+                store.into(),
+                Threads::ONE,
+            );
+            let (states, history) = ((None, Some(served.clone())), history.clone());
+            context.child("peer").spawn(|context| serve(context, links, states, history));
+            served
+        });
+        let (config, _) = with_archive(&context, links(0), (Tick(2), None), 135, |_| ()).await;
+        let witness = crate::start(context.child("node"), config);
+        peers.iter().for_each(|it| it.offer(town.world.clone(), town.certified()));
+        context.sleep(Duration::from_secs(120)).await;
+        assert_eq!(witness.status().saved, Tick(0));
+
+        (0..3).for_each(|_| drop(town.tick()));
+        peers[0].offer(town.world.clone(), town.certified());
+        context.sleep(Duration::from_secs(30)).await;
+        assert_eq!(witness.status().saved, Tick(135), "the witness stays at the hole");
+    });
 }

@@ -96,3 +96,36 @@ fn an_archive_that_is_away_for_a_moment_gives_way_only_to_one_with_later_ticks()
     assert_eq!(missing_after_a_stand_in(true, false), [true, false]);
     assert_eq!(missing_after_a_stand_in(true, true), [false, true]);
 }
+
+/// The witness may be killed at any moment, so the archive must never have the tick without the note.
+#[test]
+fn a_lost_witness_archives_a_followed_tick_only_after_the_note_that_excuses_it() {
+    for is_noted in [false, true] {
+        deterministic::Runner::default().start(async |context| {
+            let (mut town, own) = (town(), Folders::empty());
+            let mut config = own.start(&context, &town).await.config;
+            (config.history.partition, config.history.segment_bytes) = ("wrong".into(), 1);
+            lose_log_folder(&context).await;
+            let records = [(); 2].map(|()| Arc::new(next_record(&mut town)));
+            let until_killed = context.child("lost").spawn(move |context| async move {
+                let (lost, history) =
+                    Disks::open(&context, config.clone(), config.history, Tick(0)).await.unwrap();
+                lost.read_all(&context, true).await.unwrap();
+                lost.note_following(&context, Tick(0)).await.unwrap();
+                for record in records {
+                    history.append(record).await.unwrap();
+                }
+                context.sleep(Duration::from_secs(10)).await;
+                for _ in 0..if is_noted { 2 } else { 0 } {
+                    follow(&context, &lost, Tick(2)).await;
+                    context.sleep(Duration::from_secs(10)).await;
+                }
+            });
+            until_killed.await.unwrap();
+            followed::remove_in_log(&context).await.unwrap();
+            let back = own.start(&context, &town).await;
+            assert_eq!(back.known(Known::reached), Tick(0), "the true log counts as old");
+            assert_eq!(back.newest_tick() > Tick(0), is_noted);
+        });
+    }
+}
