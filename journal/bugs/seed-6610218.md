@@ -1,8 +1,11 @@
 # Seed 6610218: a killed witness signs again after over 10 s
 
-**Open.** 10 s are allowed. It was the one failure among 377 fresh seeds of up to ten witnesses, at `273f7551`. It has no test: `hollowmere-lab sim --seeds 6610218` repeats it.
+**Fixed in the lab.** 10 s are allowed. It was the one failure among 377 fresh seeds of up to ten witnesses, at `273f7551`.
 
-**Cause.** No witness has anything to catch up. The world needs a reopening, which falls into the allowance of two witnesses that were killed just before. Of 11.3 s, the operators take 4.8 to stop and 1.5 to trust their draft, and the restart takes 1.
-Most of the rest went to three exchanges of notices, which were asked for once a second.
+**Cause.** The world needed no reopening: its ordering had resumed when the lab's operators stopped. They counted a dead witness twice, as gone and as lost, and so took the halt for hopeless. `hollowmere status` counts only those that are connected.
 
-**What was tried.** They are now asked for four times a second while a reopening is under way. That gives 10.06 s, which still misses.
+**A wrong guess.** We first took the reopening for needed, and made it quicker by asking for notices four times a second. That gave 10.06 s.
+
+**Fix.** The lab's operators count as `status` does. The seed, its faults and its limits are as they were.
+
+**Test.** `a_dead_witness_that_had_lost_its_log_brings_no_needless_reopening` in `crates/lab/tests/known_issues.rs`.

@@ -1,24 +1,38 @@
 # Random simulations that fail on time
 
-**Open.** They were found among about 3,100 fresh seeds. None forks, loses a certified tick or answers wrongly.
-A single seed may pass by luck when any timing changes, so each expected failure in `crates/lab/tests/known_issues.rs` plays its schedule with further seeds.
+**Partly fixed.** They were found among about 3,100 fresh seeds. None forks, loses a certified tick or answers wrongly.
+A single seed may pass by luck when any timing changes, so each test in `crates/lab/tests/known_issues.rs` plays its schedule with further seeds.
 
-| Seed | Fails with so many seeds of 10 | What fails | Cause |
-| --- | --- | --- | --- |
-| 8200425 | 8 | The world nearly stands still for 65 s | One witness lost its log, so the quorum needs one of four disks that take 1.3 s. See below. |
-| 8200953 | 10 | The world never resumes | Two of four logs are lost, and a third is a leaver's, which is not counted. The lab's careful operators stop and never approve so risky a draft, and its checker expects them to: both forget to leave out leavers. With the documented waivers the world reopens. |
-| 1128177334 | 9 | Half of the players are 34 ticks behind, 10 s after a halt | The halt falls into the notice of a growth from four to nine. We infer that clients try the five newcomers in turn, 2.2 s apart, and those serve nobody yet. No player was traced. |
-| 8201089 | 4 | Players are 7 ticks behind, 11 s after a halt | Probably [N79](N79-behind-after-a-halt-beside-the-dead.md). No player was traced. |
-| 8200058 | 3 | A tick takes 2.3 s | Two of the lab's operators stop just as the last vouch resumes the world. `is_hopeless` counts a dead witness as both gone and lost. |
-| 8201218 | 1 | A tick takes 2,040 ms | [T7](T7-spoiled-terms.md), at round trips of 243 ms. It fails too seldom for a test of its own. |
+| Seed | Failed with so many seeds of 10 | What failed | Cause | Now |
+| --- | --- | --- | --- | --- |
+| 8200425 | 8 | The world nearly stands still for 65 s | One witness lost its log, so the quorum needs one of four disks that take 1.3 s. | [shorter, but open](#seed-8200425) |
+| 8200953 | 10 | The world never resumes | Two of four logs are lost, and a third is a leaver's, which was not counted. So the draft claimed a risk that careful operators refuse. | [fixed](#seed-8200953) |
+| 1128177334 | 9 | Half of the players are 34 ticks behind, 10 s after a halt | In the notice of a growth from four to nine, clients tried the five newcomers in a row, 2 s apart. | [fixed](#seeds-1128177334-and-8201089) |
+| 8201089 | 4 | Players are 7 ticks behind, 11 s after a halt | Three players of 400 stayed at a busy gateway, since both witnesses that they pinged were a little slow. | [fixed](#seeds-1128177334-and-8201089) |
+| 8200058 | 3 | A tick takes 2.3 s | The lab's operators counted a dead witness as both gone and lost, and stopped a world that was resuming. | [fixed in the lab](seed-6610218.md) |
+| 8201218 | 1 | A tick takes 2,040 ms | [T7](T7-spoiled-terms.md), at round trips of 243 ms. It fails too seldom for a test of its own. | open |
 
 Seed 8200811, in which a restored witness signed 1.2 s late, failed only beside work that was shelved. The storm 8200735 was [a stopped newcomer](newcomer-stopped-in-the-notice.md).
 
 ## Seed 8200425
 
-The hop is measured to the nearest quorum that answers pings, and the lost witness answers. So the deadlines stay those of a hop of 100 ms, and grow only after eight failed terms.
+The hop was measured to the nearest quorum that answers pings, and the lost witness answers. A slow witness also left its own disk out. So the deadlines stayed those of a hop of 100 ms, and grew only after eight failed terms.
 
-We let a lost witness say in its pongs that it casts no vote. The hop then rose to 1.4 s and two terms made cuts final, but later ones missed their deadlines by a little: a view takes more syncs in a row than the hop allows for.
-The world resumed no sooner, so that was taken out again. It is in the commit "Keep a lane alive through a fault of any length". A fix must also weigh a sync more heavily, which lengthens the deadlines of every world with slow disks.
+A lost witness now says in its pongs that it casts no vote, and each witness counts its own sync like a peer's. An earlier try did only the first, and gained nothing: the slow witnesses still gave each term up.
+The lost witness now signs 0.04 s after its allowance, and not 47 s. Of the next eight seeds, two still miss, by 14 and 16 s.
 
-In both runs witnesses also logged a split vote, though all had one build. We did not trace that.
+**Cost.** Longer deadlines, only while the quorum needs a slow disk.
+
+**What is left.** A witness that has just started reports a sync of 0 until its first write, so one term still fails. And the engine syncs each vote by itself, so on such a disk a term's first view needs over 6 s to become final.
+A timed sync at each start would mend the first, and was not built. `the_world_keeps_moving_if_its_quorum_needs_a_disk_that_takes_over_a_second` is expected to fail.
+
+## Seed 8200953
+
+Through a whole notice, a draft's counted members had to suffice in the next committee too. But that one certifies nothing before the old one's last tick, and [casts no vote](reopening-beside-a-hand-over.md#late-in-a-notice) before the last but one is certified.
+So it is now tallied only for a base among those two ticks. That costs nothing. `a_leaver_is_counted_unless_the_next_committee_may_have_voted` in `crates/witness/src/reopening/tests.rs` pins the boundary.
+
+## Seeds 1128177334 and 8201089
+
+Both rules are in all three clients. If a newcomer is not ready, all newcomers go to the back of the order, since they wait for the same switch. If only a newcomer can serve, and another is not ready, the client may need one more turn through the rest.
+
+The second and last witness that a client pings after a halt may be slower by an eighth of the client's lag. That adds no connection, but can add a stream to a world that is behind everywhere.

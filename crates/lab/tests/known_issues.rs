@@ -34,10 +34,29 @@ fn a_world_that_was_reopened_early_in_a_notice_needs_no_second_reopening() {
 }
 
 #[test]
-#[should_panic(expected = "the world halts again at the switch")]
 fn a_world_that_was_reopened_late_in_a_notice_needs_no_second_reopening() {
-    let Judged { report, .. } = judged("a-reopening-late-in-a-notice");
+    let Judged { report, failures, .. } = judged("a-reopening-late-in-a-notice");
+    assert!(report.reopenings == 1 && failures.is_empty(), "{failures:?}\n{report}");
+}
+
+/// The new generation's first cuts end the epoch, before anybody can rejoin by a nonce.
+#[test]
+fn nor_does_one_whose_switch_fell_due_in_the_halt() {
+    let Judged { report, failures, .. } = judged("a-reopening-with-an-overdue-switch");
+    assert!(report.reopenings == 1 && failures.is_empty(), "{failures:?}\n{report}");
+}
+
+/// Known issue: see `journal/bugs/reopening-beside-a-hand-over.md`.
+#[test]
+#[should_panic(expected = "the world halts again at the switch")]
+fn nor_does_one_whose_logs_were_lost_in_the_last_two_ticks() {
+    let Judged { report, .. } = judged("a-reopening-at-the-switch");
     assert!(report.reopenings <= 1, "the world halts again at the switch");
+}
+
+#[test]
+fn a_newcomer_that_is_wiped_late_in_the_notice_takes_its_seat_beside_a_bare_quorum() {
+    play("a-newcomer-is-wiped-late-in-a-notice");
 }
 
 /// Even on links without parity, where each lost packet costs a resend.
@@ -300,27 +319,29 @@ fn the_world_keeps_moving_if_its_quorum_needs_a_disk_that_takes_over_a_second() 
 }
 
 #[test]
-#[should_panic(expected = "TwoSeconds")]
 fn operators_who_stop_as_a_vouch_resumes_the_world_make_no_tick_late() {
     assert_no_seed_fails_with("TwoSeconds", "seed-8200058", 150);
 }
 
 #[test]
-#[should_panic(expected = "ticks behind")]
 fn no_player_stays_behind_after_a_halt_with_slow_disks() {
     assert_no_seed_fails_with("ticks behind", "seed-8201089", 80);
 }
 
 #[test]
-#[should_panic(expected = "Stalled")]
 fn the_labs_operators_reopen_a_world_that_loses_two_of_four_logs_in_a_notice() {
     assert_no_seed_fails_with("Stalled", "seed-8200953", 4);
 }
 
 #[test]
-#[should_panic(expected = "ticks behind")]
 fn no_player_stays_behind_after_a_halt_in_the_notice_of_a_growth() {
     assert_no_seed_fails_with("ticks behind", "seed-1128177334", 16);
+}
+
+#[test]
+fn a_dead_witness_that_had_lost_its_log_brings_no_needless_reopening() {
+    let Judged { report, failures, .. } = judged("seed-6610218");
+    assert!(report.reopenings == 0 && failures.is_empty(), "{failures:?}\n{report}");
 }
 
 /// Known issue: see `journal/bugs/kills-put-a-reopening-off.md`.

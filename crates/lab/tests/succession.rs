@@ -436,9 +436,8 @@ fn a_reboot_across_the_switch_beside_a_dead_seat_needs_no_operator() {
     all_pass(vec![workload(4, 160.0, &faults, "operators = 'absent', ends_in_blackout = false")]);
 }
 
-/// Known issue: see `journal/bugs/reboot-across-a-switch.md`. A fault hits both machines of a seat.
+/// A fault hits both machines of a seat.
 #[test]
-#[should_panic(expected = "the world waits for a vouch")]
 fn nor_does_one_after_a_reboot_of_the_newcomer() {
     let faults = format!(
         "{}, {{ at_s = 20, do = 'kill', who = {{ ids = [3] }} }},

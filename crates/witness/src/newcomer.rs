@@ -5,7 +5,7 @@ use hollowmere_host::{Runtime, watch};
 use hollowmere_network::Peers;
 use hollowmere_ordering::is_epoch_untouched;
 use hollowmere_protocol::{
-    Action, Card, Epoch, Founding, HANDOVER_ID, Tick,
+    Action, Card, Committee, Epoch, Founding, HANDOVER_ID, Tick,
     keys::{PublicKey, WitnessKey},
 };
 use hollowmere_state::{
@@ -78,16 +78,22 @@ impl Newcomer {
 
 /// For a newcomer that has just learned of its seat, with the last lease that it had as a follower.
 ///
-/// A lease from early in the notice [shows](is_epoch_untouched) that no earlier process has voted with this key.
+/// A lease from before the switch [shows](is_epoch_untouched) that no earlier process has voted with this key.
 pub(crate) fn trust_its_log(Config { role, founding, mark, .. }: &Config, lease: Lease) {
     let Role::Witness { key, .. } = role else { return };
-    let key = key.ed25519().public();
-    let first = founding.committees.iter().find(|it| it.witness_with(&key).is_some());
-    if let Some(first) = first
+    if let Some(first) = first_committee(founding, key)
         && is_early(lease, first.first_tick())
     {
         mark.enter(first.epoch());
     }
+}
+
+pub(crate) fn first_committee<'a>(
+    founding: &'a Founding,
+    key: &WitnessKey,
+) -> Option<&'a Arc<Committee>> {
+    let key = key.ed25519().public();
+    founding.committees.iter().find(|it| it.witness_with(&key).is_some())
 }
 
 fn is_early(lease: Lease, first_tick: Tick) -> bool {
@@ -115,7 +121,7 @@ mod tests {
     #[test]
     fn only_a_lease_from_before_the_old_epoch_could_have_ended_makes_a_newcomer_sure() {
         let is_sure = |tick| is_early(Lease::new(Tick(tick), Now::default()), Tick(300));
-        assert_eq!([100, 170, 171, 299, 400].map(is_sure), [true, true, false, false, false]);
+        assert_eq!([100, 297, 298, 299, 400].map(is_sure), [true, true, false, false, false]);
         assert!(!is_early(Lease::default(), Tick(300)), "it has had no lease");
     }
 }

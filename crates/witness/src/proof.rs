@@ -38,6 +38,12 @@ pub struct Proven {
     pub(crate) lease: Lease,
 }
 
+impl Proven {
+    pub(crate) fn is_by_those_in_office(&self) -> bool {
+        self.committee.has_tick(self.lease.tick.saturating_add(1))
+    }
+}
+
 impl Proof {
     /// A proof takes two round trips. A late one earns no lease, but shows that a follower has caught up.
     pub const WAIT_MAX: Duration = Duration::from_secs(4);

@@ -139,10 +139,14 @@ impl Reopener {
     }
 }
 
-/// How many have this standing, by their own word.
+/// How many of those who are heard have this standing, by their own word. `status` counts the same way.
 fn count(status: &Status, standing: Standing) -> usize {
     let of = |(seat, peer): (WitnessId, &hollowmere_witness::PeerStatus)| {
-        if Some(seat) == status.witness { status.standing } else { peer.standing }
+        if Some(seat) == status.witness {
+            status.standing
+        } else {
+            peer.standing.filter(|_| peer.connected)
+        }
     };
     (0..).zip(&status.peers).map(of).filter(|&it| it == Some(standing)).count()
 }

@@ -228,6 +228,7 @@ fn a_log_outlives_its_instance_until_its_last_tick_is_no_longer_needed() {
             reopened: None,
             standing_word: Default::default(),
             word: watch::Sender::default().subscribe(),
+            began_by: watch::channel(None).1,
             elsewhere: watch::Sender::default().subscribe(),
             progress: progress.subscribe(),
         };

@@ -71,7 +71,12 @@ fn mark_of(standing: Standing) -> Mark {
 
 impl Story {
     async fn start(context: Context, mark: Mark) -> Self {
-        let (scene, sent, inbox) = (Scene::new(), Arc::new(Sent::default()), Inbox::new(4));
+        Self::start_in(Scene::new(), context, mark).await
+    }
+
+    /// In the scene's newest epoch.
+    async fn start_in(scene: Scene, context: Context, mark: Mark) -> Self {
+        let (sent, inbox) = (Arc::new(Sent::default()), Inbox::new(4));
         let (founding, key) = (scene.founding.clone(), &scene.keys[3]);
         let Opened { log, entries, .. } =
             Log::open(context.child("log"), "lanes", 1 << 20, key.secret_number()).await.unwrap();
@@ -277,7 +282,7 @@ fn a_vouch_holds_for_its_own_start_and_outlasts_a_kill_but_no_reboot() {
 fn a_log_that_is_shown_to_be_old_signs_nothing_whatever_anybody_says_and_stays_so() {
     let signs: [fn(&mut Story); 3] = [
         |it| it.rejoin.handle_elsewhere(Elsewhere { beyond_history: Tick(1), is_unread: false }),
-        |it| it.rejoin.handle_previous(&Status { is_old: true, ..Status::default() }),
+        |it| it.rejoin.handle_previous(&Status { is_old: true, ..Status::default() }, Tick(0)),
         |it| {
             it.rejoin.handle_quorum(
                 0,
@@ -368,13 +373,12 @@ fn a_nonce_of_the_epoch_before_mends_this_ones_log_but_no_sure_mark_or_reopening
     two_starts([Mark::default(), mark_of(Sure)], first, async |mut story| {
         let reopened =
             Status { has_rejoined: true, reopened_after: Some(Tick(0)), ..<_>::default() };
-        story.rejoin.handle_previous(&reopened);
+        story.rejoin.handle_previous(&reopened, Tick(0));
         for (has_rejoined, standing) in [(false, Lost), (true, Sure)] {
-            story.rejoin.handle_previous(&Status {
-                standing: Sure,
-                has_rejoined,
-                ..<_>::default()
-            });
+            story.rejoin.handle_previous(
+                &Status { standing: Sure, has_rejoined, ..<_>::default() },
+                Tick(0),
+            );
             assert_eq!(story.wait().await, standing);
             assert_eq!(story.rejoin.engine.journal.is_whole(), has_rejoined);
         }
@@ -443,5 +447,43 @@ fn a_true_log_reaches_a_checkpoint_although_the_cut_of_its_newest_finalization_n
             story.rejoin.status().standing
         });
         assert_eq!(standings, [Unsure, Lost]);
+    });
+}
+
+/// The witness has no log, in an epoch that begins with tick 300.
+fn play_before_a_switch(story: impl AsyncFnOnce(Story)) {
+    deterministic::Runner::default().start(|context| async move {
+        let mut committee = hollowmere_testing::TestCommittee::of(4);
+        committee.hand_over(0, Tick(300));
+        let mut scene = Scene::new();
+        scene.founding = committee.founding.in_epoch_of(committee.founding.committees.newest());
+        scene.keys = committee.keys;
+        let mut started = Story::start_in(scene, context, Mark::default()).await;
+        started.rejoin.is_due = false;
+        story(started).await
+    });
+}
+
+#[test]
+fn a_log_is_trusted_in_a_new_epoch_just_if_nobody_could_vote_there_when_the_start_began() {
+    for (certified, could_vote) in [(200, false), (297, false), (298, true), (299, true)] {
+        play_before_a_switch(async |mut story| {
+            let ended = Status { ordered: Tick(299), ..<_>::default() };
+            story.rejoin.handle_previous(&ended, Tick(certified));
+            story.rejoin.handle_began_by(Tick(certified));
+            assert_eq!(story.rejoin.is_due, could_vote);
+            assert_eq!(story.wait().await, if could_vote { Lost } else { Sure });
+        });
+    }
+}
+
+#[test]
+fn a_twin_tells_against_a_start_from_before_the_epoch() {
+    play_before_a_switch(async |mut story| {
+        story.rejoin.handle_began_by(Tick(200));
+        story.rejoin.handle_twin(story.now());
+        assert_eq!(story.wait().await, Unsure);
+        story.rejoin.handle_began_by(Tick(200));
+        assert_eq!(story.wait().await, Unsure);
     });
 }

@@ -42,6 +42,8 @@ const AWAITING: u64 = 0;
 #[derive(Default)]
 pub struct Reopened {
     pub record: Record,
+    /// The base, if the witness has entered a generation as a member in this run.
+    pub entered_after: Option<Tick>,
     /// The ticks that may be passed without their records, oldest first.
     holes: Vec<Tick>,
     committee: OnceLock<Arc<Committee>>,
@@ -123,6 +125,8 @@ pub async fn prepare(
 
     // Only now may the witness forget what it signed in the old generation.
     let changed = ceremony.lock().changed().cloned();
+    let entered = changed.as_ref().filter(|change| change.is_member);
+    let entered_after = entered.map(|change| change.reopening.statement.base);
     if let Some(Change { reopening, is_member }) = changed {
         let statement = reopening.statement;
         if is_member {
@@ -142,7 +146,7 @@ pub async fn prepare(
     for (epoch, generation) in record.ended_logs() {
         ordering::delete_generation(context, epoch, generation).await?;
     }
-    Ok(Reopened { record, holes, ..Reopened::default() })
+    Ok(Reopened { record, entered_after, holes, ..Reopened::default() })
 }
 
 /// Asks peers for their notices while ordering stands still, as it does in a generation that has ended.

@@ -5,8 +5,10 @@ use super::{Driver, Error, attestation_log::AttestationLog, blocking, events::Ev
 use crate::{
     Config,
     attester::Attester,
+    newcomer::first_committee,
     replica::{Event, Incident, Signer, SignerEffect, SignerEvent},
 };
+use commonware_macros::select;
 use futures::stream::{self, AbortHandle};
 use hollowmere_host::{Runtime, watch};
 use hollowmere_network::{Asker, Channel, Inbox, Outbox, PeerTable, To, envelope::InEpoch};
@@ -26,6 +28,8 @@ pub struct Signing {
     inbox: Inbox,
     asker: Arc<Asker>,
     epochs: BTreeMap<Epoch, OpenEpoch>,
+    /// See [`ordering::Config::began_by`].
+    began_by: watch::Sender<Option<Tick>>,
 }
 
 /// Each epoch has its own ordering, links and table of peers.
@@ -51,8 +55,31 @@ impl<E: Runtime> Driver<E> {
         let nonce = self.context.next_u64();
         let epochs = BTreeMap::new();
         self.tell_stop();
-        self.signing = Some(Signing { log, key, nonce, outbox, inbox, asker, epochs });
+        // No tick after a reopening's base was certified before its members signed, or the world has forked already.
+        let began_by = watch::Sender::new(self.reopened.entered_after);
+        self.date_newcomers_start(&key, began_by.clone());
+        self.signing = Some(Signing { log, key, nonce, outbox, inbox, asker, epochs, began_by });
         self.follow_chain().await
+    }
+
+    /// A newcomer has no lane for a nonce until its seat begins, so it asks for a proof as a follower does.
+    fn date_newcomers_start(&self, key: &WitnessKey, began_by: watch::Sender<Option<Tick>>) {
+        let Config { founding, newcomer, public_ports, .. } = self.config.clone();
+        let Some(peers) = newcomer.map(|it| it.peers).or(public_ports) else { return };
+        let first_tick = first_committee(&founding, key).map_or(Tick(0), |it| it.first_tick());
+        let mut tip = self.certified_tip.subscribe();
+        if !ordering::is_epoch_untouched(*tip.borrow(), first_tick) {
+            return;
+        }
+        self.context.child("began").spawn(move |context| async move {
+            let is_too_late = |&tip: &Tick| !ordering::is_epoch_untouched(tip, first_tick);
+            select! {
+                () = async { _ = tip.wait_for(is_too_late).await } => {},
+                tick = feeds::present(context, (founding, peers)) => {
+                    began_by.send_modify(|known| *known = known.or(Some(tick)));
+                },
+            }
+        });
     }
 
     /// Starts these epochs if they are new, and ends all others.
@@ -98,7 +125,7 @@ impl<E: Runtime> Driver<E> {
     /// `is_first` if the epoch is open from the start of this run.
     fn start_epoch(&mut self, committee: &Arc<Committee>, table: PeerTable, is_first: bool) {
         let Config { founding, executor, threads, mark, standing_word, .. } = self.config.clone();
-        let Signing { log, key, nonce, outbox, inbox, epochs, .. } =
+        let Signing { log, key, nonce, outbox, inbox, epochs, began_by, .. } =
             self.signing.as_mut().expect("it is a witness");
         let epoch = committee.epoch();
         if epochs.contains_key(&epoch) {
@@ -139,6 +166,7 @@ impl<E: Runtime> Driver<E> {
             standing_word,
             word: self.shared.word.subscribe(),
             elsewhere: self.disks.elsewhere(),
+            began_by: began_by.subscribe(),
             progress: self.progress.subscribe(),
         };
         let ordering = ordering::start(self.context.child("ordering"), config);

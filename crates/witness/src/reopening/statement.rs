@@ -1,6 +1,7 @@
 //! What the members of a reopening sign, and what it risks.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use hollowmere_ordering::is_epoch_untouched;
 use hollowmere_protocol::{
     Committee, Domain, Epoch, Founding, Generation, Hash, Tick, WitnessId,
     keys::{Namespace, Signature, WitnessKey},
@@ -84,15 +85,26 @@ impl Statement {
         })
     }
 
-    /// The counted members, but for those who are about to leave.
-    pub fn counted(&self, committee: &Committee) -> usize {
-        self.members.iter().filter(|it| it.is_counted && !committee.is_leaving(it.seat)).count()
+    /// The next committee, if it may have voted although no tick after the base is certified.
+    fn successor<'a>(&self, committee: &'a Committee) -> Option<&'a Committee> {
+        let next = committee.next().filter(|it| !is_epoch_untouched(self.base, it.first_tick()));
+        next.map(|it| &**it)
     }
 
-    /// During a hand-over's notice the counted members must suffice in both committees.
+    /// The counted members, but for those who leave just after the base.
+    pub fn counted(&self, committee: &Committee) -> usize {
+        let leaves = |seat| self.successor(committee).is_some() && committee.is_leaving(seat);
+        self.members.iter().filter(|it| it.is_counted && !leaves(it.seat)).count()
+    }
+
+    /// At a hand-over's switch the counted members must suffice in both committees. Before it, the next
+    /// one can have certified nothing unless this one has certified the tick after the base.
     fn tallies<'a>(&self, committee: &'a Committee) -> [(usize, &'a Committee); 2] {
         let all = self.members.iter().filter(|it| it.is_counted).count();
-        [(all, committee), (self.counted(committee), committee.next().map_or(committee, |it| it))]
+        [
+            (all, committee),
+            (self.counted(committee), self.successor(committee).unwrap_or(committee)),
+        ]
     }
 
     /// How few counted members can fork the world by cheating.

@@ -554,3 +554,17 @@ fn a_member_that_attested_a_false_branch_is_told_so_at_every_step_until_it_waive
     story.all(0..4, story.approval(3));
     assert!((0..4).all(|seat| story.has_signed(seat)));
 }
+
+#[test]
+fn a_leaver_is_counted_unless_the_next_committee_may_have_voted() {
+    let risk = |first_tick| {
+        let mut story = Story::new();
+        story.committee.keys[3] = story.committee.hand_over(3, Tick(first_tick));
+        story.witnesses[0].facts.standing = Standing::Lost;
+        story.stop(0..4);
+        let Draft { base, counted, needs, .. } = story.draft(0);
+        assert_eq!(base, Tick(10));
+        (counted, needs.fork)
+    };
+    assert_eq!([12, 13].map(risk), [(2, true), (3, false)]);
+}

@@ -100,7 +100,7 @@ impl Proofs {
     /// Takes those that hold for a node that has `newest`.
     pub fn poll(&mut self, newest: Tick) -> impl Iterator<Item = Proven> {
         let reached = self.0.extract_if(.., move |it| it.lease.tick <= newest);
-        reached.filter(|it| it.committee.has_tick(it.lease.tick.next()))
+        reached.filter(Proven::is_by_those_in_office)
     }
 }
 
