@@ -129,7 +129,7 @@ pub struct Handle {
     pub(crate) status: watch::Receiver<Status>,
     pub(crate) stores: watch::Receiver<Option<Stores>>,
     pub(crate) door: Door,
-    pub(crate) are_sources_shut: watch::Sender<bool>,
+    pub(crate) hops: watch::Sender<Option<u8>>,
     pub(crate) word: watch::Sender<Word>,
     pub(crate) ceremony: Option<Arc<Mutex<Ceremony>>>,
 }
@@ -212,13 +212,19 @@ impl Handle {
     /// Whether an action that is admitted now has a way into a tick. If not, a node admits none, and
     /// does not tell players that it is ready.
     pub fn takes_actions(&self) -> bool {
-        let is_shut = self.status.borrow().is_shut || *self.are_sources_shut.borrow();
+        let is_shut = self.status.borrow().is_shut || self.hops.borrow().is_none();
         !is_shut && self.recent.borrow().newest_if_current().is_some()
     }
 
-    /// Whoever forwards a follower's actions says here whether its sources take none.
-    pub fn set_sources_shut(&self, are_shut: bool) {
-        self.are_sources_shut.send_replace(are_shut);
+    /// How often an action that is admitted now is forwarded before it is in a lane. `None` if none is admitted.
+    pub fn hops(&self) -> Option<u8> {
+        let hops = *self.hops.borrow();
+        hops.filter(|_| self.takes_actions())
+    }
+
+    /// For whoever forwards a follower's actions. `None` says that its sources lead to no lane.
+    pub fn set_hops(&self, hops: Option<u8>) {
+        self.hops.send_replace(hops);
     }
 
     /// Puts an action into this witness's lane. That is no promise: only a receipt is.

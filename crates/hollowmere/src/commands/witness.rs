@@ -76,8 +76,8 @@ fn start_follower(
     let config = node.witness_config(Role::Follower { peers: remotes.peers() })?;
     let handle = witness::start(context.child("node"), config);
     let (door, served) = (handle.door().clone(), handle.clone());
-    let forwarding = follower::forward(remotes.clone(), move |are_sources_shut| {
-        served.set_sources_shut(are_sources_shut);
+    let forwarding = follower::forward(remotes.clone(), move |hops| {
+        served.set_hops(hops);
         let actions = door.take();
         door.open_for(8192);
         actions

@@ -29,7 +29,7 @@ const SERVED_AT_ONCE: usize = 2;
 /// No honest request is longer.
 const REQUEST_BYTES_MAX: usize = 64 << 10;
 /// Each four bytes of a request may make the server hash a leaf, and add nothing to the answer.
-const COST_PER_REQUEST_BYTE: usize = 4;
+pub const COST_PER_REQUEST_BYTE: usize = 4;
 /// How often the memory that pinned snapshots keep is measured.
 const WEIGH_TICKS: u64 = 16;
 

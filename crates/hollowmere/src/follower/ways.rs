@@ -1,0 +1,112 @@
+//! Whether a follower's actions have a way to a lane, by what its sources have said.
+//!
+//! That a source takes actions is not enough, since it may be counting on this follower. So each source also says
+//! how many hops it is from a lane, and a follower is one further than its nearest. In a ring that has lost
+//! its last witness those numbers rise with each probe, until they are too high to count as a way.
+
+use std::time::Duration;
+use tokio::time::Instant;
+
+const HOPS_MAX: u8 = 16;
+/// Between probes for [`HURRY`] after the way got longer, so that a ring soon counts to its end.
+pub const PAUSE_MIN: Duration = Duration::from_millis(50);
+const HURRY: Duration = Duration::from_secs(1);
+/// Between probes of a follower, and of anybody while there is no way.
+const PAUSE_SHORT: Duration = Duration::from_millis(250);
+const PAUSE_LONG: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Default)]
+struct Source {
+    /// Whether the last request got an answer.
+    answers: bool,
+    /// Whether the last answer, however old, was that it takes actions.
+    was_open: bool,
+    hops: Option<u8>,
+}
+
+pub struct Ways {
+    sources: Vec<Source>,
+    lengthened_at: Option<Instant>,
+}
+
+impl Ways {
+    pub fn new(count: usize) -> Self {
+        Self { sources: vec![Source::default(); count], lengthened_at: None }
+    }
+
+    /// `takes_actions` is `None` if the source did not answer.
+    pub fn handle_answer(&mut self, remote: usize, takes_actions: Option<bool>, now: Instant) {
+        let old = self.sources[remote];
+        let was_open = takes_actions.unwrap_or(old.was_open);
+        self.set(remote, Source { answers: takes_actions.is_some(), was_open, ..old }, now);
+    }
+
+    pub fn handle_hops(&mut self, remote: usize, hops: Option<u8>, now: Instant) {
+        self.set(remote, Source { hops, ..self.sources[remote] }, now);
+    }
+
+    pub fn is_up(&self, remote: usize) -> bool {
+        self.sources[remote].answers && self.sources[remote].was_open
+    }
+
+    /// Silence alone shuts nothing: one late answer would turn all players away, and without any source
+    /// the follower loses its lease.
+    pub fn hops(&self) -> Option<u8> {
+        let is_only_silence = self.sources.iter().all(|it| it.was_open && !it.answers);
+        let open = self.sources.iter().filter(|it| it.was_open && it.answers || is_only_silence);
+        let nearest = open.filter_map(|it| it.hops).min()?;
+        (nearest < HOPS_MAX).then(|| nearest + 1)
+    }
+
+    pub fn probe_pause(&self, remote: usize, now: Instant) -> Duration {
+        if self.lengthened_at.is_some_and(|at| now < at + HURRY) {
+            PAUSE_MIN
+        } else if self.hops().is_none()
+            || self.is_up(remote) && self.sources[remote].hops != Some(0)
+        {
+            PAUSE_SHORT
+        } else {
+            PAUSE_LONG
+        }
+    }
+
+    fn set(&mut self, remote: usize, source: Source, now: Instant) {
+        let before = self.hops();
+        self.sources[remote] = source;
+        if before.is_some() && self.hops() > before {
+            self.lengthened_at = Some(now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn beside(hops: &[u8], now: Instant) -> Ways {
+        let mut ways = Ways::new(hops.len());
+        for (remote, &hops) in hops.iter().enumerate() {
+            ways.handle_answer(remote, Some(true), now);
+            ways.handle_hops(remote, Some(hops), now);
+        }
+        ways
+    }
+
+    #[test]
+    fn a_source_that_claims_to_be_far_shuts_no_other_way() {
+        assert_eq!(beside(&[u8::MAX, 2], Instant::now()).hops(), Some(3));
+        assert_eq!(beside(&[u8::MAX], Instant::now()).hops(), None);
+    }
+
+    #[test]
+    fn a_silent_source_counts_only_while_no_other_says_anything() {
+        let now = Instant::now();
+        let mut ways = beside(&[0, 5], now);
+        ways.handle_answer(0, None, now);
+        assert_eq!((ways.hops(), ways.probe_pause(0, now)), (Some(6), PAUSE_MIN));
+        ways.handle_answer(1, None, now);
+        assert_eq!((ways.hops(), ways.probe_pause(0, now + HURRY)), (Some(1), PAUSE_LONG));
+        ways.handle_answer(1, Some(false), now);
+        assert_eq!(ways.hops(), None);
+    }
+}
