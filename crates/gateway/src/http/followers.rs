@@ -10,7 +10,8 @@ use axum::{
 };
 use bytes::Bytes;
 use hollowmere_network::Topic;
-use hollowmere_protocol::{Action, api::Reason, decode, encode};
+use hollowmere_protocol::{Action, api::Reason, decode, decode_first, encode};
+use hollowmere_witness::snapshot;
 use parking_lot::Mutex;
 use std::{
     sync::{
@@ -58,6 +59,7 @@ pub(super) async fn answer(
         "inputs" => Topic::Inputs,
         "certificate" => Topic::Certificate,
         "actions" => return admit_all(&gateway, &visitor, request).await,
+        "hops" => return Ok(encode(&gateway.source.hops()).into_response()),
         "lease" => return Ok(gateway.source.answer(Topic::Lease, request).await.into_response()),
         "handovers" => {
             let after = decode(&request).map_err(|_| Reason::Malformed)?;
@@ -66,6 +68,11 @@ pub(super) async fn answer(
         }
         _ => return Err(Problem::not_found("there is no such topic")),
     };
+    let is_snapshot = topic == Topic::Snapshot;
+    let cost_min = if is_snapshot { snapshot::COST_PER_REQUEST_BYTE * request.len() } else { 0 };
+    // Every other request begins with its tick.
+    let is_following =
+        !is_snapshot && decode_first(&mut &request[..]).is_ok_and(|tick| !gateway.is_old(tick));
     let answer = async {
         if topic == Topic::History {
             return gateway.source.answer_from_history(request).await;
@@ -78,12 +85,16 @@ pub(super) async fn answer(
     };
     let mut ask = Ask::new(&gateway.asks, &visitor.sender);
     if let Some((answer, read_bytes)) = ask.unless_displaced(answer).await {
-        let cost = answer.len().max(read_bytes / READ_BYTES_PER_BYTE) as u64;
+        let cost = answer.len().max(read_bytes / READ_BYTES_PER_BYTE).max(cost_min) as u64;
         let (answer, payer, path) =
             (hold(answer, &visitor), gateway.clone(), visitor.sender.path());
         // The work is done, so the place stays taken until it is paid for, even if the connection goes.
         let paying = tokio::spawn(async move {
-            ask.unless_displaced(payer.follower_bytes.pay_at(path, cost)).await
+            if is_following {
+                ask.unless_displaced(payer.follower_bytes.pay_for_following(path, cost)).await
+            } else {
+                ask.unless_displaced(payer.follower_bytes.pay_at(path, cost)).await
+            }
         });
         if let Ok(Some(())) = paying.await {
             return Ok((Extension(Paid), answer).into_response());
