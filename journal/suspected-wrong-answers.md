@@ -18,6 +18,8 @@ Independent tests of d66bea8a left leads that they had read in the code or seen 
 | `cold submit` passes a withdrawal for cast, and a witness named `add` hides that word | [withdrawal by name](bugs/withdrawal-by-name.md) |
 | A rotation drops the vote on sharing | [votes on sharing](bugs/votes-on-sharing-lose-their-owner.md) |
 | A seat's applied action is proved displaced | [shared numbers](bugs/applied-pledge-proved-displaced.md) |
+| A pause of a gateway lets its turns lapse | [lapsed turns](bugs/pause-lets-turns-lapse.md) |
+| Limits follow a new number of seats only at the next start | [limits](bugs/gateway-limits-after-growth.md), [sockets](bugs/sockets-after-growth.md) |
 | Four sentences of `status`, `doctor` and `nominate` | [small false words](bugs/operators-small-false-words.md) |
 
 ## No wrong answer (read)
@@ -51,9 +53,7 @@ The [threat model](../docs/threat-model.md) states these.
 | Suspicion | State |
 | --- | --- |
 | A false "no state hash has a quorum" | [Shown by a unit test](bugs/dispute-over-a-lost-parent.md) |
-| Limits follow a new number of seats only at the next start | [Known](bugs/second-reading-of-seats.md) |
 | A replay from one archive fails at the end of a coded chapter | [Known](shared-history.md) |
-| A pause of a gateway lets its turns lapse | Read. The line is swept only when somebody calls, so it cannot tell its own pause from waiters who left |
 | After a fork, a downloading node serves the other branch for a while | Not tried |
 | A review of rules that rarely differ names an innocent action | Not tried |
 | A node that was just cut off looks current to its operator for 2 s | Not tried |

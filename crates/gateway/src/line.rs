@@ -3,6 +3,9 @@
 //! A waiter holds no connection. It is told when to ask again, and keeps its turn for as long as it does.
 //! Turns go by arrival, but one network gets only every [`SPACING`]th, so none can put a crowd
 //! ahead of the next newcomer.
+//!
+//! A waiter is missed only while it could have been heard. A gateway that gets neither a hello nor a tick may be
+//! paused or cut off, so no turn lapses in such a silence, and all begin anew after it.
 
 use crate::Origin;
 use foldhash::HashMap;
@@ -34,6 +37,7 @@ pub struct Line {
     arrivals: u64,
     /// The latest stamp of each network that is in line.
     stamps: HashMap<u64, u64>,
+    heard_at: Instant,
     swept_at: Instant,
     /// The places that would be free if nobody had left since then.
     free_before: i64,
@@ -76,6 +80,14 @@ impl Line {
         self.turns.entry(waiter).and_modify(|(_, came_at, _)| *came_at = now);
     }
 
+    /// For each hello and each new tick. A gap of over `gap_max` between two is a silence.
+    pub fn hear(&mut self, gap_max: Duration, now: Instant) {
+        if now > self.heard_at + gap_max {
+            self.turns.values_mut().for_each(|(_, came_at, _)| *came_at = now);
+        }
+        self.heard_at = self.heard_at.max(now);
+    }
+
     /// The waiter has a place, whether or not it stood in line.
     pub fn admit(&mut self, waiter: Waiter) {
         if let Some((turn, ..)) = self.turns.remove(&waiter) {
@@ -109,7 +121,7 @@ impl Line {
         self.freed = (self.freed + freed as f64).max(0.0) * kept;
         self.freed_in_s = (self.freed_in_s + elapsed_s) * kept;
         self.turns.retain(|_, &mut (_, came_at, kept_ms)| {
-            now < came_at + Duration::from_millis(kept_ms.into())
+            self.heard_at < came_at + Duration::from_millis(kept_ms.into())
         });
         self.order.retain(|(_, waiter)| self.turns.contains_key(waiter));
         self.stamps.clear();

@@ -16,7 +16,7 @@ use crate::{
     line::{Line, Waiter},
 };
 use hollowmere_host::time::Instant;
-use hollowmere_protocol::api::{Follow, Goodbye, Hello, Reply};
+use hollowmere_protocol::api::{Follow, Goodbye, Hello, Reply, Wait};
 use hollowmere_witness::LaneLoad;
 use parking_lot::Mutex;
 use std::{
@@ -39,6 +39,8 @@ const ROUND_PERCENT_OPEN: u64 = 92;
 const ROUND_PERCENT_KEPT: u64 = 95;
 /// A round of so few takes milliseconds on any machine that runs at all.
 const BORNE_MIN: u64 = 256;
+/// A tick may be this late, and the front of a line calls this often.
+const QUIET_MS_MAX: u64 = Wait::RETURN_MS_MIN as u64;
 
 pub struct Places {
     tick_ms: u64,
@@ -126,6 +128,7 @@ impl Places {
         let (path, waiter @ (_, citizen)) = (sender.path(), waiter_of(sender, hello));
         let (count, neighbours) = (inside.weight(&[]), inside.weight(&path[..1]));
         let free = players as i64 - count as i64;
+        line.hear(self.gap_max(), now);
         line.sweep(free, now);
         // Anybody can claim to resume, so one network gets only so much by that.
         let goes_first = hello.resume.is_some() && neighbours < network_places;
@@ -155,7 +158,18 @@ impl Places {
 
     /// For a hello that the gateway was not ready for. Its waiter has come back all the same.
     pub fn keep_turn(&self, sender: &Sender, hello: &Hello, now: Instant) {
-        self.state.lock().line.renew(waiter_of(sender, hello), now);
+        let line = &mut self.state.lock().line;
+        line.hear(self.gap_max(), now);
+        line.renew(waiter_of(sender, hello), now);
+    }
+
+    /// A new tick shows that the gateway runs and can be reached.
+    pub fn handle_tick(&self, now: Instant) {
+        self.state.lock().line.hear(self.gap_max(), now);
+    }
+
+    fn gap_max(&self) -> Duration {
+        Duration::from_millis(self.tick_ms + QUIET_MS_MAX)
     }
 
     /// Takes what a round has done in this time. Returns how many streams were told to leave for that.

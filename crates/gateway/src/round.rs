@@ -155,6 +155,9 @@ pub(crate) async fn announce(gateway: Arc<Gateway>) {
         }
         let proven = gateway.places.proven_streams();
         if now >= begin_at {
+            if newest > announced {
+                gateway.places.handle_tick(crate::clock::now());
+            }
             (announced, begin_at, planned) = (newest, now + heartbeat, None);
             let is_link_full = round.take().is_some_and(|it| it.end(&gateway, !tasks.is_empty()));
             tasks.detach_all();

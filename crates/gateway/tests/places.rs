@@ -14,6 +14,7 @@ use std::{
     cell::Cell,
     collections::{BTreeMap, VecDeque},
     net::{IpAddr, Ipv4Addr},
+    ops::Range,
     sync::{Arc, LazyLock},
     time::Duration,
 };
@@ -70,6 +71,12 @@ impl House {
         self.ask(citizen, login(citizen), now_ms)
     }
 
+    fn tick_through(&self, span_ms: Range<u64>) {
+        for now_ms in span_ms.step_by(TICK_MS as usize) {
+            self.places.handle_tick(Instant::from_ms(now_ms));
+        }
+    }
+
     fn fill(&self, count: u32) -> Vec<Guest> {
         (0..count).map(|citizen| self.log_in(citizen, 0).unwrap()).collect()
     }
@@ -113,9 +120,26 @@ fn a_turn_lasts_for_as_long_as_its_waiter_comes_back() {
     let lapse_ms = u64::from(house.log_in(10, 0).err().unwrap().return_ms + Wait::GRACE_MS);
     inside.pop();
     assert_eq!(house.log_in(11, 1_000).err().unwrap().ahead, 1);
+    house.tick_through(1_000..lapse_ms - 1);
     assert_eq!(house.log_in(11, lapse_ms - 1).err().unwrap().ahead, 1);
+    house.tick_through(lapse_ms..lapse_ms + 3_000);
     assert_eq!(house.log_in(12, lapse_ms + 3_000).err().unwrap().ahead, 1);
     assert!(house.log_in(11, lapse_ms + 3_000).is_ok());
+}
+
+#[test]
+fn a_pause_or_a_cut_of_the_gateway_costs_no_waiter_its_turn() {
+    let house = House::of(10);
+    let _inside = house.fill(10);
+    let ahead_of = |citizen, now_ms| house.log_in(citizen, now_ms).err().unwrap().ahead;
+    assert_eq!([10, 11, 12].map(|citizen| ahead_of(citizen, 0)), [0, 1, 2]);
+    // The operator still reaches a gateway that is cut off.
+    assert_eq!(house.places.attendance(Instant::from_ms(50_000)).in_line, 3);
+    assert_eq!([13, 12, 11].map(|citizen| ahead_of(citizen, 60_000)), [3, 2, 1]);
+    house.tick_through(60_000..65_000);
+    assert_eq!(ahead_of(11, 65_000), 1);
+    house.tick_through(65_000..68_000);
+    assert_eq!(ahead_of(11, 68_000), 0, "the first waiter has not come back");
 }
 
 #[test]
@@ -207,7 +231,7 @@ fn a_newcomer_gains_nothing_by_claiming_to_resume() {
 fn networks_that_hold_every_place_and_fill_the_line_keep_nobody_out() {
     for networks in [1, 72] {
         let house = House::of(15_000);
-        let flood = |ids: std::ops::Range<u32>| {
+        let flood = |ids: Range<u32>| {
             let ask = |id| house.ask(CARRIER + 1 + id % networks, resume(id), 0).ok();
             Vec::from_iter(ids.filter_map(ask))
         };
