@@ -12,7 +12,7 @@ The gateway read the whole forwarded list as text, and ignored it if any byte wa
 That allows 5 s for headers or between the parts of a body. The gateway splits the forwarded list as bytes, and reads only the last entry.
 
 **Cost.** Operators must install nginx's stream module and both files. A player takes four of nginx's connections instead of two, and its bytes pass the loopback once more. One who needs over 5 s for a handshake and headers is cut off.
-nginx does not share by network as the witness does, so some dozens of addresses together can still fill it. The guide says so.
+nginx does not share by network as the witness does, so [many addresses together](many-addresses-fill-the-proxy.md) could still fill it.
 
 **Attack.** Both files were run with TLS and their own limits, on 4,096 connections. One address opened 6,000, which were silent, began a handshake, or sent a false PROXY line. Another was served 30 times of 30,
 and the server behind saw its true address, also when it sent a false `X-Forwarded-For`.

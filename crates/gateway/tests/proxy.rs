@@ -1,4 +1,4 @@
-//! The shipped configuration of nginx, without TLS, and scaled down to 20 players.
+//! The shipped configuration of nginx, without TLS, and scaled down to 60 players.
 
 mod stage;
 
@@ -15,7 +15,11 @@ use std::{
     time::Duration,
 };
 
-const CONNECTIONS: usize = 40;
+const CONNECTIONS: usize = 240;
+/// Each takes three connections or more.
+const UNFINISHED: usize = 2 * CONNECTIONS / 3;
+const PLAYER: Ipv4Addr = Ipv4Addr::new(127, 1, 1, 1);
+const HALF_A_HEAD: &str = "GET /v1/status HTTP/1.1\r\nHost: a\r\n";
 const NGINX: &str = "/usr/sbin/nginx";
 const STREAM_MODULE: &str = "/usr/lib/nginx/modules/ngx_stream_module.so";
 
@@ -42,7 +46,7 @@ fn send(from: Ipv4Addr, to: SocketAddr, request: &str) -> Option<TcpStream> {
 }
 
 /// Whether a player is served while an address in each of so many networks keeps beginning requests. `None` without nginx.
-fn is_served_beside(networks: usize, unfinished: &str) -> Option<bool> {
+fn is_served_beside(networks: usize, unfinished: &str, player: Ipv4Addr) -> Option<bool> {
     if !fs::exists(NGINX).unwrap() || !fs::exists(STREAM_MODULE).unwrap() {
         assert!(std::env::var_os("CI").is_none(), ".ci/run installs nginx");
         eprintln!("skipped: nginx or its stream module is not installed");
@@ -51,13 +55,16 @@ fn is_served_beside(networks: usize, unfinished: &str) -> Option<bool> {
     let limits = Limits { trust_forwarded_for: true, ..Limits::default() };
     let (_, serving) = Backstage::serve(Stage::new(4, 4, 0), limits, 1);
     // While these are bound, nobody who asks for any port is given them.
-    let reserved = [(); 2].map(|()| bound(Ipv4Addr::LOCALHOST));
-    let [address, inner] =
+    let reserved = [(); 3].map(|()| bound(Ipv4Addr::LOCALHOST));
+    let [address, inner, beyond] =
         reserved.each_ref().map(|it| it.local_addr().unwrap().as_socket().unwrap());
     let front = include_str!("../../../deploy/nginx-stream.conf")
         .replace("listen 443", &format!("listen {address}"))
         .replace("127.0.0.1:7443", &inner.to_string())
-        .replace("hollowmere 1000", "hollowmere 2");
+        .replace("127.0.0.1:7444", &beyond.to_string())
+        .replace("hollowmere_network 32", "hollowmere_network 1")
+        .replace("hollowmere_beyond 18000", "hollowmere_beyond 8")
+        .replace("hollowmere 1000", "hollowmere 3");
     let site = include_str!("../../../deploy/nginx.conf").lines();
     let site = Vec::from_iter(site.filter(|line| !line.contains("ssl_"))).join("\n");
     let site = site
@@ -80,7 +87,7 @@ fn is_served_beside(networks: usize, unfinished: &str) -> Option<bool> {
 
     let is_served = || {
         let request = "GET /v1/status HTTP/1.1\r\nHost: a\r\n\r\n";
-        let (stream, mut head) = (send(Ipv4Addr::new(127, 1, 1, 1), address, request), [0; 12]);
+        let (stream, mut head) = (send(player, address, request), [0; 12]);
         stream.is_some_and(|mut it| it.read_exact(&mut head).is_ok()) && head.ends_with(b"200")
     };
     while !is_served() {
@@ -92,26 +99,36 @@ fn is_served_beside(networks: usize, unfinished: &str) -> Option<bool> {
         sleep(Duration::from_millis(50));
         send(Ipv4Addr::new(127, 0, 9 + (number % networks) as u8, 1), address, unfinished)
     };
-    let _held = Vec::from_iter((0..3 * CONNECTIONS).map(begin));
+    let _held = Vec::from_iter((0..UNFINISHED).map(begin));
     Some(is_served())
 }
 
 #[test]
 fn one_address_that_never_ends_its_bodies_locks_no_player_out_of_the_proxy() {
     let request = "POST /v1/actions HTTP/1.1\r\nHost: a\r\nContent-Length: 500\r\n\r\nx";
-    assert_ne!(is_served_beside(1, request), Some(false));
+    assert_ne!(is_served_beside(1, request, PLAYER), Some(false));
 }
 
 #[test]
 fn one_address_that_never_ends_its_headers_locks_no_player_out_of_the_proxy() {
-    let is_served = is_served_beside(1, "GET /v1/status HTTP/1.1\r\nHost: a\r\n");
+    let is_served = is_served_beside(1, HALF_A_HEAD, PLAYER);
     assert_ne!(is_served, Some(false), "the player is not served");
+}
+
+#[test]
+fn nor_does_it_lock_out_another_address_of_its_network() {
+    assert_ne!(is_served_beside(1, HALF_A_HEAD, Ipv4Addr::new(127, 0, 9, 2)), Some(false));
+}
+
+#[test]
+fn forty_networks_that_never_end_their_headers_lock_no_player_out_of_the_proxy() {
+    assert_ne!(is_served_beside(40, HALF_A_HEAD, PLAYER), Some(false));
 }
 
 /// `journal/bugs/many-addresses-fill-the-proxy.md`
 #[test]
 #[should_panic(expected = "the player is not served")]
-fn forty_networks_that_never_end_their_headers_lock_no_player_out_of_the_proxy() {
-    let is_served = is_served_beside(40, "GET /v1/status HTTP/1.1\r\nHost: a\r\n");
+fn more_networks_than_the_proxy_has_shares_for_lock_no_player_out() {
+    let is_served = is_served_beside(UNFINISHED, HALF_A_HEAD, PLAYER);
     assert_eq!(is_served, Some(true), "the player is not served");
 }
