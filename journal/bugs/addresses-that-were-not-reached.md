@@ -14,4 +14,8 @@
 **Cost.** A peer can move its link to another port of its own host, which gets at most three times what the peer sends until it has answered. A silent first address delays a follower's link by 250 ms.
 
 **What remains.** A follower's link runs on the library's own sockets, where we cannot tell a new port from a new host. After a NAT's change it is silent for 2 s, and is then dialled again.
+Turning the library's migration on was tried. The link then follows a new port, but a new host as well, so a follower could aim answers at a stranger, and have its requests charged to another's address.
+A filter around the socket cannot tell whose packet it holds, since a follower may use any of several connection ids. A fix has to drive QUIC itself, as the witnesses' links do.
+`a_followers_link_follows_a_nat_to_another_port` in `crates/network/src/links/followers.rs` is expected to fail, and `a_follower_cannot_aim_its_answers_at_another_host` refuses that try.
+
 Two calls to a sentry can still cross, if the first address is slower by just that gap. The next try follows in half a second.

@@ -13,7 +13,7 @@ Three features were written side by side, and each changed what the others assum
 | The owner's call-off of a thief's cold key goes only into the seat's own lane, which the thief may hold. | [Fixed](thief-with-the-links.md). |
 | A reopening checks old ticks' attestations by the present seat numbers, so it takes a renumbered witness for a forger. | **Open.** Map seats by card in `reopening/ceremony.rs`. |
 | The slack of shared history is checked when a vote for a removal is cast, and the vote stands for 30 days. | [Fixed](removal-to-dead-seats.md). |
-| Gateways and links size their budgets at the start, for the number of seats then. | [Fixed](gateway-limits-after-growth.md) for gateways. The rate of calls follows too. **Open** for the number of a witness's UDP sockets. |
+| Gateways and links size their budgets at the start, for the number of seats then. | [Fixed](gateway-limits-after-growth.md) for gateways. The rate of calls follows too, and so do [a witness's UDP sockets](sockets-after-growth.md). |
 | Two of the lab's excuses, for early ticks and forgotten votes, use the founders' bounds. They are too lenient in a resized world. | **Open.** |
 | The libraries accept any id that could become a slot, where they refused all beyond the founding record's. Only the command line asks the chain. | [Fixed](ids-that-are-no-slot.md). |
 

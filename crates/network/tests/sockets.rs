@@ -5,8 +5,10 @@ use hollowmere_network::{
     links::{Setup, VERSIONS},
     probe,
 };
+use hollowmere_protocol::Tick;
 use hollowmere_testing::TestCommittee;
 use std::{
+    collections::BTreeSet,
     io::ErrorKind,
     net::{SocketAddr, UdpSocket},
     process::Command,
@@ -17,10 +19,19 @@ use std::{
 
 /// Its list has only witness 0, if any. Also returns its port.
 fn start(seat: usize, listen: &str, first: Option<String>) -> (Arc<Network>, Inbox, u16) {
-    let (TestCommittee { founding, keys }, inbox) = (TestCommittee::of(4), Inbox::new(4));
+    start_in(&TestCommittee::of(4), seat, listen, first)
+}
+
+fn start_in(
+    TestCommittee { founding, keys }: &TestCommittee,
+    seat: usize,
+    listen: &str,
+    first: Option<String>,
+) -> (Arc<Network>, Inbox, u16) {
+    let inbox = Inbox::new(4);
     let sockets = Sockets::bind(listen.parse().unwrap(), 4).unwrap();
     let setup = Setup {
-        founding,
+        founding: founding.clone(),
         key: keys[seat].ed25519().clone(),
         addresses: first.iter().map(|it| ("witness-0".into(), it.parse().unwrap())).collect(),
         versions: VERSIONS,
@@ -55,6 +66,30 @@ fn a_port_that_a_witness_has_is_refused_to_another() {
     let first = Sockets::bind("127.0.0.1:0".parse().unwrap(), 4).unwrap();
     let refusal = Sockets::bind(first.address(), 4).err().map(|error| error.kind());
     assert_eq!(refusal, Some(ErrorKind::AddrInUse));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_running_witness_opens_a_socket_for_each_new_seat_and_reads_them_all() {
+    let mut world = TestCommittee::of(4);
+    let (_witness, _, port) = start_in(&world, 0, "127.0.0.127:0", None);
+    world.add_seats(5, Tick(300));
+    // One reading of the kernel's table can skip a socket or repeat it.
+    let (own, mut inodes) = (format!("7F00007F:{port:04X}"), BTreeSet::new());
+    for _ in 0..1_200 {
+        let table = std::fs::read_to_string("/proc/net/udp").unwrap();
+        let rows = table.lines().map(|row| Vec::from_iter(row.split_whitespace()));
+        inodes.extend(rows.filter(|row| row[1] == own).map(|row| row[9].to_owned()));
+        if inodes.len() >= 9 {
+            break;
+        }
+        thread::sleep(Duration::from_millis(50));
+    }
+    assert_eq!(inodes.len(), 9);
+    // Each comes from another port, by which the kernel picks a socket.
+    for _ in 0..30 {
+        probe(&SocketAddr::from(([127, 0, 0, 127], port)).into(), Duration::from_secs(60)).unwrap();
+    }
 }
 
 #[test]

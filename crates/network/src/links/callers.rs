@@ -39,7 +39,7 @@ impl Network {
 }
 
 /// An IPv4 address, or the /48 that one IPv6 site commonly has.
-fn network_of(address: IpAddr) -> IpAddr {
+pub fn network_of(address: IpAddr) -> IpAddr {
     match address {
         IpAddr::V4(_) => address,
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 80 << 80).into(),

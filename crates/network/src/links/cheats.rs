@@ -112,6 +112,23 @@ fn a_stranger_teaches_only_what_a_quorum_has_signed() {
 }
 
 #[test]
+fn a_flood_of_false_hand_overs_keeps_no_successor_from_teaching() {
+    let mut world = TestCommittee::of(4);
+    let wiped = Arc::new(world.founding.fresh());
+    world.hand_over(3, Tick(300));
+    let mut pair = Pair::new(&world, &wiped);
+    let mut forged = world.founding.committees.handovers_after(Epoch(0)).remove(0);
+    forged.certificate.header.tick = forged.certificate.header.tick.next();
+    for stranger in (0..20).cycle().take(4_000) {
+        // Just ahead of whatever the successor sends in the next millisecond.
+        let (from, now) = ([198, 51, stranger, 1].into(), pair.now + Duration::from_millis(1));
+        let _ = pair.ends[0].0.learn(forged.clone(), from, now);
+        pair.run_ms(1);
+    }
+    assert_eq!(wiped.committees.newest().epoch(), Epoch(1));
+}
+
+#[test]
 fn the_rate_of_calls_from_one_address_grows_with_the_committee() {
     let mut world = TestCommittee::of(4);
     let Pair { ends: [(mut witness, _), _], now, .. } = Pair::new(&world, &world.founding);
@@ -155,8 +172,10 @@ fn false_hand_overs_have_a_rate() {
     let honest = world.founding.committees.handovers_after(Epoch(0)).remove(0);
     let mut forged = honest.clone();
     forged.certificate.header.tick = forged.certificate.header.tick.next();
-    assert!(witness.learn(forged, now).is_err() && witness.learn(honest.clone(), now).is_err());
-    witness.learn(honest, now + Duration::from_millis(100)).unwrap();
+    for offer in [forged.clone(), forged, honest.clone()] {
+        assert!(witness.learn(offer, home(1).ip(), now).is_err());
+    }
+    witness.learn(honest, home(1).ip(), now + Duration::from_millis(100)).unwrap();
 }
 
 #[test]

@@ -232,3 +232,73 @@ fn transport() -> Arc<TransportConfig> {
         .congestion_controller_factory(Arc::new(Windows));
     Arc::new(config)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::cell::Cell;
+    use tokio::net::UdpSocket;
+
+    /// Whether a request is answered once a NAT sends the follower's packets from a new port of this host.
+    async fn is_answered_after_a_move_to(host: &str) -> bool {
+        let (key, world) = (SecretKey::from_seed(&[1; 32]), Hash::EMPTY);
+        let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let source = socket.local_addr().unwrap();
+        let listener = Listener::new(socket, &key, &world).unwrap();
+        tokio::spawn(async move {
+            while let Some(call) = listener.next_call().await {
+                let Some(link) = call.accept().await else { continue };
+                while let Some(request) = link.next_request().await {
+                    request.answer(Bytes::new()).await;
+                }
+            }
+        });
+
+        let bind = async |host| UdpSocket::bind((host, 0)).await.unwrap();
+        let (inside, old, new) =
+            (bind("127.0.0.1").await, bind("127.0.0.1").await, bind(host).await);
+        let outside = Cell::new(&old);
+        let nat = async {
+            let (mut follower, mut up, mut down) = (source, [0; 1500], [0; 1500]);
+            loop {
+                tokio::select! {
+                    Ok((length, from)) = inside.recv_from(&mut up) => {
+                        follower = from;
+                        let _ = outside.get().send_to(&up[..length], source).await;
+                    }
+                    Ok(length) = outside.get().recv(&mut down) => {
+                        let _ = inside.send_to(&down[..length], follower).await;
+                    }
+                }
+            }
+        };
+        let follow = async {
+            // A busy machine can stall a link to its end.
+            loop {
+                let call = Link::dial((inside.local_addr().unwrap(), key.public()), &key, &world);
+                if let Ok(link) = call.await
+                    && link.ask("any", Bytes::new()).await.is_some()
+                {
+                    outside.set(&new);
+                    return link.ask("any", Bytes::new()).await.is_some();
+                }
+            }
+        };
+        tokio::select! {
+            () = nat => unreachable!(),
+            is_answered = follow => is_answered,
+        }
+    }
+
+    /// `journal/bugs/addresses-that-were-not-reached.md`
+    #[tokio::test]
+    #[should_panic(expected = "the link has ended")]
+    async fn a_followers_link_follows_a_nat_to_another_port() {
+        assert!(is_answered_after_a_move_to("127.0.0.1").await, "the link has ended");
+    }
+
+    #[tokio::test]
+    async fn a_follower_cannot_aim_its_answers_at_another_host() {
+        assert!(!is_answered_after_a_move_to("127.0.0.2").await);
+    }
+}

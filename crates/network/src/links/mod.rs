@@ -18,6 +18,7 @@ mod report;
 mod roster;
 mod streams;
 mod talk;
+mod teachers;
 mod tls;
 mod twins;
 mod window;
@@ -38,7 +39,7 @@ pub mod redundancy {
 use crate::{Address, Channel, Deliver, To, envelope};
 use bytes::{Bytes, BytesMut};
 use callers::Callers;
-use hollowmere_host::{Budget, time};
+use hollowmere_host::time;
 use hollowmere_protocol::{
     Founding, WitnessId,
     keys::{PublicKey, SecretKey},
@@ -55,6 +56,7 @@ use std::{
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
+use teachers::Teachers;
 use twins::Twins;
 
 /// The versions of the protocol between witnesses that this build speaks, newest first.
@@ -94,7 +96,7 @@ pub trait Wire: Send + Sync + 'static {
     fn send(&self, datagrams: Datagrams);
 }
 
-/// A moment as a [`Budget`] counts it.
+/// A moment as a [`hollowmere_host::Budget`] counts it.
 fn coarse(now: Instant) -> time::Instant {
     static FIRST: OnceLock<Instant> = OnceLock::new();
     let first = *FIRST.get_or_init(|| now);
@@ -137,8 +139,7 @@ pub struct Links {
     ids: BTreeMap<ConnectionId, ConnectionHandle>,
     callers: Callers,
     twins: Twins,
-    /// Anybody can offer a hand-over, and to check one takes milliseconds.
-    false_handovers: Budget,
+    teachers: Teachers,
     lookups: Vec<(PublicKey, Address)>,
     /// See [`crate::Outbox::favor`].
     pub favored: Option<WitnessId>,
@@ -164,7 +165,7 @@ impl Links {
             ids: BTreeMap::new(),
             callers: Callers::new(setup.founding.committees.newest().size()),
             twins: Twins::new(&world, setup.key.clone(), process),
-            false_handovers: Budget::per_second(10, 1),
+            teachers: Teachers::default(),
             lookups: Vec::new(),
             favored: None,
             chores_at: now,
@@ -180,6 +181,11 @@ impl Links {
         let has_card = founding.committees.cards().any(|card| card.ed25519 == own);
         roster.peers.retain(|key, _| has_card && *key != own);
         roster
+    }
+
+    /// In the newest committee that is known.
+    pub(crate) fn seat_count(&self) -> usize {
+        self.setup.founding.committees.newest().size()
     }
 
     /// A message for a peer without a link is dropped.

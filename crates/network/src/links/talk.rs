@@ -14,7 +14,7 @@ use crate::{Channel, envelope};
 use bytes::Bytes;
 use hollowmere_protocol::{Epoch, Handover, decode};
 use quinn_proto::{ConnectionHandle, Event, StreamEvent};
-use std::{collections::BTreeSet, time::Instant};
+use std::{collections::BTreeSet, net::IpAddr, time::Instant};
 
 impl Links {
     pub(super) fn serve(&mut self, handle: ConnectionHandle, now: Instant) -> Result<(), End> {
@@ -86,7 +86,10 @@ impl Links {
                 self.choose(key, now);
             }
             Control::Unknown(epoch) => self.teach(handle, epoch)?,
-            Control::Handover(handover) => self.learn(*handover, now)?,
+            Control::Handover(handover) => {
+                let from = link.connection.remote_address().ip();
+                self.learn(*handover, from, now)?;
+            }
             _ if link.process().is_none() => return Err(End::Breach),
             Control::Restored(count) => link.restored_by_peer = count,
             Control::Beacon(beacon) => link.beacon = Some(beacon),
@@ -120,15 +123,20 @@ impl Links {
 
     /// A hand-over proves itself, so it does not matter who offers it. But a caller gets no say on
     /// earlier epochs, whose keys may have leaked.
-    pub(super) fn learn(&mut self, handover: Handover, now: Instant) -> Result<(), End> {
-        let Self { setup, false_handovers, .. } = self;
-        if !setup.inbox.is_chain_loaded() || false_handovers.left(coarse(now)) == 0 {
+    pub(super) fn learn(
+        &mut self,
+        handover: Handover,
+        from: IpAddr,
+        now: Instant,
+    ) -> Result<(), End> {
+        let Self { setup, teachers, .. } = self;
+        if !setup.inbox.is_chain_loaded() || !teachers.may_teach(from, coarse(now)) {
             return Err(End::NoSeat);
         }
         let is_news =
             handover.certificate.header.epoch >= setup.founding.committees.newest().epoch();
         if is_news && !setup.founding.learn(handover).is_ok_and(|is_new| is_new) {
-            false_handovers.spend(1, coarse(now));
+            teachers.handle_lie(from, coarse(now));
             return Err(End::NoSeat);
         }
         Ok(())

@@ -99,7 +99,9 @@ pub fn connect(
     let network =
         Arc::new(Network { messages, waker, favored: Mutex::default(), reports, sent_bytes });
     let links = Links::new(setup, wire, &mut rand::rng(), Instant::now());
-    let driver = Driver { links, sockets, poll, handed, network: Arc::downgrade(&network) };
+    let seat_count = links.seat_count();
+    let driver =
+        Driver { links, sockets, seat_count, poll, handed, network: Arc::downgrade(&network) };
     thread::Builder::new().name("links".into()).spawn(move || driver.run())?;
     Ok(network)
 }
@@ -107,6 +109,8 @@ pub fn connect(
 struct Driver {
     links: Links,
     sockets: Arc<Sockets>,
+    /// The sockets are enough for so many seats.
+    seat_count: usize,
     poll: Poll,
     handed: Receiver<Message>,
     network: Weak<Network>,
@@ -142,6 +146,10 @@ impl Driver {
             {
                 *network.reports.lock() = self.links.reports();
                 report_at = now + REPORT_EVERY;
+                let wanted = self.links.seat_count();
+                if wanted > self.seat_count && self.sockets.grow_to(wanted).is_ok() {
+                    self.seat_count = wanted;
+                }
             }
             if (1..BUSY_DATAGRAMS).contains(&most_received) && readable.is_empty() {
                 interrupting = self.handed.recv_timeout(now + REST - Instant::now()).ok();

@@ -56,7 +56,7 @@ impl Socket {
 
 pub struct Sockets {
     address: SocketAddr,
-    listening: Vec<Arc<Socket>>,
+    listening: Mutex<Vec<Arc<Socket>>>,
     /// For IPv4 and IPv6 peers that the listening address cannot reach. Opened when first needed.
     outgoing: Mutex<[Option<Arc<Socket>>; 2]>,
     registry: OnceLock<Registry>,
@@ -78,12 +78,23 @@ impl Sockets {
         let first = Socket::bind(address, false)?;
         first.inner.set_reuse_port(true)?;
         let address = first.inner.local_addr()?.as_socket().expect("it is an internet socket");
-        let mut listening = vec![Arc::new(first)];
-        for _ in 1..witness_count.min(SHARING_MAX) {
-            listening.push(Arc::new(Socket::bind(address, true)?));
-        }
+        let listening = vec![Arc::new(first)].into();
         let (outgoing, registry, spread, sent_bytes) = Default::default();
-        Ok(Arc::new(Self { address, listening, outgoing, registry, spread, sent_bytes }))
+        let sockets = Self { address, listening, outgoing, registry, spread, sent_bytes };
+        sockets.grow_to(witness_count)?;
+        Ok(Arc::new(sockets))
+    }
+
+    pub(super) fn grow_to(&self, witness_count: usize) -> io::Result<()> {
+        let mut listening = self.listening.lock();
+        for index in listening.len()..witness_count.min(SHARING_MAX) {
+            let socket = Socket::bind(self.address, true)?;
+            if let Some(registry) = self.registry.get() {
+                socket.register(registry, index)?;
+            }
+            listening.push(Arc::new(socket));
+        }
+        Ok(())
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -92,7 +103,9 @@ impl Sockets {
 
     pub(super) fn register(&self, registry: &Registry) -> io::Result<()> {
         self.registry.set(registry.try_clone()?).expect("sockets serve one witness");
-        (0..).zip(&self.listening).try_for_each(|(index, socket)| socket.register(registry, index))
+        (0..)
+            .zip(&*self.listening.lock())
+            .try_for_each(|(index, socket)| socket.register(registry, index))
     }
 
     /// Hands on one batch, with each datagram's source and our address. Returns whether more may wait.
@@ -102,9 +115,10 @@ impl Sockets {
         buffers: &mut Buffers,
         mut hand_on: impl FnMut(SocketAddr, Option<IpAddr>, &[u8]),
     ) -> bool {
-        let outgoing = || self.outgoing.lock()[index - self.listening.len()].clone();
-        let socket =
-            self.listening.get(index).cloned().or_else(outgoing).expect("it is registered");
+        let socket = match index.checked_sub(SHARING_MAX) {
+            Some(family) => self.outgoing.lock()[family].clone().expect("it is registered"),
+            None => self.listening.lock()[index].clone(),
+        };
         let mut buffers = buffers.0.chunks_mut(JOINED_BYTES_MAX).map(IoSliceMut::new);
         let mut buffers = [(); BATCH_SIZE].map(|()| buffers.next().expect("there are so many"));
         let mut notes = [RecvMeta::default(); BATCH_SIZE];
@@ -134,7 +148,7 @@ impl Sockets {
         let any: [IpAddr; 2] = [Ipv4Addr::UNSPECIFIED.into(), Ipv6Addr::UNSPECIFIED.into()];
         let socket = Socket::bind((any[family], 0).into(), false)?;
         let registry = self.registry.get().ok_or(io::ErrorKind::NotConnected)?;
-        socket.register(registry, self.listening.len() + family)?;
+        socket.register(registry, SHARING_MAX + family)?;
         Ok(outgoing[family].insert(Arc::new(socket)).clone())
     }
 }
@@ -147,7 +161,8 @@ impl Wire for Sockets {
             if let (SocketAddr::V6(_), IpAddr::V4(ip)) = (self.address, to.ip()) {
                 destination.set_ip(ip.to_ipv6_mapped().into());
             }
-            self.listening[self.spread.hash_one(to) as usize % self.listening.len()].clone()
+            let listening = self.listening.lock();
+            listening[self.spread.hash_one(to) as usize % listening.len()].clone()
         } else {
             let Ok(socket) = self.outgoing(to.ip()) else { return };
             socket
