@@ -18,6 +18,8 @@ Independent tests of d66bea8a left leads that they had read in the code or seen 
 | `cold submit` passes a withdrawal for cast, and a witness named `add` hides that word | [withdrawal by name](bugs/withdrawal-by-name.md) |
 | A rotation drops the vote on sharing | [votes on sharing](bugs/votes-on-sharing-lose-their-owner.md) |
 | A seat's applied action is proved displaced | [shared numbers](bugs/applied-pledge-proved-displaced.md) |
+| A pause of a gateway lets its turns lapse | [lapsed turns](bugs/pause-lets-turns-lapse.md) |
+| Limits follow a new number of seats only at the next start | [limits](bugs/gateway-limits-after-growth.md), [sockets](bugs/sockets-after-growth.md) |
 | Four sentences of `status`, `doctor` and `nominate` | [small false words](bugs/operators-small-false-words.md) |
 | A false "no state hash has a quorum" | [lost parent](bugs/dispute-over-a-lost-parent.md) |
 | A review of rules that rarely differ names an innocent action | [innocent action](bugs/innocent-action-named.md) |
@@ -58,5 +60,4 @@ The [threat model](../docs/threat-model.md) states these.
 
 | Suspicion | State |
 | --- | --- |
-| A pause of a gateway lets its turns lapse | Read. The line is swept only when somebody calls, so it cannot tell its own pause from waiters who left |
 | After a fork, a downloading node serves the other branch for a while | Shown by a test. [No node can prevent it](unseen-restores.md#downloads-after-a-fork) |

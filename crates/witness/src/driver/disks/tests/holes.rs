@@ -50,7 +50,7 @@ async fn serve(
 fn a_retired_witness_without_its_log_serves_its_archive() {
     deterministic::Runner::default().start(async |context| {
         let links = Links(3, [(); 4].map(|()| Inbox::new(4)));
-        let (config, _) = with_archive(&context, links, (Tick(1), None), |_| ()).await;
+        let (config, _) = with_archive(&context, links, (Tick(1), None), 5, |_| ()).await;
         let mut later = town().committee;
         for (seat, first_tick) in [(3, 300), (2, 600)] {
             later.hand_over(seat, Tick(first_tick));
