@@ -13,7 +13,7 @@ The same clean-up also waited for ever for a witness that had failed to start ag
 
 That check also failed `the index comes back after its follower is killed`, whenever `dev` noticed the kill before the next order. The test now announces its kill, and waits until `dev` has noticed.
 
-**Open.** `a join that one door refused and another lost is sent again` failed in one of seven runs, beside about 15 other jobs on four cores. `join` said that the witnesses take no more newcomers. Probably the second door never answered within a rival's trial, so only the refusing one counted as tried. A second reading of `world.ts` agrees: `join` gives that verdict at the first expiry, however few doors it has reached.
+`a join that one door refused and another lost is sent again` failed in one of seven runs, and had found [a wrong answer](one-refusal-spoke-for-all.md).
 
 ## Actions that wait out a halt
 

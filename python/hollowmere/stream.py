@@ -8,6 +8,7 @@ from functools import partial
 
 from . import layouts
 from .actions import LIFE_TICKS
+from .doors import REFUSALS, Answers
 from .gaps import Gaps
 from .gateways import Gateways, Unreachable
 from .layouts import Action, Follow, Name, Refusal, Status, Wait, read_record
@@ -46,10 +47,8 @@ class Stream:
         self.clock, self.has_withheld, self.was_put_in_line = Clock(), asyncio.Event(), asyncio.Event()
         # The witness that has last said to wait.
         self.line_url = ""
-        # For each witness that was sent an action, whether it has said that it takes no join from here.
-        self.is_door_shut: dict[str, bool] = {}
-        # The witnesses that have called an action unauthorised. Of a join, that says that the game refuses it.
-        self.unauthorised_at: set[str] = set()
+        # Of each witness that was sent an action.
+        self.answers: Answers = {}
         self._last: Tick | None = None
         # The policy knows a gateway by its place in this list, and may dial those in the set.
         self._urls = sorted(gateways.all(), key=lambda url: url != first_url)
@@ -151,10 +150,8 @@ class Stream:
             case Status(newest):
                 self._tell(Input("status", number, newest=newest))
             case Refusal():
-                if event.reason == "join_elsewhere" and link is self.own:
-                    self.is_door_shut[link.url] = True
-                if event.reason == "unauthorised" and link is self.own:
-                    self.unauthorised_at.add(link.url)
+                if event.reason in REFUSALS and link is self.own:
+                    self.answers[link.url] = event.reason
                 action = next((key for key, it in self._actions.items() if it.body.id == event.action), -1)
                 self._tell(Input("refused", number, action=action, reason=event.reason))
             case Wait():
@@ -189,7 +186,7 @@ class Stream:
                 self._links[output.link].ping()
             case "submit":
                 if (link := self._links[output.link]) is self.own:
-                    self.is_door_shut.setdefault(link.url, False)
+                    self.answers.setdefault(link.url, None)
                 link.submit(self._actions[output.action])
             case "close":
                 self._links.pop(output.link).task.cancel()

@@ -8,10 +8,10 @@ from typing import Any
 import pytest
 from aiohttp import web
 from conftest import Dev
-from test_cheats import relay, witness_with
+from test_cheats import closed_door, relay, witness_with
 from test_witnesses import story
 
-from hollowmere import Key, Lapsed, World, layouts
+from hollowmere import CannotEnter, Key, Lapsed, World, layouts
 
 
 @pytest.mark.parametrize("call", ["watch", "rejoin", "join", "a join that was sent"])
@@ -95,3 +95,21 @@ async def test_rejoin_refuses_a_citizen_that_has_lapsed(dev: Dev, monkeypatch: p
         monkeypatch.setattr("hollowmere.world.read_record", long_idle)
         with pytest.raises(Lapsed):
             await world.rejoin(ada.citizen, ada.key or Key())
+
+
+@story
+async def test_one_doors_refusal_is_not_taken_for_that_of_a_door_that_was_not_reached(
+    dev: Dev, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def fail(_: web.Request) -> web.Response:
+        return web.Response(status=502)
+
+    real = dev.url.rstrip("/")
+    monkeypatch.setattr("hollowmere.world.EXPIRIES_MAX", 1)
+    async with (
+        witness_with(closed_door(real), real, names_others=False) as closed,
+        witness_with(fail, real, names_others=False) as unreachable,
+        World.open([closed, unreachable]) as world,
+    ):
+        with pytest.raises(CannotEnter, match="the join expired"):
+            await world.join("Ada")

@@ -1,12 +1,12 @@
 // The client's promises, on a pretend clock.
 
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { Founding, Key, World, type Client, type Fate, type Health } from "../src/client/index.ts";
+import { Founding, JoinRefused, Key, World, type Client, type Fate, type Health } from "../src/client/index.ts";
 import { Choice } from "../src/client/policy/choice.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
 import { leapFrom } from "../src/client/leap.ts";
 import { encode, toHex } from "../src/client/borsh.ts";
-import { Handover } from "../src/client/protocol/layouts.ts";
+import { Handover, type Reason } from "../src/client/protocol/layouts.ts";
 import { PresentProof, verifyPresent } from "../src/client/protocol/present.ts";
 import { FOUNDING, handover, KEY, presentProof, ScriptedWorld } from "./scripted.ts";
 
@@ -1092,4 +1092,34 @@ test("what cannot be followed is refused at once, and another game before a citi
   const marches = new World(new Founding({ ...FOUNDING.record, world, game: "marches" }), ["http://w0"]);
   await expect(marches.join("Ada", { connect })).rejects.toThrow('plays the game "marches"');
   expect(script.connects).toBe(connects);
+});
+
+/** How a join ends at four doors, of which each gives this answer to all. */
+async function joinAt(answers: (Reason | "dead")[]): Promise<unknown> {
+  script.isVacant = true;
+  await pass(1);
+  answers.forEach((it, place) => Object.assign(script.witnesses[place]!, it === "dead" ? { is: it } : { refusal: it }));
+  const play = script.world.play.bind(script.world);
+  script.world.play = (...args) => (client = play(...args));
+  let ending: unknown;
+  script.world.join("Ada", { connect: script.connect }).catch((error) => (ending = error));
+  while (!ending) await pass(1);
+  return ending;
+}
+
+test.each(["join_elsewhere", "unauthorised"] as const)(
+  "one door's %s is not taken for the word of those that were not reached",
+  async (reason) => {
+    expect(await joinAt([reason, "dead", "dead", "dead"])).toEqual(new Error("The join expired: try again."));
+  },
+);
+
+test("one door cannot make the others' refusals pass for the game's", async () => {
+  const ending = await joinAt(["unauthorised", "join_elsewhere", "join_elsewhere", "join_elsewhere"]);
+  expect(String(ending)).toContain("no more newcomers from your network");
+});
+
+test("beside a dead door, the game's refusal is reported when the first join has expired", async () => {
+  expect(await joinAt(["unauthorised", "dead", "unauthorised", "unauthorised"])).toBeInstanceOf(JoinRefused);
+  expect(script.newest).toBeLessThan(START + 45);
 });

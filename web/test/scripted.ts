@@ -34,6 +34,7 @@ import {
   SeatChange,
   type ActionBody,
   type Handover,
+  type Reason,
   type Update,
 } from "../src/client/protocol/layouts.ts";
 import { PresentProof, probeBytes } from "../src/client/protocol/present.ts";
@@ -62,7 +63,7 @@ export const FOUNDING = new Founding({
   notice_ticks: 1,
   witnesses,
   leaders: [0, 1, 2, 3],
-  world: { seed: "1", citizens: 1, citizen_slots: 1, entities: 1, state_mb: 0, areas_per_side: 1, joins_per_tick: 1 },
+  world: { seed: "1", citizens: 0, citizen_slots: 1, entities: 1, state_mb: 0, areas_per_side: 1, joins_per_tick: 1 },
   game: "hollowmere",
   game_params: "",
   first_state: { entities: toHex(EMPTY), scenes: toHex(EMPTY) },
@@ -140,6 +141,8 @@ export interface Witness {
     "honest" | "dead" | "silent" | "censoring" | "bare" | "busy" | "hiding" | "quiet" | "forgetful" | "unsure" | "full";
   /** It says so before it answers a hello. */
   isCrowded?: boolean;
+  /** What it says of every action. */
+  refusal?: Reason;
   /** It changes the header of this tick. */
   forges?: number;
   /** It has no tick after this one. */
@@ -179,6 +182,7 @@ export class ScriptedWorld {
   plot: number | null = 7;
   /** To the citizen's record. */
   changes: Partial<Citizen> = {};
+  isVacant = false;
   knocks = 0;
   connects = 0;
   recalls = 0;
@@ -201,10 +205,10 @@ export class ScriptedWorld {
         outcome: this.outcome,
       };
     });
-    const record = recordAfter(this.applied, this.plot, this.changes);
+    const record = this.isVacant ? new Uint8Array() : recordAfter(this.applied, this.plot, this.changes);
     const trees = [
       lone(receiptsHash(receipts), 12),
-      lone(entityHash(record, EMPTY), 12),
+      lone(this.isVacant ? EMPTY : entityHash(record, EMPTY), 12),
       lone(sceneHash(leafHash(SCENE), EMPTY), 8),
     ] as const;
     const before = this.#updates.get(tick - 1)?.certificate.header;
@@ -223,13 +227,15 @@ export class ScriptedWorld {
       certificate: { header, signers: QUORUM.signers, signature },
       receipts: { receipts, proof: trees[0].proof },
       record: { record, pages: EMPTY, proof: trees[1].proof },
-      surroundings: {
-        centre: { x: 0, y: 0 },
-        thinning: 0,
-        scenes: [{ type: "whole", bytes: SCENE }],
-        unseen: [],
-        proof: trees[2].proof,
-      },
+      surroundings: this.isVacant
+        ? null
+        : {
+            centre: { x: 0, y: 0 },
+            thinning: 0,
+            scenes: [{ type: "whole", bytes: SCENE }],
+            unseen: [],
+            proof: trees[2].proof,
+          },
     });
   }
 
@@ -287,9 +293,10 @@ export class ScriptedWorld {
 
   #knock(link: Link, body: ActionBody): void {
     this.knocks++;
-    if (["honest", "hiding"].includes(link.witness.is)) this.waiting.push(body);
-    if (link.witness.is !== "busy") return;
-    const refusal = encode(Reply, { type: "refusal", action: actionId(body), reason: "busy", is_final: false });
+    const reason = link.witness.is === "busy" ? "busy" : link.witness.refusal;
+    if (!reason && ["honest", "hiding"].includes(link.witness.is)) this.waiting.push(body);
+    if (!reason) return;
+    const refusal = encode(Reply, { type: "refusal", action: actionId(body), reason, is_final: false });
     setTimeout(() => this.links.has(link) && link.handlers.frame(refusal), 10);
   }
 

@@ -5,22 +5,18 @@
 
 use crate::{
     ActError, Config, Event, Fate, Follow, Health, Player, Seen, Trouble,
+    doors::{Answers, Doors, shuts_out},
     transport::{record_at, seat_at},
 };
 use bytes::Bytes;
 use hollowmere_protocol::{
     Action, EntityId, Founding, Tick,
     account::{self, Account, AccountOutcome, AccountVerb},
-    api::{Reason, Wait},
+    api::Wait,
     keys::SecretKey,
 };
 use rand::seq::IteratorRandom;
-use std::{
-    collections::{BTreeSet, VecDeque},
-    io,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout, timeout_at};
 
 /// Enough to find a slot in 24 of 25 worlds that are 95% full.
@@ -58,7 +54,7 @@ pub enum JoinError {
         "the witnesses take no more newcomers from your network for now: try later, or another"
     )]
     NoDoor,
-    /// The join has expired, and each door that was tried said that the rules do not let this newcomer in.
+    /// The join has expired, and several doors said that the rules do not let this newcomer in.
     #[error("the game refused this join")]
     Refused,
     #[error("the join expired: try again")]
@@ -95,17 +91,18 @@ pub async fn join_in_line(
     }
     let common = founding.common_slots();
     let mut gateways: Vec<_> = (0..addresses.len()).collect();
-    let (mut doors, mut doors_left) = ((0..addresses.len()).cycle(), DOORS_MAX);
+    let (mut owners, mut doors_left) = ((0..addresses.len()).cycle(), DOORS_MAX);
+    let mut doors = Doors::default();
     let mut asked = VecDeque::from_iter(addresses.iter().map(String::as_str));
     for draw in (0..DRAWS_MAX).filter(|_| !common.is_empty()) {
         // Nobody must be able to guess the id, and take it first.
         let (mut id, mut life_ticks) = (rand::random_range(common.clone()), JOIN_LIFE_TICKS);
-        let mut order = gateways.clone();
+        let (mut order, mut owner) = (gateways.clone(), None);
         if draw % 2 == 1
-            && let Some(door) = doors.next()
+            && let Some(door) = owners.next()
             && let Some(own) = draw_at(&founding, &addresses[door]).await
         {
-            (id, life_ticks) = (own, OWN_JOIN_LIFE_TICKS);
+            (id, life_ticks, owner) = (own, OWN_JOIN_LIFE_TICKS, Some(door));
             order.sort_by_key(|&gateway| gateway != door);
         }
         let takes_lapsed = draw >= DRAWS_FOR_A_VACANCY;
@@ -126,13 +123,17 @@ pub async fn join_in_line(
         let join = player.sign(AccountVerb::Join { name: name.into() }.encode(), life_ticks)?;
         save(join.action())?;
         let join = player.send(join);
-        match fate_unless_taken(&mut player, key).await {
+        let mut answers = Answers::new();
+        match fate_unless_taken(&mut player, key, &mut answers).await {
             Ok(Some(fate)) => return Ok(Newcomer { player, join, fate }),
             Ok(None) => {}
-            Err(JoinError::NoDoor | JoinError::Expired)
-                if !common.contains(&id) && doors_left > 1 =>
-            {
+            Err(JoinError::Expired) => {
+                doors.handle_expiry(answers, owner);
+                let verdict = doors.verdict(addresses.len());
                 doors_left -= 1;
+                if owner.is_none() || doors_left == 0 || matches!(verdict, JoinError::Refused) {
+                    return Err(verdict);
+                }
             }
             Err(error) => return Err(error),
         }
@@ -202,20 +203,16 @@ async fn first_tick(
 async fn fate_unless_taken(
     player: &mut Player,
     key: &SecretKey,
+    answers: &mut Answers,
 ) -> Result<Option<Fate>, JoinError> {
     let world = player.client().founding().world;
     let (mut door, mut is_taken) = (player.client().gateway(), false);
-    // One door's refusal may be a follower's, or a lie.
-    let (mut tried, mut refusing) = (BTreeSet::from_iter(door), BTreeSet::new());
-    let mut why = JoinError::NoDoor;
+    answers.extend(door.map(|door| (door, None)));
     loop {
         match player.next().await {
             Event::Settled { fate, .. } if made_citizen(&fate) => return Ok(Some(fate)),
             Event::Settled { fate: Fate::Applied { .. }, .. } => return Ok(None),
             Event::Settled { .. } if is_taken => return Ok(None),
-            Event::Settled { .. } if !tried.is_empty() && tried == refusing => {
-                return Err(why);
-            }
             Event::Settled { .. } => return Err(JoinError::Expired),
             Event::Tick(seen) if !account::is_open(&world, record(&seen), seen.tick().next()) => {
                 is_taken = true;
@@ -227,14 +224,10 @@ async fn fate_unless_taken(
             Event::Health(health) if let Err(why) = health.check() => return Err(why.into()),
             Event::Joined(gateway) => {
                 door = Some(gateway);
-                tried.insert(gateway);
+                answers.entry(gateway).or_default();
             }
-            Event::Refused(refusal) if refusal.reason == Reason::JoinElsewhere => {
-                refusing.extend(door);
-            }
-            Event::Refused(refusal) if refusal.reason == Reason::Unauthorised => {
-                refusing.extend(door);
-                why = JoinError::Refused;
+            Event::Refused(refusal) if shuts_out(refusal.reason) => {
+                answers.extend(door.map(|door| (door, Some(refusal.reason))));
             }
             _ => {}
         }

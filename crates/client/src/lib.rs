@@ -13,6 +13,7 @@ mod client;
 mod config;
 #[cfg(feature = "discover")]
 mod discover;
+mod doors;
 pub mod durable;
 mod events;
 mod gaps;

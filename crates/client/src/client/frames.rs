@@ -2,12 +2,12 @@
 
 use super::{Client, small};
 use crate::{
-    Event, Health, Instant, Lie, LinkId, Now, Seen, Trouble, UnixMs, policy::Input,
-    verify::verify_certificate,
+    Event, Health, Instant, Lie, LinkId, Now, Seen, Trouble, UnixMs, doors::shuts_out,
+    policy::Input, verify::verify_certificate,
 };
 use hollowmere_protocol::{
     Epoch, Handover, HandoverError, Tick,
-    api::{self, Follow, Goodbye, Hello, Reason, Refusal, Reply, Request, Resume, Update, Wait},
+    api::{self, Follow, Goodbye, Hello, Refusal, Reply, Request, Resume, Update, Wait},
     decode,
 };
 
@@ -124,7 +124,7 @@ impl Client {
 
     fn handle_refusal(&mut self, link: LinkId, refusal: Refusal) -> Input {
         // The event names no witness, so a rival's closed door would be taken for the own one's.
-        if refusal.reason != Reason::JoinElsewhere || self.is_own(link) {
+        if !shuts_out(refusal.reason) || self.is_own(link) {
             self.events.push_back(Event::Refused(refusal));
         }
         match self.pending.iter().find(|pending| Some(pending.id) == refusal.action) {
