@@ -372,6 +372,10 @@ class Names(Struct, tag=5):
     names: list[Name]
 
 
+class RecordRequest(Struct, tag=6):
+    pass
+
+
 class Delta(Struct, tag=0):
     entries: bytes
 

@@ -749,6 +749,21 @@ test("a tick from history has no record, and an action is reported only with the
   expect(client.me.keys[0]!.window.highest).toBe(script.applied[0]!.sequence);
 });
 
+test.each([[[]], [[0]]])(
+  "while the stream trails, each action is reported with its record (names: %j)",
+  async (names) => {
+    await play();
+    for (const witness of script.witnesses) witness.trails = true;
+    client.name(names);
+    for (const count of [1, 2]) {
+      const action = act();
+      await pass(10);
+      expect([action.fate?.type, script.applied.length, client.tick!.things]).toEqual(["applied", count, null]);
+      expect(client.me.keys[0]!.window.highest).toBe(script.applied.at(-1)!.sequence);
+    }
+  },
+);
+
 test("a witness cannot keep quiet about a change of the record that changes no sight", async () => {
   await play();
   script.witnesses[0]!.is = "quiet";

@@ -139,6 +139,8 @@ export interface Witness {
   url: string;
   is:
     "honest" | "dead" | "silent" | "censoring" | "bare" | "busy" | "hiding" | "quiet" | "forgetful" | "unsure" | "full";
+  /** Its link is full, so it sends each tick seven ticks late, and without surroundings. */
+  trails?: boolean;
   /** It says so before it answers a hello. */
   isCrowded?: boolean;
   /** What it says of every action. */
@@ -160,6 +162,7 @@ interface Link {
   handlers: SocketHandlers;
   next?: number;
   skipFrom?: bigint;
+  wantsRecord?: boolean;
 }
 
 export class ScriptedWorld {
@@ -260,6 +263,7 @@ export class ScriptedWorld {
         if (request.type === "submit") return this.#knock(link, request.action.body);
         if (request.type === "recall") return this.#recall(link, request);
         if (request.type === "ping") return this.#pong(link, request.number);
+        if (request.type === "record") return void (link.wantsRecord = true);
         if (request.type === "knows" || request.type === "name") return;
         if (link.witness.is === "unsure" && !request.resume) {
           const goodbye = encode(Reply, { type: "goodbye", reason: "not_ready" });
@@ -309,12 +313,16 @@ export class ScriptedWorld {
     send({ type: "status", newest });
     for (const handover of witness.handovers ?? []) send({ type: "handover", handover });
     if (maySkip(link.next, link.skipFrom!, newest)) link.next = newest;
-    while (link.next <= newest) {
+    while (link.next <= newest - (witness.trails ? 7 : 0)) {
       const update = this.#updates.get(link.next++)!;
       const { certificate } = update;
       const header = { ...certificate.header, inputs: "ab".repeat(32) };
       if (witness.forges === header.tick) send({ ...update, certificate: { ...certificate, header } });
-      else if (witness.is === "quiet") send({ ...update, record: null });
+      else if (witness.trails) {
+        const record = link.wantsRecord ? update.record : null;
+        link.wantsRecord = false;
+        send({ ...update, record, surroundings: null });
+      } else if (witness.is === "quiet") send({ ...update, record: null });
       else
         send(
           witness.is === "bare" || (witness.is === "forgetful" && link.next <= newest - 6)

@@ -275,6 +275,7 @@ impl Bot {
     /// A tick from history comes without the record, so this goes on to one that brings it.
     async fn read_record(&mut self) -> Result<(), Error> {
         while self.player.client().seen().is_some_and(|seen| seen.is_record_behind) {
+            self.player.ask_for_record();
             next_tick(&mut self.player).await?;
         }
         if let Some((_, record)) = self.player.client().seen().and_then(|it| it.record.as_ref()) {

@@ -71,10 +71,15 @@ async fn trail(
     backstage: &Backstage,
     serving: &Serving,
     last: u64,
+    asks_for_record: impl Fn(u32) -> bool,
 ) -> (Vec<Raw>, Vec<Vec<Update>>) {
     let mut streams = Vec::new();
     for citizen in 1..=60 {
-        streams.push(enter(backstage, serving, citizen, Follow::Citizen(citizen)).await);
+        let mut stream = enter(backstage, serving, citizen, Follow::Citizen(citizen)).await;
+        if asks_for_record(citizen) {
+            stream.send(Request::Record).await;
+        }
+        streams.push(stream);
     }
     let read = |stream| read_every_tick(backstage, stream, last - YOUNG_TICKS - 1);
     let (all, ()) =
@@ -82,23 +87,30 @@ async fn trail(
     (streams, all)
 }
 
-/// Known issue: see `journal/bugs/act-waits-while-a-stream-trails.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a receipt came without the record")]
 async fn players_who_wait_for_the_link_get_the_record_for_which_act_waits() {
     let (backstage, serving) = serve(1);
-    let (_, all) = trail(&backstage, &serving, 24).await;
-    assert!(
-        all.iter().flatten().all(|it| it.record.is_some()),
-        "a receipt came without the record"
-    );
+    let asks = |citizen| citizen % 2 == 0;
+    let (_, all) = trail(&backstage, &serving, 24, asks).await;
+    let mut answered = 0;
+    for (citizen, updates) in (1..).zip(all) {
+        let trailing = updates.iter().filter(|it| it.surroundings.is_none());
+        for (place, update) in trailing.enumerate() {
+            assert_eq!(update.record.is_some(), asks(citizen) && place == 0);
+            if let Some(record) = &update.record {
+                record.verify(citizen, &update.certificate.header).unwrap();
+                answered += 1;
+            }
+        }
+    }
+    assert!(answered > 0);
 }
 
 #[tokio::test(start_paused = true)]
 async fn players_who_wait_for_the_link_skip_no_tick_and_miss_no_receipt() {
     const LAST: u64 = 24;
     let (backstage, serving) = serve(1);
-    let (mut streams, all) = trail(&backstage, &serving, LAST).await;
+    let (mut streams, all) = trail(&backstage, &serving, LAST, |_| false).await;
     assert!(all.iter().flatten().all(|it| it.receipts.as_ref().unwrap().receipts.len() == 1));
     assert!(serving.gateway.counters.trailing_updates.load(Relaxed) > 0);
 

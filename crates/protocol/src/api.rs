@@ -52,6 +52,8 @@ pub enum Request {
     Knows(Hash),
     /// Replaces the list of entities and pages that each tick proves, before or after the hello.
     Name(Vec<Name>),
+    /// Asks for the followed citizen's record in the next update that trails a full link.
+    Record,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]

@@ -102,8 +102,8 @@ class Bot:
         fate = await self.client.act(verb.encode())
         if fate.kind != "applied":
             raise Rejected(fate)
-        # A tick from history shows nothing to act on next.
-        await self.client.until(lambda tick: tick.view)
+        # A tick from history shows nothing to act on next. A view may not come for as long as the link is full.
+        await self.client.until(lambda tick: tick.record is not None)
         with _certified():
             outcome: Outcome = decode(Outcome, fate.outcome)
         return outcome

@@ -146,6 +146,7 @@ impl Client {
         let (follow, cache) = (self.config.follow, self.config.certificates.as_deref());
         let wire = self.wires.iter_mut().find(|wire| wire.id == link && wire.has_answered);
         let wire = wire.ok_or(Trouble::Lied(Lie::Malformed))?;
+        wire.owes_record &= update.record.is_none();
         if let Some(naming) = &mut wire.naming {
             naming.handle_update();
         }

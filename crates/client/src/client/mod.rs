@@ -38,6 +38,8 @@ struct Wire {
     /// What its hello said. `None` if it has said none.
     skip_from: Option<Tick>,
     has_answered: bool,
+    /// Whether it was asked for the citizen's record, and has sent none since.
+    owes_record: bool,
     /// The tick that it must send next, once that is known.
     next: Option<Tick>,
     /// The number of the open ping.
@@ -200,6 +202,15 @@ impl Client {
         self.tell(Input::Add { gateway }, self.now);
     }
 
+    /// A stream that trails a full link brings the citizen's record only after this call, and then once.
+    pub fn ask_for_record(&mut self) {
+        if let Some((own, _)) = self.policy.own()
+            && self.wire(own).is_some_and(|wire| !std::mem::replace(&mut wire.owes_record, true))
+        {
+            self.request(own, &Request::Record);
+        }
+    }
+
     /// Sends any bytes to the own witness, once, and keeps no track of them. False if there is none.
     pub fn send_untracked(&mut self, frame: Bytes) -> bool {
         let own = self.policy.own().filter(|_| !self.has_ended());
@@ -289,6 +300,7 @@ impl Client {
                     gateway,
                     skip_from,
                     has_answered: false,
+                    owes_record: false,
                     next,
                     ping,
                     naming: None,

@@ -107,7 +107,6 @@ impl Client {
 
     fn may_be_from_history(&self, seen: &Seen, now: Now) -> bool {
         seen.surroundings.is_none()
-            && seen.record.as_ref().is_none_or(|(proved_in, _)| *proved_in < seen.tick())
             && now.wall.0 >= self.founding.boundary_ms(seen.tick().saturating_add(YOUNG_TICKS))
     }
 }

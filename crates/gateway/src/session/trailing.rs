@@ -7,7 +7,7 @@ use super::Session;
 use crate::{Recent, SavedTick, frame::Frame};
 use hollowmere_protocol::{
     Area, Tick,
-    api::{self, Follow},
+    api::{self, Follow, Reply, Update},
 };
 
 /// Of an update without scenes. A busy tick's proofs take more.
@@ -75,7 +75,10 @@ impl Session {
         let saved = recent.get(first).filter(|_| is_old)?;
         let receipts = self.prove(&saved.executed.as_ref()?.receipts);
         self.restore_proofs(recent);
-        let update = self.bare_update(&saved.certified, receipts);
-        Some(Frame::new(&self.pack(update)))
+        // Only on request, since older clients refuse a record without what they name.
+        let asked = self.citizen().filter(|_| std::mem::take(&mut self.wants_record));
+        let record = asked.map(|citizen| saved.world.prove_entity(citizen));
+        let update = Update { record, ..self.bare_update(&saved.certified, receipts) };
+        Some(Frame::new(&self.pack(Reply::Update(update))))
     }
 }

@@ -176,6 +176,30 @@ async fn only_a_tick_that_can_be_from_history_may_come_without_what_is_named() {
 }
 
 #[tokio::test]
+async fn a_trailing_client_asks_once_for_its_record_and_takes_it_without_what_is_named() {
+    let mut relay = Relay::open(Follow::Citizen(FAR), &NAMES).await;
+    relay.late_ms = 4000;
+    for _ in 0..2 {
+        relay.client.ask_for_record();
+        relay.client.ask_for_record();
+        let asks = |it: &Command| matches!(it, Command::Send { frame, .. } if *frame == encode(&Request::Record));
+        assert_eq!(std::iter::from_fn(|| relay.client.poll_command()).filter(asks).count(), 1);
+
+        relay.change();
+        let mut update = loop {
+            if let Reply::Update(update) = relay.stream.reply().await.unwrap() {
+                break update;
+            }
+        };
+        update.surroundings = None;
+        let tick = update.certificate.header.tick;
+        relay.client.handle_frame(relay.link, &encode(&Reply::Update(update)), relay.now());
+        let seen = relay.client.seen().unwrap();
+        assert_eq!((seen.tick(), seen.is_record_behind), (tick, false));
+    }
+}
+
+#[tokio::test]
 async fn a_gateway_that_ignores_a_new_name_is_left_after_five_seconds() {
     let mut relay = Relay::open(Follow::Citizen(1), &NAMES[..1]).await;
     relay.client.name(NAMES, relay.now()).unwrap();

@@ -146,6 +146,7 @@ export const Request = b.union({
   ping: { number: b.bigU64 },
   knows: { committee: Hash },
   name: { names: b.list(Name) },
+  record: {},
 });
 export type Request = b.Of<typeof Request>;
 

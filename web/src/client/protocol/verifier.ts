@@ -112,7 +112,7 @@ export class Verifier {
     }
     const nowMs = Math.max(wallMs, monotonicMs + this.#offsetMs);
     const isOld = !isSkip && nowMs >= this.founding.boundaryMs(header.tick + YOUNG_TICKS);
-    const named = naming ? naming.verify(header, monotonicMs, isOld && !record && !surroundings) : [];
+    const named = naming ? naming.verify(header, monotonicMs, isOld && !surroundings) : [];
     if (!named) throw new Withheld("it held back what is named");
     const isNowhere = record && !areaOfRecord(record);
     if (follow.type === "ticks") this.noteTime(certified, monotonicMs);
