@@ -2,6 +2,7 @@
 
 import dns from "node:dns";
 import { once } from "node:events";
+import fs from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo, LookupFunction } from "node:net";
 import { expect, onTestFinished, test, vi } from "vitest";
@@ -29,6 +30,11 @@ async function serve({ isInDns }: { isInDns: boolean }): Promise<(name: string) 
     else hanging.push(() => answer(new Error("timed out"), ""));
   };
   vi.spyOn(dns, "lookup").mockImplementation(lookup as never);
+  const read = fs.readFileSync;
+  const hosts = `127.0.0.2 unsound.test # sound.test\n${isInDns ? "" : "127.0.0.1\tother.test Sound.test\r\n"}`;
+  vi.spyOn(fs, "readFileSync").mockImplementation((path, options) =>
+    path === "/etc/hosts" ? hosts : read(path, options),
+  );
   const resolve4 = async (name: string) => (name === "sound.test" && isInDns ? ["127.0.0.1"] : new Promise(() => {}));
   vi.spyOn(dns.promises, "resolve4").mockImplementation(resolve4 as never);
   vi.spyOn(dns.promises, "resolve6").mockRejectedValue(new Error("no data"));
@@ -42,6 +48,7 @@ const opens = (url: string) =>
 
 test.each([
   { what: "a name of the hosts file, behind many calls to a dead name", dead: ["dead", "dead"], isInDns: false },
+  { what: "a name of the hosts file, behind several dead names", dead: ["dead", "gone", "lost"], isInDns: false },
   { what: "a name of the DNS, behind several dead names", dead: ["dead", "gone", "lost"], isInDns: true },
 ])("a world and its stream open at $what", async ({ dead, isInDns }) => {
   const urlOf = await serve({ isInDns });

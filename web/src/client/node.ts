@@ -8,22 +8,44 @@ import type { IncomingMessage } from "node:http";
 import type { LookupFunction } from "node:net";
 
 const LOOKUPS_AT_ONCE = 2;
-/** Only the system knows the hosts file, so a lookup that stands behind others waits this long for it. */
+/** Only the system knows all sources of names, so a lookup that stands behind others waits this long for it. */
 const QUEUED_MS_MAX = 500;
 
 /** By name, while the system looks it up. */
 const lookups = new Map<string, Promise<LookupAddress[]>>();
 
-/** These queries need none of Node's threads. */
-async function askNameServer(name: string): Promise<LookupAddress[]> {
+function readHostsFile(name: string): string[] {
+  const path = process.platform === "win32" ? `${process.env.SystemRoot}/System32/drivers/etc/hosts` : "/etc/hosts";
+  const fs = process.getBuiltinModule("node:fs");
+  const lines = fs.existsSync(path) ? fs.readFileSync(path, "utf8").toLowerCase().split("\n") : [];
+  const rows = lines.map((line) => line.replace(/#.*/, "").trim().split(/\s+/));
+  return rows
+    .filter((row) => row.includes(name, 1))
+    .map((row) => row[0]!)
+    .filter(process.getBuiltinModule("node:net").isIP);
+}
+
+async function askNameServer(name: string): Promise<string[]> {
   const { promises: dns } = process.getBuiltinModule("node:dns");
   const answers = await Promise.all([dns.resolve4(name), dns.resolve6(name)].map((it) => it.catch(() => [])));
-  return answers.flat().map((address) => ({ address, family: address.includes(":") ? 6 : 4 }));
+  return answers.flat();
+}
+
+/** In the system's usual order, and on none of Node's threads. */
+async function lookUpAside(name: string): Promise<LookupAddress[]> {
+  const listed = readHostsFile(name);
+  const addresses = listed.length > 0 ? listed : await askNameServer(name);
+  return addresses.map((address) => ({ address, family: address.includes(":") ? 6 : 4 }));
 }
 
 function startLookup(name: string, options: LookupOptions): Promise<LookupAddress[]> {
   const found = new Promise<LookupAddress[]>((resolve, reject) => {
-    const overtake = () => askNameServer(name).then((addresses) => addresses.length > 0 && resolve(addresses));
+    // After a failure, the system's lookup still has its turn.
+    const overtake = () =>
+      lookUpAside(name).then(
+        (addresses) => addresses.length > 0 && resolve(addresses),
+        () => {},
+      );
     const timer = lookups.size >= LOOKUPS_AT_ONCE ? setTimeout(overtake, QUEUED_MS_MAX) : undefined;
     process.getBuiltinModule("node:dns").lookup(name, { ...options, all: true }, (error, addresses) => {
       clearTimeout(timer);
