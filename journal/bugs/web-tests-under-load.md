@@ -18,17 +18,23 @@ That check also failed `the index comes back after its follower is killed`, when
 ## Actions that wait out a halt
 
 Beside a world of 16 witnesses on the same two cores, the claim's test once failed at its last step, where the quest is to be done.
-An action lives for 12 s of wall-clock time, in a halt too. After a longer halt it races the overdue ticks: of four actions that waited 13 s, one expired. Three tests used a halt only to keep an action pending, and then needed it to apply.
+An action lives for 12 s of wall-clock time, in a halt too. After a longer halt it races the overdue ticks: of four actions that waited 13 s, one expired. Three tests used a halt to keep an action pending, and then needed it to apply.
+Their first repair took the action out of the halt, which a second reader found weaker. Now the page signs it by a clock that is 40 s ahead, so it lives for 52 s, and the test hands it to a witness after the halt (`web/test/halts.ts`).
 
 | Test | Now |
 | --- | --- |
-| `a click sends no claim while…` | The first claim is always lost. The page must report that, and the other tab's click must then finish the quest |
-| `what was pending at a reload is reported…` | The first action applies before the halt, while the page's stream is mute |
-| `two tabs that do the same in one tick…` | The proxy alone holds both actions, and no witness restarts |
+| `a click sends no claim while…` | In one case the first claim applies after the halt. In two it is lost: the page must report that, and the other tab's click must then finish the quest |
+| `what was pending at a reload is reported…` | One action applies before the halt, while the page's stream is mute. One applies after it, and two are lost |
+| `two tabs that do the same in one tick…` | Both tabs sign in a halt, by clocks that stand at the same moment. The test asserts that both expiries are equal, which was chance before |
 
 `a key that one tab announced…` slept for 1 s, and now waits until its action is stored.
 
-`two tabs act at once…`, `a split halts the world…` and Python's `test_no_tick_or_action_is_lost_or_doubled…` test that an action outlives a short halt. They are unchanged, and can fail if the machine stretches that halt beyond 12 s.
+`two tabs act at once…`, `a split halts the world…` and Python's `test_no_tick_or_action_is_lost_or_doubled…` test that an action outlives a short halt. That depends on the real life of 12 s, and the witnesses' clocks cannot be held.
+So each measures its halt, until a lookup of its own finds the world back. That took 3 to 11 ticks on a busy machine. A loss fails the test unless the halt took 16 ticks or more, and then the story is played again. No test passes without one play in which every action applied.
+
+## Tests that passed Node's transport by
+
+When requests [moved to `node:http`](dead-names-under-node.md), three files mocked the client's own transport. `client.test.ts` and `kept.test.ts` now speak HTTP through it, over a pair of streams in memory (`web/test/wire.ts`), and `arguments.test.ts` counts Node's own requests.
 
 ## Proxies that spoiled their own tests
 

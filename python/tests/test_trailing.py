@@ -9,7 +9,6 @@ from test_vectors import STREAM, VECTORS, raw
 from test_witnesses import story
 
 from hollowmere import layouts
-from hollowmere.borsh import decode
 from hollowmere.founding import Founding
 from hollowmere.game import Bot, Failed, Say
 from hollowmere.link import Link
@@ -22,7 +21,7 @@ async def test_a_link_asks_once_for_the_record_and_takes_it_without_what_is_name
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     founding = Founding(VECTORS["founding"]["record"])
-    update = replace(decode(layouts.Reply, raw(STREAM["updates"][0]["bytes"])), surroundings=None)
+    update = replace(layouts.Update.decode(raw(STREAM["updates"][0]["frame"])), surroundings=None)
     old_at_s = founding.boundary_ms(update.certificate.header.tick + 7) / 1000
     monkeypatch.setattr("hollowmere.link.time", Mock(time=lambda: old_at_s, monotonic=lambda: 0))
     link = Link(Mock(founding=founding), "", Mock())

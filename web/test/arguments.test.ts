@@ -1,8 +1,8 @@
 // A caller's slip is the caller's error, and never a witness's lie.
 
+import http from "node:http";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { Explorer, World } from "../src/client/index.ts";
-import * as node from "../src/client/node.ts";
 import { startDevWorld, type DevWorld } from "./dev-world.ts";
 
 let dev: DevWorld;
@@ -71,12 +71,15 @@ test("many lookups of fates take turns", async () => {
   const { world } = await open();
   const me = await world.join("Ada");
   const { signed, type } = await me.act({ type: "say", text: "word" }).finally(() => me.close());
-  let [running, most] = [0, 0];
-  const real = node.fetchInNode;
-  const spy = vi.spyOn(node, "fetchInNode").mockImplementation((url, options) => {
+  const running = new Set<http.ClientRequest>();
+  let most = 0;
+  const real = http.request;
+  const spy = vi.spyOn(http, "request").mockImplementation((url, options) => {
     if (!`${url}`.includes("/fate/")) return real(url, options);
-    most = Math.max(most, ++running);
-    return real(url, options).finally(() => running--);
+    const request = real(url, options);
+    most = Math.max(most, running.add(request).size);
+    const end = () => running.delete(request);
+    return request.on("response", end).on("error", end).on("close", end);
   });
   onTestFinished(() => spy.mockRestore());
   const fates = await Promise.all(Array.from({ length: 20 }, () => world.fate(signed)));

@@ -9,12 +9,9 @@ import { encode, toHex } from "../src/client/borsh.ts";
 import { Handover, type Reason } from "../src/client/protocol/layouts.ts";
 import { PresentProof, verifyPresent } from "../src/client/protocol/present.ts";
 import { FOUNDING, handover, KEY, presentProof, ScriptedWorld } from "./scripted.ts";
+import { serveFromFetch } from "./wire.ts";
 
-// So that a stand-in for `fetch` sees every request.
-vi.mock("../src/client/node.ts", async (real) => ({
-  ...(await real()),
-  fetchInNode: (url: string, question: RequestInit) => fetch(url, question),
-}));
+serveFromFetch();
 
 const START = 1_000;
 const HELLO = { type: "say", text: "hello" } as const;

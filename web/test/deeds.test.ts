@@ -3,13 +3,12 @@
 import { expect, onTestFinished, test } from "vitest";
 import { decode } from "../src/client/borsh.ts";
 import { Key, Verb } from "../src/client/index.ts";
+import { deliver, lastSigned, postdate } from "./halts.ts";
 import { earn } from "./patron.ts";
 import type { Player } from "./player.ts";
 import { Stage } from "./stage.ts";
 
 const stage = new Stage();
-
-const rejections = ({ page }: Player) => page.getByLabel("Rejected actions").getByRole("listitem").allTextContents();
 
 async function deposit(player: Player, amount: number): Promise<void> {
   await player.page.getByLabel("Amount of coin").fill(`${amount}`);
@@ -20,32 +19,40 @@ test("what was pending at a reload is reported, as applied or by name as rejecte
   const { url, proxy } = await stage.behindProxy();
   const ada = await stage.enter("Ada", url);
   const sent = new Set<bigint>();
-  // The first action is passed on, and the others are lost.
+  // The first action applies before the halt, and the page is not told. The second applies after it, and the others are lost.
   proxy.passesAction = ({ body }) => [...sent.add(body.sequence)][0] === body.sequence;
-  // An action that waits out a halt may expire. So the first applies before it, and the page is not told.
   const twin = await stage.twinOf(ada);
   const coins = twin.me.bag.coin;
   await ada.press("Bank");
   proxy.isMute = true;
   await Promise.all([twin.next(({ me }) => me && me.bag.coin < coins), deposit(ada, 1)]);
   await stage.split();
+  const restoreClock = await postdate(ada);
+  await deposit(ada, 4);
+  await expect.poll(() => ada.storedActions()).toBe(2);
+  await restoreClock();
+  const second = await lastSigned(ada);
   await deposit(ada, 2);
   await ada.press("Keys");
   await ada.press("Replace this key");
-  await expect.poll(() => ada.storedActions()).toBe(3);
+  await expect.poll(() => ada.storedActions()).toBe(4);
   await ada.page.reload();
+  // The page lists only the newest three.
   await expect.poll(() => ada.page.locator(".deeds .pending").count()).toBe(3);
 
   proxy.dropStreams();
   proxy.isMute = false;
+  await ada.sees("No quorum: the world has stopped");
   await stage.dev.control("heal");
   await ada.press("Proofs");
   await ada.sees("Deposited 1 coin");
+  await deliver(stage.dev, second);
+  await ada.sees("Deposited 4 coins");
   await ada.sees("“Deposit 2 coins” was not done: it did not reach the witnesses in time");
   await ada.sees("“Replace key” was not done");
   await ada.page.reload();
   await ada.page.getByLabel("Your citizen").waitFor();
-  expect([await ada.page.locator(".deeds li").count(), await rejections(ada)]).toEqual([0, []]);
+  expect([await ada.page.locator(".deeds li").count(), await ada.rejections()]).toEqual([0, []]);
 });
 
 test("each rejection names its action and its true reason", async () => {
@@ -56,7 +63,7 @@ test("each rejection names its action and its true reason", async () => {
   const amounts = [2, 3, 4, 5, 6];
   for (const amount of amounts) await deposit(ada, amount);
   await expect
-    .poll(async () => (await rejections(ada)).sort())
+    .poll(async () => (await ada.rejections()).sort())
     .toEqual(amounts.map((amount) => `“Deposit ${amount} coins” was not done: its key was revoked.`));
 });
 
@@ -145,40 +152,46 @@ const TELLERS = {
   "a lock": () => void (Storage.prototype.setItem = () => {}),
 };
 
-test.each(Object.entries(TELLERS))(
-  "a click sends no claim while %s shows another tab's",
-  async (teller, removeOther) => {
-    const { url, proxy } = await stage.behindProxy();
-    const ada = await stage.enter("Ada", url);
-    const tab = await ada.openTab(url);
-    // Another device finishes the quest, so neither tab claims it by itself.
-    const twin = await stage.twinOf(ada);
-    await twin.act({ type: "travel", area: { ...twin.land.middle, x: twin.land.middle.x + 1 } });
-    for (const each of [ada, tab]) await each.sees("Finish the quest");
-    await stage.halt(ada);
-    for (const { page } of [ada, tab]) await page.evaluate(removeOther);
-    const [claims, others] = [new Set<bigint>(), new Set<bigint>()];
-    // Whether an action outlives a halt depends on the machine's speed, so these are lost for certain.
-    proxy.passesAction = ({ body }) =>
-      !(decode(Verb, body.verb).type === "finish" ? claims : others).add(body.sequence);
-    await ada.press("Finish the quest");
-    await expect.poll(() => claims.size).toBe(1);
-    // Without a lock, the other tab can know of the claim only once the browser has passed the write on.
-    if (teller === "storage")
-      await tab.page.waitForFunction(() => Object.keys(localStorage).some((name) => name.includes(":action:")));
-    await tab.press("Finish the quest");
-    // A tab sends its actions in order.
-    await tab.say("That was all");
-    await expect.poll(() => others.size).toBe(1);
-    expect(claims.size).toBe(1);
-    await stage.dev.control("heal");
+test.each([
+  ["storage", "applies"],
+  ["storage", "is lost"],
+  ["a lock", "is lost"],
+] as const)("a click sends no claim while %s shows another tab's, which %s after the halt", async (teller, fate) => {
+  const { url, proxy } = await stage.behindProxy();
+  const ada = await stage.enter("Ada", url);
+  const tab = await ada.openTab(url);
+  // Another device finishes the quest, so neither tab claims it by itself.
+  const twin = await stage.twinOf(ada);
+  await twin.act({ type: "travel", area: { ...twin.land.middle, x: twin.land.middle.x + 1 } });
+  for (const each of [ada, tab]) await each.sees("Finish the quest");
+  await stage.halt(ada);
+  for (const { page } of [ada, tab]) await page.evaluate(TELLERS[teller]);
+  const [claims, others] = [new Set<bigint>(), new Set<bigint>()];
+  // Whether an action outlives a halt depends on the machine's speed, so none is passed on.
+  proxy.passesAction = ({ body }) => !(decode(Verb, body.verb).type === "finish" ? claims : others).add(body.sequence);
+  const restoreClock = fate === "applies" ? await postdate(ada) : null;
+  await ada.press("Finish the quest");
+  await expect.poll(() => claims.size).toBe(1);
+  await restoreClock?.();
+  // Without a lock, the other tab can know of the claim only once the browser has passed the write on.
+  if (teller === "storage")
+    await tab.page.waitForFunction(() => Object.keys(localStorage).some((name) => name.includes(":action:")));
+  const claim = fate === "applies" ? await lastSigned(ada) : null;
+  await tab.press("Finish the quest");
+  // A tab sends its actions in order.
+  await tab.say("That was all");
+  await expect.poll(() => others.size).toBe(1);
+  expect(claims.size).toBe(1);
+  await stage.dev.control("heal");
+  if (claim) await deliver(stage.dev, claim);
+  else {
     await ada.sees("was not done: it did not reach the witnesses in time");
     proxy.passesAction = () => true;
     await tab.page.locator(".deeds .pending").first().waitFor({ state: "detached" });
     await tab.press("Finish the quest");
-    for (const { page } of [ada, tab]) await page.getByRole("heading", { name: "Firewood" }).waitFor();
-  },
-);
+  }
+  for (const { page } of [ada, tab]) await page.getByRole("heading", { name: "Firewood" }).waitFor();
+});
 
 test("a line that is too long in bytes names the limit", async () => {
   const ada = await stage.enter("Ada");

@@ -6,12 +6,9 @@ import { dirname, join } from "node:path";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { World } from "../src/client/index.ts";
 import { FOUNDING, handover } from "./scripted.ts";
+import { serveFromFetch } from "./wire.ts";
 
-// So that a stand-in for `fetch` sees every request.
-vi.mock("../src/client/node.ts", async (real) => ({
-  ...(await real()),
-  fetchInNode: (url: string, question: RequestInit) => fetch(url, question),
-}));
+serveFromFetch();
 
 /** Gives the user a new folder for state, and a witness to open the world at. */
 function emptyState(): string {

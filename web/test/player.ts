@@ -118,6 +118,10 @@ export class Player {
     );
   }
 
+  rejections(): Promise<string[]> {
+    return this.page.getByLabel("Rejected actions").getByRole("listitem").allTextContents();
+  }
+
   /** How many signed actions the browser keeps for want of their fates. */
   storedActions(): Promise<number> {
     return this.page.evaluate(() => Object.keys(localStorage).filter((name) => name.includes(":action:")).length);
