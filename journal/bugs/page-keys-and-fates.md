@@ -26,4 +26,6 @@ The test of every panel found two more: a long name pushed "See offer" under the
 Now every unlisted key of the citizen is awaited, for 200 ticks from the first current tick at which a page finds it. The cost is that a dead key from a rejected replacement under 0.1.0 shuts "Save key file" for two minutes, once.
 The test is "nor can a key whose replacement the page of 93ed34e left pending" in `storage.test.ts`.
 
-**Left as it is.** A replacement whose rejection was only looked up keeps "Save key file" shut while the page has no record. Nothing is lost by that.
+**A wait that never ended: fixed.** Found by reading. After a replacement whose rejection was only looked up, or after two replacements, every later page without a record kept "Save key file" shut, as in a halt. Nothing was lost by that.
+A page without a record cannot tell that the awaited tick has passed, so the first that has one now notes that in the key's entry. The key is kept.
+The test is "also after a replacement that was rejected while no tab was open" in `storage.test.ts`.

@@ -171,6 +171,20 @@ test("a page that gets no tick still lets the player save the key and forget it"
   expect(await secretsIn(ada)).toEqual([]);
 });
 
+test("also after a replacement that was rejected while no tab was open", async () => {
+  const { url, proxy } = await stage.behindProxy();
+  const ada = await stage.enter("Ada", url);
+  const [{ citizen, secret }, next] = [await stage.keyOf(ada), new Key()];
+  const name = `hollowmere:${stage.dev.id}:key:${citizen}:${next.public}`;
+  const entry = JSON.stringify({ ...next, citizen, awaitedUntil: await ada.tick() });
+  await ada.page.evaluate(([name, entry]) => localStorage.setItem(name!, entry!), [name, entry]);
+  await ada.page.waitForFunction((name) => JSON.parse(localStorage[name]).awaitedUntil === 0, name);
+  proxy.isMute = true;
+  await ada.page.reload();
+  await ada.press("Keys and log out");
+  expect((await saveKey(ada)).secret).toBe(secret);
+});
+
 test("a double click adds one second key, which can be had again until it is revoked", async () => {
   const ada = await stage.enter("Ada");
   await ada.press("Keys");

@@ -4,7 +4,7 @@ import { liveKey, type Hex } from "../client/index.ts";
 import { LIFE_TICKS } from "../client/protocol/actions.ts";
 import type { Deed } from "./deeds.ts";
 import type { Game } from "./game.ts";
-import { bestKey, type Kept, type Keyring } from "./keyring.ts";
+import { bestKey, isDeadIn, type Kept, type Keyring } from "./keyring.ts";
 
 export class KeyChanges {
   /** The keys that this tab is making or announcing. */
@@ -27,7 +27,7 @@ export class KeyChanges {
     if (this.#announcing.has("replace_key")) return true;
     const { me } = this.game;
     return this.#successors.some(({ public: key, awaitedUntil }) => {
-      if (!me) return awaitedUntil !== undefined;
+      if (!me) return Boolean(awaitedUntil);
       if (this.#isListed(key)) return this.game.isKeyRevoked && Boolean(liveKey(me, key));
       return this.game.tick!.recordTick < (awaitedUntil ?? Infinity);
     });
@@ -51,11 +51,17 @@ export class KeyChanges {
     return present + 2 * LIFE_TICKS;
   }
 
-  /** An unmarked key that the record lacks is awaited from the first current tick at which a page finds it. */
+  /**
+   * An unmarked key that the record lacks is awaited from the first current tick at which a page finds it. The end of a
+   * wait is noted too, for a later page that gets no record.
+   */
   async #dateSuccessors(): Promise<void> {
     if (!this.game.me || this.game.health !== "live") return;
     const undated = this.#successors.filter((kept) => kept.awaitedUntil === undefined && !this.#isListed(kept.public));
+    const awaited = this.#successors.filter((kept) => kept.awaitedUntil);
+    const dead = awaited.filter((kept) => isDeadIn(this.game.me!, this.game.tick!.recordTick, kept));
     for (const kept of undated) await this.keyring.amend({ ...kept, awaitedUntil: this.#awaitedUntil });
+    for (const kept of dead) await this.keyring.amend({ ...kept, awaitedUntil: 0 });
   }
 
   get isLendingKey(): boolean {
