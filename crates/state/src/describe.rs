@@ -28,9 +28,10 @@ impl<'a> Describer<'a> {
         Self { game, context: founding.context(version, tick) }
     }
 
-    /// By the newest rules that this build has, for a client, which holds no state.
+    /// By the newest rules that this build has, for a client, which holds no state. Another game's bytes stay in hex.
     pub fn newest(game: &'a dyn Game, founding: &'a Founding) -> Self {
-        Self { game: Some(game), context: founding.context(game.version_newest(), Tick(0)) }
+        let context = founding.context(game.version_newest(), Tick(0));
+        Self { game: Some(game).filter(|game| game.name() == founding.game), context }
     }
 
     /// By the rules that play a tick.

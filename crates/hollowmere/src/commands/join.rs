@@ -104,6 +104,7 @@ async fn resume(visit: &Visit, draft: Draft, draft_path: &Path) -> anyhow::Resul
 }
 
 async fn draw(visit: &Visit, name: &str, path: &Path, draft_path: &Path) -> anyhow::Result<Joined> {
+    visit.check_game()?;
     let urls = visit.remotes.urls();
     let mut citizen = CitizenFile::new(0, urls.to_vec(), FoundingRecord::clone(&visit.founding));
     let key = citizen.key();

@@ -101,6 +101,7 @@ pub async fn run(Args { what, playing }: Args) -> anyhow::Result<()> {
         }
         What::Tick { tick } => self::tick(&visit, tick).await?,
         What::Page { id, number } => {
+            visit.check_game()?;
             let path = format!("/v1/entities/{id}/pages/{number}");
             let verify = |proof: &PageProof, header: &Header| proof.verify(id, number, header);
             let (tick, proof) = present(&visit, &path, verify, |_| true).await?;

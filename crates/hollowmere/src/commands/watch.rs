@@ -108,7 +108,8 @@ fn show(seen: &Seen, visit: &playing::Visit, playing: &playing::Args) {
     let receipts = described(&seen.receipts, visit);
     let sights = || seen.surroundings.iter().flat_map(|around| around.sights());
     let in_sight = sights().filter(|(key, _)| matches!(key.part(), PART_BODY | PART_THING)).count();
-    let speeches = sights().filter(|(key, _)| key.part() == PART_SPEECH);
+    let speeches =
+        sights().filter(|(key, _)| key.part() == PART_SPEECH && visit.check_game().is_ok());
     let said = Vec::from_iter(speeches.filter_map(|(key, sight)| match Sight::decode(sight)? {
         Sight::Speech(speech) if Tick(speech.at.into()) == tick => {
             Some((key.entity(), speech.text))

@@ -193,6 +193,16 @@ impl Visit {
         Describer::newest(&hollowmere_rules::Hollowmere, &self.founding)
     }
 
+    /// Another game would take this one's verbs for its own.
+    pub fn check_game(&self) -> anyhow::Result<()> {
+        let (played, known) = (&self.founding.game, crate::Program::HOLLOWMERE.game.name());
+        ensure!(
+            played == known,
+            "this world plays the game {played:?}, and this command knows only {known:?}"
+        );
+        Ok(())
+    }
+
     pub fn citizen(&self) -> anyhow::Result<&CitizenFile> {
         let hint = "there is no citizen file: run `hollowmere join NAME`, or name one with --as";
         let citizen = self.citizen.as_ref().context(hint)?;
