@@ -1,6 +1,6 @@
 # N71: a witness's cookies can lock a browser out of others under its domain
 
-**Fixed in Chromium.** The page opens its streams from a frame that has no cookies. In a browser without `credentialless` frames, streams to witnesses under the cheat's domain may still stay shut. It needs witnesses whose URLs share a host or a registered domain, such as `ada.example.org` and `bram.example.org`. Nothing is lost, and no answer is false.
+**Fixed in Chromium, behind the shipped nginx.** That serves the page whatever cookies come. The page opens its streams from a frame that has no cookies. In a browser without `credentialless` frames, streams to witnesses under the cheat's domain may still stay shut. It needs witnesses whose URLs share a host or a registered domain, such as `ada.example.org` and `bram.example.org`. Nothing is lost, and no answer is false.
 
 **How it showed.** Suspected after [N43](N43-cookies-lock-python-out.md), and then shown in Chromium. A cheat set 20 KB of cookies as a stream was opened. The browser could then open no stream to an honest witness on another port of that host.
 Nor could it load the page from there. By reading, the same holds for other hosts under the domain. It lasts until the cookies are deleted. A player who deletes all of a site's data for that deletes the page's keys too.
@@ -18,6 +18,10 @@ A later trial over https, in Chromium 156 with third parties' cookies allowed, s
 | sandboxed | `SameSite=None`, and `Partitioned` |
 | `credentialless` | those two, and the ordinary one |
 | both | none |
+
+**The first visit.** A browser without a stored copy was still locked out of the page. nginx now answers a GET whose headers are too long by asking the witness without them, and discards the rest of the request, so its memory stays bounded.
+Such a page comes uncompressed, and on a connection for each file. `Clear-Site-Data` was rejected, since any site could then have a browser's cookies for the operator's whole domain deleted.
+A gateway that is reached without nginx still refuses: its HTTP library answers 431 before any of our code runs. "a witness without nginx serves its page whatever cookies come" is expected to fail. No other browser was tried.
 
 **Cost.** One hidden frame, one inline script that the page's content security policy admits by its hash, and one more copy of each frame's bytes. The time was not measured.
 

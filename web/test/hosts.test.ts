@@ -90,3 +90,9 @@ test("one witness's cookies do not lock the page out of others under the same do
   honest.isMute = false;
   await ada.join("Ada");
 });
+
+// journal/bugs/N71-cookies-under-one-domain.md
+test.fails("a witness without nginx serves its page whatever cookies come", async () => {
+  const headers = { cookie: `a=${"x".repeat(20_000)}` };
+  expect((await fetch(stage.dev.witnesses[0]!.url, { headers })).status).toBe(200);
+});
