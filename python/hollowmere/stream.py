@@ -50,6 +50,8 @@ class Stream:
         # Of each witness that was sent an action.
         self.answers: Answers = {}
         self._last: Tick | None = None
+        # The last tick of a stream whose place this one takes over. A hello that resumes need not wait again.
+        self.earlier: int | None = None
         # The policy knows a gateway by its place in this list, and may dial those in the set.
         self._urls = sorted(gateways.all(), key=lambda url: url != first_url)
         self._usable = set(self._urls)
@@ -155,7 +157,7 @@ class Stream:
                 action = next((key for key, it in self._actions.items() if it.body.id == event.action), -1)
                 self._tell(Input("refused", number, action=action, reason=event.reason))
             case Wait():
-                self.line_url = link.url
+                self.line_url, self.earlier = link.url, None
                 self.was_put_in_line.set()
                 self._places[self._urls.index(link.url)] = event
                 self._tell(Input("wait", number, ahead=event.ahead, return_ms=event.return_ms))
@@ -181,7 +183,8 @@ class Stream:
                 self.tasks.add(link.task)
                 link.task.add_done_callback(self.tasks.discard)
             case "hello":
-                self._links[output.link].greet(self._follow, self._last, self.clock, output.spare_ticks, self._names)
+                link = self._links[output.link]
+                link.greet(self._follow, self._last, self.clock, output.spare_ticks, self._names, self.earlier)
             case "ping":
                 self._links[output.link].ping()
             case "submit":

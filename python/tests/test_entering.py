@@ -14,6 +14,14 @@ from test_witnesses import story
 from hollowmere import CannotEnter, Key, Lapsed, World, layouts
 
 
+async def put_in_line(request: web.Request) -> web.StreamResponse:
+    player = web.WebSocketResponse()
+    await player.prepare(request)
+    async for _ in player:
+        await player.send_bytes(layouts.Wait(0, None, 2000).encode())
+    return player
+
+
 @pytest.mark.parametrize("call", ["watch", "rejoin", "join", "a join that was sent"])
 @story
 async def test_a_call_that_is_cancelled_leaves_no_client_running(dev: Dev, call: str) -> None:
@@ -73,11 +81,7 @@ async def test_a_newcomer_whose_join_expires_keeps_the_place_for_which_it_has_wa
         nonlocal is_full
         if not (is_full := is_full and not world.place_in_line):
             return await relay(real, lose_the_first_join, lambda _: False)(request)
-        player = web.WebSocketResponse()
-        await player.prepare(request)
-        async for _ in player:
-            await player.send_bytes(layouts.Wait(0, None, 2000).encode())
-        return player
+        return await put_in_line(request)
 
     async with witness_with(stream, real, names_others=False) as url, World.open(url) as world:
         client = await world.join("Ada")
@@ -113,3 +117,29 @@ async def test_one_doors_refusal_is_not_taken_for_that_of_a_door_that_was_not_re
     ):
         with pytest.raises(CannotEnter, match="the join expired"):
             await world.join("Ada")
+
+
+@story
+async def test_a_newcomer_whose_id_is_taken_while_it_waits_keeps_its_place(dev: Dev) -> None:
+    real, hellos = dev.url.rstrip("/"), dict[layouts.Follow, layouts.Hello]()
+    is_full, is_in_line = True, asyncio.Event()
+
+    async def note(frame: bytes) -> bool:
+        if frame.startswith(layouts.Hello.tag):
+            hello = layouts.Hello.decode(frame)
+            hellos.setdefault(hello.follow, hello)
+        return True
+
+    async def stream(request: web.Request) -> web.StreamResponse:
+        if not is_full:
+            return await relay(real, note, lambda _: False)(request)
+        if world.place_in_line:
+            is_in_line.set()
+        return await put_in_line(request)
+
+    async with witness_with(stream, real, False) as url, World.open(url) as world, World.open(real) as other:
+        joining = asyncio.create_task(world.join("Ada"))
+        await is_in_line.wait()
+        await other.join("Bram", drawn=world._clients[-1].citizen)
+        is_full = False
+        assert hellos[layouts.FollowCitizen((await joining).citizen)].resume

@@ -80,10 +80,26 @@ test("a newcomer whose join expires keeps the place for which it has waited", as
   );
 });
 
-// journal/bugs/turn-in-line-thrown-away.md
-test.fails("a newcomer whose id is taken while it waits keeps its place", async () => {
-  const other = await World.open(dev.witnesses[1]!.url, dev.id);
-  expect(await joinInLine(async (_, drawn) => (await other.join("Bram", { drawn })).close())).toBe(1);
+test("a newcomer whose id is taken while it waits keeps its place", async () => {
+  const door = Object.assign(await startProxy(dev.witnesses[1]!.url), { places: 0, hasReserve: true });
+  doors.push(door);
+  const [world, other] = [await World.open(door.url, dev.id), await World.open(dev.witnesses[1]!.url, dev.id)];
+  const [play, drawn, waiters] = [world.play.bind(world), [] as number[], new Set<number>()];
+  world.play = (id, options) => {
+    const client = play(id, options);
+    drawn.push(id);
+    client.on("in_line", () => waiters.add(id));
+    // The next in line takes whatever place comes free after this.
+    client.on("tick", () => (door.places = 0));
+    return client;
+  };
+  let joining!: Promise<Client>;
+  await new Promise((onInLine) => (joining = world.join("Ada", { onInLine })));
+  (await other.join("Bram", { drawn: drawn[0] })).close();
+  door.places = Infinity;
+  const ada = await joining;
+  ada.close();
+  expect([ada.citizen === drawn[0], [...waiters]]).toEqual([false, [drawn[0]]]);
 });
 
 test("an id that could become a slot is not followed while it is none", async () => {

@@ -69,6 +69,8 @@ export async function startProxy(witness: string, delayMs = 0) {
     isShut: false,
     /** A hello beyond so many streams is put in line. */
     places: Infinity,
+    /** Whether a hello that resumes passes the line. */
+    hasReserve: false,
     /** Its streams stay open, and bring nothing. */
     isMute: false,
     doctorUpdate: (_: Update) => {},
@@ -98,7 +100,7 @@ export async function startProxy(witness: string, delayMs = 0) {
     player.on("message", (frame: Buffer) => {
       const request = decode(Request, frame);
       if (request.type === "hello") {
-        if (seated.size >= proxy.places)
+        if (seated.size >= proxy.places && !(proxy.hasReserve && request.resume))
           return player.send(encode(Reply, { type: "wait", ahead: 0, estimate_s: null, return_ms: 2_000 }));
         seated.add(player);
       }

@@ -93,6 +93,8 @@ pub async fn join_in_line(
     let mut gateways: Vec<_> = (0..addresses.len()).collect();
     let (mut owners, mut doors_left) = ((0..addresses.len()).cycle(), DOORS_MAX);
     let mut doors = Doors::default();
+    // The last tick that any of the streams has brought.
+    let (mut has_waited, mut newest) = (false, Tick(0));
     let mut asked = VecDeque::from_iter(addresses.iter().map(String::as_str));
     for draw in (0..DRAWS_MAX).filter(|_| !common.is_empty()) {
         // Nobody must be able to guess the id, and take it first.
@@ -113,7 +115,15 @@ pub async fn join_in_line(
         }
         let config = Config::new(Follow::Citizen(id), Some(key.clone()), order);
         let mut player = Player::new(founding.clone(), addresses.clone(), config);
-        let seen = first_tick(&mut player, &mut on_wait).await?;
+        if has_waited {
+            player.take_over_place(newest);
+        }
+        let note_wait = |wait| {
+            has_waited = true;
+            on_wait(wait);
+        };
+        let seen = first_tick(&mut player, note_wait).await?;
+        newest = seen.tick();
         // The next draw does not wait again for the witnesses that were down.
         let own = gateways.iter().position(|&gateway| Some(gateway) == player.client().gateway());
         gateways.rotate_left(own.filter(|_| common.contains(&id)).unwrap_or(0));
@@ -137,6 +147,7 @@ pub async fn join_in_line(
             }
             Err(error) => return Err(error),
         }
+        newest = player.client().seen().map_or(newest, |seen| seen.tick());
     }
     Err(JoinError::Full)
 }

@@ -31,6 +31,11 @@ impl Client {
         let wire = self.wire(link).expect("the link is open");
         (wire.next, wire.skip_from) = (next, Some(skip_from));
         let (world, follow) = (self.founding.id(), self.config.follow);
+        // After a wait, the earlier client's tick would be too old to begin with.
+        let earlier = self
+            .earlier
+            .filter(|_| self.doubts.0 == 0 && self.withheld == 0 && self.places.is_empty());
+        let resume = resume.or(earlier.map(|after| Resume { after, centre: None }));
         let hello = Hello { version: api::VERSION, world, follow, resume, skip_from };
         let committee = self.founding.committees.newest();
         if committee.epoch() > Epoch(0) {

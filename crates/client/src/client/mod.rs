@@ -108,6 +108,8 @@ pub struct Client {
     reached: Option<(Tick, Instant)>,
     /// The gateway that has last said to wait, until the driver takes it.
     pub(crate) put_in_line_by: Option<Gateway>,
+    /// See [`Self::take_over_place`].
+    earlier: Option<Tick>,
     /// What full gateways last said.
     places: BTreeMap<Gateway, Wait>,
     names: Vec<Name>,
@@ -156,6 +158,7 @@ impl Client {
             stalled: BTreeSet::new(),
             reached: None,
             put_in_line_by: None,
+            earlier: None,
             places: BTreeMap::new(),
             names: Vec::new(),
         };
@@ -190,6 +193,11 @@ impl Client {
     /// While the world is full: the client's best place in line, by a witness's word.
     pub fn place_in_line(&self) -> Option<Wait> {
         self.places.get(&self.policy.best_line()?).copied()
+    }
+
+    /// From a client that had waited for it, and has seen this tick. This one resumes, and so need not wait again.
+    pub(crate) fn take_over_place(&mut self, earlier: Tick) {
+        self.earlier = Some(earlier);
     }
 
     /// How many actions have no fate yet.

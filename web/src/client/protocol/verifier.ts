@@ -59,12 +59,13 @@ export class Verifier {
     readonly follow: Follow,
   ) {}
 
-  /** What to tell any witness so that it goes on where the last one stopped. */
-  hello(skipFrom: bigint): Request {
+  /** What to tell any witness so that it goes on where the last one stopped, or else after a tick of another stream. */
+  hello(skipFrom: bigint, earlier?: number): Request {
     const last = this.#last;
     // A new witness does not know how a crowd was thinned.
     const centre = last?.surroundings?.thinning === 0 ? last.surroundings.centre : null;
-    const resume = last && { after: last.certified.tick, centre };
+    const after = last?.certified.tick ?? earlier;
+    const resume = after === undefined ? null : { after, centre };
     return { type: "hello", version: 2, world: this.founding.id, follow: this.follow, resume, skip_from: skipFrom };
   }
 
