@@ -19,3 +19,4 @@ The bound for a halt in which witnesses answer is unchanged. So after the first 
 
 **Tests.** `a_spent_budget_keeps_nobody_with_a_witness_that_is_cut_off` and `whoever_waits_out_a_halt_at_a_witness_that_stays_cut_off_is_back_with_the_world` in `crates/gateway/tests/failover.rs`, and their likes in `web/test/client.test.ts` and `python/tests/test_links.py`.
 The Rust and Python files each have one with a slow clock.
+`whoever_waits_out_a_halt_among_a_third_that_stays_cut_off_is_back_within_ten_seconds` shows the cost of 12 s, and is expected to fail. A shorter hold was not built: it would multiply the connections that every player opens throughout every halt.

@@ -26,3 +26,5 @@ One slip is mended: TypeScript and Python asked three ticks of the wall clock al
 **Tests.** In `web/test/client.test.ts`: "an action that is signed while we are over 96 ticks behind…" and the eight after it. "…though we stay over 96 ticks behind for all of its life" was an expected failure. Also `an_action_that_is_signed_far_behind_counts_its_life_from_the_proved_present`.
 The last five of `python/tests/test_links.py`, and `what_is_performed_far_behind_and_expires_is_signed_anew` in `crates/gateway/tests/liars.rs`.
 Of the order: "an action is not signed anew behind one that was called later" and "…is signed anew though other actions followed", in TypeScript and Python.
+
+**Open.** "all of several actions apply that were signed far behind, before any proof of the present" is expected to fail. To sign them all anew would keep their order only once every later one is proved to have expired too, and that was not built. Each fate is true, and the caller can act again.

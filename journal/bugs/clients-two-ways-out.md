@@ -19,3 +19,5 @@ Python names the proxy in each call. aiohttp's `trust_env` was rejected, since i
 For an `http://` witness, Python and Node pass the stream's upgrade to the proxy without a tunnel, which not every proxy allows. A Python bot behind a proxy needs `no_proxy` for a local world, as curl does.
 
 **Tests.** `crates/hollowmere/tests/players/ways_out.rs`, `web/test/ways-out.test.ts` and `python/tests/test_ways_out.py`.
+Two are expected to fail: `the_stream_takes_a_proxy_that_is_reached_over_tls` and `test_the_stream_to_a_plain_witness_asks_the_proxy_for_a_tunnel`.
+Neither fix was built. The first needs TLS inside TLS, and so another public type for Rust's `Socket`. For the second, aiohttp opens a tunnel only to `https://`, so the library would need a connector of its own.

@@ -1,8 +1,10 @@
 """Proxies, web firewalls and redirects, for HTTP and the stream alike."""
 
 import asyncio
+from contextlib import suppress
 from pathlib import Path
 
+import aiohttp
 import pytest
 from aiohttp import web
 from conftest import Dev
@@ -10,6 +12,7 @@ from test_cheats import relay, witness_with
 from test_witnesses import story
 
 from hollowmere import World
+from hollowmere.transport import open_session, open_stream
 
 
 @story
@@ -55,3 +58,21 @@ async def test_the_stream_takes_the_environment_s_proxy_and_no_password_from_net
     headers = requests[0].headers
     assert headers["User-Agent"] == "hollowmere-python"
     assert "Proxy-Authorization" in headers and "Authorization" not in headers
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/clients-two-ways-out.md")
+@story
+async def test_the_stream_to_a_plain_witness_asks_the_proxy_for_a_tunnel(monkeypatch: pytest.MonkeyPatch) -> None:
+    lines = list[bytes]()
+
+    async def note(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        lines.append(await reader.readline())
+        writer.close()
+
+    async with await asyncio.start_server(note, "127.0.0.1", 0) as proxy, open_session() as http:
+        url = f"http://127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
+        monkeypatch.setenv("http_proxy", url)
+        monkeypatch.setenv("no_proxy", "")
+        with suppress(aiohttp.ClientError):
+            await open_stream(http, url)
+    assert lines[0].startswith(b"CONNECT")

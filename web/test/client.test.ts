@@ -1135,3 +1135,27 @@ test("beside a dead door, the game's refusal is reported when the first join has
   expect(await joinAt(["unauthorised", "dead", "unauthorised", "unauthorised"])).toBeInstanceOf(JoinRefused);
   expect(script.newest).toBeLessThan(START + 45);
 });
+
+// journal/bugs/N52-signed-too-far-behind.md
+test.fails("all of several actions apply that were signed far behind, before any proof of the present", async () => {
+  vi.stubGlobal("fetch", async () => new Response());
+  await lagFarBehind();
+  const actions = [act(40), act(40)];
+  await catchUpAfter(12);
+  await pass(4);
+  expect(actions.map(({ fate }) => fate?.type)).toEqual(["applied", "applied"]);
+});
+
+// journal/bugs/A12-a-gap-hides-receipts.md
+test.fails("a far client keeps its honest witness while it searches a long gap", async () => {
+  await play();
+  script.recallMs = 400;
+  script.changes = { allowance: { spent: 0, at: START + 270 } };
+  for (let i = 0; i < 270; i++) script.certify();
+  vi.setSystemTime(Date.now() + 270 * 600);
+  const reasons: string[] = [];
+  client.on("left", ({ why }) => reasons.push(why));
+  script.serve();
+  await pass(40);
+  expect(reasons).toEqual([]);
+});

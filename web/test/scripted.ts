@@ -189,6 +189,7 @@ export class ScriptedWorld {
   knocks = 0;
   connects = 0;
   recalls = 0;
+  recallMs = 10;
   /** What every action comes to. */
   outcome = encode(Outcome, { type: "said" });
   readonly applied: ActionBody[] = [];
@@ -292,7 +293,7 @@ export class ScriptedWorld {
     while (tick < through && this.#updates.get(tick)!.receipts!.receipts.length === 0) tick++;
     const { certificate, receipts } = this.#updates.get(tick)!;
     const recalled = encode(Reply, { type: "recalled", certificate, receipts: receipts! });
-    setTimeout(() => this.links.has(link) && link.handlers.frame(recalled), 10);
+    setTimeout(() => this.links.has(link) && link.handlers.frame(recalled), this.recallMs);
   }
 
   #knock(link: Link, body: ActionBody): void {

@@ -183,6 +183,29 @@ fn whoever_waits_out_a_halt_at_a_witness_that_stays_cut_off_is_back_with_the_wor
     }
 }
 
+/// Known issue: see `journal/bugs/N50-stays-with-a-cut-off-witness.md`.
+#[test]
+#[should_panic(expected = "a player is still behind")]
+fn whoever_waits_out_a_halt_among_a_third_that_stays_cut_off_is_back_within_ten_seconds() {
+    for halt_ms in [8_000, 17_000, 29_000, 53_000] {
+        for first in 1..=10 {
+            let mut town = Town::new(13, 1, 1);
+            town.act_every_ms = 0;
+            town.run(3500);
+            let cut_off = Mood::CutOff(town.stage.newest());
+            town.moods[0] = cut_off;
+            town.moods[first..first + 3].fill(cut_off);
+            town.halted_until = town.now + halt_ms;
+            town.run(halt_ms + 10_000);
+            let behind = town.stage.newest().since(town.people[0].client.seen().unwrap().tick());
+            assert!(
+                behind <= 1,
+                "a player is still behind, by {behind} ticks ({halt_ms} ms, {first})"
+            );
+        }
+    }
+}
+
 #[test]
 fn a_link_that_lags_makes_no_client_skip_that_the_other_has_kept_close() {
     let mut town = Town::new(4, 1, 1);

@@ -66,6 +66,28 @@ async fn the_stream_takes_the_proxy_that_http_takes_and_says_who_calls() {
     }
 }
 
+/// Known issue: see `journal/bugs/clients-two-ways-out.md`.
+#[tokio::test]
+#[should_panic(expected = "the stream never called the proxy")]
+async fn the_stream_takes_a_proxy_that_is_reached_over_tls() {
+    // The test runs itself once more, since only a new process can be given another environment.
+    if let Ok(witness) = std::env::var("PROXIED_WITNESS") {
+        let _ = hollowmere_client::connect(&witness).await;
+        std::process::exit(0);
+    }
+    let ((listener, proxy), (_silent, witness)) = (listen().await, listen().await);
+    let mut again = tokio::process::Command::new(std::env::current_exe().unwrap());
+    again.arg("the_stream_takes_a_proxy_that_is_reached_over_tls").kill_on_drop(true).env_clear();
+    again.env("http_proxy", format!("https://{proxy}")).env("PROXIED_WITNESS", witness);
+    tokio::select! {
+        _ = listener.accept() => {}
+        output = again.output() => {
+            assert!(String::from_utf8_lossy(&output.unwrap().stdout).contains("running 1 test"));
+            panic!("the stream never called the proxy");
+        }
+    }
+}
+
 #[tokio::test]
 async fn the_stream_carries_the_credentials_of_its_url_as_http_does() {
     let world = World::start().await;
