@@ -29,8 +29,8 @@ Their first repair took the action out of the halt, which a second reader found 
 
 `a key that one tab announced…` slept for 1 s, and now waits until its action is stored.
 
-`two tabs act at once…`, `a split halts the world…` and Python's `test_no_tick_or_action_is_lost_or_doubled…` test that an action outlives a short halt. That depends on the real life of 12 s, and the witnesses' clocks cannot be held.
-So each measures its halt, until a lookup of its own finds the world back. That took 3 to 11 ticks on a busy machine. A loss fails the test unless the halt took 16 ticks or more, and then the story is played again. No test passes without one play in which every action applied.
+`two tabs act at once…`, `a split halts the world…` and Python's `test_no_tick_or_action_is_lost_or_doubled…` test that an action outlives a short halt. They are unchanged, and can fail if the machine stretches that halt beyond 12 s. On a very busy machine their halts took 6, 2 and 7 s.
+They test the client's own retries within the usual life, and the witnesses' clocks cannot be held. We tried to play a story again if its halt had been too long. That was taken out, since it passed a loss that had failed before.
 
 ## Tests that passed Node's transport by
 

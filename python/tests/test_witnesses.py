@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Callable, Coroutine
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from dataclasses import replace
 from functools import wraps
 from typing import Any
@@ -16,7 +16,6 @@ from hollowmere import CannotEnter, Client, Closed, Key, Tick, Unreachable, Worl
 from hollowmere.borsh import decode
 from hollowmere.layouts import AccountOutcome, Reply, Update, read_record
 from hollowmere.packed import Unpacker
-from hollowmere.verifier import SKIP_TICKS_MIN
 
 # It gets a receipt and changes nothing.
 HARMLESS = layouts.RevokeKey(bytes(32)).encode()
@@ -194,14 +193,8 @@ async def test_an_action_that_applied_in_a_skipped_tick_is_proved_applied(dev: D
 
 @story
 async def test_no_tick_or_action_is_lost_or_doubled_as_witnesses_are_killed_and_the_world_halts(dev: Dev) -> None:
-    while not await play_through_kills_and_a_halt(dev):
-        pass
-
-
-async def play_through_kills_and_a_halt(dev: Dev) -> bool:
-    """False if a busy machine has stretched the halt until actions expired or ticks were skipped, as they then may."""
     urls = await asyncio.to_thread(dev.order, "heal")
-    async with World.open(urls) as world, World.open(urls) as outside:
+    async with World.open(urls) as world:
         client = await world.join("Edda")
         (ticks, recorder), first, actions = record_ticks(client), client.tick.number + 1, []
 
@@ -212,26 +205,14 @@ async def play_through_kills_and_a_halt(dev: Dev) -> bool:
 
         killed = urls.index(client.url or "")
         await order_between_actions("stop", str(killed))
-        assert [fate.kind for fate in await asyncio.gather(*actions)] == ["applied"] * 2
+        await asyncio.gather(*actions)
         assert client.url != urls[killed]
-        halted_at = world.founding.tick_now()
         await order_between_actions("stop", str((killed + 1) % 4))
         await asyncio.sleep(3)
         assert not actions[-1].done()
         await order_between_actions("start", "0", "1", "2", "3")
-        overdue, newest = world.founding.tick_now(), 0
-        while newest < overdue:
-            await asyncio.sleep(0.1)
-            with suppress(Unreachable):
-                newest = (await outside.header()).tick
-        was_stretched = world.founding.tick_now() - halted_at >= SKIP_TICKS_MIN
-        kinds = [fate.kind for fate in await asyncio.gather(*actions)]
+        assert [fate.kind for fate in await asyncio.gather(*actions)] == ["applied"] * 6
         await client.next()
         recorder.cancel()
-        has_every_tick = [tick.number for tick in ticks] == list(range(first, first + len(ticks)))
-        if was_stretched and not (has_every_tick and kinds == ["applied"] * 6):
-            return False
-        assert kinds == ["applied"] * 6
-        assert has_every_tick
+        assert [tick.number for tick in ticks] == list(range(first, first + len(ticks)))
         assert sum(len(tick.receipts) for tick in ticks) == 6
-        return True

@@ -7,8 +7,6 @@ import { distance, Land, Outcome, Sight } from "../src/client/index.ts";
 import type { Update } from "../src/client/protocol/layouts.ts";
 import { areasAround } from "../src/client/protocol/scenes.ts";
 import { keyOf, select } from "../src/client/protocol/trie.ts";
-import { expectToOutliveAShortHalt } from "./halts.ts";
-import type { Player } from "./player.ts";
 import { ANY_WORLD, hostPage, startProxy } from "./servers.ts";
 import { Stage } from "./stage.ts";
 
@@ -46,34 +44,24 @@ test("their witness is killed, and play goes on", async () => {
 });
 
 test("a split halts the world, a click stays pending, and a heal goes on without a fork", async () => {
-  const shown: Awaited<ReturnType<Player["noteTicks"]>>[] = [];
-  await expectToOutliveAShortHalt(stage.world, async () => {
-    const ada = await stage.enter("Ada");
-    shown.push(await ada.noteTicks());
-    await ada.press("Witnesses");
-    await ada.press("Split the network");
-    await ada.sees("Heal the network");
-    await ada.sees("No quorum: the world has stopped");
-    const haltedAt = await ada.tick();
-    await ada.press("Craft");
-    return {
-      players: [ada],
-      async act() {
-        await ada.pressInRow("plank", "Make");
-        await ada.page.locator(".deeds .pending").waitFor();
-        expect([await ada.carries("wood"), await ada.carries("plank"), await ada.tick()]).toEqual([6, 0, haltedAt]);
-      },
-      async endHalt() {
-        await ada.press("Witnesses");
-        await ada.press("Heal the network");
-      },
-      async hasApplied() {
-        await ada.page.locator(".health.live").waitFor();
-        return (await ada.carries("wood")) === 4 && (await ada.carries("plank")) === 1;
-      },
-    };
-  });
-  for (const ticks of shown) await expectTrueTicks(await ticks());
+  const ada = await stage.enter("Ada");
+  const shown = await ada.noteTicks();
+  await ada.press("Witnesses");
+  await ada.press("Split the network");
+  await ada.sees("Heal the network");
+  await ada.sees("No quorum: the world has stopped");
+
+  const haltedAt = await ada.tick();
+  await ada.press("Craft");
+  await ada.pressInRow("plank", "Make");
+  await ada.page.locator(".deeds .pending").waitFor();
+  expect([await ada.carries("wood"), await ada.carries("plank"), await ada.tick()]).toEqual([6, 0, haltedAt]);
+
+  await ada.press("Witnesses");
+  await ada.press("Heal the network");
+  await ada.page.locator(".health.live").waitFor();
+  await expect.poll(async () => [await ada.carries("wood"), await ada.carries("plank")]).toEqual([4, 1]);
+  await expectTrueTicks(await shown());
 });
 
 describe("a witness that lies is dropped, and its lie is never shown", () => {

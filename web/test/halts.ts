@@ -2,43 +2,9 @@
 
 import { expect } from "vitest";
 import { decode, fromHex, toHex } from "../src/client/borsh.ts";
-import type { World } from "../src/client/index.ts";
 import { Action } from "../src/client/protocol/layouts.ts";
 import type { DevWorld } from "./dev-world.ts";
 import type { Player } from "./player.ts";
-
-/** An action's life, less the ticks that it needs once the world is back. */
-const SHORT_HALT_TICKS = 15;
-
-export interface HaltStory {
-  players: Player[];
-  /** Signs the actions, in a world that has halted. */
-  act(): Promise<unknown>;
-  endHalt(): Promise<unknown>;
-  hasApplied(): Promise<boolean>;
-}
-
-/**
- * Passes only once a story's actions have applied. If one is rejected, the test fails, unless the world was back too
- * late for it: that halt was no short one, so another is made.
- */
-export async function expectToOutliveAShortHalt(world: World, halt: () => Promise<HaltStory>): Promise<void> {
-  const { founded_at_ms, tick_ms } = world.founding.record;
-  const tickDue = () => Math.floor((Date.now() - founded_at_ms) / tick_ms);
-  for (;;) {
-    const { players, act, endHalt, hasApplied } = await halt();
-    const signedAt = tickDue();
-    await act();
-    const overdue = tickDue();
-    await endHalt();
-    await expect.poll(async () => (await world.tick()).tick).toBeGreaterThanOrEqual(overdue);
-    const haltTicks = tickDue() - signedAt;
-    const rejections = () => Promise.all(players.map((it) => it.rejections())).then((it) => it.flat());
-    await expect.poll(async () => (await hasApplied()) || (await rejections()).length > 0).toBe(true);
-    if (await hasApplied()) return;
-    expect(haltTicks, `${await rejections()}`).toBeGreaterThan(SHORT_HALT_TICKS);
-  }
-}
 
 /** Until the result is called, these pages sign as if at one moment, 40 s from now. So their actions live for 52 s. */
 export async function postdate(...players: Player[]): Promise<() => Promise<unknown>> {

@@ -9,7 +9,7 @@ import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vi
 import { RULES_VERSION, World } from "../src/client/index.ts";
 import type { Action } from "../src/client/protocol/layouts.ts";
 import { HOLLOWMERE, startDevWorld, WEB, type DevWorld } from "./dev-world.ts";
-import { deliver, expectToOutliveAShortHalt, postdate } from "./halts.ts";
+import { deliver, postdate } from "./halts.ts";
 import { DESKTOP, launch, Player } from "./player.ts";
 import { hostPage, startProxy } from "./servers.ts";
 
@@ -115,27 +115,23 @@ test("a result outlasts a rush of ticks, and a page whose checker has died is no
   await ada.page.locator(".health.connecting").waitFor();
 });
 
-test("two tabs act at once, and neither action is lost", () =>
-  expectToOutliveAShortHalt(world, async () => {
-    const ada = await enter("Ada");
-    const tab = await ada.openTab(dev.url);
-    await tab.page.getByLabel("Your citizen").waitFor();
-    // Once both tabs have seen the same action, they would give the same number to their next.
-    await tab.say("From the second tab");
-    await ada.page.locator(".chat .own", { hasText: "From the second tab" }).waitFor({ state: "attached" });
-    await dev.control("stop", { witnesses: [2, 3] });
-    for (const each of [ada, tab]) {
-      await each.press("Bank");
-      await each.page.getByLabel("Amount of coin").fill(each === ada ? "1" : "2");
-    }
-    const coins = await ada.carries("coin");
-    return {
-      players: [ada, tab],
-      act: () => Promise.all([ada, tab].map((each) => each.press("Deposit"))),
-      endHalt: () => dev.control("start", { witnesses: [2, 3] }),
-      hasApplied: async () => (await ada.carries("coin")) === coins - 3,
-    };
-  }));
+test("two tabs act at once, and neither action is lost", async () => {
+  const ada = await enter("Ada");
+  const tab = await ada.openTab(dev.url);
+  await tab.page.getByLabel("Your citizen").waitFor();
+  // Once both tabs have seen the same action, they would give the same number to their next.
+  await tab.say("From the second tab");
+  await ada.hears("From the second tab");
+  await dev.control("stop", { witnesses: [2, 3] });
+  for (const each of [ada, tab]) {
+    await each.press("Bank");
+    await each.page.getByLabel("Amount of coin").fill(each === ada ? "1" : "2");
+  }
+  const coins = await ada.carries("coin");
+  for (const each of [ada, tab]) await each.press("Deposit");
+  await dev.control("start", { witnesses: [2, 3] });
+  await expect.poll(() => ada.carries("coin")).toBe(coins - 3);
+});
 
 test("two tabs that do the same in one tick make two actions, though the first shuts the second out", async () => {
   const only = await startProxy(dev.witnesses[0]!.url);
