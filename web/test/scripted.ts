@@ -63,7 +63,7 @@ export const FOUNDING = new Founding({
   notice_ticks: 1,
   witnesses,
   leaders: [0, 1, 2, 3],
-  world: { seed: "1", citizens: 0, citizen_slots: 1, entities: 1, state_mb: 0, areas_per_side: 1, joins_per_tick: 1 },
+  world: { seed: "1", citizens: 1, citizen_slots: 1, entities: 1, state_mb: 0, areas_per_side: 1, joins_per_tick: 1 },
   game: "hollowmere",
   game_params: "",
   first_state: { entities: toHex(EMPTY), scenes: toHex(EMPTY) },
