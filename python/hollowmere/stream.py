@@ -8,6 +8,7 @@ from functools import partial
 
 from . import layouts
 from .actions import LIFE_TICKS
+from .doors import REFUSALS, Answers
 from .gaps import Gaps
 from .gateways import Gateways, Unreachable
 from .layouts import Action, Follow, Name, Refusal, Status, Wait, read_record
@@ -46,11 +47,11 @@ class Stream:
         self.clock, self.has_withheld, self.was_put_in_line = Clock(), asyncio.Event(), asyncio.Event()
         # The witness that has last said to wait.
         self.line_url = ""
-        # For each witness that was sent an action, whether it has said that it takes no join from here.
-        self.is_door_shut: dict[str, bool] = {}
-        # The witnesses that have called an action unauthorised. Of a join, that says that the game refuses it.
-        self.unauthorised_at: set[str] = set()
+        # Of each witness that was sent an action.
+        self.answers: Answers = {}
         self._last: Tick | None = None
+        # The last tick of a stream whose place this one takes over. A hello that resumes need not wait again.
+        self.earlier: int | None = None
         # The policy knows a gateway by its place in this list, and may dial those in the set.
         self._urls = sorted(gateways.all(), key=lambda url: url != first_url)
         self._usable = set(self._urls)
@@ -151,14 +152,12 @@ class Stream:
             case Status(newest):
                 self._tell(Input("status", number, newest=newest))
             case Refusal():
-                if event.reason == "join_elsewhere" and link is self.own:
-                    self.is_door_shut[link.url] = True
-                if event.reason == "unauthorised" and link is self.own:
-                    self.unauthorised_at.add(link.url)
+                if event.reason in REFUSALS and link is self.own:
+                    self.answers[link.url] = event.reason
                 action = next((key for key, it in self._actions.items() if it.body.id == event.action), -1)
                 self._tell(Input("refused", number, action=action, reason=event.reason))
             case Wait():
-                self.line_url = link.url
+                self.line_url, self.earlier = link.url, None
                 self.was_put_in_line.set()
                 self._places[self._urls.index(link.url)] = event
                 self._tell(Input("wait", number, ahead=event.ahead, return_ms=event.return_ms))
@@ -184,12 +183,13 @@ class Stream:
                 self.tasks.add(link.task)
                 link.task.add_done_callback(self.tasks.discard)
             case "hello":
-                self._links[output.link].greet(self._follow, self._last, self.clock, output.spare_ticks, self._names)
+                link = self._links[output.link]
+                link.greet(self._follow, self._last, self.clock, output.spare_ticks, self._names, self.earlier)
             case "ping":
                 self._links[output.link].ping()
             case "submit":
                 if (link := self._links[output.link]) is self.own:
-                    self.is_door_shut.setdefault(link.url, False)
+                    self.answers.setdefault(link.url, None)
                 link.submit(self._actions[output.action])
             case "close":
                 self._links.pop(output.link).task.cancel()

@@ -8,10 +8,18 @@ from typing import Any
 import pytest
 from aiohttp import web
 from conftest import Dev
-from test_cheats import relay, witness_with
+from test_cheats import closed_door, relay, witness_with
 from test_witnesses import story
 
-from hollowmere import Key, Lapsed, World, layouts
+from hollowmere import CannotEnter, Key, Lapsed, World, layouts
+
+
+async def put_in_line(request: web.Request) -> web.StreamResponse:
+    player = web.WebSocketResponse()
+    await player.prepare(request)
+    async for _ in player:
+        await player.send_bytes(layouts.Wait(0, None, 2000).encode())
+    return player
 
 
 @pytest.mark.parametrize("call", ["watch", "rejoin", "join", "a join that was sent"])
@@ -73,11 +81,7 @@ async def test_a_newcomer_whose_join_expires_keeps_the_place_for_which_it_has_wa
         nonlocal is_full
         if not (is_full := is_full and not world.place_in_line):
             return await relay(real, lose_the_first_join, lambda _: False)(request)
-        player = web.WebSocketResponse()
-        await player.prepare(request)
-        async for _ in player:
-            await player.send_bytes(layouts.Wait(0, None, 2000).encode())
-        return player
+        return await put_in_line(request)
 
     async with witness_with(stream, real, names_others=False) as url, World.open(url) as world:
         client = await world.join("Ada")
@@ -95,3 +99,47 @@ async def test_rejoin_refuses_a_citizen_that_has_lapsed(dev: Dev, monkeypatch: p
         monkeypatch.setattr("hollowmere.world.read_record", long_idle)
         with pytest.raises(Lapsed):
             await world.rejoin(ada.citizen, ada.key or Key())
+
+
+@story
+async def test_one_doors_refusal_is_not_taken_for_that_of_a_door_that_was_not_reached(
+    dev: Dev, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def fail(_: web.Request) -> web.Response:
+        return web.Response(status=502)
+
+    real = dev.url.rstrip("/")
+    monkeypatch.setattr("hollowmere.world.EXPIRIES_MAX", 1)
+    async with (
+        witness_with(closed_door(real), real, names_others=False) as closed,
+        witness_with(fail, real, names_others=False) as unreachable,
+        World.open([closed, unreachable]) as world,
+    ):
+        with pytest.raises(CannotEnter, match="the join expired"):
+            await world.join("Ada")
+
+
+@story
+async def test_a_newcomer_whose_id_is_taken_while_it_waits_keeps_its_place(dev: Dev) -> None:
+    real, hellos = dev.url.rstrip("/"), dict[layouts.Follow, layouts.Hello]()
+    is_full, is_in_line = True, asyncio.Event()
+
+    async def note(frame: bytes) -> bool:
+        if frame.startswith(layouts.Hello.tag):
+            hello = layouts.Hello.decode(frame)
+            hellos.setdefault(hello.follow, hello)
+        return True
+
+    async def stream(request: web.Request) -> web.StreamResponse:
+        if not is_full:
+            return await relay(real, note, lambda _: False)(request)
+        if world.place_in_line:
+            is_in_line.set()
+        return await put_in_line(request)
+
+    async with witness_with(stream, real, False) as url, World.open(url) as world, World.open(real) as other:
+        joining = asyncio.create_task(world.join("Ada"))
+        await is_in_line.wait()
+        await other.join("Bram", drawn=world._clients[-1].citizen)
+        is_full = False
+        assert hellos[layouts.FollowCitizen((await joining).citizen)].resume

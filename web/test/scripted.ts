@@ -34,6 +34,7 @@ import {
   SeatChange,
   type ActionBody,
   type Handover,
+  type Reason,
   type Update,
 } from "../src/client/protocol/layouts.ts";
 import { PresentProof, probeBytes } from "../src/client/protocol/present.ts";
@@ -138,8 +139,12 @@ export interface Witness {
   url: string;
   is:
     "honest" | "dead" | "silent" | "censoring" | "bare" | "busy" | "hiding" | "quiet" | "forgetful" | "unsure" | "full";
+  /** Its link is full, so it sends each tick seven ticks late, and without surroundings. */
+  trails?: boolean;
   /** It says so before it answers a hello. */
   isCrowded?: boolean;
+  /** What it says of every action. */
+  refusal?: Reason;
   /** It changes the header of this tick. */
   forges?: number;
   /** It has no tick after this one. */
@@ -157,6 +162,7 @@ interface Link {
   handlers: SocketHandlers;
   next?: number;
   skipFrom?: bigint;
+  wantsRecord?: boolean;
 }
 
 export class ScriptedWorld {
@@ -179,9 +185,11 @@ export class ScriptedWorld {
   plot: number | null = 7;
   /** To the citizen's record. */
   changes: Partial<Citizen> = {};
+  isVacant = false;
   knocks = 0;
   connects = 0;
   recalls = 0;
+  recallMs = 10;
   /** What every action comes to. */
   outcome = encode(Outcome, { type: "said" });
   readonly applied: ActionBody[] = [];
@@ -201,10 +209,10 @@ export class ScriptedWorld {
         outcome: this.outcome,
       };
     });
-    const record = recordAfter(this.applied, this.plot, this.changes);
+    const record = this.isVacant ? new Uint8Array() : recordAfter(this.applied, this.plot, this.changes);
     const trees = [
       lone(receiptsHash(receipts), 12),
-      lone(entityHash(record, EMPTY), 12),
+      lone(this.isVacant ? EMPTY : entityHash(record, EMPTY), 12),
       lone(sceneHash(leafHash(SCENE), EMPTY), 8),
     ] as const;
     const before = this.#updates.get(tick - 1)?.certificate.header;
@@ -223,13 +231,15 @@ export class ScriptedWorld {
       certificate: { header, signers: QUORUM.signers, signature },
       receipts: { receipts, proof: trees[0].proof },
       record: { record, pages: EMPTY, proof: trees[1].proof },
-      surroundings: {
-        centre: { x: 0, y: 0 },
-        thinning: 0,
-        scenes: [{ type: "whole", bytes: SCENE }],
-        unseen: [],
-        proof: trees[2].proof,
-      },
+      surroundings: this.isVacant
+        ? null
+        : {
+            centre: { x: 0, y: 0 },
+            thinning: 0,
+            scenes: [{ type: "whole", bytes: SCENE }],
+            unseen: [],
+            proof: trees[2].proof,
+          },
     });
   }
 
@@ -254,6 +264,7 @@ export class ScriptedWorld {
         if (request.type === "submit") return this.#knock(link, request.action.body);
         if (request.type === "recall") return this.#recall(link, request);
         if (request.type === "ping") return this.#pong(link, request.number);
+        if (request.type === "record") return void (link.wantsRecord = true);
         if (request.type === "knows" || request.type === "name") return;
         if (link.witness.is === "unsure" && !request.resume) {
           const goodbye = encode(Reply, { type: "goodbye", reason: "not_ready" });
@@ -282,14 +293,15 @@ export class ScriptedWorld {
     while (tick < through && this.#updates.get(tick)!.receipts!.receipts.length === 0) tick++;
     const { certificate, receipts } = this.#updates.get(tick)!;
     const recalled = encode(Reply, { type: "recalled", certificate, receipts: receipts! });
-    setTimeout(() => this.links.has(link) && link.handlers.frame(recalled), 10);
+    setTimeout(() => this.links.has(link) && link.handlers.frame(recalled), this.recallMs);
   }
 
   #knock(link: Link, body: ActionBody): void {
     this.knocks++;
-    if (["honest", "hiding"].includes(link.witness.is)) this.waiting.push(body);
-    if (link.witness.is !== "busy") return;
-    const refusal = encode(Reply, { type: "refusal", action: actionId(body), reason: "busy", is_final: false });
+    const reason = link.witness.is === "busy" ? "busy" : link.witness.refusal;
+    if (!reason && ["honest", "hiding"].includes(link.witness.is)) this.waiting.push(body);
+    if (!reason) return;
+    const refusal = encode(Reply, { type: "refusal", action: actionId(body), reason, is_final: false });
     setTimeout(() => this.links.has(link) && link.handlers.frame(refusal), 10);
   }
 
@@ -302,12 +314,16 @@ export class ScriptedWorld {
     send({ type: "status", newest });
     for (const handover of witness.handovers ?? []) send({ type: "handover", handover });
     if (maySkip(link.next, link.skipFrom!, newest)) link.next = newest;
-    while (link.next <= newest) {
+    while (link.next <= newest - (witness.trails ? 7 : 0)) {
       const update = this.#updates.get(link.next++)!;
       const { certificate } = update;
       const header = { ...certificate.header, inputs: "ab".repeat(32) };
       if (witness.forges === header.tick) send({ ...update, certificate: { ...certificate, header } });
-      else if (witness.is === "quiet") send({ ...update, record: null });
+      else if (witness.trails) {
+        const record = link.wantsRecord ? update.record : null;
+        link.wantsRecord = false;
+        send({ ...update, record, surroundings: null });
+      } else if (witness.is === "quiet") send({ ...update, record: null });
       else
         send(
           witness.is === "bare" || (witness.is === "forgetful" && link.next <= newest - 6)

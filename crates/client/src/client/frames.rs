@@ -2,12 +2,12 @@
 
 use super::{Client, small};
 use crate::{
-    Event, Health, Instant, Lie, LinkId, Now, Seen, Trouble, UnixMs, policy::Input,
-    verify::verify_certificate,
+    Event, Health, Instant, Lie, LinkId, Now, Seen, Trouble, UnixMs, doors::shuts_out,
+    policy::Input, verify::verify_certificate,
 };
 use hollowmere_protocol::{
     Epoch, Handover, HandoverError, Tick,
-    api::{self, Follow, Goodbye, Hello, Reason, Refusal, Reply, Request, Resume, Update, Wait},
+    api::{self, Follow, Goodbye, Hello, Refusal, Reply, Request, Resume, Update, Wait},
     decode,
 };
 
@@ -31,6 +31,11 @@ impl Client {
         let wire = self.wire(link).expect("the link is open");
         (wire.next, wire.skip_from) = (next, Some(skip_from));
         let (world, follow) = (self.founding.id(), self.config.follow);
+        // After a wait, the earlier client's tick would be too old to begin with.
+        let earlier = self
+            .earlier
+            .filter(|_| self.doubts.0 == 0 && self.withheld == 0 && self.places.is_empty());
+        let resume = resume.or(earlier.map(|after| Resume { after, centre: None }));
         let hello = Hello { version: api::VERSION, world, follow, resume, skip_from };
         let committee = self.founding.committees.newest();
         if committee.epoch() > Epoch(0) {
@@ -124,7 +129,7 @@ impl Client {
 
     fn handle_refusal(&mut self, link: LinkId, refusal: Refusal) -> Input {
         // The event names no witness, so a rival's closed door would be taken for the own one's.
-        if refusal.reason != Reason::JoinElsewhere || self.is_own(link) {
+        if !shuts_out(refusal.reason) || self.is_own(link) {
             self.events.push_back(Event::Refused(refusal));
         }
         match self.pending.iter().find(|pending| Some(pending.id) == refusal.action) {
@@ -146,6 +151,7 @@ impl Client {
         let (follow, cache) = (self.config.follow, self.config.certificates.as_deref());
         let wire = self.wires.iter_mut().find(|wire| wire.id == link && wire.has_answered);
         let wire = wire.ok_or(Trouble::Lied(Lie::Malformed))?;
+        wire.owes_record &= update.record.is_none();
         if let Some(naming) = &mut wire.naming {
             naming.handle_update();
         }
