@@ -106,7 +106,9 @@ pub fn connect(
     let sent_bytes = sockets.sent_bytes.clone();
     let network = Arc::new(Network { messages, waker, favored, reports, backlogs, sent_bytes });
     let links = Links::new(setup, wire, &mut rand::rng(), Instant::now());
-    let driver = Driver { links, sockets, poll, handed, network: Arc::downgrade(&network) };
+    let seat_count = links.seat_count();
+    let driver =
+        Driver { links, sockets, seat_count, poll, handed, network: Arc::downgrade(&network) };
     thread::Builder::new().name("links".into()).spawn(move || driver.run())?;
     Ok(network)
 }
@@ -114,6 +116,8 @@ pub fn connect(
 struct Driver {
     links: Links,
     sockets: Arc<Sockets>,
+    /// The sockets are enough for so many seats.
+    seat_count: usize,
     poll: Poll,
     handed: Receiver<Message>,
     network: Weak<Network>,
@@ -149,6 +153,10 @@ impl Driver {
             {
                 *network.reports.lock() = self.links.reports();
                 report_at = now + REPORT_EVERY;
+                let wanted = self.links.seat_count();
+                if wanted > self.seat_count && self.sockets.grow_to(wanted).is_ok() {
+                    self.seat_count = wanted;
+                }
             }
             if now >= backlogs_at
                 && let Some(network) = self.network.upgrade()
