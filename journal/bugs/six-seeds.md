@@ -8,7 +8,7 @@ A single seed may pass by luck when any timing changes, so each test in `crates/
 | 8200425 | 8 | The world nearly stands still for 65 s | One witness lost its log, so the quorum needs one of four disks that take 1.3 s. | [shorter, but open](#seed-8200425) |
 | 8200953 | 10 | The world never resumes | Two of four logs are lost, and a third is a leaver's, which was not counted. So the draft claimed a risk that careful operators refuse. | [fixed](#seed-8200953) |
 | 1128177334 | 9 | Half of the players are 34 ticks behind, 10 s after a halt | In the notice of a growth from four to nine, clients tried the five newcomers in a row, 2 s apart. | [fixed](#seeds-1128177334-and-8201089) |
-| 8201089 | 4 | Players are 7 ticks behind, 11 s after a halt | Three players of 400 stayed at a busy gateway, since both witnesses that they pinged were a little slow. | [fixed](#seeds-1128177334-and-8201089) |
+| 8201089 | 4 | Players are 7 ticks behind, 11 s after a halt | Three players of 400 stayed at a busy gateway, since both witnesses that they pinged were a little slow. | [rarer, but open](#seeds-1128177334-and-8201089) |
 | 8200058 | 3 | A tick takes 2.3 s | The lab's operators counted a dead witness as both gone and lost, and stopped a world that was resuming. | [fixed in the lab](seed-6610218.md) |
 | 8201218 | 1 | A tick takes 2,040 ms | [T7](T7-spoiled-terms.md), at round trips of 243 ms. It fails too seldom for a test of its own. | open |
 
@@ -36,3 +36,4 @@ So it is now tallied only for a base among those two ticks. That costs nothing. 
 Both rules are in all three clients. If a newcomer is not ready, all newcomers go to the back of the order, since they wait for the same switch. If only a newcomer can serve, and another is not ready, the client may need one more turn through the rest.
 
 The second and last witness that a client pings after a halt may be slower by an eighth of the client's lag. That adds no connection, but can add a stream to a world that is behind everywhere.
+Seed 8201089 now passes, but its schedule still fails with some of 80 seeds, so `no_player_stays_behind_after_a_halt_with_slow_disks` is expected to fail.

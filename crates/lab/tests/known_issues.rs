@@ -324,6 +324,7 @@ fn operators_who_stop_as_a_vouch_resumes_the_world_make_no_tick_late() {
 }
 
 #[test]
+#[should_panic(expected = "ticks behind")]
 fn no_player_stays_behind_after_a_halt_with_slow_disks() {
     assert_no_seed_fails_with("ticks behind", "seed-8201089", 80);
 }
