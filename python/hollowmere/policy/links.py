@@ -176,6 +176,9 @@ class Links:
                     # Only a gateway that is ready names a place.
                     self._stalled.clear()
                     self.line.handle_wait(link.gateway, event.ahead, event.return_ms, now)
+                elif event.type == "wait" and self._sender.has_redirected:
+                    # A join needs no place.
+                    self._couriers_due = 1
             case "status" if link.has_stream:
                 self._handle_status(link, event.newest, now)
             case "pong":

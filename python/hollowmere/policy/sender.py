@@ -43,6 +43,8 @@ class Waiting:
     is_delayed: bool = False
     # Whether another witness has had it too.
     is_shared: bool = False
+    # A door has refused it as `join_elsewhere`.
+    is_redirected: bool = False
     refusals: int = 0
     # When a tick came that used the allowance up, and so may have dropped the last copy without a refusal.
     dropped_at: int = NEVER
@@ -113,11 +115,17 @@ class Sender:
             released.append(it.action)
         return released
 
+    @property
+    def has_redirected(self) -> bool:
+        return any(it.is_redirected for it in self._waiting)
+
     def copy(self, now: int) -> list[int]:
-        """Second copies of the actions that are on their way, as far as the credit goes."""
+        """Second copies of the actions that are on their way or were redirected, as far as the credit goes."""
         copies = []
         for it in self._waiting:
-            if it.sent_at is not None and now < it.give_up_at and not it.is_withdrawn and self._credit >= COPY:
+            is_due = it.sent_at is not None and self._credit >= COPY
+            is_due |= it.is_redirected and self._credit >= COPY - OVERDRAFT
+            if is_due and now < it.give_up_at and not it.is_withdrawn:
                 self._credit, it.is_shared = self._credit - COPY, True
                 copies.append(it.action)
         return copies
@@ -137,6 +145,7 @@ class Sender:
             return
         sent_at, it.sent_at, self._refused_at = it.sent_at, None, now
         it.misses, it.refusals = it.misses + REFUSAL_MISSES, it.refusals + 1
+        it.is_redirected |= reason == "join_elsewhere"
         self.patience.handle_miss(it.misses)
         if reason in ("busy", "over_allowance"):
             self._credit, self._is_paused = min(self._credit, 0), True

@@ -187,7 +187,7 @@ impl Policy {
                 }
             }
             Input::Wait { link, ahead, return_ms } => {
-                links.handle_wait(link, ahead, return_ms, now)
+                links.handle_wait(link, ahead, return_ms, sender, now)
             }
             Input::Crowded { link } => links.handle_crowded(link, now),
             Input::Lost { link, has_lied } => links.handle_lost(link, has_lied, now),

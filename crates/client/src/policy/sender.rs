@@ -86,6 +86,8 @@ struct Waiting {
     is_delayed: bool,
     /// Whether another witness has had it too. Its receipt may then be the work of any witness.
     is_shared: bool,
+    /// A door has refused it as `join_elsewhere`.
+    is_redirected: bool,
     /// By any witness.
     refusals: i64,
     /// When a tick came that used the allowance up, and so may have dropped the last copy without a refusal.
@@ -150,6 +152,7 @@ impl Sender {
             misses: 0,
             is_delayed: false,
             is_shared: false,
+            is_redirected: false,
             refusals: 0,
             dropped_at: NEVER,
         };
@@ -180,11 +183,17 @@ impl Sender {
         released
     }
 
-    /// Second copies of the actions that are on their way, as far as the credit goes.
+    pub fn has_redirected(&self) -> bool {
+        self.waiting.iter().any(|waiting| waiting.is_redirected)
+    }
+
+    /// Second copies of the actions that are on their way or were redirected, as far as the credit goes.
     pub fn copy(&mut self, now: Ms) -> Vec<ActionNumber> {
         let mut copies = Vec::new();
         for waiting in &mut self.waiting {
-            if waiting.sent_at.is_some() && now < waiting.give_up_at && self.credit >= COPY {
+            let is_due = waiting.sent_at.is_some() && self.credit >= COPY
+                || waiting.is_redirected && self.credit >= COPY - OVERDRAFT;
+            if is_due && now < waiting.give_up_at {
                 self.credit -= COPY;
                 waiting.is_shared = true;
                 copies.push(waiting.action);
@@ -211,6 +220,7 @@ impl Sender {
         let Some(sent_at) = waiting.sent_at.take() else { return };
         waiting.misses += REFUSAL_MISSES;
         waiting.refusals += 1;
+        waiting.is_redirected |= reason == Reason::JoinElsewhere;
         self.patience.handle_miss(waiting.misses);
         self.refused_at = now;
         if matches!(reason, Reason::Busy | Reason::OverAllowance) {

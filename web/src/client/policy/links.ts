@@ -198,6 +198,8 @@ export class Links {
     }
     if (input.type === "wait") {
       this.#handleLost(link, false, now);
+      // A join needs no place.
+      if (this.own && this.sender.hasRedirected) this.#couriersDue = 1;
       if (this.own) return;
       // Only a gateway that is ready names a place.
       this.#stalled.clear();

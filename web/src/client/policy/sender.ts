@@ -35,6 +35,8 @@ class Waiting {
   isDelayed = false;
   /** Whether another witness has had it too. */
   isShared = false;
+  /** A door has refused it as `join_elsewhere`. */
+  isRedirected = false;
   refusals = 0;
   /** When a tick came that used the allowance up, and so may have dropped the last copy without a refusal. */
   droppedAt = NEVER;
@@ -120,15 +122,20 @@ export class Sender {
     return released;
   }
 
-  /** Second copies of the actions that are on their way, as far as the credit goes. */
+  /** Second copies of the actions that are on their way or were redirected, as far as the credit goes. */
   copy(now: number): number[] {
     const copies = [];
     for (const it of this.#waiting) {
-      if (it.sentAt === null || now >= it.giveUpAt || this.#credit < COPY) continue;
+      const isDue = it.isRedirected ? this.#credit >= COPY - OVERDRAFT : it.sentAt !== null && this.#credit >= COPY;
+      if (!isDue || now >= it.giveUpAt) continue;
       [this.#credit, it.isShared] = [this.#credit - COPY, true];
       copies.push(it.action);
     }
     return copies;
+  }
+
+  get hasRedirected(): boolean {
+    return this.#waiting.some((it) => it.isRedirected);
   }
 
   /** The new witness has seen none of the actions, and the refusals may have been the last one's alone. */
@@ -145,6 +152,7 @@ export class Sender {
     if (!it || it.sentAt === null || reason === "duplicate" || reason === "number_used") return;
     const { sentAt } = it;
     [it.sentAt, it.misses, it.refusals] = [null, it.misses + REFUSAL_MISSES, it.refusals + 1];
+    it.isRedirected ||= reason === "join_elsewhere";
     this.patience.handleMiss(it.misses);
     this.#refusedAt = now;
     if (reason === "busy" || reason === "over_allowance")

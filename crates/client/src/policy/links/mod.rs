@@ -449,13 +449,16 @@ impl Links {
         }
     }
 
-    pub fn handle_wait(&mut self, id: LinkId, ahead: i64, return_ms: Ms, now: Ms) {
+    pub fn handle_wait(&mut self, id: LinkId, ahead: i64, return_ms: Ms, sender: &Sender, now: Ms) {
         let Some(gateway) = self.get(id).map(|link| link.gateway) else { return };
         self.handle_lost(id, false, now);
         if self.own().is_none() {
             // Only a gateway that is ready names a place.
             self.stalled.clear();
             self.line.handle_wait(gateway, ahead, return_ms, now);
+        } else if sender.has_redirected() {
+            // A join needs no place.
+            self.couriers_due = 1;
         }
     }
 

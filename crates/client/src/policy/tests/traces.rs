@@ -34,8 +34,9 @@ enum Mood {
     Full,
     Crowded,
     Reminiscing,
-    /// Only in stories.
+    /// These two are only in stories.
     NotReady,
+    TakingNoJoins,
 }
 
 const MOODS: [Mood; 13] = {
@@ -211,6 +212,9 @@ impl World {
                     action,
                     reason: *rare.get(luck % 30).unwrap_or(&Reason::Busy),
                 }
+            }
+            (Some(Output::Submit { action, .. }), Mood::TakingNoJoins) => {
+                Input::Refused { link, action, reason: Reason::JoinElsewhere }
             }
             (Some(_), Mood::Censor | Mood::CutOff) => return,
             (Some(Output::Submit { action, .. }), _) => {

@@ -1,6 +1,6 @@
 //! Stories of a full world, which the random traces are too short for. Each asserts its promise, and is recorded.
 
-use super::{Input, Mood::*, Ms, STEP_MS, World};
+use super::{Input, Mood::*, Ms, STEP_MS, TICK_MS, World};
 
 impl World {
     fn pass(&mut self, duration_ms: Ms) {
@@ -22,7 +22,9 @@ impl World {
 }
 
 pub fn recorded() -> impl Iterator<Item = String> {
-    [silence(3, 1), silence(4, 2), halt(1), growth(1)].into_iter().flat_map(|world| world.lines)
+    [silence(3, 1), silence(4, 2), halt(1), growth(1), join(1)]
+        .into_iter()
+        .flat_map(|world| world.lines)
 }
 
 fn silence(count: usize, seed: u32) -> World {
@@ -55,6 +57,23 @@ fn growth(seed: u32) -> World {
     world.pass(30_000);
     assert_eq!(world.policy.own().map(|(_, gateway)| gateway), Some(3));
     world
+}
+
+fn join(seed: u32) -> World {
+    let mut world = World::new(seed, vec![TakingNoJoins, Full, Full, Full, Full]);
+    world.pass(3_000);
+    let expiry = world.now / TICK_MS + 40;
+    world.fates.insert(0, (expiry, true));
+    let (life_ms, first_tick) = (expiry * TICK_MS - world.now, expiry - 100);
+    world.tell(Input::Act { action: 0, is_urgent: false, life_ms, first_tick });
+    world.pass(15_000);
+    assert!(world.fates.is_empty(), "the join has reached no witness, with seed {seed}");
+    world
+}
+
+#[test]
+fn a_newcomer_at_a_follower_joins_although_all_witnesses_are_full() {
+    (0..40).for_each(|seed| drop(join(seed)));
 }
 
 #[test]
