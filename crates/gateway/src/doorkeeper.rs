@@ -78,6 +78,13 @@ impl Gateway {
         {
             return Err(Reason::Unauthorised);
         }
+        // Or it would wait for a lane that is shut, and then be refused as busy.
+        if !self.source.takes_actions()
+            && self.source.room() == 0
+            && action.check_form(self.source.founding()).is_ok()
+        {
+            return Err(Reason::NotReady);
+        }
         self.door.offer(action, sender, refusals, recent, now)?;
         if keeper.is_idle.load(SeqCst) {
             let serving = keeper.inline_checks.try_lock();

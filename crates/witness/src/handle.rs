@@ -212,7 +212,8 @@ impl Handle {
     /// Whether an action that is admitted now has a way into a tick. If not, a node admits none, and
     /// does not tell players that it is ready.
     pub fn takes_actions(&self) -> bool {
-        let is_shut = self.status.borrow().is_shut || self.hops.borrow().is_none();
+        let awaits_seat = self.key.is_some() && self.status.borrow().witness.is_none();
+        let is_shut = awaits_seat || self.status.borrow().is_shut || self.hops.borrow().is_none();
         !is_shut && self.recent.borrow().newest_if_current().is_some()
     }
 

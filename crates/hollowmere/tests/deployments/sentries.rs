@@ -137,11 +137,6 @@ async fn a_newcomers_sentry_takes_no_action_before_the_seat_begins() {
     sentry.run("cp ../nia/founding.json ../nia/nia.card.json .").await;
     sentry.start(step("sentry"));
     nia.start(step("private"));
-    add(&nia, &mut operators[1..]).await;
-    says(&sentry, "accepted there are new seats").await;
-    nia.reaches_phase("joining").await;
-
-    // The notice has 200 ticks, after which the sentry is rightly ready.
     let is_shut = async || {
         let status = get(&format!("{}/v1/status", sentry.url)).await?.1;
         let verb = hollowmere_rules::Verb::Say { text: "hello".into() }.encode().into();
@@ -151,6 +146,19 @@ async fn a_newcomers_sentry_takes_no_action_before_the_seat_begins() {
         let says_so = status["phase"] == "following" && status["ready"] == false;
         (says_so && post(&sentry, "127.0.0.1", &action).await == 503).then_some(())
     };
+    let is_current = async || {
+        let newest = get(&format!("{}/v1/ticks/newest", nia.url)).await?.1;
+        newest.get("error").is_none().then_some(())
+    };
+    until("a newcomer that has caught up", is_current).await;
+    let status = until("its status", async || get(&format!("{}/v1/status", nia.url)).await).await.1;
+    assert_eq!(status["ready"], false, "it has no lane before its election");
+    until("a sentry that follows and refuses actions", is_shut).await;
+
+    add(&nia, &mut operators[1..]).await;
+    says(&sentry, "accepted there are new seats").await;
+    nia.reaches_phase("joining").await;
+    // The notice has 200 ticks, after which the sentry is rightly ready.
     until("a sentry that follows and refuses actions", is_shut).await;
 }
 
