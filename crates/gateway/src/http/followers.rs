@@ -59,7 +59,10 @@ pub(super) async fn answer(
         "inputs" => Topic::Inputs,
         "certificate" => Topic::Certificate,
         "actions" => return admit_all(&gateway, &visitor, request).await,
-        "hops" => return Ok(encode(&gateway.source.hops()).into_response()),
+        "hops" => {
+            let (hops, has_lease) = (gateway.source.hops(), gateway.source.has_lease());
+            return Ok(encode(&(hops, has_lease)).into_response());
+        }
         "lease" => return Ok(gateway.source.answer(Topic::Lease, request).await.into_response()),
         "handovers" => {
             let after = decode(&request).map_err(|_| Reason::Malformed)?;

@@ -75,8 +75,9 @@ fn start_follower(
     let remotes = node.followed()?;
     let config = node.witness_config(Role::Follower { peers: remotes.peers() })?;
     let handle = witness::start(context.child("node"), config);
-    let (door, served) = (handle.door().clone(), handle.clone());
-    let forwarding = follower::forward(remotes.clone(), move |hops| {
+    let (door, served, leased) = (handle.door().clone(), handle.clone(), handle.clone());
+    let has_lease = move || leased.has_lease();
+    let forwarding = follower::forward(remotes.clone(), has_lease, move |hops| {
         served.set_hops(hops);
         let actions = door.take();
         door.open_for(8192);

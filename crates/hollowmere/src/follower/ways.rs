@@ -3,6 +3,9 @@
 //! That a source takes actions is not enough, since it may be counting on this follower. So each source also says
 //! how many hops it is from a lane, and a follower is one further than its nearest. In a ring that has lost
 //! its last witness those numbers rise with each probe, until they are too high to count as a way.
+//!
+//! A source without a lease still takes actions, which outlast a short halt in its lane. But if the follower has a
+//! lease, there is no halt: that source is cut off, and gets no actions while another has a lease.
 
 use std::time::Duration;
 use tokio::time::Instant;
@@ -11,7 +14,7 @@ const HOPS_MAX: u8 = 16;
 /// Between probes for [`HURRY`] after the way got longer, so that a ring soon counts to its end.
 pub const PAUSE_MIN: Duration = Duration::from_millis(50);
 const HURRY: Duration = Duration::from_secs(1);
-/// Between probes of a follower, and of anybody while there is no way.
+/// Between probes of a follower or a source without a lease, and of anybody while there is no way.
 const PAUSE_SHORT: Duration = Duration::from_millis(250);
 const PAUSE_LONG: Duration = Duration::from_secs(2);
 
@@ -22,16 +25,19 @@ struct Source {
     /// Whether the last answer, however old, was that it takes actions.
     was_open: bool,
     hops: Option<u8>,
+    has_lease: bool,
 }
 
 pub struct Ways {
+    /// The follower's own.
+    pub has_lease: bool,
     sources: Vec<Source>,
     lengthened_at: Option<Instant>,
 }
 
 impl Ways {
     pub fn new(count: usize) -> Self {
-        Self { sources: vec![Source::default(); count], lengthened_at: None }
+        Self { has_lease: false, sources: vec![Source::default(); count], lengthened_at: None }
     }
 
     /// `takes_actions` is `None` if the source did not answer.
@@ -41,12 +47,23 @@ impl Ways {
         self.set(remote, Source { answers: takes_actions.is_some(), was_open, ..old }, now);
     }
 
-    pub fn handle_hops(&mut self, remote: usize, hops: Option<u8>, now: Instant) {
-        self.set(remote, Source { hops, ..self.sources[remote] }, now);
+    pub fn handle_hops(
+        &mut self,
+        remote: usize,
+        (hops, has_lease): (Option<u8>, bool),
+        now: Instant,
+    ) {
+        self.set(remote, Source { hops, has_lease, ..self.sources[remote] }, now);
     }
 
     pub fn is_up(&self, remote: usize) -> bool {
         self.sources[remote].answers && self.sources[remote].was_open
+    }
+
+    pub fn is_worth_a_batch(&self, remote: usize) -> bool {
+        let is_current = |remote| self.is_up(remote) && self.sources[remote].has_lease;
+        let is_passed_over = || self.has_lease && (0..self.sources.len()).any(is_current);
+        is_current(remote) || self.is_up(remote) && !is_passed_over()
     }
 
     /// Silence alone shuts nothing: one late answer would turn all players away, and without any source
@@ -59,11 +76,10 @@ impl Ways {
     }
 
     pub fn probe_pause(&self, remote: usize, now: Instant) -> Duration {
+        let Source { hops, has_lease, .. } = self.sources[remote];
         if self.lengthened_at.is_some_and(|at| now < at + HURRY) {
             PAUSE_MIN
-        } else if self.hops().is_none()
-            || self.is_up(remote) && self.sources[remote].hops != Some(0)
-        {
+        } else if self.hops().is_none() || self.is_up(remote) && (hops != Some(0) || !has_lease) {
             PAUSE_SHORT
         } else {
             PAUSE_LONG
@@ -87,7 +103,7 @@ mod tests {
         let mut ways = Ways::new(hops.len());
         for (remote, &hops) in hops.iter().enumerate() {
             ways.handle_answer(remote, Some(true), now);
-            ways.handle_hops(remote, Some(hops), now);
+            ways.handle_hops(remote, (Some(hops), true), now);
         }
         ways
     }
@@ -96,6 +112,19 @@ mod tests {
     fn a_source_that_claims_to_be_far_shuts_no_other_way() {
         assert_eq!(beside(&[u8::MAX, 2], Instant::now()).hops(), Some(3));
         assert_eq!(beside(&[u8::MAX], Instant::now()).hops(), None);
+    }
+
+    #[test]
+    fn a_source_that_is_cut_off_gets_no_actions_but_a_claim_of_a_lease_in_a_halt_gains_none() {
+        let now = Instant::now();
+        let mut ways = beside(&[0, 0], now);
+        let chosen = |ways: &Ways| [0, 1].map(|remote| ways.is_worth_a_batch(remote));
+        ways.handle_hops(1, (Some(0), false), now);
+        assert_eq!(chosen(&ways), [true, true]);
+        ways.has_lease = true;
+        assert_eq!(chosen(&ways), [true, false]);
+        ways.handle_answer(0, None, now);
+        assert_eq!(chosen(&ways), [false, true]);
     }
 
     #[test]
