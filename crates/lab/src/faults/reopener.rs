@@ -81,7 +81,14 @@ impl Reopener {
                 handle.reopen(Command::Without(named.map(|(seat, _)| seat).collect())).ok()?;
                 stop(false)
             }
-            Step::Vetoed(Veto::Unread(_)) if knowledge.was_disk_damaged => stop(true),
+            Step::Vetoed(Veto::Unread(_))
+                if knowledge.was_disk_damaged || self.manner == Manner::Reckless =>
+            {
+                if !view.unread.is_empty() {
+                    handle.reopen(Command::GiveUpFolders).ok()?;
+                }
+                stop(true)
+            }
             Step::Vetoed(_) => stop(self.manner == Manner::Reckless),
             _ => stop(false),
         }
@@ -139,10 +146,14 @@ impl Reopener {
     }
 }
 
-/// How many have this standing, by their own word.
+/// How many of those who are heard have this standing, by their own word. `status` counts the same way.
 fn count(status: &Status, standing: Standing) -> usize {
     let of = |(seat, peer): (WitnessId, &hollowmere_witness::PeerStatus)| {
-        if Some(seat) == status.witness { status.standing } else { peer.standing }
+        if Some(seat) == status.witness {
+            status.standing
+        } else {
+            peer.standing.filter(|_| peer.connected)
+        }
     };
     (0..).zip(&status.peers).map(of).filter(|&it| it == Some(standing)).count()
 }

@@ -56,7 +56,7 @@ fn seal_for(tick: Tick, sealer: &mut Sealer, scene: &Scene) -> usize {
     let mut lanes = Lanes::new(scene.founding.clone(), scene.peers.clone(), Tick(0));
     let sealing = Sealing {
         work_max: None,
-        round_trip: None,
+        bytes_max: usize::MAX,
         is_leader: false,
         nonce: 7,
         announce: false,
@@ -228,6 +228,7 @@ fn a_log_outlives_its_instance_until_its_last_tick_is_no_longer_needed() {
             reopened: None,
             standing_word: Default::default(),
             word: watch::Sender::default().subscribe(),
+            began_by: watch::channel(None).1,
             elsewhere: watch::Sender::default().subscribe(),
             progress: progress.subscribe(),
         };

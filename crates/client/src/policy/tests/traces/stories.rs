@@ -1,4 +1,4 @@
-//! Stories of a full world, which the random traces are too short for. Each asserts its promise, and is recorded.
+//! Stories that the random traces are too short for. Each asserts its promise, and is recorded.
 
 use super::{Input, Mood::*, Ms, STEP_MS, TICK_MS, World};
 
@@ -22,7 +22,7 @@ impl World {
 }
 
 pub fn recorded() -> impl Iterator<Item = String> {
-    [silence(3, 1), silence(4, 2), halt(1), growth(1), join(1)]
+    [silence(3, 1), silence(4, 2), halt(1), growth(1), notice(1), join(1)]
         .into_iter()
         .flat_map(|world| world.lines)
 }
@@ -59,21 +59,23 @@ fn growth(seed: u32) -> World {
     world
 }
 
-fn join(seed: u32) -> World {
-    let mut world = World::new(seed, vec![TakingNoJoins, Full, Full, Full, Full]);
+/// All four witnesses are down for a while, and five newcomers wait for their switch.
+fn notice(seed: u32) -> World {
+    let mut world = World::new(seed, vec![Honest; 4]);
     world.pass(3_000);
-    let expiry = world.now / TICK_MS + 40;
-    world.fates.insert(0, (expiry, true));
-    let (life_ms, first_tick) = (expiry * TICK_MS - world.now, expiry - 100);
-    world.tell(Input::Act { action: 0, is_urgent: false, life_ms, first_tick });
-    world.pass(15_000);
-    assert!(world.fates.is_empty(), "the join has reached no witness, with seed {seed}");
+    world.moods.extend([NotReady; 5]);
+    (4..9).for_each(|gateway| world.tell(Input::Add { gateway }));
+    world.moods[..4].fill(Dead);
+    world.pass(7_000 + 500 * Ms::from(seed));
+    world.moods[..4].fill(Honest);
+    world.pass(5_000);
+    assert!(world.policy.own().is_some(), "the client still tries the newcomers, with seed {seed}");
     world
 }
 
 #[test]
-fn a_newcomer_at_a_follower_joins_although_all_witnesses_are_full() {
-    (0..40).for_each(|seed| drop(join(seed)));
+fn newcomers_that_are_not_ready_put_off_the_return_to_a_witness_by_one_try_at_most() {
+    (0..40).for_each(|seed| drop(notice(seed)));
 }
 
 #[test]
@@ -91,4 +93,21 @@ fn a_waiter_learns_of_a_halt_and_keeps_its_turns() {
 #[test]
 fn a_waiter_keeps_its_turn_beside_silent_newcomers_and_enters_at_one_that_opens() {
     (0..40).for_each(|seed| drop(growth(seed)));
+}
+
+fn join(seed: u32) -> World {
+    let mut world = World::new(seed, vec![TakingNoJoins, Full, Full, Full, Full]);
+    world.pass(3_000);
+    let expiry = world.now / TICK_MS + 40;
+    world.fates.insert(0, (expiry, true));
+    let (life_ms, first_tick) = (expiry * TICK_MS - world.now, expiry - 100);
+    world.tell(Input::Act { action: 0, is_urgent: false, life_ms, first_tick });
+    world.pass(15_000);
+    assert!(world.fates.is_empty(), "the join has reached no witness, with seed {seed}");
+    world
+}
+
+#[test]
+fn a_newcomer_at_a_follower_joins_although_all_witnesses_are_full() {
+    (0..40).for_each(|seed| drop(join(seed)));
 }
