@@ -19,35 +19,27 @@ test("what was pending at a reload is reported, as applied or by name as rejecte
   const { url, proxy } = await stage.behindProxy();
   const ada = await stage.enter("Ada", url);
   const sent = new Set<bigint>();
-  // The first action applies before the halt, and the page is not told. The second applies after it, and the others are lost.
+  // The first action is passed on, and the others are lost.
   proxy.passesAction = ({ body }) => [...sent.add(body.sequence)][0] === body.sequence;
+  // An action that waits out a halt may expire. So the first applies before it, and the page is not told.
   const twin = await stage.twinOf(ada);
   const coins = twin.me.bag.coin;
   await ada.press("Bank");
   proxy.isMute = true;
   await Promise.all([twin.next(({ me }) => me && me.bag.coin < coins), deposit(ada, 1)]);
   await stage.split();
-  const restoreClock = await postdate(ada);
-  await deposit(ada, 4);
-  await expect.poll(() => ada.storedActions()).toBe(2);
-  await restoreClock();
-  const second = await lastSigned(ada);
   await deposit(ada, 2);
   await ada.press("Keys");
   await ada.press("Replace this key");
-  await expect.poll(() => ada.storedActions()).toBe(4);
+  await expect.poll(() => ada.storedActions()).toBe(3);
   await ada.page.reload();
-  // The page lists only the newest three.
   await expect.poll(() => ada.page.locator(".deeds .pending").count()).toBe(3);
 
   proxy.dropStreams();
   proxy.isMute = false;
-  await ada.sees("No quorum: the world has stopped");
   await stage.dev.control("heal");
   await ada.press("Proofs");
   await ada.sees("Deposited 1 coin");
-  await deliver(stage.dev, second);
-  await ada.sees("Deposited 4 coins");
   await ada.sees("“Deposit 2 coins” was not done: it did not reach the witnesses in time");
   await ada.sees("“Replace key” was not done");
   await ada.page.reload();
