@@ -5,7 +5,7 @@ use hollowmere_host::{Runtime, watch};
 use hollowmere_network::Peers;
 use hollowmere_ordering::is_epoch_untouched;
 use hollowmere_protocol::{
-    Action, Card, Epoch, Founding, HANDOVER_ID, Tick,
+    Action, Card, Committee, Epoch, Founding, HANDOVER_ID, Tick,
     keys::{PublicKey, WitnessKey},
 };
 use hollowmere_state::{
@@ -56,7 +56,8 @@ impl Newcomer {
             let recent = recent.borrow_and_update().clone();
             if let Some(newest) = recent.newest_if_current()
                 && again_at <= Some(newest.certified.tick())
-                && let Some(verb) = acceptance(&newest.world, &card, self.cold_key, &founding)
+                && let Some(verb) =
+                    acceptance(&newest.world, (&key, &card), self.cold_key, &founding)
             {
                 tracing::info!("accepting a seat");
                 again_at = Some(newest.certified.tick() + AGAIN_TICKS);
@@ -78,16 +79,22 @@ impl Newcomer {
 
 /// For a newcomer that has just learned of its seat, with the last lease that it had as a follower.
 ///
-/// A lease from early in the notice [shows](is_epoch_untouched) that no earlier process has voted with this key.
+/// A lease from before the switch [shows](is_epoch_untouched) that no earlier process has voted with this key.
 pub(crate) fn trust_its_log(Config { role, founding, mark, .. }: &Config, lease: Lease) {
     let Role::Witness { key, .. } = role else { return };
-    let key = key.ed25519().public();
-    let first = founding.committees.iter().find(|it| it.witness_with(&key).is_some());
-    if let Some(first) = first
+    if let Some(first) = first_committee(founding, key)
         && is_early(lease, first.first_tick())
     {
         mark.enter(first.epoch());
     }
+}
+
+pub(crate) fn first_committee<'a>(
+    founding: &'a Founding,
+    key: &WitnessKey,
+) -> Option<&'a Arc<Committee>> {
+    let key = key.ed25519().public();
+    founding.committees.iter().find(|it| it.witness_with(&key).is_some())
 }
 
 fn is_early(lease: Lease, first_tick: Tick) -> bool {
@@ -97,13 +104,15 @@ fn is_early(lease: Lease, first_tick: Tick) -> bool {
 /// The verb with which this card accepts, if it is elected.
 fn acceptance(
     world: &World,
-    card: &Card,
+    (key, card): (&WitnessKey, &Card),
     cold_key: Option<PublicKey>,
     founding: &Founding,
 ) -> Option<Vec<u8>> {
     match succession::elected(world, founding).filter(|elected| elected.card == card.hash()) {
         Some(nomination) => Some(Acceptance::new(&nomination, card).verb()),
-        None => election::is_elected(world, card).then(|| Consent::verb_under(card, cold_key)),
+        None => election::is_elected(world, card).then(|| {
+            Consent::verb_under((key, card), cold_key, counting::Counting::of(world), founding)
+        }),
     }
 }
 
@@ -115,7 +124,7 @@ mod tests {
     #[test]
     fn only_a_lease_from_before_the_old_epoch_could_have_ended_makes_a_newcomer_sure() {
         let is_sure = |tick| is_early(Lease::new(Tick(tick), Now::default()), Tick(300));
-        assert_eq!([100, 170, 171, 299, 400].map(is_sure), [true, true, false, false, false]);
+        assert_eq!([100, 297, 298, 299, 400].map(is_sure), [true, true, false, false, false]);
         assert!(!is_early(Lease::default(), Tick(300)), "it has had no lease");
     }
 }
