@@ -1,6 +1,7 @@
 """The way out to a gateway, which is the same for HTTP and the stream."""
 
 import json
+from contextlib import suppress
 from typing import Any
 from urllib.parse import urlsplit
 from urllib.request import getproxies, proxy_bypass
@@ -21,7 +22,15 @@ def open_session() -> aiohttp.ClientSession:
 
 
 async def request(http: aiohttp.ClientSession, url: str, data: bytes | None = None) -> bytes:
-    """A POST if there is data, and otherwise a GET."""
+    """A POST if there is data, and otherwise a GET. Either is safe to repeat."""
+    # A gateway may close an idle connection just as it is used again, and aiohttp then repeats only a GET.
+    if data:
+        with suppress(aiohttp.ServerDisconnectedError, aiohttp.ClientOSError, aiohttp.ClientConnectionResetError):
+            return await _request_once(http, url, data)
+    return await _request_once(http, url, data)
+
+
+async def _request_once(http: aiohttp.ClientSession, url: str, data: bytes | None) -> bytes:
     method, timeout = "POST" if data else "GET", aiohttp.ClientTimeout(5)
     async with http.request(
         method, url, data=data, proxy=_proxy_for(url), raise_for_status=True, timeout=timeout

@@ -12,7 +12,7 @@ from test_cheats import relay, witness_with
 from test_witnesses import story
 
 from hollowmere import World
-from hollowmere.transport import open_session, open_stream
+from hollowmere.transport import open_session, open_stream, request
 
 
 @story
@@ -58,6 +58,20 @@ async def test_the_stream_takes_the_environment_s_proxy_and_no_password_from_net
     headers = requests[0].headers
     assert headers["User-Agent"] == "hollowmere-python"
     assert "Proxy-Authorization" in headers and "Authorization" not in headers
+
+
+@story
+async def test_a_post_is_repeated_if_its_connection_was_closed_unannounced() -> None:
+    async def answer_one(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok")
+        with suppress(asyncio.IncompleteReadError):
+            await reader.readuntil(b"\r\n\r\n")
+        writer.close()
+
+    async with await asyncio.start_server(answer_one, "127.0.0.1", 0) as front, open_session() as http:
+        url = f"http://127.0.0.1:{front.sockets[0].getsockname()[1]}"
+        assert [await request(http, url, data) for data in (None, b"challenge", b"challenge")] == [b"ok"] * 3
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/clients-two-ways-out.md")

@@ -4,6 +4,7 @@ import { once } from "node:events";
 import { createServer, globalAgent, type IncomingMessage } from "node:http";
 import type { AddressInfo } from "node:net";
 import { expect, onTestFinished, test, vi } from "vitest";
+import { request } from "../src/client/http.ts";
 import { World } from "../src/client/index.ts";
 import { connectWebSocket } from "../src/client/socket.ts";
 
@@ -40,4 +41,17 @@ test("the stream leaves through Node's global agent, which holds its proxy", asy
   const connecting = vi.spyOn(globalAgent, "createConnection" as never);
   await tryStream((await serve(403)).url);
   expect(connecting).toHaveBeenCalledOnce();
+});
+
+test("the body of a refusal is not read", async () => {
+  // No timeout ends the request.
+  const timeout = vi.spyOn(AbortSignal, "timeout").mockReturnValue(new AbortController().signal);
+  const server = createServer();
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  onTestFinished(() => (timeout.mockRestore(), server.close().closeAllConnections()));
+  const refusal = request(`http://127.0.0.1:${(server.address() as AddressInfo).port}`).catch(String);
+  const [, response] = await once(server, "request");
+  response.writeHead(500).write("and so on");
+  await once(response, "close");
+  expect(await refusal).toContain("answered 500");
 });

@@ -97,7 +97,7 @@ function ask(url: string, question: Question): Promise<IncomingMessage> {
 export async function fetchInNode(url: string, question: Question): Promise<Response> {
   const answer = await ask(url, question);
   const [status, { location = "", "content-encoding": encoding }] = [answer.statusCode, answer.headers];
-  if (status !== 200) return (answer.resume(), new Response(null, { status, headers: { location } }));
+  if (status !== 200) return (answer.destroy(), new Response(null, { status, headers: { location } }));
   const [{ pipeline }, zlib] = [process.getBuiltinModule("node:stream"), process.getBuiltinModule("node:zlib")];
   // An error reaches whoever reads the body.
   const body = encoding === "gzip" ? pipeline(answer, zlib.createGunzip(), () => {}) : answer;
