@@ -44,10 +44,10 @@ pub fn next_step(report: &Report) -> Option<String> {
         ),
         Step::Running => in_a_halt(report),
         Step::Gathering => {
-            let safer = if are_logs_enough(report) {
-                "run `hollowmere reopen cancel` to go on with the present logs, or "
+            let safer = if are_logs_enough(report) && !reopening.is_stop_final {
+                "run `hollowmere reopen cancel` to go on with the present logs, or ".into()
             } else {
-                ""
+                quorum_by_return(report).map_or(String::new(), |step| format!("{step}, or "))
             };
             format!(
                 "{safer}wait until {quorum} witnesses, not counting those left out, have run `hollowmere reopen stop`"
@@ -132,6 +132,16 @@ fn are_logs_enough(Report { witnesses, quorum, .. }: &Report) -> bool {
     witnesses.iter().filter(has_log).count() >= *quorum
 }
 
+/// The step that may give the world a quorum without those who have stopped.
+fn quorum_by_return(Report { witnesses, quorum, reopening, .. }: &Report) -> Option<String> {
+    let others = witnesses.iter().filter(|row| !reopening.stopped.contains(&row.name));
+    let hopes = others.filter(|row| !row.connected || row.standing >= Some(Standing::Unsure));
+    let absent = hopes.clone().filter(|row| !row.connected).map(|row| row.name.clone());
+    let absent = Vec::from_iter(absent);
+    (hopes.count() >= *quorum && !absent.is_empty())
+        .then(|| format!("bring back {}", list(&absent)))
+}
+
 fn in_a_halt(report: &Report) -> String {
     let Report { status, witnesses, quorum, reopening, .. } = report;
     let names = |is_named: &dyn Fn(&WitnessRow) -> bool| {
@@ -150,8 +160,9 @@ fn in_a_halt(report: &Report) -> String {
     {
         "wait, while the witnesses read their disks".into()
     } else if at_least(Standing::Unsure) < *quorum && are_logs_enough(report) {
+        let or_else = quorum_by_return(report).map_or(String::new(), |step| format!(", or {step}"));
         format!(
-            "ask {} to run `hollowmere reopen cancel`; if the world must be reopened all the same, run `hollowmere reopen stop`",
+            "ask {} to run `hollowmere reopen cancel`{or_else}; if the world must be reopened all the same, run `hollowmere reopen stop`",
             list(&reopening.stopped)
         )
     } else if at_least(Standing::Unsure) < *quorum && absent.is_empty() {

@@ -273,6 +273,24 @@ async fn a_witness_whose_log_disk_is_full_stops_and_reopens() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn beside_a_stop_that_is_final_status_names_the_witness_whose_return_ends_the_halt() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    world.start_all().await;
+    (2..4).for_each(|id| world.kill(id));
+    stop_in_the_halt(&world, 0).await;
+    let is_heard = async || world.nodes[1].report().await?.reopening.stopped.pop();
+    until("the stop to be on its disk", is_heard).await;
+    world.kill(0);
+    [0, 2].into_iter().for_each(|id| world.start(id));
+    is_advised(&world, 1, "cancel`, or bring back witness-3;").await;
+    is_advised(&world, 0, "bring back witness-3, or wait").await;
+    world.start(3);
+    for id in 0..4 {
+        world.recovers(id).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn status_names_a_cancel_and_a_vouch_before_a_step_that_risks_a_fork() {
     let mut world = World::found(CITIZENS, 600, 0);
     world.start_all().await;

@@ -284,6 +284,18 @@ fn only_the_process_that_stopped_may_cancel_and_only_before_its_first_signature(
 }
 
 #[test]
+fn a_member_that_spoils_a_round_by_its_restart_names_itself_as_the_others_do() {
+    let mut story = Story::new();
+    story.stop(0..3);
+    story.all(0..2, story.approval(0));
+    story.restart(2);
+    story.talk(0..3);
+    for seat in 0..3 {
+        assert_eq!(story.view(seat).step, Step::Spoiled(vec!["witness-2".into()]));
+    }
+}
+
+#[test]
 fn a_restarted_signer_and_an_absentee_move_as_outsiders_once_the_generation_has_certified_a_tick() {
     let mut story = Story::new();
     story.stop(0..3);

@@ -86,6 +86,9 @@ pub struct View {
     /// Whether the present stop is a waiver, which a plain one would take back.
     #[serde(default)]
     pub waives: bool,
+    /// Whether a cancel would be refused.
+    #[serde(default)]
+    pub is_stop_final: bool,
     /// The witnesses that are heard to have stopped, this one included.
     pub stopped: Vec<String>,
     /// The approved one, or else this witness's own.

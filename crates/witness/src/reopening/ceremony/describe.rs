@@ -30,6 +30,7 @@ impl Ceremony {
             untagged: self.facts.untagged.clone(),
             contradicted: self.facts.contradicted(self.certified.header).filter(|_| !waives),
             waives,
+            is_stop_final: self.round.as_ref().is_some_and(|round| !round.may_cancel),
             stopped: names(self.committee(), stops.keys().copied()),
             draft: statement.and_then(|statement| self.describe(statement, &stops)),
             generation,
@@ -60,7 +61,9 @@ impl Ceremony {
                 && notice.is_some_and(|notice| !notice.stop.as_ref().is_some_and(may_sign))
         });
         match self.check(round, statement) {
-            _ if !spoilers.is_empty() => Step::Spoiled(spoilers),
+            _ if !spoilers.is_empty() => {
+                Step::Spoiled(self.own_blame(round, statement).unwrap_or(spoilers))
+            }
             // The state beyond a hole is fetched only once the hole is approved.
             Err(Veto::LacksBase(_)) if round.approved.is_none() && !statement.holes.is_empty() => {
                 Step::Approve
@@ -71,6 +74,18 @@ impl Ceremony {
                 self.others(statement, |member, _| !round.signatures.contains_key(&member.seat)),
             ),
         }
+    }
+
+    /// This witness's name, if more members than can cheat have signed a draft with an earlier stop of its own.
+    fn own_blame(&self, round: &Round, statement: &Statement) -> Option<Vec<String>> {
+        let (committee, seat) = (statement.committee(&self.founding)?, self.seat_in(statement)?);
+        let is_outdated = |member: &Member| member.seat == seat && member.nonce != round.nonce;
+        let let_down = self.others(statement, |_, notice| {
+            let signed = notice.and_then(|it| it.stop.as_ref()).filter(|it| it.signature.is_some());
+            let approved = signed.and_then(|stop| stop.approved.as_ref());
+            approved.is_some_and(|it| it.members.iter().any(is_outdated))
+        });
+        (let_down.len() > committee.faults_max()).then(|| names(committee, [seat].into_iter()))
     }
 
     fn describe(&self, statement: Statement, stops: &BTreeMap<WitnessId, &Stop>) -> Option<Draft> {
