@@ -167,7 +167,7 @@ impl StateWriter<'_> {
     pub async fn finish(self) -> Result<(), ArchiveError> {
         let header = &self.head.certificate.header;
         self.history.archive_record(header.tick).await;
-        self.history.shared.put_chain().await?;
+        self.history.shared.put_chain(header.tick).await?;
         let name = format!("{}/{HEAD}", folder(&header.world, header.tick));
         self.history
             .shared

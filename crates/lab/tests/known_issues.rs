@@ -345,6 +345,11 @@ fn a_dead_witness_that_had_lost_its_log_brings_no_needless_reopening() {
     assert!(report.reopenings == 0 && failures.is_empty(), "{failures:?}\n{report}");
 }
 
+#[test]
+fn a_kill_while_a_member_enters_a_reopening_does_not_cost_its_log() {
+    assert_no_seed_fails_with("to no fault", "seed-270109316", 8);
+}
+
 /// Known issue: see `journal/bugs/kills-put-a-reopening-off.md`.
 #[test]
 #[should_panic(expected = "overdue: true")]

@@ -39,7 +39,7 @@ const ASKED_AT_ONCE: usize = 3;
 const AWAITING: u64 = 0;
 
 /// What holds for one run of the driver.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Reopened {
     pub record: Record,
     /// The base, if the witness has entered a generation as a member in this run.
@@ -75,8 +75,10 @@ impl Reopened {
         open
     }
 
-    pub fn last_hole(&self) -> Tick {
-        self.holes.last().copied().unwrap_or_default()
+    /// The last that history has not filled since, or 0.
+    pub fn last_hole(&self, history: &History) -> Tick {
+        let is_open = |hole: &Tick| history.held_through(hole.saturating_sub(1)) < *hole;
+        self.holes.iter().copied().rfind(is_open).unwrap_or_default()
     }
 }
 
@@ -110,7 +112,7 @@ pub async fn prepare(
         let Change { reopening, is_member } = &change;
         let (epoch, generation) = (reopening.statement.epoch, reopening.statement.generation());
         tracing::warn!(hash = %generation.id, base = generation.base.0, is_member, "the world is reopened");
-        // After a crash between these steps the witness is still stopped, or else it is lost.
+        // After a crash between these steps the witness is still stopped, or else unsure or lost.
         if *is_member {
             ordering::begin_generation(context, epoch, generation, key).await?;
         }
@@ -279,5 +281,36 @@ impl<E: Runtime> Driver<E> {
             self.replica.handle_certified(certified);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use commonware_runtime::{Runner, deterministic};
+    use hollowmere_history::Archive;
+    use hollowmere_protocol::TickRecord;
+    use hollowmere_testing::{Town, first_world};
+
+    #[test]
+    fn a_hole_that_history_has_filled_bars_no_earlier_state() {
+        deterministic::Runner::default().start(async |context| {
+            let params = Town::params(120, 0);
+            let mut town = Town::new(4, &params, first_world(&params));
+            let config =
+                hollowmere_history::Config::new(town.committee.founding.clone(), Archive::memory());
+            let history = History::open(context, config).await.unwrap();
+            let reopened = Reopened { holes: vec![Tick(1), Tick(2)], ..Reopened::default() };
+            let records = [(); 2].map(|()| {
+                let (inputs, executed) = town.tick();
+                TickRecord::new(town.certified().certificate().clone(), inputs, &executed.receipts)
+            });
+            let mut last_holes = vec![reopened.last_hole(&history)];
+            for record in records.into_iter().rev() {
+                history.append(Arc::new(record)).await.unwrap();
+                last_holes.push(reopened.last_hole(&history));
+            }
+            assert_eq!(last_holes, [2, 1, 0].map(Tick));
+        });
     }
 }

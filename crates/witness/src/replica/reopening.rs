@@ -61,7 +61,8 @@ impl Replica {
         if let (Some(execution), Some(newest)) = (self.phase.execution(), self.shown.newest())
             && execution.base_tick() < hole
         {
-            let wanted = Wanted::at_least(hole);
+            // The driver asks for a state beyond the hole for as long as that is open.
+            let wanted = Wanted::at_least(execution.base_tick());
             let download = Download { local: newest.world.clone(), wanted };
             self.exit(Exit::Download { download, diverged: None });
         }

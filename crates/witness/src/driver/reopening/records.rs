@@ -97,6 +97,13 @@ fn note(mark: &Mark, record: &Record) {
     let (marked, found) = (Binding::marked(mark), Binding::of(record));
     let running = if record.is_old { marked.running } else { found.running };
     let binding = Binding { signed: marked.signed.max(found.signed), running };
+    // After a kill, the last generation's votes would show the new one's log to be old.
+    // A mark of d66bea8a does not say whose votes it has.
+    if let Some((epoch, ..)) =
+        running.filter(|_| running > marked.running && marked != Binding::default())
+    {
+        mark.forget(epoch);
+    }
     if binding != marked {
         mark.set_reopening(encode(&binding));
     }
