@@ -1,20 +1,17 @@
 // The client's promises, on a pretend clock.
 
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { Founding, Key, World, type Client, type Fate, type Health } from "../src/client/index.ts";
+import { Founding, JoinRefused, Key, World, type Client, type Fate, type Health } from "../src/client/index.ts";
 import { Choice } from "../src/client/policy/choice.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
 import { leapFrom } from "../src/client/leap.ts";
 import { encode, toHex } from "../src/client/borsh.ts";
-import { Handover } from "../src/client/protocol/layouts.ts";
+import { Handover, type Reason } from "../src/client/protocol/layouts.ts";
 import { PresentProof, verifyPresent } from "../src/client/protocol/present.ts";
 import { FOUNDING, handover, KEY, presentProof, ScriptedWorld } from "./scripted.ts";
+import { serveFromFetch } from "./wire.ts";
 
-// So that a stand-in for `fetch` sees every request.
-vi.mock("../src/client/node.ts", async (real) => ({
-  ...(await real()),
-  fetchInNode: (url: string, question: RequestInit) => fetch(url, question),
-}));
+serveFromFetch();
 
 const START = 1_000;
 const HELLO = { type: "say", text: "hello" } as const;
@@ -749,6 +746,21 @@ test("a tick from history has no record, and an action is reported only with the
   expect(client.me.keys[0]!.window.highest).toBe(script.applied[0]!.sequence);
 });
 
+test.each([[[]], [[0]]])(
+  "while the stream trails, each action is reported with its record (names: %j)",
+  async (names) => {
+    await play();
+    for (const witness of script.witnesses) witness.trails = true;
+    client.name(names);
+    for (const count of [1, 2]) {
+      const action = act();
+      await pass(10);
+      expect([action.fate?.type, script.applied.length, client.tick!.things]).toEqual(["applied", count, null]);
+      expect(client.me.keys[0]!.window.highest).toBe(script.applied.at(-1)!.sequence);
+    }
+  },
+);
+
 test("a witness cannot keep quiet about a change of the record that changes no sight", async () => {
   await play();
   script.witnesses[0]!.is = "quiet";
@@ -1092,4 +1104,59 @@ test("what cannot be followed is refused at once, and another game before a citi
   const marches = new World(new Founding({ ...FOUNDING.record, world, game: "marches" }), ["http://w0"]);
   await expect(marches.join("Ada", { connect })).rejects.toThrow('plays the game "marches"');
   expect(script.connects).toBe(connects);
+});
+
+/** How a join ends at four doors, of which each gives this answer to all. */
+async function joinAt(answers: (Reason | "dead")[]): Promise<unknown> {
+  vi.spyOn(script.world.founding.record.world, "citizens", "get").mockReturnValue(0);
+  script.isVacant = true;
+  await pass(1);
+  answers.forEach((it, place) => Object.assign(script.witnesses[place]!, it === "dead" ? { is: it } : { refusal: it }));
+  const play = script.world.play.bind(script.world);
+  script.world.play = (...args) => (client = play(...args));
+  let ending: unknown;
+  script.world.join("Ada", { connect: script.connect }).catch((error) => (ending = error));
+  while (!ending) await pass(1);
+  return ending;
+}
+
+test.each(["join_elsewhere", "unauthorised"] as const)(
+  "one door's %s is not taken for the word of those that were not reached",
+  async (reason) => {
+    expect(await joinAt([reason, "dead", "dead", "dead"])).toEqual(new Error("The join expired: try again."));
+  },
+);
+
+test("one door cannot make the others' refusals pass for the game's", async () => {
+  const ending = await joinAt(["unauthorised", "join_elsewhere", "join_elsewhere", "join_elsewhere"]);
+  expect(String(ending)).toContain("no more newcomers from your network");
+});
+
+test("beside a dead door, the game's refusal is reported when the first join has expired", async () => {
+  expect(await joinAt(["unauthorised", "dead", "unauthorised", "unauthorised"])).toBeInstanceOf(JoinRefused);
+  expect(script.newest).toBeLessThan(START + 45);
+});
+
+// journal/bugs/N52-signed-too-far-behind.md
+test.fails("all of several actions apply that were signed far behind, before any proof of the present", async () => {
+  vi.stubGlobal("fetch", async () => new Response());
+  await lagFarBehind();
+  const actions = [act(40), act(40)];
+  await catchUpAfter(12);
+  await pass(4);
+  expect(actions.map(({ fate }) => fate?.type)).toEqual(["applied", "applied"]);
+});
+
+// journal/bugs/A12-a-gap-hides-receipts.md
+test.fails("a far client keeps its honest witness while it searches a long gap", async () => {
+  await play();
+  script.recallMs = 400;
+  script.changes = { allowance: { spent: 0, at: START + 270 } };
+  for (let i = 0; i < 270; i++) script.certify();
+  vi.setSystemTime(Date.now() + 270 * 600);
+  const reasons: string[] = [];
+  client.on("left", ({ why }) => reasons.push(why));
+  script.serve();
+  await pass(40);
+  expect(reasons).toEqual([]);
 });

@@ -38,6 +38,8 @@ struct Wire {
     /// What its hello said. `None` if it has said none.
     skip_from: Option<Tick>,
     has_answered: bool,
+    /// Whether it was asked for the citizen's record, and has sent none since.
+    owes_record: bool,
     /// The tick that it must send next, once that is known.
     next: Option<Tick>,
     /// The number of the open ping.
@@ -106,6 +108,8 @@ pub struct Client {
     reached: Option<(Tick, Instant)>,
     /// The gateway that has last said to wait, until the driver takes it.
     pub(crate) put_in_line_by: Option<Gateway>,
+    /// See [`Self::take_over_place`].
+    earlier: Option<Tick>,
     /// What full gateways last said.
     places: BTreeMap<Gateway, Wait>,
     names: Vec<Name>,
@@ -154,6 +158,7 @@ impl Client {
             stalled: BTreeSet::new(),
             reached: None,
             put_in_line_by: None,
+            earlier: None,
             places: BTreeMap::new(),
             names: Vec::new(),
         };
@@ -190,6 +195,11 @@ impl Client {
         self.places.get(&self.policy.best_line()?).copied()
     }
 
+    /// From a client that had waited for it, and has seen this tick. This one resumes, and so need not wait again.
+    pub(crate) fn take_over_place(&mut self, earlier: Tick) {
+        self.earlier = Some(earlier);
+    }
+
     /// How many actions have no fate yet.
     pub fn waiting(&self) -> usize {
         self.pending.len()
@@ -198,6 +208,15 @@ impl Client {
     /// One more gateway to try, or a new witness in a known gateway's place.
     pub fn add_gateway(&mut self, gateway: Gateway) {
         self.tell(Input::Add { gateway }, self.now);
+    }
+
+    /// A stream that trails a full link brings the citizen's record only after this call, and then once.
+    pub fn ask_for_record(&mut self) {
+        if let Some((own, _)) = self.policy.own()
+            && self.wire(own).is_some_and(|wire| !std::mem::replace(&mut wire.owes_record, true))
+        {
+            self.request(own, &Request::Record);
+        }
     }
 
     /// Sends any bytes to the own witness, once, and keeps no track of them. False if there is none.
@@ -289,6 +308,7 @@ impl Client {
                     gateway,
                     skip_from,
                     has_answered: false,
+                    owes_record: false,
                     next,
                     ping,
                     naming: None,
