@@ -1,8 +1,9 @@
 // One click is one action, and the player learns what became of it. In real Chromium against real witness processes.
 
 import { expect, onTestFinished, test } from "vitest";
-import { decode } from "../src/client/borsh.ts";
+import { decode, encode, toHex } from "../src/client/borsh.ts";
 import { Key, Verb } from "../src/client/index.ts";
+import { Action } from "../src/client/protocol/layouts.ts";
 import { deliver, lastSigned, postdate } from "./halts.ts";
 import { earn } from "./patron.ts";
 import type { Player } from "./player.ts";
@@ -32,14 +33,24 @@ test("what was pending at a reload is reported, as applied or by name as rejecte
   await ada.press("Keys");
   await ada.press("Replace this key");
   await expect.poll(() => ada.storedActions()).toBe(3);
+  // A fourth is to apply after the halt. The test signs and stores it, so that it can expire as late as in two minutes.
+  const [{ body }, { id, record }] = [await lastSigned(ada), stage.world.founding];
+  const expiry = Math.floor((Date.now() + 120_000 - record.founded_at_ms) / record.tick_ms);
+  const verb = encode(Verb, { type: "deposit", vault: 0, good: "coin", amount: 4 });
+  const fourth = twin.key!.sign(id, { citizen: twin.citizen, sequence: body.sequence + 1n, expiry, verb });
+  const entry = [`hollowmere:${id}:action:${Date.now()}`, JSON.stringify(toHex(encode(Action, fourth)))] as const;
+  await ada.page.evaluate(([name, value]) => localStorage.setItem(name, value), entry);
   await ada.page.reload();
+  // The page lists only the newest three.
   await expect.poll(() => ada.page.locator(".deeds .pending").count()).toBe(3);
 
   proxy.dropStreams();
   proxy.isMute = false;
   await stage.dev.control("heal");
   await ada.press("Proofs");
+  await deliver(stage.dev, fourth);
   await ada.sees("Deposited 1 coin");
+  await ada.sees("Deposited 4 coins");
   await ada.sees("“Deposit 2 coins” was not done: it did not reach the witnesses in time");
   await ada.sees("“Replace key” was not done");
   await ada.page.reload();
