@@ -143,7 +143,7 @@ async fn a_day_under_load() {
     let players = Players::start_asking(&world.founding, world.urls(0..=FOLLOWER), 0..10, true);
     let remotes = Remotes::new(&*world.urls(WITNESSES)).unwrap();
     let take = crowd(world.founding.clone(), 10, per_s);
-    let load = forward(remotes, move |_| take());
+    let load = forward(remotes, || true, move |_| take());
     let samples = tokio::select! {
         samples = watch_until(&world, 5, ticks) => samples,
         () = load => unreachable!("it runs for ever"),
