@@ -72,6 +72,12 @@ impl BallotFile {
         committee.witness_ids().find(has_id).context("this ballot is no seat's")
     }
 
+    /// What this ballot votes for, if it is one on the rules.
+    pub fn amendment(&self, founding: &Founding) -> Option<Amendment> {
+        let is_on_rules = self.voter == voter_id(self.seat(founding).ok()?);
+        amendment_of(&self.votes.last()?.verb).filter(|_| is_on_rules)
+    }
+
     /// All that a signature would do, read from the very bytes that are signed.
     pub fn describe(&self, founding: &Founding) -> anyhow::Result<String> {
         let (committee, seat) =
@@ -139,8 +145,12 @@ impl BallotFile {
     }
 }
 
+fn amendment_of(verb: &[u8]) -> Option<Amendment> {
+    decode::<Amendment>(verb.get(1..)?).ok().filter(|it| it.verb() == verb)
+}
+
 fn describe_amendment(verb: &[u8]) -> Option<String> {
-    let amendment = decode::<Amendment>(verb.get(1..)?).ok().filter(|it| it.verb() == verb)?;
+    let amendment = amendment_of(verb)?;
     Some(match amendment {
         Amendment::NONE => "keep the rules in force".into(),
         _ => format!("{amendment} from tick {}", amendment.first_tick),

@@ -3,10 +3,13 @@
 use std::sync::Arc;
 
 use anyhow::ensure;
-use hollowmere_protocol::Tick;
+use hollowmere_protocol::{Founding, Tick};
 use hollowmere_state::amendment::{self, Amendment, SCHEDULE_ID, Schedule};
 
-use super::voter::{self, Voter};
+use super::{
+    ports::Ports,
+    voter::{self, Voter},
+};
 use crate::{Program, files};
 
 #[derive(clap::Args)]
@@ -53,41 +56,70 @@ pub async fn run(program: Program, args: Args) -> anyhow::Result<()> {
         range.end()
     );
     let voter = Voter::connect(&voter, &founding, amendment::voter_id).await?;
-    let now = voter.now;
-    let notice_ticks = founding.notice_ticks;
-    ensure!(
-        against || choice.leaves_notice(now + 1, &founding),
-        "tick {first_tick} is too soon: the world is at tick {now}, and an amendment needs \
-         {notice_ticks} ticks of notice after the deciding vote"
-    );
-    if !against {
-        let record = voter.look_up(SCHEDULE_ID).await?;
-        let schedule = Schedule::from_record(Some(&record), &founding);
-        ensure!(
-            schedule.may_adopt(choice, now + 1, &founding),
-            "version {} and a cap of {} are in force, so this vote could never be adopted; name a \
-             later version, or leave --rules-version out and name another cap",
-            schedule.version_at(now + 1),
-            schedule.tick_work_at(now + 1)
-        );
-        if let Some(coming) = schedule.coming(now + 1).filter(|&coming| coming != choice) {
-            let first_tick = coming.first_tick;
-            eprintln!("If adopted, this takes the place of {coming} from tick {first_tick}.");
+    check_in_time(choice, &voter.ports, voter.now).await?;
+    let Some(tick) = voter.cast(vec![choice.verb()]).await? else {
+        if !against {
+            println!("It must be cast by tick {}.", last_tick(choice, &founding));
         }
+        return Ok(());
+    };
+    say_counted(choice, tick, &founding)
+}
+
+/// Refuses a vote that could never be adopted after tick `now`.
+pub async fn check_in_time(choice: Amendment, ports: &Ports, now: Tick) -> anyhow::Result<()> {
+    if choice == Amendment::NONE {
+        return Ok(());
     }
-    let Some(tick) = voter.cast(vec![choice.verb()]).await? else { return Ok(()) };
-    let quorum = founding.committees.at(tick).quorum();
-    if against {
+    let founding = &ports.founding;
+    check_notice(choice, now, founding)?;
+    let (_, record) = ports.record_from(SCHEDULE_ID, now).await?;
+    let schedule = Schedule::from_record(Some(&record), founding);
+    ensure!(
+        schedule.may_adopt(choice, now + 1, founding),
+        "version {} and a cap of {} are in force, so this vote could never be adopted; name a \
+         later version, or leave --rules-version out and name another cap",
+        schedule.version_at(now + 1),
+        schedule.tick_work_at(now + 1)
+    );
+    if let Some(coming) = schedule.coming(now + 1).filter(|&coming| coming != choice) {
+        let first_tick = coming.first_tick;
+        eprintln!("If adopted, this takes the place of {coming} from tick {first_tick}.");
+    }
+    Ok(())
+}
+
+fn check_notice(choice: Amendment, now: Tick, founding: &Founding) -> anyhow::Result<()> {
+    ensure!(
+        choice.leaves_notice(now + 1, founding),
+        "tick {} is too soon: the world is at tick {now}, and an amendment needs {} ticks of \
+         notice after the deciding vote",
+        choice.first_tick,
+        founding.notice_ticks
+    );
+    Ok(())
+}
+
+/// Fails if `tick`, in which the vote was recorded, was too late after all.
+pub fn say_counted(choice: Amendment, tick: Tick, founding: &Founding) -> anyhow::Result<()> {
+    let (quorum, first_tick) = (founding.committees.at(tick).quorum(), choice.first_tick);
+    if choice == Amendment::NONE {
         println!(
             "Counted in tick {tick}: keep the rules in force. It takes {quorum} such votes to call \
              off an adopted amendment; `hollowmere status` shows them."
         );
     } else {
-        let last_tick = first_tick - u64::from(notice_ticks) - 1;
+        check_notice(choice, tick - 1, founding)?;
+        let last_tick = last_tick(choice, founding);
         println!(
             "Counted in tick {tick}: {choice} from tick {first_tick}. It takes {quorum} \
              such votes by tick {last_tick}; `hollowmere status` shows them."
         );
     }
     Ok(())
+}
+
+/// The last in which a quorum can adopt it.
+fn last_tick(choice: Amendment, founding: &Founding) -> Tick {
+    choice.first_tick - u64::from(founding.notice_ticks) - 1
 }

@@ -14,6 +14,7 @@ use hollowmere_state::{
 };
 
 use super::{
+    amend,
     ports::Ports,
     voter::{self, Voter},
     withdraw,
@@ -122,7 +123,10 @@ async fn submit(path: &Path, config: &config::Config) -> anyhow::Result<()> {
     let verbs = Vec::from_iter(ballot.votes.iter().map(|vote| vote.verb.clone()));
     voter::check_whole(&verbs, &ports, ballot.voter, tick).await?;
     withdraw::refuse_if_accepted(&withdrawn, &ports, tick, committee).await?;
-    println!("Counted in tick {tick}. `hollowmere status` shows the votes.");
+    match ballot.amendment(&founding) {
+        Some(choice) => amend::say_counted(choice, tick, &founding)?,
+        None => println!("Counted in tick {tick}. `hollowmere status` shows the votes."),
+    }
     if let Some(accepted) = seating::accepted(founding.committees.at(tick)) {
         println!("{accepted}, which no ballot calls off");
     }
@@ -159,6 +163,9 @@ async fn cast(
             least < start + TRYING_TICKS,
             "the ballot was not counted. Submit it again, or make a new one if the seats have changed"
         );
+        if let Some(choice) = ballot.amendment(&ports.founding) {
+            amend::check_in_time(choice, ports, now).await?;
+        }
         match ports.settle(&ballot.action(&ports.founding, place, now)?, now).await? {
             Fate::Applied { tick, .. } => return Ok(tick),
             rejected => least = rejected.tick(),

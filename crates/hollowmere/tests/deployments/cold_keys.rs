@@ -8,6 +8,7 @@ use axum::{
 use futures::future::join_all;
 use hollowmere_protocol::{EntityProof, Tick, decode};
 use hollowmere_state::{
+    amendment::Amendment,
     cold_keys::{COLD_KEYS_ID, ColdKeys, Custody, FRESH_TICKS},
     pledges::{Statements, pledger_id},
 };
@@ -133,6 +134,23 @@ async fn a_ballot_goes_on_only_after_its_own_first_half() {
         assert_eq!(said.is_ok(), is_first_half, "{said:?}");
     }
     ada.is_refused("hollowmere nominate --withdraw eve", "no nomination to withdraw").await;
+}
+
+#[tokio::test]
+async fn a_ballot_for_an_amendment_that_comes_too_late_fails() {
+    let (_home, mut operators) = founded().await;
+    start_cold(&mut operators).await;
+    let ada = &operators[0];
+    let said = ada.run("hollowmere amend --tick-work 52000 --first-tick 1000000").await;
+    assert!(said.contains("It must be cast by tick"), "{said}");
+    // The same as if the time had passed.
+    let late = Amendment { version: 0, first_tick: Tick(1), tick_work: 52_000 };
+    let path = ada.folder.join("ballot.json");
+    let mut ballot: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    ballot["votes"][0]["verb"] = hex::encode(late.verb()).into();
+    fs::write(&path, ballot.to_string()).unwrap();
+    ada.run(step("cold-sign")).await;
+    ada.is_refused(step("cold-submit"), "tick 1 is too soon").await;
 }
 
 #[tokio::test]
