@@ -26,4 +26,4 @@ So has, in an uncounted reopening, one whose witness has not signed since a wipe
 **Tests.** `an_archive_that_is_not_mounted_is_unknown` and the two after it in `crates/witness/src/driver/disks/tests/swapped.rs`,
 `a_missing_folder_keeps_only_an_uncounted_member_from_signing_even_if_it_waives` in `crates/witness/src/reopening/tests.rs`,
 and `a_word_counts_without_the_last_archive_only_once_that_is_given_up` in `crates/hollowmere/tests/disks/known.rs`.
-For a wiped log: the last two in `swapped.rs`, `an_untagged_folder_keeps_an_uncounted_member_from_signing`, and `a_world_with_one_state_and_no_record_left_…` in `crates/hollowmere/tests/disks/reopening.rs`.
+For a wiped log: `a_witness_that_has_lost_its_log_takes_no_mount_point_for_its_folder` and the next in `swapped.rs`, `an_untagged_folder_keeps_an_uncounted_member_from_signing`, and `a_world_with_one_state_and_no_record_left_…` in `crates/hollowmere/tests/disks/reopening.rs`.

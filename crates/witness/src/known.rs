@@ -75,7 +75,9 @@ pub struct Known {
     unread: BTreeSet<Source>,
     folders: BTreeMap<Source, Presence>,
     /// The operator has said that any other folders than the present ones are lost for good.
-    pub has_given_up: bool,
+    pub given_up: BTreeSet<Source>,
+    /// As in [`Facts`](crate::reopening::Facts).
+    pub look_count: u64,
     is_settled: bool,
     fork: Option<[Certified; 2]>,
 }
@@ -106,14 +108,20 @@ impl Known {
     /// The followed ticks beyond all that the folders had, and beyond the log's own tick `logged`.
     /// While a source is unread, nobody knows which ticks the node had before.
     pub fn following(&self, logged: Tick) -> Option<Followed> {
+        self.beyond(logged).filter(|_| self.unread().next().is_none())
+    }
+
+    fn beyond(&self, logged: Tick) -> Option<Followed> {
         let (after, through) = (self.reached.max(logged), self.followed_through?);
-        (after < through && self.unread().next().is_none()).then_some(Followed { after, through })
+        (after < through).then_some(Followed { after, through })
     }
 
     /// The node is lost, and has come to `through`. Returns the state folder's note, if that is news.
     pub fn follow(&mut self, logged: Tick, through: Tick) -> Option<Followed> {
         self.followed_through = self.followed_through.max(Some(through));
-        let note = self.followed.into_iter().fold(self.following(logged)?, Followed::with);
+        // This note excuses nothing in the archive, so it need not wait for that.
+        let new = self.beyond(logged).filter(|_| self.unread().all(|it| it == Source::Archive))?;
+        let note = self.followed.into_iter().fold(new, Followed::with);
         (self.followed.replace(note) != Some(note)).then_some(note)
     }
 
@@ -156,8 +164,13 @@ impl Known {
     }
 
     fn doubted(&self, presence: Presence) -> impl Iterator<Item = Source> {
-        let is_open = !self.is_settled && !self.has_given_up;
-        self.folders.iter().filter(move |it| is_open && *it.1 == presence).map(|it| *it.0)
+        let sources = self.folders.iter().filter(move |it| *it.1 == presence).map(|it| *it.0);
+        sources.filter(|&source| !self.may_replace(source))
+    }
+
+    /// Whether the folder that is in this place may stay there, whichever it is.
+    pub fn may_replace(&self, source: Source) -> bool {
+        self.is_settled || self.given_up.contains(&source)
     }
 
     /// History or the state has come to `saved`, and these results follow from final inputs.
@@ -246,15 +259,30 @@ mod tests {
         let at = |tick| world.certify(Header { tick: Tick(tick), ..world.founding.first_header() });
         let mut lost = Known::default();
         lost.add_reached(at(5));
-        lost.set_unread(Source::Archive, true);
+        lost.set_unread(Source::State, true);
         assert!(lost.follow(Tick(0), Tick(9)).is_none());
-        lost.set_unread(Source::Archive, false);
+        lost.set_unread(Source::State, false);
         let mut known = Known { followed: lost.follow(Tick(0), Tick(9)), ..Known::default() };
         known.add_reached(at(9));
         assert_eq!((known.reached(), known.awaited()), (Tick(5), Some(Tick(9))));
         known.add_reached(at(12));
         assert_eq!(known.reached(), Tick(12), "the lost node never came to that tick");
         assert_eq!(known.follow(Tick(0), Tick(20)).unwrap().to_string(), "12-20");
+    }
+
+    #[test]
+    fn an_unread_archive_holds_up_only_its_own_note() {
+        let world = TestCommittee::of(4);
+        let at = |tick| world.certify(Header { tick: Tick(tick), ..world.founding.first_header() });
+        let mut lost = Known::default();
+        lost.add_reached(at(5));
+        lost.set_unread(Source::Archive, true);
+        let mut known = Known { followed: lost.follow(Tick(0), Tick(9)), ..Known::default() };
+        assert!(lost.following(Tick(0)).is_none());
+        known.add_reached(at(9));
+        assert_eq!(known.reached(), Tick(5));
+        known.add_written(at(7), &[]);
+        assert_eq!(known.reached(), Tick(7), "the archive's own ticks still count");
     }
 
     #[test]

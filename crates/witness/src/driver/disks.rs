@@ -15,6 +15,7 @@ use crate::{
     known::{Followed, Known, Presence},
     reopening::Source,
 };
+use futures::FutureExt;
 use held_back::HeldBack;
 use hollowmere_history::{ArchiveError, History, Newest};
 use hollowmere_host::{Runtime, watch};
@@ -168,19 +169,7 @@ impl Disks {
     /// Tries again whatever is unread.
     pub async fn reread(self, context: impl Runtime, has_seat: bool) -> Result<(), Error> {
         let is_unread = |source| self.known(|known| known.unread().any(|it| it == source));
-        let archive = async {
-            let is_missing = || self.known(|known| known.missing().any(|it| it == Source::Archive));
-            let is_untagged = || self.known(|it| it.untagged().any(|it| it == Source::Archive));
-            let is_due = || self.known(|it| it.was_never_read(Source::Archive)) || is_missing();
-            while is_due() || is_untagged() {
-                let is_awaited =
-                    is_unread(Source::Archive) || is_missing() || has_seat && is_untagged();
-                context.sleep(if is_awaited { RETRY_PAUSE } else { IDLE_RETRY_PAUSE }).await;
-                let Ok(tags) = Tags::read(&context, &self.config).await else { continue };
-                self.read_archive(&context, &tags, LATER_PATIENCE, has_seat).await;
-            }
-            Ok(())
-        };
+        let archive = self.reread_archive(&context, has_seat).map(Ok);
         let folders = async {
             while is_unread(Source::State) || is_unread(Source::Shown) {
                 context.sleep(RETRY_PAUSE).await;
@@ -190,6 +179,31 @@ impl Disks {
             Ok(())
         };
         futures::future::try_join(archive, folders).await.map(drop)
+    }
+
+    async fn reread_archive(&self, context: &impl Runtime, has_seat: bool) {
+        let is_unread = || self.known(|known| known.unread().any(|it| it == Source::Archive));
+        let is_missing = || self.known(|known| known.missing().any(|it| it == Source::Archive));
+        let is_untagged = || self.known(|it| it.untagged().any(|it| it == Source::Archive));
+        let is_due = || self.known(|it| it.was_never_read(Source::Archive)) || is_missing();
+        while is_due() || is_untagged() {
+            let is_awaited = is_unread() || is_missing() || has_seat && is_untagged();
+            context.sleep(if is_awaited { RETRY_PAUSE } else { IDLE_RETRY_PAUSE }).await;
+            let Ok(tags) = Tags::read(context, &self.config).await else { continue };
+            self.read_archive(context, &tags, LATER_PATIENCE, has_seat).await;
+        }
+    }
+
+    /// An operator may have mounted the archive, or copied ticks into it, since it was last read.
+    pub async fn look_again(self, context: impl Runtime, count: u64) {
+        // A witness with which the world has moved need not wait for an archive that hangs.
+        let patience = if self.known(Known::is_settled) { FIRST_PATIENCE } else { LATER_PATIENCE };
+        match Tags::read(&context, &self.config).await {
+            Ok(tags) => self.read_archive(&context, &tags, patience, true).await,
+            Err(_) => self.update(|known| known.set_unread(Source::Archive, true)),
+        }
+        self.update(|known| known.look_count = count);
+        self.reread_archive(&context, true).await;
     }
 
     /// Must come between opening a state and writing to it. Returns the certificate of that state.
@@ -330,11 +344,13 @@ impl Disks {
         Ok(())
     }
 
-    /// The operator says that the missing folders are lost for good.
-    pub fn give_up_missing(&self) {
-        self.update(|known| known.has_given_up = true);
-        self.archives.lock().adopted.clear();
-        self.news.notify_one();
+    /// The operator says that any other folders than those in these places are lost for good.
+    pub fn give_up(&self, folders: BTreeSet<Source>) {
+        if self.known(|known| known.given_up != folders) {
+            self.update(|known| known.given_up = folders);
+            self.archives.lock().adopted.clear();
+            self.news.notify_one();
+        }
     }
 
     /// Writes the [tags], and the archive's note of [followed] ticks. Nothing waits for this.
@@ -360,11 +376,10 @@ impl Disks {
         // Neither write may keep the other from being tried.
         let written = self.write_followed(context, &tags, &noted).await;
         let written = written.map(|through| self.held_back.release(held_count, through));
-        let may_replace = self.known(|known| known.is_settled() || known.has_given_up);
-        let may_adopt = match tags.archive(&noted) {
-            Presence::InPlace => may_replace || tags.state() == Presence::InPlace,
-            _ => may_replace && self.has_taken_over(&noted).await,
-        };
+        let may_replace = |source| self.known(|known| known.may_replace(source));
+        let may_adopt = (tags.state() == Presence::InPlace || may_replace(Source::State))
+            && (tags.archive(&noted) == Presence::InPlace
+                || may_replace(Source::Archive) && self.has_taken_over(&noted).await);
         if may_adopt {
             let was_read = self.has_read(&noted);
             let tag = tags.adopt(context, &self.config, &mut noted).await;

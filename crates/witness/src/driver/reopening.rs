@@ -47,6 +47,8 @@ pub struct Reopened {
     /// The ticks that may be passed without their records, oldest first.
     holes: Vec<Tick>,
     committee: OnceLock<Arc<Committee>>,
+    /// The newest look at the archive that the ceremony has asked for, by its count.
+    look: Option<(u64, commonware_runtime::Handle<()>)>,
     poll_at: Instant,
 }
 
@@ -253,9 +255,18 @@ impl<E: Runtime> Driver<E> {
             let is_held = |&tick: &Tick| self.history.held_through(tick - 1) >= tick;
             facts.held = facts.recent_ticks().filter(is_held).collect();
         }
-        if ceremony.lock().has_given_up_folders() && !self.disks.known(|it| it.has_given_up) {
-            self.disks.give_up_missing();
+        let (given_up, look_count) = {
+            let ceremony = ceremony.lock();
+            (ceremony.given_up_folders(), ceremony.look_count())
+        };
+        self.disks.give_up(given_up);
+        if look_count > self.reopened.look.as_ref().map_or(0, |it| it.0) {
+            let disks = self.disks.clone();
+            let task = self.context.child("look").spawn(move |it| disks.look_again(it, look_count));
+            self.reopened.look.replace((look_count, task)).inspect(|(_, last)| last.abort());
         }
+        // Before the facts that this look has found.
+        facts.look_count = Some(self.disks.known(|known| known.look_count));
         let shown = ceremony.lock().shown();
         self.add_known(&mut facts, shown).await?;
         let (certified, assemblies, must_end) = {

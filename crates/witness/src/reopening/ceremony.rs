@@ -50,7 +50,10 @@ pub struct Ceremony {
     /// By key, since a removal gives seats other numbers.
     notices: BTreeMap<PublicKey, (Instant, Notice)>,
     without: Vec<WitnessId>,
-    has_given_up_folders: bool,
+    /// The stops and approvals so far. No signature comes before a later look at the archive.
+    look_count: u64,
+    /// What was missing or untagged when the operator gave it up.
+    given_up_folders: BTreeSet<Source>,
     /// What was unread when the operator gave it up. A waiver covers no other source.
     given_up_unread: BTreeSet<Source>,
     /// Rises with each stop and each signature, so that only a later nonce lets ordering rejoin.
@@ -114,7 +117,8 @@ impl Ceremony {
             newest: None,
             notices: BTreeMap::new(),
             without: Vec::new(),
-            has_given_up_folders: false,
+            look_count: 0,
+            given_up_folders: BTreeSet::new(),
             given_up_unread: BTreeSet::new(),
             stop_number: 0,
             round: None,
@@ -155,8 +159,13 @@ impl Ceremony {
         self.round.as_ref().map(|_| self.stop_number)
     }
 
-    pub fn has_given_up_folders(&self) -> bool {
-        self.has_given_up_folders
+    pub fn given_up_folders(&self) -> BTreeSet<Source> {
+        self.given_up_folders.clone()
+    }
+
+    /// Rises whenever the caller must look at the archive again.
+    pub fn look_count(&self) -> u64 {
+        self.look_count
     }
 
     /// The ticks that may be passed without their records, oldest first.
@@ -239,7 +248,7 @@ impl Ceremony {
         if names_unread && !unread.is_subset(&self.given_up_unread) {
             self.given_up_unread.extend(unread);
         } else if !missing.is_empty() || !untagged.is_empty() {
-            self.has_given_up_folders = true;
+            self.given_up_folders.extend(missing.iter().chain(untagged));
         } else {
             return Err(Refusal::NothingMissing);
         }
@@ -251,6 +260,7 @@ impl Ceremony {
         let nonce = self.draw("stop");
         self.round = Some(Round { nonce, waives, may_cancel, ..Round::default() });
         self.stop_number += 1;
+        self.look_count += 1;
         self.record.is_stopped = true;
     }
 
@@ -278,6 +288,7 @@ impl Ceremony {
         }
         let round = self.round.as_mut().expect("it was checked above");
         (round.approved, round.signatures) = (Some(statement), BTreeMap::new());
+        self.look_count += 1;
         Ok(())
     }
 
@@ -355,6 +366,9 @@ impl Ceremony {
         self.facts.drop_branch_against(&self.certified.header);
         self.notices.retain(|_, (heard_at, _)| now - *heard_at < NOTICE_LIFE);
         self.record.is_old &= !self.facts.has_rejoined;
+        if self.facts.has_rejoined {
+            (self.given_up_folders, self.given_up_unread) = Default::default();
+        }
         let number = self.facts.due.0.max(self.last_round() + 1);
         let is_vetoed = self.round.as_ref().is_some_and(|round| {
             round.approved.as_ref().is_some_and(|it| self.binding_facts(round).owed() > it.base)
@@ -381,7 +395,8 @@ impl Ceremony {
         else {
             return;
         };
-        if self.check(round, statement).is_ok() {
+        let has_looked = self.facts.look_count.is_none_or(|count| count >= self.look_count);
+        if has_looked && self.check(round, statement).is_ok() {
             tracing::warn!(hash = %statement.hash(), base = statement.base.0, "signing a reopening");
             self.record.round = statement.round;
             self.record.base = Some((statement.base, statement.base_hash));

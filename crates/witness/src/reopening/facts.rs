@@ -21,6 +21,8 @@ pub struct Facts {
     pub newest: Option<Certified>,
     /// The parts of the disks that may hold a later one.
     pub unread: BTreeSet<Source>,
+    /// The ceremony's [count](super::Ceremony::look_count) when the last finished look at the archive began.
+    pub look_count: Option<u64>,
     /// The folders that the witness last used, and in whose places it has found others.
     pub missing: Vec<Source>,
     /// The folders of which it cannot know that.

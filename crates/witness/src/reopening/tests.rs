@@ -412,6 +412,18 @@ fn a_member_that_cannot_read_a_disk_signs_only_after_a_waiver_which_uncounts_it(
 }
 
 #[test]
+fn a_member_signs_only_after_a_look_at_its_archive_that_began_after_the_approval() {
+    let mut story = Story::new();
+    story.stop(0..3);
+    for is_approved in [false, true] {
+        let own = &mut story.witnesses[0];
+        own.facts.look_count = Some(own.ceremony.look_count());
+        story.all(0..3, story.approval(0));
+        assert_eq!(story.has_signed(0), is_approved);
+    }
+}
+
+#[test]
 fn a_waiver_covers_no_unread_source_that_was_not_given_up() {
     let mut story = Story::new();
     story.witnesses[0].facts.unread = [Source::State].into();

@@ -131,7 +131,7 @@ fn folders_are_replaced_once_the_world_moves_on_or_the_operator_gives_them_up() 
             old.take_part(&context, &town).await;
             let disks = new.start(&context, &town).await;
             if is_given_up {
-                disks.give_up_missing()
+                disks.give_up([Source::State, Source::Archive].into())
             } else {
                 disks.settle(&context).await.unwrap()
             }
@@ -267,7 +267,7 @@ fn a_witness_that_has_lost_its_log_takes_no_mount_point_for_its_folder() {
 
         lose_log_folder(&context).await;
         let disks = empty.start(&context, &town).await;
-        disks.give_up_missing();
+        disks.give_up([Source::State, Source::Archive].into());
         write_notes(&context, &disks).await;
         assert_eq!(untagged(&empty.start(&context, &town).await), []);
     });
@@ -285,5 +285,39 @@ fn an_archive_that_is_mounted_under_a_wiped_witness_is_read_within_seconds() {
         let reread = wiped.clone().reread(context.child("reread"), true);
         context.timeout(Duration::from_secs(2), reread).await.unwrap().unwrap();
         assert_eq!((wiped.newest_tick(), untagged(&wiped)), (Tick(1), vec![Source::State]));
+    });
+}
+
+async fn look_again(context: &deterministic::Context, disks: &Disks) {
+    let look = disks.clone().look_again(context.child("look"), 1);
+    let _ = context.timeout(Duration::from_millis(500), look).await;
+    assert_eq!(disks.known(|known| known.look_count), 1);
+}
+
+#[test]
+fn the_look_before_a_signature_finds_ticks_that_were_copied_in() {
+    deterministic::Runner::default().start(async |context| {
+        let (mut town, own) = (town(), Folders::empty());
+        own.take_part(&context, &town).await;
+        let disks = own.start(&context, &town).await;
+        own.archive_next_tick(&mut town).await;
+        look_again(&context, &disks).await;
+        assert_eq!(disks.newest_tick(), Tick(1));
+    });
+}
+
+#[test]
+fn giving_up_the_state_does_not_cover_an_archive_that_is_unmounted_later() {
+    deterministic::Runner::default().start(async |context| {
+        let (town, own) = (town(), Folders::empty());
+        own.take_part(&context, &town).await;
+        lose_log_folder(&context).await;
+        let mut disks =
+            Folders { archive: own.archive, ..Folders::empty() }.start(&context, &town).await;
+        disks.give_up(untagged(&disks).into_iter().collect());
+        write_notes(&context, &disks).await;
+        disks.config.history.archive = Archive::memory();
+        look_again(&context, &disks).await;
+        assert_eq!(missing(&disks), [Source::Archive]);
     });
 }
