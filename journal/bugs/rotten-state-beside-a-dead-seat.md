@@ -10,4 +10,4 @@
 
 **Cost.** In a halt, a witness whose link carries offers but no pages for a minute replays needlessly.
 
-**Test.** `so_it_is_beside_a_dead_peer_or_a_second_such_holder` in `crates/witness/src/snapshot/rounds.rs`.
+**Test.** `so_it_is_beside_a_dead_peer_or_a_second_such_holder_unless_the_world_moves` in `crates/witness/src/snapshot/rounds.rs`.

@@ -10,11 +10,11 @@ use crate::{
 };
 use commonware_macros::select;
 use futures::stream::{self, AbortHandle};
-use hollowmere_host::{Runtime, watch};
+use hollowmere_host::{Runtime, time, watch};
 use hollowmere_network::{Asker, Channel, Inbox, Outbox, PeerTable, To, envelope::InEpoch};
 use hollowmere_ordering::{self as ordering, Mark};
 use hollowmere_protocol::{Committee, Epoch, Tick, keys::WitnessKey};
-use std::{collections::BTreeMap, future::pending, sync::Arc};
+use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 
 /// So many messages are handled before any other event gets its turn.
@@ -28,6 +28,8 @@ pub struct Signing {
     inbox: Inbox,
     asker: Arc<Asker>,
     epochs: BTreeMap<Epoch, OpenEpoch>,
+    /// When the witness last had the newest certified tick, or was not stopped.
+    level_at: time::Instant,
     /// See [`ordering::Config::began_by`].
     began_by: watch::Sender<Option<Tick>>,
 }
@@ -58,7 +60,9 @@ impl<E: Runtime> Driver<E> {
         // No tick after a reopening's base was certified before its members signed, or the world has forked already.
         let began_by = watch::Sender::new(self.reopened.entered_after);
         self.date_newcomers_start(&key, began_by.clone());
-        self.signing = Some(Signing { log, key, nonce, outbox, inbox, asker, epochs, began_by });
+        let level_at = time::instant(&self.context);
+        self.signing =
+            Some(Signing { level_at, log, key, nonce, outbox, inbox, asker, epochs, began_by });
         self.follow_chain().await
     }
 
@@ -87,7 +91,11 @@ impl<E: Runtime> Driver<E> {
         let signing = self.signing.as_mut().expect("it is a witness");
         // A reopening is for the committee of the first uncertified tick, so its newcomer must be asked.
         let is_stopped = self.shared.word.borrow().stop.is_some();
-        let asked_tick = self.replica.certified_tip() + u64::from(is_stopped);
+        let (tip, now) = (self.replica.certified_tip(), time::instant(&self.context));
+        if !is_stopped || self.replica.progress().saved >= tip {
+            signing.level_at = now;
+        }
+        let asked_tick = tip + u64::from(is_stopped && !is_leavers_turn(now - signing.level_at));
         let certified = self.config.founding.committees.at(asked_tick);
         signing.asker.handle_certified(certified.epoch());
         let asked = std::cmp::max_by_key(certified, &committees[0], |it| it.epoch()).clone();
@@ -227,6 +235,12 @@ impl<E: Runtime> Driver<E> {
     }
 }
 
+/// Only a leaver may hold its epoch's last ticks, or only a newcomer. So a stopped witness that lacks them
+/// asks the two committees in turn, each time for twice as long.
+fn is_leavers_turn(lacked_for: Duration) -> bool {
+    (lacked_for.as_secs() / 4 + 1).ilog2() % 2 == 1
+}
+
 /// Whether this epoch's log is old, since the mark names a tick after the newest `attested` on the disk.
 fn lacks_attestation(committee: &Committee, is_oldest: bool, mark: &Mark, attested: Tick) -> bool {
     // A later epoch follows the oldest. But once it has begun, the
@@ -238,6 +252,13 @@ fn lacks_attestation(committee: &Committee, is_oldest: bool, mark: &Mark, attest
 mod tests {
     use super::*;
     use hollowmere_testing::TestCommittee;
+
+    #[test]
+    fn a_stopped_witness_that_lacks_the_base_asks_each_committee_in_ever_longer_turns() {
+        let is_turn = |s| is_leavers_turn(Duration::from_secs(s));
+        let changes = (1..200).filter(|&s| is_turn(s) != is_turn(s - 1));
+        assert_eq!((is_turn(0), Vec::from_iter(changes)), (false, vec![4, 12, 28, 60, 124]));
+    }
 
     #[test]
     fn the_epoch_of_a_forgotten_attestation_is_told_of_it_although_an_earlier_one_is_open() {
