@@ -103,7 +103,7 @@ fn a_lost_witness_archives_a_followed_tick_only_after_the_note_that_excuses_it()
     for is_noted in [false, true] {
         deterministic::Runner::default().start(async |context| {
             let (mut town, own) = (town(), Folders::empty());
-            let mut config = own.start(&context, &town).await.config;
+            let mut config = own.take_part(&context, &town).await.config;
             (config.history.partition, config.history.segment_bytes) = ("wrong".into(), 1);
             lose_log_folder(&context).await;
             let records = [(); 2].map(|()| Arc::new(next_record(&mut town)));
