@@ -43,3 +43,5 @@ The proxy now sends those ticks with their receipts, so the attack is the one th
 
 Python's `test_a_second_witness_cannot_turn_the_citizen_s_record_back` was mended likewise, and still hung in 2 of 5 runs. It holds the client over 16 ticks behind. If the client dialled the second proxy then, the real witness skipped the one tick that the proxy was to send.
 The proxy now says in its hello that it never skips. The test does not reach the client's rule for a link whose record is older than the other's: it passes without that.
+
+**A recorder that began late.** `test_a_cheat_is_left_and_costs_no_tick_or_action` once saw the ticks from 77 on, and expected 76. It read the client's tick before its recorder's task had begun, and a tick came between the two. The recorder now reads that tick itself, as it begins.

@@ -89,14 +89,17 @@ async def join_at_first_address(world: World) -> Client:
     return await world.join("Cleo")
 
 
-def record_ticks(client: Client) -> tuple[list[Tick], asyncio.Task[None]]:
+async def record_ticks(client: Client) -> tuple[list[Tick], asyncio.Task[None], int]:
+    """Also returns the first tick that is owed. One may come before the recorder's task begins."""
     ticks: list[Tick] = []
+    first: asyncio.Future[int] = asyncio.Future()
 
     async def record() -> None:
+        first.set_result(client.tick.number + 1)
         async for tick in client.ticks():
             ticks.append(tick)
 
-    return ticks, asyncio.create_task(record())
+    return ticks, asyncio.create_task(record()), await first
 
 
 @story
@@ -145,7 +148,7 @@ async def test_a_citizen_comes_back_and_a_burst_beyond_the_allowance_applies_in_
 async def test_a_cheat_is_left_and_costs_no_tick_or_action(dev: Dev, mode: str) -> None:
     async with cheat_before(dev.url.rstrip("/")) as cheat, World.open(cheat.url) as world:
         client = await join_at_first_address(world)
-        (ticks, recorder), first = record_ticks(client), client.tick.number + 1
+        ticks, recorder, first = await record_ticks(client)
         cheat.mode = mode
         world.gateways.liars.clear()
         assert (await client.act(HARMLESS)).outcome == NO_SUCH_KEY
@@ -174,7 +177,8 @@ async def test_an_action_that_applied_in_a_skipped_tick_is_proved_applied(dev: D
         World.open(cheat.url) as world,
     ):
         client = await join_at_first_address(world)
-        watcher, (ticks, recorder) = await outside.rejoin(client.citizen, client.key or Key()), record_ticks(client)
+        watcher = await outside.rejoin(client.citizen, client.key or Key())
+        ticks, recorder, _ = await record_ticks(client)
         cheat.mode = "holds ticks back"
         acting = asyncio.create_task(client.act(HARMLESS))
         async for tick in watcher.ticks():
@@ -196,7 +200,7 @@ async def test_no_tick_or_action_is_lost_or_doubled_as_witnesses_are_killed_and_
     urls = await asyncio.to_thread(dev.order, "heal")
     async with World.open(urls) as world:
         client = await world.join("Edda")
-        (ticks, recorder), first, actions = record_ticks(client), client.tick.number + 1, []
+        (ticks, recorder, first), actions = await record_ticks(client), []
 
         async def order_between_actions(*words: str) -> None:
             actions.append(asyncio.create_task(client.act(HARMLESS)))
