@@ -27,5 +27,5 @@ A gateway that is reached without nginx still refuses: its HTTP library answers 
 
 **Attack.** A second reader found that such cookies could also [unpin the page](N70-cookies-unpinned-the-page.md).
 
-**Tests.** In `web/test/hosts.test.ts`: "a reload works though cookies make the page's host refuse every request" and "one witness's cookies do not lock the page out of others under the same domain".
+**Tests.** `cookies_lock_no_browser_out_of_the_proxy` in `crates/gateway/tests/proxy.rs`. In `web/test/hosts.test.ts`: "a reload works though cookies make the page's host refuse every request" and "one witness's cookies do not lock the page out of others under the same domain".
 The second replaces an expected failure that opened bare WebSockets, which no page could have made pass.

@@ -45,8 +45,14 @@ fn send(from: Ipv4Addr, to: SocketAddr, request: &str) -> Option<TcpStream> {
     stream.write_all(request.as_bytes()).ok().map(|()| stream)
 }
 
-/// Whether a player is served while an address in each of so many networks keeps beginning requests. `None` without nginx.
-fn is_served_beside(networks: usize, unfinished: &str, player: Ipv4Addr) -> Option<bool> {
+fn is_served(player: Ipv4Addr, address: SocketAddr, headers: &str) -> bool {
+    let (stream, mut head) =
+        (send(player, address, &format!("{HALF_A_HEAD}{headers}\r\n")), [0; 12]);
+    stream.is_some_and(|mut it| it.read_exact(&mut head).is_ok()) && head.ends_with(b"200")
+}
+
+/// Gives `trial` the address of a proxy that has served this player once. `None` without nginx.
+fn with_proxy(player: Ipv4Addr, trial: impl FnOnce(SocketAddr) -> bool) -> Option<bool> {
     if !fs::exists(NGINX).unwrap() || !fs::exists(STREAM_MODULE).unwrap() {
         assert!(std::env::var_os("CI").is_none(), ".ci/run installs nginx");
         eprintln!("skipped: nginx or its stream module is not installed");
@@ -85,22 +91,31 @@ fn is_served_beside(networks: usize, unfinished: &str, player: Ipv4Addr) -> Opti
     nginx.args(["-e", "log", "-c", "nginx.conf", "-p"]).arg(&folder);
     let mut proxy = Proxy(nginx.spawn().unwrap(), folder);
 
-    let is_served = || {
-        let request = "GET /v1/status HTTP/1.1\r\nHost: a\r\n\r\n";
-        let (stream, mut head) = (send(player, address, request), [0; 12]);
-        stream.is_some_and(|mut it| it.read_exact(&mut head).is_ok()) && head.ends_with(b"200")
-    };
-    while !is_served() {
+    while !is_served(player, address, "") {
         assert_eq!(proxy.0.try_wait().unwrap(), None, "nginx refuses the configuration");
         sleep(Duration::from_millis(50));
     }
-    let begin = |number: usize| {
-        // Until nginx has read something, it may close a connection to make room.
-        sleep(Duration::from_millis(50));
-        send(Ipv4Addr::new(127, 0, 9 + (number % networks) as u8, 1), address, unfinished)
-    };
-    let _held = Vec::from_iter((0..UNFINISHED).map(begin));
-    Some(is_served())
+    Some(trial(address))
+}
+
+/// Whether a player is served while an address in each of so many networks keeps beginning requests.
+fn is_served_beside(networks: usize, unfinished: &str, player: Ipv4Addr) -> Option<bool> {
+    with_proxy(player, |address| {
+        let begin = |number: usize| {
+            // Until nginx has read something, it may close a connection to make room.
+            sleep(Duration::from_millis(50));
+            send(Ipv4Addr::new(127, 0, 9 + (number % networks) as u8, 1), address, unfinished)
+        };
+        let _held = Vec::from_iter((0..UNFINISHED).map(begin));
+        is_served(player, address, "")
+    })
+}
+
+#[test]
+fn cookies_lock_no_browser_out_of_the_proxy() {
+    let (browser, cookies) =
+        (Ipv4Addr::new(127, 2, 2, 2), format!("Cookie: a={}\r\n", "x".repeat(20_000)));
+    assert_ne!(with_proxy(PLAYER, |address| is_served(browser, address, &cookies)), Some(false));
 }
 
 #[test]
