@@ -14,7 +14,8 @@ On real processes, with a witness killed 1.2 s after a pause of the follower, th
 In eight starved runs of it with the fix, every action applied with at least 12 of its 20 ticks left.
 
 **Cost.** A follower holds about a second of its players' actions. A source that merely answers too slowly has up to that much sent twice, and the copies drop out in execution.
-A source that is killed and back between two requests, at most 2 s apart, is not noticed, and its players still wait for their own retry.
+A source that says `not_ready` counts as failed too, since it may have been killed between two requests. That case was found by reading, and its test is `also_if_that_source_is_starting_again_when_it_is_next_asked`.
+One that is even ready again by then, within 2 s, is not noticed, and its players still wait for their own retry. No test shows that: its answers would have to say that it has restarted.
 
 **Attack.** A second reader gave the forwarder pretend sources that admit anything, and fail or stall at every twentieth request. Beside an honest source that cost under a fifth more traffic, and the honest one got no action twice.
 But with no honest source in reach the actions went round without end, 87 times each in 14 s. Now an action is sent again twice at most.
