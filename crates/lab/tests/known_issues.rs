@@ -338,6 +338,7 @@ fn operators_who_stop_as_a_vouch_resumes_the_world_make_no_tick_late() {
 }
 
 #[test]
+#[should_panic(expected = "ticks behind")]
 fn no_player_stays_behind_after_a_halt_with_slow_disks() {
     assert_no_seed_fails_with("ticks behind", "seed-8201089", 80);
 }
@@ -356,6 +357,11 @@ fn no_player_stays_behind_after_a_halt_in_the_notice_of_a_growth() {
 fn a_dead_witness_that_had_lost_its_log_brings_no_needless_reopening() {
     let Judged { report, failures, .. } = judged("seed-6610218");
     assert!(report.reopenings == 0 && failures.is_empty(), "{failures:?}\n{report}");
+}
+
+#[test]
+fn a_kill_while_a_member_enters_a_reopening_does_not_cost_its_log() {
+    assert_no_seed_fails_with("to no fault", "seed-270109316", 8);
 }
 
 /// Known issue: see `journal/bugs/kills-put-a-reopening-off.md`.

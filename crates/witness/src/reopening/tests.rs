@@ -284,6 +284,18 @@ fn only_the_process_that_stopped_may_cancel_and_only_before_its_first_signature(
 }
 
 #[test]
+fn a_member_that_spoils_a_round_by_its_restart_names_itself_as_the_others_do() {
+    let mut story = Story::new();
+    story.stop(0..3);
+    story.all(0..2, story.approval(0));
+    story.restart(2);
+    story.talk(0..3);
+    for seat in 0..3 {
+        assert_eq!(story.view(seat).step, Step::Spoiled(vec!["witness-2".into()]));
+    }
+}
+
+#[test]
 fn a_restarted_signer_and_an_absentee_move_as_outsiders_once_the_generation_has_certified_a_tick() {
     let mut story = Story::new();
     story.stop(0..3);
@@ -409,6 +421,18 @@ fn a_member_that_cannot_read_a_disk_signs_only_after_a_waiver_which_uncounts_it(
     story.talk(0..3);
     story.all(0..3, story.approval(0));
     assert!(story.has_signed(0) && story.draft(1).counted == 2);
+}
+
+#[test]
+fn a_member_signs_only_after_a_look_at_its_archive_that_began_after_the_approval() {
+    let mut story = Story::new();
+    story.stop(0..3);
+    for is_approved in [false, true] {
+        let own = &mut story.witnesses[0];
+        own.facts.look_count = Some(own.ceremony.look_count());
+        story.all(0..3, story.approval(0));
+        assert_eq!(story.has_signed(0), is_approved);
+    }
 }
 
 #[test]
