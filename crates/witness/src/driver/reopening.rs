@@ -48,7 +48,7 @@ pub struct Reopened {
     holes: Vec<Tick>,
     committee: OnceLock<Arc<Committee>>,
     /// The newest look at the archive that the ceremony has asked for, by its count.
-    look: Option<(u64, commonware_runtime::Handle<()>)>,
+    look: Option<(u64, Arc<commonware_runtime::Handle<()>>)>,
     poll_at: Instant,
 }
 
@@ -265,7 +265,7 @@ impl<E: Runtime> Driver<E> {
         if look_count > self.reopened.look.as_ref().map_or(0, |it| it.0) {
             let disks = self.disks.clone();
             let task = self.context.child("look").spawn(move |it| disks.look_again(it, look_count));
-            self.reopened.look.replace((look_count, task)).inspect(|(_, last)| last.abort());
+            self.reopened.look.replace((look_count, task.into())).inspect(|(_, last)| last.abort());
         }
         // Before the facts that this look has found.
         facts.look_count = Some(self.disks.known(|known| known.look_count));
