@@ -28,6 +28,7 @@ const LONG: &[&str] = &[
     "half_of_the_seats_lose_their_fragments_and_every_tick_still_replays",
     "forty_seeds_that_change_their_size_keep_every_promise",
     "the_world_that_93ed34e_founded_grows_to_16_seats_and_shrinks_to_7",
+    "the_grown_world_that_d66bea8a_left_plays_on_and_replays",
     "operators_hand_a_living_seat_over_while_a_third_is_down",
     "all_four_founders_are_replaced_and_strangers_still_find_and_check_the_world",
 ];

@@ -299,7 +299,9 @@ impl World {
         ALL.into_iter().all(|witness| {
             let mut files = fs::read_dir(self.state_files(witness)).unwrap().map(Result::unwrap);
             files.any(|it| {
-                it.file_name().to_string_lossy().starts_with(prefix) && is_whole(it.path())
+                // A draft has another ending until it is synced.
+                let name = it.file_name().into_string().unwrap();
+                name.starts_with(prefix) && name.ends_with(".json") && is_whole(it.path())
             })
         })
     }

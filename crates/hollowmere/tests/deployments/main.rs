@@ -17,6 +17,7 @@ mod sentries;
 mod service;
 mod sizes;
 mod stored;
+mod stored_grown;
 mod votes;
 
 use futures::future::join_all;

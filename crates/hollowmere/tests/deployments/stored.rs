@@ -1,6 +1,6 @@
 //! What users stored under a release opens whole. `vectors/stored/record` made each world.
 
-use std::{fs, os::unix::fs::MetadataExt, path::Path};
+use std::{fs, ops::Range, os::unix::fs::MetadataExt, path::Path};
 
 use futures::future::join_all;
 use hollowmere_client::now_ms;
@@ -15,10 +15,24 @@ use crate::{
 const STORED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/stored");
 /// In the order of their addresses. Eve has taken the seat of Dag, whose folder is gone.
 const PEOPLE: [&str; 7] = ["ada", "bram", "cleo", "dag", "eve", "follower", "player"];
+const PUBLISH_ADDRESS: &str =
+    r#"echo "$NAME $HOLLOWMERE_LISTEN_WITNESSES $URL" | tee -a ../*/addresses.txt"#;
+pub const COMPLAINTS: [&str; 5] =
+    ["ERROR", "is a copy", "Downloading", "rebuil", "no part of the log"];
+
+/// The small world of this release.
+pub async fn unpack(release: &str, home: &Path) -> Option<[Person; 7]> {
+    unpack_for(PEOPLE, 4..5, release, home).await
+}
 
 /// Leaves the files as after a reboot, half a minute after the release was stopped.
-pub async fn unpack(release: &str, home: &Path) -> Option<[Person; 7]> {
-    let mut people = PEOPLE.map(|name| Person::new(home, name));
+pub async fn unpack_for<const N: usize>(
+    names: [&str; N],
+    newcomers: Range<usize>,
+    world: &str,
+    home: &Path,
+) -> Option<[Person; N]> {
+    let mut people = names.map(|name| Person::new(home, name));
     let Ok(library) = people[0].attempt("ls /usr/lib/*/faketime/libfaketimeMT.so.1").await else {
         assert!(std::env::var_os("CI").is_none(), "CI must install libfaketime");
         eprintln!("skipped: this needs libfaketime");
@@ -26,23 +40,23 @@ pub async fn unpack(release: &str, home: &Path) -> Option<[Person; 7]> {
     };
     // Unpacking leaves the signs of a restore, which an upgrade does not.
     let unpack = format!(
-        "cd ..; tar --extract --no-same-owner --exclude '.last-run-*' --file '{STORED}/{release}.tar.xz'
+        "cd ..; tar --extract --no-same-owner --exclude '.last-run-*' --file '{STORED}/{world}.tar.xz'
         find */data/log/files ! -name 'stamp*' -exec touch {{}} +"
     );
     people[0].run(&unpack).await;
+    let stopped_s = fs::metadata(home.join("player/me.json")).unwrap().mtime();
     for (host, person) in (1..).zip(&people) {
         let move_ports = format!(
             r#"sed -i "s/127.77.0.{host}:7600/$HOLLOWMERE_LISTEN_WITNESSES/
                 s/127.77.0.{host}:7601/$HOLLOWMERE_LISTEN_PUBLIC/
                 s/127.77.0.{host}:7602/$HOLLOWMERE_LISTEN_ADMIN/" \
-                ../*/hollowmere.toml ../*/addresses.txt ../player/citizen.json ../player/bot.json"#
+                ../*/hollowmere.toml ../*/addresses.txt ../player/*.json"#
         );
         person.run(&move_ports).await;
     }
-    people[4]
-        .run(r#"echo "eve $HOLLOWMERE_LISTEN_WITNESSES $URL" | tee -a ../*/addresses.txt"#)
-        .await;
-    let stopped_s = fs::metadata(home.join("player/me.json")).unwrap().mtime();
+    for newcomer in &people[newcomers] {
+        newcomer.run(PUBLISH_ADDRESS).await;
+    }
     let offset_s = stopped_s + 30 - (now_ms() / 1000) as i64;
     for person in &mut people {
         person.set("LD_PRELOAD", library.lines().next().unwrap());
@@ -127,7 +141,7 @@ async fn plays_on_and_replays(release: &str) {
         assert!(node.stop(Signal::TERM).await.success());
         let replayed = node.run(&replay(&last["tick"])).await;
         assert!(replayed.contains("Every state hash is the certified one"));
-        for complaint in ["ERROR", "is a copy", "Downloading", "rebuil", "no part of the log"] {
+        for complaint in COMPLAINTS {
             assert!(!node.log().contains(complaint), "{complaint}");
         }
     }
