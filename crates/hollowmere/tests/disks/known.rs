@@ -72,6 +72,8 @@ async fn assert_witness_0_signs_nothing(world: &World) {
         let is_vouched = async || (status(id).await?.standing? == Standing::Vouched).then_some(());
         until("the false word", is_vouched).await;
     }
+    // On a busy disk, a start can take longer than the wait.
+    until("a look at the disks", async || status(0).await?.standing).await;
     sleep(Duration::from_secs(15)).await;
     assert_eq!(until("a status", async || status(0).await).await.attested, Tick(0));
 }
