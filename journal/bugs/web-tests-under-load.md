@@ -24,7 +24,7 @@ Their first repair took the action out of the halt, which a second reader found 
 | Test | Now |
 | --- | --- |
 | `a click sends no claim while…` | In one case the first claim applies after the halt. In two it is lost: the page must report that, and the other tab's click must then finish the quest |
-| `what was pending at a reload is reported…` | One action applies before the halt, while the page's stream is mute. One applies after it, and two are lost |
+| `what was pending at a reload is reported…` | One action applies before the halt, while the page's stream is mute. Two are lost, and one applies after it. For that one 52 s were too few in 2 of 10 runs on a very busy machine, so the test signs and stores it, with two minutes |
 | `two tabs that do the same in one tick…` | Both tabs sign in a halt, by clocks that stand at the same moment. The test asserts that both expiries are equal, which was chance before |
 
 `a key that one tab announced…` slept for 1 s, and now waits until its action is stored.
@@ -43,3 +43,5 @@ The proxy now sends those ticks with their receipts, so the attack is the one th
 
 Python's `test_a_second_witness_cannot_turn_the_citizen_s_record_back` was mended likewise, and still hung in 2 of 5 runs. It holds the client over 16 ticks behind. If the client dialled the second proxy then, the real witness skipped the one tick that the proxy was to send.
 The proxy now says in its hello that it never skips. The test does not reach the client's rule for a link whose record is older than the other's: it passes without that.
+
+**A recorder that began late.** `test_a_cheat_is_left_and_costs_no_tick_or_action` once saw the ticks from 77 on, and expected 76. It read the client's tick before its recorder's task had begun, and a tick came between the two. The recorder now reads that tick itself, as it begins.
