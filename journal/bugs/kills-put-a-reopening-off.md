@@ -4,6 +4,8 @@
 
 **How it showed.** Of four witnesses one is lost, one restored, one vouched and one sure, so only a reopening can end the halt. All are killed 7 s after the last has returned. The restored one signs again 2.4 s after its allowance.
 
+Seed 270109316 misses by 1.4 s in the same way: faults spoil a first reopening, and the operators wait 9 s before the second.
+
 **Cause.** The ceremony takes 4.8 s, of which 1.5 s are the operators' wait for a steady draft. The rest is the lab's operators. They wait 9 s in any halt that a vouch might still end, since none knows whether another can vouch, and each restart begins that wait anew.
 
 **What was weighed.** No change to the witness helps before the operators stop, and it cannot know who will vouch. A shorter wait or a longer allowance would only ease the test, so neither was made.

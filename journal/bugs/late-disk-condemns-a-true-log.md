@@ -11,6 +11,7 @@ Back on its true disk it was lost for good, and refused a vouch. The world staye
 The first version had two faults: it [excused an unread archive](note-in-an-unread-archive.md), and failed if the [disks came back one by one](disks-come-back-one-by-one.md).
 
 The note also came after the segment, so a kill or a fault between the two still made the true log old. A lost witness's segment now waits until a fresh look has found its note in the archive.
+At first the mending of a damaged segment waited too, while the note waited for the mending. An independent test showed that, and `a_damaged_segment_is_mended_while_new_ones_are_held_back` keeps it out.
 
 **Cost.** A lost witness writes an empty file to its archive whenever it has come further. While it cannot, or another folder is unread, followed ticks stay in its log. Only a log that has filled its disk is archived without the note.
 

@@ -20,10 +20,12 @@ Besides, the nonce came too late if the switch was overdue, since the new genera
 A member concludes that as it enters, and needs no nonce. It counts as a sure mark, so a twin or a logged vote tells against it.
 
 **Cost.** Nothing while ticks are certified within a tick's length. Otherwise the next epoch's ordering begins once the certificates have caught up.
-Older builds vote sooner. If one ordered across the switch during a split vote, and its log was then lost and its operator upgraded, its key can vote twice there. With over a third such keys, two cuts could become final, which stops the witnesses that see both. No tick gets two certificates by that, since no key attests a tick twice.
+
+**A wrong guess.** We first bore the risk that older builds vote sooner. An independent test then made keys that had run d66bea8a finalize two cuts in one view, on real processes.
+So the margin of 128 ticks stays until the corrected counting shows that every seat has upgraded.
 
 **What is left.** After a base among the last two ticks, a wiped member may have voted. To wait for the last certificate too would leave one tick, and cost every switch a hop.
 A whole fix needs a statement that also begins a generation of the next epoch, which a quorum of that committee would have to sign. That is what the second reopening is.
 
-**Tests.** `a_world_that_was_reopened_late_in_a_notice_needs_no_second_reopening` and the next in `crates/lab/tests/known_issues.rs`, and the last two in `crates/ordering/src/rejoin/tests.rs`.
+**Tests.** `a_world_that_was_reopened_late_in_a_notice_needs_no_second_reopening` and the next in `crates/lab/tests/known_issues.rs`, and the last three in `crates/ordering/src/rejoin/tests.rs`.
 Expected to fail: `nor_does_one_whose_logs_were_lost_in_the_last_two_ticks`.
