@@ -1,6 +1,6 @@
 # Greedy readers starved followers, and had leaves hashed for free
 
-**Partly fixed.** Readers of old ticks and of states leave followers half of the rate. Networks that pose as followers do not.
+**Open** for followers' share of the rate. The leaves are paid for now.
 
 **Who found it.** Readers of the fixes of [H21](H21-followers-locked-out.md) and [H6](H6-ground-leaves.md).
 
@@ -9,13 +9,15 @@ And a stranger who sent true fingerprints got short answers, and so paid nothing
 
 **Cause.** All readers shared one rate by network, although only a follower has a pace to keep. A snapshot was charged by its answer alone.
 
-**Fix.** Questions about the newest 256 ticks are a class of their own, with half of the rate if they need it. A question about a snapshot costs at the gateway at least four times its length, as it does at the store.
+**Fix.** A question about a snapshot costs at the gateway at least four times its length, as it does at the store. So a download pays for its requests too.
 
-**Cost.** Beside followers that want more than half of the rate, all replays and downloads share the other half. So does a follower that is over 256 ticks behind.
+**Tried and undone.** In 8ecb72c7, questions about the newest 256 ticks were a class of their own, with half of the rate. A follower beside 20 readers then got its half.
+But an independent test showed that one reader got the other half, so four followers that needed two thirds fell up to 39 ticks behind. That takes only plain use, and is worse.
+A heavier class would let one network that poses as a follower starve all downloads. Weighing the class by its number of networks was not tried.
 
-**What remains.** Anybody may follow, so a gateway cannot tell a true follower from a network that asks the same questions. Each gets an equal share.
+**What remains.** Each network gets an equal share. Anybody may follow, so no class can tell a true follower from a network that asks the same questions.
 These costs were read again and left, since each is shared by network or has a bound: answers that wait in `memory_mb`, a network's 8 old ticks in history's queue, and one listing of the archive a second.
 A leaver deletes its copy on the word of such a listing, so an older one must not stand in for it.
 
-**Tests.** `readers_of_old_ticks_leave_followers_half_of_the_rate` and `a_reader_pays_for_the_leaves_that_it_has_hashed_however_short_the_answer` in `crates/gateway/tests/readers.rs`.
-`networks_that_pose_as_followers_leave_a_true_one_half_of_the_rate` there is expected to fail.
+**Tests.** `a_reader_pays_for_the_leaves_that_it_has_hashed_however_short_the_answer` in `crates/gateway/tests/readers.rs`.
+`readers_of_old_ticks_leave_followers_half_of_the_rate` there is expected to fail, and `one_reader_of_old_ticks_gets_no_more_than_each_of_four_followers` guards against the try that was undone.

@@ -315,13 +315,10 @@ impl Gateway {
         origin: Origin,
         tick: Tick,
     ) -> Option<Arc<TickReceipts>> {
-        let _turn = if self.is_old(tick) { Some(self.turns.take(origin).await) } else { None };
-        self.source.past(tick).await
-    }
-
-    pub(crate) fn is_old(&self, tick: Tick) -> bool {
         let newest = self.recent().newest().map_or(Tick::MAX, |newest| newest.certified.tick());
-        newest.since(tick) > SWEPT_TICKS
+        let is_old = newest.since(tick) > SWEPT_TICKS;
+        let _turn = if is_old { Some(self.turns.take(origin).await) } else { None };
+        self.source.past(tick).await
     }
 
     pub(crate) fn count_refusal(&self, reason: Reason) {

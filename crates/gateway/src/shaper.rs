@@ -214,11 +214,6 @@ impl Shaper {
         self.pay_as(REQUEST, path, cost).await;
     }
 
-    /// The same for a follower that keeps level with the world, which counts as a running stream.
-    pub async fn pay_for_following(&self, path: [u64; 3], cost: u64) {
-        self.pay_as(STREAM, path, cost).await;
-    }
-
     /// The same for a stream's frames.
     pub async fn pay_for_stream(&self, visitor: &Visitor, cost: u64) {
         self.pay_as(STREAM, visitor.sender.path(), cost).await;

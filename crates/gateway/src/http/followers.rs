@@ -10,7 +10,7 @@ use axum::{
 };
 use bytes::Bytes;
 use hollowmere_network::Topic;
-use hollowmere_protocol::{Action, api::Reason, decode, decode_first, encode};
+use hollowmere_protocol::{Action, api::Reason, decode, encode};
 use hollowmere_witness::snapshot;
 use parking_lot::Mutex;
 use std::{
@@ -73,9 +73,6 @@ pub(super) async fn answer(
     };
     let is_snapshot = topic == Topic::Snapshot;
     let cost_min = if is_snapshot { snapshot::COST_PER_REQUEST_BYTE * request.len() } else { 0 };
-    // Every other request begins with its tick.
-    let is_following =
-        !is_snapshot && decode_first(&mut &request[..]).is_ok_and(|tick| !gateway.is_old(tick));
     let answer = async {
         if topic == Topic::History {
             return gateway.source.answer_from_history(request).await;
@@ -93,11 +90,7 @@ pub(super) async fn answer(
             (hold(answer, &visitor), gateway.clone(), visitor.sender.path());
         // The work is done, so the place stays taken until it is paid for, even if the connection goes.
         let paying = tokio::spawn(async move {
-            if is_following {
-                ask.unless_displaced(payer.follower_bytes.pay_for_following(path, cost)).await
-            } else {
-                ask.unless_displaced(payer.follower_bytes.pay_at(path, cost)).await
-            }
+            ask.unless_displaced(payer.follower_bytes.pay_at(path, cost)).await
         });
         if let Ok(Some(())) = paying.await {
             return Ok((Extension(Paid), answer).into_response());
