@@ -16,6 +16,8 @@ use std::{collections::VecDeque, time::Duration};
 /// About 10 MB.
 const LENGTH_MAX: usize = 1 << 16;
 const SPACING: u64 = 8;
+/// A waiter who was let in for a moment is not told when to return, and may try other gateways first.
+const RESTORED_MS: u32 = 20_000;
 const SWEEP: Duration = Duration::from_secs(1);
 /// An estimate goes by about so many of the last seconds.
 const MEMORY_S: f64 = 60.0;
@@ -24,7 +26,7 @@ const MEMORY_S: f64 = 60.0;
 pub type Waiter = (Origin, Option<EntityId>);
 
 /// A stamp of [`Line::clock`], then the number of the arrival.
-type Turn = (u64, u64);
+pub type Turn = (u64, u64);
 
 #[derive(Default)]
 pub struct Line {
@@ -89,14 +91,22 @@ impl Line {
     }
 
     /// The waiter has a place, whether or not it stood in line.
-    pub fn admit(&mut self, waiter: Waiter) {
-        if let Some((turn, ..)) = self.turns.remove(&waiter) {
-            let rank = self.rank(turn);
-            self.order.remove(rank);
-            if rank == 0 {
-                self.clock = self.clock.max(turn.0);
-            }
-            self.free_before -= 1;
+    pub fn admit(&mut self, waiter: Waiter) -> Option<Turn> {
+        let (turn, ..) = self.turns.remove(&waiter)?;
+        let rank = self.rank(turn);
+        self.order.remove(rank);
+        if rank == 0 {
+            self.clock = self.clock.max(turn.0);
+        }
+        self.free_before -= 1;
+        Some(turn)
+    }
+
+    /// Undoes [`Self::admit`], unless the waiter has taken another turn.
+    pub fn restore(&mut self, waiter: Waiter, turn: Turn, now: Instant) {
+        if self.turns.entry(waiter).or_insert((turn, now, RESTORED_MS)).0 == turn {
+            self.order.insert(self.rank(turn), (turn, waiter));
+            self.free_before += 1;
         }
     }
 

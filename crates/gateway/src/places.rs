@@ -13,7 +13,7 @@ use crate::{
     Bounds, Fair, Pace, Sender,
     bearing::Bearing,
     crowding::Crowding,
-    line::{Line, Waiter},
+    line::{Line, Turn, Waiter},
 };
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::api::{Follow, Goodbye, Hello, Reply, Wait};
@@ -65,6 +65,8 @@ struct State {
 pub struct Place {
     places: Arc<Places>,
     path: [u64; 3],
+    /// By which the place was got, if its player stood in line.
+    turn: Option<(Waiter, Turn)>,
     /// When the player may next be asked to move.
     rests_until: Instant,
     rest: Duration,
@@ -145,12 +147,12 @@ impl Places {
             }
             inside.pop_heaviest().expect("a network has that weight").notify_one();
         }
-        line.admit(waiter);
+        let turn = line.admit(waiter).map(|turn| (waiter, turn));
         inside.push(&path, 1, leave);
         by_age.insert(path[2], path);
         let can_move = knows_line && citizen.is_some();
         let rests_until = if can_move { now } else { Instant::MAX };
-        let mut place = Place { places: self.clone(), path, rests_until, rest: REST };
+        let mut place = Place { places: self.clone(), path, turn, rests_until, rest: REST };
         let is_crowded = can_move && (free <= 0 || crowding.excess(count + 1) > 0);
         let advice = is_crowded.then(|| place.ask_to_move(now));
         Ok((place, advice))
@@ -237,6 +239,13 @@ impl Place {
         let is_asked = now >= self.rests_until
             && self.places.to_ask.fetch_update(Relaxed, Relaxed, one_less).is_ok();
         is_asked.then(|| self.ask_to_move(now))
+    }
+
+    /// For a stream that the gateway turns out not to be ready for. Its player has its turn in line again.
+    pub fn give_back(self, now: Instant) {
+        if let Some((waiter, turn)) = self.turn {
+            self.places.state.lock().line.restore(waiter, turn, now);
+        }
     }
 
     fn ask_to_move(&mut self, now: Instant) -> Reply {

@@ -13,7 +13,10 @@ use stage::{
     Stage,
     port::{Backstage, Raw},
 };
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 use tokio::time::{sleep, timeout};
 
 async fn full_gateway() -> (Arc<Backstage>, Serving, Raw) {
@@ -55,6 +58,20 @@ async fn in_a_halt_a_turn_lasts_for_as_long_as_its_waiter_comes_back() {
     }
     *backstage.has_lease.lock() = true;
     assert_eq!([ahead_of(2).await, ahead_of(1).await], [Some(1), Some(0)]);
+}
+
+#[tokio::test]
+async fn a_waiter_who_is_let_in_as_a_halt_begins_keeps_its_turn() {
+    let (backstage, serving, holder) = full_gateway().await;
+    let ahead_of = async |citizen| ahead_of(&backstage, &serving, citizen).await;
+    assert_eq!(ahead_of(0).await, Some(0));
+    drop(holder);
+    while serving.gateway.counters.players.load(Relaxed) > 0 {
+        sleep(Duration::from_millis(10)).await;
+    }
+    *backstage.is_halting.lock() = true;
+    assert_eq!(ahead_of(0).await, None);
+    assert_eq!(ahead_of(1).await, Some(1), "a later waiter was let in");
 }
 
 #[tokio::test(start_paused = true)]

@@ -27,6 +27,8 @@ pub struct Backstage {
     pub stage: Mutex<Stage>,
     pub recent: watch::Sender<Arc<Recent>>,
     pub has_lease: Mutex<bool>,
+    /// Rounds of probes fail although the lease lasts, as at the start of a halt.
+    pub is_halting: Mutex<bool>,
     /// No round of probes ends while a test holds this for writing.
     pub round_gate: Arc<tokio::sync::RwLock<()>>,
     pub rounds_wanted: Mutex<usize>,
@@ -67,6 +69,7 @@ impl Backstage {
             founding: stage.founding.clone(),
             recent: watch::Sender::new(stage.recent(stage.newest()).into()),
             has_lease: true.into(),
+            is_halting: false.into(),
             round_gate: Arc::default(),
             rounds_wanted: Mutex::default(),
             upcoming: watch::Sender::default(),
@@ -115,7 +118,8 @@ impl Source for Backstage {
 
     fn confirm(&self) -> BoxFuture<'static, bool> {
         *self.rounds_wanted.lock() += 1;
-        let (gate, has_lease) = (self.round_gate.clone(), self.has_lease());
+        let (gate, has_lease) =
+            (self.round_gate.clone(), self.has_lease() && !*self.is_halting.lock());
         Box::pin(async move {
             drop(gate.read().await);
             has_lease
