@@ -90,6 +90,8 @@ class Links:
         # The links that were given up since the newest tick.
         self.opinions = 0
         self._dialled = self._couriers_due = 0
+        # The first gateway, until a courier has taken a join there.
+        self._first_door = settings.gateways[:1]
         # Ticks in a row that were not timely, and the least age at which one of them came.
         self._late_ticks, self._age_ms_least = 0, NEVER
 
@@ -413,6 +415,9 @@ class Links:
         elif self._couriers_due and self.own and self._has_room() and now >= self._couriers.ready_at:
             self._couriers_due -= 1
             self._couriers.spend(now)
+            # A join for one door's own slot has put that door first.
+            if self._first_door and self._sender.has_redirected:
+                self.choice.bring_forward(self._first_door.pop())
             self._dial(self.choice.next(self.own.gateway), "courier", self._trial_ms(), now)
 
     def wake_at(self, now: int) -> int:

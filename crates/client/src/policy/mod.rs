@@ -209,7 +209,7 @@ impl Policy {
             Input::Add { gateway } => return links.add(gateway),
             Input::Remove { gateway } => return links.choice.remove(gateway),
         }
-        links.steer(now);
+        links.steer(sender, now);
         let has_joined = std::mem::take(&mut links.has_joined);
         if has_joined {
             sender.handle_move();

@@ -116,6 +116,8 @@ export class Links {
   #scoutsDue = 0;
   #scoutAt = NEVER;
   #couriersDue = 0;
+  /** The first gateway, until a courier has taken a join there. */
+  #firstDoor: number | undefined;
 
   constructor(
     readonly settings: Settings,
@@ -125,6 +127,7 @@ export class Links {
     const [{ length }, share] = [settings.gateways, (ms: number) => ms - Math.floor((ms * settings.luck) / 4_000)];
     const third = Math.floor(length / 3);
     this.choice = new Choice(settings.gateways);
+    this.#firstDoor = settings.gateways[0];
     this.newest = settings.after;
     this.#dueAt = this.#graceUntil = now;
     this.#redials = new Backoff(clamp(length, 4, 8), share(2_200), 0, 3);
@@ -430,6 +433,11 @@ export class Links {
     else if (this.#couriersDue > 0 && this.#hasRoom && now >= this.#couriers.readyAt) {
       this.#couriersDue--;
       this.#couriers.spend(now);
+      // A join for one door's own slot has put that door first.
+      if (this.#firstDoor !== undefined && this.sender.hasRedirected) {
+        this.choice.bringForward(this.#firstDoor);
+        this.#firstDoor = undefined;
+      }
     } else return;
     this.#dial(this.choice.next(this.own!.gateway), isScout ? "scout" : "courier", this.#trialMs(), now);
   }

@@ -12,7 +12,7 @@ const PINGS_MIN: i64 = 2;
 
 impl Links {
     /// Does all that is due.
-    pub fn steer(&mut self, now: Ms) {
+    pub fn steer(&mut self, sender: &Sender, now: Ms) {
         self.judge(now);
         if now >= self.dial_at() {
             return self.open(now);
@@ -23,6 +23,10 @@ impl Links {
         } else if self.couriers_due > 0 && self.has_room() && now >= self.couriers.ready_at() {
             self.couriers_due -= 1;
             self.couriers.spend(now);
+            // A join for one door's own slot has put that door first.
+            if let Some(first) = self.first_door.take_if(|_| sender.has_redirected()) {
+                self.choice.bring_forward(first);
+            }
             Role::Courier
         } else {
             return;

@@ -145,6 +145,8 @@ pub struct Links {
     scouts_due: i64,
     scout_at: Ms,
     couriers_due: i64,
+    /// The first gateway, until a courier has taken a join there.
+    first_door: Option<Gateway>,
 }
 
 impl Links {
@@ -154,6 +156,7 @@ impl Links {
         Self {
             outputs: VecDeque::new(),
             has_joined: false,
+            first_door: gateways.first().copied(),
             choice: Choice::new(gateways),
             line: Line::default(),
             tick_ms,

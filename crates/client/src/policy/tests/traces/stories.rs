@@ -1,6 +1,6 @@
 //! Stories that the random traces are too short for. Each asserts its promise, and is recorded.
 
-use super::{Input, Mood::*, Ms, STEP_MS, TICK_MS, World};
+use super::{Input, Mood::*, Ms, Output, STEP_MS, TICK_MS, World};
 
 impl World {
     fn pass(&mut self, duration_ms: Ms) {
@@ -22,7 +22,7 @@ impl World {
 }
 
 pub fn recorded() -> impl Iterator<Item = String> {
-    [silence(3, 1), silence(4, 2), halt(1), growth(1), notice(1), join(1)]
+    [silence(3, 1), silence(4, 2), halt(1), growth(1), notice(1), join(1), join_for_a_doors_slot(1)]
         .into_iter()
         .flat_map(|world| world.lines)
 }
@@ -79,6 +79,11 @@ fn newcomers_that_are_not_ready_put_off_the_return_to_a_witness_by_one_try_at_mo
 }
 
 #[test]
+fn a_join_for_a_full_doors_own_slot_reaches_that_door() {
+    (0..40).for_each(|seed| drop(join_for_a_doors_slot(seed)));
+}
+
+#[test]
 fn silent_gateways_cost_no_turn_at_one_that_answers() {
     for count in 2..=6 {
         (0..40).for_each(|seed| drop(silence(count, seed)));
@@ -95,13 +100,31 @@ fn a_waiter_keeps_its_turn_beside_silent_newcomers_and_enters_at_one_that_opens(
     (0..40).for_each(|seed| drop(growth(seed)));
 }
 
-fn join(seed: u32) -> World {
-    let mut world = World::new(seed, vec![TakingNoJoins, Full, Full, Full, Full]);
+fn begin_join(seed: u32, moods: Vec<super::Mood>) -> World {
+    let mut world = World::new(seed, moods);
     world.pass(3_000);
     let expiry = world.now / TICK_MS + 40;
     world.fates.insert(0, (expiry, true));
     let (life_ms, first_tick) = (expiry * TICK_MS - world.now, expiry - 100);
     world.tell(Input::Act { action: 0, is_urgent: false, life_ms, first_tick });
+    world
+}
+
+fn join_for_a_doors_slot(seed: u32) -> World {
+    let mut moods = vec![Full; 8];
+    moods[1] = TakingNoJoins;
+    let mut world = begin_join(seed, moods);
+    let has_arrived = (0..10 * TICK_MS / STEP_MS).any(|_| {
+        world.pass(STEP_MS);
+        let wires = world.wires.values().filter(|wire| wire.gateway == 0);
+        wires.flat_map(|wire| &wire.requests).any(|(_, it)| matches!(it, Output::Submit { .. }))
+    });
+    assert!(has_arrived, "the join has not reached the slot's door, with seed {seed}");
+    world
+}
+
+fn join(seed: u32) -> World {
+    let mut world = begin_join(seed, vec![TakingNoJoins, Full, Full, Full, Full]);
     world.pass(15_000);
     assert!(world.fates.is_empty(), "the join has reached no witness, with seed {seed}");
     world
