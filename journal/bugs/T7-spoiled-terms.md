@@ -16,6 +16,14 @@ Three ways to rank spoilers last were weighed, and none was built.
 A sound rule would have final cuts bar a failed heir together with the leader before it, of whom one is faulty. That was not built either. It leaves the deputies out, and cuts would have to carry a list that every witness holds before it can rank a bid.
 Nor would it mend the first test below. Its log shows two failed terms, the leader's and then the heir's first view, and no cut is final between them. The first cut that could carry the bar is the one that is late.
 
+Shorter deadlines were built, by taking hops off those for a proposal, a notarization and a finalization, the heir's first ones included. Each figure is one simulated run, on round trips of 280 ms.
+
+| Hops taken off | 0 | 1 | 2 | 3 |
+| --- | --- | --- | --- | --- |
+| Slowest tick of the two tests below, ms | 2,695; 2,626 | 2,261; 2,197 | 2,116; 2,059 | 1,319; 1,285 |
+
+Only the last passes, and it leaves an heir just the two hops that it needs if nothing is lost or late. With 3% loss in bursts and a dead seat of seven, it replaced an honest leader twice in two minutes, where today's deadlines replace none. So it was not kept.
+
 **What remains.** Until a view is final again, a leader and its failed heir already rank last. Without lost packets, two spoiled terms take 1,950 ms, so a late tick needs a third spoiler, and nothing that is certified marks that one beforehand.
 With the leader among the cheats, the chance of that is 20/63 x 19/62, or 9.7%, and 19 of 200 were measured. For 5 of 16 it is 5.7%, and the same command without loss gave 4 of 100, with 2,743 ms at worst.
 Once an honest witness leads, it does so for a million views, which is a week, or until it fails. In six runs of 40 s no spoiler got another turn. So a memory could only help at later changes of leader, and only against cheats who had shown themselves before.

@@ -14,4 +14,4 @@ A round counts a long update as several, and no longer counts the time for which
 **Cost.** A trailing player gets each receipt seven ticks late, [which is not enough for `act`](act-waits-while-a-stream-trails.md), and sees no surroundings or names meanwhile. A client whose clock is over a second slow may take such a tick for withheld, and move to another witness.
 A gateway that lacks [processor time](../trailing.md#not-solved-the-processor) is no better off.
 
-**Tests.** All of `crates/gateway/tests/full_link.rs`, on a paused clock.
+**Tests.** All of `crates/gateway/tests/full_link.rs`, on a paused clock. `players_who_wait_for_the_link_get_their_receipts_in_time` there is expected to fail.
