@@ -11,6 +11,7 @@
 //!
 //! A path is *choked* if it loses a fifth of a round from a full queue. If that happens again soon,
 //! the path is *narrow*, and the floor gives way. Otherwise most packets would be lost, votes too.
+//! A *deep* queue loses nothing for seconds, and makes rounds too long to wait for. Its path is narrow at once.
 
 use super::quic::DATAGRAM_BYTES;
 use quinn_proto::{
@@ -47,6 +48,10 @@ const QUEUE_MAX: Duration = Duration::from_millis(40);
 const QUEUE_WITH_LOSS_MAX: Duration = Duration::from_millis(15);
 /// Longer than a tick, in each of which the players' updates fill the uplink for a while.
 const BURST_TIME_MAX: Duration = Duration::from_millis(700);
+/// More than a change of route adds.
+const QUEUE_DEEP: Duration = Duration::from_millis(600);
+/// After a stall, late acknowledgements come all at once.
+const DEEP_TIME_MIN: Duration = Duration::from_millis(500);
 const LOSS_MAX: f64 = 0.03;
 const CHOKING_LOSS: f64 = 0.2;
 /// The path's least round trip is that of the last one or two such spans, since routes change.
@@ -65,6 +70,7 @@ impl ControllerFactory for Windows {
             shrunk_at: None,
             choked_at: None,
             narrowed_at: None,
+            deep_since: None,
             is_lifted: Arc::default(),
         })
     }
@@ -113,6 +119,8 @@ struct Window {
     shrunk_at: Option<Instant>,
     choked_at: Option<Instant>,
     narrowed_at: Option<Instant>,
+    /// Since then, every packet that was acknowledged has met a deep queue.
+    deep_since: Option<Instant>,
     /// Shared, since QUIC hands out only copies of its controller.
     is_lifted: Arc<AtomicBool>,
 }
@@ -183,6 +191,16 @@ impl Window {
         }
     }
 
+    fn note_depth(&mut self, round_trip: Duration, now: Instant) {
+        let is_deep = round_trip.saturating_sub(self.least[0].min(self.least[1])) > QUEUE_DEEP;
+        self.deep_since = is_deep.then(|| self.deep_since.unwrap_or(now));
+        if self.deep_since.is_some_and(|since| now >= since + DEEP_TIME_MIN) {
+            self.bytes = self.bytes.min(FLOOR_BYTES_MIN);
+            (self.choked_at, self.narrowed_at) = (Some(now), Some(now));
+            self.shrunk_at.get_or_insert(now);
+        }
+    }
+
     fn end_round(&mut self, now: Instant) {
         let round = std::mem::replace(&mut self.round, Round::new(now));
         if now >= self.least_since + PATH_MEMORY {
@@ -221,6 +239,7 @@ impl Window {
 
 impl Controller for Window {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
+        self.note_depth(now - sent, now);
         if self.is_news(sent) {
             if self.round.acked_bytes == 0.0 {
                 self.round.began_at = now;

@@ -215,3 +215,12 @@ fn a_dip_below_the_floor_leaves_no_backlog_after_eight_seconds() {
     let backlogs = net.links(0).backlogs();
     assert!(backlogs.iter().all(|it| it.2.time() < ms(100)), "{backlogs:?}");
 }
+
+#[test]
+fn a_deep_queue_on_the_path_shows_as_a_backlog_within_four_seconds() {
+    let mut net = behind_a_thin_uplink(1.0);
+    net.bottlenecks.insert(0, Bottleneck::new(1.0, ms(5_000)));
+    offer(&mut net, 2.0, 4);
+    let backlogs = net.links(0).backlogs();
+    assert!(backlogs.iter().all(|it| it.2.time() > ms(250)), "{backlogs:?}");
+}
