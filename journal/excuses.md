@@ -92,3 +92,34 @@ Somebody who wrote none of it read every test, cheat, workload and rule of the l
 | The audit's `typed`, which first demanded that `unknown_parameter` is not final | As strict: it now demands the opposite, and the same request can never succeed. |
 | Claimants of a tick, snapshots, history, fuzz targets, `mutate`, the town's count of waiting actions, the judge of players' recovery | As strict or stricter. |
 | The 50 frozen seeds, and the 18 workloads that were given to us | The files are unchanged. We found no commit that undid another. |
+
+## Against the brief
+
+An independent reader held each excuse against the brief's own words. None was removed. "Row" means one of [the known issues](../docs/known-issues.md) at that reading. Those that do not follow and had none have got one since.
+
+| Excuse | Verdict | Reason |
+| --- | --- | --- |
+| `slow_without_healthy_quorum` | Follows in part; no row | The brief asks for 2 s only with a healthy quorum, but the allowances, which count a witness as unhealthy for 10 s or more after its fault has ended, are the project's own. |
+| `slow_while_a_lost_log_waits` | Follows in part; no row | A witness that may not vote yet is fairly called unhealthy, but here the design decides for how long, beyond the stated allowance. |
+| `tick_not_timed` | Does not follow; no row | The brief says "each tick", so this is a gap in measuring, with no known bug behind it. |
+| `early_within_clock_error` | Follows | The brief sets no earliest time for a certificate, and 100 ms is within 2 s of the boundary. |
+| `early_by_a_quorums_clocks` | Follows in part; row T9 | A certificate over 2 s early passes only if wrong clocks make a quorum unhealthy, and T9 lists the standstill afterwards, but not the early ticks. |
+| `certified_as_quorum_was_lost` | Follows in part; no row | Signatures under way cannot be recalled, but the 500 ms for ticks that fall due after a split has begun are the lab's own margin. |
+| `certified_across_a_leaky_split` | Follows | A split that votes can cross is not the brief's partition, though the checker does not test that a quorum's votes could cross it. |
+| `forgotten_vote` | Follows | The promise is about certified state hashes, not ordering votes, and two certificates for one tick still fail the run. |
+| `attested_beyond_a_reopening` | Follows | A tick is saved only with a certificate, and no quorum shared this signature. |
+| `halted_without_a_safe_reopening` | Follows only for the halt; rows "last copies" and "uncounted reopenings" | Progress may halt, but a saved tick "never disappears" and every action gets a fate, and no row names the actions left without one. |
+| `lost_log_after_cheating` | Follows | The brief promises nothing about a cheat's own log. |
+| `signed_just_after_cheating` | Follows | The witness is still a cheat for that second, and a false certificate still fails the run. |
+| `lie_seen_after_cheating` | Follows | The client refuses the lie, so it still sees only certified states. |
+| `recovery_postponed`, `recovery_while_a_lost_log_waits` | Follows | The brief sets no time for catching up. |
+| `recovery_not_judged` | Follows in part; no row | The brief sets no time, but does require catching up, and a run that ends too soon passes a witness that never would. |
+| `hostile_action_without_fate` | Does not follow; no row | The brief says "each submitted action", and nothing here checks that a hostile one which did not apply is reported as rejected. |
+| `skip_after_a_halt`, `skip_after_its_own_stall` | Follows | The brief asks for increasing tick order, not for every tick. |
+| `skip_after_an_overload` | Follows | The order still increases, and the rows "players after a rush" and "starved gateways" list such skips all the same. |
+| `view_not_replayed` | Follows | The client has verified the view against a certified hash, and that hash is compared with the replay. |
+| `not_synced_on_a_corrupted_disk` | Follows | The brief promises that a saved tick lasts, not that each disk keeps it. |
+| `tick_on_one_disk_only` | Follows | The tick has not disappeared, and the row "last copies" lists what one more loss would do. |
+| `late_on_slow_links` | Does not follow; no row | The brief plans for round trips of 200 ms but puts no such limit on its 2 s, and above 300 ms this excuses any delay from any cause, which `limits.md` lists only as a limit. |
+| `late_for_spoiled_terms` | Does not follow; row T7 | A healthy quorum is connected and the tick takes over 2 s. |
+| `may_fork` (a setting that is neither in the table of excuses nor counted) | Does not follow; rows "unseen restores" and "uncounted reopenings" | The brief allows no fork, and these seeds pass every broken promise, failing only on a panic or on a key that signs against a certificate that it holds. |

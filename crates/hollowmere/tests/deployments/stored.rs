@@ -79,6 +79,14 @@ pub async fn vouches_if_asked(operator: &Person) {
     .await;
 }
 
+/// Runs the node until it has shown that it holds this tick.
+pub async fn opens_alone(node: &mut Person, tick: &Value) {
+    node.start(step("run"));
+    let saved = async || node.admin("/health").await?.1["tick"].as_u64();
+    until("the stored ticks", async || (saved().await >= tick.as_u64()).then_some(())).await;
+    assert!(node.stop(Signal::TERM).await.success());
+}
+
 pub async fn json(person: &Person, script: &str) -> Value {
     serde_json::from_str(&person.run(&format!("{script} 2>> log")).await).unwrap()
 }
@@ -111,13 +119,7 @@ async fn plays_on_and_replays(release: &str) {
     // Alone, so that nothing which fails to open can be fetched from a peer.
     for node in operators.iter_mut().chain([&mut follower]) {
         node.run(&replay(&before["tick"])).await;
-        node.start(step("run"));
-        let saved = async || node.admin("/health").await?.1["tick"].as_u64();
-        until("the stored ticks", async || {
-            (saved().await >= before["tick"].as_u64()).then_some(())
-        })
-        .await;
-        assert!(node.stop(Signal::TERM).await.success());
+        opens_alone(node, &before["tick"]).await;
     }
 
     operators.iter_mut().chain([&mut follower]).for_each(|node| node.start(step("run")));

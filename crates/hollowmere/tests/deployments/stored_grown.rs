@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use crate::{
     guide::step,
     says, signs_on,
-    stored::{COMPLAINTS, json, unpack_for, vouches_if_asked},
+    stored::{COMPLAINTS, json, opens_alone, unpack_for, vouches_if_asked},
 };
 
 const REPLAYED: &str = "Every state hash is the certified one";
@@ -35,6 +35,12 @@ async fn the_grown_world_that_d66bea8a_left_plays_on_and_replays() {
         assert!(follower.run(&shared).await.contains(REPLAYED));
     }
 
+    for node in seats.iter_mut().chain([&mut follower]) {
+        opens_alone(node, &before["tick"]).await;
+        let log = node.log();
+        assert_eq!(COMPLAINTS.iter().find(|&it| log.contains(it)), None);
+    }
+
     seats.iter_mut().chain([&mut follower]).for_each(|node| node.start(step("run")));
     join_all(seats.iter().map(vouches_if_asked)).await;
     join_all(seats.iter().map(signs_on)).await;
@@ -49,10 +55,6 @@ async fn the_grown_world_that_d66bea8a_left_plays_on_and_replays() {
     signs_on(&seats[15]).await;
     assert!(follower.run(&all).await.contains(REPLAYED));
 
-    for node in seats.iter().chain([&follower]) {
-        let log = node.log();
-        assert_eq!(COMPLAINTS.iter().find(|&it| log.contains(it)), None);
-    }
     let stops = seats.iter_mut().chain([&mut follower]).map(|node| node.stop(Signal::TERM));
     assert!(join_all(stops).await.iter().all(|status| status.success()));
 }
