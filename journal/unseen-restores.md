@@ -25,6 +25,8 @@ Only memory that did not go back can tell the runs apart.
 | The same, by witnesses that have forgotten a hand-over whose successor is down. | a world without that hand-over | They learn it from any folder, archive or caller that has it, and [now from `reopen show`](bugs/shown-after-a-lost-hand-over.md). With none of these, no message differs. | `a_reopening_by_witnesses_that_have_forgotten_…` |
 | Over a third of the keys run twice, and the twins reach no common peer. | a split | Each side has a quorum and hears nothing of the other. A quorum that is cut off must go on. | `twins_of_over_a_third_…` |
 
+One more case has a fix left to try: [a mount point that was once used](bugs/unmounted-archive-counts-as-read.md).
+
 ## Losses
 
 | Case | Why nothing helps | Test |

@@ -196,6 +196,10 @@ impl Disks {
 
     /// An operator may have mounted the archive, or copied ticks into it, since it was last read.
     pub async fn look_again(self, context: impl Runtime, count: u64) {
+        // If a disk was mounted over the log or the state, the program is about to start afresh on that.
+        while crate::place::check(&context, &self.config.check_place).await.is_err() {
+            context.sleep(RETRY_PAUSE).await;
+        }
         // A witness with which the world has moved need not wait for an archive that hangs.
         let patience = if self.known(Known::is_settled) { FIRST_PATIENCE } else { LATER_PATIENCE };
         match Tags::read(&context, &self.config).await {

@@ -50,7 +50,7 @@ pub struct Ceremony {
     /// By key, since a removal gives seats other numbers.
     notices: BTreeMap<PublicKey, (Instant, Notice)>,
     without: Vec<WitnessId>,
-    /// The stops and approvals so far. No signature comes before a later look at the archive.
+    /// Counts the commands that can release a signature. No signature comes before a later look at the archive.
     look_count: u64,
     /// What was missing or untagged when the operator gave it up.
     given_up_folders: BTreeSet<Source>,
@@ -252,6 +252,7 @@ impl Ceremony {
         } else {
             return Err(Refusal::NothingMissing);
         }
+        self.look_count += 1;
         Ok(())
     }
 

@@ -584,7 +584,9 @@ fn an_untagged_folder_keeps_an_uncounted_member_from_signing() {
     story.all(0..4, story.approval(1));
     assert_eq!(story.view(0).step, Step::Vetoed(Veto::Untagged(Source::State)));
     assert_eq!([0, 1].map(|seat| story.has_signed(seat)), [false, true]);
+    let looks = story.witnesses[0].ceremony.look_count();
     assert_eq!(story.tell(0, Command::GiveUpFolders), Ok(()));
+    assert!(story.witnesses[0].ceremony.look_count() > looks, "a disk may just have been mounted");
 }
 
 #[test]

@@ -321,3 +321,28 @@ fn giving_up_the_state_does_not_cover_an_archive_that_is_unmounted_later() {
         assert_eq!(missing(&disks), [Source::Archive]);
     });
 }
+
+#[test]
+fn no_look_counts_while_a_disk_is_mounted_over_the_folders_in_use() {
+    deterministic::Runner::default().start(async |context| {
+        let mut disks = Folders::empty().take_part(&context, &town()).await;
+        disks.config.check_place = Some(Arc::new(|| Err(io::Error::other("replaced"))));
+        let look = disks.clone().look_again(context.child("look"), 1);
+        let _ = context.timeout(Duration::from_secs(60), look).await;
+        assert_eq!(disks.known(|known| known.look_count), 0);
+    });
+}
+
+/// Known issue: see `journal/bugs/unmounted-archive-counts-as-read.md`.
+#[test]
+#[should_panic(expected = "the old tag passes")]
+fn a_mount_point_that_was_once_used_does_not_pass_beside_a_wiped_log() {
+    deterministic::Runner::default().start(async |context| {
+        let (town, own, beneath) = (town(), Folders::empty(), Folders::empty());
+        beneath.take_part(&context, &town).await;
+        own.take_part(&context, &town).await;
+        lose_log_folder(&context).await;
+        let disks = beneath.start(&context, &town).await;
+        assert!(!missing(&disks).is_empty() || !untagged(&disks).is_empty(), "the old tag passes");
+    });
+}
