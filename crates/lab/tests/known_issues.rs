@@ -54,6 +54,15 @@ fn nor_does_one_whose_logs_were_lost_in_the_last_two_ticks() {
     assert!(report.reopenings <= 1, "the world halts again at the switch");
 }
 
+/// The same known issue.
+#[test]
+#[should_panic(expected = "the world halts again at the switch")]
+fn nor_does_one_whose_seats_may_have_run_an_older_build() {
+    let mut workload = read("a-reopening-late-in-a-notice");
+    workload.simulator.is_newly_founded = false;
+    assert!(judge(&workload).report.reopenings <= 1, "the world halts again at the switch");
+}
+
 #[test]
 fn a_newcomer_that_is_wiped_late_in_the_notice_takes_its_seat_beside_a_bare_quorum() {
     play("a-newcomer-is-wiped-late-in-a-notice");

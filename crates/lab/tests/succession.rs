@@ -446,8 +446,8 @@ fn nor_does_one_after_a_reboot_of_the_newcomer() {
         succession("hand_over"),
         *FIRST_TICK_S - 12.0
     );
-    let workload = workload(4, 160.0, &faults, "operators = 'absent', ends_in_blackout = false");
-    let report = play(&workload, None).1.report;
+    let simulator = "operators = 'absent', ends_in_blackout = false, is_newly_founded = true";
+    let report = play(&workload(4, 160.0, &faults, simulator), None).1.report;
     assert!(report.ticks >= 190, "{report}");
     assert!(report.ticks > 230, "the world waits for a vouch\n{report}");
 }

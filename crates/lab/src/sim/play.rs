@@ -85,7 +85,14 @@ pub fn play_against(workload: &Workload, setup: Setup, script: Option<Script>) -
     let workload = &Workload { network, ..workload.clone() };
     let first = Life::new(Arc::default(), setup.into(), 0, Span::none());
     let params = world::params(workload)?;
-    let roots = hollowmere_testing::found(&params, Some(first.clone()), &Threads::ONE)?;
+    let origin = if setup.is_newly_founded {
+        hollowmere_state::Origin::New
+    } else {
+        hollowmere_state::Origin::Older
+    };
+    let (game, made) =
+        (&hollowmere_rules::Hollowmere, (hollowmere_game::Context::new(&params), origin));
+    let roots = hollowmere_state::found(game, made, Some(first.clone()), &Threads::ONE, |_, _| ())?;
     let mut founding = world::founding(workload, roots, FOUNDED_MS)?;
     if setup.amends_at_s.is_some() {
         let notice_ticks = FoundingRecord::NOTICE_TICKS_SHORT;
