@@ -5,12 +5,14 @@
 //! its last witness those numbers rise with each probe, until they are too high to count as a way.
 //!
 //! A source without a lease still takes actions, which outlast a short halt in its lane. But if the follower has a
-//! lease, there is no halt: that source is cut off, and gets no actions while another has a lease.
+//! lease, there is no halt: that source is cut off, and gets no actions while another has a lease. If that lasts, it is no way.
 
 use std::time::Duration;
 use tokio::time::Instant;
 
 const HOPS_MAX: u8 = 16;
+/// A source is cut off after so many, which take about 2 s. Fewer can come of a busy moment.
+const DOUBTS_MAX: u8 = 8;
 /// Between probes for [`HURRY`] after the way got longer, so that a ring soon counts to its end.
 pub const PAUSE_MIN: Duration = Duration::from_millis(50);
 const HURRY: Duration = Duration::from_secs(1);
@@ -26,6 +28,8 @@ struct Source {
     was_open: bool,
     hops: Option<u8>,
     has_lease: bool,
+    /// How many probes in a row it had no lease while the follower had one.
+    doubt_count: u8,
 }
 
 pub struct Ways {
@@ -53,7 +57,10 @@ impl Ways {
         (hops, has_lease): (Option<u8>, bool),
         now: Instant,
     ) {
-        self.set(remote, Source { hops, has_lease, ..self.sources[remote] }, now);
+        let old = self.sources[remote];
+        let is_doubted = self.has_lease && !has_lease;
+        let doubt_count = if is_doubted { old.doubt_count.saturating_add(1) } else { 0 };
+        self.set(remote, Source { hops, has_lease, doubt_count, ..old }, now);
     }
 
     pub fn is_up(&self, remote: usize) -> bool {
@@ -71,7 +78,8 @@ impl Ways {
     pub fn hops(&self) -> Option<u8> {
         let is_only_silence = self.sources.iter().all(|it| it.was_open && !it.answers);
         let open = self.sources.iter().filter(|it| it.was_open && it.answers || is_only_silence);
-        let nearest = open.filter_map(|it| it.hops).min()?;
+        let nearest =
+            open.filter(|it| it.doubt_count < DOUBTS_MAX).filter_map(|it| it.hops).min()?;
         (nearest < HOPS_MAX).then(|| nearest + 1)
     }
 
@@ -125,6 +133,22 @@ mod tests {
         assert_eq!(chosen(&ways), [true, false]);
         ways.handle_answer(0, None, now);
         assert_eq!(chosen(&ways), [false, true]);
+    }
+
+    #[test]
+    fn a_follower_shuts_if_its_only_open_source_stays_cut_off_but_not_in_a_halt() {
+        let now = Instant::now();
+        let mut ways = beside(&[0], now);
+        for (has_lease, hops) in [(false, Some(1)), (true, None)] {
+            ways.has_lease = has_lease;
+            for _ in 0..DOUBTS_MAX {
+                assert_eq!(ways.hops(), Some(1));
+                ways.handle_hops(0, (Some(0), false), now);
+            }
+            assert_eq!(ways.hops(), hops);
+        }
+        ways.handle_hops(0, (Some(0), true), now);
+        assert_eq!(ways.hops(), Some(1));
     }
 
     #[test]
