@@ -12,6 +12,7 @@ from test_cheats import closed_door, relay, witness_with
 from test_witnesses import story
 
 from hollowmere import CannotEnter, Key, Lapsed, World, layouts
+from hollowmere.doors import Doors
 
 
 async def put_in_line(request: web.Request) -> web.StreamResponse:
@@ -143,3 +144,12 @@ async def test_a_newcomer_whose_id_is_taken_while_it_waits_keeps_its_place(dev: 
         await other.join("Bram", drawn=world._clients[-1].citizen)
         is_full = False
         assert hellos[layouts.FollowCitizen((await joining).citizen)].resume
+
+
+@story
+async def test_followers_do_not_speak_for_the_witnesses() -> None:
+    (doors := Doors()).handle_expiry(dict.fromkeys("abcd", "join_elsewhere"), list("abcd"))
+    await doors.forget_followers(lambda url: asyncio.sleep(0, url == "a"))
+    assert doors.verdict(7) == "join_elsewhere"
+    await doors.forget_followers(lambda url: asyncio.sleep(0, url == "b"))
+    assert doors.verdict(7) is None

@@ -1127,6 +1127,14 @@ test.each(["join_elsewhere", "unauthorised"] as const)(
   },
 );
 
+test("followers do not speak for the witnesses", async () => {
+  vi.stubGlobal("fetch", (url: string, question: { body: Uint8Array }) =>
+    url.endsWith("/status") ? Response.json({ witness: null }) : script.fetch(url, question),
+  );
+  const ending = await joinAt(["join_elsewhere", "join_elsewhere", "join_elsewhere", "dead"]);
+  expect(ending).toEqual(new Error("The join expired: try again."));
+});
+
 test("one door cannot make the others' refusals pass for the game's", async () => {
   const ending = await joinAt(["unauthorised", "join_elsewhere", "join_elsewhere", "join_elsewhere"]);
   expect(String(ending)).toContain("no more newcomers from your network");

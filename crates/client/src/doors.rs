@@ -24,7 +24,21 @@ impl Doors {
         }));
     }
 
-    /// A refusal may be a follower's or a lie, and a door that was not reached may be open. So enough must agree.
+    /// A follower sends every join elsewhere.
+    pub async fn forget_followers<F: Future<Output = bool>>(
+        &mut self,
+        is_follower: impl Fn(Gateway) -> F,
+    ) {
+        let shut = self.0.iter().filter(|(_, answer)| **answer == Some(Reason::JoinElsewhere));
+        let shut = Vec::from_iter(shut.map(|(&door, _)| door));
+        let asked = Vec::from_iter(shut.iter().map(|&door| is_follower(door)));
+        let found = futures::future::join_all(asked).await;
+        for (door, _) in shut.iter().zip(found).filter(|(_, is_follower)| *is_follower) {
+            self.0.remove(door);
+        }
+    }
+
+    /// A refusal may be a lie, and a door that was not reached may be open. So enough must agree.
     pub fn verdict(&self, known_count: usize) -> JoinError {
         let needed = (known_count / 3 + 1).clamp(3, 8).min(known_count);
         let count = |answer| self.0.values().filter(|&&it| it == answer).count();
@@ -63,6 +77,16 @@ mod tests {
         assert!(matches!(with(REFUSED, ELSEWHERE), JoinError::NoDoor));
         assert!(matches!(with(ELSEWHERE, REFUSED), JoinError::Refused));
         assert!(matches!(with(None, ELSEWHERE), JoinError::Expired));
+    }
+
+    #[tokio::test]
+    async fn followers_do_not_speak_for_the_witnesses() {
+        let mut doors = Doors::default();
+        doors.handle_expiry((0..4).map(|door| (door, ELSEWHERE)).collect(), None);
+        doors.forget_followers(async |door| door == 0).await;
+        assert!(matches!(doors.verdict(7), JoinError::NoDoor));
+        doors.forget_followers(async |door| door == 1).await;
+        assert!(matches!(doors.verdict(7), JoinError::Expired));
     }
 
     #[test]

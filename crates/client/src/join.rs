@@ -6,7 +6,7 @@
 use crate::{
     ActError, Config, Event, Fate, Follow, Health, Player, Seen, Trouble,
     doors::{Answers, Doors, shuts_out},
-    transport::{record_at, seat_at},
+    transport::{is_follower, record_at, seat_at},
 };
 use bytes::Bytes;
 use hollowmere_protocol::{
@@ -139,6 +139,13 @@ pub async fn join_in_line(
             Ok(None) => {}
             Err(JoinError::Expired) => {
                 doors.handle_expiry(answers, owner);
+                // A door beyond these addresses has a seat, as a hand-over showed.
+                let addresses = &addresses[..];
+                doors
+                    .forget_followers(|door| async move {
+                        door < addresses.len() && is_follower(&addresses[door]).await
+                    })
+                    .await;
                 let verdict = doors.verdict(addresses.len());
                 doors_left -= 1;
                 if owner.is_none() || doors_left == 0 || matches!(verdict, JoinError::Refused) {

@@ -57,6 +57,11 @@ pub(crate) async fn record_at(founding: &Founding, address: &str, id: EntityId) 
     Some(proof.record)
 }
 
+/// Whether the gateway says that it holds no seat.
+pub(crate) async fn is_follower(address: &str) -> bool {
+    json_at(address, "/v1/status").await.is_some_and(|status| status["witness"].is_null())
+}
+
 /// Oldest first, and not verified.
 pub(crate) async fn handovers_at(address: &str) -> Option<Vec<Handover>> {
     let answer = json_at(address, "/v1/handovers").await?;

@@ -15,7 +15,13 @@ export class Doors {
       if (takesSlot(url) || answer === "unauthorised") this.#answers.set(url, answer);
   }
 
-  /** A refusal may be a follower's or a lie, and a door that was not reached may be open. So enough must agree. */
+  /** A follower sends every join elsewhere. */
+  async forgetFollowers(isFollower: (url: string) => Promise<boolean>): Promise<void> {
+    const shut = [...this.#answers].filter(([, answer]) => answer === "join_elsewhere");
+    await Promise.all(shut.map(async ([url]) => (await isFollower(url)) && this.#answers.delete(url)));
+  }
+
+  /** A refusal may be a lie, and a door that was not reached may be open. So enough must agree. */
   verdict(knownCount: number): Refusal | undefined {
     const answers = [...this.#answers.values()];
     if (answers.includes(null)) return undefined;
