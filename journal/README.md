@@ -134,6 +134,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [game kit](game-kit.md) | What does a studio need to ship its own game? |
 | [outside runs](outside-runs.md) | What did each check of the shipped clients under faults show? |
 | [past runs](past-runs.md) | What did earlier programs measure? |
+| [residues](residues.md) | What did older fixes leave, and which of it is real? |
 
 ## Bugs
 
