@@ -324,13 +324,16 @@ fn players_are_back_within_ten_seconds_of_a_halt_beside_dead_witnesses() {
 }
 
 /// A schedule from a random seed may pass by luck when any timing changes, so the next seeds are tried
-/// too. Only a failure with these words counts.
+/// too. Of delays and halts, only a failure with these words counts.
 fn assert_no_seed_fails_with(words: &str, name: &str, seed_count: u64) {
     let workload = read(name);
     let seeds = (workload.seed..workload.seed + seed_count).into_par_iter();
     let failure = seeds.find_map_any(|seed| {
         let failures = judge(&Workload { seed, ..workload.clone() }).failures;
-        failures.into_iter().find(|it| it.contains(words))
+        let delays = ["TwoSeconds", "Players", "Recovery", "Succession", "Stalled"];
+        let is_delay =
+            |it: &str| delays.iter().any(|kind| it.starts_with(kind)) || it.contains("got no fate");
+        failures.into_iter().find(|it| it.contains(words) || !is_delay(it))
     });
     assert_eq!(failure, None);
 }
@@ -342,7 +345,7 @@ fn the_world_keeps_moving_if_its_quorum_needs_a_disk_that_takes_over_a_second() 
 }
 
 #[test]
-fn operators_who_stop_as_a_vouch_resumes_the_world_make_no_tick_late() {
+fn no_tick_is_late_after_a_vouch_resumes_the_world_beside_a_dead_witness_that_was_lost() {
     assert_no_seed_fails_with("TwoSeconds", "seed-8200058", 150);
 }
 

@@ -436,9 +436,20 @@ fn a_reboot_across_the_switch_beside_a_dead_seat_needs_no_operator() {
     all_pass(vec![workload(4, 160.0, &faults, "operators = 'absent', ends_in_blackout = false")]);
 }
 
-/// A fault hits both machines of a seat.
 #[test]
 fn nor_does_one_after_a_reboot_of_the_newcomer() {
+    play_two_reboots(true);
+}
+
+/// Known issue: see `journal/bugs/reboot-across-a-switch.md`.
+#[test]
+#[should_panic(expected = "the world waits for a vouch")]
+fn nor_do_those_two_reboots_in_an_older_world() {
+    play_two_reboots(false);
+}
+
+/// A fault hits both machines of a seat.
+fn play_two_reboots(is_new: bool) {
     let faults = format!(
         "{}, {{ at_s = 20, do = 'kill', who = {{ ids = [3] }} }},
         {{ at_s = 70, for_s = 2, do = 'power_loss', who = {{ ids = [{LEAVER}] }} }},
@@ -446,7 +457,8 @@ fn nor_does_one_after_a_reboot_of_the_newcomer() {
         succession("hand_over"),
         *FIRST_TICK_S - 12.0
     );
-    let simulator = "operators = 'absent', ends_in_blackout = false, is_newly_founded = true";
+    let simulator =
+        &format!("operators = 'absent', ends_in_blackout = false, is_newly_founded = {is_new}");
     let report = play(&workload(4, 160.0, &faults, simulator), None).1.report;
     assert!(report.ticks >= 190, "{report}");
     assert!(report.ticks > 230, "the world waits for a vouch\n{report}");
