@@ -140,6 +140,19 @@ fn forty_networks_that_never_end_their_headers_lock_no_player_out_of_the_proxy()
     assert_ne!(is_served_beside(40, HALF_A_HEAD, PLAYER), Some(false));
 }
 
+#[test]
+fn the_shipped_limits_leave_room_for_the_shares_of_three_hundred_networks() {
+    let number_after = |words: &str| -> usize {
+        let (_, rest) =
+            include_str!("../../../deploy/nginx-stream.conf").split_once(words).unwrap();
+        rest.split([';', '.']).next().unwrap().parse().unwrap()
+    };
+    // A player takes four of nginx's connections, and six beyond its network's share.
+    let shares = 4 * 300 * number_after("limit_conn hollowmere_network ");
+    let beyond = 6 * number_after("limit_conn hollowmere_beyond ");
+    assert!(shares + beyond <= number_after("worker_rlimit_nofile there to "));
+}
+
 /// `journal/bugs/many-addresses-fill-the-proxy.md`
 #[test]
 #[should_panic(expected = "the player is not served")]

@@ -274,7 +274,7 @@ mod tests {
         };
         let follow = async {
             // A busy machine can stall a link to its end.
-            loop {
+            for _ in 0..60 {
                 let call = Link::dial((inside.local_addr().unwrap(), key.public()), &key, &world);
                 if let Ok(link) = call.await
                     && link.ask("any", Bytes::new()).await.is_some()
@@ -283,6 +283,7 @@ mod tests {
                     return link.ask("any", Bytes::new()).await.is_some();
                 }
             }
+            panic!("no link answers even before the move")
         };
         tokio::select! {
             () = nat => unreachable!(),
