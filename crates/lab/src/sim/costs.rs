@@ -28,6 +28,8 @@ const FRAME_OUT_CORKED: Duration = Duration::from_micros(6);
 const CONNECTION: Duration = Duration::from_micros(100);
 /// The link to the players has 1 Gbit/s.
 const BYTE_OUT: Duration = Duration::from_nanos(8);
+/// The gateway that ships writes at most this share of a shared link's rate, so votes meet no queue.
+const PACE: f64 = 0.9;
 /// Rebuilding an old tick's receipts, on the half core that history gives to it.
 const REBUILD_PER_RECEIPT: Duration = Duration::from_nanos(2_200);
 /// Shorter waits are only added to their queue, since a sleep takes a turn of the runtime.
@@ -54,15 +56,17 @@ pub struct Costs {
     cores: Queue,
     gateway: Queue,
     link: Queue,
+    /// Of a link that players share with the other witnesses.
+    shared_mbit_s: Option<f64>,
     history: Queue,
     /// The old ticks that history still holds, and when each was ready.
     rebuilt: Mutex<BTreeMap<Tick, (Weak<TickReceipts>, SystemTime)>>,
 }
 
 impl Costs {
-    pub fn new(process: Process, scale: u32) -> Arc<Self> {
+    pub fn new(process: Process, scale: u32, shared_mbit_s: Option<f64>) -> Arc<Self> {
         let (cores, gateway, link, history, rebuilt) = Default::default();
-        Arc::new(Self { process, scale, cores, gateway, link, history, rebuilt })
+        Arc::new(Self { process, scale, cores, gateway, link, shared_mbit_s, history, rebuilt })
     }
 
     pub async fn accept(&self) {
@@ -76,7 +80,9 @@ impl Costs {
     pub async fn send(&self, bytes: usize, is_corked: bool) {
         let each = if is_corked { FRAME_OUT_CORKED } else { FRAME_OUT };
         self.wait_until(self.book(&self.gateway, each, 1)).await;
-        self.wait_until(self.book(&self.link, BYTE_OUT, bytes)).await;
+        let paced_s = self.shared_mbit_s.map_or(0.0, |it| bytes as f64 * 8e-6 / (PACE * it));
+        let time = (BYTE_OUT * self.scale * bytes as u32).max(Duration::from_secs_f64(paced_s));
+        self.wait_until(self.link.book(self.process.current(), time)).await;
     }
 
     /// What history gave from its cache is free, once whoever asked first has paid for it.
