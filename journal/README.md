@@ -326,7 +326,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [bad sector under pages](bugs/bad-sector-under-pages.md) | one unreadable sector under `pages` is never mended | fixed |
 | [ballot given up and counted](bugs/ballot-given-up-and-counted.md) | `cold submit` gave up a ballot that then counted | fixed |
 | [base on another branch](bugs/base-on-another-branch.md) | a certificate did not bind a later base | fixed |
-| [batches full links](bugs/batches-full-links.md) | a rush can halt a world whose links are far slower than their operators said | partly fixed |
+| [batches full links](bugs/batches-full-links.md) | a rush can halt a world whose links are far slower than their operators said | mostly fixed |
 | [bucket prefix rewritten](bugs/bucket-prefix-rewritten.md) | a bucket's prefix was silently rewritten | fixed |
 | [busy doors starve votes](bugs/busy-doors-starve-votes.md) | players at full doors kept votes out | fixed |
 | [cancelled call keeps its place](bugs/cancelled-call-keeps-its-place.md) | a Python call that timed out left a client running | fixed |
@@ -361,7 +361,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [lookups take the logs threads](bugs/lookups-take-the-logs-threads.md) | slow name lookups took the threads that sync the log | fixed |
 | [lost network taken for a halt](bugs/lost-network-taken-for-a-halt.md) | clients said that the world had halted when only their own network was down | fixed |
 | [newcomer stopped in the notice](bugs/newcomer-stopped-in-the-notice.md) | a newcomer that was stopped before its seat began stayed stopped, and the world halted at the switch | fixed |
-| [newcomers sentry drops actions](bugs/newcomers-sentry-drops-actions.md) | during the notice, a newcomer's sentry takes actions and drops them | partly fixed |
+| [newcomers sentry drops actions](bugs/newcomers-sentry-drops-actions.md) | during the notice, a newcomer's sentry takes actions and drops them | fixed |
 | [no way after an expired move](bugs/no-way-after-an-expired-move.md) | TypeScript's `walkTo` said that there was no way when a move had expired | fixed |
 | [old newcomers seated after the switch](bugs/old-newcomers-seated-after-the-switch.md) | newcomers with an old build were seated under the corrected counting | fixed |
 | [old reopening ends a stop](bugs/old-reopening-ends-a-stop.md) | a reopening of an earlier epoch, shown late, ends a signer's stop | fixed |
@@ -392,7 +392,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [shown after a lost hand over](bugs/shown-after-a-lost-hand-over.md) | `reopen show` refused a true certificate from after a lost hand-over | fixed |
 | [shown certificate forgotten](bugs/shown-certificate-forgotten.md) | a restart forgets the certificate from `reopen show` | fixed |
 | [shown fork ignored](bugs/shown-fork-ignored.md) | a shown certificate of another branch was accepted in silence | fixed |
-| [six seeds](bugs/six-seeds.md) | random simulations that fail on time | open |
+| [six seeds](bugs/six-seeds.md) | random simulations that fail on time | partly fixed |
 | [start hangs on the folders lock](bugs/start-hangs-on-the-folders-lock.md) | a witness that learned a hand-over while it opened its state hung for good | fixed |
 | [state set aside is forgotten](bugs/state-set-aside-is-forgotten.md) | a witness sets an unreadable state aside, forgets it, and signs a second branch | fixed |
 | [status judges by the wrong committee](bugs/status-judges-by-the-wrong-committee.md) | in a halt, `status` advised a risky step where a safe one would do | fixed |
@@ -415,7 +415,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [backup with as high a number](bugs/backup-with-as-high-a-number.md) | a backup ends an unknown state if its checkpoints' numbers are as high | fixed |
 | [cancelled act sent later](bugs/cancelled-act-sent-later.md) | Python sent an action after its call was cancelled | fixed |
 | [chain with a hole](bugs/chain-with-a-hole.md) | a kept chain with a hole, or behind a dangling link, was taken for none | fixed |
-| [dead names under node](bugs/dead-names-under-node.md) | under Node, names whose lookups hang hold up the sound ones | half fixed |
+| [dead names under node](bugs/dead-names-under-node.md) | under Node, names whose lookups hang hold up the sound ones | fixed |
 | [fates crawl after an outage](bugs/fates-crawl-after-an-outage.md) | after a long outage, fates came many minutes late | fixed |
 | [late disk condemns a true log](bugs/late-disk-condemns-a-true-log.md) | a start without the disk of log and state makes the true log old | fixed |
 | [unmounted archive counts as read](bugs/unmounted-archive-counts-as-read.md) | an archive whose disk is not mounted counts as read | partly fixed |
@@ -424,17 +424,17 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [bucket without downloads seemed healthy](bugs/bucket-without-downloads-seemed-healthy.md) | a bucket that refused every download passed for healthy | fixed |
 | [doctor passed what a start refuses](bugs/doctor-passed-what-a-start-refuses.md) | `doctor` passed two settings that a start refuses | fixed |
 | [full disk hid the index](bugs/full-disk-hid-the-index.md) | a nearly full disk hid the whole index | fixed |
-| [going back broke the replay](bugs/going-back-broke-the-replay.md) | going back before the switch of counting left a history that could not be replayed | partly fixed |
+| [going back broke the replay](bugs/going-back-broke-the-replay.md) | going back before the switch of counting left a history that could not be replayed | fixed |
 | [hung bucket stalled followers](bugs/hung-bucket-stalled-followers.md) | a bucket that hung stalled a witness's followers | fixed |
 | [parity came too late](bugs/parity-came-too-late.md) | beside a quick download, a vote's parity came too late | fixed |
 | [zstd shortage counted as a bug](bugs/zstd-shortage-counted-as-a-bug.md) | memory that zstd was refused counted as a bug | fixed |
 | [a queue for each link](bugs/a-queue-for-each-link.md) | each link of a cheat held its own unread answers | fixed |
 | [absent keys refused](bugs/absent-keys-refused.md) | no vouch counted beside a bucket that refuses absent keys | fixed |
-| [dispute over a lost parent](bugs/dispute-over-a-lost-parent.md) | equal builds can seem to differ | open |
+| [dispute over a lost parent](bugs/dispute-over-a-lost-parent.md) | equal builds can seem to differ | fixed |
 | [false record of any size](bugs/false-record-of-any-size.md) | one source could take over a gigabyte with a false record of any tick | fixed |
 | [gateway limits after growth](bugs/gateway-limits-after-growth.md) | a gateway kept the limits of its old number of seats | fixed |
 | [heavy streams on a full link](bugs/heavy-streams-on-a-full-link.md) | on a full link, players skipped ticks, and heavy streams cost light ones their places | fixed |
-| [many addresses fill the proxy](bugs/many-addresses-fill-the-proxy.md) | some dozens of addresses can fill the shipped nginx | open |
+| [many addresses fill the proxy](bugs/many-addresses-fill-the-proxy.md) | some dozens of addresses can fill the shipped nginx | partly fixed |
 | [neighbours kept from joining](bugs/neighbours-kept-from-joining.md) | a script keeps the neighbours at its address from joining | open |
 | [newcomer logs a halt](bugs/newcomer-logs-a-halt.md) | a newcomer logged a halt at a switch that was on time | fixed |
 | [notes removed before rewritten](bugs/notes-removed-before-rewritten.md) | hand-overs and shown certificates could lose their last copy when they were rewritten | fixed |
@@ -443,9 +443,46 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [replay from one archive](bugs/replay-from-one-archive.md) | a replay from one archive of a sharing world could fail at its end | fixed |
 | [resume passes the line](bugs/resume-passes-the-line.md) | anybody passes the line by claiming to resume | open |
 | [secret in a followed path](bugs/secret-in-a-followed-path.md) | a follower published a secret in the path of a URL that it follows | fixed |
-| [act waits while a stream trails](bugs/act-waits-while-a-stream-trails.md) | while a stream trails, `act` does not return an applied fate | open |
+| [act waits while a stream trails](bugs/act-waits-while-a-stream-trails.md) | while a stream trails, `act` does not return an applied fate | fixed |
 | [archive away for a moment](bugs/archive-away-for-a-moment.md) | an archive that was away for a moment counted as missing once it was back | fixed |
 | [disks come back one by one](bugs/disks-come-back-one-by-one.md) | disks that came back one by one made the true log old | fixed |
-| [earlier state comes first](bugs/earlier-state-comes-first.md) | witnesses took a state from before a hole, though an archive had a later one | fixed |
+| [earlier state comes first](bugs/earlier-state-comes-first.md) | witnesses took a state from before a hole, though an archive had a later one | partly fixed |
 | [note in an unread archive](bugs/note-in-an-unread-archive.md) | the note of followed ticks excused an archive that was never read | fixed |
 | [unoptimised build overflowed its stack](bugs/unoptimised-build-overflowed-its-stack.md) | an unoptimised build overflowed its stack at every start | fixed |
+| [archive not read again](bugs/archive-not-read-again.md) | a witness signed a reopening on an old look at its archive, or on a look at its mount point | fixed |
+| [clients requests to odd fronts](bugs/clients-requests-to-odd-fronts.md) | node read a refusal's body without a limit, and Python gave up a POST on a closed connection | fixed |
+| [command line played another game](bugs/command-line-played-another-game.md) | the command line played in another game's world | fixed |
+| [courier missed the slots door](bugs/courier-missed-the-slots-door.md) | the courier of a join missed the slot's own door | fixed |
+| [draft taken for a note](bugs/draft-taken-for-a-note.md) | a test took a note's draft for the note | fixed |
+| [false hand overs shut out a successor](bugs/false-hand-overs-shut-out-a-successor.md) | one stranger's false hand-overs kept a successor from being heard | fixed |
+| [filled hole bars the replay](bugs/filled-hole-bars-the-replay.md) | after a reopening with holes no witness replayed, though the holes were filled | fixed |
+| [follower dropped an action as its link died](bugs/follower-dropped-an-action-as-its-link-died.md) | a follower dropped an accepted action when its link had just gone silent | fixed |
+| [follower fed a cut off source](bugs/follower-fed-a-cut-off-source.md) | a follower gave its actions to a source that was cut off | half fixed |
+| [followers in a ring](bugs/followers-in-a-ring.md) | followers in a ring stayed ready while no witness took actions | fixed |
+| [greedy readers](bugs/greedy-readers.md) | greedy readers starved followers, and had leaves hashed for free | open |
+| [half a ballot](bugs/half-a-ballot.md) | `cold submit` said "Counted" for half a ballot | fixed |
+| [halt dropped the front of the line](bugs/halt-dropped-the-front-of-the-line.md) | a halt sent the first in line to its end | fixed |
+| [hand over ahead of its record](bugs/hand-over-ahead-of-its-record.md) | an archived hand-over bound a reopening to a tick that nobody could reach | fixed |
+| [innocent action named](bugs/innocent-action-named.md) | a report of nondeterministic rules could blame an innocent action | fixed |
+| [join at a follower in a full world](bugs/join-at-a-follower-in-a-full-world.md) | a newcomer at a follower could not join while the witnesses were full | fixed |
+| [kill while entering](bugs/kill-while-entering.md) | a kill while a member entered a reopening cost its log | fixed |
+| [late amendment counted](bugs/late-amendment-counted.md) | `cold submit` said "Counted" for an amendment that came too late | fixed |
+| [late log beside an outage](bugs/late-log-beside-an-outage.md) | a late log disk beside a bucket's outage made the true log old | fixed |
+| [leaver denied its archive](bugs/leaver-denied-its-archive.md) | a retired witness without its log denied its archive | fixed |
+| [leaver raised false alerts](bugs/leaver-raised-false-alerts.md) | a retired witness raised false alerts | fixed |
+| [mender ended a doubt](bugs/mender-ended-a-doubt.md) | the mender ended the doubt about a damaged last record | fixed |
+| [one refusal spoke for all](bugs/one-refusal-spoke-for-all.md) | one door's refusal of a join passed for that of all witnesses | fixed |
+| [only the leaver has the base](bugs/only-the-leaver-has-the-base.md) | stopped members did not ask the leaver, who alone had the base | fixed |
+| [pause lets turns lapse](bugs/pause-lets-turns-lapse.md) | a pause of a gateway let the turns in its line lapse | fixed |
+| [rotation takes a key](bugs/rotation-takes-a-key.md) | one seat could veto a quorum's candidate by taking its key | fixed |
+| [rotten state beside a dead seat](bugs/rotten-state-beside-a-dead-seat.md) | one flipped bit in the last state halted the world beside a dead seat | fixed |
+| [rush on few cores](bugs/rush-on-few-cores.md) | on too few cores, ticks are late as a rush begins | open |
+| [silent source called wrong](bugs/silent-source-called-wrong.md) | `replay` blamed the URL and the founding record for a slow witness | fixed |
+| [simulated gateway was not paced](bugs/simulated-gateway-was-not-paced.md) | the simulated gateway wrote to a shared link all at once | fixed |
+| [slack below sixteen seats](bugs/slack-below-sixteen-seats.md) | below 16 seats, shared history seemed to have too little slack | fixed |
+| [slow after two storms](bugs/slow-after-two-storms.md) | after two storms, the quorum was on the clock too late | open |
+| [sockets after growth](bugs/sockets-after-growth.md) | a witness opened sockets for new seats only at its next start | fixed |
+| [status advised a refused cancel](bugs/status-advised-a-refused-cancel.md) | around a restarted member, `status` gave wrong advice | fixed |
+| [two alerts at the wrong time](bugs/two-alerts-at-the-wrong-time.md) | one alert ended too soon, and one came too early | fixed |
+| [waiting newcomer said ready](bugs/waiting-newcomer-said-ready.md) | a newcomer that waited for its election said `ready` | fixed |
+| [waiver dropped an unread archive](bugs/waiver-dropped-an-unread-archive.md) | a waiver for an attestation also waived an unread archive | fixed |
