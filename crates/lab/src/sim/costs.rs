@@ -28,7 +28,7 @@ const FRAME_OUT_CORKED: Duration = Duration::from_micros(6);
 const CONNECTION: Duration = Duration::from_micros(100);
 /// The link to the players has 1 Gbit/s.
 const BYTE_OUT: Duration = Duration::from_nanos(8);
-/// The gateway that ships writes at most this share of a shared link's rate, so votes meet no queue.
+/// The gateway that ships writes at most this share of a shared link's rate. Its bursts are left out.
 const PACE: f64 = 0.9;
 /// Rebuilding an old tick's receipts, on the half core that history gives to it.
 const REBUILD_PER_RECEIPT: Duration = Duration::from_nanos(2_200);
