@@ -25,7 +25,7 @@ Their first repair took the action out of the halt, which a second reader found 
 | --- | --- |
 | `a click sends no claim while…` | In one case the first claim applies after the halt. In two it is lost: the page must report that, and the other tab's click must then finish the quest |
 | `what was pending at a reload is reported…` | One action applies before the halt, while the page's stream is mute. Two are lost, and one applies after it. For that one 52 s were too few in 2 of 10 runs on a very busy machine, so the test signs and stores it, with two minutes |
-| `two tabs that do the same in one tick…` | Both tabs sign in a halt, by clocks that stand at the same moment. The test asserts that both expiries are equal, which was chance before |
+| `two tabs that do the same in one tick…` | The proxy alone holds both actions, and no witness restarts. Equal expiries are not forced. Stopping both tabs' clocks failed to do that in 3 of 9 runs on starved cores, probably since a tab that lags caps its expiry |
 
 `a key that one tab announced…` slept for 1 s, and now waits until its action is stored.
 

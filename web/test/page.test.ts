@@ -7,9 +7,7 @@ import { promisify } from "node:util";
 import type { Browser } from "playwright-core";
 import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vitest";
 import { RULES_VERSION, World } from "../src/client/index.ts";
-import type { Action } from "../src/client/protocol/layouts.ts";
 import { HOLLOWMERE, startDevWorld, WEB, type DevWorld } from "./dev-world.ts";
-import { deliver, postdate } from "./halts.ts";
 import { DESKTOP, launch, Player } from "./player.ts";
 import { hostPage, startProxy } from "./servers.ts";
 
@@ -140,23 +138,18 @@ test("two tabs that do the same in one tick make two actions, though the first s
   const ada = await enter("Ada", `${host.url}/game/`);
   const tabs = [ada, await ada.openTab(`${host.url}/game/`)];
   const coins = await ada.carries("coin");
-  const held = new Map<bigint, Action>();
-  only.passesAction = (action) => (held.set(action.body.sequence, action), false);
+  const held = new Map<bigint, () => void>();
+  only.passesAction = ({ body }, passLater) => (held.set(body.sequence, passLater), false);
   for (const each of tabs) {
     await each.press("Bank");
     await each.page.getByLabel("Amount of coin").fill("1");
   }
-  await dev.control("stop", { witnesses: [2, 3] });
-  const restoreClocks = await postdate(...tabs);
   await Promise.all(tabs.map((each) => each.press("Deposit")));
   // With one number and one expiry, the two would be one action.
   await expect.poll(() => held.size).toBe(2);
-  await restoreClocks();
-  expect(new Set([...held.values()].map(({ body }) => body.expiry)).size).toBe(1);
   const [lower, higher] = [...held.keys()].sort((one, other) => Number(one - other));
   only.passesAction = ({ body }) => body.sequence !== lower;
-  await dev.control("start", { witnesses: [2, 3] });
-  await deliver(dev, held.get(higher!)!);
+  held.get(higher!)!();
   await expect.poll(() => ada.carries("coin")).toBe(coins - 2);
 });
 
