@@ -43,6 +43,7 @@ test("what was pending at a reload is reported, as applied or by name as rejecte
   await ada.page.reload();
   // The page lists only the newest three.
   await expect.poll(() => ada.page.locator(".deeds .pending").count()).toBe(3);
+  expect(await ada.storedActions()).toBe(4);
 
   proxy.dropStreams();
   proxy.isMute = false;
