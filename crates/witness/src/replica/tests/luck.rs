@@ -209,6 +209,8 @@ fn a_restart_on_an_empty_disk_is_no_second_try() {
     story.preview(1..4, result);
     assert_eq!((story.previewed(), story.signed()), (vec![], vec![]));
     story.assert_stopped_at(1);
+    let is_proved = |reason: &str| reason.contains("inputs, at citizen 3");
+    assert!(matches!(story.label(), PhaseLabel::Stopped(reason) if is_proved(&reason)));
 }
 
 #[test]
