@@ -486,3 +486,5 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [two alerts at the wrong time](bugs/two-alerts-at-the-wrong-time.md) | one alert ended too soon, and one came too early | fixed |
 | [waiting newcomer said ready](bugs/waiting-newcomer-said-ready.md) | a newcomer that waited for its election said `ready` | fixed |
 | [waiver dropped an unread archive](bugs/waiver-dropped-an-unread-archive.md) | a waiver for an attestation also waived an unread archive | fixed |
+| [check forgot the sync at opening](bugs/check-forgot-the-sync-at-opening.md) | the simulator's check forgot that opening a file syncs it | fixed |
+| [stop waits for leisure](bugs/stop-waits-for-leisure.md) | on a full machine, a stop waits for work of the lowest priority | open |

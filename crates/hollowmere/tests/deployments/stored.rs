@@ -79,12 +79,11 @@ pub async fn vouches_if_asked(operator: &Person) {
     .await;
 }
 
-/// Runs the node until it has shown that it holds this tick.
-pub async fn opens_alone(node: &mut Person, tick: &Value) {
+/// Starts the node, and waits until it holds this tick.
+pub async fn opens(node: &mut Person, tick: &Value) {
     node.start(step("run"));
     let saved = async || node.admin("/health").await?.1["tick"].as_u64();
     until("the stored ticks", async || (saved().await >= tick.as_u64()).then_some(())).await;
-    assert!(node.stop(Signal::TERM).await.success());
 }
 
 pub async fn json(person: &Person, script: &str) -> Value {
@@ -119,7 +118,8 @@ async fn plays_on_and_replays(release: &str) {
     // Alone, so that nothing which fails to open can be fetched from a peer.
     for node in operators.iter_mut().chain([&mut follower]) {
         node.run(&replay(&before["tick"])).await;
-        opens_alone(node, &before["tick"]).await;
+        opens(node, &before["tick"]).await;
+        assert!(node.stop(Signal::TERM).await.success());
     }
 
     operators.iter_mut().chain([&mut follower]).for_each(|node| node.start(step("run")));

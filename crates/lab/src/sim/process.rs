@@ -45,6 +45,8 @@ impl From<Setup> for Pace {
 
 pub struct Life {
     pub drive: Arc<Drive>,
+    /// The log's files as it found them when it last opened each. The real runtime syncs a file as it opens it.
+    pub opened: Drive,
     pace: Pace,
     /// Says in each line of the log whose it is.
     span: tracing::Span,
@@ -72,7 +74,7 @@ impl Life {
             worked: Duration::ZERO,
             rng,
         });
-        Arc::new(Self { drive, pace, span, pulse })
+        Arc::new(Self { drive, opened: Drive::default(), pace, span, pulse })
     }
 
     pub fn is_dead(&self) -> bool {
@@ -258,6 +260,9 @@ impl Storage for Process {
         if Arc::strong_count(file) > 1 {
             return Err(Error::BlobAlreadyOpen(partition.into(), hex::encode(name)));
         }
+        let now = file.lock().now.clone();
+        let found = Arc::new(Mutex::new(File { synced: now.clone(), now }));
+        self.life.opened.log.lock().entry(partition.into()).or_default().insert(name.into(), found);
         let blob = OpenBlob { file: file.clone(), process: Arc::new(self.child("disk")) };
         Ok((blob, file.lock().now.length(), *versions.end()))
     }
