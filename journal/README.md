@@ -488,3 +488,4 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [waiver dropped an unread archive](bugs/waiver-dropped-an-unread-archive.md) | a waiver for an attestation also waived an unread archive | fixed |
 | [check forgot the sync at opening](bugs/check-forgot-the-sync-at-opening.md) | the simulator's check forgot that opening a file syncs it | fixed |
 | [stop waits for leisure](bugs/stop-waits-for-leisure.md) | on a full machine, a stop waits for work of the lowest priority | open |
+| [log line split a traced call](bugs/log-line-split-a-traced-call.md) | a line of the log split a traced call | fixed |
