@@ -489,3 +489,5 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [check forgot the sync at opening](bugs/check-forgot-the-sync-at-opening.md) | the simulator's check forgot that opening a file syncs it | fixed |
 | [stop waits for leisure](bugs/stop-waits-for-leisure.md) | on a full machine, a stop waits for work of the lowest priority | open |
 | [log line split a traced call](bugs/log-line-split-a-traced-call.md) | a line of the log split a traced call | fixed |
+| [halts that wait for operators](bugs/halts-that-wait-for-operators.md) | some halts wait for operators, although faults should cost only time | open |
+| [logins wait at a growth](bugs/logins-wait-at-a-growth.md) | logins wait at a growth whose newcomers have just rebooted | open |

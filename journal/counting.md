@@ -27,6 +27,8 @@ They were weighed by reading. Only the chosen one was built.
 - Both countings stay in the code for ever. They differ in seven places, each of which asks `Counting`.
 - The simulator's worlds keep the first counting, so that its recorded seeds mean what they meant. Trials of real processes have the corrected one.
 
+Until the switch, an older world keeps the bugs. `an_older_world_has_no_fault_of_the_first_counting_while_it_upgrades` is expected to fail.
+
 ## What needed no switch
 
 The fate of pledges, `--withdraw`, the seat that `cold sign` names, and the nominations of 0.1.0 in `status` were fixed in the commands and the gateway.

@@ -41,7 +41,6 @@ Independent tests of d66bea8a left leads that they had read in the code or seen 
 | After an interrupted `replace-key`, the file's `secret` is the dead key | The file has the live key too, and the next `act` finishes the change |
 | A client in line learns no fates | They come late, with its next place |
 | A node that was just cut off looks current to its operator for 2 s | `/status` and `/metrics` give the node's own phase and tick, which are true. No node can tell a cut from a late packet sooner. `/ready`, which claims the present, waits for a quorum |
-| Limits follow a new number of seats only at the next start | [Gateways' limits follow at once](bugs/gateway-limits-after-growth.md). The number of UDP sockets [does not](bugs/second-reading-of-seats.md), which costs packets and changes no answer |
 
 ## True, and beyond any client
 

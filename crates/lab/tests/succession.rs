@@ -1,6 +1,6 @@
 //! Seats change hands in simulated time, with every kind of fault at every stage.
 
-use std::sync::LazyLock;
+use std::{ops::Range, sync::LazyLock};
 
 use hollowmere_lab::{
     bots::record::{Record, What},
@@ -404,6 +404,41 @@ fn resizing(machines: usize, sizes: &str, for_s: f64, faults: &str) -> String {
 fn four_seats_become_nine_on_time_while_a_third_of_each_committee_is_down() {
     let faults = "{ at_s = 0, do = 'kill', who = { ids = [1] } }, { at_s = 30, do = 'kill', who = { ids = [6] } }";
     all_pass(vec![resizing(9, "founders = 4, steps = [{ add = 5 }]", 135.0, faults)]);
+}
+
+/// Compares how long logins wait for their first tick in the notice, and at the switch.
+fn assert_no_login_waits_at_a_growth(faults: &str) {
+    let text = resizing(9, "founders = 4, steps = [{ add = 5 }]", 140.0, faults);
+    let (played, _) = play(&text.replace("online = 6", "online = 12, churn_per_s = 2"), None);
+    let switch_ms = played.plan.founding.boundary_ms(first_tick(&played));
+    let slowest = |during: Range<u64>| {
+        let is_login =
+            |it: &Record| matches!(it.what, What::LoggedOn { .. }) && during.contains(&it.at_ms);
+        let logins = played.bots.iter().enumerate().filter(|(_, it)| is_login(it));
+        let waits = logins.filter_map(|(index, login)| {
+            let mut later = played.bots[index..].iter().filter(|it| it.citizen == login.citizen);
+            let end = later.find(|it| matches!(it.what, What::Saw { .. } | What::LoggedOff))?;
+            Some(end.at_ms - login.at_ms)
+        });
+        waits.max().expect("somebody logs on")
+    };
+    let before = slowest(switch_ms - 60_000..switch_ms - 30_000);
+    let at = slowest(switch_ms - 2_000..switch_ms + 8_000);
+    assert!(at < before + 300, "a login waits at the switch: {at} ms, and {before} ms before");
+}
+
+#[test]
+fn logins_do_not_wait_at_a_growth() {
+    assert_no_login_waits_at_a_growth("");
+}
+
+/// Known issue: see `journal/bugs/logins-wait-at-a-growth.md`.
+#[test]
+#[should_panic(expected = "a login waits at the switch")]
+fn logins_do_not_wait_at_a_growth_whose_newcomers_have_just_rebooted() {
+    assert_no_login_waits_at_a_growth(
+        "{ at_s = 100, for_s = 2, do = 'power_loss', who = { ids = [4, 5, 6, 7, 8] } }",
+    );
 }
 
 /// Witnesses 5 and 6 move into the gaps, and the quorum needs both.

@@ -59,6 +59,15 @@ fn is_removed(meanwhile: impl FnOnce(&mut Story)) -> bool {
     story.is_changing()
 }
 
+/// Known issue: see `journal/counting.md`.
+#[test]
+#[should_panic(expected = "dead seats get the world")]
+fn an_older_world_has_no_fault_of_the_first_counting_while_it_upgrades() {
+    let mut story = Story::founded(7, Origin::Older);
+    story.elect([2, 3, 0, 1, 4, 5, 6], &Motion::Remove { seats: vec![4, 5, 6] });
+    assert!(!story.is_changing(), "dead seats get the world, since nobody had to stand by");
+}
+
 #[test]
 fn old_votes_of_dead_seats_hand_them_no_world() {
     let removal = Motion::Remove { seats: vec![4, 5, 6] };
