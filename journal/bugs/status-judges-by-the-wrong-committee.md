@@ -13,4 +13,4 @@ It also told a bare quorum to stop once one of it had, and never named `reopen c
 
 **Cost.** None.
 
-**Test.** `in_a_halt_at_the_switch_status_judges_by_the_committee_that_must_sign_next` and `status_names_a_cancel_and_a_vouch_before_a_step_that_risks_a_fork`.
+**Test.** `in_a_halt_at_the_switch_status_judges_by_the_committee_that_must_sign_next` and `status_names_a_cancel_a_return_and_a_vouch_before_a_step_that_risks_a_fork`.

@@ -3,6 +3,7 @@
 //! A panic is the game's only if no engine code was running under it. The thread counts how deep it is
 //! in the engine, and a panic leaves that count as it was.
 
+use crate::RunningCall;
 use hollowmere_game::Call;
 use hollowmere_protocol::{EntityId, Tick, account::AccountOutcome};
 use std::{
@@ -13,6 +14,9 @@ use std::{
 
 #[cfg(panic = "abort")]
 compile_error!("remove `panic = \"abort\"`: the engine undoes an action whose rules panic");
+
+/// Rust's own words. `PanicHookInfo::can_unwind` is not stable.
+const BEFORE_AN_ABORT: &str = "panic in a destructor during cleanup";
 
 thread_local! {
     /// 0 while the game's own code runs.
@@ -92,13 +96,25 @@ impl Cause {
 }
 
 /// For a panic hook, which must return at once if this says that the panic is the game's: the
-/// executor will catch and report it.
+/// executor will catch and report it. One that nothing can catch is reported here.
 pub fn is_panic_of_rules(panic: &PanicHookInfo) -> bool {
     let is_of_rules = ENGINE_DEPTH.get() == 0;
     if is_of_rules {
-        PANIC_LOCATION.set(panic.location().map(|location| format!(" at {location}")));
+        let before = PANIC_LOCATION.replace(panic.location().map(|it| format!(" at {it}")));
+        if panic.payload_as_str() == Some(BEFORE_AN_ABORT) {
+            report_abort(&before.unwrap_or_default());
+        }
     }
     is_of_rules
+}
+
+fn report_abort(location: &str) {
+    let call = RunningCall::own()
+        .map_or("a call of the rules".into(), |it| format!("in tick {}, {}", it.tick, it.call));
+    eprintln!(
+        "error: {call} was being undone when a destructor of the game panicked{location}; \
+         install a build whose destructors do not panic while `std::thread::panicking()`"
+    );
 }
 
 /// Runs the game's code. A panic under [`in_engine`] goes on to the caller.

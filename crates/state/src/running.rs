@@ -51,6 +51,10 @@ impl RunningCall {
     pub fn all() -> Vec<Self> {
         SLOTS.lock().iter().filter_map(|slot| slot.upgrade()?.read()).collect()
     }
+
+    pub(crate) fn own() -> Option<Self> {
+        SLOT.with(|slot| slot.read())
+    }
 }
 
 /// The call is shown until this is dropped.

@@ -45,7 +45,7 @@ pub fn next_step(report: &Report) -> Option<String> {
         Step::Running => in_a_halt(report),
         Step::Gathering => {
             let safer = if are_logs_enough(report) && !reopening.is_stop_final {
-                "run `hollowmere reopen cancel` to go on with the present logs, or ".into()
+                "run `hollowmere reopen cancel` to go on with the present logs, if enough of those who have stopped can, or ".into()
             } else {
                 quorum_by_return(report).map_or(String::new(), |step| format!("{step}, or "))
             };
@@ -61,8 +61,9 @@ pub fn next_step(report: &Report) -> Option<String> {
             } else {
                 ""
             };
+            let first = if needs.fork { return_first(report) } else { String::new() };
             format!(
-                "{safer}once every member's operator has the same hash, run `hollowmere reopen approve {hash}{}`",
+                "{first}{safer}once every member's operator has the same hash, run `hollowmere reopen approve {hash}{}`",
                 flags(needs)
             )
         }
@@ -143,7 +144,7 @@ fn quorum_by_return(Report { witnesses, quorum, reopening, .. }: &Report) -> Opt
 }
 
 fn in_a_halt(report: &Report) -> String {
-    let Report { status, witnesses, quorum, reopening, .. } = report;
+    let Report { witnesses, quorum, reopening, .. } = report;
     let names = |is_named: &dyn Fn(&WitnessRow) -> bool| {
         Vec::from_iter(witnesses.iter().filter(|row| is_named(row)).map(|row| row.name.clone()))
     };
@@ -162,7 +163,7 @@ fn in_a_halt(report: &Report) -> String {
     } else if at_least(Standing::Unsure) < *quorum && are_logs_enough(report) {
         let or_else = quorum_by_return(report).map_or(String::new(), |step| format!(", or {step}"));
         format!(
-            "ask {} to run `hollowmere reopen cancel`{or_else}; if the world must be reopened all the same, run `hollowmere reopen stop`",
+            "ask {} to run `hollowmere reopen cancel`{or_else}; if that is refused and no other quorum can be had, or the world must be reopened all the same, run `hollowmere reopen stop`",
             list(&reopening.stopped)
         )
     } else if at_least(Standing::Unsure) < *quorum && absent.is_empty() {
@@ -173,9 +174,28 @@ fn in_a_halt(report: &Report) -> String {
             list(&absent)
         )
     } else if at_least(Standing::Sure) > faults_max || at_least(Standing::Vouched) >= *quorum {
-        "wait, since enough witnesses may vote; if the halt lasts, run `hollowmere reopen stop`"
-            .into()
-    } else if status.is_unread && reopening.missing.contains(&Source::Archive) {
+        format!(
+            "wait, since enough witnesses may vote; if the halt lasts, {}run `hollowmere reopen stop`",
+            return_first(report)
+        )
+    } else {
+        let unsure = names(&|row| may_vote(row) && row.standing == Some(Standing::Unsure));
+        return_first(report) + &by_vouches(report, &unsure)
+    }
+}
+
+/// Goes before a step that rests on an operator's word. An absent witness may end the halt at no
+/// risk, and is the likeliest to have a later certificate.
+fn return_first(Report { witnesses, .. }: &Report) -> String {
+    let absent = witnesses.iter().filter(|row| !row.connected).map(|row| row.name.clone());
+    match Vec::from_iter(absent).as_slice() {
+        [] => String::new(),
+        absent => format!("first bring back {} if you can; failing that, ", list(absent)),
+    }
+}
+
+fn by_vouches(Report { status, reopening, .. }: &Report, unsure: &[String]) -> String {
+    if status.is_unread && reopening.missing.contains(&Source::Archive) {
         missing(&reopening.missing)
     } else if status.is_unread {
         "make this witness's state folder and archive readable, since no vouch counts until then; if that cannot be done and the halt lasts, run `hollowmere reopen stop`"
@@ -183,8 +203,7 @@ fn in_a_halt(report: &Report) -> String {
     } else if status.standing == Some(Standing::Unsure) {
         "run `hollowmere vouch`; if too few operators can, run `hollowmere reopen stop`".into()
     } else {
-        let unsure = names(&|row| may_vote(row) && row.standing == Some(Standing::Unsure));
-        format!("wait for {} to vouch; if too few can, run `hollowmere reopen stop`", list(&unsure))
+        format!("wait for {} to vouch; if too few can, run `hollowmere reopen stop`", list(unsure))
     }
 }
 

@@ -282,7 +282,7 @@ async fn beside_a_stop_that_is_final_status_names_the_witness_whose_return_ends_
     until("the stop to be on its disk", is_heard).await;
     world.kill(0);
     [0, 2].into_iter().for_each(|id| world.start(id));
-    is_advised(&world, 1, "cancel`, or bring back witness-3;").await;
+    is_advised(&world, 1, "cancel`, or bring back witness-3; if that is refused").await;
     is_advised(&world, 0, "bring back witness-3, or wait").await;
     world.start(3);
     for id in 0..4 {
@@ -291,7 +291,7 @@ async fn beside_a_stop_that_is_final_status_names_the_witness_whose_return_ends_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn status_names_a_cancel_and_a_vouch_before_a_step_that_risks_a_fork() {
+async fn status_names_a_cancel_a_return_and_a_vouch_before_a_step_that_risks_a_fork() {
     let mut world = World::found(CITIZENS, 600, 0);
     world.start_all().await;
     (2..4).for_each(|id| world.kill(id));
@@ -307,8 +307,11 @@ async fn status_names_a_cancel_and_a_vouch_before_a_step_that_risks_a_fork() {
     (0..3).for_each(|id| world.kill(id));
     world.forget_marks();
     (0..3).for_each(|id| world.start(id));
+    let by_return = "first bring back witness-3 if you can; failing that, run `hollowmere vouch`";
+    is_advised(&world, 0, &format!("{by_return};")).await;
     stop_as_advised(&world, 0..3).await;
     agreed(&world, &[0, 1, 2], |draft| draft.counted == 0).await;
+    is_advised(&world, 0, &format!("{by_return} if")).await;
     for id in 0..3 {
         is_advised(&world, id, "run `hollowmere vouch`").await;
         world.vouch(id).await;

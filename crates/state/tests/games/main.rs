@@ -1,6 +1,7 @@
 //! What the engine promises whatever the game is, shown with games that are not Hollowmere.
 
 mod careless;
+mod destructors;
 mod workshop;
 
 use hollowmere_game::{
