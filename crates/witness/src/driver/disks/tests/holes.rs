@@ -4,7 +4,7 @@ use super::{
     swapped::{next_record, town},
     *,
 };
-use crate::snapshot::Snapshots;
+use crate::{message::Message, snapshot::Snapshots};
 use bytes::Bytes;
 use commonware_runtime::Spawner;
 use hollowmere_host::Tasks;
@@ -186,9 +186,8 @@ fn a_damaged_archived_state_is_passed_over_for_the_first() {
 }
 
 /// No archive has tick 1, which is too old for a reopening to name, so all stop at the first state.
-/// Then one peer loads its state of tick 3.
-#[test]
-fn a_witness_that_has_stopped_at_a_hole_takes_the_one_state_beyond_it_however_late() {
+/// Then one peer has the state of tick `late`, and reports it. The witness's own archive ends with `own_last`.
+fn assert_a_late_state_is_taken(own_last: u64, late: u64) {
     deterministic::Runner::default().start(async |context| {
         context.sleep(Duration::from_secs(10)).await;
         let (mut town, inboxes) = (town(), [(); 4].map(|()| Inbox::new(4)));
@@ -208,15 +207,63 @@ fn a_witness_that_has_stopped_at_a_hole_takes_the_one_state_beyond_it_however_la
             context.child("peer").spawn(|context| serve(context, links, states, history));
             served
         });
-        let (config, _) = with_archive(&context, links(0), (Tick(2), None), 135, |_| ()).await;
+        let (config, _) = with_archive(&context, links(0), (Tick(2), None), own_last, |_| ()).await;
         let witness = crate::start(context.child("node"), config);
         peers.iter().for_each(|it| it.offer(town.world.clone(), town.certified()));
         context.sleep(Duration::from_secs(120)).await;
         assert_eq!(witness.status().saved, Tick(0));
 
-        (0..3).for_each(|_| drop(town.tick()));
+        (0..late).for_each(|_| drop(town.tick()));
         peers[0].offer(town.world.clone(), town.certified());
-        context.sleep(Duration::from_secs(30)).await;
+        let Message::Report(mut report) = Message::empty_report(&founding) else { unreachable!() };
+        *report.saved = town.certified().certificate().clone();
+        let report = Message::Report(report);
+        for _ in 0..60 {
+            report.send(&links(1), To::One(0));
+            context.sleep(Duration::from_millis(500)).await;
+        }
         assert_eq!(witness.status().saved, Tick(135), "the witness stays at the hole");
+    });
+}
+
+#[test]
+fn a_witness_that_has_stopped_at_a_hole_takes_the_one_state_beyond_it_however_late() {
+    assert_a_late_state_is_taken(135, 3);
+}
+
+#[test]
+fn so_does_one_whose_history_ends_at_the_hole() {
+    assert_a_late_state_is_taken(0, 135);
+}
+
+/// Known issue: see `journal/bugs/hand-over-ahead-of-its-record.md`.
+#[test]
+#[should_panic(expected = "only the log has the tick of the hand-over")]
+fn a_hand_over_outlasts_the_log_only_together_with_its_tick() {
+    deterministic::Runner::timed(Duration::from_secs(60)).start(async |context| {
+        let (mut town, links) = (town(), Links(0, [(); 4].map(|()| Inbox::new(4))));
+        let (config, _) = with_archive(&context, links, (Tick(1), None), 0, |_| ()).await;
+        let Config { founding, disk, history, .. } = config.clone();
+        let witness = crate::start(context.child("node"), config);
+        context.sleep(Duration::from_secs(1)).await;
+        let log = witness.stores.borrow().as_ref().unwrap().history.clone();
+        town.committee.hand_over(3, Tick(300));
+        let handover = town.committee.founding.committees.newest().handover().unwrap();
+        let record =
+            TickRecord::new(handover.certificate.clone(), Inputs::default(), &Receipts::new([]));
+        log.append(record.into()).await.unwrap();
+        founding.learn(handover.clone()).unwrap();
+
+        while crate::chain::load(&*disk, &founding.fresh()).unwrap().0 == 0 {
+            context.sleep(Duration::from_millis(1)).await;
+        }
+        let is_archived = async || {
+            let newest = history.archive.newest_after(Tick(0), &founding).await.record;
+            newest.is_some_and(|it| it.tick() >= handover.certificate.header.tick)
+        };
+        let was_archived = is_archived().await;
+        context.sleep(Duration::from_secs(20)).await;
+        assert!(is_archived().await);
+        assert!(was_archived, "only the log has the tick of the hand-over");
     });
 }
