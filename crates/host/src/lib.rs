@@ -11,7 +11,7 @@ pub mod watch;
 
 pub use budget::Budget;
 pub use layered::{Layer, Layered};
-pub use tasks::{Tasks, blocking, or_never};
+pub use tasks::{Leisure, Tasks, blocking, or_never};
 
 use commonware_runtime::{Clock, Metrics, Spawner, Storage};
 use time::WallClock;

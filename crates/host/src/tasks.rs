@@ -10,6 +10,9 @@ use tokio::sync::oneshot;
 #[derive(Clone)]
 pub struct Tasks(Arc<dyn Host>);
 
+/// Leaves a job to threads that run only on cores which ticks do not need.
+pub type Leisure = Box<dyn FnOnce(Box<dyn FnOnce() + Send>) + Send>;
+
 trait Host: Send + Sync {
     fn now(&self) -> Instant;
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
@@ -97,6 +100,23 @@ impl Tasks {
     /// The same, but it never resolves once the tasks were stopped.
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         or_never(self.blocking(work).map(Result::ok)).await
+    }
+
+    /// The same at the lowest priority, where work can take minutes. A stop waits for every thread of the
+    /// runtime, so none of those waits for this work. Work that nobody awaits any more is not begun.
+    pub async fn at_leisure<T: Send + 'static>(
+        &self,
+        leisure: Leisure,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, result) = oneshot::channel();
+        let job = Box::new(move || {
+            if !sender.is_closed() {
+                let _ = sender.send(work());
+            }
+        });
+        self.compute(move || leisure(job)).await;
+        or_never(result.map(Result::ok)).await
     }
 }
 

@@ -48,6 +48,14 @@ impl Threads {
         }
     }
 
+    /// Leaves `work` to these threads, and waits for it only if there are none.
+    pub fn spawn(&self, work: impl FnOnce() + Send + 'static) {
+        match &self.0 {
+            Some(pool) => pool.spawn(work),
+            None => work(),
+        }
+    }
+
     /// Itself if there are enough items to be worth waking a thread.
     pub(crate) fn for_items(&self, count: usize) -> &Self {
         static ONE: Threads = Threads::ONE;

@@ -6,7 +6,8 @@ use crate::{
     handle::{Stores, while_open},
 };
 use futures::future::join;
-use hollowmere_history::fragments::{Leisure, Seat, SharingStatus, View, rules::Limits};
+use hollowmere_history::fragments::{Seat, SharingStatus, View, rules::Limits};
+use hollowmere_host::Leisure;
 use hollowmere_protocol::{
     Action, CheckedAction, Tick, WitnessId,
     keys::SecretKey,
@@ -135,7 +136,6 @@ impl Seat for Sharer<'_> {
     }
 
     fn leisure(&self) -> Leisure {
-        let threads = self.leisure.clone();
-        Box::new(move |work| threads.run(work))
+        crate::leisure::on(&self.leisure)
     }
 }

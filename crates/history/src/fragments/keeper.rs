@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{Coded, History, Shared, ranges::Ranges};
 use futures::future::{OptionFuture, join3};
-use hollowmere_host::time::Instant;
+use hollowmere_host::{Leisure, time::Instant};
 use hollowmere_protocol::{
     Tick, WitnessId,
     keys::PublicKey,
@@ -42,9 +42,6 @@ pub trait Seat: Send + Sync {
     fn pledge(&self, seat: WitnessId, tick: Tick, sequence: u64, pledge: Pledge);
     fn leisure(&self) -> Leisure;
 }
-
-/// Runs blocking work on cores that ticks do not need, and returns when it is done.
-pub type Leisure = Box<dyn FnOnce(&mut (dyn FnMut() + Send)) + Send>;
 
 #[derive(Clone, Debug)]
 pub struct View {

@@ -142,12 +142,7 @@ impl Keeper<'_> {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let (leisure, mut work, mut result) = (self.seat.leisure(), Some(work), None);
-        let run = move || {
-            leisure(&mut || result = work.take().map(|work| work()));
-            result.expect("the work was run")
-        };
-        self.shared.tasks.compute(run).await
+        self.shared.tasks.at_leisure(self.seat.leisure(), work).await
     }
 }
 

@@ -16,5 +16,5 @@ mod status;
 mod watch;
 
 pub use exchange::{Fragments, in_archives};
-pub use keeper::{Leisure, Seat, View};
+pub use keeper::{Seat, View};
 pub use status::SharingStatus;

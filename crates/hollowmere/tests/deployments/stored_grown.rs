@@ -37,8 +37,7 @@ async fn the_grown_world_that_d66bea8a_left_plays_on_and_replays() {
 
     for node in seats.iter_mut().chain([&mut follower]) {
         opens(node, &before["tick"]).await;
-        // A gentle stop can take minutes: see `journal/bugs/stop-waits-for-leisure.md`.
-        node.stop(Signal::KILL).await;
+        assert!(node.stop(Signal::TERM).await.success());
         let log = node.log();
         assert_eq!(COMPLAINTS.iter().find(|&it| log.contains(it)), None);
     }
@@ -56,4 +55,7 @@ async fn the_grown_world_that_d66bea8a_left_plays_on_and_replays() {
     let all = format!("hollowmere replay --from {} --to {}", seats[15].url, last["tick"]);
     signs_on(&seats[15]).await;
     assert!(follower.run(&all).await.contains(REPLAYED));
+
+    let stops = seats.iter_mut().chain([&mut follower]).map(|node| node.stop(Signal::TERM));
+    assert!(join_all(stops).await.iter().all(|status| status.success()));
 }

@@ -19,7 +19,7 @@ use commonware_macros::select;
 use commonware_runtime::Handle;
 use hollowmere_history::History;
 use hollowmere_host::{
-    Runtime, blocking,
+    Runtime, Tasks, blocking,
     time::{self, Instant},
     watch,
 };
@@ -187,9 +187,15 @@ impl<E: Runtime> Workers<E> {
 
     fn check(&mut self, check: Check) {
         let Config { executor, game, founding, threads, leisure, .. } = self.config.clone();
+        let idle = matches!(check, Check::Note(_)).then(|| crate::leisure::on(&leisure));
         let run = move || check.run(&*executor, (game, &founding), (&threads, &leisure));
-        let checked = blocking(&self.context, run);
-        self.events.add(async { Ok(Event::Checked(checked.await?)) });
+        if let Some(idle) = idle {
+            let tasks = Tasks::new(self.context.child("note"));
+            self.events.add(async move { Ok(Event::Checked(tasks.at_leisure(idle, run).await)) });
+        } else {
+            let checked = blocking(&self.context, run);
+            self.events.add(async { Ok(Event::Checked(checked.await?)) });
+        }
     }
 
     fn checkpoint(&mut self, saved: Arc<SavedTick>) {

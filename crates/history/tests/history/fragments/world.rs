@@ -6,7 +6,7 @@ use commonware_runtime::{Clock, Handle, Spawner, Supervisor, deterministic::Cont
 use futures::TryStreamExt;
 use hollowmere_history::{
     Archive, Config, History,
-    fragments::{Leisure, Seat, SharingStatus, View, rules::Limits},
+    fragments::{Seat, SharingStatus, View, rules::Limits},
 };
 use hollowmere_network::Peers;
 use hollowmere_protocol::{
@@ -79,7 +79,7 @@ impl Seat for Witness {
         *recorded = Some(Recorded { sequence, tick, value });
     }
 
-    fn leisure(&self) -> Leisure {
+    fn leisure(&self) -> hollowmere_host::Leisure {
         Box::new(|work| work())
     }
 }
