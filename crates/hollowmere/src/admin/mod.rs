@@ -1,6 +1,7 @@
 //! The operator's port: `/metrics`, `/health`, `/ready`, and `/status` for `hollowmere status`.
 //! This port changes nothing but for a signed [`Vouch`] or [`Reopen`], and is never part of the public port.
 
+mod leaver;
 pub mod links;
 mod metrics;
 mod orders;
@@ -13,7 +14,10 @@ use hollowmere_protocol::Tick;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, LazyLock},
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Instant,
 };
 
@@ -77,6 +81,8 @@ pub struct Admin {
     /// For how many ticks each witness has not signed, by its name.
     silences: Mutex<BTreeMap<String, u64>>,
     reserve: Mutex<Reserve>,
+    /// Whether this is a sentry whose witness has said that it is retired.
+    serves_a_leaver: AtomicBool,
 }
 
 impl Admin {
@@ -99,6 +105,7 @@ impl Admin {
             timings: Timings::new(),
             stages: Mutex::default(),
             silences: Mutex::default(),
+            serves_a_leaver: AtomicBool::new(false),
         })
     }
 
@@ -182,6 +189,9 @@ impl Admin {
         }
         if is_ready(&status.phase) && !is_current {
             status.phase = PhaseLabel::CatchingUp;
+        }
+        if self.serves_a_leaver.load(Relaxed) && is_healthy(&status.phase) {
+            status.phase = PhaseLabel::Retired;
         }
         if let Some(sentence) = crate::node::endless::call().filter(|_| is_healthy(&status.phase)) {
             status.phase = PhaseLabel::Stuck(sentence);
