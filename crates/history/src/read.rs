@@ -4,10 +4,11 @@ use crate::archive::ArchiveError;
 use crate::cache::Cache;
 use crate::pack::Tables;
 use crate::segment::{self, Draft, FRAME_HEAD_BYTES, Frame, Kind, Span, Stretch};
-use crate::{ARCHIVE_TIME_MAX, CodedReader, Shared, packed};
+use crate::{ARCHIVE_TIME_MAX, CodedReader, SEGMENT_READS_MAX, Shared, packed};
 use bytes::Bytes;
 use hollowmere_protocol::{Certified, Inputs, Receipts, Tick, TickRecord, encode};
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
@@ -28,6 +29,9 @@ impl Default for Unpacked {
         Self { tables: Mutex::new(tables), frames: Mutex::new(frames) }
     }
 }
+
+/// The turns of each segment that is being read.
+pub(crate) type SegmentReads = Mutex<BTreeMap<Span, Arc<Semaphore>>>;
 
 /// What a read gave, and how many bytes it took to read and unpack beyond those.
 type Part = (Bytes, usize);
@@ -230,7 +234,7 @@ impl Shared {
         let archive = self.archive.clone();
         if span.kind == Kind::Plain || self.is_within_head(stretch) {
             return self
-                .in_turn(async move { Ok((archive.read_part(span, stretch).await?, 0)) })
+                .in_turn_of(span, async move { Ok((archive.read_part(span, stretch).await?, 0)) })
                 .await;
         }
         let cached = stretch.window.and_then(|_| self.unpacked.frames.lock().get(stretch.from));
@@ -243,7 +247,7 @@ impl Shared {
             let tables = if is_cached { Bytes::new() } else { archive.read_tables(span).await? };
             Ok((tables, archive.read_entries(span, stretch).await?))
         };
-        let (read, entries) = match self.in_turn(read).await? {
+        let (read, entries) = match self.in_turn_of(span, read).await? {
             Ok(read) => read,
             Err(error) => return Some(Err(error)),
         };
@@ -347,6 +351,25 @@ impl Shared {
             drop(turn);
         });
         result.await.ok()
+    }
+
+    /// The same for a read of a segment, which first takes one of that segment's turns.
+    async fn in_turn_of<T: Send + 'static>(
+        &self,
+        span: Span,
+        read: impl Future<Output = T> + Send + 'static,
+    ) -> Option<T> {
+        let turns = {
+            let mut all = self.segment_reads.lock();
+            all.retain(|_, turns| Arc::strong_count(turns) > 1);
+            all.entry(span).or_insert_with(|| Semaphore::new(SEGMENT_READS_MAX).into()).clone()
+        };
+        let turn = turns.acquire_owned().await.ok()?;
+        self.in_turn(async move {
+            let _turn = turn;
+            read.await
+        })
+        .await
     }
 
     fn note_bad(&self, tick: Tick, origin: Origin) {

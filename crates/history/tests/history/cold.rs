@@ -17,6 +17,8 @@ pub(super) struct Bucket {
     pub cold: Arc<Mutex<Vec<Path>>>,
     /// A copy from after each write and each removal: all that a kill could leave.
     pub moments: Arc<Mutex<Vec<Bucket>>>,
+    /// No read of these ever ends.
+    pub hung: Arc<Mutex<Vec<Path>>>,
     /// Whoever holds this stalls them.
     pub ranged_reads: Arc<tokio::sync::Mutex<()>>,
 }
@@ -44,6 +46,9 @@ impl ObjectStore for Bucket {
         if self.cold.lock().contains(at) {
             let (path, source) = (at.to_string(), "InvalidObjectState".into());
             return Err(object_store::Error::PermissionDenied { path, source });
+        }
+        if self.hung.lock().contains(at) {
+            std::future::pending::<()>().await;
         }
         if how.range.is_some() {
             drop(self.ranged_reads.lock().await);
@@ -163,4 +168,38 @@ fn a_bucket_fails_for_as_long_as_a_log_file_cannot_be_read_back_from_it() {
         seconds(&context, 40).await;
         assert_eq!(history.status().archive_error, None);
     });
+}
+
+/// So many segments hang, and each is asked for 16 times. Then a tick of the next one is wanted.
+fn assert_a_sound_segment_is_read_beside(hung_count: u64) {
+    let (chain, bucket) = (Chain::new(hung_count + 1, |_| 1), Bucket::default());
+    simulate(|context| async move {
+        let (archive, mut earlier) = (Archive::new(bucket.clone()), Vec::new());
+        for record in &chain.records {
+            earlier = segments(&archive).await;
+            let mut writer = archive.write(&chain.committee.founding);
+            writer.push(record).await.unwrap();
+            writer.finish().await.unwrap();
+        }
+        let history = chain.open(&context, "a", &archive).await;
+        assert_eq!(chain.absent(&history, 1..=hung_count + 1).await, NONE);
+        *bucket.hung.lock() = earlier;
+        for tick in (1..=hung_count).map(Tick) {
+            let reads = futures::future::join_all((0..16).map(|_| history.get(tick))).await;
+            assert!(reads.iter().all(Option::is_none));
+        }
+        assert!(history.get(Tick(hung_count + 1)).await.is_some(), "hung reads hold every turn");
+    });
+}
+
+#[test]
+fn a_segment_that_hangs_keeps_no_other_from_being_read() {
+    assert_a_sound_segment_is_read_beside(1);
+}
+
+/// Known issue: see `journal/bugs/H10-hung-archive.md`.
+#[test]
+#[should_panic(expected = "hung reads hold every turn")]
+fn two_segments_that_hang_keep_no_other_from_being_read() {
+    assert_a_sound_segment_is_read_beside(2);
 }
