@@ -492,6 +492,55 @@ fn a_dead_third_that_claims_a_tick_is_not_waited_for_one_by_one() {
     }
 }
 
+/// The longest of 63 fetches of tick 1. All 63 peers are alive. 21 of them claim it and never answer,
+/// `holder_count` have it, and the rest claim nothing.
+fn longest_fetch_beside_false_claims(holder_count: u16) -> Duration {
+    let chain = Chain::new(1, |_| 3);
+    let time = |shift: u16| {
+        let chain = chain.clone();
+        deterministic::Runner::timed(Duration::from_secs(600)).start(|context| async move {
+            let history = chain.open(&context, "a", &Archive::memory()).await;
+            chain.append(&history, 1..=1).await;
+            let rank = move |peer: u16| (peer * 16 + shift) % 63;
+            let kind = |peer| if rank(peer) < holder_count { Peer::Honest } else { Peer::Dead };
+            let peers = network(&context, &history, (0..63).map(kind).collect(), 1_000).0;
+            let table = peers.table().clone();
+            context.child("reports").spawn(move |context| async move {
+                loop {
+                    for peer in 0..63 {
+                        let tip = Tick((rank(peer) < holder_count + 21).into());
+                        table.handle_report(peer, tip, hollowmere_host::time::instant(&context));
+                    }
+                    context.sleep(2 * HOP).await;
+                }
+            });
+            // A fetch draws its lots by the time of its start.
+            context.sleep(HOP + Duration::from_millis(shift.into())).await;
+            let (start, mut fetch): (_, Fetch) =
+                (context.current(), history.fetch(&peers, Tick(1)));
+            assert_eq!(fetch.next().await, chain.at(1));
+            context.current().duration_since(start).unwrap()
+        })
+    };
+    let mut times = Vec::from_iter((0..63).map(time));
+    times.sort_unstable();
+    println!("{holder_count} holders: {times:.1?}");
+    times[62]
+}
+
+#[test]
+fn cheats_who_claim_a_tick_do_not_hide_its_only_holder() {
+    assert!(longest_fetch_beside_false_claims(1) < Duration::from_secs(3));
+}
+
+/// Known issue: see `journal/bugs/N15-lost-request-keeps-the-only-holder-out.md`.
+#[test]
+#[should_panic(expected = "the cheats are waited for one by one")]
+fn cheats_who_claim_a_tick_do_not_hide_a_dozen_holders() {
+    let longest = longest_fetch_beside_false_claims(12);
+    assert!(longest < Duration::from_secs(10), "the cheats are waited for one by one");
+}
+
 /// Says how long after its peers a follower had each of 100 new ticks.
 fn follow(kinds: Vec<Peer>) -> Vec<Duration> {
     let chain = Chain::new(100, |_| 50);

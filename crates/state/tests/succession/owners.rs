@@ -244,6 +244,24 @@ fn a_rotation_takes_no_name_that_anothers_candidate_could_have() {
     );
 }
 
+/// Known issue: see `journal/bugs/rotation-takes-a-name.md`.
+#[test]
+#[should_panic(expected = "the candidate needs a new card")]
+fn a_candidate_is_seated_although_a_rotation_wanted_its_name_before_the_first_vote() {
+    let is_seated_after_a_rotation_to = |name: &str| {
+        let mut story = Story::founded(5, Origin::New);
+        story.adopt(0);
+        if story.rotate(&newcomer(2).0, name) {
+            story.settle(2..3);
+        }
+        story.elect(0..4, &replace(SEAT, 1));
+        story.consent(1..2);
+        story.is_changing()
+    };
+    assert!(is_seated_after_a_rotation_to("anything"));
+    assert!(is_seated_after_a_rotation_to(&newcomer(1).1.name), "the candidate needs a new card");
+}
+
 /// While a seat nominates newcomer 1, another rotates to a card with that newcomer's public signing key.
 fn story_of_a_copied_key(origin: Origin) -> Story {
     let mut story = Story::founded(5, origin);
