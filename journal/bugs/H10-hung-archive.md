@@ -11,8 +11,13 @@ From 147 s on the witness signed nothing more.
 Sealing, mending and the scrub each make one call at a time and never give it up, so they hold one thread each.
 A folder's calls also run on thirteen threads of its own, so that none takes a thread that votes need.
 
-**Cost.** While eight reads hang, no old tick is read from the archive, though other segments might be sound. Peers have them. If hung reads have piled up over restarts, sealing waits for them too.
+**One segment took all turns.** A later test showed that eight requests for one hung segment kept every sound one from being read. A segment now gets at most four of the eight turns.
+
+**Still open.** Two hung segments can hold all eight, and no old tick is then read from the archive. Peers have them. Any bound on threads is used up by enough hung files, and one turn for each segment would slow every read of a bucket.
+`two_segments_that_hang_keep_no_other_from_being_read` in `crates/history/tests/history/cold.rs` is expected to fail.
+
+**Cost.** One segment is read at most four times at once. If hung reads have piled up over restarts, sealing waits for them too.
 
 **Attack.** The turns belong to one run, so each restart after a disk's error left more threads with an archive that still hung, until none synced the log. The folder's own threads mend that.
 
-**Tests.** `reads_of_an_archive_that_hangs_leave_threads_for_the_log` and `an_archive_that_hangs_across_restarts_leaves_threads_for_the_log`.
+**Tests.** `a_segment_that_hangs_keeps_no_other_from_being_read`, `reads_of_an_archive_that_hangs_leave_threads_for_the_log` and `an_archive_that_hangs_across_restarts_leaves_threads_for_the_log`.

@@ -14,8 +14,12 @@ The holder of the latest waits for nobody, so damaged states cannot make two wai
 **A later holder.** A quorum waits only a minute for a holder that is down, and then stopped at the hole for good. Each of its witnesses began a download every 8 s, but chose the state that most peers held, which was its own.
 A witness whose history goes on after a hole now prefers any later state, however few hold it. A cheat that names one and serves nothing can prolong such a download by 20 s.
 
-**Still open.** An independent test showed that a witness whose own history ends at the hole begins no download, if one peer alone is ahead, by under 400 ticks.
-No download begins while the next tick is out of reach, since that tick may have to be voted for again, and a witness that downloads cannot vote. No fix was built.
-`a_witness_whose_history_ends_at_a_hole_asks_the_one_peer_that_is_beyond_it` in `crates/witness/src/replica/catch_up.rs` is expected to fail.
+**History that ends at the hole.** An independent test showed that such a witness began no download, if one peer alone was ahead, by under 400 ticks.
+No download began while the next tick was out of reach, since that tick may have to be voted for again, and a witness that downloads cannot vote.
+But that holds only for the newest 128 ticks, which a reopening can also name as holes. A witness that knows a certificate 128 ticks after its next tick, and has not got that tick for 8 s, now counts as at a hole.
+While nobody serves a later state, it begins a short download every 8 s.
 
-**Tests.** The first three and the last in `crates/witness/src/driver/disks/tests/holes.rs`.
+**Not chosen.** To count any later certificate would take voters away after a crash everywhere, when the last certified tick must be voted for again.
+
+**Tests.** The first three of archived states in `crates/witness/src/driver/disks/tests/holes.rs`, and the two that call `assert_a_late_state_is_taken` there.
+`a_witness_whose_history_ends_at_a_hole_asks_the_one_peer_that_is_beyond_it` has both sides of the bound.

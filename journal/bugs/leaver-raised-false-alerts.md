@@ -9,6 +9,10 @@ Its `status` said that the next loss would halt the world, and that its successo
 
 **Fix.** It reports only itself: its phase, its disks and its archive's errors. `NotSigning` counts `retired` as doing its job.
 
-**Cost.** A leaver's dashboard shows no ticks or seats. Its sentries, which get no more ticks, still raise `WorldHalted` until they are stopped.
+**Cost.** A leaver's dashboard shows no ticks or seats.
 
-**Tests.** `a_retired_witness_says_nothing_of_the_world_that_it_no_longer_follows`, and the leaver in `deploy/alerts.test.yml`.
+**Its sentries** get no more ticks, and raised `WorldHalted`, `TicksStalled` and `NotSigning`. A sentry that does not follow now asks its witness every 2 s whether it is retired, and then reports as a leaver does.
+Its own ticks cannot tell it: a slow leaver lacks its last ones, and in a halt at the switch the leaver is still needed.
+A sentry that starts after its witness was stopped for good has nobody to ask, and alerts like any whose witness is down. So does that of an older release's witness.
+
+**Tests.** `a_retired_witness_says_nothing_of_the_world_that_it_no_longer_follows`, `a_sentry_retires_with_its_witness_and_reports_no_halt`, and the leaver in `deploy/alerts.test.yml`.
