@@ -9,7 +9,7 @@ use bytes::Bytes;
 use hollowmere_protocol::{
     Certificate, Domain, Hash, Tick, decode_first, encode,
     merkle::{Proof, Tree},
-    pledge::{Code, Terms},
+    pledge::Code,
 };
 use std::{
     collections::BTreeMap,
@@ -47,32 +47,13 @@ pub struct CodedPack {
 }
 
 impl Manifest {
-    /// Stands in the chain for a chapter that cannot be coded. Its one pack has no bytes.
-    pub fn blank(world: Hash, code: Code, previous: Hash, terms: Terms, chapter: u32) -> Self {
-        let (first, last) = (terms.first_tick(chapter), terms.last_tick(chapter));
-        let packs = vec![CodedPack { first, last, length: 0, root: Hash::EMPTY }];
-        Self { world, code, previous, state_hash: Hash::EMPTY, packs }
-    }
-
-    pub fn is_blank(&self) -> bool {
-        matches!(self.packs[..], [CodedPack { length: 0, root, .. }] if root == Hash::EMPTY)
-            && self.state_hash == Hash::EMPTY
-    }
-
-    /// Whether one of the two must be false. Where they differ only in `previous`, an earlier one tells.
-    pub fn contradicts(&self, other: &Self) -> bool {
-        !self.is_blank()
-            && !other.is_blank()
-            && (self.state_hash, &self.packs) != (other.state_hash, &other.packs)
-    }
-
     /// Refuses any manifest on whose figures the rest of this module could not safely compute.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let manifest: Self = hollowmere_protocol::decode(bytes).ok()?;
         let is_sound = |pack: &CodedPack| {
             pack.first <= pack.last
                 && pack.last < Tick::MAX
-                && ((1..=PACK_BYTES_MAX).contains(&pack.length) || manifest.is_blank())
+                && (1..=PACK_BYTES_MAX).contains(&pack.length)
         };
         let holds = CODES.contains(&manifest.code)
             && !manifest.packs.is_empty()
@@ -101,8 +82,7 @@ impl Manifest {
     }
 
     pub fn layouts(&self) -> impl Iterator<Item = Layout> + '_ {
-        let coded = self.packs.iter().filter(|pack| pack.length > 0);
-        coded.map(|&pack| Layout { code: self.code, pack })
+        self.packs.iter().map(|&pack| Layout { code: self.code, pack })
     }
 
     pub fn layout_of(&self, tick: Tick) -> Option<Layout> {

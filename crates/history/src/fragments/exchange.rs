@@ -163,10 +163,6 @@ impl Fragments {
         Loan(self.clone())
     }
 
-    pub(super) fn peers(&self) -> Option<Peers> {
-        self.peers.lock().clone()
-    }
-
     pub(crate) fn new(tasks: &Tasks, config: &Config, salt: u64) -> Arc<Self> {
         let Config { founding, archive, mend_bytes_per_s, last_resort, .. } = config;
         let budget = Budget::per_second(mend_bytes_per_s.saturating_mul(2), BURST_BYTES);
@@ -295,7 +291,7 @@ impl Fragments {
     }
 
     pub(super) async fn ask(&self, source: Source, request: Request) -> Option<Bytes> {
-        let linked = self.peers();
+        let linked = self.peers.lock().clone();
         let (peers, id) = match source {
             Source::Own => return Some(self.answer_from_shelf(request).await?.0.into()),
             Source::Peer(id) => (linked.as_ref()?, id),
@@ -470,8 +466,7 @@ pub(super) fn runs(stripes: Range<u32>) -> impl Iterator<Item = Range<u32>> {
 #[async_trait::async_trait]
 impl Coded for Fragments {
     async fn pack_of(&self, tick: Tick) -> Option<RangeInclusive<Tick>> {
-        let manifests = self.shelf.manifests_at(tick).await;
-        let pack = manifests.iter().find_map(|manifest| manifest.layout_of(tick))?.pack;
+        let pack = self.shelf.manifests_at(tick).await.first()?.layout_of(tick)?.pack;
         Some(pack.first..=pack.last)
     }
 
@@ -483,9 +478,7 @@ impl Coded for Fragments {
             |code| files.iter().any(|it| matches!(it.0, Name::Fragment(of, ..) if of == code));
         manifests.sort_by_key(|manifest| !is_held(manifest.code));
         for manifest in manifests {
-            if let Some(layout) = manifest.layout_of(first)
-                && let Some(read) = self.read_pack(layout, bytes.clone()).await
-            {
+            if let Some(read) = self.read_pack(manifest.layout_of(first)?, bytes.clone()).await {
                 return Some(read);
             }
         }

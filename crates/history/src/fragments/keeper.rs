@@ -13,7 +13,6 @@ use super::{
 };
 use crate::{Coded, History, Shared, ranges::Ranges};
 use futures::future::{OptionFuture, join3};
-use futures::{StreamExt, TryStreamExt, stream};
 use hollowmere_host::{Leisure, time::Instant};
 use hollowmere_protocol::{
     Tick, WitnessId,
@@ -24,7 +23,6 @@ use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
-    ops::Range,
     time::Duration,
 };
 use tokio::sync::Notify;
@@ -70,9 +68,6 @@ pub(super) struct Keeper<'a> {
     pub rehearsal_wanted: Notify,
     /// The chapters that this process has coded from its own ticks, and whether each gave its manifest.
     pub coded: Mutex<BTreeMap<u32, bool>>,
-    /// The chapters that have been blank in this process, here or in a true chain. None of them is deleted,
-    /// or counts as held in fragments.
-    pub passed_over: Mutex<Ranges>,
     /// Whether the archive is another seat's. Each write here would void that seat's checks of its files.
     pub is_intruder: Mutex<bool>,
     /// By its setting, or by a note that this process has seen.
@@ -112,7 +107,6 @@ impl History {
             rehearsed: Mutex::default(),
             rehearsal_wanted: Notify::new(),
             coded: Mutex::default(),
-            passed_over: Mutex::default(),
             is_intruder: Mutex::default(),
             is_full_archive: Mutex::new(is_full_archive),
             whole_from: Mutex::new(Tick(1)),
@@ -168,14 +162,8 @@ impl Keeper<'_> {
         let end = loop {
             if let Some(noted) = shelf.whole_from().await {
                 let end = noted.filter(|&end| end > Tick(1))?;
-                let coded_end = || Some(shelf.outside_blanks(Tick(1)..end).last()?.end);
-                let end = coded_end()?;
-                match shelf.has_manifest_for(end - 1).await {
-                    Some(true) => break end,
-                    // That look has listed a blank chapter.
-                    Some(false) if coded_end()? < end => continue,
-                    Some(false) => return None,
-                    None => {}
+                if let Some(is_coded) = shelf.has_manifest_for(end - 1).await {
+                    break is_coded.then_some(end)?;
                 }
             }
             tasks.sleep(ERROR_PAUSE).await;
@@ -185,16 +173,15 @@ impl Keeper<'_> {
             (self.seat.tick() < newest.max(Tick(1))).then_some(())?;
             tasks.sleep(ERROR_PAUSE).await;
         }
+        inventory.lock().presumed_end = end;
         while self.seat.tick() < newest.max(end) {
-            let presumed = Ranges::from_iter(shelf.outside_blanks(Tick(1)..end));
-            inventory.lock().presumed = presumed;
             tasks.sleep(PAUSE).await;
         }
         if let Some(view) = self.seat.view() {
             let terms = view.sharing.terms;
             self.give_up_before(plan::given_up_end(&self.evidence(view)), terms);
         }
-        inventory.lock().presumed = Ranges::default();
+        inventory.lock().presumed_end = Tick(0);
         Some(())
     }
 
@@ -246,7 +233,6 @@ impl Keeper<'_> {
             limits,
             seat,
             known_heads: known_heads.collect(),
-            blanks: self.blanks(sharing.terms),
             pledges,
             failing: failing.map(|(&seat, _)| seat).collect(),
             has_error: self.error().is_some(),
@@ -275,24 +261,12 @@ impl Keeper<'_> {
         if std::mem::replace(&mut *self.whole_from.lock(), tick) != tick {
             // First, so that no leaver is told of these ticks without a look at the pledges.
             self.fragments.status.lock().get_or_insert_default().whole_from = tick;
+            let mut coded = Ranges::default();
+            if tick > Tick(1) {
+                coded.insert(Tick(1)..tick);
+            }
+            self.shared.inventory.lock().coded = coded;
         }
-        self.note_coded();
-    }
-
-    /// Tells history which ticks are no holes.
-    pub fn note_coded(&self) {
-        let coded = self.fragments.shelf.outside_blanks(Tick(1)..*self.whole_from.lock());
-        let passed_over = self.passed_over.lock().clone();
-        self.shared.inventory.lock().coded =
-            coded.into_iter().flat_map(|it| passed_over.holes(it)).collect();
-    }
-
-    fn blanks(&self, terms: Terms) -> BTreeSet<u32> {
-        let (own, mut all) = (self.fragments.shelf.blanks(terms), self.passed_over.lock());
-        own.iter().for_each(|&(it, _)| all.insert(terms.first_tick(it)..terms.first_tick(it + 1)));
-        let from =
-            |chapter| all.first_from(terms.first_tick(chapter)).map(|it| terms.chapter_of(it));
-        std::iter::successors(from(0), |it| from(it + 1)).collect()
     }
 
     fn give_up_before(&self, chapter: u32, terms: Terms) {
@@ -368,11 +342,9 @@ impl Keeper<'_> {
     ) -> Option<Keep> {
         let (terms, shelf) = (evidence.sharing.terms, &self.fragments.shelf);
         let kept = |chapter| Some((chapter, rules::verdict(evidence, chapter, Held::Whole).err()?));
-        let mut kept = (rounds.deleted_end..).filter_map(kept);
         let (mut end, mut why) =
-            kept.find(|it| it.1 != Keep::Blank).expect("the newest chapter is young");
-        let lets_next_go = |end| end > next && !evidence.blanks.contains(&next);
-        if lets_next_go(end) && !watch::can_be_restored(self, terms, next, |_, _| true).await {
+            (rounds.deleted_end..).find_map(kept).expect("the newest chapter is young");
+        if end > next && !watch::can_be_restored(self, terms, next, |_, _| true).await {
             *self.rehearsed.lock() = None;
             (end, why) = (next.max(rounds.deleted_end), Keep::Unrehearsed);
         }
@@ -382,16 +354,18 @@ impl Keeper<'_> {
             rounds.let_go_end = end;
             self.give_up_before(end, terms);
         }
-        if lets_next_go(end) {
+        if end > next {
             let (last, slack) = (terms.last_tick(next).0, evidence.slack(next));
             tracing::info!(last, slack, "giving up a whole chapter, which the seats have pledged");
             rounds.paced_at = self.shared.tasks.now();
         }
         // What is still in the log may yet reach the archive, and is judged again then.
         let logged = self.shared.log.lock().places.keys().next().map(|&it| terms.chapter_of(it));
-        let ticks = terms.first_tick(rounds.deleted_end)..terms.first_tick(end);
-        let let_go = stream::iter(outside(&evidence.blanks, ticks, terms)).map(Ok);
-        match let_go.try_for_each(|ticks| self.history.drop_whole(ticks)).await {
+        match self
+            .history
+            .drop_whole(terms.first_tick(rounds.deleted_end)..terms.first_tick(end))
+            .await
+        {
             Ok(()) => rounds.deleted_end = logged.map_or(end, |logged| logged.min(end)),
             Err(error) => shelf.note_error(error.to_string()),
         }
@@ -433,18 +407,11 @@ impl Keeper<'_> {
     /// After each listing, and whenever what the seat holds has changed.
     fn pledge(&self, evidence: &Evidence, is_owner: bool, rounds: &mut Rounds) -> Option<()> {
         let (terms, shelf, seat) = (evidence.sharing.terms, &self.fragments.shelf, evidence.seat?);
-        let mut stock = if is_owner { shelf.stock(terms) } else { Default::default() };
+        let stock = if is_owner { shelf.stock(terms) } else { Default::default() };
+        let plan = Plan::new(evidence, &stock, self.whole_from(terms))?;
         // Until a wiped seat has its manifests back, it names those that it knows to be true.
         let mut heads = plan::true_heads(evidence);
         heads.extend(shelf.heads(terms, plan::pledged_end(evidence)));
-        // In any other chain than the one that leads to a blank here, its chapter may have fragments.
-        for (chapter, code) in shelf.blanks(terms) {
-            let unknown = heads.get(&code).and_then(|&head| shelf.first_unknown(head, terms));
-            if unknown.is_some_and(|unknown| unknown.chapter >= chapter) {
-                stock.retain(|held| (held.0, held.1) != (chapter, code));
-            }
-        }
-        let plan = Plan::new(evidence, &stock, self.whole_from(terms))?;
         // Not the archive's note, which nobody has vouched for.
         let whole_from = rounds.let_go_end.max(plan::given_up_end(evidence));
         let nonce = Pledge::nonce_from(self.shared.salt);
@@ -467,7 +434,6 @@ impl Keeper<'_> {
         let Sharing { terms, first_tick } = evidence.sharing;
         let (stock, whole_from) = (self.fragments.shelf.stock(terms), self.whole_from(terms));
         let shared = 0..whole_from.max(plan::given_up_end(evidence));
-        let shared = shared.filter(|chapter| !evidence.blanks.contains(chapter));
         let slacks = shared.map(|chapter| (terms.first_tick(chapter), evidence.slack(chapter)));
         let mut status = SharingStatus {
             tick: evidence.tick,
@@ -477,7 +443,6 @@ impl Keeper<'_> {
             slack_needed: evidence.limits.slack,
             lacking_chapters: Plan::new(evidence, &stock, whole_from)
                 .map_or(0, |it| it.missing().len()),
-            unshared: evidence.blanks.iter().map(|&chapter| terms.first_tick(chapter)).collect(),
             failing_seats: evidence.failing.clone(),
             kept_because: None,
             error: self.error(),
@@ -492,10 +457,4 @@ impl Keeper<'_> {
         };
         *last = Some(status);
     }
-}
-
-/// Those of the ticks that lie in none of these chapters.
-fn outside(chapters: &BTreeSet<u32>, ticks: Range<Tick>, terms: Terms) -> Vec<Range<Tick>> {
-    let inside = chapters.iter().map(|&it| terms.first_tick(it)..terms.last_tick(it).next());
-    Ranges::from_iter(inside).holes(ticks)
 }

@@ -4,7 +4,6 @@
 //! only the wanted blocks, which prove themselves. None of this needs a tick, so it goes on in a halt.
 
 use super::{
-    chain::Link,
     code::{Layout, Manifest},
     exchange::{Request, Run, Source, runs},
     keeper::Keeper,
@@ -17,8 +16,8 @@ use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream};
 use hollowmere_host::{Budget, time::Instant};
 use hollowmere_protocol::{
-    Certificate, Founding, Tick, decode, encode,
-    pledge::{Code, Terms},
+    Certificate, Founding, Hash, Tick, decode, encode,
+    pledge::{Code, Head, Terms},
 };
 use std::{collections::BTreeSet, convert::Infallible, ops::Range, time::Duration};
 
@@ -63,14 +62,18 @@ impl Keeper<'_> {
         let Keeper { history, shared, fragments, .. } = self;
         let (shelf, first, last) =
             (&fragments.shelf, terms.first_tick(chapter), terms.last_tick(chapter));
-        let Link { previous, state_hash: before } = self.link(terms, chapter, code)?;
+        let before = match chapter.checked_sub(1) {
+            Some(before) => Some(shelf.manifest(terms.first_tick(before), code)?),
+            None => None,
+        };
         history.archive_record(last).await;
-        let known = shelf.manifest(first, code).filter(|(_, known)| !known.is_blank());
+        let known = shelf.manifest(first, code);
         let (mut packs, mut certificates) = (Vec::new(), Vec::<Certificate>::new());
         while first + (certificates.len() as u64) <= last {
             let pack = history.pack(first + certificates.len() as u64, last).await?;
             let Pack { first: from, last: to, parts, certificates: own } = pack;
-            let parent = certificates.last().map(|it| it.header.state_hash()).or(before);
+            let parent = certificates.last().map(|it| it.header.state_hash());
+            let parent = parent.or(before.as_ref().map(|(_, before)| before.state_hash));
             let wanted = numbers.to_vec();
             let encode = move || Layout::encode(code, from..=to, &parts, &wanted);
             let coded = self.at_leisure(encode).await.filter(|(layout, _)| {
@@ -91,14 +94,10 @@ impl Keeper<'_> {
         self.put_certificates(first, &certificates).await?;
         let (world, state_hash) =
             (shared.config.founding.id(), certificates.last()?.header.state_hash());
+        let previous = before.map_or(Hash::EMPTY, |(hash, _)| hash);
         self.put_manifest(chapter, &Manifest { world, code, previous, state_hash, packs }).await?;
         self.coded.lock().entry(chapter).or_insert(true);
         Some(())
-    }
-
-    pub(super) fn has_ticks(&self, terms: Terms, chapter: u32) -> bool {
-        let mut ticks = terms.first_tick(chapter).through(terms.last_tick(chapter));
-        ticks.all(|tick| self.shared.is_held(tick))
     }
 
     async fn put_certificates(&self, chapter: Tick, certificates: &[Certificate]) -> Option<()> {
@@ -106,6 +105,26 @@ impl Keeper<'_> {
         fragments.shelf.put(chapter, Name::Certificates, encode(certificates).into()).await?;
         fragments.forget_certificates(chapter);
         Some(())
+    }
+
+    async fn put_manifest(&self, chapter: u32, manifest: &Manifest) -> Option<()> {
+        let (shelf, first) = (&self.fragments.shelf, manifest.first());
+        if shelf.manifest(first, manifest.code).is_some_and(|(_, old)| *old != *manifest) {
+            return self.dispute(chapter);
+        }
+        shelf.put(first, Name::Manifest(manifest.code), encode(manifest).into()).await
+    }
+
+    /// Two manifests of one chapter mean a bug in packing, a fork, or a cheat's file. Neither replaces the
+    /// other, and this process deletes nothing more.
+    fn dispute(&self, chapter: u32) -> Option<()> {
+        if self.coded.lock().insert(chapter, false) != Some(false) {
+            tracing::error!(
+                chapter,
+                "a chapter has two different manifests, so nothing is deleted"
+            );
+        }
+        None
     }
 
     /// Waits while the witness catches up with a running world, but not in a halt.
@@ -134,10 +153,8 @@ impl Maker<'_> {
         let view = self.keeper.view().await;
         let terms = view.sharing.terms;
         for head in plan::true_heads(&self.keeper.evidence(view.clone())).into_values() {
-            self.keeper.learn(head, terms).await;
+            self.learn(head, terms).await;
         }
-        self.keeper.fill_blanks(&view).await;
-        self.keeper.relink(terms).await;
         for chapter in fragments.shelf.chapters().into_iter().rev() {
             for (name, stamp, health) in fragments.shelf.files(chapter) {
                 if health == Health::Unchecked {
@@ -165,6 +182,23 @@ impl Maker<'_> {
         true
     }
 
+    /// Fetches the manifests that lead back from a true head, as far as they are not here.
+    async fn learn(&mut self, mut head: Head, terms: Terms) -> Option<()> {
+        let fragments = self.keeper.fragments;
+        while let Some(wanted) = fragments.shelf.first_unknown(head, terms) {
+            let first = terms.first_tick(wanted.chapter);
+            let check = |answer: Bytes| async move {
+                Manifest::decode(&answer).filter(|it| it.hash() == wanted.manifest)
+            };
+            let manifest =
+                fragments.ask_around(Request::Manifest(wanted.code, first), check).await?;
+            (manifest.first() == first).then_some(())?;
+            self.keeper.put_manifest(wanted.chapter, &manifest).await?;
+            head = wanted;
+        }
+        Some(())
+    }
+
     async fn make(
         &mut self,
         terms: Terms,
@@ -173,14 +207,14 @@ impl Maker<'_> {
         numbers: &[u16],
     ) -> Option<()> {
         self.keeper.let_ticks_go_first().await;
-        let first = terms.first_tick(chapter);
-        let is_known = self.keeper.fragments.shelf.manifest(first, code).is_some();
-        (is_known || self.keeper.link(terms, chapter, code).is_some()).then_some(())?;
-        let has_ticks = self.keeper.has_ticks(terms, chapter);
+        let (first, last) = (terms.first_tick(chapter), terms.last_tick(chapter));
+        let Keeper { shared, fragments, .. } = self.keeper;
+        let is_known =
+            |chapter| fragments.shelf.manifest(terms.first_tick(chapter), code).is_some();
+        (is_known(chapter) || chapter.checked_sub(1).is_none_or(is_known)).then_some(())?;
+        let has_ticks = first.through(last).all(|tick| shared.is_held(tick));
         if self.keeper.coded.lock().get(&chapter) == Some(&false) {
             return None;
-        } else if !has_ticks && !is_known {
-            return self.keeper.pass_over(terms, chapter, code).await;
         } else if has_ticks && chapter >= self.keeper.whole_from(terms) {
             return self.keeper.code(terms, chapter, code, numbers).await;
         }
@@ -206,7 +240,7 @@ impl Maker<'_> {
                 }
             }
         }
-        if lacks(Name::Certificates) && !manifest.is_blank() {
+        if lacks(Name::Certificates) {
             let certificates = self.fetch_certificates(&manifest).await?;
             self.keeper.put_certificates(chapter, &certificates).await?;
         }

@@ -3,9 +3,8 @@
 //!
 //! [`rules`] decides what may be deleted, `plan` what should be held, and [`code`] is the erasure code.
 //! None of them does I/O. `shelf` has the files, `exchange` serves and reads them without needing any
-//! tick or state, and `keeper`, `make`, `chain` and `watch` are a seat's background work.
+//! tick or state, and `keeper`, `make` and `watch` are a seat's background work.
 
-mod chain;
 pub mod code;
 mod exchange;
 mod keeper;

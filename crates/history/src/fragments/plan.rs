@@ -37,8 +37,7 @@ impl<'a> Plan<'a> {
         let (numbers, seconds) = (code.fragments_of(seat)?, Chapters::default());
         let plan = Self { evidence, stock, seat, code, numbers, whole_from, seconds };
         let shared_end = plan.shared_end();
-        let coded = (0..plan.coded_end()).filter(|it| !evidence.blanks.contains(it));
-        let wanted = coded.filter(|&it| plan.wants_second(it, it < shared_end));
+        let wanted = (0..plan.coded_end()).filter(|&it| plan.wants_second(it, it < shared_end));
         Some(Self { seconds: hull(wanted), ..plan })
     }
 

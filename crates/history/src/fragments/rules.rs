@@ -10,7 +10,7 @@ use hollowmere_protocol::{
     Committee, Tick, WitnessId,
     pledge::{Code, Head, Pledge, Recorded, Sharing, Terms},
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// A chapter stays whole everywhere for so many days after its last tick.
 pub const WHOLE_DAYS: u64 = 3;
@@ -49,8 +49,6 @@ pub struct Evidence {
     pub signed: Option<(u64, Pledge)>,
     /// The heads that match a manifest here, each with the first chapter to which its chain leads back.
     pub known_heads: BTreeMap<Head, u32>,
-    /// The chapters that have a blank manifest here.
-    pub blanks: BTreeSet<u32>,
     /// The seats that have failed this witness's challenges for a day.
     pub failing: Vec<WitnessId>,
     pub is_live: bool,
@@ -93,8 +91,6 @@ pub enum Keep {
     Pace,
     #[error("it has not been read back from the seats' fragments")]
     Unrehearsed,
-    #[error("one of its ticks is destroyed, so it has no fragments")]
-    Blank,
 }
 
 /// The one decision to delete.
@@ -114,13 +110,11 @@ pub fn verdict(evidence: &Evidence, chapter: u32, copy: Held) -> Result<(), Keep
     let has_fragment = |code| evidence.count_of(seat, chapter, code, FRESH_DAYS) > 0;
     require(codes.any(has_fragment), Keep::NoFragment)?;
     require(evidence.slack(chapter) >= limits.slack, Keep::Thin)?;
-    let is_blank = evidence.blanks.contains(&chapter);
     if copy == Held::Whole {
-        require(chapter < evidence.rehearsed_end || is_blank, Keep::Unrehearsed)?;
+        require(chapter < evidence.rehearsed_end, Keep::Unrehearsed)?;
         require(chapter < evidence.paced_end, Keep::Pace)?;
     }
-    // Last, since on this answer the next chapter gets its turn.
-    require(!is_blank, Keep::Blank)
+    Ok(())
 }
 
 fn names(pledge: &Pledge, seat: WitnessId, chapter: u32, copy: Held) -> bool {

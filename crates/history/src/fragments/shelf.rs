@@ -8,7 +8,6 @@ use super::{
     plan::Stock,
 };
 use crate::archive::{Archive, ArchiveError, Stamp, WorldArchive};
-use crate::ranges::Ranges;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_protocol::{
@@ -262,7 +261,7 @@ impl Shelf {
         let chapter = self.folders.lock().as_ref()?.range(..=tick).next_back().copied();
         let Some(chapter) = chapter else { return Some(false) };
         let chapters = self.chapters.lock();
-        Some(chapters.get(&chapter)?.manifests.values().any(|(_, it)| it.layout_of(tick).is_some()))
+        Some(chapters.get(&chapter)?.manifests.values().any(|(_, it)| it.last() >= tick))
     }
 
     /// Those of the last chapter that starts no later than this tick.
@@ -312,36 +311,8 @@ impl Shelf {
         }
     }
 
-    fn blank_manifests(&self) -> Vec<Arc<Manifest>> {
-        let chapters = self.chapters.lock();
-        let manifests = chapters.values().flat_map(|chapter| chapter.manifests.values());
-        manifests.filter(|(_, it)| it.is_blank()).map(|(_, it)| it.clone()).collect()
-    }
-
-    /// The chapters whose manifest in a code is blank.
-    pub fn blanks(&self, terms: Terms) -> Vec<(u32, Code)> {
-        let blanks = self.blank_manifests().into_iter().filter_map(|blank| {
-            let chapter = terms.chapter_of(blank.first());
-            (blank.first() == terms.first_tick(chapter)).then_some((chapter, blank.code))
-        });
-        blanks.collect()
-    }
-
-    /// Those of the ticks that lie in no listed chapter with a blank manifest.
-    pub fn outside_blanks(&self, ticks: Range<Tick>) -> Vec<Range<Tick>> {
-        let blanks = self.blank_manifests().into_iter().map(|it| it.first()..it.last().next());
-        Ranges::from_iter(blanks).holes(ticks)
-    }
-
-    /// Whoever has a blank manifest has all of its fragments, since they have no bytes.
     pub fn stock(&self, terms: Terms) -> Stock {
-        let mut stock = self.stock_in(terms, ..);
-        for (chapter, code) in self.blanks(terms) {
-            if self.health(terms.first_tick(chapter), Name::Manifest(code)) == Some(Health::Sound) {
-                stock.extend((0..code.fragment_count()).map(|number| (chapter, code, number)));
-            }
-        }
-        stock
+        self.stock_in(terms, ..)
     }
 
     /// That of one chapter, after a new listing. `None` after an error.

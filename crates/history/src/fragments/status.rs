@@ -16,9 +16,6 @@ pub struct SharingStatus {
     pub slack_needed: i32,
     /// The chapters of which this seat lacks a fragment that it should hold.
     pub lacking_chapters: usize,
-    /// The first ticks of the chapters that stay whole, since one of their ticks is destroyed.
-    #[serde(default)]
-    pub unshared: Vec<Tick>,
     /// The seats that have failed this witness's challenges for a day.
     pub failing_seats: Vec<WitnessId>,
     /// Why the next whole chapter stays, if it is old enough to go.
@@ -67,12 +64,7 @@ impl SharingStatus {
                     .map(|why| format!("the next chapter stays whole, since {why}")),
                 self.error.clone(),
             ];
-        let unshared = self.unshared.iter().map(|first| {
-            format!(
-                "the chapter from tick {first} stays whole, since no seat gives one of its ticks"
-            )
-        });
-        lines.into_iter().flatten().chain(unshared).collect()
+        lines.into_iter().flatten().collect()
     }
 
     /// Whether the pledges in a state of this tick or a later one leave every shared chapter its slack.

@@ -31,7 +31,6 @@ pub fn evidence(limits: Limits, pledges: Vec<Option<Recorded<Pledge>>>) -> Evide
         signed: pledges[0].clone().map(|own| (own.sequence, own.value)),
         known_heads: holdings.map(|holding| (holding.head, 0)).collect(),
         pledges,
-        blanks: Default::default(),
         failing: Vec::new(),
         is_live: true,
         has_error: false,
@@ -73,7 +72,7 @@ fn each_row_keeps_a_chapter_by_itself() {
         evidence.pledges[seat].as_mut().unwrap()
     }
     type Edit = fn(&mut Evidence);
-    let rows: [(Edit, Keep); 18] = [
+    let rows: [(Edit, Keep); 17] = [
         (|it| it.sharing.first_tick = NOW + 1, Keep::NotChosen),
         (|it| it.limits.has_enough_seats = false, Keep::NotChosen),
         (|it| it.is_live = false, Keep::NotLive),
@@ -91,7 +90,6 @@ fn each_row_keeps_a_chapter_by_itself() {
         (|it| it.failing = vec![7], Keep::Thin),
         (|it| it.rehearsed_end = 0, Keep::Unrehearsed),
         (|it| it.paced_end = 0, Keep::Pace),
-        (|it| it.blanks = [0].into(), Keep::Blank),
     ];
     let enough = of_64(limits(), 0, 51);
     assert_eq!(verdict(&enough, 0, Held::Whole), Ok(()));
