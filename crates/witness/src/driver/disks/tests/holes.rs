@@ -185,15 +185,16 @@ fn a_damaged_archived_state_is_passed_over_for_the_first() {
     }
 }
 
-/// No archive has tick 1, which is too old for a reopening to name, so all stop at the first state.
-/// Then one peer has the state of tick `late`, and reports it. The witness's own archive ends with `own_last`.
-fn assert_a_late_state_is_taken(own_last: u64, late: u64) {
+/// No archive has the tick `hole`, which is too old for a reopening to name, so all stop before it.
+/// Then one peer has the state of tick `late`, and reports it.
+fn assert_a_late_state_is_taken(hole: u64, (own_first, own_last): (Tick, u64), late: u64) {
     deterministic::Runner::default().start(async |context| {
         context.sleep(Duration::from_secs(10)).await;
         let (mut town, inboxes) = (town(), [(); 4].map(|()| Inbox::new(4)));
         let (founding, links) =
             (town.committee.founding.clone(), |seat| Links(seat, inboxes.clone()));
-        let (_, history) = with_archive(&context, links(1), (Tick(2), None), 135, |_| ()).await;
+        let (_, history) =
+            with_archive(&context, links(1), (Tick(hole + 1), None), 135, |_| ()).await;
         let peers = [1, 2, 3].map(links).map(|links| {
             let (store, _) =
                 Store::open(Arc::new(MemoryDisk::default()), &founding, &Threads::ONE).unwrap();
@@ -207,13 +208,17 @@ fn assert_a_late_state_is_taken(own_last: u64, late: u64) {
             context.child("peer").spawn(|context| serve(context, links, states, history));
             served
         });
-        let (config, _) = with_archive(&context, links(0), (Tick(2), None), own_last, |_| ()).await;
+        let (config, _) =
+            with_archive(&context, links(0), (own_first, None), own_last, |_| ()).await;
         let witness = crate::start(context.child("node"), config);
+        (1..hole).for_each(|_| drop(town.tick()));
         peers.iter().for_each(|it| it.offer(town.world.clone(), town.certified()));
         context.sleep(Duration::from_secs(120)).await;
-        assert_eq!(witness.status().saved, Tick(0));
+        assert_eq!(witness.status().saved, Tick(hole - 1));
 
-        (0..late).for_each(|_| drop(town.tick()));
+        (hole..late).for_each(|_| drop(town.tick()));
+        // The peers serve no tick beyond their log's newest.
+        history.append(next_record(&mut town).into()).await.unwrap();
         peers[0].offer(town.world.clone(), town.certified());
         let Message::Report(mut report) = Message::empty_report(&founding) else { unreachable!() };
         *report.saved = town.certified().certificate().clone();
@@ -228,12 +233,13 @@ fn assert_a_late_state_is_taken(own_last: u64, late: u64) {
 
 #[test]
 fn a_witness_that_has_stopped_at_a_hole_takes_the_one_state_beyond_it_however_late() {
-    assert_a_late_state_is_taken(135, 3);
+    assert_a_late_state_is_taken(1, (Tick(2), 135), 3);
 }
 
 #[test]
 fn so_does_one_whose_history_ends_at_the_hole() {
-    assert_a_late_state_is_taken(0, 135);
+    assert_a_late_state_is_taken(1, (Tick(1), 0), 135);
+    assert_a_late_state_is_taken(3, (Tick(1), 2), 135);
 }
 
 /// Known issue: see `journal/bugs/hand-over-ahead-of-its-record.md`.
