@@ -14,6 +14,9 @@ The simulated worlds had round trips of 200 ms. Each was run once.
 | A cap far above the default lets leaders [starve voters](bugs/T6-starved-voters.md) again | A third of 13 and of 18, at 800,000 and 500,000 units | No late tick: the slowest took 1.6 s. Players waited up to 3.5 s |
 | Owners that withhold beside a busy lane, and a lost packet, end an honest term | 4 of 13, 900 actions a second, at 0.3% and 2% loss | No tick over 0.7 s: `withholders_beside_a_busy_lane_and_lost_packets_make_no_tick_late` |
 | If every checkpoint has rotted, nobody serves a snapshot | On processes | Not so while one of them runs: `witnesses_whose_checkpoints_have_all_rotted_still_give_a_wiped_one_their_state` |
+| Cheats who claim a tick slow its fetch from its only holder | 21 of 63 peers, in 63 fetches | Not so with one holder. [Shown with twelve](bugs/N15-lost-request-keeps-the-only-holder-out.md) |
+| A cheat that names a state slows a download from one slow source | Eight delays | At one, the download never ended. [Fixed](bugs/N55-slow-download-after-a-storm.md) |
+| While eight reads of an archive hang, it gives no tick | One and two hung segments | Shown. [Fixed for one](bugs/H10-hung-archive.md) |
 | The note that bars a start after a bug is not synced | Read | It is, and so is its folder |
 
 ## Waits that guard data
@@ -38,7 +41,5 @@ No run of this build has shown these, no fix was attempted, and none has a faili
 | In a halt, cheats can leave 1.5 GB of wasted batches, and then fail honest terms until the 17th | [N34](bugs/N34-logs-fill-in-a-halt.md) |
 | In a far world whose near cheats skip pings, the world moves once in 32 terms | [T2](bugs/T2-long-terms.md) |
 | Cheats can hold the ordering thread for 0.15 s in each round | [N37](bugs/N37-floods-of-claims.md) and [N32](bugs/N32-unknown-cuts-were-free.md) |
-| Cheats who claim a tick slow its fetch from its only holder | [N15](bugs/N15-lost-request-keeps-the-only-holder-out.md) and [N55](bugs/N55-slow-download-after-a-storm.md) |
 | 32,000 citizens with 16 keys each hold the cap at 30% | [H14](bugs/H14-costs-beyond-their-bounds.md) |
-| While eight reads of an archive hang, it gives no tick | [H10](bugs/H10-hung-archive.md) |
 | Coding chapters made ticks late on shared cores, before seats took turns. The turns were not timed | [shared history](shared-history.md) |

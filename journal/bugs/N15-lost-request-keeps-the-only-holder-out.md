@@ -14,7 +14,12 @@ These requests are for one tick of at most 16 MiB, and each round of them replac
 
 **Cost.** While a fetch stalls, up to half of the peers send one tick each every 2 s. A tick of over 16 MiB is still asked of one peer at a time.
 
-**Attack.** Only read. Cheats who claim the tick can bring the claimants above half, and the fetch is then as slow as before. Where the answers of one round take over 2 s together, as 16 full ticks do at 1 Gbit/s, they are wasted, and only the usual request helps.
+**Attack.** 21 of 63 peers claimed a tick and never answered, in 63 fetches for each case. They cannot hide the only holder, since a third and one are under half: the longest fetch took 2.2 s (`cheats_who_claim_a_tick_do_not_hide_its_only_holder`).
+
+**Still open.** Beside 12 holders they bring the claimants above half, and are waited for one by one. The median was 1.2 s, and two fetches took 12.2 s. `cheats_who_claim_a_tick_do_not_hide_a_dozen_holders` is expected to fail.
+No fix was built: to ask many at once whatever their number would add to every fetch that stalls on a full link.
+
+**Only read.** Where the answers of one round take over 2 s together, as 16 full ticks do at 1 Gbit/s, they are wasted, and only the usual request helps.
 
 **Tests.** `crates/lab/tests/regressions/a-lost-ask-keeps-the-only-holder-out.toml`, `the_only_holder_of_a_tick_is_asked_soon_after_a_heal` in `crates/lab/tests/known_issues.rs`,
 and `a_dead_third_that_claims_a_tick_is_not_waited_for_one_by_one` in `crates/history/tests/history/fetch.rs`. Other fixes moved the schedule, so without the second part only that last one fails now, and `so_is_that_of_another_seed`.

@@ -18,5 +18,10 @@ After 6 s without any answer the oldest request goes to another peer, whether it
 The cheat can now win a round although it has failed before. Every such download still ended (`a_cheat_that_has_failed_does_not_outrun_the_only_honest_source_for_ever`).
 A third reader only read the bound of 6 s. An overdue answer still counts when it comes, so a slow link loses no piece by it.
 
+**A cheat could win every round.** A later test tried other delays. With an honest source that was 1,750 ms late, the download had not ended after 550 s, where it takes 22 s alone.
+Each new round forgot all offers, and chose after a second, when only the cheat had answered. One against one is no minority, so nothing corrected that.
+A round whose tick half of the peers have named, and none has proved, is now followed by one for the other half's tick. That download takes 26 s.
+At eight delays from 1 to 2.75 s the cheat costs 3.5 to 11.6 s, which is a round before each true one. The test is `a_cheat_that_answers_first_wins_at_most_every_other_round_against_one_slow_source`.
+
 **Tests.** `a_download_goes_on_soon_after_all_its_requests_were_lost`, `a_download_does_not_wait_for_a_source_that_has_just_died` and `every_download_goes_on_within_ten_seconds_of_a_storms_end` in `crates/lab/tests/storms.rs` play the five storms.
 `a_round_begins_although_every_peer_has_failed_lately`, `the_only_request_after_a_timeout_does_not_go_to_a_peer_that_has_just_died` and `an_answer_that_was_held_up_does_not_put_off_the_next_request` do not depend on a schedule.

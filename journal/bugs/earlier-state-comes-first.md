@@ -17,7 +17,8 @@ A witness whose history goes on after a hole now prefers any later state, howeve
 **History that ends at the hole.** An independent test showed that such a witness began no download, if one peer alone was ahead, by under 400 ticks.
 No download began while the next tick was out of reach, since that tick may have to be voted for again, and a witness that downloads cannot vote.
 But that holds only for the newest 128 ticks, which a reopening can also name as holes. A witness that knows a certificate 128 ticks after its next tick, and has not got that tick for 8 s, now counts as at a hole.
-While nobody serves a later state, it begins a short download every 8 s.
+That alone was not enough. The download chose the witness's own state and ended, before the records up to the later one were copied. At a hole it now chooses the later state, and waits while those records come.
+While nobody serves a later state, the witness begins a short download every 8 s. A cheat that names a state prolongs each by about 5 s.
 
 **Not chosen.** To count any later certificate would take voters away after a crash everywhere, when the last certified tick must be voted for again.
 

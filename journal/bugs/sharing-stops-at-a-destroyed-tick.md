@@ -11,4 +11,14 @@
 But an independent test found two new faults. Seats that had coded the chapter before the loss told leavers that they held all history. And a chapter whose blank was filled was deleted without a look at its fragments.
 Both are worse than a growing archive, so we took it out. Nor did it help if most seats had coded the chapter.
 
+**A second try,** in 98c1c8f7, brought the blanks back. A seat also remembered each blank that it had held or had seen in a true chain, and neither deleted nor claimed that chapter.
+The expected failure passed. But all three new tests failed, in which some of 16 seats code the chapter, and its ticks and fragments are lost afterwards:
+
+| Seats that had coded it | After ten days |
+| --- | --- |
+| 2 | Such a seat kept its later chapters whole. After a restart its history claimed the destroyed ticks, in 8 of 8 answers |
+| 8, or all 16 | Neither of the two seats that we looked at had deleted a chapter |
+
+So seats cannot decide one by one, and we took it out again.
+
 **A fix** would let a quorum vote that one chapter stays whole, and give that chapter an empty manifest.
