@@ -224,6 +224,14 @@ def far_behind(monkeypatch: pytest.MonkeyPatch) -> Town:
     return town
 
 
+async def wait_in_vain_to_catch_up(town: Town, monkeypatch: pytest.MonkeyPatch) -> None:
+    town.run(6.5)
+    # The wait for catching up ends by the loop's clock.
+    loop = asyncio.get_running_loop()
+    monkeypatch.setattr(loop, "time", lambda real=loop.time: real() + 6.5)
+    await spin()
+
+
 @pytest.mark.parametrize(("behind_s", "count"), [(0, 1), (6, 0)])
 @story
 async def test_an_action_that_was_signed_too_far_behind_is_signed_anew_while_it_has_life(
@@ -232,11 +240,7 @@ async def test_an_action_that_was_signed_too_far_behind_is_signed_anew_while_it_
     town = far_behind(monkeypatch)
     action, called_in = asyncio.create_task(town.client.act(b"hello")), town.client.founding.tick_now()
     await spin()
-    town.run(6.5)
-    # The wait for catching up ends by the loop's clock.
-    loop = asyncio.get_running_loop()
-    monkeypatch.setattr(loop, "time", lambda real=loop.time: real() + 6.5)
-    await spin()
+    await wait_in_vain_to_catch_up(town, monkeypatch)
     assert [it.action.body.expiry < called_in for it in town.client._waiting] == [True]
     town.run(behind_s)
     town.stuck_at = dict.fromkeys(town.urls, math.inf)
@@ -305,8 +309,27 @@ async def test_no_action_is_signed_anew_behind_one_that_was_called_later(monkeyp
     town.run(0.5)
     await spin()
     assert [it.action.body.verb for it in town.client._waiting] == [b"later"]
-    assert first.result().kind == "expired"
+    # Its copy may still apply.
     second.cancel()
+    await spin()
+    assert first.result().kind == "expired"
+
+
+@story
+async def test_all_actions_that_were_signed_too_far_behind_are_signed_anew_in_order(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    town = far_behind(monkeypatch)
+    lives = {b"one": 20, b"two": 20, b"brief": 12, b"three": 20}
+    calls = [asyncio.create_task(town.client.act(*it)) for it in lives.items()]
+    await spin()
+    await wait_in_vain_to_catch_up(town, monkeypatch)
+    assert [it.action.body.expiry < town.newest for it in town.client._waiting] == [True] * 4
+    town.stuck_at = dict.fromkeys(town.urls, math.inf)
+    town.run(0.5)
+    await spin()
+    assert [it.action.body.verb for it in town.client._waiting] == [b"one", b"two", b"three"]
+    assert [call.cancel() for call in calls] == [True, True, False, True]
 
 
 @story

@@ -290,6 +290,22 @@ test("a halt is reported, and an action waits through it", async () => {
   expect(ticks).toEqual(everyTick());
 });
 
+test("actions outlast a halt in which the witnesses that hold them are killed and start again", async () => {
+  await play(true);
+  const actions = [act()];
+  for (const witness of script.witnesses.slice(0, 2)) {
+    await pass(3, { isHalted: true });
+    [witness.is, script.waiting.length] = ["dead", 0];
+    actions.push(act());
+  }
+  await pass(8, { isHalted: true });
+  for (const witness of script.witnesses) witness.is = "honest";
+  for (let i = 0; i < 14; i++) script.certify();
+  await pass(3);
+  expect(actions.map(({ fate }) => fate?.type)).toEqual(["applied", "applied", "applied"]);
+  expect([script.applied.length, ticks]).toEqual([3, everyTick()]);
+});
+
 test("a client is not live after 9 s without a tick, however slowly the other witnesses answer", async () => {
   const connect = script.connect;
   script.connect = (url, handlers) => connect(url, { ...handlers, opened: () => setTimeout(handlers.opened, 1_000) });
@@ -1145,14 +1161,37 @@ test("beside a dead door, the game's refusal is reported when the first join has
   expect(script.newest).toBeLessThan(START + 45);
 });
 
-// journal/bugs/N52-signed-too-far-behind.md
-test.fails("all of several actions apply that were signed far behind, before any proof of the present", async () => {
+test("all of several actions apply that were signed far behind, before any proof of the present", async () => {
   vi.stubGlobal("fetch", async () => new Response());
   await lagFarBehind();
   const actions = [act(40), act(40)];
   await catchUpAfter(12);
   await pass(4);
   expect(actions.map(({ fate }) => fate?.type)).toEqual(["applied", "applied"]);
+});
+
+test("they are signed anew in the order of their calls, and one whose life is over holds up none", async () => {
+  vi.stubGlobal("fetch", async () => new Response());
+  await lagFarBehind();
+  const actions = [42, 40, 14, 41].map(act);
+  await catchUpAfter(12);
+  await pass(4);
+  expect(actions.map(({ fate }) => fate?.type)).toEqual(["applied", "applied", "expired", "applied"]);
+  const applied = script.applied.sort((one, other) => Number(one.sequence - other.sequence));
+  expect(applied.map(({ expiry }) => expiry - START - 100)).toEqual([42, 40, 41]);
+});
+
+test("closing ends the wait of an expired action for the fate of a later one", async () => {
+  vi.stubGlobal("fetch", async () => new Response());
+  await lagFarBehind();
+  for (const witness of script.witnesses) witness.is = "censoring";
+  const first = act(40);
+  client.on("skipped", () => act(30));
+  await catchUpAfter(12);
+  expect(first.fate).toBeUndefined();
+  client.close();
+  await pass(1);
+  expect(first.fate?.type).toBe("expired");
 });
 
 // journal/bugs/A12-a-gap-hides-receipts.md

@@ -1,6 +1,7 @@
 // Follows a citizen or an area, and sees each of a citizen's actions through to its fate.
 
 import { decode, encode, Lie, toHex, type Hex } from "./borsh.ts";
+import { Calls } from "./calls.ts";
 import { Emitter } from "./emitter.ts";
 import type { Game, Types } from "./game.ts";
 import { Gaps, type Numbered, type Ticks } from "./gaps.ts";
@@ -164,10 +165,7 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
   #ageLeastMs = Infinity;
   /** What actions wait for while we are far behind. They share it, and so keep their order. */
   #catchingUp: Promise<void> | null = null;
-  /** How many actions were called for. */
-  #calls = 0;
-  /** Which of those calls was the last to add a key. */
-  #lastAddition = 0;
+  readonly #calls = new Calls();
   #sequence = 0n;
   readonly #leaps: boolean;
   /** Why the client has ended, if it has. */
@@ -270,23 +268,28 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     // cannot make the action too early.
     const { tick_ms } = this.founding.record;
     const [lastTick, giveUpAt] = [this.#present() + life, performance.now() + life * tick_ms];
-    const turn = ++this.#calls;
-    if (kind === "add_key" || kind === "replace_key") this.#lastAddition = turn;
-    const revokes = kind === "revoke_key" || kind === "replace_key";
-    // It may be the world that is behind, and a thief would not wait for that.
-    if (!isUrgent && (this.#catchingUp || this.#isFarBehind())) await (this.#catchingUp ??= this.#catchUp());
-    const sign = () => this.#signAndSend(key, citizen, bytes, lastTick, giveUpAt, onSigned);
-    // If we were too far behind to give the action its whole life, a new one gets the rest. But it must not apply after
-    // a later call that it could undo, and a revocation undoes only an added key. A join is its caller's to repeat.
     const hasLifeLeft = () =>
       this.#present() + LIFE_TICKS_USEFUL <= lastTick &&
       performance.now() + LIFE_TICKS_USEFUL * tick_ms <= giveUpAt &&
-      this.tick!.tick < (this.safeUntil ?? Infinity) &&
-      turn >= (revokes ? this.#lastAddition : this.#calls) &&
-      kind !== "join";
-    let fate = await sign();
-    while (fate.type === "expired" && !this.#ending && hasLifeLeft()) fate = await sign();
-    return fate;
+      this.tick!.tick < (this.safeUntil ?? Infinity);
+    const call = this.#calls.begin(kind);
+    const mayRepeat = () => call.mayRepeat && !this.#ending && hasLifeLeft();
+    try {
+      // It may be the world that is behind, and a thief would not wait for that.
+      if (!isUrgent && (this.#catchingUp || this.#isFarBehind())) await (this.#catchingUp ??= this.#catchUp());
+      for (;;) {
+        const settled = this.#signAndSend(key, citizen, bytes, lastTick, giveUpAt, onSigned);
+        this.#calls.note(call, "out");
+        const fate = await settled;
+        if (fate.type !== "expired") return fate;
+        // If we were too far behind to give the action its whole life, a new one gets the rest.
+        this.#calls.note(call, "expired");
+        while (mayRepeat() && !this.#calls.isTurnOf(call)) await this.#calls.change();
+        if (!mayRepeat() || !this.#calls.isTurnOf(call)) return fate;
+      }
+    } finally {
+      this.#calls.end(call);
+    }
   }
 
   #signAndSend(
@@ -340,6 +343,7 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     this.#ending ??= why;
     this.#release(Infinity);
     for (const { reject } of this.#pending) reject(why);
+    this.#calls.wake();
     this.emit("closed", undefined);
   }
 
@@ -461,6 +465,7 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     const now = performance.now();
     if (now - (this.#recallingSince ?? now) >= RECALL_MS_MAX) this.#stream.complain();
     [this.#tickAt, this.#ageLeastMs] = [now, Math.min(this.#ageLeastMs, Date.now() - tick.boundaryMs)];
+    this.#calls.wake();
     if (gap) this.emit("skipped", gap);
     this.emit("tick", tick);
   }
