@@ -346,6 +346,27 @@ async def test_an_action_counts_its_life_from_a_tick_that_the_world_is_proved_to
     action.cancel()
 
 
+@story
+async def test_actions_are_sent_again_within_their_life_after_a_halt_that_killed_their_witness(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    town = Town(monkeypatch)
+    town.client.key, town.client._follow, town.client.founding.id = Key(), layouts.FollowCitizen(0), bytes(32)
+    calls, town.is_halted = [], True
+    for url in town.urls[:2]:
+        calls.append(asyncio.create_task(town.client.act(b"hello")))
+        await spin()
+        town.run(2)
+        town.dead.add(url)
+    town.run(4)
+    town.dead, town.is_halted = set(), False
+    town.run(1)
+    [own] = [link for link, _ in town.links if link.url == town.client.url and not link.task.done()]
+    sent = [it.args[0] for it in own.submit.call_args_list]
+    assert [it.action in sent for it in town.client._waiting] == [True, True]
+    assert all([call.cancel() for call in calls])
+
+
 async def give_up_on_an_action(town: Town, after_s: float) -> None:
     town.client.key, town.client._follow, town.client.founding.id = Key(), layouts.FollowCitizen(0), bytes(32)
     call = asyncio.create_task(town.client.act(b"hello"))

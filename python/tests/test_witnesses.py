@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Callable, Coroutine
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import replace
 from functools import wraps
 from typing import Any
@@ -87,6 +87,15 @@ async def join_at_first_address(world: World) -> Client:
     """The client cannot leave it until `liars` is cleared."""
     world.gateways.liars = dict.fromkeys(world.gateways.all()[1:], "out of reach for now")
     return await world.join("Cleo")
+
+
+async def until_it_listens(witness: str) -> None:
+    async with aiohttp.ClientSession() as http:
+        while True:
+            with suppress(aiohttp.ClientError):
+                async with http.get(witness + "/v1/status"):
+                    return
+            await asyncio.sleep(0.05)
 
 
 async def record_ticks(client: Client) -> tuple[list[Tick], asyncio.Task[None], int]:
@@ -211,10 +220,15 @@ async def test_no_tick_or_action_is_lost_or_doubled_as_witnesses_are_killed_and_
         await order_between_actions("stop", str(killed))
         await asyncio.gather(*actions)
         assert client.url != urls[killed]
+        # A start can take longer than an action lives, so this witness starts now, and a split keeps it out.
+        await asyncio.to_thread(dev.order, "split", str(killed), ",".join(str(it) for it in range(4) if it != killed))
+        await asyncio.to_thread(dev.order, "start", str(killed))
+        await until_it_listens(urls[killed])
         await order_between_actions("stop", str((killed + 1) % 4))
         await asyncio.sleep(3)
         assert not actions[-1].done()
-        await order_between_actions("start", "0", "1", "2", "3")
+        await order_between_actions("heal")
+        await asyncio.to_thread(dev.order, "start", "0", "1", "2", "3")
         assert [fate.kind for fate in await asyncio.gather(*actions)] == ["applied"] * 6
         await client.next()
         recorder.cancel()

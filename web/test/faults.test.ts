@@ -52,13 +52,16 @@ test("a split halts the world, a click stays pending, and a heal goes on without
   await ada.sees("No quorum: the world has stopped");
 
   const haltedAt = await ada.tick();
+  // On a busy machine, two whole presses can take longer than an action lives.
+  const heal = await ada.aimAt("Heal the network");
   await ada.press("Craft");
+  const showWitnesses = await ada.aimAt("Witnesses");
   await ada.pressInRow("plank", "Make");
   await ada.page.locator(".deeds .pending").waitFor();
-  expect([await ada.carries("wood"), await ada.carries("plank"), await ada.tick()]).toEqual([6, 0, haltedAt]);
+  expect(await Promise.all([ada.carries("wood"), ada.carries("plank"), ada.tick()])).toEqual([6, 0, haltedAt]);
 
-  await ada.press("Witnesses");
-  await ada.press("Heal the network");
+  await showWitnesses();
+  await heal();
   await ada.page.locator(".health.live").waitFor();
   await expect.poll(async () => [await ada.carries("wood"), await ada.carries("plank")]).toEqual([4, 1]);
   await expectTrueTicks(await shown());

@@ -29,6 +29,7 @@ afterAll(async () => {
 afterEach(async () => {
   const errors = players.flatMap((player) => player.errors);
   await Promise.all(players.splice(0).map(({ page }) => page.context().close()));
+  await dev.control("heal");
   await dev.control("start", { witnesses: dev.witnesses.map(({ id }) => id) });
   await dev.allListen();
   expect(errors).toEqual([]);
@@ -121,13 +122,18 @@ test("two tabs act at once, and neither action is lost", async () => {
   await tab.say("From the second tab");
   await ada.hears("From the second tab");
   await dev.control("stop", { witnesses: [2, 3] });
+  // A start can take longer than an action lives, so they start now, and a split keeps the world halted.
+  await dev.control("split", { sides: [[0, 1], [2, 3]] }); // prettier-ignore
+  await dev.control("start", { witnesses: [2, 3] });
+  await dev.allListen();
   for (const each of [ada, tab]) {
     await each.press("Bank");
     await each.page.getByLabel("Amount of coin").fill(each === ada ? "1" : "2");
   }
   const coins = await ada.carries("coin");
-  for (const each of [ada, tab]) await each.press("Deposit");
-  await dev.control("start", { witnesses: [2, 3] });
+  const presses = [await ada.aimAt("Deposit"), await tab.aimAt("Deposit")];
+  await Promise.all(presses.map((press) => press()));
+  await dev.control("heal");
   await expect.poll(() => ada.carries("coin")).toBe(coins - 3);
 });
 

@@ -57,6 +57,13 @@ export class Player {
     return this.page.getByRole("button", { name, exact: true }).click();
   }
 
+  /** Does the slow half of a press, which waits until the button can be clicked. Returns the other half. */
+  async aimAt(name: string): Promise<() => Promise<void>> {
+    const button = this.page.getByRole("button", { name, exact: true });
+    await button.click({ trial: true });
+    return () => button.dispatchEvent("click");
+  }
+
   pressInRow(row: string, name: string): Promise<void> {
     return this.page.getByRole("listitem", { name: row, exact: true }).getByRole("button", { name }).click();
   }

@@ -38,7 +38,8 @@ export class Calls {
 
   end(call: Call): void {
     const place = this.#open.indexOf(call);
-    if (call.state === "out") for (const it of this.#open.slice(0, place)) it.mayRepeat &&= !mayUndo(it.kind, call.kind);
+    if (call.state === "out")
+      for (const it of this.#open.slice(0, place)) it.mayRepeat &&= !mayUndo(it.kind, call.kind);
     this.#open.splice(place, 1);
     this.wake();
   }
