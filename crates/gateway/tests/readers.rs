@@ -75,3 +75,20 @@ async fn a_reader_pays_for_the_leaves_that_it_has_hashed_however_short_the_answe
     }
     assert!(began.elapsed() >= Duration::from_secs(3), "it took only {:?}", began.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_source_names_its_run_only_to_a_follower_that_asks_for_it() {
+    let (_backstage, serving) = serve();
+    let hops = async |body: &[u8]| {
+        let mut socket = TcpStream::connect(serving.address).await.unwrap();
+        let head = format!("POST /v1/peer/hops HTTP/1.0\r\ncontent-length: {}\r\n\r\n", body.len());
+        socket.write_all(&[head.as_bytes(), body].concat()).await.unwrap();
+        let mut answer = Vec::new();
+        socket.read_to_end(&mut answer).await.unwrap();
+        answer.split_off(answer.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4)
+    };
+    let (plain, with_run) = (hops(&[]).await, hops(&encode(&true)).await);
+    assert_eq!(plain, encode(&(Some(0u8), true)));
+    assert_eq!(with_run.strip_prefix(&plain[..]).map(<[u8]>::len), Some(8));
+    assert_eq!(hops(&encode(&true)).await, with_run);
+}

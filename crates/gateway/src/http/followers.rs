@@ -15,7 +15,7 @@ use hollowmere_witness::snapshot;
 use parking_lot::Mutex;
 use std::{
     sync::{
-        Arc,
+        Arc, LazyLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -34,6 +34,9 @@ const READ_BYTES_PER_BYTE: usize = 4;
 
 /// How long a question about the next tick waits for that tick. History holds its own as long.
 const HOLD_MAX: Duration = Duration::from_secs(2);
+
+/// Tells followers that this process is another than the one that admitted their actions.
+static RUN: LazyLock<u64> = LazyLock::new(rand::random);
 
 /// The places of requests in progress.
 pub(crate) type Asks = Arc<Mutex<Fair<oneshot::Sender<()>>>>;
@@ -60,8 +63,9 @@ pub(super) async fn answer(
         "certificate" => Topic::Certificate,
         "actions" => return admit_all(&gateway, &visitor, request).await,
         "hops" => {
-            let (hops, has_lease) = (gateway.source.hops(), gateway.source.has_lease());
-            return Ok(encode(&(hops, has_lease)).into_response());
+            let way = (gateway.source.hops(), gateway.source.has_lease());
+            let answer = if request.is_empty() { encode(&way) } else { encode(&(way, *RUN)) };
+            return Ok(answer.into_response());
         }
         "lease" => return Ok(gateway.source.answer(Topic::Lease, request).await.into_response()),
         "handovers" => {

@@ -16,8 +16,9 @@ const DOUBTS_MAX: u8 = 8;
 /// Between probes for [`HURRY`] after the way got longer, so that a ring soon counts to its end.
 pub const PAUSE_MIN: Duration = Duration::from_millis(50);
 const HURRY: Duration = Duration::from_secs(1);
-/// Between probes of a follower or a source without a lease, and of anybody while there is no way.
-const PAUSE_SHORT: Duration = Duration::from_millis(250);
+/// Between probes of a follower, a source without a lease or one that has just admitted actions, and of anybody while
+/// there is no way.
+pub const PAUSE_SHORT: Duration = Duration::from_millis(250);
 const PAUSE_LONG: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Default)]
@@ -149,6 +150,19 @@ mod tests {
         }
         ways.handle_hops(0, (Some(0), true), now);
         assert_eq!(ways.hops(), Some(1));
+    }
+
+    /// Known issue: see `journal/bugs/followers-in-a-ring.md`.
+    #[test]
+    #[should_panic(expected = "the follower is still ready")]
+    fn an_idle_follower_shuts_within_a_tick_of_its_witness() {
+        let shut_at = Instant::now();
+        let (mut ways, mut now) = (beside(&[0], shut_at), shut_at);
+        while ways.hops().is_some() {
+            now += ways.probe_pause(0, now);
+            ways.handle_answer(0, Some(false), now);
+        }
+        assert!(now - shut_at <= Duration::from_millis(600), "the follower is still ready");
     }
 
     #[test]
