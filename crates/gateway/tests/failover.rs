@@ -671,6 +671,39 @@ fn no_action_expires_if_the_first_21_witnesses_say_that_they_are_busy() {
     act_beside_21_cheats(Mood::Busy);
 }
 
+/// Known issue: see `journal/bugs/starved-gateways.md`.
+#[test]
+#[should_panic(expected = "the action expired")]
+fn no_action_expires_while_its_player_is_sent_away_by_all_gateways() {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    town.run(3500);
+    town.moods[0] = Mood::Dead;
+    town.run(10);
+    town.moods.fill(Mood::Full(0));
+    town.people[0].act(&say("hello"), town.now).unwrap();
+    town.run(15_000);
+    town.moods.fill(Mood::Honest);
+    assert!(!town.finish().is_empty(), "the action expired");
+}
+
+/// Known issue: see `journal/bugs/N52-signed-too-far-behind.md`.
+#[test]
+#[should_panic(expected = "the action expired")]
+fn an_action_applies_that_is_signed_far_behind_before_any_proof_of_the_present() {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    town.run(3500);
+    town.people[0].is_asleep = true;
+    town.run(90_000);
+    town.moods.fill(Mood::Stale(140));
+    town.people[0].is_asleep = false;
+    town.run(1000);
+    town.people[0].act(&say("hello"), town.now).unwrap();
+    town.moods.fill(Mood::Honest);
+    assert!(!town.finish().is_empty(), "the action expired");
+}
+
 #[test]
 fn a_witness_is_not_blamed_for_an_action_that_a_rival_lost() {
     let mut town = Town::new(4, 1, 1);

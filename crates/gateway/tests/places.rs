@@ -254,10 +254,11 @@ fn one_network_gets_only_every_eighth_turn_in_the_line() {
     assert_eq!(house.log_in(809, 0).err().unwrap().ahead, 900, "a full line drops the flood");
 }
 
-/// A gateway whose rounds bear [`Self::BORNE`] players, although its limits allow four times as many.
+/// A gateway whose rounds bear [`Self::BORNE`] players at first, although its limits allow four times as many.
 struct Strained {
     house: House,
     is_link_short: bool,
+    borne: u32,
     /// Each with its citizen, and the ticks that it lacks.
     inside: Vec<(u32, Guest, u64)>,
     /// Citizens, and when each says hello next.
@@ -270,7 +271,14 @@ impl Strained {
 
     fn new(is_link_short: bool) -> Self {
         let (house, rng) = (House::of(4 * Self::BORNE), StdRng::seed_from_u64(1));
-        Self { house, is_link_short, inside: Vec::new(), outside: Vec::new(), rng }
+        Self {
+            house,
+            is_link_short,
+            borne: Self::BORNE,
+            inside: Vec::new(),
+            outside: Vec::new(),
+            rng,
+        }
     }
 
     /// The hellos that are due, and then a round, which the next tick cuts short. Returns how many it reached.
@@ -283,7 +291,7 @@ impl Strained {
             }
         }
         let (tick, mut took) = (Duration::from_millis(TICK_MS), Duration::ZERO);
-        let each = (tick / Self::BORNE).mul_f64(self.rng.random_range(0.98..1.02));
+        let each = (tick / self.borne).mul_f64(self.rng.random_range(0.98..1.02));
         let mut pace = Pace { has_waited: self.is_link_short, ..Pace::default() };
         let mut order = Vec::from_iter(0..self.inside.len());
         order[..self.house.places.proven_streams().min(self.inside.len())].shuffle(&mut self.rng);
@@ -329,6 +337,20 @@ fn at_twice_what_it_bears_a_gateway_serves_nine_tenths_of_that_on_time_and_tells
         assert_eq!(gateway.tick(60 * TICK_MS), regulars);
         assert!(gateway.house.ask(9_000, resume(9_000), 60 * TICK_MS).is_ok());
     }
+}
+
+/// Known issue: see `journal/bugs/starved-gateways.md`.
+#[test]
+#[should_panic(expected = "a player who was kept is behind")]
+fn a_starved_gateway_serves_those_whom_it_keeps_on_time() {
+    let mut gateway = Strained::new(false);
+    gateway.outside.extend((0..1_000).map(|citizen| (citizen, 0)));
+    for tick in 0..35 {
+        gateway.borne = if tick < 10 { Strained::BORNE } else { Strained::BORNE / 20 };
+        gateway.tick(tick * TICK_MS);
+    }
+    let behind = gateway.inside.iter().map(|it| it.2).max().unwrap();
+    assert!(behind <= 2, "a player who was kept is behind, by {behind} ticks");
 }
 
 #[test]

@@ -34,6 +34,25 @@ fn a_follower_on_lossy_connections_gains_on_the_target_with_four_sources() {
     assert!(race(&Chain::new(40, |_| TARGET_ACTIONS), vec![Peer::Lossy; 4], 1_000).0 > 1.0);
 }
 
+/// Known issue: see `journal/bugs/catchup-far-followers.md`.
+#[test]
+#[should_panic(expected = "the tick is late at the follower")]
+fn a_follower_on_lossy_connections_has_a_tick_within_two_seconds_of_its_boundary() {
+    const CERTIFIED_AFTER: Duration = Duration::from_millis(400);
+    let chain = Chain::new(1, |_| TARGET_ACTIONS);
+    simulate(|context| async move {
+        let history = chain.open(&context, "a", &Archive::memory()).await;
+        let (peers, _) = network(&context, &history, vec![Peer::Lossy; 4], 1_000);
+        let mut fetch: Fetch<CertifiedInputs> = history.fetch(&peers, Tick(1));
+        seconds(&context, 1).await;
+        chain.append(&history, 1..=1).await;
+        let certified_at = instant(&context);
+        assert!(*fetch.next().await.inputs == chain.at(1).inputs);
+        let age = CERTIFIED_AFTER + (instant(&context) - certified_at);
+        assert!(age <= Duration::from_secs(2), "the tick is late at the follower: {age:?}");
+    });
+}
+
 #[test]
 fn only_those_who_gave_a_false_piece_or_false_outcomes_are_blamed() {
     let chain = Chain::new(40, |_| 9_000);
