@@ -705,6 +705,21 @@ fn an_action_applies_that_is_signed_far_behind_before_any_proof_of_the_present()
 }
 
 #[test]
+fn an_action_applies_though_both_clocks_have_gained_over_a_minute_on_the_world() {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    (town.people[0].slow_ms, town.people[0].fast_ms) = (70_000, 70_000);
+    town.people[0].is_asleep = true;
+    town.run(70_000);
+    town.people[0].is_asleep = false;
+    town.run(3500);
+    town.people[0].slow_ms = 0;
+    town.run(3500);
+    town.people[0].act(&say("hello"), town.now).unwrap();
+    assert!(!town.finish().is_empty(), "the action expired");
+}
+
+#[test]
 fn a_witness_is_not_blamed_for_an_action_that_a_rival_lost() {
     let mut town = Town::new(4, 1, 1);
     town.act_every_ms = 0;
