@@ -288,7 +288,7 @@ impl Sender {
         if now >= self.credited_at + self.tick_ms / 2 {
             self.add_credit(now);
             let is_waiting = self.waiting.iter().any(|waiting| now < waiting.give_up_at);
-            let is_ignored = is_waiting && !is_clearing;
+            let is_ignored = is_waiting && !is_clearing && !self.is_refused(now);
             self.ignored_ticks = if is_ignored { self.ignored_ticks + 1 } else { 0 };
         }
 
