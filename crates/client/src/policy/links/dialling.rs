@@ -6,7 +6,7 @@ use super::*;
 /// A client that falls this much further behind asks another witness, however long it was to rest.
 const SLIDE_MS: Ms = 5400;
 /// A rival that brings nothing is kept for ever longer, up to this. In a halt it costs only heartbeats.
-const HOLD_MS_MAX: Ms = 2000;
+const HOLD_MS_MAX: Ms = 12_000;
 /// A busy moment delays one answer, so the own link gets this many pings before it counts as far.
 const PINGS_MIN: i64 = 2;
 
