@@ -35,13 +35,6 @@ impl Client {
             self.unrecorded.clear();
         }
         self.seen_at = now.instant;
-        let tick_length = self.founding.tick_length();
-        if self
-            .youngest
-            .is_none_or(|(old, at)| now.instant <= at + tick_length * tick.since(old) as u32)
-        {
-            self.youngest = Some((tick, now.instant));
-        }
         self.note_age(self.age(tick, now));
         self.events.push_back(Event::Tick(seen.clone()));
         self.settle(tick, &seen.receipts, now);

@@ -78,8 +78,6 @@ pub struct Client {
     events: VecDeque<Event>,
     seen: Option<Arc<Seen>>,
     seen_at: Instant,
-    /// The tick that came soonest after its boundary, and when.
-    youngest: Option<(Tick, Instant)>,
     /// The last reading of the clocks, by which the next boundary is turned into a deadline.
     now: Now,
     /// The least age at which a tick has come since the last that was fresh.
@@ -144,7 +142,6 @@ impl Client {
             events: VecDeque::new(),
             seen: None,
             seen_at: now.instant,
-            youngest: None,
             now,
             age_least: Duration::MAX,
             is_gaining: false,

@@ -114,9 +114,6 @@ impl Client {
             tick + (now.instant - at).as_millis() as u64 / u64::from(self.founding.tick_ms)
         };
         let counted = count_on(self.reached().unwrap_or((seen.tick(), self.seen_at)));
-        // An earlier tick that was younger shows, without the wall clock, that this client has fallen behind.
-        let due = self.youngest.map_or(counted, count_on).min(self.tick_at(now));
-        let counted = if due > counted + LIFE_TICKS_MAX { due } else { counted };
         let expiry =
             (self.tick_at(now) + life_ticks).clamp(counted + life_ticks, counted + LIFE_TICKS_MAX);
         let expiry = expiry.min(self.expiry_max);
