@@ -37,7 +37,6 @@ pub struct Joins {
     share: u64,
     per_tick: u64,
     sites: BTreeMap<u64, Budget>,
-    joined_at: BTreeMap<u64, Instant>,
     reserve: Budget,
     pace: Budget,
     /// Admitted joins, by expiry. Sending one again, as every client does in a halt, is free. The copy
@@ -59,7 +58,6 @@ impl Joins {
             share: (2 * site_burst).div_ceil(doors),
             per_tick,
             sites: BTreeMap::new(),
-            joined_at: BTreeMap::new(),
             reserve: Budget::new(reserve, MONTH, reserve),
             pace: Budget::new(per_tick, founding.tick_length(), 2 * per_tick),
             paid: BTreeSet::new(),
@@ -81,11 +79,7 @@ impl Joins {
         }
         let used = self.site_burst - self.site(join).left(now);
         let is_spent = used == self.site_burst || used >= self.share && self.reserve.left(now) == 0;
-        // The last eighth of a site's joins goes out at one a minute, so that a burst leaves some for its neighbours.
-        let last_at = self.joined_at.get(&place_of(join.origin));
-        let must_rest = used >= self.site_burst * 7 / 8
-            && last_at.is_some_and(|&at| now < at + Duration::from_secs(60));
-        let has_room = !is_spent && !must_rest && self.pace.left(now) > used.min(self.per_tick);
+        let has_room = !is_spent && self.pace.left(now) > used.min(self.per_tick);
         if has_room { Ok(()) } else { Err(Reason::JoinElsewhere) }
     }
 
@@ -103,7 +97,6 @@ impl Joins {
         }
         site.spend(1, now);
         self.sites.insert(place_of(join.origin), site);
-        self.joined_at.insert(place_of(join.origin), now);
         self.pace.spend(1, now);
     }
 
@@ -223,24 +216,6 @@ mod tests {
             (0..4).any(|door| world.join(door, ipv4(1)).is_ok()),
             "no door takes the neighbour"
         );
-    }
-
-    #[test]
-    fn neighbours_join_beside_a_script_however_long_it_runs() {
-        let joined = [1, 10, 60].map(|script_minutes| {
-            let (mut world, mut joined) = (Doors::new(4), 0);
-            for tick in 1..=HOUR_TICKS {
-                world.tick = Tick(tick);
-                if tick <= script_minutes * 100 {
-                    world.flood_all(|_| ipv4(1));
-                }
-                if tick % 100 == 50 {
-                    joined += usize::from((0..4).any(|door| world.join(door, ipv4(1)).is_ok()));
-                }
-            }
-            joined
-        });
-        assert_eq!(joined, [60; 3]);
     }
 
     /// A tenth of them come 200 to an address. Each tries one door after another.
