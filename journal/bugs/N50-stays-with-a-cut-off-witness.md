@@ -1,6 +1,6 @@
 # N50: a client that had spent its connections stayed with a witness that was cut off
 
-**Fixed.**
+**Fixed,** but for several such witnesses in a row after a halt.
 
 **How it showed.** In `audit/users`, two actions of a TypeScript client expired in a healthy world (`nemesis4_seats`, seed 372468), and one client stayed 11 s behind it (`nemesis4`, seed 875705). Those records were not kept. Tests with pretend clocks show both in all three clients.
 
@@ -19,4 +19,7 @@ The bound for a halt in which witnesses answer is unchanged. So after the first 
 
 **Tests.** `a_spent_budget_keeps_nobody_with_a_witness_that_is_cut_off` and `whoever_waits_out_a_halt_at_a_witness_that_stays_cut_off_is_back_with_the_world` in `crates/gateway/tests/failover.rs`, and their likes in `web/test/client.test.ts` and `python/tests/test_links.py`.
 The Rust and Python files each have one with a slow clock.
-`whoever_waits_out_a_halt_among_a_third_that_stays_cut_off_is_back_within_ten_seconds` shows the cost of 12 s, and is expected to fail. A shorter hold was not built: it would multiply the connections that every player opens throughout every halt.
+`whoever_waits_out_a_halt_among_a_third_that_stays_cut_off_is_back_within_ten_seconds` shows the cost of 12 s, and is expected to fail.
+
+**Tried and undone.** In 01c65eb1, the Rust client held a rival without ticks for 2 s at most, in place of 12. That test then passed, but a halt of 30 s cost 40 players 668 connections, where 480 are allowed. A minute of lasting trouble cost one player 31, where 14 are allowed.
+Witnesses that are cut off look just like a halt that goes on. To pass four of them within 10 s, a client must ask that often throughout every halt.

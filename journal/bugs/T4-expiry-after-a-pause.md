@@ -21,6 +21,7 @@ It got past 21 cheats that answer at once, but not past 15 that sit on the conne
 It also broke the bound on connections in lasting trouble, with 34 where 14 are allowed. So it was taken out: no rule can be sure of the action and keep that bound.
 
 [Couriers](../client-policy.md) later closed the half that does not look like an overload: they go only while ticks are timely and doors neither deliver nor refuse.
+In 03a0954d they also went while doors refuse, in the Rust client. The action then got past 21 cheats that say `busy`, but a true overload brought 1,046 connections in place of 512, where under 840 are allowed. So that was undone too.
 
 **Cost.** In six times the load that doors bear, 120 players are refused 1,998 times in place of 1,484, and move 173 times in place of 27. A draw that takes over 2.8 hops repeats its bids.
 

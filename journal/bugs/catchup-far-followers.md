@@ -9,4 +9,7 @@ and once waited 8 s for a tick and downloaded the state. Beside it, one from bef
 The model in `a_follower_on_lossy_connections_gains_on_the_target_with_four_sources` has the rate and not the bad luck.
 
 **Halved, not fixed.** With [links and stripes](../follower-links.md) a far follower keeps pace, also at 75,000 actions a second, but shows ticks after 1.5 to 2.4 s at the median and is not always ready.
-The rest of the delay was not traced. There is no failing test.
+The rest of the delay was not traced.
+
+**Test.** `a_follower_on_lossy_connections_has_a_tick_within_two_seconds_of_its_boundary` in `crates/history/tests/history/pieces.rs` is expected to fail. In simulated time, a tick of 45,000 actions comes 2.24 s after its boundary.
+That shows the fetch of history over TCP, as a follower without a link does it. No test shows the delay on a link.

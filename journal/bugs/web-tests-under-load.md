@@ -29,8 +29,20 @@ Their first repair took the action out of the halt, which a second reader found 
 
 `a key that one tab announced…` slept for 1 s, and now waits until its action is stored.
 
-`two tabs act at once…`, `a split halts the world…` and Python's `test_no_tick_or_action_is_lost_or_doubled…` test that an action outlives a short halt. They are unchanged, and can fail if the machine stretches that halt beyond 12 s. On a very busy machine their halts took 6, 2 and 7 s.
+`two tabs act at once…`, `a split halts the world…` and Python's `test_no_tick_or_action_is_lost_or_doubled…` test that an action outlives a short halt.
 They test the client's own retries within the usual life, and the witnesses' clocks cannot be held. We tried to play a story again if its halt had been too long. That was taken out, since it passed a loss that had failed before.
+
+A busy machine stretched two things within that life: the start of a witness, and a press, which waits for several frames. Both now come before the action is signed. A killed witness starts behind a split, and a heal ends the halt.
+The lives, limits and assertions are the same. These are the seconds from the first action to the last effect, in two runs each, on two cores of a very busy machine beside four busy loops. All runs passed.
+
+| Test | Before | Now |
+| --- | --- | --- |
+| `two tabs act at once…` | 6.9; 5.7 | 1.1; 1.9 |
+| `a split halts the world…` | 2.3; 2.0 | 1.8; 1.9 |
+| Python's, which sleeps for 3 s of that | 11.4; 8.4 | 7.4; 6.8 |
+
+The witnesses' recovery after the heal still runs on the real clock, so a machine that is slow enough can still fail these tests, Python's first.
+The retries across kills in a halt of 8 s are therefore also tested on pretend clocks: `actions outlast a halt in which the witnesses that hold them are killed…` and `test_actions_are_sent_again_within_their_life_after_a_halt…`.
 
 ## Tests that passed Node's transport by
 
