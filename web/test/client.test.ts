@@ -1207,3 +1207,16 @@ test.fails("a far client keeps its honest witness while it searches a long gap",
   await pass(40);
   expect(reasons).toEqual([]);
 });
+
+// journal/bugs/paused-client-verifies-its-backlog.md
+test.fails("a client that wakes skips the old ticks that wait in its socket", async () => {
+  await play();
+  vi.setSystemTime(Date.now() + 60 * 600);
+  // The gateway wrote each as it came, and so saw no reason to skip.
+  for (let i = 0; i < 60; i++) {
+    script.certify();
+    script.serve();
+  }
+  await pass(3);
+  expect(ticks.length).toBeLessThan(45);
+});
