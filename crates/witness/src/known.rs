@@ -58,7 +58,7 @@ impl FromStr for Followed {
 pub enum Presence {
     InPlace,
     Missing,
-    /// No folder tells. This one is new, or of an earlier release, or a mount point beside a wiped log.
+    /// The log or the key has no tag. This folder is new, moved or of an earlier release, or a mount point.
     Untagged,
 }
 

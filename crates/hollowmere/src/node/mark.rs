@@ -19,7 +19,7 @@ use rustix::{
     io::Errno,
 };
 
-use super::seal::Seal;
+use super::{key_note::NoteFile, seal::Seal};
 
 pub(super) const TMPFS_MAGIC: u64 = 0x0102_1994;
 const BYTES_MAX: u64 = 1 << 20;
@@ -50,7 +50,7 @@ pub fn vouch_for_founding(
     Ok(())
 }
 
-/// After this, no start on this machine is sure of a log by what the key did here before.
+/// After this, no start on this machine is sure of a log or a folder by what the key did here before.
 pub fn move_out(
     folder: &Path,
     key_file: &Path,
@@ -60,6 +60,8 @@ pub fn move_out(
     // The seal alone decides, and also covers a mark in another folder, such as the service unit's.
     let seal = Seal::beside(key_file, founding.id(), key);
     seal.remove().with_context(|| format!("cannot remove {}", seal.path.display()))?;
+    let tag = NoteFile::of_tag(key_file, founding.id(), key);
+    tag.remove().with_context(|| format!("cannot remove {}", tag.path.display()))?;
     let mark = folder.join(file_name(founding.id(), key));
     match fs::remove_file(&mark) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

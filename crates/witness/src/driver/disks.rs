@@ -52,6 +52,13 @@ struct Archives {
     seen_at: Tick,
 }
 
+impl Archives {
+    fn handle_adopted(&mut self, tag: u64, newest: Tick) {
+        self.adopted.insert(tag);
+        self.seen_at = newest;
+    }
+}
+
 /// Lasts for one run of the driver.
 #[derive(Clone)]
 pub struct Disks {
@@ -387,12 +394,12 @@ impl Disks {
         if may_adopt {
             let was_read = self.has_read(&noted);
             let tag = tags.adopt(context, &self.config, &mut noted).await;
-            let archives = &mut *self.archives.lock();
             if was_read {
-                archives.read = Some(noted.tags);
+                self.archives.lock().read = Some(noted.tags);
             }
-            archives.adopted.insert(tag?);
-            archives.seen_at = self.history.newest();
+            let tag = tag?;
+            self.archives.lock().handle_adopted(tag, self.history.newest());
+            tags::note_beside_key(context, &self.config, tag).await?;
         }
         Ok(written?)
     }

@@ -2,12 +2,14 @@
 //!
 //! All three folders get one random tag, as a file's name: first the archive, then the state folder, then
 //! the log folder. So a folder that lacks the tag of a later one in that order is not the one that was
-//! used with it, and the true one may have later ticks. Where no later folder has a tag, as after a wipe,
-//! nothing tells a new folder from a mount point. So no folder without a tag passes for the true one.
+//! used with it, and the true one may have later ticks.
+//!
+//! Folders that agree may still be those that an earlier run left on a bare mount point. Only the key is
+//! there at every start, so the tag goes [beside the key](KeyNote) last, and no folder passes without that one.
 
 use super::super::{Error, blocking};
 use crate::{
-    Config, Role,
+    Config, KeyNote, Role,
     known::{Followed, Presence},
 };
 use hollowmere_history::ArchiveError;
@@ -16,7 +18,7 @@ use hollowmere_host::{
     files::{Folder, Partition},
 };
 use hollowmere_state::Disk;
-use std::{collections::BTreeSet, io, str::FromStr};
+use std::{collections::BTreeSet, io, str::FromStr, sync::Arc};
 
 const ARCHIVE_FOLDER: &str = "witnesses";
 
@@ -26,6 +28,8 @@ pub enum Failure {
     Archive(#[from] ArchiveError),
     #[error(transparent)]
     Folder(#[from] Error),
+    #[error("the key's folder cannot be written: {0}")]
+    BesideKey(io::Error),
 }
 
 /// Ends the names of one witness's files, since states and archives may be copied between witnesses.
@@ -83,8 +87,34 @@ impl InArchive {
     }
 }
 
-/// The tags in the log folder and the state folder. Each has one, but for a kill during a change.
+/// Which folders the key last ran on.
+#[derive(Clone, Copy, PartialEq)]
+enum LastUsed {
+    /// There are no others, as in the simulator.
+    Any,
+    /// The key is new here, or its folder cannot be written.
+    NotNoted,
+    Unreadable,
+    Tagged(u64),
+}
+
+impl LastUsed {
+    fn read(note: Option<Arc<dyn KeyNote>>) -> Self {
+        match note.map(|it| it.read()) {
+            None => Self::Any,
+            Some(Ok(tag)) => tag.map_or(Self::NotNoted, Self::Tagged),
+            Some(Err(_)) => Self::Unreadable,
+        }
+    }
+
+    fn is_among(self, found: &BTreeSet<u64>) -> bool {
+        found.iter().any(|&tag| self == Self::Any || self == Self::Tagged(tag))
+    }
+}
+
+/// The tags beside the key, in the log folder and in the state folder. Each has one, but for a kill during a change.
 pub struct Tags {
+    last_used: LastUsed,
     in_log: BTreeSet<u64>,
     in_state: BTreeSet<u64>,
 }
@@ -97,27 +127,41 @@ impl Tags {
     pub async fn read(context: &impl Runtime, config: &Config) -> Result<Self, Error> {
         let in_log = log_folder(context).list().await.map_err(Error::Notes)?;
         let (disk, suffix) = (config.disk.clone(), Suffix::of(config));
-        let files = blocking(context, move || disk.list()).await??;
-        let in_state = files.iter().filter_map(|(name, _)| suffix.parse("tag", name)).collect();
-        Ok(Self { in_log: in_log.into_iter().collect(), in_state })
+        let note = config.last_tag.clone();
+        let (files, last_used) =
+            blocking(context, move || (disk.list(), LastUsed::read(note))).await?;
+        let in_state = files?.iter().filter_map(|(name, _)| suffix.parse("tag", name)).collect();
+        Ok(Self { last_used, in_log: in_log.into_iter().collect(), in_state })
     }
 
     pub fn state(&self) -> Presence {
-        presence(&self.in_state, &self.in_log)
+        self.presence(&self.in_state, &self.in_log)
     }
 
     pub fn archive(&self, archive: &InArchive) -> Presence {
-        presence(&archive.tags, &(&self.in_log | &self.in_state))
+        self.presence(&archive.tags, &(&self.in_log | &self.in_state))
     }
 
-    /// Makes the present folders those that were last used. `archive` stays true of the archive, even after a failure.
+    fn presence(&self, found: &BTreeSet<u64>, in_later_folders: &BTreeSet<u64>) -> Presence {
+        if !in_later_folders.is_subset(found) {
+            Presence::Missing
+        } else if self.last_used.is_among(found) {
+            Presence::InPlace
+        } else if self.in_log.is_empty() || self.last_used == LastUsed::NotNoted {
+            Presence::Untagged
+        } else {
+            Presence::Missing
+        }
+    }
+
+    /// Gives the present folders one tag, which no others have. `archive` stays true of the archive, even after a failure.
     pub async fn adopt(
         self,
         context: &mut impl Runtime,
         config: &Config,
         archive: &mut InArchive,
     ) -> Result<u64, Failure> {
-        let fits = [self.state(), self.archive(archive)] == [Presence::InPlace; 2];
+        let fits = self.in_log.is_subset(&self.in_state) && self.in_state.is_subset(&archive.tags);
         let tag = match self.in_state.first().filter(|_| fits) {
             Some(&tag) => tag,
             None => context.next_u64(),
@@ -137,14 +181,18 @@ impl Tags {
     }
 }
 
-fn presence(found: &BTreeSet<u64>, wanted: &BTreeSet<u64>) -> Presence {
-    if !wanted.is_subset(found) {
-        Presence::Missing
-    } else if found.is_empty() {
-        Presence::Untagged
-    } else {
-        Presence::InPlace
-    }
+/// Makes the folders with this tag those that were last used.
+pub async fn note_beside_key(
+    context: &impl Runtime,
+    config: &Config,
+    tag: u64,
+) -> Result<(), Failure> {
+    let Some(note) = config.last_tag.clone() else { return Ok(()) };
+    let write = move || match note.read() {
+        Ok(Some(noted)) if noted == tag => Ok(()),
+        _ => note.write(tag),
+    };
+    blocking(context, write).await.map_err(Error::Task)?.map_err(Failure::BesideKey)
 }
 
 fn tag_state(disk: &dyn Disk, suffix: &Suffix, tag: u64, mut old: BTreeSet<u64>) -> io::Result<()> {

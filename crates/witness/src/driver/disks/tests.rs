@@ -1,3 +1,4 @@
+mod beneath;
 mod holes;
 mod mounted;
 mod swapped;

@@ -10,11 +10,12 @@ use std::{io, time::UNIX_EPOCH};
 pub(super) struct Folders {
     pub state: Arc<dyn Disk>,
     pub archive: Archive,
+    pub last_tag: Option<Arc<dyn crate::KeyNote>>,
 }
 
 impl Folders {
     pub fn empty() -> Self {
-        Self { state: Arc::new(MemoryDisk::default()), archive: Archive::memory() }
+        Self { state: Arc::new(MemoryDisk::default()), archive: Archive::memory(), last_tag: None }
     }
 
     /// Each start has a log of its own, without ticks. The log folder's notes stay.
@@ -37,10 +38,12 @@ impl Folders {
         town: &Town,
         log: &str,
     ) -> Disks {
-        let (Self { state, archive }, founding) = (self.clone(), town.committee.founding.clone());
+        let (Self { state, archive, last_tag }, founding) =
+            (self.clone(), town.committee.founding.clone());
         let role = Role::Follower { peers: Peers::new(0..0, |_, _, _| async { None }) };
         let mut config = Config::new(founding, &Hollowmere, role, state, archive, Threads::ONE);
         config.history.partition = log.into();
+        config.last_tag = last_tag;
         let (disks, _) =
             Disks::open(context, config.clone(), config.history, Tick(0)).await.unwrap();
         // History wins the race to the archive.
@@ -244,7 +247,7 @@ fn an_earlier_certificate_does_not_replace_a_shown_one_that_cannot_be_read() {
     });
 }
 
-fn untagged(disks: &Disks) -> Vec<Source> {
+pub(super) fn untagged(disks: &Disks) -> Vec<Source> {
     disks.known(|known| known.untagged().collect())
 }
 
@@ -330,19 +333,5 @@ fn no_look_counts_while_a_disk_is_mounted_over_the_folders_in_use() {
         let look = disks.clone().look_again(context.child("look"), 1);
         let _ = context.timeout(Duration::from_secs(60), look).await;
         assert_eq!(disks.known(|known| known.look_count), 0);
-    });
-}
-
-/// Known issue: see `journal/bugs/unmounted-archive-counts-as-read.md`.
-#[test]
-#[should_panic(expected = "the old tag passes")]
-fn a_mount_point_that_was_once_used_does_not_pass_beside_a_wiped_log() {
-    deterministic::Runner::default().start(async |context| {
-        let (town, own, beneath) = (town(), Folders::empty(), Folders::empty());
-        beneath.take_part(&context, &town).await;
-        own.take_part(&context, &town).await;
-        lose_log_folder(&context).await;
-        let disks = beneath.start(&context, &town).await;
-        assert!(!missing(&disks).is_empty() || !untagged(&disks).is_empty(), "the old tag passes");
     });
 }
