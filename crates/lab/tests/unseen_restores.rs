@@ -33,6 +33,8 @@ fn assert_no_fork(setup: Setup, for_s: u32, faults: &str) {
 const ALL_SIGNERS_GO_BACK: &str = "{ at_s = 10, for_s = 11, do = 'kill', who = { ids = [0] } },
     { at_s = 20, for_s = 1, do = 'rollback', age_s = 9.9, who = { ids = [1, 2, 3] } }";
 
+const CHEAT: &str = "{ at_s = 20, do = 'byzantine', how = 'abet', who = { ids = [3] } }";
+
 #[test]
 fn restores_that_operators_know_of_make_no_fork() {
     assert_no_fork(Setup::default(), 40, ALL_SIGNERS_GO_BACK);
@@ -61,8 +63,38 @@ fn restores_under_a_standing_word_make_no_fork() {
 #[test]
 #[should_panic(expected = "a tick has two certificates")]
 fn one_cheat_beside_restored_witnesses_makes_no_fork() {
-    let cheat = "{ at_s = 20, do = 'byzantine', how = 'abet', who = { ids = [3] } }";
-    assert_no_fork(Setup::default(), 40, &format!("{ALL_SIGNERS_GO_BACK}, {cheat}"));
+    assert_no_fork(Setup::default(), 40, &format!("{ALL_SIGNERS_GO_BACK}, {CHEAT}"));
+}
+
+fn with_keys_apart() -> Setup {
+    Setup { keys_lie_apart: true, ..Setup::default() }
+}
+
+#[test]
+fn one_cheat_beside_restores_that_spare_the_keys_folders_makes_no_fork() {
+    assert_no_fork(with_keys_apart(), 40, &format!("{ALL_SIGNERS_GO_BACK}, {CHEAT}"));
+}
+
+#[test]
+fn vouches_after_silent_losses_that_spare_the_keys_folders_make_no_fork() {
+    assert_no_fork(Setup { hides_restores: true, ..with_keys_apart() }, 40, ALL_SIGNERS_GO_BACK);
+}
+
+#[test]
+fn restores_under_a_standing_word_that_spare_the_keys_folders_make_no_fork() {
+    let setup = Setup { standing_word: StandingWord::NeverRestored, ..with_keys_apart() };
+    assert_no_fork(setup, 40, ALL_SIGNERS_GO_BACK);
+}
+
+#[test]
+fn the_tick_beside_the_key_tells_against_no_true_log() {
+    let cuts = [10.0, 21.3, 32.5].map(|at| {
+        format!("{{ at_s = {at}, for_s = 1, do = 'power_loss', who = {{ all = true }} }}")
+    });
+    let setup = Setup { operators: Manner::Vouching, ..with_keys_apart() };
+    let (played, Judged { report, .. }) = play(setup, 55, &cuts.join(","));
+    let last = played.plan.tick_at(played.plan.end_ms());
+    assert!(played.history.len() as u64 >= last.0, "the world never resumed\n{report}");
 }
 
 #[test]

@@ -1,7 +1,8 @@
-//! The file beside the key that names the folders on which the key last ran.
+//! The two files beside the key that say on which folders it last ran, and how far it came.
 
 use std::{
     fs, io,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
@@ -18,6 +19,10 @@ pub struct NoteFile {
 impl NoteFile {
     pub fn of_tag(key_file: &Path, world: Hash, key: PublicKey) -> Self {
         Self { path: Seal::beside(key_file, world, key).path.with_extension("tag") }
+    }
+
+    pub fn of_tick(key_file: &Path, world: Hash, key: PublicKey) -> Self {
+        Self { path: Seal::beside(key_file, world, key).path.with_extension("tick") }
     }
 
     pub fn remove(&self) -> io::Result<()> {
@@ -38,7 +43,15 @@ impl KeyNote for NoteFile {
     }
 
     fn write(&self, number: u64) -> io::Result<()> {
-        durable::replace(&self.path, format!("{number}\n").as_bytes(), durable::Readers::All)
+        let text = format!("{number:<20}\n");
+        match fs::File::options().write(true).open(&self.path) {
+            // A write within one sector is atomic, takes one sync, and needs no room.
+            Ok(file) if file.metadata()?.len() == text.len() as u64 => {
+                file.write_all_at(text.as_bytes(), 0)?;
+                file.sync_data()
+            }
+            _ => durable::replace(&self.path, text.as_bytes(), durable::Readers::All),
+        }
     }
 }
 
@@ -54,6 +67,7 @@ mod tests {
         let [old, rotated] = keys.map(|key| NoteFile::of_tag(&key_file, founding.id(), key));
         old.write(7).unwrap();
         assert_eq!(rotated.read().unwrap(), None);
+        rotated.write(u64::MAX).unwrap();
         rotated.write(8).unwrap();
         crate::node::mark::move_out(home.path(), &key_file, &founding, keys[0]).unwrap();
         assert_eq!([old.read().unwrap(), rotated.read().unwrap()], [None, Some(8)]);

@@ -17,9 +17,8 @@ use crate::{
 async fn takes_part(world: &World) {
     world.recovers(0).await;
     let is_noted = async || {
-        let mut beside_key = fs::read_dir(&world.nodes[0].folder).ok()?.flatten();
-        let note = beside_key.find(|it| it.path().extension().is_some_and(|it| it == "tag"))?;
-        let name = format!("/tag-{}.", fs::read_to_string(note.path()).ok()?.trim_end());
+        let note = world.key_note(0, "tag")?;
+        let name = format!("/tag-{}.", fs::read_to_string(note).ok()?.trim_end());
         world.nodes[0].files("state").into_iter().find(|it| it.to_string_lossy().contains(&name))
     };
     until("the tag", is_noted).await;

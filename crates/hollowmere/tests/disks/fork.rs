@@ -47,7 +47,7 @@ async fn nodes_that_meet_a_fork_write_the_evidence_and_keep_the_true_history_rea
         hollowmere::node::found_log(&folder.join("data/log"), &key).unwrap();
     }
     // Or these would show that the logs are old.
-    world.forget_marks();
+    world.forget_marks_and_ticks();
     for id in 1..4 {
         world.start(id);
         world.vouch(id).await;

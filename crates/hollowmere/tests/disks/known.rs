@@ -34,7 +34,7 @@ async fn world_beyond_its_backups() -> (World, Tick) {
         sleep(Duration::from_secs(5)).await;
         WITNESSES.for_each(|id| world.kill(id));
     }
-    world.forget_marks();
+    world.forget_marks_and_ticks();
     let tick = state_tick(&world, 0).unwrap();
     let number = tick.to_string();
     world.run(0, &["verify", "--from", "data/log", "--tick", &number, "--save", "newest.json"]);
@@ -218,4 +218,34 @@ async fn a_word_counts_without_the_last_archive_only_once_that_is_given_up() {
     assert_eq!(status.standing, Some(Standing::Unsure));
     step(&world, 0, "give-up-folders", &[]).unwrap();
     reaches(&world, 0, status.saved + 5).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_tick_beside_the_key_tells_against_false_words_for_restored_folders() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    world.start_all().await;
+    WITNESSES.for_each(|id| world.kill(id));
+    WITNESSES.for_each(|id| shell(&world, id, "cp -a data backup"));
+    let backed_up = world.founding.tick_at(std::time::SystemTime::now()) + 2;
+    world.start_all().await;
+    for id in WITNESSES {
+        let noted = || fs::read_to_string(world.key_note(id, "tick")?).ok()?.trim().parse().ok();
+        until("the note", async || noted().filter(|&it| Tick(it) > backed_up)).await;
+    }
+    WITNESSES.for_each(|id| world.kill(id));
+    world.forget_marks();
+    WITNESSES.for_each(|id| shell(&world, id, "mv data newest && mv backup data"));
+    start_with_false_words(&mut world, WITNESSES);
+    for node in &world.nodes[WITNESSES] {
+        let has_forgotten = async || {
+            let status = node.report().await?.status;
+            assert_eq!(status.attested, Tick(0), "the false word counts");
+            (status.phase == PhaseLabel::Forgot).then_some(())
+        };
+        until("the verdict", has_forgotten).await;
+    }
+
+    WITNESSES.for_each(|id| world.kill(id));
+    WITNESSES.for_each(|id| shell(&world, id, "rm -r data && mv newest data"));
+    world.start_all().await;
 }

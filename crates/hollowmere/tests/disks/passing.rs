@@ -156,7 +156,7 @@ async fn assert_an_unreadable_state_outlasts_older_ones(script: &str, settings: 
     let reveal = hide_checkpoint(&world, 0);
     shell(&world, 0, script);
     (1..4).for_each(|id| shell(&world, id, "rm -r data && mv backup data"));
-    world.forget_marks();
+    world.forget_marks_and_ticks();
     (1..4).for_each(|id| world.start(id));
     world.environment = settings.iter().map(|&(name, value)| (name.into(), value.into())).collect();
     world.start(0);
@@ -220,7 +220,7 @@ async fn a_state_that_outlived_its_log_gives_way_to_no_older_one_and_to_no_other
     let last = state_tick(&world, 0);
     shell(&world, 0, "rm -rf data/log data/archive");
     (1..4).for_each(|id| shell(&world, id, "rm -r data && mv backup data"));
-    world.forget_marks();
+    world.forget_marks_and_ticks();
 
     world.start(1);
     for is_killed in [true, false] {

@@ -176,6 +176,19 @@ impl World {
         fs::remove_dir_all(self.marks.path().join("marks")).unwrap();
     }
 
+    /// The note of this kind beside a witness's key.
+    pub fn key_note(&self, id: usize, kind: &str) -> Option<PathBuf> {
+        let mut files = fs::read_dir(&self.nodes[id].folder).unwrap().map(|it| it.unwrap().path());
+        files.find(|it| it.extension().is_some_and(|it| it == kind))
+    }
+
+    /// As restoring whole machines does, after which nothing outside `data` shows a log to be old.
+    pub fn forget_marks_and_ticks(&self) {
+        self.forget_marks();
+        let notes = WITNESSES.filter_map(|id| self.key_note(id, "tick"));
+        notes.for_each(|note| fs::remove_file(note).unwrap());
+    }
+
     /// When this witness's mark was last written.
     pub fn mark_time(&self, id: usize) -> std::time::SystemTime {
         let name = format!("{}.mark", self.founding.witnesses[id].ed25519);

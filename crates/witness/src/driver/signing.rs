@@ -12,7 +12,7 @@ use commonware_macros::select;
 use futures::stream::{self, AbortHandle};
 use hollowmere_host::{Runtime, time, watch};
 use hollowmere_network::{Asker, Channel, Inbox, Outbox, PeerTable, To, envelope::InEpoch};
-use hollowmere_ordering::{self as ordering, Mark};
+use hollowmere_ordering as ordering;
 use hollowmere_protocol::{Committee, Epoch, Tick, keys::WitnessKey};
 use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
@@ -32,6 +32,8 @@ pub struct Signing {
     level_at: time::Instant,
     /// See [`ordering::Config::began_by`].
     began_by: watch::Sender<Option<Tick>>,
+    /// What was [noted beside the key](super::last_tick) when this run began.
+    last_tick: Tick,
 }
 
 /// Each epoch has its own ordering, links and table of peers.
@@ -52,6 +54,11 @@ impl<E: Runtime> Driver<E> {
         inbox: Inbox,
         asker: Arc<Asker>,
     ) -> Result<(), Error> {
+        let sources = (self.disks.clone(), self.history.clone());
+        let has_entered = self.reopened.entered_after.is_some();
+        let last_tick =
+            super::last_tick::read_and_keep(&self.context, &self.config, sources, has_entered)
+                .await?;
         let (log, log_writer) = AttestationLog::open(self.context.child("attestations")).await?;
         self.events.add(async { Err(Error::Log(log_writer.await?)) });
         let nonce = self.context.next_u64();
@@ -61,8 +68,18 @@ impl<E: Runtime> Driver<E> {
         let began_by = watch::Sender::new(self.reopened.entered_after);
         self.date_newcomers_start(&key, began_by.clone());
         let level_at = time::instant(&self.context);
-        self.signing =
-            Some(Signing { level_at, log, key, nonce, outbox, inbox, asker, epochs, began_by });
+        self.signing = Some(Signing {
+            level_at,
+            log,
+            key,
+            nonce,
+            outbox,
+            inbox,
+            asker,
+            epochs,
+            began_by,
+            last_tick,
+        });
         self.follow_chain().await
     }
 
@@ -133,7 +150,7 @@ impl<E: Runtime> Driver<E> {
     /// `is_first` if the epoch is open from the start of this run.
     fn start_epoch(&mut self, committee: &Arc<Committee>, table: PeerTable, is_first: bool) {
         let Config { founding, executor, threads, mark, standing_word, .. } = self.config.clone();
-        let Signing { log, key, nonce, outbox, inbox, epochs, began_by, .. } =
+        let Signing { log, key, nonce, outbox, inbox, epochs, began_by, last_tick, .. } =
             self.signing.as_mut().expect("it is a witness");
         let epoch = committee.epoch();
         if epochs.contains_key(&epoch) {
@@ -154,6 +171,7 @@ impl<E: Runtime> Driver<E> {
             .attestations()
             .map(|it| it.tick)
             .fold(self.history.newest_logged().max(self.reopened.base()), Tick::max);
+        let signed = mark.attested().max(*last_tick);
         let config = ordering::Config {
             founding: founding.in_epoch_of(committee),
             committee: committee.clone(),
@@ -168,7 +186,7 @@ impl<E: Runtime> Driver<E> {
             threads: threads.count(),
             lost_attestations: is_first && log.is_known_to_be_lost(),
             is_disk_old: self.reopened.record.is_old && is_first
-                || lacks_attestation(committee, epochs.is_empty(), &mark, attested),
+                || lacks_attestation(committee, epochs.is_empty(), signed, attested),
             reopened: self.reopened.record.running().map(|it| (it.epoch, it.generation())),
             mark,
             standing_word,
@@ -241,11 +259,11 @@ fn is_leavers_turn(lacked_for: Duration) -> bool {
     (lacked_for.as_secs() / 4 + 1).ilog2() % 2 == 1
 }
 
-/// Whether this epoch's log is old, since the mark names a tick after the newest `attested` on the disk.
-fn lacks_attestation(committee: &Committee, is_oldest: bool, mark: &Mark, attested: Tick) -> bool {
+/// Whether this epoch's log is old, since the key has `signed` a tick after the newest `attested` on the disk.
+fn lacks_attestation(committee: &Committee, is_oldest: bool, signed: Tick, attested: Tick) -> bool {
     // A later epoch follows the oldest. But once it has begun, the
     // oldest may have no log left to say so, or may end before it has read that.
-    mark.attested() > attested && (is_oldest || mark.attested() >= committee.first_tick())
+    signed > attested && (is_oldest || signed >= committee.first_tick())
 }
 
 #[cfg(test)]
@@ -265,11 +283,9 @@ mod tests {
         let mut world = TestCommittee::of(4);
         world.hand_over(3, Tick(300));
         let told = |marked, attested| {
-            let mark = Mark::default();
-            mark.handle_attested(Tick(marked));
             let open = world.founding.committees.iter().enumerate();
             Vec::from_iter(
-                open.map(|(at, it)| lacks_attestation(it, at == 0, &mark, Tick(attested))),
+                open.map(|(at, it)| lacks_attestation(it, at == 0, Tick(marked), Tick(attested))),
             )
         };
         assert_eq!([told(310, 310), told(299, 298)], [[false, false], [true, false]]);
