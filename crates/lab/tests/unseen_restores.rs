@@ -141,3 +141,13 @@ fn history_outlasts_the_loss_of_every_log_and_archive() {
         play(Setup { operators: Manner::Reckless, ..Setup::default() }, 60, faults);
     assert!(report.promises.saved, "history ends at tick {}", played.history.len());
 }
+
+/// The harmless twin of a move back: the same logs and marks, of the same age.
+#[test]
+fn a_quorum_that_was_only_stopped_for_as_long_resumes_without_operators() {
+    let faults = "{ at_s = 10, for_s = 11, do = 'kill', who = { all = true } }";
+    let (played, Judged { report, .. }) =
+        play(Setup { operators: Manner::Absent, ..Setup::default() }, 40, faults);
+    let last = played.plan.tick_at(played.plan.end_ms());
+    assert!(played.history.len() as u64 >= last.0, "the world never resumed\n{report}");
+}
