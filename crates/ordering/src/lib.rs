@@ -55,16 +55,3 @@ pub enum Error {
     #[error("the world has forked")]
     Forked(Box<Fork>),
 }
-
-/// Whether `HOLLOWMERE_ATTEMPT` names this attempt of `journal/unseen-restores.md`.
-pub fn is_attempted(name: &str) -> bool {
-    std::env::var("HOLLOWMERE_ATTEMPT").is_ok_and(|it| it == name)
-}
-
-/// Each backer beyond a third and one bears one cheat beside any number of restores.
-pub fn backers_needed(committee: &hollowmere_protocol::Committee) -> usize {
-    if is_attempted("quorum-backs") {
-        return committee.quorum();
-    }
-    committee.faults_max() + 1 + usize::from(is_attempted("one-more-backer"))
-}

@@ -112,12 +112,10 @@ impl Mark {
     pub fn open(store: Arc<dyn MarkStore>) -> Self {
         let read = store.read().and_then(|(bytes, age)| Some((Contents::decode(&bytes)?, age)));
         let (mut contents, age): (Contents, _) = read.unwrap_or_default();
-        let age_max =
-            if crate::is_attempted("short-mark") { Duration::from_secs(5) } else { AGE_MAX };
         for (_, marked) in &mut contents.epochs {
             if !store.is_sealed() {
                 marked.says = MarkSays::Nothing;
-            } else if age >= age_max && marked.says != MarkSays::Nothing {
+            } else if age >= AGE_MAX && marked.says != MarkSays::Nothing {
                 marked.says = MarkSays::Stale;
             }
         }

@@ -72,7 +72,7 @@ impl Gate {
     /// A new gate is shut.
     pub fn new(committee: Arc<Committee>, nonce: u64, mark: Mark, outbox: Arc<dyn Outbox>) -> Self {
         Self {
-            backers: Backers::new(committee.size(), crate::backers_needed(&committee)),
+            backers: Backers::new(committee.size(), committee.faults_max() + 1),
             committee,
             nonce,
             mark,
