@@ -4,7 +4,7 @@
 **Reason.** In each, the witnesses see exactly what they would see after a harmless fault, from which the world must resume. A rule that stopped the one would stop the other for good.
 What can be done is done: [any certificate that survives](known-certificates.md) on a witness's disks, or that it is shown, binds that witness, and the simulator checks this.
 
-A review of the documents listed these cases, which had been called assumptions. The options were weighed by reasoning, and none was built. The tests are in `crates/lab/tests/unseen_restores.rs`, unless another file is named.
+A review of the documents listed these cases, which had been called assumptions. Four [attempts](#attempts) were built. One narrows three of the forks, and the others each give up a promise. The tests are in `crates/lab/tests/unseen_restores.rs`, unless another file is named.
 
 ## The argument
 
@@ -14,18 +14,33 @@ Only memory that did not go back can tell the runs apart.
 
 ## Forks
 
-| Case | It looks like | What was weighed | Test |
-| --- | --- | --- | --- |
-| Over a third return to snapshots that include memory. | a pause | A jump of the clock also follows a pause, so doubting at a jump would make every pause of a quorum need operators. A hypervisor's generation id would catch some restores, but only where it is given and changed. A counter outside the machine is one more party that must be up and honest for each vote. | `snapshots_with_memory_or_moves_back_…` |
-| They move back to their old machines within ten minutes, without `move-out`. | a kill | The old machine has no trace of the other run. A shorter life for the mark narrows the window, and makes every longer stop need vouches. Peers that saw the later votes show them, but in this case there are none. | the same |
-| Their disks silently lose synced data, or a repair cuts their logs between two entries, and operators vouch in good faith. | a power cut | The mark catches this until a reboot, and a later state or archive after one. A second synced file with the log's length would double each vote's syncs, and catch only a loss that spares that file. | `vouches_for_disks_that_silently_lost_…` |
-| They are restored under a standing word. | a power cut | The word exists to resume without asking. It is off by default. | `restores_under_a_standing_word_…` |
-| One cheat backs restored witnesses, beside a third that are sure and stale. | reboots beside honest backers | Each further backer that is required bears one more cheat. But then 42 reboots no longer end without operators, and to bear 21 cheats takes 43 backers, which is no seconding at all. This one is a choice between two promises. | `one_cheat_beside_restored_witnesses_…` |
-| Operators reopen with a third or fewer counted. | the loss of those logs with no later tick | To refuse would halt such a world for good. It takes two flags, and `reopen show` makes it safe if anybody brings the newest certificate. | `a_reopening_with_too_few_counted_…` |
-| The same, by witnesses that have forgotten a hand-over whose successor is down. | a world without that hand-over | They learn it from any folder, archive or caller that has it, and [now from `reopen show`](bugs/shown-after-a-lost-hand-over.md). With none of these, no message differs. | `a_reopening_by_witnesses_that_have_forgotten_…` |
-| Over a third of the keys run twice, and the twins reach no common peer. | a split | Each side has a quorum and hears nothing of the other. A quorum that is cut off must go on. | `twins_of_over_a_third_…` |
+Each row names the harmless run that the witnesses cannot tell from the fork, and the promise by which they must resume it.
 
-One more case has a fix left to try: [a mount point that was once used](bugs/unmounted-archive-counts-as-read.md).
+| Case | The harmless twin | Why the twin must resume | Built | Test |
+| --- | --- | --- | --- | --- |
+| Over a third return to snapshots that include memory. | They are paused at the moment of the snapshot, and go on at that of the restore. Memory, disks and the jump of the clock are the same. | A pause needs no operator. | short mark | `snapshots_with_memory_or_moves_back_…` |
+| They move back to their old machines within ten minutes, without `move-out`. | They were stopped for as long. The other run wrote nothing to the old machine. | Nor does a stop of under ten minutes. | short mark | the same |
+| Their disks silently lose synced data, the key's folder too, and operators vouch in good faith. | The power was cut at the moment to which the disks went back. | All data is there, and the vouches are true. | tick beside the key | `vouches_for_disks_that_silently_lost_…` |
+| Whole machines are restored under a standing word. | The power was cut at the moment of the backup. | The word promises to resume unasked. It is off by default. | tick beside the key, no word | `restores_under_a_standing_word_make_…` |
+| One cheat backs 21 restored machines, beside 21 that are sure and stale. | Those 21 lost power at the moment of the backup. The cheat is honest, was cut off with the stale, and sends the same messages. | Reboots need no operator while a connected quorum has 22 sure. | tick beside the key, one more backer | `one_cheat_beside_restored_witnesses_…` |
+| Operators reopen with a third or fewer counted. | Those logs were lost with no later tick. | To refuse would halt it for good. It takes two flags, and `reopen show` makes it safe if anybody brings the newest certificate. | | `a_reopening_with_too_few_counted_…` |
+| The same, by witnesses that have forgotten a hand-over whose successor is down. | There was no hand-over. They would learn it from any folder, archive or caller, and [from `reopen show`](bugs/shown-after-a-lost-hand-over.md). | The same. | | `a_reopening_by_witnesses_that_have_forgotten_…` |
+| Over a third of the keys run twice, and the twins reach no common peer. | For each side, the other side is dead. | A connected quorum must go on. | | `twins_of_over_a_third_…` |
+
+The argument covers all that a witness reads today. A hypervisor's generation id would show some snapshots, and a hardware counter some restores, where a machine has them. Neither was built, since we have no such machine to test on.
+A counter on another machine is one more party that must be up and honest for each restart.
+
+## Attempts
+
+Commit bb2b17fb has the last three, each behind a value of `HOLLOWMERE_ATTEMPT`, and d66fde65 reverts it. Each ran alone, against the 15 tests of `unseen_restores.rs` and three of `lost_disks.rs`:
+`kills_need_no_operator_…`, `beside_only_a_third_…` and `old_disks_that_nobody_contradicts_…`. Each broke a promise there, so we ran no more. The commit's `quorum-backs` is the same as one more backer with four seats, and was not run.
+
+| Attempt | Gains | Costs | Result |
+| --- | --- | --- | --- |
+| [A tick beside the key](bugs/restores-that-spared-the-key.md) | No fork by the cheat, the silent loss or the standing word, if the key's folder is spared. | Restored logs that it finds no longer second. | kept |
+| One more backer | The cheat forks nothing, even beside whole images. Two cheats would. | Four reboots of seven no longer resume unattended. So 42 of 64 would not. | reverted |
+| A mark that lasts 5 s | A return to a mark that is 11 s old forks nothing. A snapshot of a running process reads no mark, and would still fork. | A world that is only killed for 11 s never resumes unattended. | reverted |
+| No standing word after a reboot | The restore forks nothing. | A power cut never ends unattended, which is all that the word is for. | reverted |
 
 ## Losses
 
@@ -37,7 +52,8 @@ One more case has a fix left to try: [a mount point that was once used](bugs/unm
 ## Downloads after a fork
 
 A node whose history ends at tick *t* is offered a later state. Only the headers in between show whether that state follows from *t*, since each names only its parent.
-If no peer gives tick *t* + 1, the node sees what it would see if that tick were destroyed, or its holders down, in a world that never forked. There it must download and serve.
+Tick *t* + 2 names the hash of a header that the node lacks, and a hash tells nothing of the parent inside it.
+So if no peer gives tick *t* + 1, the node sees what it would see if that tick were destroyed, or its holders down, in a world that never forked. There it must download and serve.
 So after a fork it can serve the other branch until a peer gives that tick, and then it stops with the evidence.
 The test is `a_follower_finds_a_fork_beyond_a_tick_that_no_source_gives` in `crates/witness/src/driver/branch.rs`.
 
