@@ -88,7 +88,12 @@ impl Inbox {
     }
 
     pub fn try_recv(&self, channel: Channel) -> Option<(WitnessId, Bytes)> {
-        self.channels[channel as usize].0.lock().pop()
+        self.try_recv_up_to(channel, usize::MAX)
+    }
+
+    /// Passes over the peers whose next message is longer. They keep their places in line.
+    pub fn try_recv_up_to(&self, channel: Channel, bytes_max: usize) -> Option<(WitnessId, Bytes)> {
+        self.channels[channel as usize].0.lock().pop(bytes_max)
     }
 }
 
@@ -153,8 +158,9 @@ impl Queue {
         }
     }
 
-    fn pop(&mut self) -> Option<(WitnessId, Bytes)> {
-        let from = self.turns.pop_front()?;
+    fn pop(&mut self, bytes_max: usize) -> Option<(WitnessId, Bytes)> {
+        let fits = |&peer: &WitnessId| self.peers[usize::from(peer)].messages[0].len() <= bytes_max;
+        let from = self.turns.remove(self.turns.iter().position(fits)?)?;
         let waiting = &mut self.peers[usize::from(from)];
         let message = waiting.pop().expect("a peer has a turn only with a message");
         if !waiting.messages.is_empty() {

@@ -22,6 +22,7 @@ mod orderer;
 mod pace;
 pub mod pacemaker;
 mod quorums;
+mod reading;
 mod rejoin;
 mod seconding;
 mod serving;
