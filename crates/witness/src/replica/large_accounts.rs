@@ -39,10 +39,10 @@ fn act_as(town: &mut Town, ids: impl Iterator<Item = u32>, verb: Vec<u8>) -> (Ex
 /// which the brake lets go. Returns the most megabytes of records kept, and the lowest cap
 /// after a tick of walks. The pause itself halves the cap, whatever the records.
 fn walk(key_count: u8) -> (usize, u32) {
-    walk_after(key_count, None)
+    walk_after(key_count, None, u32::MAX)
 }
 
-fn walk_after(key_count: u8, first: Option<Verb>) -> (usize, u32) {
+fn walk_after(key_count: u8, first: Option<Verb>, walkers_max: u32) -> (usize, u32) {
     let params = Town::params(2000, 4);
     let mut town = Town::new(4, &params, first_world(&params));
     let founding = town.committee.founding.clone();
@@ -63,7 +63,8 @@ fn walk_after(key_count: u8, first: Option<Verb>) -> (usize, u32) {
     let mut cap_least = u32::MAX;
     for tick in 0..80 {
         let cap = caps[tick].max(*founding.tick_work_range().start());
-        let walkers = if (30..50).contains(&tick) { 0 } else { cap / SCALE as u32 };
+        let walkers =
+            if (30..50).contains(&tick) { 0 } else { cap.min(walkers_max) / SCALE as u32 };
         let (done, bytes) =
             act(&mut town, walkers, Verb::Move { to: Tile { x: 0, y: 0 } }.encode());
         assert_eq!(done.work, walkers as usize);
@@ -97,7 +98,7 @@ fn seven_full_ticks_of_walks_keep_under_900_mb_of_records_whatever_keys_the_walk
 
 #[test]
 fn full_ticks_keep_under_900_mb_although_the_walkers_have_also_made_long_speeches() {
-    let (mb, _) = walk_after(15, Some(Verb::Say { text: "t".repeat(100) }));
+    let (mb, _) = walk_after(15, Some(Verb::Say { text: "t".repeat(100) }), u32::MAX);
     assert!(mb < 900, "full ticks keep {mb} MB of records");
 }
 
@@ -171,4 +172,12 @@ fn the_last_checkpoint_and_the_kept_ticks_together_keep_under_900_mb() {
 #[test]
 fn usual_accounts_do_not_lower_the_cap() {
     assert_eq!([0, 2].map(|key_count| walk(key_count).1), [104_000; 2]);
+}
+
+/// Known issue H14. The brake takes the rest of a tick to be as heavy as their part of it.
+#[test]
+#[should_panic(expected = "hold the cap at")]
+fn large_accounts_that_fill_a_third_of_each_tick_leave_most_of_the_cap() {
+    let (mb, cap) = walk_after(15, None, 34_000);
+    assert!(cap > 104_000 * 2 / 3, "they keep {mb} MB, and hold the cap at {cap}");
 }
