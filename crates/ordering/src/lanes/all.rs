@@ -333,7 +333,6 @@ impl Lanes {
         wants: &mut Wants,
         now: Instant,
     ) {
-        let room = room.zip(&self.lanes).map(|(it, lane)| it.saturating_sub(lane.backlog_work()));
         let left = self.rooms.entry(view).or_insert_with(|| room.map(Some).collect());
         if !left.contains(&None) {
             self.want_named(missing, Some((view, leader)), wants, now);
