@@ -16,6 +16,15 @@ The simulated worlds had round trips of 200 ms. Each was run once.
 | If every checkpoint has rotted, nobody serves a snapshot | On processes | Not so while one of them runs: `witnesses_whose_checkpoints_have_all_rotted_still_give_a_wiped_one_their_state` |
 | The note that bars a start after a bug is not synced | Read | It is, and so is its folder |
 
+These were tried in unit tests, which count terms, bytes and work.
+
+| Residue | Result |
+| --- | --- |
+| In a halt, cheats can leave 1.5 GB of wasted batches, and then fail honest terms until the 17th | Shown, and open: [N34](bugs/N34-logs-fill-in-a-halt.md) |
+| In a far world whose near cheats skip pings, the world moves once in 32 terms | Shown, and open: [T2](bugs/T2-long-terms.md). That term [now carries actions](bugs/long-terms-carried-no-actions.md) |
+| Cheats can hold the ordering thread for 0.15 s in each round | Shown, and [fixed](bugs/long-reports-held-the-thread.md). Requests for unknown cuts [had their bound and its test](bugs/N32-unknown-cuts-were-free.md) already |
+| 32,000 citizens with 16 keys each hold the cap at 30% | Shown with 34,000, and open: [H14](bugs/H14-costs-beyond-their-bounds.md) |
+
 ## Waits that guard data
 
 Each of these waits for a disk or an operator, since the way on could lose a last copy or fork the world.
@@ -35,10 +44,6 @@ No run of this build has shown these, no fix was attempted, and none has a faili
 
 | Residue | Entry |
 | --- | --- |
-| In a halt, cheats can leave 1.5 GB of wasted batches, and then fail honest terms until the 17th | [N34](bugs/N34-logs-fill-in-a-halt.md) |
-| In a far world whose near cheats skip pings, the world moves once in 32 terms | [T2](bugs/T2-long-terms.md) |
-| Cheats can hold the ordering thread for 0.15 s in each round | [N37](bugs/N37-floods-of-claims.md) and [N32](bugs/N32-unknown-cuts-were-free.md) |
 | Cheats who claim a tick slow its fetch from its only holder | [N15](bugs/N15-lost-request-keeps-the-only-holder-out.md) and [N55](bugs/N55-slow-download-after-a-storm.md) |
-| 32,000 citizens with 16 keys each hold the cap at 30% | [H14](bugs/H14-costs-beyond-their-bounds.md) |
 | While eight reads of an archive hang, it gives no tick | [H10](bugs/H10-hung-archive.md) |
 | Coding chapters made ticks late on shared cores, before seats took turns. The turns were not timed | [shared history](shared-history.md) |

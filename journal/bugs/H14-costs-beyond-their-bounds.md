@@ -19,12 +19,15 @@ The three ticks before the brake acts are still full, so beyond 728 MB of record
 Two costs are as before, and were not shown to pass a stated bound: a witness that asks over its link pays by 3 ms a request and its share, and slow readers hold the kernel's memory up to `tcp_mem`.
 
 **What remains.** The last checkpoint keeps one old copy of each record. If 400,000 citizens with 16 keys each walk in turn, that and the kept ticks are 929 MB after 8 ticks, and by arithmetic 1.3 GB at most. No fix was built.
-An earlier checkpoint would come too late, since the old one is held until the new one is written. The store could let go of the old records, since it compares only their identities. But by arithmetic that gives no bound either: the world that is being written is held until that is done, and all of its records can be replaced in ten ticks.
+An earlier checkpoint would come too late, since the old one is held until the new one is written. The store writes each record as a patch to the old one, so it could let go of those only by writing whole records. By arithmetic that gives no bound either: the world that is being written is held until that is done, and all of its records can be replaced in ten ticks.
 
 **Cost.** A forked lane is fetched ahead more slowly. A leader may then name a branch that some voters have yet to fetch, which they ask of all holders at once; by reading, a league might so end an honest term now and then.
 A record of over 12 MB costs an honest follower up to a quarter more of its budget. A download in a world that replaces more than 256 MiB meanwhile goes on from a newer snapshot.
 About 32,000 citizens with 16 keys each who all act can hold the cap at 30% for everybody. In their first full ticks a gateway sends away players who are three ticks behind.
 A cheating leader must name about 1,400 units of a lane in a tick, where it had to name 1,400 actions of any price.
+
+**What else was tried.** In a unit test, 34,000 such citizens hold the cap at 31,500 of 104,000 in nine ticks of twelve, and 451 MB are kept. 1139fcbf lowered the cap only by the ratio of the excess. That left 96,355 with 471 MB, and full ticks kept at most 725 MB, as before. The checkpoint's 929 MB did not change.
+But by arithmetic 57,000 such citizens would then rewrite 113 MB in every tick. A witness would keep five ticks for as long as they act, where it keeps seven now, and players need the young ones. So it was reverted.
 
 **Attack.** A second reader tried to hang up during a read, so as not to pay, but the request runs to its end. The weighing of pins was only read.
 Another let walkers with 16 keys first make a long speech, which stays in the record: 904 MB. The largest records would have kept 936 MB, and 915 MB even at the lowest cap. Hence the bound on the ticks that are kept.
@@ -34,4 +37,4 @@ Two more were found by reading, and mended: short actions with a high price pass
 **Tests.** `a_short_answer_tells_how_much_was_read_for_it`, `a_follower_pays_for_what_was_read_however_short_the_answer` and `a_pin_ends_once_it_keeps_too_many_records_that_were_replaced` pass.
 So do `a_league_that_forks_its_lanes_gets_no_more_checked_than_the_protocol_states` and `a_league_that_claims_its_forks_by_turns_uses_up_its_own_rations_and_not_those_of_the_honest` in `crates/ordering/src/orderer/cheats.rs`. So do `a_league_that_forks_and_saves_up_for_large_shares_gets_no_more_checked_than_stated` and `a_final_cuts_batches_are_not_thrown_away_when_their_lane_turns_out_to_be_forked` there.
 `seven_full_ticks_of_walks_keep_under_900_mb_of_records_whatever_keys_the_walkers_hold` in `crates/witness/src/replica/large_accounts.rs` passes. It replaces a test of the executor alone, which no brake could pass.
-So do the two tests after it, `nor_does_one_whose_forks_are_of_short_actions_with_a_high_price` and `a_forged_batch_does_not_make_an_honest_lane_count_as_forked`. `the_last_checkpoint_and_the_kept_ticks_together_keep_under_900_mb` is expected to fail.
+So do the two tests after it, `nor_does_one_whose_forks_are_of_short_actions_with_a_high_price` and `a_forged_batch_does_not_make_an_honest_lane_count_as_forked`. `the_last_checkpoint_and_the_kept_ticks_together_keep_under_900_mb` is expected to fail, and so is `large_accounts_that_fill_a_third_of_each_tick_leave_most_of_the_cap`.

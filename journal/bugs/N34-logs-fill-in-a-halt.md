@@ -10,7 +10,7 @@ The guide advises 2 GB for the log. A witness whose log is full cannot vote, and
 **Cause.** Batches are dropped when a cut becomes final, but were fetched with each term and with the passing of time.
 
 **Fix.** The clock of a lane's [rations](H14-costs-beyond-their-bounds.md) stops 8 ticks after the last final cut, which is how long such batches are kept while the world moves.
-After 16 failed terms in a row, no voter fetches what a cut names until a view is final, and an honest bid names only batches that all who report claim. So an honest leader needs no fetch to end the halt, and a cheat gains none.
+After 16 failed terms in a row, no voter fetches what a cut names until a view is final, except [after the 32nd](long-terms-carried-no-actions.md), and an honest bid names only batches that all who report claim. So an honest leader needs no fetch to end the halt, and a cheat gains none.
 To drop a failed term's batches would not do, since its cut may have been notarized in secret.
 A witness also counts the rivals and the dropped batches in its log. Beyond 1.5 GB, a lane that has wasted over 4 MiB gets in only what a final cut may need, until the log's start moves on.
 
@@ -18,6 +18,8 @@ A witness also counts the rivals and the dropped batches in its log. Beyond 1.5 
 Each failed term also still logs its votes, its certificates and a cut, which the engine needs. They cannot be dropped: a later proposal must show every term since its parent to be nullified. By estimate that was under 1 GB for a day's 43,000 terms.
 So the hop now doubles with every 1,024 failed terms, up to a minute. By arithmetic, a month's halt then has about 12,000 terms, and each further day 160. After over half an hour of failing terms, a term takes up to 1/450 of the halt so far, and nine minutes at most, and a heal waits for it to end. No run has been that long.
 The wasted batches are in memory too. Beyond their bound, cheats can make an honest leader's terms fail until the 17th, and a restart forgets the waste that it cannot tell from final batches.
+Both were shown on one orderer of four. A cheat that led every third term reached 1.5 GB with its 470th. The test's process then had 3.5 GB in memory, but it sealed those batches too, so that is no witness's figure. One byte beyond the bound, a voter gives no vote to a cut whose batch all others hold.
+No fix was built for this. A leader cannot avoid the lanes that a voter has shut out, since each voter has its own waste. And to let in what a quorum claims would lift the bound, since cheats can then spend the other witnesses' bounds on this one.
 
 **Attack.** A second reader broke the first fix twice in unit tests. A cheat let a bid that repeats its parent become final, which drops nothing but begins the count of terms anew, and so filled the log as before. Hence the bound in bytes, whose test begins with most of it used up.
 And a peer's claims outlived its restart, so a bid named a batch that this voter lacked and would not fetch. A whole report now replaces the claims in all lanes.
@@ -25,4 +27,4 @@ In simulation, twelve kinds of cheats stayed through 24 halts of 96 s, in which 
 
 **Tests.** In `crates/ordering/src/orderer/cheats.rs`: `a_cheat_whose_bids_name_ever_new_branches_does_not_fill_the_log_in_a_halt`, `a_league_that_forks_its_lanes_does_not_fill_the_log_in_a_halt`
 and `after_very_many_failed_terms_a_bid_needs_no_fetch_and_a_final_view_lets_voters_fetch_again`, with `nor_does_one_that_makes_a_view_final_in_each_of_its_terms` and `after_very_many_failed_terms_a_bid_does_not_count_on_a_claim_from_before_a_restart`.
-`a_halt_of_a_month_logs_few_terms_and_none_is_a_large_part_of_it` is in `crates/ordering/src/pace.rs`. `failed_terms_do_not_fill_the_log` in `crates/ordering/src/rejoin/tests.rs` is still expected to fail.
+`a_halt_of_a_month_logs_few_terms_and_none_is_a_large_part_of_it` is in `crates/ordering/src/pace.rs`. `failed_terms_do_not_fill_the_log` in `crates/ordering/src/rejoin/tests.rs` is still expected to fail. So is `wasted_batches_cost_an_honest_leader_no_vote` in `crates/ordering/src/orderer/cheats/honest_terms.rs`.

@@ -11,7 +11,7 @@ Half a million claims that cheats had left standing also made each step take 30 
 **Fix.** Of one peer, 8,192 claims are read in a round, which is more than an honest witness makes. Each lane keeps apart the batches that more witnesses claim than may cheat.
 The same two floods now take 35% and 13% of a core.
 
-**Cost.** None. Cheats who send their long reports together can still hold the thread for about 0.15 s once in a round. Their requests for unknown cuts can fill it at 50 MB/s, but a step then waits only 11 ms.
+**Cost.** None. [Long reports that are sent together](long-reports-held-the-thread.md) and [requests for unknown cuts](N32-unknown-cuts-were-free.md) got their bounds later.
 
 **Attack.** Only read. A whole report of an honest witness has at most 3,392 claims if a third of 64 lanes fork, and its news add about 4,000 in a round, so at ticks of 600 ms none is lost to the budget.
 

@@ -17,8 +17,11 @@ since whoever has given a term up may not finalize in it. So either a cheat can 
 **Cost.** Where near cheats hide how far the honest are and skip pings, the world moves only once in 32 terms, where it moved once in 11 to 15.
 After 32 failed terms in a row a liar gets its one long term even if messages were lost on all links, which the first fix had ruled out.
 
-**Attack.** Only read. The present state is the better one: it trades a halt for ever against one long term in 32. But the 32nd term is one in which [no voter fetches](N34-logs-fill-in-a-halt.md). So in such a far world a cheat that claims nothing keeps each first cut empty: ticks are certified, and actions expire.
+**Attack.** Only read. The present state is the better one: it trades a halt for ever against one long term in 32. The reader also found that [the 32nd term carried no actions](long-terms-carried-no-actions.md), which is mended.
+
+**What else was tried.** f9109751 believed the distance after 16, 32, 64, 128 failed terms and so on. The far world then gets its long term after 16, where it needs 32 now and 15 beside no skipper.
+But a liar gets its hop of 1,708 ms after 16 too, and still three times in 99 terms. And a far world whose first three long terms fail waits ever longer, which breaks `cheats_that_skip_pings_do_not_keep_the_long_terms_from_a_far_peer_for_ever`. It was reverted.
 
 **Tests.** `failed_terms_do_not_put_off_the_recovery`, `the_world_moves_on_round_trips_of_five_seconds` and the frozen workload `a-recovery-after-many-failed-terms`.
 In `crates/ordering/src/pace.rs`, `a_liar_does_not_bring_back_the_long_terms_after_losses_on_one_link`, the two tests before it, and `cheats_that_skip_pings_do_not_keep_the_long_terms_from_a_far_peer_for_ever`. They drive the measuring of distance alone: no simulated cheat tells these lies.
-`a_liar_brings_back_no_long_term_however_many_have_failed` there is expected to fail.
+`a_liar_brings_back_no_long_term_however_many_have_failed` there is expected to fail. So is `a_cheat_that_skips_pings_costs_a_far_world_no_more_terms`, which shows the cost.
