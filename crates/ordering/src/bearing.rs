@@ -29,7 +29,12 @@ impl Bearing {
         let peers = live_peers.iter().filter(|&&peer| peer != self.me);
         let mut caps = Vec::from_iter(peers.filter_map(|&peer| *self.caps.get(usize::from(peer))?));
         caps.push(own);
-        caps.into_iter().fold(own, u32::min)
+        // With everybody there the cut's own rule is right, and without a quorum nothing is signed.
+        if !(self.quorum..self.caps.len()).contains(&caps.len()) {
+            return own;
+        }
+        caps.sort_unstable();
+        caps[caps.len() - self.quorum].min(own)
     }
 }
 
