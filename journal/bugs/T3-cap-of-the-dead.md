@@ -14,6 +14,9 @@ The same cuts are valid as before, so logs and frozen histories read as they did
 In the first, the next certificate needs its whole backlog: 9 ticks were late, the slowest at 6 s. To prevent that, the cap must follow its figure from the start. In the second, one liar then holds the cap at a quarter for ever, which is less than the usual peak.
 That would break the promise that a slow third does not lower the cap, which has its own test. Cheats whose false signatures come too late to be checked are the same case.
 
+**What was tried.** 966d7609 let the cap follow the lowest figure from the start. In the unit tests, one machine of seven that tells 400 then lowers a demand of 950 to 400 with everybody there, and liars lower it to nothing. It was reverted, and never run in the simulator.
+Nothing was built for the liars beside a late witness. Their figures are those of two slow honest machines beside a dead one, which the cap must follow.
+
 **Cost.** `Holds` has one more field, so builds from before and after do not read each other's whole reports. A quiet world shows half of its cap, and a step in the load gets more only after two or three ticks.
 An honest witness that is too late to attest counts as absent for that tick. By reading, a third of liars get no lower than the slowest honest machine, but beside one absentee they can hold the cap at a quarter.
 Among 64, a cap amended to half or less stays at its floor while ticks have under about 870 units, since such ticks show too little: a lone busy lane then gets 406.
