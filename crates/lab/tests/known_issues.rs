@@ -11,7 +11,20 @@ use rayon::prelude::*;
 /// late tick.
 fn play(name: &str) {
     let Judged { report, failures, .. } = judged(name);
+    assert_only_time_is_lost(&failures);
     assert!(failures.is_empty() && report.ticks_late == 0, "{failures:?}\n{report}");
+}
+
+/// A known delay must not hide a fork, a loss or a panic in the same run. The message leaves the
+/// failures out, since they may have the words that a test expects.
+fn assert_only_time_is_lost(failures: &[String]) {
+    let delays = ["TwoSeconds:", "Players", "Recovery", "Succession", "Stalled"];
+    let is_delay =
+        |it: &String| delays.iter().any(|kind| it.starts_with(kind)) || it.contains("got no fate");
+    if !failures.iter().all(is_delay) {
+        eprintln!("{failures:#?}");
+        panic!("more than time was lost");
+    }
 }
 
 fn judged(name: &str) -> Judged {
@@ -130,6 +143,7 @@ fn so_does_one_that_must_fetch_that_minute_through_a_link_of_the_same_scale() {
     let mut workload = read("a-minutes-pause-at-the-peak");
     workload.network.witness_mbit_s = Some(10.0);
     let Judged { report, failures, .. } = judge(&workload);
+    assert_only_time_is_lost(&failures);
     assert!(failures.is_empty(), "{failures:?}\n{report}");
 }
 
@@ -327,19 +341,18 @@ fn players_are_back_within_ten_seconds_of_a_halt_beside_dead_witnesses() {
 /// too. Of delays and halts, only a failure with these words counts.
 fn assert_no_seed_fails_with(words: &str, name: &str, seed_count: u64) {
     let workload = read(name);
-    let seeds = (workload.seed..workload.seed + seed_count).into_par_iter();
-    let failure = seeds.find_map_any(|seed| {
-        let failures = judge(&Workload { seed, ..workload.clone() }).failures;
-        let delays = ["TwoSeconds", "Players", "Recovery", "Succession", "Stalled"];
-        let is_delay =
-            |it: &str| delays.iter().any(|kind| it.starts_with(kind)) || it.contains("got no fate");
-        failures.into_iter().find(|it| it.contains(words) || !is_delay(it))
-    });
-    assert_eq!(failure, None);
+    // In whole groups, so that the seeds which are judged do not depend on the threads' timing.
+    for seeds in Vec::from_iter(workload.seed..workload.seed + seed_count).chunks(16) {
+        let failures = |&seed: &u64| judge(&Workload { seed, ..workload.clone() }).failures;
+        let failures: Vec<_> = seeds.par_iter().flat_map_iter(failures).collect();
+        assert_only_time_is_lost(&failures);
+        let miss = failures.iter().find(|it| it.contains(words));
+        assert_eq!(miss, None, "a seed fails with {words}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "Recovery")]
+#[should_panic(expected = "a seed fails with Recovery")]
 fn the_world_keeps_moving_if_its_quorum_needs_a_disk_that_takes_over_a_second() {
     assert_no_seed_fails_with("Recovery", "seed-8200425", 20);
 }
@@ -350,7 +363,7 @@ fn no_tick_is_late_after_a_vouch_resumes_the_world_beside_a_dead_witness_that_wa
 }
 
 #[test]
-#[should_panic(expected = "ticks behind")]
+#[should_panic(expected = "a seed fails with ticks behind")]
 fn no_player_stays_behind_after_a_halt_with_slow_disks() {
     assert_no_seed_fails_with("ticks behind", "seed-8201089", 80);
 }
@@ -381,4 +394,53 @@ fn a_kill_while_a_member_enters_a_reopening_does_not_cost_its_log() {
 #[should_panic(expected = "overdue: true")]
 fn a_restored_witness_signs_within_its_allowance_although_kills_put_the_reopening_off() {
     play("kills-put-a-reopening-off");
+}
+
+/// With no excuse for a late tick. Players and recoveries may be slow.
+fn assert_no_tick_is_late(workload: &Workload) {
+    let Judged { report, failures, .. } = judge(workload);
+    assert_only_time_is_lost(&failures);
+    assert!(report.ticks >= 20, "the world has halted\n{report}");
+    assert_eq!(report.ticks_late, 0, "ticks are late\n{report}");
+}
+
+/// Known issue: see `journal/bugs/slow-disks-and-far-links.md`.
+#[test]
+#[should_panic(expected = "ticks are late")]
+fn slow_disks_make_no_tick_late() {
+    assert_no_tick_is_late(&read("all-disks-are-slow"));
+}
+
+/// The same known issue.
+#[test]
+#[should_panic(expected = "ticks are late")]
+fn far_links_make_no_tick_late() {
+    assert_no_tick_is_late(&read("all-links-are-far"));
+}
+
+/// Known issue: see `journal/bugs/rush-on-few-cores.md`.
+#[test]
+#[should_panic(expected = "ticks are late")]
+fn a_rush_makes_no_tick_late_on_far_too_few_cores() {
+    let workload = read("a-rush-on-far-too-few-cores");
+    let Judged { report, failures, .. } = judge(&workload);
+    assert_only_time_is_lost(&failures);
+    let first_late = report.series.ticks.iter().find(|it| it.late);
+    assert!(first_late.is_none_or(|it| it.at_s >= 6.0), "the machines are too slow anyway");
+    assert_eq!(report.ticks_late, 0, "ticks are late\n{report}");
+}
+
+#[test]
+fn a_wipe_in_a_flood_makes_no_tick_late() {
+    assert_no_tick_is_late(&read("a-wipe-in-a-flood"));
+}
+
+#[test]
+fn a_flooded_world_does_not_stand_still_after_short_stalls_of_its_links() {
+    let Judged { report, failures, .. } = judged("links-stall-in-a-flood");
+    assert_only_time_is_lost(&failures);
+    // The judge would excuse 10 s after the last stall.
+    let after = Vec::from_iter(report.series.ticks.iter().filter(|it| (12.0..26.0).contains(&it.at_s)));
+    let are_on_time = after.iter().all(|it| it.tick_ms.is_some_and(|ms| ms <= 2_000));
+    assert!(after.len() > 20 && are_on_time, "{report}");
 }

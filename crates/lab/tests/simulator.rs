@@ -111,6 +111,38 @@ fn two_hundred_seeds_keep_every_promise() {
 }
 
 #[test]
+fn seeds_of_every_kind_are_also_drawn_in_a_newly_founded_world() {
+    let firsts = [0, sim::FIRST_WITH_RESTORES, sim::FIRST_WITH_SIZES, sim::FIRST_WITH_FOLDERS];
+    let is_new = |seed| sim::draw(seed).parse::<Workload>().unwrap().simulator.is_newly_founded;
+    for seed in firsts.into_iter().flat_map(|first| first..first + 100) {
+        assert!(!is_new(seed) && is_new(sim::FIRST_NEWLY_FOUNDED + seed), "seed {seed}");
+    }
+}
+
+/// Only `cargo xtask soak` runs this. The countings differ most where seats change.
+#[test]
+fn seeds_of_newly_founded_worlds_keep_every_promise() {
+    let kinds = [
+        (sim::FIRST_WITH_RESTORES, "hand_over", 6),
+        (sim::FIRST_WITH_RESTORES, "replace", 6),
+        (sim::FIRST_WITH_RESTORES, "restores", 6),
+        (sim::FIRST_WITH_SIZES, "sizes", 12),
+        (sim::FIRST_WITH_FOLDERS, "Folders", 6),
+    ];
+    let seeds = kinds.into_iter().flat_map(|(first, word, count)| {
+        let is_wanted = move |&seed: &u64| {
+            let text = sim::draw(seed);
+            text.contains(word) && text.parse::<Workload>().unwrap().world.witnesses <= 7
+        };
+        (sim::FIRST_NEWLY_FOUNDED + first..).filter(is_wanted).take(count)
+    });
+    let failures = Vec::from_iter(seeds).into_par_iter().flat_map_iter(|seed| {
+        sim::run_seed(seed).unwrap().1.failures.into_iter().map(move |it| (seed, it))
+    });
+    assert_eq!(failures.collect::<Vec<_>>(), []);
+}
+
+#[test]
 fn a_workload_file_leaves_a_folder_that_can_be_checked_again() {
     let dir = tempfile::tempdir().unwrap();
     let dir = dir.path().to_str().unwrap();

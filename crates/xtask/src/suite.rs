@@ -17,6 +17,7 @@ use crate::Result;
 /// The tests that keep all cores busy for long, and so are left to `cargo xtask soak`.
 const LONG: &[&str] = &[
     "two_hundred_seeds_keep_every_promise",
+    "seeds_of_newly_founded_worlds_keep_every_promise",
     "a_hundred_storms_end_in_no_halt_and_no_fork",
     "long_workloads_that_found_bugs_pass",
     "every_witness_gets_its_actions_applied_after_a_fault_of_any_length",

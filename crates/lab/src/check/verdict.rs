@@ -51,7 +51,15 @@ pub struct Breaches {
     /// Of those, the ticks beyond the history's end, and the actions that such an end leaves without a true fate.
     #[serde(default)]
     pub cut_short: u64,
+    /// Those that were cut short come last, so that an excuse for them hides no other.
     pub first: Vec<String>,
+}
+
+impl Breaches {
+    /// Where those that were cut short begin in `first`.
+    fn cut_short_from(&self) -> usize {
+        self.first.len().min(self.count.saturating_sub(self.cut_short) as usize)
+    }
 }
 
 const CASES_KEPT: usize = 10;
@@ -68,8 +76,10 @@ impl Findings {
         );
     }
 
-    fn add_all(&mut self, promise: Promise, more: Breaches) {
+    fn add_all(&mut self, promise: Promise, mut more: Breaches) {
         let breaches = self.0.entry(promise).or_default();
+        let at = breaches.cut_short_from();
+        breaches.first.splice(at..at, more.first.drain(..more.cut_short_from()));
         breaches.count += more.count;
         breaches.cut_short += more.cut_short;
         breaches.first.extend(more.first);
@@ -246,5 +256,21 @@ fn merge<K: Ord, V: Default>(
 ) {
     for (key, value) in more {
         join(all.entry(key).or_default(), value);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn missing_fates_do_not_hide_a_wrong_one() {
+        let mut findings = Findings::default();
+        for _ in 0..2 * CASES_KEPT {
+            findings.add_case(Promise::ExactlyOnce, "missing".to_owned(), true);
+        }
+        findings.add(Promise::ExactlyOnce, "wrong".to_owned());
+        findings.add(Promise::ExactlyOnce, "twice".to_owned());
+        assert_eq!(findings.0[&Promise::ExactlyOnce].first[..3], ["wrong", "twice", "missing"]);
     }
 }

@@ -23,6 +23,8 @@ pub const FIRST_WITH_SUCCESSION: u64 = 1_000;
 const FIRST_WITH_BURIAL: u64 = 1_000;
 /// From this seed on, every fifth is [a storm of restores](super::restores) with no cheat.
 pub const FIRST_WITH_RESTORES: u64 = 5_000;
+/// Earlier seeds have the first counting. This one plus `n` is the seed `n` with the corrected counting.
+pub const FIRST_NEWLY_FOUNDED: u64 = 1_000_000_000_000_000;
 const OLD_DISKS: &str = "\n# More than a third come back on old disks.";
 const SMALL_STEP_MS_MAX: f64 = 8_000.0;
 const YEAR_MS: f64 = 365.0 * 86_400_000.0;
@@ -95,6 +97,11 @@ struct Draw {
 }
 
 pub fn draw(seed: u64) -> String {
+    if seed >= FIRST_NEWLY_FOUNDED {
+        return draw(seed % FIRST_NEWLY_FOUNDED)
+            .replace("\n[simulator]\n", "\n[simulator]\nis_newly_founded = true\n")
+            .replace("\nsimulator = { ", "\nsimulator = { is_newly_founded = true, ");
+    }
     if seed >= super::FIRST_WITH_FOLDERS {
         return super::folders::draw(seed);
     }

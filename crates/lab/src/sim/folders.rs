@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 
 use super::restores::{CALM_MS, STOPS, pick, write_fault};
 
-/// Every seed from this one on loses folders separately, and no earlier seed does.
+/// Every seed from this one up to [`super::FIRST_NEWLY_FOUNDED`] loses folders separately, and no earlier seed does.
 pub const FIRST_WITH_FOLDERS: u64 = 1_000_000_000_000;
 
 pub fn draw(seed: u64) -> String {

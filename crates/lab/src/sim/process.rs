@@ -271,10 +271,13 @@ impl Storage for Process {
         self.life.change().await;
         let mut log = self.life.drive.log.lock();
         let folder = log.get_mut(partition).ok_or(Error::PartitionMissing(partition.into()))?;
+        let mut opened = self.life.opened.log.lock();
         let Some(name) = name else {
             log.remove(partition);
+            opened.remove(partition);
             return Ok(());
         };
+        opened.entry(partition.into()).or_default().remove(name);
         folder.remove(name).map(drop).ok_or(Error::BlobMissing(partition.into(), hex::encode(name)))
     }
 
@@ -451,3 +454,27 @@ impl TryRng for Process {
 }
 
 impl TryCryptoRng for Process {}
+
+#[cfg(test)]
+mod tests {
+    use commonware_runtime::Runner;
+
+    use super::*;
+
+    #[test]
+    fn a_removed_file_no_longer_counts_as_synced_by_its_opening() {
+        for name in [Some(&b"file"[..]), None] {
+            let life = Life::new(Arc::default(), Setup::default().into(), 0, tracing::Span::none());
+            deterministic::Runner::default().start(async |context| {
+                let process = Process::new(context, life.clone());
+                let (blob, _) = process.open("history", b"file").await.unwrap();
+                blob.write_at(0, b"tick".to_vec(), WriteOptions::default()).await.unwrap();
+                drop(blob);
+                process.open("history", b"file").await.unwrap();
+                assert!(life.opened.has_synced("history", b"tick"));
+                process.remove("history", name).await.unwrap();
+                assert!(!life.opened.has_synced("history", b"tick"));
+            });
+        }
+    }
+}
