@@ -10,7 +10,7 @@ The simulated worlds had round trips of 200 ms. Each was run once.
 | Residue | Trial | Result |
 | --- | --- | --- |
 | Clocks that were behind are held there | Four clocks 20 s behind, and three set right | [Shown, and no rule avoids it](bugs/T9-clocks-ahead.md) |
-| Slow syncs make ticks late | Every sync of all four takes 50, 150, 300 or 700 ms, for 45 s | Shown. The slowest tick took 0.7, 2.9, 7.8 and 17 s, and ticks were on time 0.6 s after the fault. Five syncs lie on a tick's path, and each guards a vote. `doctor` complains above 20 ms |
+| Slow syncs make ticks late | Every sync of all four takes 50, 150, 300 or 700 ms, for 45 s | [Shown](bugs/slow-disks-and-far-links.md). The slowest tick took 0.7, 2.9, 7.8 and 17 s, and ticks were on time 0.6 s after the fault. Five syncs lie on a tick's path, and each guards a vote. `doctor` complains above 20 ms |
 | A cap far above the default lets leaders [starve voters](bugs/T6-starved-voters.md) again | A third of 13 and of 18, at 800,000 and 500,000 units | No late tick: the slowest took 1.6 s. Players waited up to 3.5 s |
 | Owners that withhold beside a busy lane, and a lost packet, end an honest term | 4 of 13, 900 actions a second, at 0.3% and 2% loss | No tick over 0.7 s: `withholders_beside_a_busy_lane_and_lost_packets_make_no_tick_late` |
 | If every checkpoint has rotted, nobody serves a snapshot | On processes | Not so while one of them runs: `witnesses_whose_checkpoints_have_all_rotted_still_give_a_wiped_one_their_state` |

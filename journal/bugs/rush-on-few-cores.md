@@ -19,4 +19,5 @@ Doors said `busy` 28,000 times, 14 ticks were late, and no other promise was bro
 
 **What was tried.** No fix. A lower first figure would refuse players at every step in the load on sound machines. Probes and pings still grow once ticks are late.
 
-**Tests.** Only a trial shows it. `a_flood_makes_no_tick_late_on_machines_that_are_on_time_without_it` in `crates/lab/tests/known_issues.rs` is the nearest expected failure.
+**Test.** `a_rush_makes_no_tick_late_on_far_too_few_cores` in `crates/lab/tests/known_issues.rs` is expected to fail. It is a model: 13 simulated machines, made slower until they miss.
+With each of five seeds, ticks take under 0.5 s before the rush, and then 16 to 18 are late. The simulator charges nothing for probes and pings, so it does not show their part.

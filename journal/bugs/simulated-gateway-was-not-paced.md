@@ -12,3 +12,5 @@ Without the pacing, the seeds 1 to 36 had a late tick three times at 53d05e0e (u
 **Cost.** That test no longer meets a gateway that ignores its link. No other simulated test sets `link_mbit_s`.
 
 **The test is weaker,** by a second reader's verdict. A real round writes about 64 KiB before it pays, and the simulated one nothing. The pacing also spreads the updates by itself, so the test no longer shows that they share the card with the votes. A shared simulated card reports no backlog.
+
+Bursts were not tried in the simulator. No test is expected to fail, since this is a gap in a test and no known miss of the product.

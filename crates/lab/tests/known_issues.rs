@@ -440,7 +440,20 @@ fn a_flooded_world_does_not_stand_still_after_short_stalls_of_its_links() {
     let Judged { report, failures, .. } = judged("links-stall-in-a-flood");
     assert_only_time_is_lost(&failures);
     // The judge would excuse 10 s after the last stall.
-    let after = Vec::from_iter(report.series.ticks.iter().filter(|it| (12.0..26.0).contains(&it.at_s)));
+    let after =
+        Vec::from_iter(report.series.ticks.iter().filter(|it| (12.0..26.0).contains(&it.at_s)));
     let are_on_time = after.iter().all(|it| it.tick_ms.is_some_and(|ms| ms <= 2_000));
     assert!(after.len() > 20 && are_on_time, "{report}");
+}
+
+/// Known issue: see `journal/bugs/slow-after-two-storms.md`.
+#[test]
+#[should_panic(expected = "the quorum is on the clock too late")]
+fn a_quorum_that_needs_a_download_is_on_the_clock_within_ten_seconds_of_a_storm() {
+    let Judged { report, failures, .. } = judged("a-download-meets-slow-and-then-lost-messages");
+    assert_only_time_is_lost(&failures);
+    // The storm ends at 19 s, so a tick that falls due before 27 s must have come by 29 s.
+    let tick = report.series.ticks.iter().rfind(|it| it.at_s < 27.0).unwrap();
+    let came_at_s = tick.at_s + tick.tick_ms.expect("the world resumes") as f64 / 1000.0;
+    assert!(came_at_s <= 29.0, "the quorum is on the clock too late: at {came_at_s} s");
 }
