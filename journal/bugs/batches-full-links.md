@@ -30,6 +30,7 @@ On modelled links of 0.5 Mbit/s, five seeds of seven have one late tick, of 2.3 
 A witness that falls 8 s behind meanwhile downloads the state, which takes minutes on such links.
 
 **Cost.** While its uplink is full, a lane uses at most half of it, and a fetch from that witness takes at least 400 ms longer. Batches wait for a quorum's claims under such a leader. A cheat can then hold the door at a quarter of its room.
+A lasting rise of the round trip passes for a full link. From 200 to 860 ms, an independent test saw a door admit a tenth of its earlier rate for at least 27 s. A rise to 280 ms cost nothing.
 On a path that others' traffic has choked, a link yields as a TCP flow would, where it kept 2 Mbit/s. A route that grows by over 600 ms looks like a deep queue for up to 20 s.
 
 **What else was tried.**
