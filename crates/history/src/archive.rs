@@ -20,6 +20,7 @@ use std::{fs, io};
 use tokio::sync::Mutex;
 
 mod files;
+mod unfinished;
 
 const HANDOVERS: &str = "handovers";
 const INPUTS: &str = "inputs";
@@ -113,6 +114,10 @@ impl Archive {
     pub fn new(store: impl ObjectStore) -> Self {
         let store = Arc::new(store);
         Self { uploads: store.clone(), store, pool: Arc::default(), root: None, is_bucket: false }
+    }
+
+    pub fn is_folder(&self) -> bool {
+        self.root.is_some()
     }
 
     pub(crate) fn is_bucket(&self) -> bool {

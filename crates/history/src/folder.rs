@@ -12,7 +12,7 @@ use std::time::Duration;
 const DRAFT_AGE_MAX: Duration = Duration::from_secs(3_600);
 
 /// `None` if there is nothing at the path, and only then.
-fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     result.map(Some).or_else(|error| match error.kind() {
         ErrorKind::NotFound | ErrorKind::NotADirectory => Ok(None),
         _ => Err(error),

@@ -13,7 +13,7 @@ use hollowmere_network::{Peers, Topic};
 use hollowmere_protocol::{
     Certificate, Certified, Founding, Hash, Tick, WitnessId, decode, encode,
 };
-use std::time::Duration;
+use std::{fs::File, time::Duration};
 
 const FOLDER: &str = "states";
 /// The file that is written last.
@@ -68,6 +68,17 @@ impl Archive {
             (folder(world, tick) == format!("{FOLDER}/{name}")).then_some(tick)
         };
         Ok(self.list_folders(FOLDER).await?.into_iter().rev().filter_map(tick).collect())
+    }
+
+    /// Removes from a folder the unfinished states that nobody is writing. One that stays is logged.
+    pub async fn remove_abandoned_states(&self, world: &Hash) {
+        if !self.is_folder() {
+            return;
+        }
+        let warn = |error| tracing::warn!(%error, "an unfinished state may be left in the archive");
+        for tick in self.state_ticks(world).await.map_err(warn).unwrap_or_default() {
+            self.remove_if_abandoned(folder(world, tick), HEAD).await.unwrap_or_else(warn);
+        }
     }
 
     async fn state_head(&self, world: &Hash, tick: Tick) -> Result<Option<Bytes>, ArchiveError> {
@@ -125,14 +136,17 @@ impl Shared {
 }
 
 impl History {
-    /// The tick of the newest whole state in the archive. Later ones were interrupted, and are removed.
+    /// The tick of the newest whole state in the archive. Interrupted ones are removed, and in a
+    /// bucket each later one counts as interrupted.
     pub async fn tidy_states(&self) -> Result<Option<Tick>, ArchiveError> {
         let (archive, world) = (&self.shared.config.archive, self.shared.config.founding.id());
+        archive.remove_abandoned_states(&world).await;
         for tick in archive.state_ticks(&world).await? {
             if archive.state_head(&world, tick).await?.is_some() {
                 return Ok(Some(tick));
+            } else if !archive.is_folder() {
+                archive.delete_folder(&folder(&world, tick)).await?;
             }
-            archive.delete_folder(&folder(&world, tick)).await?;
         }
         Ok(None)
     }
@@ -141,7 +155,7 @@ impl History {
         let pace = self.shared.config.mend_bytes_per_s.saturating_mul(MENDING_PACES);
         let head =
             Head { magic: MAGIC, certificate: certified.certificate().clone(), part_count: 0 };
-        StateWriter { history: self, head, pace, budget: Budget::per_second(pace, 0) }
+        StateWriter { history: self, head, pace, budget: Budget::per_second(pace, 0), claim: None }
     }
 }
 
@@ -151,6 +165,8 @@ pub struct StateWriter<'a> {
     head: Head,
     pace: u64,
     budget: Budget,
+    /// Keeps the parts in a folder from being removed.
+    claim: Option<File>,
 }
 
 impl StateWriter<'_> {
@@ -158,7 +174,12 @@ impl StateWriter<'_> {
     pub async fn push(&mut self, part: Vec<u8>) -> Result<(), ArchiveError> {
         let (header, cost) = (&self.head.certificate.header, part.len());
         let name = part_name(&header.world, header.tick, self.head.part_count);
-        self.history.shared.config.archive.put_file(&name, part.into()).await?;
+        let archive = &self.history.shared.config.archive;
+        if self.claim.is_none() {
+            self.claim = archive.claim_folder(folder(&header.world, header.tick)).await?;
+        }
+        archive.check_room(cost as u64).await?;
+        archive.put_file(&name, part.into()).await?;
         self.head.part_count += 1;
         self.history.shared.pay_at(self.pace, &mut self.budget, cost).await;
         Ok(())

@@ -4,17 +4,20 @@
 //! one of every period. Any tick of a period will do, so a node that restarts just takes a later one.
 
 use crate::{Recent, SavedTick, Status};
-use hollowmere_history::{ArchiveError, History, StateWriter};
+use hollowmere_history::{Archive, ArchiveError, History, StateWriter};
 use hollowmere_host::{Tasks, watch};
-use hollowmere_protocol::{Founding, WitnessId};
+use hollowmere_protocol::{Founding, Hash, WitnessId};
 use hollowmere_state::Damaged;
 use std::{num::NonZeroU64, sync::Arc, time::Duration};
+use tokio::sync::Notify;
 
 /// A seat's turn comes once in so many periods, so 4 of 64 seats keep each state.
 const TURNS_MAX: u64 = 16;
 /// A state is taken about a minute into a period of a week.
 const LOOKS_PER_PERIOD: u64 = 10_000;
-const RETRY_PAUSE: Duration = Duration::from_secs(600);
+/// After a failure the pause is this part of a period, up to the limit.
+const TRIES_PER_PERIOD: u32 = 4;
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(600);
 
 #[derive(Debug, thiserror::Error)]
 enum Failure {
@@ -28,6 +31,7 @@ pub(crate) struct Archivist {
     pub tasks: Tasks,
     pub founding: Arc<Founding>,
     pub history: History,
+    pub archive: Archive,
     pub recent: watch::Receiver<Arc<Recent>>,
     pub status: watch::Receiver<Status>,
 }
@@ -36,6 +40,8 @@ impl Archivist {
     pub async fn run(self, period_ticks: NonZeroU64) {
         let founding = &self.founding;
         let look_ticks = (period_ticks.get() / LOOKS_PER_PERIOD).clamp(1, 1_000);
+        let period_ms = period_ticks.get().saturating_mul(founding.tick_ms.into());
+        let retry_pause = RETRY_PAUSE_MAX.min(Duration::from_millis(period_ms) / TRIES_PER_PERIOD);
         // The founding record gives the state of period 0.
         let mut done_period = 0;
         loop {
@@ -51,7 +57,8 @@ impl Archivist {
                 Ok(()) => done_period = period,
                 Err(error) => {
                     tracing::warn!(tick = tick.0, %error, "a state is not archived; a later one will be");
-                    self.tasks.sleep(RETRY_PAUSE).await;
+                    self.archive.remove_abandoned_states(&founding.id()).await;
+                    self.tasks.sleep(retry_pause).await;
                 }
             }
         }
@@ -85,6 +92,17 @@ impl Archivist {
             writer.push(part).await?;
         }
         Ok(writer)
+    }
+}
+
+/// Removes what a kill, or the end of a driver's run, has left of a state. This runs beside the driver,
+/// which may not get far on the disk that those parts fill, and must not wait for an archive that hangs.
+pub(crate) async fn sweep(tasks: Tasks, archive: Archive, world: Hash, run_ended: Arc<Notify>) {
+    loop {
+        archive.remove_abandoned_states(&world).await;
+        run_ended.notified().await;
+        // The run's tasks take a moment to end.
+        tasks.sleep(crate::RESTART_PAUSE).await;
     }
 }
 

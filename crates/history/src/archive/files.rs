@@ -82,22 +82,15 @@ impl Archive {
         self.of_no_world().delete_object(&name.into()).await
     }
 
-    /// Removes a folder that holds only files.
+    /// Removes a bucket's folder that holds only files.
     pub(crate) async fn delete_folder(&self, folder: &str) -> Result<(), ArchiveError> {
-        if self.root.is_some() {
-            let folder = folder.to_owned();
-            return self
-                .of_no_world()
-                .in_folder(move |root| std::fs::remove_dir_all(root.join(folder)))
-                .await;
-        }
         for name in self.list_files(folder).await?.into_keys() {
             self.delete_file(&format!("{folder}/{name}")).await?;
         }
         Ok(())
     }
 
-    fn of_no_world(&self) -> WorldArchive {
+    pub(super) fn of_no_world(&self) -> WorldArchive {
         WorldArchive::new(self, Hash::EMPTY)
     }
 }

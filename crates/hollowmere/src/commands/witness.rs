@@ -15,9 +15,11 @@ use hollowmere_witness::{self as witness, Handle, Role};
 
 use crate::{
     Program, follower,
-    node::{Node, afresh, config},
+    node::{Node, afresh, config, stop_signal},
     stand_ins,
 };
+
+const CANNOT_START_AFRESH: &str = "cannot start afresh after a disk error";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,24 +35,42 @@ pub struct Args {
 
 pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     crate::process::prepare()?;
-    let node = Node::open(program, args.config.load()?)?;
+    let Args { config, until_stdin_closes, execute_twice } = args;
+    let config = config.load()?;
+    let disks = afresh::Disks::if_afresh(&config);
+    let run = || run_node(Node::open(program, config)?, until_stdin_closes, execute_twice);
+    let Some(disks) = disks else { return run() };
+    afresh::unless_a_disk_fails(run).unwrap_or_else(|| wait_for(&disks, until_stdin_closes))
+}
+
+fn wait_for(disks: &afresh::Disks, until_stdin_closes: bool) -> anyhow::Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        tokio::select! {
+            error = disks.start_again() => Err(error).context(CANNOT_START_AFRESH),
+            () = stop_signal()? => Ok(()),
+            () = stdin_closed(), if until_stdin_closes => Ok(()),
+        }
+    })
+}
+
+fn run_node(node: Node, until_stdin_closes: bool, execute_twice: bool) -> anyhow::Result<()> {
     // Borrowed, so that the folders stay locked until the runtime's last task has ended.
     let node = &node;
     node.runner().start(|context| async move {
         let context = Monotonic::new(context);
         let (handle, forwarding) = match &node.key {
             Some(key) => {
-                (start_witness(&context, node, key, args.execute_twice)?, pending().boxed_local())
+                (start_witness(&context, node, key, execute_twice)?, pending().boxed_local())
             }
             None => start_follower(&context, node)?,
         };
         tokio::select! {
             error = afresh::when_stuck(node, handle.watch_status()) => {
-                Err(error).context("cannot start afresh after a disk error")
+                Err(error).context(CANNOT_START_AFRESH)
             }
             stopped = node.serve(handle.clone(), Arc::new(handle)) => stopped,
             () = forwarding => unreachable!("it runs for ever"),
-            () = stdin_closed(), if args.until_stdin_closes => Ok(()),
+            () = stdin_closed(), if until_stdin_closes => Ok(()),
         }
     })
 }

@@ -4,6 +4,7 @@
 mod cold_keys;
 #[path = "../operators/ending.rs"]
 mod ending;
+mod failed_writes;
 mod files;
 #[path = "../operators/guide.rs"]
 mod guide;

@@ -25,6 +25,13 @@ impl Place {
         Ok(Self { path: path.into(), real_path, identity: (about.dev(), about.ino()), beneath })
     }
 
+    /// Of the folder, or if that cannot be opened, of the nearest above it that can.
+    pub fn near(path: &Path) -> Option<Self> {
+        let of = |path| Self::of(path, &File::open(path).ok()?).ok();
+        let path = std::path::absolute(path).ok()?;
+        path.ancestors().find_map(of)
+    }
+
     /// Only a path that is known to lead elsewhere fails. Any other error is for a read or a write to meet.
     pub fn check(&self) -> io::Result<()> {
         let mut what = match fs::metadata(&self.path) {
