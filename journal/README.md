@@ -491,3 +491,15 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [log line split a traced call](bugs/log-line-split-a-traced-call.md) | a line of the log split a traced call | fixed |
 | [halts that wait for operators](bugs/halts-that-wait-for-operators.md) | some halts wait for operators, although faults should cost only time | open |
 | [logins wait at a growth](bugs/logins-wait-at-a-growth.md) | logins wait at a growth whose newcomers have just rebooted | open |
+| [advice forgot the absent](bugs/advice-forgot-the-absent.md) | `status` advised vouches and a risky reopening, although an absent witness could end the halt | fixed |
+| [destructor aborts the node](bugs/destructor-aborts-the-node.md) | a game's destructor that panics while its call is undone aborts every witness | open |
+| [exit when a disk failed again](bugs/exit-when-a-disk-failed-again.md) | a witness exited when its disk failed again | fixed |
+| [failed state cost later periods](bugs/failed-state-cost-later-periods.md) | one failed state cost those of the next ten minutes | fixed |
+| [known delays could hide worse](bugs/known-delays-could-hide-worse.md) | three checks of the lab could hide a failure | fixed |
+| [long reports held the thread](bugs/long-reports-held-the-thread.md) | long reports that cheats sent together held the ordering thread | fixed |
+| [long terms carried no actions](bugs/long-terms-carried-no-actions.md) | in a far world, a cheat that claimed nothing kept the long term's cut empty | fixed |
+| [paused client verifies its backlog](bugs/paused-client-verifies-its-backlog.md) | a paused TypeScript client verifies its whole backlog | open |
+| [restores that spared the key](bugs/restores-that-spared-the-key.md) | a log that went back passed for the true one, although the key's folder had not gone back | fixed |
+| [slow disks and far links](bugs/slow-disks-and-far-links.md) | slow disks and far links make ticks late | open |
+| [starved gateways](bugs/starved-gateways.md) | gateways that all lack processor time serve late, and actions expire | open |
+| [unfinished state kept the disk full](bugs/unfinished-state-kept-the-disk-full.md) | an unfinished archived state kept the disk full | fixed |
