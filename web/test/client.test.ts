@@ -5,8 +5,8 @@ import { Founding, JoinRefused, Key, World, type Client, type Fate, type Health 
 import { Choice } from "../src/client/policy/choice.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
 import { leapFrom } from "../src/client/leap.ts";
-import { decode, encode, toHex } from "../src/client/borsh.ts";
-import { Handover, Reply, type Reason } from "../src/client/protocol/layouts.ts";
+import { encode, toHex } from "../src/client/borsh.ts";
+import { Handover, type Reason } from "../src/client/protocol/layouts.ts";
 import { PresentProof, verifyPresent } from "../src/client/protocol/present.ts";
 import { FOUNDING, handover, KEY, presentProof, ScriptedWorld } from "./scripted.ts";
 import { serveFromFetch } from "./wire.ts";
@@ -1208,100 +1208,15 @@ test.fails("a far client keeps its honest witness while it searches a long gap",
   expect(reasons).toEqual([]);
 });
 
-/** The gateway writes each of these ticks as it comes, and so sees no reason to skip. */
-function sleepThrough(count: number): void {
-  vi.setSystemTime(Date.now() + count * 600);
-  for (let i = 0; i < count; i++) {
-    script.certify();
-    script.serve();
-  }
-}
-
-/** As from a real gateway, no status comes between updates, and `Named` comes before each if asked for. */
-async function playWithoutStatuses({ isNaming = false, unsigned = 0 } = {}): Promise<void> {
-  const { connect } = script;
-  script.connect = (url, handlers) => {
-    let hasAnswered = false;
-    const send = (reply: Reply) => handlers.frame(encode(Reply, reply));
-    const frame = (bytes: Uint8Array) => {
-      const reply = decode(Reply, bytes);
-      if (reply.type === "status" && hasAnswered) return;
-      hasAnswered ||= reply.type === "status";
-      if (reply.type !== "update") return send(reply);
-      if (isNaming) {
-        const { record, pages, proof } = reply.record!;
-        const [names, entities] = [[{ entity: 0, page: null }], [{ id: 0, record, pages, page_hashes: null }]];
-        const siblings = { count: 0, changed: [] };
-        send({ type: "named", names, entities, pages: [], present: proof.present, siblings });
-      }
-      if (reply.certificate.header.tick === unsigned) reply.certificate.signers = "0e";
-      send(reply);
-    };
-    return connect(url, { ...handlers, frame });
-  };
-  const playing = play();
-  if (isNaming) client.name([0]);
-  await playing;
-}
-
-// journal/bugs/paused-client-verifies-its-backlog.md
-test.each([false, true])("a client that wakes checks few certificates of its backlog (names: %s)", async (isNaming) => {
-  await playWithoutStatuses({ isNaming });
-  const action = act();
-  await vi.advanceTimersByTimeAsync(10);
-  const verify = vi.spyOn(script.world.founding, "verify");
-  const named = new Set<number>();
-  client.on("tick", ({ entities }) => named.add(entities.size));
-  sleepThrough(20);
-  script.plot = 8;
-  sleepThrough(20);
-  await pass(1);
-  expect([ticks, action.fate?.type, script.connects]).toEqual([everyTick(), "applied", 1]);
-  expect([...named]).toEqual([+isNaming]);
-  expect(new Set(verify.mock.calls.map(([{ header }]) => header.tick)).size).toBeLessThan(12);
-});
-
-test("a tick of a backlog names its signers, but never false ones", async () => {
-  await playWithoutStatuses({ unsigned: START + 2 });
-  const signers: number[][] = [];
-  client.on("tick", (tick) => signers.push({ ...tick }.signers));
-  sleepThrough(12);
-  expect(signers.slice(0, 3)).toEqual([[0, 1, 2], [], [0, 1, 2]]);
-});
-
-test("no forged tick hides in a backlog", async () => {
-  await playWithoutStatuses();
-  script.witnesses[0]!.forges = START + 3;
-  sleepThrough(14);
-  expect(ticks).toEqual([START, START + 1, START + 2]);
-  expect(script.world.gateways.all()).not.toContain("http://w0");
-});
-
-test("a listener's error loses no tick of a backlog, and blames no witness", async () => {
-  await playWithoutStatuses();
-  const rethrow = vi.spyOn(globalThis, "queueMicrotask").mockImplementationOnce(() => {});
-  client.on("tick", ({ tick }) => {
-    if (tick === START + 2) throw new Error("a bot's bug");
-  });
-  sleepThrough(12);
-  expect([ticks, script.world.gateways.all().length]).toEqual([everyTick(), 4]);
-  expect(rethrow.mock.calls[0]![0]).toThrow("a bot's bug");
-});
-
-test("a current tick waits for no run, though our clock is ahead", async () => {
-  vi.setSystemTime(Date.now() + 60_000);
-  await playWithoutStatuses();
-  await pass(2);
-  await vi.advanceTimersByTimeAsync(500);
-  script.certify();
-  script.serve();
-  expect([client.health, ticks]).toEqual(["live", everyTick()]);
-});
-
 // journal/bugs/paused-client-verifies-its-backlog.md
 test.fails("a client that wakes skips the old ticks that wait in its socket", async () => {
   await play();
-  sleepThrough(60);
+  vi.setSystemTime(Date.now() + 60 * 600);
+  // The gateway wrote each as it came, and so saw no reason to skip.
+  for (let i = 0; i < 60; i++) {
+    script.certify();
+    script.serve();
+  }
   await pass(3);
   expect(ticks.length).toBeLessThan(45);
 });

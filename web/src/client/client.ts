@@ -395,9 +395,7 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
       const outcomes = receipts.map(({ outcome }) => decode(this.game.outcome, outcome));
       const things = surroundings && this.#thingsIn(surroundings);
       const crowd = surroundings && { citizens: surroundings.citizenCount, oneIn: 2 ** surroundings.thinning };
-      const read = { me, recordTick, outcomes, things, crowd, ...this.#readNamed(named) };
-      // A spread would read `signers`, which in a run costs a pairing.
-      return Object.assign(Object.defineProperties({} as Certified, Object.getOwnPropertyDescriptors(certified)), read);
+      return { ...certified, me, recordTick, outcomes, things, crowd, ...this.#readNamed(named) };
     } catch (error) {
       if (error instanceof Lie) return null;
       throw error;

@@ -39,7 +39,7 @@ export class Present {
   }
 
   /** `spareMs` is taken off a proof's life, so that the next can be fetched in time. */
-  includes({ boundaryMs }: Pick<Certified, "boundaryMs">, spareMs = 0): boolean {
+  includes({ boundaryMs }: Certified, spareMs = 0): boolean {
     return this.#proofs.some((proof) => {
       const byClock = sinceMs(proof) + spareMs < PROOF_LIFE_MS ? 0 : Date.now();
       return Math.max(proof.boundaryMs + sinceMs(proof), byClock) - boundaryMs <= OLD_MS;

@@ -115,8 +115,7 @@ export function NumberField({ label, value, set }: { label: string; value: numbe
 
 export const ProvedAt = ({ certified }: { certified: Certified }) => (
   <p class="proved">
-    ✓ Proved as of tick {figure(certified.tick)}
-    {certified.signers.length > 0 && `, signed by ${certified.signers.length}`}
+    ✓ Proved as of tick {figure(certified.tick)}, signed by {certified.signers.length}
   </p>
 );
 

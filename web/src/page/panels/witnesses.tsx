@@ -41,9 +41,6 @@ function Age({ boundaryMs }: { boundaryMs: number }) {
   return <small class="age">{duration(Date.now() - boundaryMs)} old</small>;
 }
 
-const proofOf = ({ tick, signers }: Certified) =>
-  tick > 0 && signers.length === 0 ? "Hash chain" : `${signers.length} signatures`;
-
 export function TickBar({ game }: Props) {
   const { tick, health } = game;
   return (
@@ -65,7 +62,7 @@ export function TickBar({ game }: Props) {
         )}
         <Seals game={game} certified={tick} />
         <span class="when">
-          <b>{tick ? proofOf(tick) : `${game.cardsAt().length} witnesses`}</b>
+          <b>{tick ? `${tick.signers.length} signatures` : `${game.cardsAt().length} witnesses`}</b>
           <small class="wide">{tick ? "checked on this device" : `${quorumOf(game.cardsAt())} must sign`}</small>
           <small class="narrow">checked</small>
         </span>
@@ -216,7 +213,7 @@ export function Witnesses({ game }: Props) {
           const notes = [
             state?.running === false
               ? "stopped"
-              : `signed ${game.ticks.filter(({ signers }) => signers.includes(id)).length} of the last ${game.ticks.filter(({ signers }) => signers.length).length}`,
+              : `signed ${game.ticks.filter(({ signers }) => signers.includes(id)).length} of the last ${game.ticks.length}`,
             isSplit && `side ${state!.side + 1}`,
             game.url && game.witnessName(game.url) === witness.name && "yours",
           ];
