@@ -220,8 +220,8 @@ async fn a_word_counts_without_the_last_archive_only_once_that_is_given_up() {
     reaches(&world, 0, status.saved + 5).await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_tick_beside_the_key_tells_against_false_words_for_restored_folders() {
+/// Each witness has rebooted under a false word, and knows all the same that it has forgotten.
+async fn world_on_backups_beside_newer_notes() -> World {
     let mut world = World::found(CITIZENS, 600, 0);
     world.start_all().await;
     WITNESSES.for_each(|id| world.kill(id));
@@ -244,8 +244,27 @@ async fn the_tick_beside_the_key_tells_against_false_words_for_restored_folders(
         };
         until("the verdict", has_forgotten).await;
     }
+    world
+}
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_tick_beside_the_key_tells_against_false_words_for_restored_folders() {
+    let mut world = world_on_backups_beside_newer_notes().await;
     WITNESSES.for_each(|id| world.kill(id));
     WITNESSES.for_each(|id| shell(&world, id, "rm -r data && mv newest data"));
     world.start_all().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_tick_beside_the_key_vetoes_a_reopening_from_restored_folders() {
+    let world = world_on_backups_beside_newer_notes().await;
+    stop_as_advised(&world, WITNESSES).await;
+    for node in &world.nodes[WITNESSES] {
+        let is_vetoed = async || {
+            let step = node.report().await?.reopening.step;
+            assert_ne!(step, Step::Approve, "the base leaves out an attested tick");
+            matches!(step, Step::Vetoed(Veto::Attested(_))).then_some(())
+        };
+        until("the veto", is_vetoed).await;
+    }
 }

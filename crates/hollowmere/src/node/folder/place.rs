@@ -25,11 +25,12 @@ impl Place {
         Ok(Self { path: path.into(), real_path, identity: (about.dev(), about.ino()), beneath })
     }
 
-    /// Of the folder, or if that cannot be opened, of the nearest above it that can.
+    /// Of the folder, or if there is none, of the nearest above it. `None` if that cannot be opened, since
+    /// the folders above a failed disk say nothing of its mount.
     pub fn near(path: &Path) -> Option<Self> {
-        let of = |path| Self::of(path, &File::open(path).ok()?).ok();
         let path = std::path::absolute(path).ok()?;
-        path.ancestors().find_map(of)
+        let nearest = path.ancestors().find(|it| !matches!(it.try_exists(), Ok(false)))?;
+        Self::of(nearest, &File::open(nearest).ok()?).ok()
     }
 
     /// Only a path that is known to lead elsewhere fails. Any other error is for a read or a write to meet.
@@ -58,4 +59,18 @@ impl Place {
 /// Of the path and each folder above it that is there.
 fn devices_above(path: &Path) -> impl Iterator<Item = u64> {
     path.ancestors().filter_map(|path| Some(fs::metadata(path).ok()?.dev()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_that_fails_is_not_taken_for_the_one_above_it() {
+        let home = tempfile::tempdir().unwrap();
+        let path = home.path().join("log");
+        assert!(Place::near(&path).is_some());
+        std::os::unix::fs::symlink("log", &path).unwrap();
+        assert!(Place::near(&path).is_none());
+    }
 }
