@@ -315,7 +315,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [false claims](bugs/faultcheck-unreadable-file-claims-all.md) | one unreadable history file makes a node claim every tick | fixed |
 | [older checkpoint](bugs/faultcheck-older-checkpoint-wins.md) | the state for a fixed build can be replaced by an older one | fixed |
 | [copy after a storm](bugs/peers-copy-stalls-after-a-storm.md) | a download can wait 12 s for records | fixed |
-| [destroyed tick](bugs/sharing-stops-at-a-destroyed-tick.md) | no chapter after a destroyed tick is shared | fixed |
+| [destroyed tick](bugs/sharing-stops-at-a-destroyed-tick.md) | no chapter after a destroyed tick is shared | open |
 | [second reading](bugs/second-reading-of-seats.md) | twelve faults in seats, cold keys and shared history | half fixed |
 | [web tests](bugs/web-tests-under-load.md) | tests that have failed on a busy machine | partly fixed |
 | [a slip makes liars](bugs/a-slip-makes-liars.md) | a number given as text made a library drop every honest witness | fixed |
@@ -354,7 +354,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [kills put a reopening off](bugs/kills-put-a-reopening-off.md) | kills in a halt put a reopening off beyond a restored witness's allowance | open |
 | [last state has a rotten page](bugs/last-state-has-a-rotten-page.md) | one flipped bit in the last state halts the world | fixed |
 | [late archive never compared](bugs/late-archive-never-compared.md) | an archive that read again after its witness had rejoined was not compared | fixed |
-| [late in a flood after a wipe](bugs/late-in-a-flood-after-a-wipe.md) | two ticks were late when a witness was wiped during a flood | open |
+| [late in a flood after a wipe](bugs/late-in-a-flood-after-a-wipe.md) | two ticks were late when a witness was wiped during a flood | not reproduced |
 | [late votes seemed to call off](bugs/late-votes-seemed-to-call-off.md) | votes after an acceptance seemed to call it off | fixed |
 | [log pruned the last copy](bugs/log-pruned-the-last-copy.md) | the log pruned the last copy of ticks whose segment had vanished | fixed |
 | [log wrote over a returned disk](bugs/log-wrote-over-a-returned-disk.md) | the history log wrote over, and removed, the files of a disk that had returned | fixed |
@@ -365,7 +365,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [no way after an expired move](bugs/no-way-after-an-expired-move.md) | TypeScript's `walkTo` said that there was no way when a move had expired | fixed |
 | [old newcomers seated after the switch](bugs/old-newcomers-seated-after-the-switch.md) | newcomers with an old build were seated under the corrected counting | fixed |
 | [old reopening ends a stop](bugs/old-reopening-ends-a-stop.md) | a reopening of an earlier epoch, shown late, ends a signer's stop | fixed |
-| [outside late after stalled links](bugs/outside-late-after-stalled-links.md) | in one flood, the world stood still for 9 s after short stalls of its links | open |
+| [outside late after stalled links](bugs/outside-late-after-stalled-links.md) | in one flood, the world stood still for 9 s after short stalls of its links | not reproduced |
 | [packing certificate length](bugs/packing-certificate-length.md) | history took every certificate to be as long as the founders' | fixed |
 | [page file end never moved](bugs/page-file-end-never-moved.md) | the store took its page file for as long as it was at the start | fixed |
 | [page small false words](bugs/page-small-false-words.md) | the page dropped a join without a word, and other small faults | fixed |
@@ -418,7 +418,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [dead names under node](bugs/dead-names-under-node.md) | under Node, names whose lookups hang hold up the sound ones | fixed |
 | [fates crawl after an outage](bugs/fates-crawl-after-an-outage.md) | after a long outage, fates came many minutes late | fixed |
 | [late disk condemns a true log](bugs/late-disk-condemns-a-true-log.md) | a start without the disk of log and state makes the true log old | fixed |
-| [unmounted archive counts as read](bugs/unmounted-archive-counts-as-read.md) | an archive whose disk is not mounted counts as read | partly fixed |
+| [unmounted archive counts as read](bugs/unmounted-archive-counts-as-read.md) | an archive whose disk is not mounted counts as read | fixed |
 | [silent gateways cost a turn](bugs/silent-gateways-cost-a-turn.md) | two silent gateways cost a waiter its turn at a healthy one | fixed |
 | [slow readers pass their bound](bugs/slow-readers-pass-their-bound.md) | slow readers once held more memory than their bound | fixed in the test |
 | [bucket without downloads seemed healthy](bugs/bucket-without-downloads-seemed-healthy.md) | a bucket that refused every download passed for healthy | fixed |
@@ -446,7 +446,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [act waits while a stream trails](bugs/act-waits-while-a-stream-trails.md) | while a stream trails, `act` does not return an applied fate | fixed |
 | [archive away for a moment](bugs/archive-away-for-a-moment.md) | an archive that was away for a moment counted as missing once it was back | fixed |
 | [disks come back one by one](bugs/disks-come-back-one-by-one.md) | disks that came back one by one made the true log old | fixed |
-| [earlier state comes first](bugs/earlier-state-comes-first.md) | witnesses took a state from before a hole, though an archive had a later one | partly fixed |
+| [earlier state comes first](bugs/earlier-state-comes-first.md) | witnesses took a state from before a hole, though an archive had a later one | fixed |
 | [note in an unread archive](bugs/note-in-an-unread-archive.md) | the note of followed ticks excused an archive that was never read | fixed |
 | [unoptimised build overflowed its stack](bugs/unoptimised-build-overflowed-its-stack.md) | an unoptimised build overflowed its stack at every start | fixed |
 | [archive not read again](bugs/archive-not-read-again.md) | a witness signed a reopening on an old look at its archive, or on a look at its mount point | fixed |
@@ -487,7 +487,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [waiting newcomer said ready](bugs/waiting-newcomer-said-ready.md) | a newcomer that waited for its election said `ready` | fixed |
 | [waiver dropped an unread archive](bugs/waiver-dropped-an-unread-archive.md) | a waiver for an attestation also waived an unread archive | fixed |
 | [check forgot the sync at opening](bugs/check-forgot-the-sync-at-opening.md) | the simulator's check forgot that opening a file syncs it | fixed |
-| [stop waits for leisure](bugs/stop-waits-for-leisure.md) | on a full machine, a stop waits for work of the lowest priority | open |
+| [stop waits for leisure](bugs/stop-waits-for-leisure.md) | on a full machine, a stop waits for work of the lowest priority | fixed |
 | [log line split a traced call](bugs/log-line-split-a-traced-call.md) | a line of the log split a traced call | fixed |
 | [halts that wait for operators](bugs/halts-that-wait-for-operators.md) | some halts wait for operators, although faults should cost only time | open |
 | [logins wait at a growth](bugs/logins-wait-at-a-growth.md) | logins wait at a growth whose newcomers have just rebooted | open |
@@ -503,3 +503,4 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [slow disks and far links](bugs/slow-disks-and-far-links.md) | slow disks and far links make ticks late | open |
 | [starved gateways](bugs/starved-gateways.md) | gateways that all lack processor time serve late, and actions expire | open |
 | [unfinished state kept the disk full](bugs/unfinished-state-kept-the-disk-full.md) | an unfinished archived state kept the disk full | fixed |
+| [left by the last fixes](bugs/left-by-the-last-fixes.md) | what independent tests of the last fixes found | open |

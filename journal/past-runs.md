@@ -120,3 +120,10 @@ Before we had 64 machines we ran [these](../bench/workloads), each witness on it
 Later, [`cold-links`](history.md#new-connections) restarted 10 of 31 witnesses on 2-core machines. They signed again after 8.2 to 12.2 s, so one **missed** its 10.5 (83407f8). At 3a4dc7d three did.
 
 [The journal](cometbft.md) has CometBFT beside Hollowmere on one machine.
+
+An earlier measurement of what the fixes since d66bea8a cost, on the whole `box-deep`:
+
+| Commit | Wait | Tick | Processor time, s |
+| --- | --- | --- | --- |
+| d66bea8a | 1,262, 1,272, 1,282 | 490, 480, 488 | 2,029, 1,848, 1,889 |
+| dcf0ed33 | 1,268, 1,308, 1,309 | 482, 502, 498 | 1,810, 1,921, 1,961 |
