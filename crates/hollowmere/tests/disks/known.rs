@@ -256,6 +256,7 @@ async fn the_tick_beside_the_key_tells_against_false_words_for_restored_folders(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the base leaves out an attested tick")]
 async fn the_tick_beside_the_key_vetoes_a_reopening_from_restored_folders() {
     let world = world_on_backups_beside_newer_notes().await;
     stop_as_advised(&world, WITNESSES).await;

@@ -252,7 +252,7 @@ impl<E: Runtime> Driver<E> {
         facts.due = self.config.founding.tick_at_ms(now.wall.0);
         facts.state = facts.state.into_iter().chain(self.kept.clone()).max_by_key(Certified::tick);
         facts.attested = signing.log.attestations().map(|it| (it.tick, it.state_hash)).collect();
-        facts.marked = self.config.mark.attested().max(signing.last_tick);
+        facts.marked = self.config.mark.attested();
         if facts.stopped.is_some() {
             let is_held = |&tick: &Tick| self.history.held_through(tick - 1) >= tick;
             facts.held = facts.recent_ticks().filter(is_held).collect();

@@ -37,7 +37,7 @@ pub struct Facts {
     pub executed: Vec<Header>,
     /// By the log of attestations.
     pub attested: Vec<(Tick, Hash)>,
-    /// The newest tick that the key has attested, by the mark or the note beside the key.
+    /// The newest tick that the key has attested, by the mark.
     pub marked: Tick,
     /// The recent ticks whose records history holds.
     pub held: Vec<Tick>,
