@@ -44,6 +44,7 @@ enum Command {
     Play(many::Play),
     Gather(many::Gather),
     Witness(Box<trial::witness::Args>),
+    Phantoms(trial::phantoms::Args),
 }
 
 /// Returns whether every promise was kept.
@@ -69,6 +70,10 @@ fn run(command: Command) -> Result<bool> {
         Command::Witness(args) => {
             hollowmere::memory::keep_what_is_freed();
             trial::witness::run(*args).map(|()| true)
+        }
+        Command::Phantoms(args) => {
+            hollowmere::memory::keep_what_is_freed();
+            trial::phantoms::run(args).map(|()| true)
         }
         Command::Explain { workload } => {
             println!("{:#?}", Workload::read(&workload)?);

@@ -27,6 +27,8 @@ pub const RETIRED: &str = "retired";
 pub const LOAD: &str = "load";
 /// A folder with the follower's log.
 pub const FOLLOWER: &str = "follower";
+/// A folder with the phantoms' log and their counts.
+pub const PHANTOMS: &str = "phantoms";
 /// What the processes share of [the witnesses' links](crate::faults::cards) while they run.
 pub const CARDS: &str = "cards";
 pub const ARCHIVE: &str = "archive";

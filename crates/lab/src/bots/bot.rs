@@ -23,7 +23,7 @@ use super::{
 
 pub const ACTIONS_PER_TICK_MAX: usize = 2;
 /// About as many targets of one kind as an area holds.
-const TARGETS: usize = 48;
+pub const TARGETS: usize = 48;
 
 /// The client knows a seat's newcomer as the gateway of this number plus the seat's.
 const FIRST_NEWCOMER: usize = 1 << 16;

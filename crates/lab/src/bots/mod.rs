@@ -12,6 +12,7 @@ mod observers;
 mod plan;
 pub mod record;
 mod sockets;
+mod throng;
 mod troupe;
 
 use std::{
@@ -33,6 +34,7 @@ use hollowmere_protocol::{EntityId, Founding, WitnessId};
 pub use observers::Observers;
 pub use plan::{Plan, Share};
 use record::{Record, What, Writer};
+pub use throng::Throng;
 pub use troupe::Troupe;
 
 use crate::{

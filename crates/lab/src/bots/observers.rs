@@ -42,7 +42,9 @@ impl Observers {
         let post =
             |owner| Post { link: Link { owner, number: 0 }, is_up: false, redial_ms: 0, after };
         Self {
-            posts: (0..plan.workload.world.witnesses as u32).map(post).collect(),
+            posts: (0..plan.workload.real(plan.workload.world.witnesses) as u32)
+                .map(post)
+                .collect(),
             founding: plan.founding.fresh(),
             plan,
             held_through: after,

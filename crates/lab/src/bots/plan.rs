@@ -42,7 +42,7 @@ impl Plan {
         Self {
             spans: spans.collect(),
             areas: shuffled(workload.seed, "areas", params.area_count() as usize),
-            gateways: shuffled(workload.seed, "gateways", founding.witnesses.len()),
+            gateways: shuffled(workload.seed, "gateways", workload.real(founding.witnesses.len())),
             sharing_nothing: 100,
             workload,
             founding,

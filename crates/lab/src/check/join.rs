@@ -108,6 +108,7 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
         moves: evidence.moves(),
         comebacks: evidence.comebacks(&ticks),
         phases: phases.map(|((span, phase), at)| evidence.phase(at, span, phase, &ticks)).collect(),
+        phantoms: Vec::new(),
         recoveries,
         successions,
         series: Series {

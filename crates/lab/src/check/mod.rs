@@ -94,7 +94,7 @@ pub fn run(dir: &Path) -> Result<Report> {
     }
 
     let usage = dir.join(run::USAGE);
-    let report = judge(Evidence {
+    let mut report = judge(Evidence {
         plan: &plan,
         run: &run,
         faults: &read_json(&dir.join(run::FAULTS))?,
@@ -104,6 +104,7 @@ pub fn run(dir: &Path) -> Result<Report> {
         verdict,
         replayed,
     })?;
+    report.phantoms = crate::trial::phantoms::read_report(dir, &plan)?;
     run::write_json(&dir.join(REPORT), &report)?;
     Ok(report)
 }

@@ -49,6 +49,9 @@ pub struct Report {
     pub moves: Changes,
     pub comebacks: Vec<Comeback>,
     pub phases: Vec<PhaseReport>,
+    /// One for each phase, in a trial with phantoms.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub phantoms: Vec<crate::trial::phantoms::PhantomsReport>,
     pub recoveries: Vec<RecoveryReport>,
     #[serde(default)]
     pub successions: Vec<SuccessionReport>,
@@ -303,6 +306,9 @@ impl fmt::Display for Report {
                 figures([wait.p50, wait.p99, wait.p999]),
                 figures([tick.p50, tick.p99, tick.max]),
             )?;
+            if let Some(phantoms) = self.phantoms.get(number - 1) {
+                writeln!(f, "{phantoms}")?;
+            }
             if let Some(FollowerReport { actions, wait_ms, direct_wait_ms }) = phase.follower {
                 let [through, direct] =
                     [wait_ms, direct_wait_ms].map(|wait| figures([wait.p50, wait.p99, wait.p999]));

@@ -133,6 +133,7 @@ impl Prepare {
     pub fn run(&self) -> Result<()> {
         let (workload, began) = (Workload::read_for_a_trial(&self.workload)?, Instant::now());
         ensure!(workload.follower.is_none(), "only `trial` runs a [follower]");
+        ensure!(!workload.world.phantoms, "only `trial` runs `phantoms`");
         let folders = Folders::under(&self.work, &self.work);
         let _ = fs::remove_file(self.work.join(ROOTS));
         folders.wipe()?;

@@ -7,6 +7,7 @@ pub(crate) mod machine;
 pub mod many;
 pub mod meet;
 mod outages;
+pub mod phantoms;
 mod site;
 mod status;
 mod succession;
@@ -33,6 +34,7 @@ use hollowmere_history::Archive;
 use hollowmere_protocol::{Founding, Roots};
 pub use machine::prepare_process;
 use machine::{Owned, Scratch};
+use phantoms::Phantoms;
 use rayon::prelude::*;
 use site::{Layout, Site};
 
@@ -76,7 +78,8 @@ pub fn run(args: &Args) -> Result<bool> {
     begin_run(&args.out, &fs::read(&args.workload)?)?;
     let commit = commit();
     let count = workload.world.witnesses;
-    let copies = count + mementos(&workload).iter().map(|one| one.witnesses.len()).sum::<usize>();
+    let real = workload.real(count);
+    let copies = real + mementos(&workload).iter().map(|one| one.witnesses.len()).sum::<usize>();
     let copies =
         copies + usize::from(workload.follower.is_some()) + workload.machine_count() - count;
     let scratch = Scratch::new(&args.scratch, workload.world.state_mb * copies as u64 * 5 / 4)?;
@@ -90,8 +93,8 @@ pub fn run(args: &Args) -> Result<bool> {
         run: args.out.clone(),
         gateways: ports.iter().map(|ports| format!("127.0.0.1:{}", ports.first)).collect(),
         newcomers_ports: spare_ports.iter().map(|ports| ports.first).collect(),
-        witnesses: (0..count).map(folders).collect(),
-        threads: args.threads.unwrap_or((machine::cores() / count).clamp(1, 8)),
+        witnesses: (0..real).map(folders).collect(),
+        threads: args.threads.unwrap_or((machine::cores() / real).clamp(1, 8)),
         network: if args.real_packets { Imitation::RealPackets } else { Imitation::Modelled },
         faults_from_outside: false,
         log_bytes_max: 20_000_000,
@@ -102,10 +105,13 @@ pub fn run(args: &Args) -> Result<bool> {
     let disk = scratch.path.join(run::FOLLOWER);
     let prepare = |wanted| Follower::prepare(wanted, &disk, &layout.witnesses[&0]);
     let mut follower = workload.follower.map(prepare).transpose()?;
+    let prepare = || Phantoms::prepare(&workload, &layout.witnesses[&0]);
+    let mut phantoms = workload.world.phantoms.then(prepare).transpose()?;
     let founding = world::founding(&workload, roots, unix_ms() + 1_000)?;
     fs::write(args.out.join(run::FOUNDING), founding.to_json())?;
     usage::record_load(&args.out, "all")?;
     let mut site = Site::start(&workload, &founding, &layout)?;
+    phantoms.as_mut().map_or(Ok(()), |phantoms| phantoms.start(&layout))?;
     await_witnesses(&site, &workload, &founding)?;
 
     let mut gateways = layout.gateways.clone();
@@ -128,11 +134,12 @@ pub fn run(args: &Args) -> Result<bool> {
     site.conduct(start_ms, || {
         ensure!(unix_ms() < deadline_ms, "the bots did not stop after the drain");
         follower.as_mut().map_or(Ok(()), Follower::check_alive)?;
+        phantoms.as_mut().map_or(Ok(()), Phantoms::check_alive)?;
         have_ended(&mut bots)
     })?;
 
     let founding = Arc::new(founding);
-    drop((site, follower));
+    drop((site, follower, phantoms));
     gather_history(&founding, &layout)?;
     drop(scratch);
     tracing::info!("checking");
@@ -152,7 +159,15 @@ pub fn conclude(dir: &Path) -> Result<bool> {
 /// Only what a run writes is removed, so that a mistyped `--out` costs nothing.
 pub(crate) fn begin_run(dir: &Path, workload: &[u8]) -> Result<()> {
     if dir.join(run::WORKLOAD).exists() {
-        for folder in [run::ARCHIVE, run::LOAD, run::FOLLOWER, "clients", "verdicts", "witnesses"] {
+        for folder in [
+            run::ARCHIVE,
+            run::LOAD,
+            run::FOLLOWER,
+            run::PHANTOMS,
+            "clients",
+            "verdicts",
+            "witnesses",
+        ] {
             let _ = fs::remove_dir_all(dir.join(folder));
         }
         for file in [

@@ -79,7 +79,7 @@ impl Troupe {
         now_ms: u64,
     ) -> Self {
         let mut chance = chance_for(plan.workload.seed, share, "troupe", 0);
-        let played = 0..plan.workload.stuffers_citizens().start;
+        let played = plan.workload.bots_citizens();
         let mut citizens: Vec<_> = share.ids(played).map(|id| (id, 0)).collect();
         citizens.shuffle(&mut chance);
         let mut vacant: Vec<_> =
@@ -295,7 +295,7 @@ impl Players for Troupe {
     }
 }
 
-fn chance_for(seed: u64, share: Share, purpose: &str, number: u32) -> Chance {
+pub fn chance_for(seed: u64, share: Share, purpose: &str, number: u32) -> Chance {
     let name = format!("{seed} {} {purpose} {number}", share.troupe);
     Chance::from_seed(blake3::hash(name.as_bytes()).into())
 }

@@ -1,0 +1,115 @@
+//! Where a phantom's messages go: over its own link to the real witness, and in memory to other phantoms.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use hollowmere_network::{Channel, Deliver, Inbox, Outbox, To};
+use hollowmere_ordering::{lanes::Claim, message::Message};
+use hollowmere_protocol::{WitnessId, decode};
+use parking_lot::Mutex;
+
+use super::{Cast, REAL};
+
+/// No batch is this short, and a request for a lane's dictionary is.
+const KEYS_REQUEST_BYTES_MAX: usize = 64;
+
+/// A phantom's place at the switch.
+pub struct Ends {
+    pub link: Arc<dyn Outbox>,
+    /// Adds the distance.
+    pub arrivals: Arc<dyn Deliver>,
+    /// A deaf phantom's batches in flight. By these claims a peer finds out that it has lost one.
+    pub own_claims: Mutex<Vec<Claim>>,
+}
+
+pub struct Switch {
+    pub cast: Cast,
+    pub ends: BTreeMap<WitnessId, Ends>,
+}
+
+impl Switch {
+    /// What is for all reaches no deaf phantom.
+    pub fn send(&self, from: WitnessId, to: To, channel: Channel, message: Bytes) {
+        let Cast { leader, model, .. } = self.cast;
+        let seats = match to {
+            To::All if leader == REAL => &[REAL, model][..],
+            To::All => &[REAL, model, leader],
+            To::One(seat) => &[seat],
+        };
+        for &seat in seats.iter().filter(|&&seat| seat != from) {
+            match self.ends.get(&seat) {
+                Some(ends) => ends.arrivals.deliver(from, channel, message.clone()),
+                None => self.ends[&from].link.send(To::One(REAL), channel, message.clone()),
+            }
+        }
+    }
+}
+
+/// The outbox of the leader, or of a deaf phantom. The model speaks for the latter, but for its lane.
+pub struct Mouth(pub WitnessId, pub Arc<Switch>);
+
+impl Outbox for Mouth {
+    fn send(&self, to: To, channel: Channel, message: Bytes) {
+        let Self(seat, switch) = self;
+        if channel == Channel::Batches || !switch.cast.is_deaf(*seat) {
+            switch.send(*seat, to, channel, message);
+        } else if channel == Channel::Cuts
+            && let Ok(Message::Holds(lanes, _)) = decode(&message)
+        {
+            let own = lanes.into_iter().find(|(lane, _)| lane == seat);
+            *switch.ends[seat].own_claims.lock() = own.unwrap_or_default().1;
+        }
+    }
+}
+
+/// Whether the message asks its receiver for batches, cuts or a dictionary.
+pub fn is_request(channel: Channel, message: &[u8]) -> bool {
+    match channel {
+        Channel::Cuts => matches!(decode(message), Ok(Message::Want(_))),
+        Channel::Batches => message.len() <= KEYS_REQUEST_BYTES_MAX,
+        _ => false,
+    }
+}
+
+/// Of all that is sent to a deaf phantom, passes on only requests, and counts them.
+pub struct DeafEar<F> {
+    pub inner: Arc<dyn Deliver>,
+    pub count: F,
+}
+
+impl<F: Fn(WitnessId) + Send + Sync + 'static> Deliver for DeafEar<F> {
+    fn deliver(&self, from: WitnessId, channel: Channel, message: Bytes) {
+        if is_request(channel, &message) {
+            (self.count)(from);
+            self.inner.deliver(from, channel, message);
+        }
+    }
+}
+
+/// The inboxes of the deaf, who learn of each proposal and each quorum when the model does.
+#[derive(Clone)]
+pub struct Deaf(pub Vec<Inbox>);
+
+impl Deaf {
+    pub fn tell(&self, from: WitnessId, channel: Channel, message: &Bytes) {
+        self.0.iter().for_each(|inbox| inbox.deliver(from, channel, message.clone()));
+    }
+
+    pub fn tell_if_proposal(&self, from: WitnessId, channel: Channel, message: &Bytes) {
+        if channel == Channel::Cuts && matches!(decode(message), Ok(Message::Proposal(_))) {
+            self.tell(from, channel, message);
+        }
+    }
+}
+
+pub struct ModelsEar {
+    pub inbox: Inbox,
+    pub deaf: Deaf,
+}
+
+impl Deliver for ModelsEar {
+    fn deliver(&self, from: WitnessId, channel: Channel, message: Bytes) {
+        self.deaf.tell_if_proposal(from, channel, &message);
+        self.inbox.deliver(from, channel, message);
+    }
+}
