@@ -229,6 +229,9 @@ impl<'a> Audit<'a> {
             }
             What::Dialled => {
                 self.happenings(at_ms).connections += 1;
+                if let Some(phase) = self.plan.phase_at(at_ms) {
+                    self.tally(phase).connections += 1;
+                }
                 let session = self.sessions.entry(citizen).or_default();
                 session.reconnections += u64::from(session.seen.is_some());
             }

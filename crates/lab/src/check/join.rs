@@ -10,7 +10,7 @@ use hollowmere_protocol::Tick;
 
 use super::{
     Excuse, Excuses, Findings, Histogram, Legs, PhaseTally, Promise, Verdict, growth::growths,
-    report::*,
+    players::in_time, report::*,
 };
 use crate::{
     bots::{Plan, record::Kind},
@@ -123,6 +123,7 @@ fn second_point((&at_s, waits): (&u32, &Histogram)) -> SecondPoint {
         at_s,
         sent: waits.count(),
         certified: waits.count() - waits.count_never(),
+        in_time: in_time(waits),
         wait_p50_ms: waits.per_mille(500),
         wait_p99_ms: waits.per_mille(990),
     }
@@ -333,6 +334,7 @@ impl Evidence<'_> {
         let ticks = || ticks.iter().filter(|point| (from_s..to_s).contains(&point.at_s));
         let online: Histogram = ticks().map(|point| Some(point.online)).collect();
         let sent = tally.sent.get(&Kind::Honest).copied().unwrap_or(0);
+        let scheduled = Plan::scheduled(phase, 1.0);
         let hostile = tally.sent.iter().filter(|(kind, _)| **kind != Kind::Honest);
         let per_s = |count: u64| round(count as f64 / phase.for_s.max(f64::MIN_POSITIVE));
         PhaseReport {
@@ -340,11 +342,14 @@ impl Evidence<'_> {
             from_s,
             for_s: phase.for_s,
             online: online.per_mille(500).unwrap_or(0),
-            sent_percent: percent(sent, Plan::scheduled(phase, 1.0)),
+            sent_percent: percent(sent, scheduled),
             behind_ms: (&tally.behind_ms).into(),
             unread_ms: (&tally.unread_ms).into(),
             certified_per_s: per_s(tally.certified),
             receipts_per_s: per_s(tally.receipts),
+            in_time_per_s: per_s(in_time(&tally.wait_ms)),
+            in_time_percent: percent(in_time(&tally.wait_ms), scheduled.max(sent)),
+            connections_per_s: per_s(tally.connections),
             changed_state_percent: percent(tally.changed_state, tally.certified),
             never_certified: tally.wait_ms.count_never(),
             hostile_sent: hostile

@@ -35,7 +35,7 @@ use hollowmere_history::Archive;
 use hollowmere_protocol::{Founding, Tick, TickRecord};
 pub use join::{Evidence, judge};
 pub use legs::{Legs, LegsReport};
-pub use players::NORMAL_WAIT_MS;
+pub use players::{IN_TIME_MS, IN_TIME_PERCENT_MIN, NORMAL_WAIT_MS};
 use rayon::prelude::*;
 pub use replay::replay_in_memory;
 pub use report::*;

@@ -20,6 +20,10 @@ use crate::{
 pub(super) const AFTERMATH_MS: u64 = 10_000;
 /// The most that the wait's p99 may be at the peak once a halt or an overload is over.
 pub const NORMAL_WAIT_MS: u64 = 1_500;
+/// An action counts for goodput if it is verified within this time.
+pub const IN_TIME_MS: u32 = 2_000;
+/// A phase is called late if a smaller share of its actions is in time.
+pub const IN_TIME_PERCENT_MIN: f64 = 90.0;
 /// The ticks are back on the clock when this many in a row take no longer than is promised.
 const TIMELY_TICKS: usize = 5;
 
@@ -178,18 +182,22 @@ impl Evidence<'_> {
         for ((span, phase), next) in workload.timeline().zip(&workload.phases[1..]) {
             let (from_s, to_s) = (span.start as f64 / 1000.0, span.end as f64 / 1000.0);
             if self.was_too_much(phase, next, from_s as u32..to_s as u32) {
-                upsets.push(Upset { name: "overload".to_owned(), from_s, to_s });
+                upsets.push(Upset { name: Comeback::OVERLOAD.to_owned(), from_s, to_s });
             }
         }
         upsets.sort_by(|one, other| one.to_s.total_cmp(&other.to_s));
         upsets
     }
 
-    /// A phase was an overload if the load falls after it, and doors were busy or most waits long.
+    /// A phase was an overload if the load falls after it, and doors were busy or many waits long.
     fn was_too_much(&self, phase: &Phase, next: &Phase, mut seconds: Range<u32>) -> bool {
-        let median_ms = self.waits(seconds.clone()).per_mille(500);
-        next.actions_per_s < phase.actions_per_s
-            && (!is_normal(median_ms) || seconds.any(|second| self.is_overloaded(second)))
+        let waits = self.waits(seconds.clone());
+        let was_slow = !is_normal(waits.per_mille(500))
+            || percent(in_time(&waits), waits.count()) < IN_TIME_PERCENT_MIN;
+        let falls = next.actions_per_s < phase.actions_per_s
+            || next.online < phase.online
+            || next.churn_per_s < phase.churn_per_s;
+        falls && (was_slow || seconds.any(|second| self.is_overloaded(second)))
     }
 
     /// The first second in which the wait's p99 is normal, and from which on it is so over all the rest.
@@ -212,6 +220,11 @@ impl Evidence<'_> {
         }
         all
     }
+}
+
+/// How many of these waits count for goodput.
+pub(super) fn in_time(waits_ms: &Histogram) -> u64 {
+    waits_ms.count() - waits_ms.count_above(IN_TIME_MS)
 }
 
 fn is_normal(wait_ms: Option<u64>) -> bool {

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use hollowmere_protocol::{Hash, Tick};
 use serde::{Deserialize, Serialize};
 
-use super::{Excuses, Findings, Histogram};
+use super::{Excuses, Findings, Histogram, IN_TIME_MS, IN_TIME_PERCENT_MIN};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
@@ -96,6 +96,12 @@ pub struct PhaseReport {
     pub certified_per_s: f64,
     /// Receipts of honest actions that arrived during this phase.
     pub receipts_per_s: f64,
+    /// Goodput: honest actions of this phase that were verified within 2 s of their scheduled time.
+    pub in_time_per_s: f64,
+    /// The same, as a share of those that were scheduled.
+    pub in_time_percent: f64,
+    /// Opened by honest bots during this phase, logins included.
+    pub connections_per_s: f64,
     pub changed_state_percent: f64,
     pub never_certified: u64,
     pub hostile_sent: BTreeMap<String, u64>,
@@ -215,6 +221,8 @@ pub struct SecondPoint {
     pub at_s: u32,
     pub sent: u64,
     pub certified: u64,
+    /// Verified within 2 s.
+    pub in_time: u64,
     pub wait_p50_ms: Option<u64>,
     pub wait_p99_ms: Option<u64>,
 }
@@ -244,6 +252,28 @@ impl Report {
             && self.growths.is_empty()
             && !self.stalled_after_blackout
     }
+
+    /// A sentence for each measured phase that was late. No promise limits the wait, so these fail no run.
+    pub fn lateness(&self) -> impl Iterator<Item = String> {
+        let late = self.phases.iter().zip(1..).filter(|(it, _)| it.measured && it.is_late());
+        late.map(|(phase, number)| {
+            let (percent, limit_s) = (phase.in_time_percent, IN_TIME_MS / 1000);
+            format!(
+                "in phase {number}, {percent:.1}% of the actions were verified within {limit_s} s"
+            )
+        })
+    }
+}
+
+impl PhaseReport {
+    pub fn is_late(&self) -> bool {
+        self.in_time_percent < IN_TIME_PERCENT_MIN
+    }
+}
+
+impl Comeback {
+    /// The `after` of an overloaded phase.
+    pub const OVERLOAD: &str = "overload";
 }
 
 impl SuccessionReport {
@@ -294,12 +324,16 @@ impl fmt::Display for Report {
             writeln!(
                 f,
                 "phase {number}{}: {} online, {:.1}% sent, {:.0}/s certified, {:.0}% changed state\n  \
+                 {:.0}/s in time ({:.1}%), {:.1} connections/s\n  \
                  wait p50/p99/p99.9 {} ms, tick p50/p99/max {} ms",
                 if phase.measured { "" } else { " (not measured)" },
                 phase.online,
                 phase.sent_percent,
                 phase.certified_per_s,
                 phase.changed_state_percent,
+                phase.in_time_per_s,
+                phase.in_time_percent,
+                phase.connections_per_s,
                 figures([wait.p50, wait.p99, wait.p999]),
                 figures([tick.p50, tick.p99, tick.max]),
             )?;
@@ -354,11 +388,16 @@ impl fmt::Display for Report {
             writeln!(f, "BROKEN: {promise:?}, {} times", breaches.count)?;
             breaches.first.iter().try_for_each(|case| writeln!(f, "  {case}"))?;
         }
+        self.lateness().try_for_each(|sentence| writeln!(f, "LATE: {sentence}"))?;
         match (self.passed(), self.promises.replay) {
             (true, Some(_)) => write!(f, "Every promise was kept."),
             (true, None) => write!(f, "Every promise was kept, but the history was not replayed."),
             (false, _) if self.findings.0.is_empty() => write!(f, "The run failed."),
             (false, _) => write!(f, "A promise was broken."),
+        }?;
+        if self.lateness().next().is_some() {
+            write!(f, " Players were served LATE.")?;
         }
+        Ok(())
     }
 }

@@ -189,6 +189,27 @@ fn a_true_run_keeps_every_promise_and_is_measured_from_the_schedule() {
 }
 
 #[test]
+fn goodput_counts_what_is_verified_within_two_seconds_and_a_late_phase_is_named() {
+    let delay = |late_ticks: usize| {
+        breaks(&[], |story| {
+            for tick in 1..=TICKS as usize {
+                let What::Sent(sent) = &mut story.of_tick(tick)[0].what else { unreachable!() };
+                sent.behind_ms = 1_500 + u32::from(tick + late_ticks > TICKS as usize);
+            }
+            story.bot.splice(2..2, [(); 12].map(|()| record(0, What::Dialled)));
+            story.bot.insert(story.bot.len() - 2, record(25_000, What::Dialled));
+        })
+    };
+    let (prompt, late) = (delay(0), delay(34));
+    assert_eq!((prompt.phases[0].in_time_percent, prompt.lateness().count()), (100.0, 0));
+    assert!(!prompt.to_string().contains("LATE"), "{prompt}");
+    let PhaseReport { in_time_per_s, in_time_percent, connections_per_s, .. } = late.phases[0];
+    assert_eq!((in_time_per_s, in_time_percent, connections_per_s), (0.25, 15.0, 0.5));
+    assert_eq!(late.series.seconds.iter().map(|point| point.in_time).sum::<u64>(), 6);
+    assert!(late.to_string().contains("LATE: in phase 1, 15.0% of the actions"), "{late}");
+}
+
+#[test]
 fn saved_breaks_when_a_tick_that_was_seen_is_gone() {
     breaks(&[Saved], |story| story.history.truncate(39));
     breaks(&[Saved], |story| drop(story.history.remove(20)));

@@ -158,6 +158,8 @@ pub struct PhaseTally {
     pub changed_state: u64,
     /// Receipts of honest actions that arrived during this phase, whenever they were sent.
     pub receipts: u64,
+    /// Those that bots opened during this phase, for a login or for any other reason.
+    pub connections: u64,
     pub wait_ms: Histogram,
     pub crowd_wait_ms: Histogram,
     /// With a follower: the waits of its bots, and of the witnesses' bots.
@@ -237,6 +239,7 @@ impl PhaseTally {
         self.certified += other.certified;
         self.changed_state += other.changed_state;
         self.receipts += other.receipts;
+        self.connections += other.connections;
         self.wait_ms.merge(&other.wait_ms);
         self.crowd_wait_ms.merge(&other.crowd_wait_ms);
         self.follower_wait_ms.merge(&other.follower_wait_ms);

@@ -17,7 +17,10 @@ use crate::{
 
 pub struct Rig {
     pub faults: Faults,
+    /// The workload's, which a cheat plans for.
     pub network: Network,
+    /// The part of that which is modelled for whole messages.
+    pub modelled: Network,
     /// Is told of each vote, preview and attestation before it leaves.
     pub tap: Box<dyn Fn(Signed) + Send + Sync>,
     pub proposals: Option<Proposals>,
@@ -43,6 +46,7 @@ impl Rig {
         let Self {
             faults,
             network,
+            modelled,
             tap,
             proposals,
             wait,
@@ -59,7 +63,7 @@ impl Rig {
         }
         if let Role::Witness { outbox, .. } = &mut config.role {
             let links =
-                FaultyOutbox::new(context.child("out"), outbox.clone(), &network, faults.clone());
+                FaultyOutbox::new(context.child("out"), outbox.clone(), &modelled, faults.clone());
             let tap = Tap::new(context.child("tap"), Arc::new(links), faults.clone(), tap);
             *outbox = Arc::new(tap.with_proposals(proposals));
         }

@@ -16,8 +16,8 @@ use stages::Timings;
 
 use crate::{
     check::{
-        Changes, Comeback, NORMAL_WAIT_MS, PhaseReport, PlayersPoint, Promises, RecoveryReport,
-        Report, or_never,
+        Changes, Comeback, IN_TIME_MS, NORMAL_WAIT_MS, PhaseReport, PlayersPoint, Promises,
+        RecoveryReport, Report, or_never,
     },
     run::{self, Crash, Load, Run, Usage, read_json},
     schedule::{FaultLog, Injected},
@@ -32,9 +32,13 @@ pub fn write(dir: &Path, report: &Report, crashes: &[Crash]) -> Result<PathBuf> 
     let log: FaultLog = read_json(&dir.join(run::FAULTS))?;
     let phase_ends_s: Vec<_> =
         report.phases.iter().map(|phase| phase.from_s + phase.for_s).collect();
+    let overloads = report.comebacks.iter().filter(|row| row.after == Comeback::OVERLOAD);
+    let mut bands = Vec::from_iter(log.faults.iter().map(|fault| band(fault, start_ms)));
+    bands.extend(overloads.flat_map(overload_bands));
+    bands.sort_by(|one, other| one.from_s.total_cmp(&other.from_s));
     let timeline = Timeline {
         length_s: phase_ends_s.last().copied().unwrap_or(0.0).max(1.0),
-        faults: log.faults.iter().map(|fault| band(fault, start_ms)).collect(),
+        faults: bands,
         phase_ends_s,
     };
     let usage = read_json(&dir.join(run::USAGE)).unwrap_or_default();
@@ -78,6 +82,19 @@ fn band(fault: &Injected, start_ms: u64) -> Band {
     };
     let to_s = fault.ended_ms.map_or(f64::MAX, |ended_ms| since(start_ms, ended_ms));
     Band { from_s: since(start_ms, fault.started_ms), to_s, label }
+}
+
+/// The overloaded phase, and the time after it until the wait was normal.
+fn overload_bands(&Comeback { from_s, to_s, wait_normal_s, .. }: &Comeback) -> [Band; 2] {
+    let label = match wait_normal_s {
+        Some(after_s) => format!("wait normal after {after_s} s"),
+        None => "wait never normal again".to_owned(),
+    };
+    let normal_s = wait_normal_s.map_or(f64::MAX, |after_s| to_s + after_s);
+    [
+        Band { from_s, to_s, label: Comeback::OVERLOAD.to_owned() },
+        Band { from_s: to_s, to_s: normal_s, label },
+    ]
 }
 
 fn since(start_ms: u64, at_ms: u64) -> f64 {
@@ -139,6 +156,9 @@ impl Page<'_> {
                 breaches.count
             )?;
         }
+        for sentence in self.report.lateness() {
+            write!(html, "<p class=broken>Players were served late: {sentence}.</p>")?;
+        }
         for panic in &self.report.panics {
             write!(html, "<p class=broken>A witness panicked: {}</p>", escape(panic))?;
         }
@@ -157,6 +177,8 @@ impl Page<'_> {
             "Phase",
             "saw the<br>median tick",
             "certified /s",
+            "in time /s",
+            "connections<br>/s",
             "changed state",
             "wait ms<br>p50 / p99 / p99.9",
             "tick ms<br>p50 / p99 / max",
@@ -177,6 +199,10 @@ impl Page<'_> {
                 "<tr class={class}><td>{}<td>{online}<td>{certified_per_s:.0}",
                 span(phase)
             )?;
+            let PhaseReport { in_time_per_s, in_time_percent, connections_per_s, .. } = phase;
+            let class = if phase.is_late() { "broken" } else { "plain" };
+            write!(html, "<td class={class}>{in_time_per_s:.0} ({in_time_percent:.1}%)")?;
+            write!(html, "<td>{connections_per_s:.1}")?;
             write!(html, "<td>{:.0}%", phase.changed_state_percent)?;
             for times in [[wait.p50, wait.p99, wait.p999], [tick.p50, tick.p99, tick.max]] {
                 write!(html, "<td>{}", times.map(or_never).join(" / "))?;
@@ -196,7 +222,7 @@ impl Page<'_> {
         }
         write!(
             html,
-            "</table><p class=quiet>Grey phases are not measured. In the plots, faults are "
+            "</table><p class=quiet>Grey phases are not measured. In the plots, faults and overloads are "
         )?;
         write!(
             html,
@@ -277,6 +303,13 @@ impl Page<'_> {
         let seconds = || series.seconds.iter().map(|point| (f64::from(point.at_s) + 0.5, point));
         let ticks = || series.ticks.iter().map(|point| (point.at_s, point));
         write!(html, "<h2>What players saw</h2>")?;
+        let goodput = vec![
+            Line::new("sent", seconds().map(|(at_s, point)| (at_s, point.sent as f64))),
+            Line::new("in time", seconds().map(|(at_s, point)| (at_s, point.in_time as f64))),
+            self.each_second("connections opened", |point| point.connections),
+        ];
+        let title = format!("Goodput: actions a second that were verified within {IN_TIME_MS} ms");
+        self.plot(html, &title, Style::Lines, None, goodput)?;
         let waits = vec![
             Line::new("p99", seconds().map(|(at_s, point)| (at_s, time(point.wait_p99_ms)))),
             Line::new("p50", seconds().map(|(at_s, point)| (at_s, time(point.wait_p50_ms)))),

@@ -180,7 +180,8 @@ pub fn run(args: Args) -> Result<()> {
         let config = node.witness_config(Role::Witness { key: key.clone(), outbox, inbox })?;
         let rig = Rig {
             faults,
-            network,
+            network: workload.network.clone(),
+            modelled: network,
             tap,
             wait: thread::sleep,
             proposals: None,

@@ -29,6 +29,15 @@ fn a_phase_keeps_the_keys_it_leaves_out_and_replaces_tables_whole() {
 }
 
 #[test]
+fn a_real_link_is_not_capped_a_second_time() {
+    let left = |cap: &str| {
+        let workload: Workload = format!("{HEAD}[network]\n{cap} = 50").parse().unwrap();
+        workload.network.without_distance().mbit_s()
+    };
+    assert_eq!((left("link_mbit_s"), left("witness_mbit_s")), (None, Some(50.0)));
+}
+
+#[test]
 fn a_key_that_means_nothing_there_is_an_error_that_names_it() {
     assert!(refusal("onlin = 3").contains("onlin"));
     assert!(refusal("mix = { fly = 3 }").contains("fly"));
