@@ -100,6 +100,11 @@ async fn the_world_that_d66bea8a_left_plays_on_and_replays() {
     plays_on_and_replays("d66bea8a").await;
 }
 
+#[tokio::test]
+async fn the_world_that_6df7ebea_left_plays_on_and_replays() {
+    plays_on_and_replays("6df7ebea").await;
+}
+
 async fn plays_on_and_replays(release: &str) {
     let home = tempfile::tempdir().unwrap();
     let Some(people) = unpack(release, home.path()).await else { return };
