@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TypeVar
 
 from py_arkworks_bls12381 import GT, G1Point, G2Point
@@ -27,15 +27,18 @@ class UnknownEpoch(Lie):
     """A hand-over is missing. On a stream that is a lie; over HTTP, ask for the hand-overs."""
 
 
-@dataclass
+@dataclass(frozen=True)
 class Committee:
     id: bytes
-    cards: list[Card]
-    keys: list[G2Point]
-    change: Change | None = None
+    cards: tuple[Card, ...]
+    # The record of its change, which is empty for the founders.
+    change_record: bytes = b""
     first_tick: int = 1
     added_slots: int = 0
-    newest_accepted: int = 0
+
+    @property
+    def change(self) -> Change | None:
+        return decode_change(self.change_record) if self.change_record else None
 
     @property
     def quorum(self) -> int:
@@ -43,9 +46,11 @@ class Committee:
 
 
 class Founding:
+    """Its lists are handed out as copies, so no edit of them reaches what ticks are checked against."""
+
     def __init__(self, json: object, world_id: bytes | None = None) -> None:
         record: FoundingRecord = from_json(FoundingRecord, json)
-        self.record = record
+        self._record = record
         self.id = digest("world", record.encode())
         check(world_id in (None, self.id), f"that is the world {self.id.hex()}")
         cards, n = record.witnesses, len(record.witnesses)
@@ -54,30 +59,46 @@ class Founding:
         check(sorted(record.leaders) == list(range(n)), "the leaders are not the witnesses")
         check(1 <= record.tick_ms <= 60_000 and 1 <= record.world.areas_per_side <= 256, "a parameter is out of range")
         check(record.notice_ticks >= 1 and 32 * n <= record.tick_work <= 2**20, "a parameter is out of range")
-        self.committees = [Committee(self.id, cards, [_possessed_key(card) for card in cards])]
-        # Oldest first. `on_handover` is called after each new one.
-        self.handovers: list[Handover] = []
+        self._committees = [Committee(self.id, tuple(cards))]
+        self._keys = {card: _possessed_key(card) for card in cards}
+        self._handovers: list[bytes] = []
+        # The newest tick that each committee was seen to certify.
+        self._newest_accepted = [0]
         self.on_handover: Callable[[], None] = lambda: None
         self._has_two_chains = False
 
+    @property
+    def record(self) -> FoundingRecord:
+        return replace(self._record, witnesses=list(self._record.witnesses), leaders=list(self._record.leaders))
+
+    @property
+    def committees(self) -> list[Committee]:
+        """Oldest first. The newest may not have begun yet."""
+        return list(self._committees)
+
+    @property
+    def handovers(self) -> list[Handover]:
+        """Oldest first. `on_handover` is called after each new one."""
+        return [Handover.decode(it) for it in self._handovers]
+
     def committee_at(self, tick: int) -> Committee:
         """As far as the hand-overs are known."""
-        return [it for it in self.committees if it.first_tick <= max(tick, 1)][-1]
+        return [it for it in self._committees if it.first_tick <= max(tick, 1)][-1]
 
     def boundary_ms(self, tick: int) -> int:
-        return self.record.founded_at_ms + tick * self.record.tick_ms
+        return self._record.founded_at_ms + tick * self._record.tick_ms
 
     def age_s(self, tick: int) -> float:
         return time.time() - self.boundary_ms(tick) / 1000
 
     def tick_now(self) -> int:
         """The newest tick that is due by this machine's clock."""
-        return int(time.time() * 1000 - self.record.founded_at_ms) // self.record.tick_ms
+        return int(time.time() * 1000 - self._record.founded_at_ms) // self._record.tick_ms
 
     @property
     def newest_tick(self) -> int:
         """The newest tick that was verified, in any stream or lookup. Nothing older may pass for the present."""
-        return max(committee.newest_accepted for committee in self.committees)
+        return max(self._newest_accepted)
 
     def verify(self, certificate: Certificate) -> Header:
         """Returns the header, which is true from here on."""
@@ -85,49 +106,52 @@ class Founding:
             raise TwoChains
         header = certificate.header
         if header.tick == 0:
-            roots, inputs = self.record.first_state, digest("inputs", bytes(5))
+            roots, inputs = self._record.first_state, digest("inputs", bytes(5))
             first = Header(self.id, 0, 0, EMPTY, inputs, EMPTY, roots.entities, roots.scenes)
-            signers = bytes((len(self.record.witnesses) + 7) // 8)
+            signers = bytes((len(self._record.witnesses) + 7) // 8)
             check(certificate == Certificate(first, signers, bytes(48)), "tick 0 is not the founding record's")
             return header
-        committee = self._signed_by(certificate)
-        later = self.committees[header.epoch + 1 :]
+        self._signed_by(certificate)
+        later = self._committees[header.epoch + 1 :]
         check(not later or header.tick < later[0].first_tick, "a committee signed after it had handed over")
-        committee.newest_accepted = max(committee.newest_accepted, header.tick)
+        self._newest_accepted[header.epoch] = max(self._newest_accepted[header.epoch], header.tick)
         return header
 
     def learn(self, handover: Handover) -> bool:
         """Takes hand-overs oldest first, and returns whether this one was news."""
         change = decode_change(handover.entity.record)
-        if any(change == committee.change for committee in self.committees):
+        if any(handover.entity.record == committee.change_record for committee in self._committees):
             return False
         header, old = handover.certificate.header, self._signed_by(handover.certificate)
         verify_entity(header, SEAT_CHANGE_ID, handover.entity)
         check(change.epoch == header.epoch + 1 and header.tick < change.first_tick, "the hand-over is out of order")
-        cards, added_slots = cards_after(old.cards, change), added_slots_after(old.added_slots, change, self.record)
-        known = dict(zip(old.cards, old.keys, strict=True))
-        keys = [known[card] if card in known else _possessed_key(card) for card in cards]
-        if old is not self.committees[-1] or change.first_tick <= old.newest_accepted:
+        cards = cards_after(list(old.cards), change)
+        added_slots = added_slots_after(old.added_slots, change, self._record)
+        keys = {card: _possessed_key(card) for card in cards if card not in self._keys}
+        if old is not self._committees[-1] or change.first_tick <= self._newest_accepted[-1]:
             self._has_two_chains = True
             raise TwoChains
         # A committee's id is hashed without the tag that the change has in its record.
         new_id = digest("committee", old.id + handover.entity.record[1:])
-        self.committees.append(Committee(new_id, cards, keys, change, change.first_tick, added_slots))
-        self.handovers.append(handover)
+        self._committees.append(Committee(new_id, tuple(cards), handover.entity.record, change.first_tick, added_slots))
+        self._keys |= keys
+        self._newest_accepted.append(0)
+        self._handovers.append(handover.encode())
         self.on_handover()
         return True
 
     def _signed_by(self, certificate: Certificate) -> Committee:
         header = certificate.header
         check(header.world == self.id, "the certificate is another world's")
-        if header.epoch >= len(self.committees):
+        if header.epoch >= len(self._committees):
             raise UnknownEpoch(f"no hand-over leads to epoch {header.epoch}")
-        committee = self.committees[header.epoch]
+        committee = self._committees[header.epoch]
         check(header.tick >= committee.first_tick, "a committee signed before its first tick")
-        n, signers = len(committee.keys), int.from_bytes(certificate.signers, "little")
+        n, signers = len(committee.cards), int.from_bytes(certificate.signers, "little")
         check(len(certificate.signers) == (n + 7) // 8 and signers >> n == 0, "a signer is no witness")
         check(signers.bit_count() >= committee.quorum, "too few witnesses signed")
-        key = sum((key for seat, key in enumerate(committee.keys) if signers >> seat & 1), G2Point.identity())
+        keys = (self._keys[card] for seat, card in enumerate(committee.cards) if signers >> seat & 1)
+        key = sum(keys, G2Point.identity())
         message = b"hollowmere/attestation" + self.id + header.tick.to_bytes(8, "little") + header.state_hash
         _verify_signature(key, message, ATTESTATION_TAG, certificate.signature)
         return committee

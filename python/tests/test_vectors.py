@@ -161,6 +161,27 @@ def test_a_stream_gives_the_same_ticks_receipts_and_scenes(founding: Founding) -
         assert scenes == {Area(**scene["area"]): raw(scene["scene"]) for scene in case["scenes"]}
 
 
+def test_no_edit_of_a_tick_reaches_a_later_one(founding: Founding) -> None:
+    tidy, untouched = after(founding, 0), after(founding, 0)
+    for case in STREAM["updates"]:
+        tick = feed(tidy, case)
+        assert tick == feed(untouched, case) and tick.view
+        for scene in tick.view.scenes.values():
+            scene.clear()
+        for it in (tick.view.scenes, tick.receipts, tick.named):
+            it.clear()
+
+
+def test_no_edit_of_the_founding_record_or_its_chain_changes_what_is_believed(founding: Founding) -> None:
+    news = [it for it in VECTORS["succession"]["handovers"] if it["verdict"] == "new"]
+    first, second = (Handover.decode(raw(it["bytes"])) for it in news)
+    founding.learn(first)
+    for it in (founding.record.witnesses, founding.record.leaders, founding.handovers, founding.committees):
+        it.clear()
+    assert founding.record.encode().hex() == VECTORS["founding"]["bytes"]
+    assert (founding.learn(first), founding.learn(second), founding.handovers) == (False, True, [first, second])
+
+
 @each(
     [{**lie, "after": 1} for lie in STREAM["lies_after_the_first_update"]]
     + [{**lie, "after": 2} for lie in STREAM["lies_after_the_second_update"]]
@@ -188,7 +209,8 @@ def test_changes_that_come_too_fast_allow_a_crowd_to_be_thinned_for_a_while() ->
 def test_no_damaged_update_changes_what_is_shown_or_raises_anything_but_a_lie(founding: Founding) -> None:
     verifier, case = after(founding, 1), STREAM["updates"][1]
     first, frame = verifier.last, raw(case["frame"])
-    truth = feed(verifier, case)
+    feed(verifier, case)
+    truth = verifier.last
     for at in range(1, len(frame), 3):
         assert not passes(partial(Update.decode, frame[:at]))
         verifier.last = first

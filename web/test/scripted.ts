@@ -163,6 +163,7 @@ interface Link {
   next?: number;
   skipFrom?: bigint;
   wantsRecord?: boolean;
+  hasScene?: boolean;
 }
 
 export class ScriptedWorld {
@@ -186,6 +187,8 @@ export class ScriptedWorld {
   /** To the citizen's record. */
   changes: Partial<Citizen> = {};
   isVacant = false;
+  /** After a connection's first scene. */
+  sendsDeltas = false;
   knocks = 0;
   connects = 0;
   recalls = 0;
@@ -323,6 +326,12 @@ export class ScriptedWorld {
         const record = link.wantsRecord ? update.record : null;
         link.wantsRecord = false;
         send({ ...update, record, surroundings: null });
+      } else if (this.sendsDeltas) {
+        const scenes = link.hasScene
+          ? [{ type: "delta" as const, bytes: new Uint8Array() }]
+          : update.surroundings!.scenes;
+        link.hasScene = true;
+        send({ ...update, surroundings: { ...update.surroundings!, scenes } });
       } else if (witness.is === "quiet") send({ ...update, record: null });
       else
         send(

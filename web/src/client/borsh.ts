@@ -119,7 +119,7 @@ export const i16 = signed(2);
 export const i32 = signed(4);
 
 /** An enum without fields. */
-export function oneOf<const T>(values: readonly T[], tags = values.map((_, at) => at)): Codec<T> {
+export function oneOf<const T>([...values]: readonly T[], tags = values.map((_, at) => at)): Codec<T> {
   return mapped(
     u8,
     (tag) => {

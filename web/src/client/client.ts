@@ -1,6 +1,6 @@
 // Follows a citizen or an area, and sees each of a citizen's actions through to its fate.
 
-import { decode, encode, Lie, toHex, type Hex } from "./borsh.ts";
+import { encode, toHex, type Hex } from "./borsh.ts";
 import { Calls } from "./calls.ts";
 import { Emitter } from "./emitter.ts";
 import type { Game, Types } from "./game.ts";
@@ -21,6 +21,7 @@ import { areasAround } from "./protocol/scenes.ts";
 import { addedSlotsMax, IDS_MAX } from "./protocol/seats.ts";
 import type { Surroundings, Verified } from "./protocol/verifier.ts";
 import { Stream, type PlaceInLine, type StreamEvents, type StreamOptions } from "./stream.ts";
+import { decodeCopy, frozen } from "./values.ts";
 
 /** Long enough for a halt of 3 s or a run of bad witnesses. No backlog can last longer than this either. */
 const LIFE_TICKS_DEFAULT = 20;
@@ -79,7 +80,7 @@ export type Fate<T extends Types> = { id: Hex; signed: Hex; tick: number } & (
 export function readFate<T extends Types>(game: Game<T>, action: Action, tick: number, fate: RawFate): Fate<T> {
   const common = { id: actionId(action.body), signed: toHex(encode(Action, action)), tick };
   return fate.type === "applied"
-    ? { ...common, type: "applied", outcome: decode(game.outcome, fate.outcome) }
+    ? { ...common, type: "applied", outcome: decodeCopy(game.outcome, fate.outcome) }
     : { ...common, type: fate.type };
 }
 
@@ -144,8 +145,10 @@ type ClientEvents<T extends Types> = Omit<StreamEvents, "verified" | "recalled">
 
 export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
   readonly key: Key | undefined;
-  /** The newest verified tick. */
+  readonly follow: Follow;
+  /** The newest verified tick. Each is made anew for the caller, and the client reads nothing back from it. */
   tick: Tick<T> | null = null;
+  #newest: Pick<Tick<T>, "tick" | "boundaryMs" | "recordTick"> | null = null;
   /** Once a record has shown the key: through this tick, no newcomer can replace the citizen. `rejoin` takes it. */
   safeUntil: number | undefined;
   #isReplaced = false;
@@ -156,7 +159,9 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
   #recallingSince: number | null = null;
   /** The receipts that came without the record, in ticks from history. */
   #unrecorded: Numbered[] = [];
-  /** As last proved. */
+  /** As last proved. Empty unless it is our citizen's. */
+  #record: Uint8Array = new Uint8Array();
+  /** The caller's copy of that, for this tick. */
   #me: T["citizen"] | null = null;
   /** The fates of applied actions, each held until a record shows what it did. */
   #held: { tick: number; release(): void }[] = [];
@@ -175,15 +180,16 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     readonly game: Game<T>,
     readonly founding: Founding,
     gateways: Gateways,
-    readonly follow: Follow,
+    follow: Follow,
     { key, leaps = true, recallsOthers, onInLine, ...options }: ClientOptions = {},
   ) {
     super();
     checkFollow(game.name, founding, follow);
+    this.follow = frozen(structuredClone(follow));
     this.key = key;
     this.#leaps = leaps;
     this.#gaps = new Gaps(recallsOthers);
-    const stream = new Stream(founding, gateways, follow, options);
+    const stream = new Stream(founding, gateways, this.follow, options);
     this.#stream = stream;
     stream.on("verified", (verified) => this.#handleVerified(verified));
     stream.on("health", (health) => {
@@ -192,7 +198,8 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     });
     stream.on("left", (left) => this.emit("left", left));
     stream.on("recalled", (recalled) => this.#handleRecalled(recalled));
-    stream.on("in_line", (place) => (onInLine?.(place), this.emit("in_line", place)));
+    if (onInLine) this.on("in_line", onInLine);
+    stream.on("in_line", (place) => this.emit("in_line", place));
     stream.on("connected", (connected) => {
       this.#recallingSince = null;
       this.#askAboutGaps();
@@ -235,17 +242,20 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     this.#stream.name(listOf(list));
   }
 
-  /** Waits for the next tick, or the next that passes the test. */
+  /** Waits for the next tick, or the next that passes the test. Rejects with the test's error if that throws. */
   next(test: (tick: Tick<T>) => unknown = () => true): Promise<Tick<T>> {
     return new Promise((resolve, reject) => {
-      const fail = () => reject(this.#ending);
-      if (this.#ending) return fail();
-      const stopWaitingForClose = this.on("closed", fail);
+      if (this.#ending) return reject(this.#ending);
+      const stopWaitingForClose = this.on("closed", () => reject(this.#ending));
       const stop = this.on("tick", (tick) => {
-        if (!test(tick)) return;
+        try {
+          if (!test(tick)) return;
+          resolve(tick);
+        } catch (error) {
+          reject(error);
+        }
         stop();
         stopWaitingForClose();
-        resolve(tick);
       });
     });
   }
@@ -260,7 +270,7 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     if (!key) throw new Error("this client has no key");
     const bytes = encode(this.game.verb, verb);
     if (bytes.length > VERB_BYTES_MAX) throw new RangeError(`a verb has at most ${VERB_BYTES_MAX} bytes`);
-    if (!this.tick || this.#ending) await this.next();
+    if (!this.#newest || this.#ending) await this.next();
     const [kind, isUrgent] = [accountVerbOf(bytes[0]), changesKeys(bytes)];
     const wanted = Math.floor(lifeTicks ?? (isUrgent ? LIFE_TICKS_MAX : LIFE_TICKS_DEFAULT));
     const life = Math.min(LIFE_TICKS_MAX, Math.max(1, wanted));
@@ -271,7 +281,7 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     const hasLifeLeft = () =>
       this.#present() + LIFE_TICKS_USEFUL <= lastTick &&
       performance.now() + LIFE_TICKS_USEFUL * tick_ms <= giveUpAt &&
-      this.tick!.tick < (this.safeUntil ?? Infinity);
+      this.#newest!.tick < (this.safeUntil ?? Infinity);
     const call = this.#calls.begin(kind);
     const mayRepeat = () => call.mayRepeat && !this.#ending && hasLifeLeft();
     try {
@@ -305,7 +315,7 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     // A witness could hold a later action back, take the lapsed id, add our key and let the action apply. It would then
     // pass for our citizen.
     const expiryMax = kind === "join" ? Infinity : (this.safeUntil ?? Infinity);
-    if (this.tick!.tick >= expiryMax) throw new Error(LAPSED);
+    if (this.#newest!.tick >= expiryMax) throw new Error(LAPSED);
     const [now, waiting] = [performance.now(), [...this.#pending]];
     if (waiting.filter(({ giveUpAt }) => now < giveUpAt).length >= ALIVE_MAX || waiting.length >= PENDING_MAX) {
       throw new Error("too many actions are waiting for their fate");
@@ -328,7 +338,7 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
 
   /** The citizen's record as last proved, in `tick.recordTick`. */
   get me(): T["citizen"] {
-    if (!this.tick) throw new Error("no tick has come yet: await next() first");
+    if (!this.#newest) throw new Error("no tick has come yet: await next() first");
     if (!this.#me) throw new Error("the citizen is not in the world");
     return this.#me;
   }
@@ -350,7 +360,9 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
   /** Our newest tick and when it came, unless a proof of the present shows that the world is far beyond it. */
   #reached(): { tick: number; at: number } {
     const { reached } = Present.of(this.founding);
-    return reached.tick > this.tick!.tick + LIFE_TICKS_DEFAULT ? reached : { tick: this.tick!.tick, at: this.#tickAt };
+    return reached.tick > this.#newest!.tick + LIFE_TICKS_DEFAULT
+      ? reached
+      : { tick: this.#newest!.tick, at: this.#tickAt };
   }
 
   #counted(): number {
@@ -360,13 +372,14 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
 
   /** The tick that is due now, by whichever clock says the later one. */
   #present(): number {
-    const byWall = this.tick!.tick + Math.floor((Date.now() - this.tick!.boundaryMs) / this.founding.record.tick_ms);
+    const byWall =
+      this.#newest!.tick + Math.floor((Date.now() - this.#newest!.boundaryMs) / this.founding.record.tick_ms);
     return Math.max(this.#counted(), byWall);
   }
 
   /** How old the newest tick was when it came, with any time for which this device has slept since. */
   #lagMs(): number {
-    return Date.now() - this.tick!.boundaryMs - (performance.now() - this.#tickAt);
+    return Date.now() - this.#newest!.boundaryMs - (performance.now() - this.#tickAt);
   }
 
   #isFarBehind(): boolean {
@@ -385,21 +398,20 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     this.#catchingUp = null;
   }
 
-  /** Null if some of it cannot be decoded. The bytes are certified, so that is nobody's lie. */
-  #read({ certified, receipts, record, surroundings, named }: Verified): Tick<T> | null {
-    try {
-      const proved = record?.length ? this.game.asCitizen(decode(this.game.entity, record)) : null;
-      const isBare = this.follow.type === "citizen" && !surroundings;
-      const me = record ? (proved && this.#isOurs(proved) ? proved : null) : isBare ? undefined : this.#me;
-      const recordTick = record ? certified.tick : (this.tick?.recordTick ?? 0);
-      const outcomes = receipts.map(({ outcome }) => decode(this.game.outcome, outcome));
-      const things = surroundings && this.#thingsIn(surroundings);
-      const crowd = surroundings && { citizens: surroundings.citizenCount, oneIn: 2 ** surroundings.thinning };
-      return { ...certified, me, recordTick, outcomes, things, crowd, ...this.#readNamed(named) };
-    } catch (error) {
-      if (error instanceof Lie) return null;
-      throw error;
-    }
+  /** Throws if some of it cannot be decoded. The bytes are certified, so that is nobody's lie. */
+  #read({ certified, receipts, record, surroundings, named }: Verified): Tick<T> {
+    const proved = this.#citizenIn(record ?? this.#record);
+    const isBare = this.follow.type === "citizen" && !surroundings;
+    const me = record ? (proved && this.#isOurs(proved) ? proved : null) : isBare ? undefined : proved;
+    const recordTick = record ? certified.tick : (this.#newest?.recordTick ?? 0);
+    const outcomes = receipts.map(({ outcome }) => decodeCopy(this.game.outcome, outcome));
+    const things = surroundings && this.#thingsIn(surroundings);
+    const crowd = surroundings && { citizens: surroundings.citizenCount, oneIn: 2 ** surroundings.thinning };
+    return { ...structuredClone(certified), me, recordTick, outcomes, things, crowd, ...this.#readNamed(named) };
+  }
+
+  #citizenIn(record: Uint8Array): T["citizen"] | null {
+    return record.length ? this.game.asCitizen(decodeCopy(this.game.entity, record)) : null;
   }
 
   #thingsIn({ centre, scenes }: Surroundings): T["thing"][] {
@@ -411,8 +423,8 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     const entities = new Map<number, T["entity"] | null>();
     const pages = new Map<number, Map<number, T["page"] | null>>();
     for (const { entity, page, bytes } of named) {
-      if (page === null) entities.set(entity, bytes && decode(this.game.entity, bytes));
-      else pages.set(entity, (pages.get(entity) ?? new Map()).set(page, bytes && decode(this.game.page, bytes)));
+      if (page === null) entities.set(entity, bytes && decodeCopy(this.game.entity, bytes));
+      else pages.set(entity, (pages.get(entity) ?? new Map()).set(page, bytes && decodeCopy(this.game.page, bytes)));
     }
     return { entities, pages };
   }
@@ -437,18 +449,23 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
       this.#stream.close();
       return this.#end(new RangeError(`The id ${this.citizen} is no citizen's: no vote has made it a slot.`));
     }
-    const tick = this.#read(verified);
-    if (!tick) return this.#endAsOutdated(certified.tick);
+    let tick: Tick<T>;
+    try {
+      tick = this.#read(verified);
+    } catch (error) {
+      return this.#endAsOutdated(certified.tick, error);
+    }
     const { me } = tick;
     const highest = me && this.key && liveKey(me, this.key.public)?.window.highest;
     if (typeof highest === "bigint" && highest >= this.#sequence) {
       // An old first tick may be from before what an earlier run did.
-      const isOld = !this.tick && Date.now() - tick.boundaryMs > OLD_MS;
-      this.#sequence = this.#leaps || isOld ? leapFrom(highest) : highest + (this.tick ? 1n : RESTART_GAP);
+      const isOld = !this.#newest && Date.now() - tick.boundaryMs > OLD_MS;
+      this.#sequence = this.#leaps || isOld ? leapFrom(highest) : highest + (this.#newest ? 1n : RESTART_GAP);
     }
-    const [before, keysBefore] = [this.tick, this.#me?.keys ?? []];
-    this.tick = tick;
-    if (me !== undefined) this.#me = me;
+    const [before, recordBefore] = [this.#newest, this.#record];
+    [this.tick, this.#newest] = [tick, { tick: tick.tick, boundaryMs: tick.boundaryMs, recordTick: tick.recordTick }];
+    if (record) this.#record = me ? record : new Uint8Array();
+    this.#me = me ?? this.#citizenIn(this.#record);
     if (!this.#stream.options.everyTick) this.#unrecorded.push(...receipts);
     const gap = before && before.tick + 1 < tick.tick && { from: before.tick + 1, through: tick.tick - 1 };
     if (gap) {
@@ -456,7 +473,7 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
         .filter(({ id, action }) => (fateIn(tick.tick, receipts, action.body, id)?.type ?? "expired") === "expired")
         .map(({ action }) => action.body);
       const after = me || !record?.length ? { keys: me?.keys ?? [], actedAt: me?.allowance.at ?? 0 } : null;
-      this.#gaps.open(gap, keysBefore, after, this.#unrecorded, pending);
+      this.#gaps.open(gap, this.#citizenIn(recordBefore)?.keys ?? [], after, this.#unrecorded, pending);
       this.#askAboutGaps();
     }
     if (record) this.#unrecorded = [];
@@ -473,9 +490,9 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
   #handleRecalled({ from, tick, receipts }: StreamEvents["recalled"]): void {
     let outcomes: T["outcome"][];
     try {
-      outcomes = receipts.map(({ outcome }) => decode(this.game.outcome, outcome));
-    } catch {
-      return this.#endAsOutdated(tick);
+      outcomes = receipts.map(({ outcome }) => decodeCopy(this.game.outcome, outcome));
+    } catch (error) {
+      return this.#endAsOutdated(tick, error);
     }
     if (this.#gaps.isLong && tick - (tick % RECALL_STRIDE_TICKS) >= from) this.#recallingSince = null;
     const isNews = this.#gaps.handleAnswer(from, tick, receipts);
@@ -497,12 +514,12 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
       // One tick proves no expiry after a gap.
       const hasReceipt = fate !== null && fate.type !== "expired";
       if (hasReceipt) this.#held.push({ tick, release: () => resolve(readFate(this.game, action, tick, fate)) });
-      else if (action.body.expiry > this.tick!.tick || this.#gaps.mayHold(action.body)) continue;
+      else if (action.body.expiry > this.#newest!.tick || this.#gaps.mayHold(action.body)) continue;
       else resolve(readFate(this.game, action, action.body.expiry, { type: "expired" }));
       this.#pending.delete(promised);
       this.#stream.settle(id, !hasReceipt);
     }
-    this.#release(this.tick!.recordTick);
+    this.#release(this.#newest!.recordTick);
   }
 
   #release(recordTick: number): void {
@@ -510,8 +527,8 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     this.#held = this.#held.filter(({ tick }) => tick > recordTick);
   }
 
-  #endAsOutdated(tick: number): void {
+  #endAsOutdated(tick: number, cause: unknown): void {
     this.#stream.closeAs("outdated");
-    this.#end(new Error(`This client is outdated: it cannot read tick ${tick}.`));
+    this.#end(new Error(`This client is outdated: it cannot read tick ${tick}.`, { cause }));
   }
 }

@@ -8,7 +8,16 @@ export class Emitter<Events> {
     return () => void listeners.delete(listener);
   }
 
+  /** A listener's error is thrown again afterwards, as an uncaught one, where it can stop no listener and no socket. */
   protected emit<Name extends keyof Events>(name: Name, event: Events[Name]): void {
-    for (const listener of [...(this.#listeners[name] ?? [])]) listener(event);
+    for (const listener of [...(this.#listeners[name] ?? [])]) {
+      try {
+        listener(event);
+      } catch (error) {
+        queueMicrotask(() => {
+          throw error;
+        });
+      }
+    }
   }
 }

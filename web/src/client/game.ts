@@ -12,6 +12,7 @@ import {
 } from "./protocol/records.ts";
 import type { Scene } from "./protocol/scenes.ts";
 import { eachEntry, entityOf, type Leaf } from "./protocol/trie.ts";
+import { copier, copyOf } from "./values.ts";
 
 /** What a game's bytes decode to. */
 export interface Types {
@@ -92,7 +93,7 @@ export function defineGame<
   const raw = b.rest as b.Codec<any>;
   const { name, verb = raw, outcome = raw, body = raw, sight = raw, page = raw } = layouts;
   const read = <T>(codec: b.Codec<T>, bytes: Uint8Array) => (bytes.length ? b.decode(codec, bytes) : null);
-  const thingsOf = byLeaf(({ bytes }) => {
+  const thingsOf = byLeaf((bytes) => {
     const things: Thing<Sight>[] = [];
     eachEntry(bytes, (key, start, end) => {
       if (things.at(-1)?.id !== entityOf(key)) things.push({ id: entityOf(key), sights: [] });
@@ -129,9 +130,17 @@ export function defineGame<
   };
 }
 
-/** A leaf holds all parts of its entities, and is decoded once for as long as it does not change. */
-export function byLeaf<T>(decodeLeaf: (leaf: Leaf) => T[]): (scene: Scene) => T[] {
-  const decoded = new WeakMap<Leaf, T[]>();
-  const thingsOf = (leaf: Leaf) => decoded.get(leaf) ?? decoded.set(leaf, decodeLeaf(leaf)).get(leaf)!;
+/** A leaf holds all parts of its entities, and is decoded once for as long as it does not change. Callers get copies. */
+export function byLeaf<T>(
+  decodeLeaf: (bytes: Uint8Array) => T[],
+  copy: (thing: T) => T = copyOf,
+): (scene: Scene) => T[] {
+  const makers = new WeakMap<Leaf, () => T[]>();
+  const makerOf = ({ bytes }: Leaf) =>
+    copier(
+      () => decodeLeaf(new Uint8Array(bytes)),
+      (things) => things.map(copy),
+    );
+  const thingsOf = (leaf: Leaf) => (makers.get(leaf) ?? makers.set(leaf, makerOf(leaf)).get(leaf)!)();
   return ({ leaves }) => ([] as T[]).concat(...leaves.map(thingsOf));
 }

@@ -4,6 +4,7 @@ import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { concatBytes } from "@noble/hashes/utils.js";
 import { check, decode, encode, fromHex, Lie, toHex, toUtf8, u64, type Hex } from "../borsh.ts";
 import { Emitter } from "../emitter.ts";
+import { frozen } from "../values.ts";
 import { committeeId, EMPTY, NO_INPUTS, stateHash, worldId } from "./hashes.ts";
 import {
   Certificate,
@@ -31,8 +32,6 @@ export interface Committee extends Seating {
   /** Null for the founders. */
   readonly change: SeatChange | SizeChange | null;
 }
-
-type Keyed = Committee & { readonly keys: PublicKey[] };
 
 /** A certificate names a later epoch than any that is known. That is a lie only if the hand-overs were sent. */
 export class UnknownEpoch extends Lie {}
@@ -103,10 +102,13 @@ function provedKey({ name, bls, possession }: Card): PublicKey {
 
 /** A checked founding record, which is the one thing that a client trusts, and the hand-overs that lead on from it. */
 export class Founding extends Emitter<{ handover: { hex: Hex; committee: Committee } }> {
+  /** Frozen, as the committees are. */
   readonly record: FoundingRecord;
   readonly id: Hex;
   /** By epoch. None is ever taken back. */
-  readonly #committees: Keyed[];
+  #committees: readonly Committee[];
+  /** By epoch, and then by seat. */
+  readonly #keys: PublicKey[][];
   /** The newest tick that was verified. */
   #verified = 0;
   #hasTwoChains = false;
@@ -117,7 +119,7 @@ export class Founding extends Emitter<{ handover: { hex: Hex; committee: Committ
   constructor(json: unknown, pinned?: Hex) {
     super();
     // Through its bytes and back, so that we hold exactly what the id covers.
-    const record = (this.record = decode(FoundingRecord, encode(FoundingRecord, json as FoundingRecord)));
+    const record = (this.record = frozen(decode(FoundingRecord, encode(FoundingRecord, json as FoundingRecord))));
     this.id = worldId(record);
     check(pinned === undefined || pinned.toLowerCase() === this.id, "the founding record is another world's");
 
@@ -134,9 +136,8 @@ export class Founding extends Emitter<{ handover: { hex: Hex; committee: Committ
     check(record.notice_ticks >= 1, "amendments would need no notice");
     check(within(record.world.areas_per_side, 256), "the map's size is out of range");
     const cards = record.witnesses;
-    this.#committees = [
-      { id: this.id, epoch: 0, cards, addedSlots: 0, newcomers: [], change: null, keys: cards.map(provedKey) },
-    ];
+    this.#keys = [cards.map(provedKey)];
+    this.#committees = frozen([{ id: this.id, epoch: 0, cards, addedSlots: 0, newcomers: [], change: null }]);
   }
 
   /** Oldest first. The newest may not have begun yet. */
@@ -173,12 +174,13 @@ export class Founding extends Emitter<{ handover: { hex: Hex; committee: Committ
     );
     this.#checkSigners(handover.certificate, before);
     const seating = seatingAfter(before, change, this.record.world);
-    const keys = seating.cards.map((card) => before.keys[before.cards.indexOf(card)] ?? provedKey(card));
+    const keys = seating.cards.map((card) => this.#keys[before.epoch]![before.cards.indexOf(card)] ?? provedKey(card));
     // A tick that was verified may turn out to be certified by a committee that had retired.
     if (known || this.#verified >= change.first_tick) this.#hasTwoChains = true;
     if (this.#hasTwoChains) throw new TwoChains();
     const committee = { id, epoch: change.epoch, ...seating, change };
-    this.#committees.push({ ...committee, keys });
+    this.#keys.push(keys);
+    this.#committees = frozen([...this.#committees, committee]);
     this.emit("handover", { hex: toHex(encode(Handover, handover)), committee });
     return true;
   }
@@ -218,12 +220,12 @@ export class Founding extends Emitter<{ handover: { hex: Hex; committee: Committ
   }
 
   /** `committee` is the one that the header names. Returns the signers. */
-  #checkSigners(certificate: Certificate, committee: Keyed): number[] {
+  #checkSigners(certificate: Certificate, committee: Committee): number[] {
     const [signers, bytes] = [this.#signersOf(certificate, committee), toHex(encode(Certificate, certificate))];
     if (this.#remembered.has(bytes)) return signers;
     check(certificate.header.world === this.id, "the certificate is another world's");
     check(signers.length >= quorumOf(committee.cards), "the certificate has too few signers");
-    const key = signers.map((id) => committee.keys[id]!).reduce((sum, next) => sum.add(next));
+    const key = signers.map((id) => this.#keys[committee.epoch]![id]!).reduce((sum, next) => sum.add(next));
     check(
       signs(key, certificate.signature, attestation(certificate.header), SIGNATURE_TAG),
       "the certificate is forged",

@@ -3,12 +3,13 @@
 import * as b from "../borsh.ts";
 import { Area } from "../protocol/layouts.ts";
 import { ACCOUNT_OUTCOMES, ACCOUNT_VERB_TAGS, ACCOUNT_VERBS, RawRecord, type Account } from "../protocol/records.ts";
+import { frozen } from "../values.ts";
 import { CREATURES, ITEMS, QUESTS, RECIPES, REGIONS, RESOURCES } from "./content.ts";
 
 /** A table's names, in the order of their tags. */
 export const namesOf = <T extends object>(table: T) => Object.keys(table) as (keyof T)[];
 
-export const GOODS = namesOf(ITEMS);
+export const GOODS = frozen(namesOf(ITEMS));
 const Good = b.oneOf(GOODS);
 export type Good = b.Of<typeof Good>;
 

@@ -1,6 +1,7 @@
 import { decode } from "../borsh.ts";
 import { byLeaf } from "../game.ts";
-import { eachEntry, entityOf, type Leaf } from "../protocol/trie.ts";
+import { eachEntry, entityOf } from "../protocol/trie.ts";
+import { copyOf } from "../values.ts";
 import {
   Sight,
   type Creature,
@@ -27,17 +28,24 @@ export interface Person {
 /** An entity as it is seen: its parts in a scene, put together. */
 export type Thing = { id: number } & (Person | Resource | Creature | Plot);
 
-const BARE: Look = { tool: null, weapon: null, armour: null };
+const bare = (): Look => ({ tool: null, weapon: null, armour: null });
 
-export const thingsIn = byLeaf(decodeLeaf);
+export const thingsIn = byLeaf(decodeLeaf, copyThing);
 
-function decodeLeaf({ bytes }: Leaf): Thing[] {
+/** A crowd is thousands of people in each tick, and objects of a known shape are copied several times as fast. */
+function copyThing(thing: Thing): Thing {
+  if (thing.type !== "citizen" || thing.offer) return copyOf(thing);
+  const { id, type, walk, name, look, speech } = thing;
+  return { id, type, walk: { ...walk, to: { ...walk.to } }, name, look: { ...look }, speech: speech && { ...speech } };
+}
+
+function decodeLeaf(bytes: Uint8Array): Thing[] {
   const things: Thing[] = [];
   eachEntry(bytes, (key, start, end) => {
     const id = entityOf(key);
     const sight = decode(Sight, bytes.subarray(start, end));
     const last = things.at(-1);
-    if (sight.type === "citizen") things.push({ id, ...sight, name: "", look: BARE, speech: null });
+    if (sight.type === "citizen") things.push({ id, ...sight, name: "", look: bare(), speech: null });
     else if (sight.type !== "name" && sight.type !== "speech" && sight.type !== "offer") things.push({ id, ...sight });
     else if (last?.id !== id || last.type !== "citizen") return;
     else if (sight.type === "name") [last.name, last.look] = [sight.text, sight.look];
