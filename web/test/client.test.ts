@@ -1124,7 +1124,8 @@ test("what cannot be followed is refused at once, and another game before a citi
 
 /** How a join ends at four doors, of which each gives this answer to all. */
 async function joinAt(answers: (Reason | "dead")[]): Promise<unknown> {
-  vi.spyOn(script.world.founding.record.world, "citizens", "get").mockReturnValue(0);
+  const record = { ...FOUNDING.record, world: { ...FOUNDING.record.world, citizens: 0 } };
+  vi.spyOn(script.world.founding, "record", "get").mockReturnValue(record);
   script.isVacant = true;
   await pass(1);
   answers.forEach((it, place) => Object.assign(script.witnesses[place]!, it === "dead" ? { is: it } : { refusal: it }));

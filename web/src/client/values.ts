@@ -20,8 +20,7 @@ export function copier<T>(make: () => T, copy: (value: T) => T): () => T {
   return () => {
     if (kept !== undefined) return copy(kept);
     const value = make();
-    if (++calls === 2 && isPlain(value)) kept = copy(value);
-    return value;
+    return ++calls === 2 && isPlain(value) ? copy((kept = value)) : value;
   };
 }
 

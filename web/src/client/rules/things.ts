@@ -36,7 +36,14 @@ export const thingsIn = byLeaf(decodeLeaf, copyThing);
 function copyThing(thing: Thing): Thing {
   if (thing.type !== "citizen" || thing.offer) return copyOf(thing);
   const { id, type, walk, name, look, speech } = thing;
-  return { id, type, walk: { ...walk, to: { ...walk.to } }, name, look: { ...look }, speech: speech && { ...speech } };
+  return {
+    id,
+    type,
+    walk: { to: { x: walk.to.x, y: walk.to.y }, from_dx: walk.from_dx, from_dy: walk.from_dy, started: walk.started },
+    name,
+    look: { tool: look.tool, weapon: look.weapon, armour: look.armour },
+    speech: speech && { at: speech.at, text: speech.text },
+  };
 }
 
 function decodeLeaf(bytes: Uint8Array): Thing[] {
