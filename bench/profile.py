@@ -18,6 +18,7 @@ from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import cache, cached_property
 from pathlib import Path
 
 HERTZ = 499
@@ -27,7 +28,7 @@ SAMPLE_MS = 1000 / HERTZ
 STAGES = {
     "lab's wrappers": r"hollowmere_lab::(faults::(links|sockets|cards|wire)|tap)",
     "votes, certificates": r"commonware_consensus|ordering::engine|attester|blst|replica::signer",
-    "signatures": r"checker::check",
+    "signatures": r"checker::check|add_signatures|keys::verify_all|cryptography_curve25519",
     "reading pages ahead": r"::prefetch$|read_ahead|feeds::prefetch",
     "checkpoints, spills": r"state::store|housekeeper|::scrub",
     "dropping old ticks": r"drop_in_place<hollowmere_(state::execute|witness::handle)",
@@ -73,6 +74,11 @@ CAUSES = {
 }
 
 
+@cache
+def name_of(frame: str, patterns: tuple[tuple[str, str], ...]) -> str | None:
+    return next((name for name, pattern in patterns if re.search(pattern, frame)), None)
+
+
 @dataclass
 class Sample:
     thread: str
@@ -81,12 +87,10 @@ class Sample:
     is_kernel: bool
 
     def named(self, names: dict[str, str]) -> str | None:
-        for frame in self.frames:
-            for name, pattern in names.items():
-                if re.search(pattern, frame):
-                    return name
-        return None
+        patterns = tuple(names.items())
+        return next(filter(None, (name_of(frame, patterns) for frame in self.frames)), None)
 
+    @cached_property
     def stage(self) -> str:
         by_frames = self.named(STAGES)
         if by_frames == "lab's wrappers" and self.thread == "links" and self.is_kernel:
@@ -107,13 +111,18 @@ class Sample:
 
 
 def samples_in(data: Path) -> Iterator[Sample]:
-    script = ["perf", "script", "-i", str(data), "--no-inline", "-F", "comm,time,ip,sym"]
+    script = ["perf", "script", "-i", str(data), "--no-inline", "-F", "comm,tid,time,ip,sym"]
     text = subprocess.run(script, capture_output=True, text=True, check=True).stdout
+    last: dict[str, list[str]] = {}
     for block in text.split("\n\n"):
         head, *lines = block.strip().split("\n")
         if lines:
-            thread, seconds = head.rstrip(": ").rsplit(maxsplit=1)
+            thread, number, seconds = head.rstrip(": ").rsplit(maxsplit=2)
             frames = [line.strip().partition(" ")[2] for line in lines]
+            # Assembly code cannot be unwound, so it counts for what its thread did just before.
+            if len(frames) <= 2:
+                frames = frames[:1] + last.get(number, [])[1:]
+            last[number] = frames
             is_kernel = lines[0].strip().startswith("ffff")
             yield Sample(re.sub(r"-\d+$", "", thread), float(seconds) * 1000, frames, is_kernel)
 
@@ -142,7 +151,7 @@ def by_stage(samples: list[Sample], seconds: float, actions: float) -> Iterator[
     yield f"{'stage':22} cores  µs/action  of it kernel"
     stages: defaultdict[str, list[Sample]] = defaultdict(list)
     for sample in samples:
-        stages[sample.stage()].append(sample)
+        stages[sample.stage].append(sample)
     for name, own in [*sorted(stages.items(), key=lambda it: -len(it[1])), ("all", samples)]:
         cores, each = len(own) / HERTZ / seconds, 1e6 / HERTZ / actions
         kernel = sum(sample.is_kernel for sample in own)
@@ -158,7 +167,7 @@ def inside_execution(
         it for it in samples if it.at_ms > starts[0] and it.at_ms < spans[bisect(starts, it.at_ms) - 1][1]
     ]
     per_tick = SAMPLE_MS / len(spans)
-    own = [(it, it.step()) for it in within if it.stage() == "execution"]
+    own = [(it, it.step()) for it in within if it.stage == "execution"]
     working = [(it, step) for it, step in own if step]
     times = [it.at_ms for it, _ in working]
     wall: defaultdict[str, float] = defaultdict(float)
@@ -179,7 +188,7 @@ def inside_execution(
     yield f"{'no thread works':25} {mean_ms - sum(wall.values()):5.1f}"
     causes = Counter(it.named(CAUSES) for it, _ in working if it.named(CAUSES))
     yield "of the work: " + ", ".join(f"{it} {n * per_tick:.0f}" for it, n in causes.most_common())
-    others = Counter(it.stage() for it in within if it.stage() != "execution")
+    others = Counter(it.stage for it in within if it.stage != "execution")
     yield "meanwhile: " + ", ".join(f"{it} {n * per_tick:.0f}" for it, n in others.most_common(6))
 
 
@@ -190,7 +199,7 @@ def busiest_functions(samples: list[Sample], actions: float) -> Iterator[str]:
         ours = next((frame for frame in it.frames if "hollowmere" in frame), "")
         leaf = "kernel" if it.is_kernel else it.frames[0]
         name = leaf if leaf == ours else f"{leaf} < {ours}"
-        functions[it.stage()][re.sub(r"(\w+::)+(?=\w+::\w+)|hollowmere_", "", name)] += 1
+        functions[it.stage][re.sub(r"(\w+::)+(?=\w+::\w+)|hollowmere_", "", name)] += 1
     for stage, counts in sorted(functions.items(), key=lambda it: -it[1].total()):
         yield f"{stage}, µs/action:"
         for name, count in counts.most_common(14):
