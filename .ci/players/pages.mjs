@@ -33,6 +33,10 @@ async function join(url, name) {
 
 async function template(url) {
   const { page, click, shows } = await join(url, "<b>Ada</b>");
+  await page.fill("#x", "");
+  await click("Walk");
+  await shows("#last", "x must be a whole number");
+  await page.locator("#x").pressSequentially("01", { delay: 700 });
   // Away from the bot's trees.
   await click("Walk");
   await shows("#status", "at 1, 0");

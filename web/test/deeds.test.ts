@@ -214,7 +214,7 @@ test("a trade says why it cannot be accepted, what a second offer replaces, and 
   await twin.act({ type: "offer", to: cleo.citizen, terms });
   await bram.act({ type: "offer", to: twin.citizen, terms });
   await ada.press("See offer");
-  await ada.sees("This takes 5 coins, and your bag has only 0 coins that you earned");
+  await ada.sees("This takes 5 coins, and you can spare only 0 coins");
   await ada.sees(`This one takes back your offer to citizen ${cleo.citizen}`);
   await ada.shoot("trade-explained");
   await ada.press("Bank");

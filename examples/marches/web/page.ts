@@ -1,6 +1,6 @@
 import { blake3 } from "@noble/hashes/blake3.js";
 import { b, World, type TypesOf } from "hollowmere/engine";
-import { element, enter, show } from "./enter.ts";
+import { element, enter, numberIn, show } from "./enter.ts";
 import { boardId, fortId, game, REVEAL_TICKS, Sealed } from "./game.ts";
 
 const world = await World.open(game, location.origin);
@@ -16,7 +16,7 @@ async function act(verb: TypesOf<typeof game>["verb"]) {
 }
 
 async function bid(): Promise<void> {
-  const [gold, salt, at] = [+element("gold").value, crypto.getRandomValues(new Uint8Array(16)), me.me.area!];
+  const [gold, salt, at] = [numberIn("gold"), crypto.getRandomValues(new Uint8Array(16)), me.me.area!];
   fort = fortId(world.founding.record, at);
   const sealed = await act({ type: "seal", hash: blake3(b.encode(Sealed, { citizen: me.citizen, gold, salt })) });
   if (sealed?.type !== "done") return;
@@ -27,14 +27,14 @@ async function bid(): Promise<void> {
   await act({ type: "reveal", at, gold, salt });
 }
 
-const place = () => ({ x: +element("x").value, y: +element("y").value });
+const place = () => ({ x: numberIn("x"), y: numberIn("y") });
 const verbs = {
   Work: () => act({ type: "work" }),
   Go: () => act({ type: "go", to: place() }),
   Found: () => act({ type: "found", name: element("text").value }),
-  Enlist: () => act({ type: "enlist", guild: +element("text").value }),
+  Enlist: () => act({ type: "enlist", guild: numberIn("text") }),
   Chat: () => act({ type: "chat", text: element("text").value }),
-  Send: () => act({ type: "send", to: place(), gold: +element("gold").value }),
+  Send: () => act({ type: "send", to: place(), gold: numberIn("gold") }),
   Bid: bid,
   Crash: () => act({ type: "crash" }),
 };

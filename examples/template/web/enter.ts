@@ -3,6 +3,12 @@
 import { Key, type Client, type Types, type World } from "hollowmere/engine";
 
 export const element = (id: string) => document.getElementById(id) as HTMLInputElement;
+/** Throws unless the field holds a whole number. By itself, `Number` would take an empty field for 0. */
+export function numberIn(id: string): number {
+  const text = element(id).value.trim();
+  if (!/^\d+$/.test(text)) throw new Error(`${id} must be a whole number`);
+  return Number(text);
+}
 /** Names and chat are written by strangers, so they are only ever shown as text. */
 export const show = (id: string, ...lines: string[]) => void (element(id).textContent = lines.join("\n"));
 addEventListener("unhandledrejection", ({ reason }) => show("last", reason.message));

@@ -1,5 +1,5 @@
 import { World, type TypesOf } from "hollowmere/engine";
-import { element, enter, show } from "./enter.ts";
+import { element, enter, numberIn, show } from "./enter.ts";
 import { boardId, game } from "./game.ts";
 
 // Pass the world's id as well if the page is hosted apart from the witnesses.
@@ -16,7 +16,7 @@ async function act(verb: TypesOf<typeof game>["verb"]): Promise<void> {
 let ripeTree: number | undefined;
 element("plant").onclick = () => act({ type: "plant" });
 element("pick").onclick = () => act({ type: "pick", tree: ripeTree! });
-element("walk").onclick = () => act({ type: "walk", to: { x: +element("x").value, y: +element("y").value } });
+element("walk").onclick = () => act({ type: "walk", to: { x: numberIn("x"), y: numberIn("y") } });
 element("play").hidden = false;
 
 me.on("health", (health) => show("health", health === "live" ? "" : health));

@@ -39,7 +39,7 @@ export const isStep = ({ type }: Verb): boolean => type === "move" || type === "
 
 const bodyOf = (signed: Hex): ActionBody => decode(Action, fromHex(signed)).body;
 
-export class Deeds extends Emitter<{ fate: Deed }> {
+export class Deeds extends Emitter<{ fate: Deed; signedAnew: Deed }> {
   /** Those that the player has yet to dismiss. */
   rejected: Deed[] = [];
   #all: Deed[] = [];
@@ -82,6 +82,7 @@ export class Deeds extends Emitter<{ fate: Deed }> {
     const deed = this.#add({ name, citizen: game.saved.citizen!, verb });
     let [signed, isStored] = [undefined as Hex | undefined, false];
     const store = (action: Hex) => {
+      if (signed) this.emit("signedAnew", deed);
       signed = action;
       isStored = !isStep(verb) && game.store(name, action);
     };
@@ -124,6 +125,7 @@ export class Deeds extends Emitter<{ fate: Deed }> {
     const { name, citizen, verb } = deed;
     this.#all = this.#all.filter((other) => other !== deed);
     this.rejected = this.rejected.filter((other) => other !== deed);
+    this.emit("signedAnew", deed);
     void this.#lookUp(this.#add({ name, citizen, verb }), signed);
   }
 

@@ -4,7 +4,7 @@ import { liveKey, type Hex } from "../client/index.ts";
 import { LIFE_TICKS } from "../client/protocol/actions.ts";
 import type { Deed } from "./deeds.ts";
 import type { Game } from "./game.ts";
-import { bestKey, isDeadIn, type Kept, type Keyring } from "./keyring.ts";
+import { bestKey, isDeadIn, wasLive, type Kept, type Keyring } from "./keyring.ts";
 
 export class KeyChanges {
   /** The keys that this tab is making or announcing. */
@@ -15,6 +15,7 @@ export class KeyChanges {
     readonly keyring: Keyring,
   ) {
     game.deeds.on("fate", (deed) => this.#forgetUnused(deed).catch((error) => game.complain(error)));
+    game.deeds.on("signedAnew", (deed) => this.#awaitAgain(deed).catch((error) => game.complain(error)));
     game.on("tick", () => this.#dateSuccessors().catch(() => {}));
   }
 
@@ -26,16 +27,24 @@ export class KeyChanges {
   get isReplacingKey(): boolean {
     if (this.#announcing.has("replace_key")) return true;
     const { me } = this.game;
-    return this.#successors.some(({ public: key, awaitedUntil }) => {
-      if (!me) return Boolean(awaitedUntil);
-      if (this.#isListed(key)) return this.game.isKeyRevoked && Boolean(liveKey(me, key));
-      return this.game.tick!.recordTick < (awaitedUntil ?? Infinity);
-    });
+    const isAboutToSwitch =
+      me && this.game.isKeyRevoked && this.#others.some(({ public: key }) => liveKey(me, key) !== undefined);
+    return (
+      Boolean(isAboutToSwitch) ||
+      this.#successors.some(({ public: key, awaitedUntil }) =>
+        me ? !this.#isListed(key) && this.game.tick!.recordTick < (awaitedUntil ?? Infinity) : Boolean(awaitedUntil),
+      )
+    );
+  }
+
+  /** The keys that the page could go over to. */
+  get #others(): Kept[] {
+    return this.#held.filter((kept) => !kept.isLent && !kept.isDrawn && kept.public !== this.game.publicKey);
   }
 
   /** The keys that may have been made to replace the one in use. The page of 0.1.0 marked none as such. */
   get #successors(): Kept[] {
-    return this.#held.filter((kept) => !kept.isLent && !kept.isDrawn && kept.public !== this.game.publicKey);
+    return this.#others.filter((kept) => !wasLive(kept));
   }
 
   #isListed(key: Hex): boolean {
@@ -120,13 +129,23 @@ export class KeyChanges {
     this.game.changed();
   }
 
+  async #awaitAgain({ citizen, verb }: Deed): Promise<void> {
+    const kept = verb.type === "replace_key" && this.keyring.of(citizen).find((it) => it.public === verb.key);
+    if (kept) await this.keyring.amend({ ...kept, awaitedUntil: this.#awaitedUntil });
+    this.game.changed();
+  }
+
   /** A new key whose announcement is proved to have come to nothing, or a lent one that was revoked. */
   async #forgetUnused({ citizen, verb, fate, isLookedUp }: Deed): Promise<void> {
     const kept = "key" in verb && this.keyring.of(citizen).find((it) => it.public === verb.key);
-    // After a fate that was only looked up, the tab that sent the action may yet sign it anew.
-    if (!kept || isLookedUp || kept.public === this.game.publicKey) return;
+    if (!kept || kept.public === this.game.publicKey) return;
     const isDone = fate!.outcome?.type === "keys_changed";
-    if (verb.type === "revoke_key" ? isDone && kept.isLent : !isDone) await this.keyring.forget(kept);
+    if (!isLookedUp) {
+      if (verb.type === "revoke_key" ? isDone && kept.isLent : !isDone) await this.keyring.forget(kept);
+    } else if (verb.type === "replace_key" && !isDone) {
+      // The wait is over, but the secret stays: the tab that sent the action may yet sign it anew.
+      await this.keyring.amend({ ...kept, awaitedUntil: 0 });
+    }
     this.game.changed();
   }
 }

@@ -14,7 +14,7 @@ export interface Kept {
   citizen: number;
   secret: Hex;
   public: Hex;
-  /** A join drew this id, and nothing has proved yet that the citizen is ours alone. */
+  /** A join drew this id, and nothing has proved yet that the citizen is ours alone. False once the key was seen live. */
   isDrawn?: boolean;
   /** Through this tick, no newcomer can have replaced the citizen. It is 0 for the key that made the join. */
   safeUntil?: number;
@@ -26,12 +26,15 @@ export interface Kept {
   isDead?: boolean;
 }
 
+/** Whether the key has been its citizen's. A record that lacks it has then dropped it, and is not about to add it. */
+export const wasLive = ({ isDrawn, safeUntil }: Kept): boolean => isDrawn === false || (!isDrawn && safeUntil === 0);
+
 /** Whether a record of this tick shows that the key cannot act, and is not about to. */
 export function isDeadIn(me: Citizen, tick: number, key: Kept): boolean {
   if (key.isDrawn || liveKey(me, key.public)) return false;
-  if (me.keys.some((it) => it.public === key.public)) return true;
+  if (wasLive(key) || me.keys.some((it) => it.public === key.public)) return true;
   // The page of 0.1.0 noted neither tick with a key that it had only just announced.
-  return tick > (key.awaitedUntil ?? (key.safeUntil === undefined && key.isDrawn === undefined ? Infinity : 0));
+  return tick > (key.awaitedUntil ?? (key.safeUntil === undefined ? Infinity : 0));
 }
 
 /** An owner's key if there is one. A drawn id counts only if the citizen is that key's alone. */

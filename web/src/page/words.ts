@@ -12,6 +12,9 @@ export const compact = (value: number): string =>
   value < 10_000 ? figure(value) : value.toLocaleString("en", { notation: "compact", roundingMode: "floor" });
 export const short = (hex: string) => `${hex.slice(0, 8)}…`;
 
+/** Typed or pasted text as the rules take it: a control character, such as a tab, becomes a space. */
+export const plainText = (text: string) => text.replace(/\p{Cc}/gu, " ").trim();
+
 export const capital = (text: string) => text[0]!.toUpperCase() + text.slice(1);
 export const nameOf = (good: Good) => ITEMS[good].title.toLowerCase();
 
@@ -60,7 +63,7 @@ const FAILURES: Record<Failure, string> = {
   plot_taken: "Someone has claimed that plot",
   has_other_plot: "You have a plot already",
   too_many_orders: "You have too many orders: cancel one",
-  bound: "Your welcome gift is for your own use",
+  bound: "You can part only with what your bag holds beyond your welcome gift",
   no_such_offer: "That offer no longer stands",
   too_much_said: "You said too much at once",
   not_owner: "Only an owner's key may do that",

@@ -6,6 +6,7 @@ import type { IconName } from "../art/icons.ts";
 import type { Panel } from "../game.ts";
 import { useLinks } from "../links.ts";
 import { nextStep } from "../quests.ts";
+import { plainText } from "../words.ts";
 import { Offers } from "./barter.tsx";
 import { Chat } from "./chat.tsx";
 import { Explorer } from "./explorer.tsx";
@@ -132,11 +133,11 @@ function Welcome({ game }: Props) {
   const [hasAsked, setBack] = useState(game.formerCitizens.length > 0);
   const isBack = hasAsked || Boolean(game.offeredCode);
   const [witnesses, quorum] = [game.cardsAt(), quorumOf(game.cardsAt())];
-  const isValid = isValidText(name.trim(), NAME_BYTES_MAX);
+  const isValid = isValidText(plainText(name), NAME_BYTES_MAX);
   const isJoining = game.phase === "joining";
   const enter = (event: Event) => {
     event.preventDefault();
-    if (isValid && !isJoining) void game.join(name.trim());
+    if (isValid && !isJoining) void game.join(plainText(name));
   };
   return (
     <div class="card welcome">
@@ -151,7 +152,6 @@ function Welcome({ game }: Props) {
           aria-label="Your name"
           placeholder="Your name"
           autofocus
-          maxLength={NAME_BYTES_MAX}
           value={name}
           onInput={(event) => setName(event.currentTarget.value)}
         />
@@ -159,7 +159,11 @@ function Welcome({ game }: Props) {
           {isJoining ? "Pending…" : "Enter"}
         </button>
       </form>
-      {name.trim() && !isValid && <p class="error">That name is too long.</p>}
+      {plainText(name) && !isValid && (
+        <p class="error">
+          That name is too long: it may have {NAME_BYTES_MAX} bytes, and many letters take two or more.
+        </p>
+      )}
       <p class="quiet">
         No account and no wallet: a key is made here, and stays here.{" "}
         {!isBack && (

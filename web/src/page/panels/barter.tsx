@@ -4,13 +4,22 @@ import { useEffect, useState } from "preact/hooks";
 import { distance, GOODS, ITEMS, OFFER_LOTS_MAX, OFFER_TICKS, REACH, spare, walkPosition } from "../../client/index.ts";
 import type { Good, Lot, Offer, Terms } from "../../client/index.ts";
 import "../style/barter.css";
-import { count, duration, figure, lotsInWords, nameOf } from "../words.ts";
-
-import { ActButton, Amount, Bound, Icon, isCount, type Props } from "./parts.tsx";
+import { duration, figure, lotsInWords, nameOf } from "../words.ts";
+import { draftOf, NumberInput, Refusal, wholeNumberIn } from "./fields.tsx";
+import { ActButton, Amount, Bound, type Props } from "./parts.tsx";
 
 const OFFERS_SHOWN = 2;
 /** New terms cannot be accepted at once, so that none can be slipped under a finger that is on its way. */
 const READING_MS = 2_000;
+
+/** A lot as the player is typing it. */
+type LotDraft = { good: Good; text: string };
+
+/** In the order of the goods, as the rules want them. An amount that is refused counts as 0. */
+const lotsOf = (drafts: LotDraft[]): Lot[] =>
+  drafts
+    .map(({ good, text }) => ({ good, amount: wholeNumberIn(text) ?? 0 }))
+    .sort((one, other) => GOODS.indexOf(one.good) - GOODS.indexOf(other.good));
 
 const isOpenTo = (offer: Offer | null | undefined, id: number, now: number) => offer?.to === id && now <= offer.until;
 
@@ -53,13 +62,14 @@ export function Offers({ game }: Props) {
 
 export function Barter({ game, id }: Props & { id: number }) {
   const me = game.me!;
-  const [gives, setGives] = useState<Lot[]>([]);
-  const [wants, setWants] = useState<Lot[]>([]);
+  const [giving, setGiving] = useState<LotDraft[]>([]);
+  const [wanting, setWanting] = useState<LotDraft[]>([]);
+  const [gives, wants] = [lotsOf(giving), lotsOf(wanting)];
   const seen = game.things.get(id);
   const other = seen?.type === "citizen" ? seen : undefined;
   const isNear = other && distance(walkPosition(other.walk, game.now), walkPosition(me.walk, game.now)) <= REACH;
   const canPay = (lots: Lot[]) => lots.every(({ good, amount }) => spare(me, good) >= amount);
-  const isSound = gives.length + wants.length > 0 && [...gives, ...wants].every(({ amount }) => isCount(amount));
+  const isSound = gives.length + wants.length > 0 && [...gives, ...wants].every(({ amount }) => amount > 0);
   const standing = me.offer && game.now <= me.offer.until ? me.offer : null;
   const theirs = isOpenTo(other?.offer, game.saved.citizen!, game.now) ? other!.offer!.terms : null;
   return (
@@ -92,14 +102,14 @@ export function Barter({ game, id }: Props & { id: number }) {
             title="You give"
             goods={GOODS.filter((good) => spare(me, good) > 0)}
             most={(good) => spare(me, good)}
-            lots={gives}
-            set={setGives}
+            lots={giving}
+            set={setGiving}
           />
           <Basket
             title="You get"
             goods={GOODS.filter((good) => ITEMS[good].since <= game.rulesVersion)}
-            lots={wants}
-            set={setWants}
+            lots={wanting}
+            set={setWanting}
           />
           <ActButton
             game={game}
@@ -149,7 +159,7 @@ function Shortfall({ game, lots }: Props & { lots: Lot[] }) {
   const held = short.map(({ good }) => ({ good, amount: spare(game.me!, good) }));
   return (
     <p class="error">
-      This takes {lotsInWords(short)}, and your bag has only {lotsInWords(held)} that you earned.
+      This takes {lotsInWords(short)}, and you can spare only {lotsInWords(held)}.
     </p>
   );
 }
@@ -161,48 +171,53 @@ const Lots = ({ title, lots }: { title: string; lots: Lot[] }) => (
   </div>
 );
 
+/**
+ * The last row's select adds a lot, and stays as that lot's select. So the keys that go on typing a good's name change
+ * that lot, and add no others.
+ */
 function Basket(props: {
   title: string;
   goods: readonly Good[];
   most?: (good: Good) => number;
-  lots: Lot[];
-  set(lots: Lot[]): void;
+  lots: LotDraft[];
+  set(lots: LotDraft[]): void;
 }) {
-  const { title, most, lots } = props;
-  const put = (good: Good, amount: number | null) => {
-    const all = [...lots.filter((lot) => lot.good !== good), ...(amount === null ? [] : [{ good, amount }])];
-    props.set(all.sort((one, other) => GOODS.indexOf(one.good) - GOODS.indexOf(other.good)));
-  };
+  const { title, most, lots, set } = props;
   const others = props.goods.filter((good) => !lots.some((lot) => lot.good === good));
+  const rows = lots.length < OFFER_LOTS_MAX && others.length > 0 ? [...lots, null] : lots;
+  const put = (at: number, lot: LotDraft) => set(lots.toSpliced(at, 1, lot));
+  const amountOf = (lot: LotDraft, at: number) => draftOf(lot.text, (text) => put(at, { ...lot, text }));
   return (
-    <div class="lots">
+    <div class="basket">
       <b>{title}</b>
-      {lots.map(({ good, amount }) => (
-        <span class="lot" key={good} title={most && `You can spare ${figure(most(good))}`}>
-          <Icon name={good} />
-          <input
-            type="number"
-            min="1"
-            max={most?.(good)}
-            inputMode="numeric"
-            aria-label={`${title}: ${good}`}
-            value={Number.isNaN(amount) ? "" : amount}
-            onInput={(event) => put(good, event.currentTarget.valueAsNumber)}
-          />
-          <button class="close" aria-label={`Remove ${good}`} onClick={() => put(good, null)}>
-            ×
-          </button>
-        </span>
+      {rows.map((lot, at) => (
+        <div class="lot" key={at}>
+          <select
+            aria-label={lot ? `${title}, good ${at + 1}` : title}
+            value={lot?.good ?? ""}
+            onChange={(event) => put(at, { good: event.currentTarget.value as Good, text: lot?.text ?? "1" })}
+          >
+            <option value="" disabled>
+              Add…
+            </option>
+            {GOODS.filter((good) => good === lot?.good || others.includes(good)).map((good) => (
+              <option value={good} key={good}>
+                {most ? `${nameOf(good)} (${figure(most(good))} to spare)` : nameOf(good)}
+              </option>
+            ))}
+          </select>
+          {lot && <NumberInput label={`${title}: ${lot.good}`} draft={amountOf(lot, at)} />}
+          {lot && (
+            <button class="close" aria-label={`Remove ${lot.good}`} onClick={() => set(lots.toSpliced(at, 1))}>
+              ×
+            </button>
+          )}
+        </div>
       ))}
-      {lots.length < OFFER_LOTS_MAX && others.length > 0 && (
-        <select aria-label={title} value="" onChange={(event) => put(event.currentTarget.value as Good, 1)}>
-          <option value="">Add…</option>
-          {others.map((good) => (
-            <option value={good}>{most ? count(most(good), good) : nameOf(good)}</option>
-          ))}
-        </select>
-      )}
-      {lots.length + others.length === 0 && <small>You have nothing to spare yet.</small>}
+      {lots.map((lot, at) => (
+        <Refusal of={`amount of ${nameOf(lot.good)}`} draft={amountOf(lot, at)} />
+      ))}
+      {rows.length === 0 && <small>You have nothing to spare yet.</small>}
     </div>
   );
 }

@@ -1,17 +1,19 @@
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { isValidText, SPEECH_BYTES_MAX } from "../../client/index.ts";
 import { nextStep } from "../quests.ts";
+import { plainText } from "../words.ts";
 import type { Props } from "./parts.tsx";
 
 export function Chat({ game }: Props) {
   const [text, setText] = useState("");
   const input = useRef<HTMLInputElement>(null);
-  const isValid = isValidText(text.trim(), SPEECH_BYTES_MAX);
-  const bytes = new TextEncoder().encode(text.trim()).length;
+  const line = plainText(text);
+  const isValid = isValidText(line, SPEECH_BYTES_MAX);
+  const bytes = new TextEncoder().encode(line).length;
   const say = (event: Event) => {
     event.preventDefault();
-    if (text.trim() && !isValid) return;
-    if (isValid) void game.act({ type: "say", text: text.trim() });
+    if (line && !isValid) return;
+    if (isValid) void game.act({ type: "say", text: line });
     setText("");
     // Gives the keys back to walking.
     input.current!.blur();
@@ -37,12 +39,12 @@ export function Chat({ game }: Props) {
       <input
         ref={input}
         aria-label="Say something"
-        aria-invalid={Boolean(text.trim()) && !isValid}
+        aria-invalid={Boolean(line) && !isValid}
         class={nextStep(game)?.panel === "chat" ? "lit" : ""}
         placeholder="Say something…"
         enterkeyhint="send"
         value={text}
-        onInput={(event) => setText(event.currentTarget.value.replace(/\p{Cc}/gu, " "))}
+        onInput={(event) => setText(event.currentTarget.value)}
         onKeyDown={(event) => event.key === "Escape" && event.currentTarget.blur()}
       />
     </form>

@@ -7,6 +7,7 @@ import type { Applied, Certified, Citizen, EntityRecord, Past, Proved } from "..
 import type { Game } from "../game.ts";
 import { currentLink, linkTo, permanent, type Link } from "../links.ts";
 import { deedInWords, fateInWords, figure, outcomeInWords, short, thingInWords, verbInWords } from "../words.ts";
+import { wholeNumberIn } from "./fields.tsx";
 import { Amount, download, ProvedAt, toJson, useLookup, Waiting, type Props } from "./parts.tsx";
 import { Seals } from "./witnesses.tsx";
 import "../style/explorer.css";
@@ -44,12 +45,12 @@ function subjectOf(game: Game, kind: Link["kind"], text: string): { subject: str
     const isAction = ACTION_ID.test(subject) || SIGNED_ACTION.test(subject);
     return isAction ? { subject } : { trouble: "An action's id is 64 hex digits." };
   }
-  if (/^\d[\d,]{0,14}$/.test(text)) {
-    const subject = text.replaceAll(",", "");
-    const isNoId = kind !== "tick" && Number(subject) > LAST_ID;
-    return isNoId ? { trouble: `There is no such id. The last is ${figure(LAST_ID)}.` } : { subject };
+  const number = wholeNumberIn(text, 0, 10 ** 15 - 1);
+  if (number !== null) {
+    const isNoId = kind !== "tick" && number > LAST_ID;
+    return isNoId ? { trouble: `There is no such id. The last is ${figure(LAST_ID)}.` } : { subject: `${number}` };
   }
-  if (kind === "tick") return { trouble: "A tick is a number." };
+  if (kind === "tick") return { trouble: "A tick is a whole number." };
   const named = [...game.things.values()].find((thing) => thing.type === "citizen" && thing.name === text);
   return named ? { subject: `${named.id}` } : { trouble: "Nobody in sight has that name." };
 }
@@ -74,7 +75,7 @@ export function Explorer({ game }: Props) {
         <select
           aria-label="Kind"
           value={draft.kind}
-          onChange={(event) => setDraft({ kind: event.currentTarget.value as Link["kind"], text: "" })}
+          onChange={(event) => setDraft({ kind: event.currentTarget.value as Link["kind"], text: draft.text })}
         >
           <option value="tick">Tick</option>
           <option value="action">Action</option>
@@ -109,7 +110,13 @@ function View({ game, link }: ViewProps) {
   const checked = subjectOf(game, kind, subject);
   if ("trouble" in checked) return <p class="error">{checked.trouble}</p>;
   const Body =
-    kind === "action" ? (ACTION_ID.test(subject) ? ActionView : FateView) : kind === "tick" ? TickView : EntityView;
+    kind === "action"
+      ? ACTION_ID.test(checked.subject)
+        ? ActionView
+        : FateView
+      : kind === "tick"
+        ? TickView
+        : EntityView;
   return <Body game={game} link={{ ...link, ...checked }} />;
 }
 

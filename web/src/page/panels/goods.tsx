@@ -10,19 +10,8 @@ import { freePlot, house, HOUSE_STAGES, houseStage } from "../art/scenery.ts";
 import { exactly } from "../amendments.ts";
 import { levelOf, nextStep, skillFor } from "../quests.ts";
 import { count, figure, nameOf } from "../words.ts";
-import {
-  ActButton,
-  Amount,
-  Bound,
-  GoodPicker,
-  Icon,
-  isCount,
-  NumberField,
-  ProvedAt,
-  useName,
-  Waiting,
-} from "./parts.tsx";
-import { Meter, type Props } from "./parts.tsx";
+import { NumberField, Refusal, useNumber } from "./fields.tsx";
+import { ActButton, Amount, Bound, GoodPicker, Icon, Meter, ProvedAt, useName, Waiting, type Props } from "./parts.tsx";
 
 /** Well within a burst of the allowance, which is 16 actions. */
 const BUILDS_AT_ONCE = 10;
@@ -154,30 +143,29 @@ export function Craft({ game }: Props) {
 export function Bank({ game }: Props) {
   const { bag, vaults } = game.me!;
   const [good, setGood] = useState<Good>("coin");
-  const [amount, setAmount] = useState(10);
-  const [vault, setVault] = useState(0);
-  const name = { entity: game.saved.citizen!, page: 2 * vault };
+  const [amount, vault] = [useNumber(10), useNumber(0, 0, Math.max(0, vaults - 1))];
+  const name = { entity: game.saved.citizen!, page: 2 * (vault.value ?? 0) };
   useName(game, name);
   const found = vaults === 0 ? null : game.tick!.pages.get(name.entity)?.get(name.page);
   const holds = found?.type === "vault" ? found.holds : undefined;
-  const verb = { vault, good, amount };
+  const verb = { vault: vault.value ?? 0, good, amount: amount.value ?? 0 };
+  const isValid = vault.value !== null && amount.value !== null;
   const gift = game.me!.dealings.bound[good];
   return (
     <>
       <p class="quiet">What is in your vault is safe when you faint.</p>
-      {vaults > 1 && (
-        <NumberField
-          label={`Vault (0 to ${vaults - 1})`}
-          value={vault}
-          set={(value) => setVault(Math.min(vaults - 1, Math.max(0, Math.floor(value) || 0)))}
-        />
+      {vaults > 1 && <NumberField label={`Vault (0 to ${vaults - 1})`} draft={vault} />}
+      <Refusal of="vault" draft={vault} />
+      {vault.value !== null && (
+        <>
+          <h3>In the vault</h3>
+          <div class="vault">
+            {GOODS.map((kind) => (holds?.[kind] ? <Amount good={kind} amount={holds[kind]} /> : null))}
+            {found === undefined ? <Waiting /> : !GOODS.some((kind) => holds?.[kind]) && "Nothing yet."}
+          </div>
+          {found && <ProvedAt certified={game.tick!} />}
+        </>
       )}
-      <h3>In the vault</h3>
-      <div class="vault">
-        {GOODS.map((kind) => (holds?.[kind] ? <Amount good={kind} amount={holds[kind]} /> : null))}
-        {found === undefined ? <Waiting /> : !GOODS.some((kind) => holds?.[kind]) && "Nothing yet."}
-      </div>
-      {found && <ProvedAt certified={game.tick!} />}
       <h3>In your bag</h3>
       <GoodPicker
         goods={GOODS.filter((kind) => kind === good || bag[kind] || holds?.[kind])}
@@ -186,18 +174,22 @@ export function Bank({ game }: Props) {
         held={(kind) => bag[kind]}
       />
       <div class="row">
-        <NumberField label={`Amount of ${nameOf(good)}`} value={amount} set={setAmount} />
-        <ActButton game={game} verb={{ type: "deposit", ...verb }} disabled={!isCount(amount) || bag[good] < amount}>
+        <NumberField label={`Amount of ${nameOf(good)}`} draft={amount} />
+        <ActButton game={game} verb={{ type: "deposit", ...verb }} disabled={!isValid || bag[good] < verb.amount}>
           Deposit
         </ActButton>
         <ActButton
           game={game}
           verb={{ type: "withdraw", ...verb }}
-          disabled={!isCount(amount) || (holds?.[good] ?? 0) < amount}
+          disabled={!isValid || (holds?.[good] ?? 0) < verb.amount}
         >
           Withdraw
         </ActButton>
       </div>
+      <Refusal of="amount" draft={amount} />
+      {isValid && verb.amount > Math.max(bag[good], holds?.[good] ?? 0) && found !== undefined && (
+        <p class="error">Neither your bag nor this vault holds {count(verb.amount, good)}.</p>
+      )}
       {gift > 0 && (
         <p class="quiet">
           A deposit takes what you earned first. You can trade only what your bag holds beyond your welcome gift of{" "}

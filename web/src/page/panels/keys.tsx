@@ -41,7 +41,13 @@ export function backUp(game: Game): void {
 
 export function SignIn({ game }: Props) {
   const [code, setCode] = useState(game.offeredCode ?? "");
-  const [, citizen, secret, safeUntil] = CODE.exec(code.trim().replace(/.*#key\//, "")) ?? [];
+  const [, citizen, secret, safeUntil] =
+    CODE.exec(
+      code
+        .trim()
+        .toLowerCase()
+        .replace(/.*#key\//, ""),
+    ) ?? [];
   const adopt = (citizen: number, secret: Hex) =>
     game
       .adopt(citizen, [{ secret, safeUntil: safeUntil ? Number(safeUntil) : undefined }])

@@ -1,33 +1,23 @@
 import { useState } from "preact/hooks";
-import { bookId, GOODS, ITEMS, limitFor, ORDERS_MAX, spare, type Good, type Level } from "../../client/index.ts";
+import { bookId, GOODS, ITEMS, limitFor, ORDERS_MAX, PRICE_MAX, spare } from "../../client/index.ts";
+import type { Good, Level, Order } from "../../client/index.ts";
 import { count, figure, nameOf } from "../words.ts";
-import {
-  ActButton,
-  Bound,
-  GoodPicker,
-  isCount,
-  NumberField,
-  ProvedAt,
-  useName,
-  Waiting,
-  type Props,
-} from "./parts.tsx";
+import { NumberField, Refusal, useNumber } from "./fields.tsx";
+import { ActButton, Bound, GoodPicker, ProvedAt, useName, Waiting, type Props } from "./parts.tsx";
 
 const PRICES_SHOWN = 5;
 
 export function Market({ game }: Props) {
   const me = game.me!;
   const [good, setGood] = useState<Good>("wood");
-  const [price, setPrice] = useState(5);
-  const [amount, setAmount] = useState(1);
+  const [price, amount] = [useNumber(5, 1, PRICE_MAX), useNumber(1)];
+  const setPrice = (value: number) => price.set(`${value}`);
   const id = bookId(game.record, good);
   useName(game, id);
   const found = game.tick!.entities.get(id);
   const book = found?.type === "book" ? found : undefined;
   const { orders } = me.dealings;
-  const canOrder = isCount(price) && isCount(amount) && orders.length < ORDERS_MAX;
-  const [bid, ask] = canOrder ? [limitFor("buy", price), limitFor("sell", price)] : [];
-  const order = { type: "trade", good, price, amount } as const;
+  const order = { good, price: price.value, amount: amount.value };
   return (
     <>
       <GoodPicker
@@ -42,20 +32,18 @@ export function Market({ game }: Props) {
       </div>
       {found === undefined ? <Waiting /> : <ProvedAt certified={game.tick!} />}
       <div class="row">
-        <NumberField label="Amount" value={amount} set={setAmount} />
-        <NumberField label="Price each" value={price} set={setPrice} />
-        <ActButton game={game} verb={{ ...order, side: "buy" }} disabled={!bid || spare(me, "coin") < bid * amount}>
-          Buy
-        </ActButton>
-        <ActButton game={game} verb={{ ...order, side: "sell" }} disabled={!ask || spare(me, good) < amount}>
-          Sell
-        </ActButton>
+        <NumberField label="Amount" draft={amount} />
+        <NumberField label="Price each" draft={price} />
       </div>
+      <Refusal of="amount" draft={amount} />
+      <Refusal of="price" draft={price} />
+      <ul class="rows">
+        <Placing game={game} side="buy" {...order} />
+        <Placing game={game} side="sell" {...order} />
+      </ul>
       <p class="quiet">
         All who trade in a tick get one price{book?.last_price ? `, last ${figure(book.last_price)}` : ""}. What finds
         no match waits here.
-        {bid && ask && bid !== ask && ` Prices go in steps: you would buy at ${figure(bid)} or sell at ${figure(ask)}.`}
-        {orders.length === ORDERS_MAX && ` You have all the ${ORDERS_MAX} orders that you may.`}
       </p>
       <Bound game={game} goods={["coin", good]} />
       <ul class="rows" aria-label="Your orders">
@@ -75,6 +63,36 @@ export function Market({ game }: Props) {
         })}
       </ul>
     </>
+  );
+}
+
+type PlacingProps = Props & Pick<Order, "side" | "good"> & { price: number | null; amount: number | null };
+
+/** Says what the order comes to, and why it cannot be placed. */
+function Placing({ game, side, good, price, amount }: PlacingProps) {
+  const [me, isBuying] = [game.me!, side === "buy"];
+  const limit = price && limitFor(side, price);
+  const total = limit && amount && limit * amount;
+  const stake = isBuying ? { good: "coin" as const, amount: total ?? 0 } : { good, amount: amount ?? 0 };
+  const obstacle =
+    me.dealings.orders.length >= ORDERS_MAX
+      ? `You have all the ${ORDERS_MAX} orders that you may.`
+      : spare(me, stake.good) < stake.amount && `You can spare ${count(spare(me, stake.good), stake.good)}.`;
+  return (
+    <li aria-label={isBuying ? "Buying" : "Selling"}>
+      <div>
+        {total ? `${count(amount, good)} for at ${isBuying ? "most" : "least"} ${count(total, "coin")}` : "…"}{" "}
+        {limit && limit !== price && <small>Prices go in steps, so at {figure(limit)} each. </small>}
+        {obstacle && <small class="error">{obstacle}</small>}
+      </div>
+      <ActButton
+        game={game}
+        verb={{ type: "trade", good, price: price ?? 0, amount: amount ?? 0, side }}
+        disabled={!total || Boolean(obstacle)}
+      >
+        {isBuying ? "Buy" : "Sell"}
+      </ActButton>
+    </li>
   );
 }
 

@@ -2,7 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import { useEffect, useLayoutEffect, useState } from "preact/hooks";
-import { spare, type Certified, type Good, type Name, type Verb } from "../../client/index.ts";
+import type { Certified, Good, Name, Verb } from "../../client/index.ts";
 import { iconUrl, type IconName } from "../art/icons.ts";
 import type { Game } from "../game.ts";
 import { compact, count, figure } from "../words.ts";
@@ -85,31 +85,16 @@ export function GoodPicker(props: {
 
 /** Says why some of these goods in the bag cannot be parted with. */
 export function Bound({ game, goods }: Props & { goods: readonly Good[] }) {
-  const me = game.me!;
-  const bound = goods.flatMap((good) => {
-    const amount = me.bag[good] - spare(me, good);
-    return amount > 0 ? count(amount, good) : [];
-  });
+  const { bag, dealings } = game.me!;
+  const bound = goods.filter((good) => bag[good] > 0 && dealings.bound[good] > 0);
   if (bound.length === 0) return null;
   return (
-    <p class="quiet">Your welcome gifts ({bound.join(", ")}) are for your own use. Only what you earn counts here.</p>
-  );
-}
-
-export const isCount = (value: number) => Number.isInteger(value) && value > 0 && value < 2 ** 32;
-
-export function NumberField({ label, value, set }: { label: string; value: number; set(value: number): void }) {
-  return (
-    <label class="field">
-      {label}
-      <input
-        type="number"
-        min="0"
-        inputMode="numeric"
-        value={Number.isNaN(value) ? "" : value}
-        onInput={(event) => set(event.currentTarget.valueAsNumber)}
-      />
-    </label>
+    <p class="quiet">
+      Your welcome gifts ({bound.map((good) => count(dealings.bound[good], good)).join(", ")}) are for your own use, so
+      only what your bag holds beyond that counts here.
+      {bound.some((good) => bag[good] < dealings.bound[good]) &&
+        " This holds while the gifts are in your vault too: withdraw them, and you can trade what you have earned."}
+    </p>
   );
 }
 

@@ -4,7 +4,8 @@ import type { Area, Land, Region, Terrain, Tile } from "../../client/index.ts";
 import { contextOf, shade } from "../art/pen.ts";
 import { paletteOf, regionAt } from "../art/regions.ts";
 import { pluralOf } from "../words.ts";
-import { ActButton, NumberField, type Props } from "./parts.tsx";
+import { NumberField, Refusal, useNumber } from "./fields.tsx";
+import { ActButton, type Props } from "./parts.tsx";
 
 const AREAS_SHOWN = 7;
 
@@ -52,7 +53,9 @@ function About({ region }: { region: Region }) {
 export function Travel({ game }: Props) {
   const { areasPerSide } = game.land;
   const here = areaOf(game.me!.walk.to);
-  const [chosen, choose] = useState(here);
+  const [east, south] = [useNumber(here.x, 0, areasPerSide - 1), useNumber(here.y, 0, areasPerSide - 1)];
+  const chosen = east.value === null || south.value === null ? null : { x: east.value, y: south.value };
+  const choose = ({ x, y }: Area) => (east.set(`${x}`), south.set(`${y}`));
   const [centre, setCentre] = useState(here);
   const side = Math.min(AREAS_SHOWN, areasPerSide);
   const start = (middle: number) => Math.min(areasPerSide - side, Math.max(0, middle - (side >> 1)));
@@ -65,8 +68,7 @@ export function Travel({ game }: Props) {
     x: first.x + (i % side),
     y: first.y + Math.floor(i / side),
   }));
-  const is = (one: Area, other: Area) => one.x === other.x && one.y === other.y;
-  const isOnMap = [chosen.x, chosen.y].every((value) => Number.isInteger(value) && value >= 0 && value < areasPerSide);
+  const is = (one: Area, other: Area | null) => one.x === other?.x && one.y === other.y;
   return (
     <>
       <p class="quiet">
@@ -76,9 +78,10 @@ export function Travel({ game }: Props) {
         {namesOf(REGIONS).map((region) => (
           <button
             style={{ background: shade(paletteOf(region).ground, -0.35) }}
-            aria-pressed={isOnMap && region === game.land.region(chosen)}
+            aria-pressed={chosen !== null && region === game.land.region(chosen)}
             onClick={() => {
-              const area = nearestIn(game.land, region, here) ?? chosen;
+              const area = nearestIn(game.land, region, here);
+              if (!area) return;
               choose(area);
               setCentre(area);
             }}
@@ -94,14 +97,16 @@ export function Travel({ game }: Props) {
           </button>
         ))}
       </div>
-      {isOnMap && <About region={game.land.region(chosen)} />}
+      {chosen && <About region={game.land.region(chosen)} />}
       <div class="row" onClick={() => game.errands.stop()}>
-        <NumberField label="East" value={chosen.x} set={(x) => choose({ ...chosen, x })} />
-        <NumberField label="South" value={chosen.y} set={(y) => choose({ ...chosen, y })} />
-        <ActButton game={game} verb={{ type: "travel", area: chosen }} disabled={!isOnMap}>
+        <NumberField label="East" draft={east} />
+        <NumberField label="South" draft={south} />
+        <ActButton game={game} verb={{ type: "travel", area: chosen ?? here }} disabled={!chosen}>
           Go there
         </ActButton>
       </div>
+      <Refusal of="place to the east" draft={east} />
+      <Refusal of="place to the south" draft={south} />
     </>
   );
 }
