@@ -4,16 +4,19 @@
 
 | How it showed | Cause | Fix and cost | Test |
 | --- | --- | --- | --- |
-| Old copies beneath mount points were reopened without a waiver, and the world forked | The ceremony does not read the [tick beside the key](restores-that-spared-the-key.md) | Open. In 621862f3 it vetoed like the mark, which stopped this fork. Two older tests of reopenings then failed, untraced, so that was undone | `the_tick_beside_the_key_vetoes_a_reopening_from_restored_folders` is expected to fail |
+| Old copies beneath mount points were reopened without a waiver, and the world forked | The ceremony does not read the [tick beside the key](restores-that-spared-the-key.md) | It vetoes, after the folders' vetoes. In 621862f3 it vetoed before them, so `status` said "waive" where it must say "mount the disk", and two tests failed. Other tests had hidden the fork, since an empty tick gets the same hash again | `the_tick_beside_the_key_vetoes_a_reopening_from_restored_folders` |
 | A sentry lost 6 of 7 actions that its witness had admitted just before a kill | [Orphans](N39-lost-behind-a-follower.md) were sent at once, to a source that was down | They wait in memory for a source that is up. The finder's script still fails, untraced | `what_the_only_source_has_lost_waits_until_that_is_up_again` |
 | A waiting witness started on the bare mount point | It took the folder above a dead mount for its place | It does not wait then, and so exits. The finder's script still fails | `a_folder_that_fails_is_not_taken_for_the_one_above_it` |
 | A [start afresh](exit-when-a-disk-failed-again.md) exits on an XFS that has shut down | The old process's places are not passed on, and the error is "File exists" | Not tried | None |
 | The true disk counts as missing after `give-up-folders` on a bare mount point | The key's tag moves before anything is signed there | Not tried. A second give-up ends it | None |
 | A sentry stays `no_quorum` if its witness stops right after `retire` | It asks every 2 s | Not tried | None |
 | Twelve readers of a hung segment delayed another's by up to 29 s, in one run of two | By reading, they hold all turns of `serving_archived` | Not tried | None |
+| With the archives' disks away for 20,000 ticks, 4,000 saved ticks ended on no mounted disk | The archive goes by its path. Each witness wrote beneath the mount point, read that back, and pruned its log | An archive fails while its mount point is none | `an_archive_whose_disk_is_unmounted_fails_and_gets_every_tick_once_that_is_back` |
+| A witness began a second log when two nested mounts went away | It knew only the first other device above the folder | It asks whether its own mount point still is one | `a_running_witness_waits_for_a_log_disk_that_went_away_with_the_mount_above_it` |
+| Peers advised a cancel that was refused | A notice did not say that a stop is final | One more byte, for a peer that asks for it | `beside_a_stop_that_is_final_status_names_the_witness_whose_return_ends_the_halt` |
+| Just after an approval, `status` called the archive unread | Holes restart the driver, and a listing under way passed for a failed one | `status` says "wait" for up to 30 s | `a_world_with_one_state_and_no_record_left_resumes_from_that_state_with_named_holes` |
+| `status` advised giving up ticks for a base that no member could reach | Any hole hid the veto, since a state beyond a hole is fetched only after the approval | Only if a member has such a state, and the ticks after it | `status_asks_for_a_followers_log_before_any_approval_if_only_an_old_state_is_left` |
 
 ## Leads
 
-- After a lazy unmount of its archive's disk, a running witness wrote history beneath the mount point, and the remount hid that. Nobody checked for a loss.
-- Just after an approval, `status` briefly called the archive unread, and once advised a draft without all members.
 - By arithmetic, the probes of 125 busy followers on one address use up its messages.

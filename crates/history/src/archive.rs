@@ -1,6 +1,6 @@
 //! Sealed segments in an object store. Segments may overlap, and any of them may be damaged.
 
-use crate::direct::{DirectFolder, InChunks};
+use crate::direct::{DirectFolder, InChunks, Root};
 use crate::pool::Pool;
 use crate::segment::{self, CHAPTER_TICKS, Frame, Kind, SEGMENT_BYTES_MAX, Span, Stretch};
 use crate::{bucket, folder, pack::Tables, packed};
@@ -38,7 +38,7 @@ pub struct Archive {
     uploads: Arc<dyn ObjectStore>,
     pool: Arc<Pool>,
     /// `None` unless the archive is a folder.
-    root: Option<Arc<std::path::Path>>,
+    root: Option<Root>,
     is_bucket: bool,
 }
 
@@ -98,12 +98,12 @@ impl Archive {
 
     pub fn folder(path: &std::path::Path) -> Result<Self, ArchiveError> {
         let (root, pool) = fs::create_dir_all(path)
-            .and_then(|()| Ok((path.canonicalize()?, Pool::with_threads()?)))
+            .and_then(|()| Ok((Root::of(path)?, Pool::with_threads()?)))
             .map_err(|error| ArchiveError::Folder(path.display().to_string(), error))?;
         let (folder, pool) =
             (LocalFileSystem::new_with_prefix(path)?.with_fsync(true), Arc::new(pool));
-        let store = DirectFolder { folder, pool: pool.clone() };
-        Ok(Self { pool, root: Some(root.into()), ..Self::new(store) })
+        let store = DirectFolder { folder, pool: pool.clone(), root: root.clone() };
+        Ok(Self { pool, root: Some(root), ..Self::new(store) })
     }
 
     /// For the simulator. Clones share their contents.
@@ -188,7 +188,7 @@ pub(crate) struct WorldArchive {
     store: Arc<dyn ObjectStore>,
     uploads: Arc<dyn ObjectStore>,
     pool: Arc<Pool>,
-    root: Option<Arc<std::path::Path>>,
+    root: Option<Root>,
     world: Hash,
     /// The listings used last. Locked while listing, so that none misses a segment put meanwhile.
     chapters: Mutex<VecDeque<(u64, BTreeSet<Span>)>>,
@@ -252,8 +252,9 @@ impl WorldArchive {
     ) -> Result<T, ArchiveError> {
         let Some(root) = &self.root else { return Ok(T::default()) };
         let folder = root.clone();
-        let done = self.pool.blocking(move || work(&folder)).await;
-        done.map_err(|error| ArchiveError::Folder(root.display().to_string(), error))
+        let done =
+            self.pool.blocking(move || folder.check().and_then(|()| work(&folder.path))).await;
+        done.map_err(|error| ArchiveError::Folder(root.path.display().to_string(), error))
     }
 
     /// Whether the object is durable. What somebody else has put into a folder may be in the cache
@@ -574,6 +575,8 @@ impl WorldArchive {
     }
 
     async fn delete_object(&self, path: &Path) -> Result<(), ArchiveError> {
+        // Fails if the folder's disk is away.
+        self.in_folder(|_| Ok(())).await?;
         match self.pool.run(self.store.delete(path)).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(error.into()),

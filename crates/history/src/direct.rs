@@ -7,6 +7,7 @@ use crate::pool::Pool;
 use crate::segment::SEGMENT_BYTES_MAX;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use hollowmere_host::MountPoint;
 use object_store::{
     CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, RenameOptions, Result,
@@ -27,15 +28,44 @@ const WRITE_BYTES: usize = 1 << 20;
 #[derive(Clone)]
 pub(crate) struct InChunks;
 
+/// The archive's folder. While its disk is unmounted the archive fails, like any that is down, so the log keeps its ticks.
+#[derive(Clone, Debug)]
+pub(crate) struct Root {
+    /// Without links.
+    pub path: Arc<std::path::Path>,
+    disk: MountPoint,
+}
+
+impl Root {
+    pub fn of(path: &std::path::Path) -> io::Result<Self> {
+        Ok(Self { path: path.canonicalize()?.into(), disk: MountPoint::of(path)? })
+    }
+
+    pub fn check(&self) -> io::Result<()> {
+        let advice =
+            "its disk is not mounted; mount that again, or restart this node to go on without it";
+        self.disk.is_mounted().then_some(()).ok_or_else(|| io::Error::other(advice))
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct DirectFolder {
     pub folder: LocalFileSystem,
     pub pool: Arc<Pool>,
+    pub root: Root,
+}
+
+impl DirectFolder {
+    async fn check_disk(&self, at: &Path) -> Result<()> {
+        let root = self.root.clone();
+        self.pool.blocking(move || root.check()).await.map_err(|error| failure(at, error))
+    }
 }
 
 #[async_trait::async_trait]
 impl ObjectStore for DirectFolder {
     async fn put_opts(&self, at: &Path, parts: PutPayload, how: PutOptions) -> Result<PutResult> {
+        self.check_disk(at).await?;
         if how != PutOptions::default() {
             return self.folder.put_opts(at, parts, how).await;
         }
@@ -48,6 +78,7 @@ impl ObjectStore for DirectFolder {
     }
 
     async fn get_opts(&self, at: &Path, how: GetOptions) -> Result<GetResult> {
+        self.check_disk(at).await?;
         let is_whole = !how.head && how.range.is_none();
         let is_in_chunks = how.extensions.get::<InChunks>().is_some();
         let object = self.folder.get_opts(at, how).await?;

@@ -139,6 +139,12 @@ impl History {
         self.shared.inventory.lock().listed
     }
 
+    /// Whether the archive's first listing has neither ended nor failed.
+    pub fn is_listing(&self) -> bool {
+        let inventory = self.shared.inventory.lock();
+        !inventory.listed && inventory.listing_error.is_none()
+    }
+
     /// Whether a log file that cannot be read may hold a tick after the newest.
     pub fn may_hide_later_ticks(&self) -> bool {
         let next = self.newest().next();

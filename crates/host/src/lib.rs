@@ -4,6 +4,7 @@
 mod budget;
 pub mod files;
 mod layered;
+mod mount;
 mod tasks;
 pub mod time;
 pub mod wal;
@@ -11,6 +12,7 @@ pub mod watch;
 
 pub use budget::Budget;
 pub use layered::{Layer, Layered};
+pub use mount::MountPoint;
 pub use tasks::{Leisure, Tasks, blocking, or_never};
 
 use commonware_runtime::{Clock, Metrics, Spawner, Storage};

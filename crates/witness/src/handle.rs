@@ -273,7 +273,7 @@ impl Handle {
             return crate::chain::answer(&self.founding, &request);
         }
         if let (Topic::Reopening, Some(ceremony)) = (topic, &self.ceremony) {
-            return ceremony.lock().notice().into();
+            return ceremony.lock().answer(&request).into();
         }
         if topic == Topic::Lease {
             let Ok(challenge) = decode(&request) else { return Bytes::new() };

@@ -53,6 +53,7 @@ pub fn next_step(report: &Report) -> Option<String> {
                 "{safer}wait until {quorum} witnesses, not counting those left out, have run `hollowmere reopen stop`"
             )
         }
+        Step::Listing => "wait, while this witness lists its archive".into(),
         Step::Approve => {
             let (hash, needs) = (draft?.hash, draft?.needs);
             let may_vouch = report.status.standing == Some(Standing::Unsure) && !report.status.is_unread;
@@ -69,6 +70,9 @@ pub fn next_step(report: &Report) -> Option<String> {
         }
         Step::Vetoed(veto @ Veto::Attested(_)) => format!(
             "{veto}: bring a witness that has that tick, or else run `hollowmere reopen stop --waive`"
+        ),
+        Step::Vetoed(veto @ Veto::Noted(tick)) => format!(
+            "{veto}: mount every disk and restart, or bring a witness or a follower's log that has it; only if every copy is destroyed, run `hollowmere reopen stop --waive`, which can fork the world for whoever saw tick {tick}"
         ),
         Step::Vetoed(Veto::LacksBase(base))
             if draft?.base_holders.is_empty() && *base > reopening.certified =>
@@ -127,10 +131,11 @@ fn is_halted(report: &Report) -> bool {
     }
 }
 
-/// Whether a quorum could vote on its logs if nobody had stopped.
-fn are_logs_enough(Report { witnesses, quorum, .. }: &Report) -> bool {
+/// Whether a quorum could vote on its logs if all who can cancelled their stops.
+fn are_logs_enough(Report { witnesses, quorum, reopening, .. }: &Report) -> bool {
     let has_log = |row: &&WitnessRow| row.connected && row.standing >= Some(Standing::Unsure);
-    witnesses.iter().filter(has_log).count() >= *quorum
+    let may_cancel = |row: &&WitnessRow| !reopening.stopped_for_good.contains(&row.name);
+    witnesses.iter().filter(has_log).filter(may_cancel).count() >= *quorum
 }
 
 /// The step that may give the world a quorum without those who have stopped.
@@ -164,7 +169,10 @@ fn in_a_halt(report: &Report) -> String {
         let or_else = quorum_by_return(report).map_or(String::new(), |step| format!(", or {step}"));
         format!(
             "ask {} to run `hollowmere reopen cancel`{or_else}; if that is refused and no other quorum can be had, or the world must be reopened all the same, run `hollowmere reopen stop`",
-            list(&reopening.stopped)
+            list(&names(&|row| {
+                reopening.stopped.contains(&row.name)
+                    && !reopening.stopped_for_good.contains(&row.name)
+            }))
         )
     } else if at_least(Standing::Unsure) < *quorum && absent.is_empty() {
         "too few witnesses can vote on their logs: run `hollowmere reopen stop`".into()

@@ -8,7 +8,7 @@ use crate::{
     CITIZENS,
     passing::shell,
     players::Players,
-    reopening::{agreed, approve, reaches, step},
+    reopening::{agreed, approve, halt, step},
     stop,
     world::{WITNESSES, World, until},
 };
@@ -42,10 +42,9 @@ async fn an_uncounted_reopening_waits_for_a_disk_whose_mount_point_was_once_used
         takes_part(&world).await;
     }
     let before = Players::start(&world.founding, world.urls(WITNESSES), 0..8).finish().await;
-    reaches(&world, 0, before.last_tick()).await;
+    let last = halt(&mut world).await;
 
-    WITNESSES.for_each(|id| world.kill(id));
-    world.forget_marks();
+    world.cut_the_power();
     shell(&world, 0, "mv data disk; mv beneath data");
     (1..4).for_each(|id| shell(&world, id, "rm -r data"));
     WITNESSES.for_each(|id| world.start(id));
@@ -63,6 +62,7 @@ async fn an_uncounted_reopening_waits_for_a_disk_whose_mount_point_was_once_used
     let has_all = |it: &Draft| it.base >= before.last_tick() && it.holes.is_empty();
     let draft = agreed(&world, &[0, 1, 2, 3], has_all).await;
     approve(&world, "approve-uncounted", &draft);
+    last.assert_is_kept(&world.nodes[0].url).await;
     stop(&mut world, draft.base, WITNESSES).await;
     WITNESSES.for_each(|id| before.holds_against_disk_of(&world, id));
 }

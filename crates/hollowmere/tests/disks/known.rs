@@ -13,9 +13,12 @@ use tokio::time::sleep;
 
 use crate::{
     CITIZENS,
+    last_tick::LastTick,
     passing::{shell, state_tick},
     players::Players,
-    reopening::{agreed, approve, is_advised, lose_every_log, reaches, step, stop_as_advised},
+    reopening::{
+        agreed, approve, halt, is_advised, lose_every_log, reaches, step, stop_as_advised, talk_at,
+    },
     stop,
     world::{WITNESSES, World, until},
 };
@@ -88,23 +91,23 @@ async fn a_world_that_lost_every_log_and_state_resumes_from_the_one_archive_that
     let mut world = World::found(CITIZENS, 600, 0);
     world.start_all().await;
     let before = Players::start(&world.founding, world.urls(WITNESSES), 0..8).finish().await;
-    reaches(&world, 3, before.last_tick()).await;
+    let last = halt(&mut world).await;
     // A start seals the log's last file.
-    world.kill(3);
-    world.start(3);
-    let last = before.last_tick().to_string();
-    let verify = ["verify", "--from", "data/archive", "--tick", &last];
-    let is_archived = || world.command(3).args(verify).output().unwrap().status.success();
+    world.kill(0);
+    world.start(0);
+    let verify = ["verify", "--from", "data/archive", "--tick", &last.tick.to_string()];
+    let is_archived = || world.command(0).args(verify).output().unwrap().status.success();
     until("the archive", async || is_archived().then_some(())).await;
     lose_every_log(&mut world);
     WITNESSES.for_each(|id| shell(&world, id, "rm -r data/state"));
-    (0..3).for_each(|id| shell(&world, id, "rm -r data/archive"));
+    (1..4).for_each(|id| shell(&world, id, "rm -r data/archive"));
     WITNESSES.for_each(|id| world.start(id));
     stop_as_advised(&world, WITNESSES).await;
 
     let draft = agreed(&world, &[0, 1, 2, 3], |_| true).await;
     assert!(draft.base >= before.last_tick() && draft.holes.is_empty(), "{draft:?}");
     approve(&world, "approve-uncounted", &draft);
+    last.assert_is_kept(&world.nodes[3].url).await;
     stop(&mut world, draft.base, WITNESSES).await;
     WITNESSES.for_each(|id| before.holds_against_disk_of(&world, id));
 }
@@ -221,7 +224,7 @@ async fn a_word_counts_without_the_last_archive_only_once_that_is_given_up() {
 }
 
 /// Each witness has rebooted under a false word, and knows all the same that it has forgotten.
-async fn world_on_backups_beside_newer_notes() -> World {
+async fn world_on_backups_beside_newer_notes() -> (World, LastTick) {
     let mut world = World::found(CITIZENS, 600, 0);
     world.start_all().await;
     WITNESSES.for_each(|id| world.kill(id));
@@ -232,8 +235,9 @@ async fn world_on_backups_beside_newer_notes() -> World {
         let noted = || fs::read_to_string(world.key_note(id, "tick")?).ok()?.trim().parse().ok();
         until("the note", async || noted().filter(|&it| Tick(it) > backed_up)).await;
     }
-    WITNESSES.for_each(|id| world.kill(id));
-    world.forget_marks();
+    let talker = talk_at(&world, 0).await;
+    world.cut_the_power();
+    let last = talker.stop();
     WITNESSES.for_each(|id| shell(&world, id, "mv data newest && mv backup data"));
     start_with_false_words(&mut world, WITNESSES);
     for node in &world.nodes[WITNESSES] {
@@ -244,28 +248,37 @@ async fn world_on_backups_beside_newer_notes() -> World {
         };
         until("the verdict", has_forgotten).await;
     }
-    world
+    (world, last)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_tick_beside_the_key_tells_against_false_words_for_restored_folders() {
-    let mut world = world_on_backups_beside_newer_notes().await;
+    let (mut world, last) = world_on_backups_beside_newer_notes().await;
     WITNESSES.for_each(|id| world.kill(id));
     WITNESSES.for_each(|id| shell(&world, id, "rm -r data && mv newest data"));
     world.start_all().await;
+    last.assert_is_kept(&world.nodes[0].url).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the base leaves out an attested tick")]
 async fn the_tick_beside_the_key_vetoes_a_reopening_from_restored_folders() {
-    let world = world_on_backups_beside_newer_notes().await;
+    let (mut world, last) = world_on_backups_beside_newer_notes().await;
     stop_as_advised(&world, WITNESSES).await;
-    for node in &world.nodes[WITNESSES] {
+    for id in WITNESSES {
         let is_vetoed = async || {
-            let step = node.report().await?.reopening.step;
-            assert_ne!(step, Step::Approve, "the base leaves out an attested tick");
-            matches!(step, Step::Vetoed(Veto::Attested(_))).then_some(())
+            let view = world.nodes[id].report().await?.reopening;
+            assert_ne!(view.step, Step::Approve, "the base leaves out an attested tick");
+            if !view.untagged.is_empty() {
+                step(&world, id, "give-up-folders", &[]).ok()?;
+            }
+            matches!(view.step, Step::Vetoed(Veto::Noted(_))).then_some(())
         };
         until("the veto", is_vetoed).await;
+        is_advised(&world, id, "mount every disk and restart").await;
     }
+
+    WITNESSES.for_each(|id| world.kill(id));
+    WITNESSES.for_each(|id| shell(&world, id, "rm -r data && mv newest data"));
+    WITNESSES.for_each(|id| world.start(id));
+    last.assert_is_kept(&world.nodes[0].url).await;
 }

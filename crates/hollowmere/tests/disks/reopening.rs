@@ -1,6 +1,6 @@
 //! Halts that only a reopening ends. The operators' commands are those of `docs/reopening.md`.
 
-use std::{fs, io::Write, path::Path, process::Command};
+use std::{fs, io::Write, path::Path, process::Command, time::Duration};
 
 use hollowmere_protocol::Tick;
 use hollowmere_witness::{
@@ -10,6 +10,8 @@ use hollowmere_witness::{
 
 use crate::{
     CITIZENS,
+    last_tick::{LastTick, Talker},
+    passing::state_tick,
     players::Players,
     room::Mount,
     stop,
@@ -104,9 +106,25 @@ pub async fn reopen_from(world: &World, base: Tick) {
     }
 }
 
+/// With a citizen whom no test's other players use.
+pub async fn talk_at(world: &World, id: usize) -> Talker {
+    Talker::start(&world.founding, &world.nodes[id].url, CITIZENS - 1).await
+}
+
+/// Kills witnesses 3 and 2, with an action in the last tick. Witness 0 has every tick that any key has noted.
+pub async fn halt(world: &mut World) -> LastTick {
+    world.kill(3);
+    let talker = talk_at(world, 0).await;
+    world.kill(2);
+    is_advised(world, 0, "wait until 3 witnesses reach each other").await;
+    talker.stop()
+}
+
 /// All four have their logs, and reopen the world all the same.
 pub async fn reopen_all(world: &mut World) {
+    let talker = talk_at(world, 0).await;
     (2..4).for_each(|id| world.kill(id));
+    let last = talker.stop();
     for id in WITNESSES {
         if id >= 2 {
             world.start(id);
@@ -117,6 +135,7 @@ pub async fn reopen_all(world: &mut World) {
     for id in WITNESSES {
         world.recovers(id).await;
     }
+    last.assert_is_kept(&world.nodes[0].url).await;
 }
 
 pub async fn reaches(world: &World, id: usize, tick: Tick) {
@@ -125,8 +144,7 @@ pub async fn reaches(world: &World, id: usize, tick: Tick) {
 }
 
 pub fn lose_every_log(world: &mut World) {
-    WITNESSES.for_each(|id| world.kill(id));
-    world.forget_marks();
+    world.cut_the_power();
     WITNESSES.for_each(|id| fs::remove_dir_all(world.nodes[id].folder.join("data/log")).unwrap());
 }
 
@@ -138,6 +156,8 @@ async fn a_world_that_lost_every_log_resumes_with_every_tick_that_a_follower_saw
     let players = Players::start(&world.founding, world.urls(WITNESSES), 0..8);
     let before = players.finish().await;
     world.recovers(FOLLOWER).await;
+    let last = halt(&mut world).await;
+    reaches(&world, FOLLOWER, last.tick).await;
     lose_every_log(&mut world);
     WITNESSES.for_each(|id| world.start(id));
     stop_as_advised(&world, WITNESSES).await;
@@ -163,6 +183,7 @@ async fn a_world_that_lost_every_log_resumes_with_every_tick_that_a_follower_saw
     for id in WITNESSES {
         world.recovers(id).await;
     }
+    last.assert_is_kept(&world.nodes[0].url).await;
     world.start(FOLLOWER);
     world.recovers(FOLLOWER).await;
 
@@ -182,13 +203,19 @@ async fn a_world_with_one_state_and_no_record_left_resumes_from_that_state_with_
     let mut world = World::found(CITIZENS, 600, 60);
     world.start_all().await;
     reaches(&world, 0, Tick(70)).await;
+    let talker = talk_at(&world, 0).await;
     lose_every_log(&mut world);
+    let last = talker.stop();
     for id in 1..4 {
         fs::remove_dir_all(world.nodes[id].folder.join("data")).unwrap();
     }
     WITNESSES.for_each(|id| world.start(id));
     stop_as_advised(&world, WITNESSES).await;
     is_advised(&world, 1, "cannot tell whether it has the state and the archive").await;
+    // The ticks after that state were certified too. They are gone, and are certified anew.
+    for id in WITNESSES {
+        shell(&world, id, "hollowmere reopen stop --waive", &[]).unwrap();
+    }
 
     let draft = agreed(&world, &[0, 1, 2, 3], |draft| draft.base > Tick(0)).await;
     assert_eq!(draft.holes.last(), Some(&draft.base));
@@ -198,8 +225,18 @@ async fn a_world_with_one_state_and_no_record_left_resumes_from_that_state_with_
     for id in WITNESSES {
         shell(&world, id, &format!("{approve} --give-up-ticks"), &[]).unwrap();
     }
+    until("the reopening", async || {
+        // An approval with holes has the witness list its archive again.
+        let view = world.nodes[0].report().await?.reopening;
+        assert!(view.unread.is_empty(), "the archive is called unread: {:?}", view.step);
+        view.generation
+    })
+    .await;
     for id in WITNESSES {
         reaches(&world, id, draft.base + 5).await;
+    }
+    if draft.base >= last.tick {
+        last.assert_is_kept(&world.nodes[3].url).await;
     }
     let (url, next) = (&world.nodes[3].url, draft.base.next());
     let saved =
@@ -208,12 +245,59 @@ async fn a_world_with_one_state_and_no_record_left_resumes_from_that_state_with_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_asks_for_a_followers_log_before_any_approval_if_only_an_old_state_is_left() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    while state_tick(&world, 0) == Some(Tick(0)) {
+        world.start_all().await;
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        WITNESSES.for_each(|id| world.kill(id));
+    }
+    shell(&world, 0, "cp -a data/state old", &[]).unwrap();
+    world.start(FOLLOWER);
+    world.start_all().await;
+    let last = halt(&mut world).await;
+    reaches(&world, FOLLOWER, last.tick).await;
+    world.cut_the_power();
+    for id in WITNESSES {
+        shell(&world, id, "rm -r data && mkdir data", &[]).unwrap();
+    }
+    shell(&world, 0, "mv old data/state", &[]).unwrap();
+    WITNESSES.for_each(|id| world.start(id));
+    stop_as_advised(&world, WITNESSES).await;
+
+    let is_held_up = async |advice: &str| {
+        let has_advice = async || {
+            let _ = step(&world, 1, "give-up-folders", &[]);
+            let status = shell(&world, 1, "hollowmere status", &[]).ok()?;
+            assert!(!status.contains("reopen approve"), "{status}");
+            status.contains(advice).then_some(())
+        };
+        until(advice, has_advice).await;
+    };
+    is_held_up("which this witness saw certified").await;
+    step(&world, 1, "show", &[("FOLLOWER", &world.nodes[FOLLOWER].url)]).unwrap();
+    is_held_up("which is certified: bring a witness or a follower's log").await;
+
+    world.kill(FOLLOWER);
+    world.kill(1);
+    let data = world.nodes[FOLLOWER].folder.join("data");
+    step(&world, 1, "follower", &[("FOLLOWERS_DATA", data.to_str().unwrap())]).unwrap();
+    world.start(1);
+    stop_as_advised(&world, 1..2).await;
+    let draft = agreed(&world, &[0, 1, 2, 3], |draft| draft.holes.is_empty()).await;
+    approve(&world, "approve-uncounted", &draft);
+    last.assert_is_kept(&world.nodes[0].url).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_member_that_spoils_a_round_is_named_and_left_out_and_rejoins_by_itself() {
     let mut world = World::found(CITIZENS, 600, 0);
     world.start_all().await;
     let players = Players::start_asking(&world.founding, world.urls(WITNESSES), 0..8, true);
     reaches(&world, 0, Tick(12)).await;
+    let talker = talk_at(&world, 0).await;
     (2..4).for_each(|id| world.kill(id));
+    let last = talker.stop();
     for id in 0..2 {
         is_advised(&world, id, "wait until 3 witnesses reach each other").await;
         step(&world, id, "stop", &[]).unwrap();
@@ -242,6 +326,7 @@ async fn a_member_that_spoils_a_round_is_named_and_left_out_and_rejoins_by_itsel
     for id in WITNESSES {
         world.recovers(id).await;
     }
+    last.assert_is_kept(&world.nodes[0].url).await;
     let diary = players.finish().await;
     stop(&mut world, diary.last_tick(), WITNESSES).await;
     WITNESSES.for_each(|id| diary.holds_against_disk_of(&world, id));
@@ -255,6 +340,7 @@ async fn a_witness_whose_log_disk_is_full_stops_and_reopens() {
     mount.take_log(&world, 0);
     world.start_all().await;
     world.kill(3);
+    let talker = talk_at(&world, 1).await;
     let mut filler = fs::File::create(disk.path().join("filler")).unwrap();
     until("the disk to fail", async || {
         while filler.write_all(&[1; 4096]).is_ok() {}
@@ -263,6 +349,7 @@ async fn a_witness_whose_log_disk_is_full_stops_and_reopens() {
         (has_failed && is_halted).then_some(())
     })
     .await;
+    let last = talker.stop();
     for id in (0..3).rev() {
         step(&world, id, "stop", &[]).unwrap();
     }
@@ -270,6 +357,7 @@ async fn a_witness_whose_log_disk_is_full_stops_and_reopens() {
     for id in 0..3 {
         world.recovers(id).await;
     }
+    last.assert_is_kept(&world.nodes[1].url).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -282,7 +370,7 @@ async fn beside_a_stop_that_is_final_status_names_the_witness_whose_return_ends_
     until("the stop to be on its disk", is_heard).await;
     world.kill(0);
     [0, 2].into_iter().for_each(|id| world.start(id));
-    is_advised(&world, 1, "cancel`, or bring back witness-3; if that is refused").await;
+    is_advised(&world, 1, "bring back witness-3; if that cannot be done").await;
     is_advised(&world, 0, "bring back witness-3, or wait").await;
     world.start(3);
     for id in 0..4 {

@@ -1,14 +1,15 @@
-//! A log disk that is away for a while, and comes back whole, costs the witness nothing but that time.
+//! A disk that is away for a while, and comes back whole, costs the witness nothing but that time.
 //!
 //! One other witness is down in each story, so the world resumes only if the true log is trusted again.
 
 use std::{fs, path::PathBuf, time::SystemTime};
 
 use hollowmere::node::folder::files_under;
+use hollowmere_protocol::Tick;
 use hollowmere_witness::PhaseLabel;
 
 use crate::{
-    CITIZENS,
+    CITIZENS, OVERDUE,
     reopening::{is_advised, reaches, reopen_all, shell},
     room::Mount,
     world::{World, until},
@@ -120,4 +121,59 @@ async fn a_witness_that_started_before_its_log_disk_was_mounted_takes_that_up_by
     let log = world.nodes[0].folder.join("data/log");
     let Some(_mounted) = Mount::at(&log, &["--bind", aside.to_str().unwrap()]) else { return };
     resumes(&world).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_running_witness_waits_for_a_log_disk_that_went_away_with_the_mount_above_it() {
+    let [disk, above] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let Some(_disk) = Mount::of_memory(disk.path(), "64m") else { return };
+    let _above = Mount::of_memory(above.path(), "1m");
+    let mut world = World::found(CITIZENS, 600, 0);
+    let data = world.nodes[0].folder.join("data");
+    let script = r#"mv data/log/* "$DISK"; echo 'log_folder = "data/pool/log"' > hollowmere.toml"#;
+    shell(&world, 0, script, &[("DISK", disk.path().to_str().unwrap())]).unwrap();
+    let mount = || {
+        [(&above, "pool"), (&disk, "pool/log")]
+            .map(|(from, to)| Mount::at(&data.join(to), &["--bind", from.path().to_str().unwrap()]))
+    };
+    let [outer, _inner] = mount();
+    world.start_all().await;
+    (2..4).for_each(|id| world.kill(id));
+    is_advised(&world, 0, "wait until 3 witnesses reach each other").await;
+
+    drop(outer);
+    let has_waited = async || {
+        assert!(!data.join("pool/log").exists(), "it began a second log");
+        (world.nodes[0].report().await?.status.restarts >= 6).then_some(())
+    };
+    until("the witness to wait", has_waited).await;
+    let _mounted = mount();
+    world.start(2);
+    resumes(&world).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_archive_whose_disk_is_unmounted_fails_and_gets_every_tick_once_that_is_back() {
+    let disk = tempfile::tempdir().unwrap();
+    let mut world = World::found(CITIZENS, 600, OVERDUE);
+    let archive = world.nodes[0].folder.join("data/archive");
+    let mount = || Mount::at(&archive, &["--bind", disk.path().to_str().unwrap()]);
+    let Some(mounted) = mount() else { return };
+    world.start(0);
+    until("the first listing", async || world.nodes[0].metric("history_missing_ticks").await).await;
+
+    drop(mounted);
+    // Without the fourth, every tick goes through the log of witness 0.
+    (1..3).for_each(|id| world.start(id));
+    reaches(&world, 0, Tick(OVERDUE)).await;
+    let is_reported = async || {
+        assert_eq!(files_under(&archive), [] as [PathBuf; 0], "it wrote beneath the mount point");
+        world.nodes[0].metric("history_archive_failing").await.filter(|&it| it == 1.0)
+    };
+    until("the alarm", is_reported).await;
+    assert!(world.nodes[0].has_logged("its disk is not mounted"));
+
+    let _mounted = mount();
+    let replay = "hollowmere replay --from data/archive --to 1000";
+    until("the archive", async || shell(&world, 0, replay, &[]).ok()).await;
 }

@@ -176,6 +176,16 @@ impl World {
         fs::remove_dir_all(self.marks.path().join("marks")).unwrap();
     }
 
+    /// Kills the witnesses that still run, and takes every mark.
+    pub fn cut_the_power(&mut self) {
+        for id in WITNESSES {
+            if self.nodes[id].process.is_some() {
+                self.kill(id);
+            }
+        }
+        self.forget_marks();
+    }
+
     /// The note of this kind beside a witness's key.
     pub fn key_note(&self, id: usize, kind: &str) -> Option<PathBuf> {
         let mut files = fs::read_dir(&self.nodes[id].folder).unwrap().map(|it| it.unwrap().path());

@@ -5,6 +5,7 @@ mod ending;
 mod frozen;
 mod guide;
 mod lapsing;
+mod last_tick;
 mod mishaps;
 mod monitoring;
 mod players;

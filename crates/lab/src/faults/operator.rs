@@ -71,7 +71,7 @@ impl Operator {
             // Without harm to a disk none may be missing, and the halt must show.
             let is_held_up = match view.step {
                 Step::Running => status.is_unread,
-                _ => !matches!(view.step, Step::Vetoed(Veto::Unread(_))),
+                _ => !matches!(view.step, Step::Listing | Step::Vetoed(Veto::Unread(_))),
             };
             let is_lost = !view.missing.is_empty() && conditions.knowledge.may_have_lost_a_folder;
             if is_held_up && (is_lost || !view.untagged.is_empty()) {

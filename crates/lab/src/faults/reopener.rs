@@ -130,7 +130,7 @@ impl Reopener {
                     _ => DOUBTFUL_MS,
                 })
             }
-            Step::Gathering => None,
+            Step::Gathering | Step::Listing => None,
             Step::Approve => {
                 let draft = view.draft.as_ref()?;
                 let is_complete = draft.seats.len() >= living;

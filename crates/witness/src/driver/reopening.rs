@@ -34,6 +34,8 @@ const ASKS_UNDER_WAY: u32 = 4;
 const ASK_PATIENCE: Duration = Duration::from_secs(4);
 /// So many peers are asked in turn while ordering stands still, unless a reopening is under way.
 const ASKED_AT_ONCE: usize = 3;
+/// An archive whose first listing takes longer may hang, so its operator is told that it is unread.
+const LISTING_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Stops ordering while a certified tick is [awaited](Known::awaited). The operator's stops count from 1.
 const AWAITING: u64 = 0;
@@ -50,6 +52,7 @@ pub struct Reopened {
     /// The newest look at the archive that the ceremony has asked for, by its count.
     look: Option<(u64, Arc<commonware_runtime::Handle<()>>)>,
     poll_at: Instant,
+    listing_since: Option<Instant>,
 }
 
 impl Reopened {
@@ -175,7 +178,7 @@ async fn listen(
         for peer in turns.by_ref().take(count.min(peers.ids().len())) {
             let cards = peers.committee(&founding.committees).cards();
             let Some(key) = cards.get(usize::from(peer)).map(|it| it.ed25519) else { continue };
-            let answer = peers.ask(peer, Topic::Reopening, Bytes::new());
+            let answer = peers.ask(peer, Topic::Reopening, Bytes::from_static(Ceremony::REQUEST));
             let ceremony = ceremony.clone();
             context.child("notice").spawn(move |context| async move {
                 if let Ok(Some(notice)) = context.timeout(ASK_PATIENCE, answer).await {
@@ -233,6 +236,11 @@ impl<E: Runtime> Driver<E> {
         facts.kept = disks.newest_tick();
         // Until then the draft would give up the ticks that only the archive holds.
         let is_listed = history.is_listed() || disks.known(Known::is_settled);
+        let listing_since = *self.reopened.listing_since.get_or_insert(time::instant(context));
+        facts.is_listing = !is_listed
+            && facts.unread.is_empty()
+            && history.is_listing()
+            && time::instant(context) - listing_since < LISTING_PATIENCE;
         facts.unread.extend((!is_listed).then_some(Source::Archive));
         Ok(())
     }
@@ -252,7 +260,7 @@ impl<E: Runtime> Driver<E> {
         facts.due = self.config.founding.tick_at_ms(now.wall.0);
         facts.state = facts.state.into_iter().chain(self.kept.clone()).max_by_key(Certified::tick);
         facts.attested = signing.log.attestations().map(|it| (it.tick, it.state_hash)).collect();
-        facts.marked = self.config.mark.attested();
+        (facts.marked, facts.noted) = (self.config.mark.attested(), signing.last_tick);
         if facts.stopped.is_some() {
             let is_held = |&tick: &Tick| self.history.held_through(tick - 1) >= tick;
             facts.held = facts.recent_ticks().filter(is_held).collect();

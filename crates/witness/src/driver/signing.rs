@@ -33,7 +33,7 @@ pub struct Signing {
     /// See [`ordering::Config::began_by`].
     began_by: watch::Sender<Option<Tick>>,
     /// What was [noted beside the key](super::last_tick) when this run began.
-    last_tick: Tick,
+    pub last_tick: Tick,
 }
 
 /// Each epoch has its own ordering, links and table of peers.

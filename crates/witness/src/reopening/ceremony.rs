@@ -15,7 +15,7 @@ use hollowmere_host::time::Instant;
 use hollowmere_ordering::Standing;
 use hollowmere_protocol::{
     Attestation, Certified, Committee, Domain, Founding, HandoverError, Hash, Header, Tick,
-    WitnessId, decode, encode,
+    WitnessId, decode, decode_first, encode,
     keys::{PublicKey, Signature, WitnessKey},
 };
 use std::{
@@ -49,6 +49,8 @@ pub struct Ceremony {
     newest: Option<Reopening>,
     /// By key, since a removal gives seats other numbers.
     notices: BTreeMap<PublicKey, (Instant, Notice)>,
+    /// Those whose last notice said that a cancel would be refused. Only advice rests on it.
+    final_stops: BTreeSet<PublicKey>,
     without: Vec<WitnessId>,
     /// Counts the commands that can release a signature. No signature comes before a later look at the archive.
     look_count: u64,
@@ -102,6 +104,9 @@ impl Round {
 }
 
 impl Ceremony {
+    /// Asks a peer for its [answer](Self::answer).
+    pub const REQUEST: &[u8] = &[1];
+
     pub fn new(founding: Arc<Founding>, key: WitnessKey, secret: Hash) -> Self {
         Self {
             certified: Certified::of_founding(&founding),
@@ -116,6 +121,7 @@ impl Ceremony {
             shown_by_peers: None,
             newest: None,
             notices: BTreeMap::new(),
+            final_stops: BTreeSet::new(),
             without: Vec::new(),
             look_count: 0,
             given_up_folders: BTreeSet::new(),
@@ -314,8 +320,13 @@ impl Ceremony {
 
     /// A peer's answer costs at most one certificate's check, and one reopening's.
     pub fn handle_notice(&mut self, from: PublicKey, bytes: &[u8], now: Instant) {
-        let bytes = Some(bytes).filter(|bytes| bytes.len() <= Notice::BYTES_MAX);
-        let Some(Ok(mut notice)) = bytes.map(decode::<Notice>) else { return };
+        let mut rest = if bytes.len() <= Notice::BYTES_MAX { bytes } else { &[] };
+        let Ok(mut notice) = decode_first::<Notice>(&mut rest) else { return };
+        match rest {
+            [] | [0] => self.final_stops.remove(&from),
+            [1] => self.final_stops.insert(from),
+            _ => return,
+        };
         if (self.round.is_some() || notice.stop.is_some() && self.awaits_its_seat())
             && notice.certificate.header.tick > self.certified.tick()
             && let Ok(certified) = notice.certificate.clone().verify(&self.founding)
@@ -441,7 +452,7 @@ impl Ceremony {
         let mut facts = self.facts.clone();
         facts.attested.extend(self.record.base);
         if round.waives {
-            (facts.attested, facts.marked) = (Vec::new(), Tick(0));
+            (facts.attested, facts.marked, facts.noted) = (Vec::new(), Tick(0), Tick(0));
             facts.unread = &facts.unread - &self.given_up_unread;
         }
         facts
@@ -522,6 +533,16 @@ impl Ceremony {
             entered: entered.map(Statement::hash),
             stop: self.own_stop().map(|(_, stop)| stop),
         })
+    }
+
+    /// The notice, and a byte that says whether the stop is final. An empty request asks for the notice alone.
+    pub fn answer(&self, request: &[u8]) -> Vec<u8> {
+        let addition = (!request.is_empty()).then_some(u8::from(self.is_stop_final()));
+        self.notice().into_iter().chain(addition).collect()
+    }
+
+    fn is_stop_final(&self) -> bool {
+        self.round.as_ref().is_some_and(|round| !round.may_cancel)
     }
 
     /// The ticks up to the base that a quorum of members has attested.

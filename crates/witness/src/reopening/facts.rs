@@ -21,6 +21,8 @@ pub struct Facts {
     pub newest: Option<Certified>,
     /// The parts of the disks that may hold a later one.
     pub unread: BTreeSet<Source>,
+    /// Whether all that is unread is the archive's first listing, which has had no time to end.
+    pub is_listing: bool,
     /// The ceremony's [count](super::Ceremony::look_count) when the last finished look at the archive began.
     pub look_count: Option<u64>,
     /// The folders that the witness last used, and in whose places it has found others.
@@ -39,6 +41,8 @@ pub struct Facts {
     pub attested: Vec<(Tick, Hash)>,
     /// The newest tick that the key has attested, by the mark.
     pub marked: Tick,
+    /// A certified tick that the key has attested, by the note beside it. It outlasts a reboot.
+    pub noted: Tick,
     /// The recent ticks whose records history holds.
     pub held: Vec<Tick>,
 }
@@ -82,6 +86,8 @@ pub enum Veto {
     Missing(Source),
     #[error("this witness cannot tell whether its {0} is the one that it last used")]
     Untagged(Source),
+    #[error("the draft leaves out tick {0}, which this witness saw certified")]
+    Noted(Tick),
 }
 
 impl Facts {
@@ -99,7 +105,8 @@ impl Facts {
 
     /// The newest tick that a base must include.
     pub(super) fn owed(&self) -> Tick {
-        self.attested.iter().map(|it| it.0).fold(self.marked.max(self.certified), Tick::max)
+        let attested = self.attested.iter().map(|it| it.0);
+        attested.chain([self.marked, self.noted]).fold(self.certified, Tick::max)
     }
 
     pub(super) fn check_base(&self, base: Tick, hash: Hash) -> Result<(), Veto> {
@@ -110,7 +117,7 @@ impl Facts {
         if let Some(&source) = self.unread.first() {
             return Err(Veto::Unread(source));
         }
-        if self.owed() > base {
+        if self.owed() > base && self.noted <= base {
             return Err(Veto::Attested(self.owed()));
         }
         // A log that is known to be true has every tick that the other folders had.
@@ -118,6 +125,10 @@ impl Facts {
         let untagged = self.untagged.first().copied().map(Veto::Untagged);
         if let Some(veto) = missing.or(untagged).filter(|_| !self.standing.is_counted()) {
             return Err(veto);
+        }
+        // After those, since an operator must hear of a disk to mount before hearing of a waiver.
+        if self.noted > base {
+            return Err(Veto::Noted(self.noted));
         }
         if self
             .newest

@@ -91,6 +91,9 @@ pub struct View {
     pub is_stop_final: bool,
     /// The witnesses that are heard to have stopped, this one included.
     pub stopped: Vec<String>,
+    /// Those of them that say that a cancel would be refused.
+    #[serde(default)]
+    pub stopped_for_good: Vec<String>,
     /// The approved one, or else this witness's own.
     pub draft: Option<Draft>,
     /// The hash of the reopening that this witness runs in.
@@ -106,6 +109,8 @@ pub enum Step {
     Running,
     /// Fewer than a quorum have stopped.
     Gathering,
+    /// The witness is listing its archive, as it does again after an approval with holes.
+    Listing,
     Approve,
     Vetoed(Veto),
     AwaitingSignatures(Vec<String>),

@@ -7,6 +7,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use hollowmere_host::MountPoint;
+
 #[derive(Clone)]
 pub struct Place {
     path: PathBuf,
@@ -14,15 +16,14 @@ pub struct Place {
     real_path: PathBuf,
     /// The folder's device and inode.
     identity: (u64, u64),
-    /// The device that its disk is mounted on.
-    beneath: Option<u64>,
+    disk: MountPoint,
 }
 
 impl Place {
     pub(super) fn of(path: &Path, folder: &File) -> io::Result<Self> {
         let (about, real_path) = (folder.metadata()?, path.canonicalize()?);
-        let beneath = devices_above(&real_path).find(|&device| device != about.dev());
-        Ok(Self { path: path.into(), real_path, identity: (about.dev(), about.ino()), beneath })
+        let disk = MountPoint::of(&real_path)?;
+        Ok(Self { path: path.into(), real_path, identity: (about.dev(), about.ino()), disk })
     }
 
     /// Of the folder, or if there is none, of the nearest above it. `None` if that cannot be opened, since
@@ -47,18 +48,11 @@ impl Place {
         Err(io::Error::other(format!("the folder {} {what}", self.path.display())))
     }
 
-    /// Whether the path now ends on the disk beneath the folder's mount point.
+    /// Whether the path now ends on a disk beneath the folder's mount point.
     pub fn is_unmounted(&self) -> bool {
         let is_redirected = self.path.canonicalize().is_ok_and(|path| path != self.real_path);
-        !is_redirected
-            && self.beneath.is_some()
-            && devices_above(&self.real_path).next() == self.beneath
+        !is_redirected && !self.disk.is_mounted()
     }
-}
-
-/// Of the path and each folder above it that is there.
-fn devices_above(path: &Path) -> impl Iterator<Item = u64> {
-    path.ancestors().filter_map(|path| Some(fs::metadata(path).ok()?.dev()))
 }
 
 #[cfg(test)]

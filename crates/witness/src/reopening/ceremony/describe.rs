@@ -20,17 +20,26 @@ impl Ceremony {
             notice.is_none_or(|notice| notice.entered != generation)
         };
         let waives = self.round.as_ref().is_some_and(|round| round.waives);
+        let unread = self.facts.unread.difference(&self.given_up_unread);
+        let is_final = |&seat: &WitnessId| match key_of(self.committee(), seat) {
+            key if key == self.key.ed25519().public() => self.is_stop_final(),
+            key => self.final_stops.contains(&key),
+        };
         View {
             challenge: self.draw("command"),
-            step: self.round.as_ref().map_or(Step::Running, |it| self.step(it, statement.as_ref())),
+            step: self
+                .round
+                .as_ref()
+                .map_or(Step::Running, |it| self.step(it, statement.as_ref(), &stops)),
             certified: self.facts.certified,
             kept: self.facts.kept,
-            unread: Vec::from_iter(&self.facts.unread - &self.given_up_unread),
+            unread: Vec::from_iter(unread.copied().filter(|_| !self.facts.is_listing)),
             missing: self.facts.missing.clone(),
             untagged: self.facts.untagged.clone(),
             contradicted: self.facts.contradicted(self.certified.header).filter(|_| !waives),
             waives,
-            is_stop_final: self.round.as_ref().is_some_and(|round| !round.may_cancel),
+            is_stop_final: self.is_stop_final(),
+            stopped_for_good: names(self.committee(), stops.keys().copied().filter(is_final)),
             stopped: names(self.committee(), stops.keys().copied()),
             draft: statement.and_then(|statement| self.describe(statement, &stops)),
             generation,
@@ -38,7 +47,12 @@ impl Ceremony {
         }
     }
 
-    fn step(&self, round: &Round, statement: Option<&Statement>) -> Step {
+    fn step(
+        &self,
+        round: &Round,
+        statement: Option<&Statement>,
+        stops: &BTreeMap<WitnessId, &Stop>,
+    ) -> Step {
         let Some(statement) = statement else { return Step::Gathering };
         if round.complete().is_some() {
             let open = self.facts.executed.first().filter(|header| header.tick <= statement.base);
@@ -65,8 +79,13 @@ impl Ceremony {
                 Step::Spoiled(self.own_blame(round, statement).unwrap_or(spoilers))
             }
             // The state beyond a hole is fetched only once the hole is approved.
-            Err(Veto::LacksBase(_)) if round.approved.is_none() && !statement.holes.is_empty() => {
+            Err(Veto::LacksBase(_))
+                if round.approved.is_none() && is_beyond_holes(statement, stops) =>
+            {
                 Step::Approve
+            }
+            Err(Veto::Unread(_)) if round.signature.is_none() && self.facts.is_listing => {
+                Step::Listing
             }
             Err(veto) if round.signature.is_none() => Step::Vetoed(veto),
             _ if round.approved.is_none() => Step::Approve,
@@ -122,6 +141,14 @@ impl Ceremony {
         let others = statement.members.iter().filter(|it| Some(it.seat) != self.seat_in(statement));
         names(committee, others.filter(|it| is_named(it, notice(it))).map(|member| member.seat))
     }
+}
+
+/// Whether the statement has holes, and its members can reach the base from a state beyond them.
+fn is_beyond_holes(statement: &Statement, stops: &BTreeMap<WitnessId, &Stop>) -> bool {
+    let members = || statement.members.iter().filter_map(|member| stops.get(&member.seat));
+    let state = members().map(|stop| stop.state).max().unwrap_or_default();
+    let is_held = |tick| members().any(|stop| stop.held.contains(&tick));
+    !statement.holes.is_empty() && state.next().through(statement.base).all(is_held)
 }
 
 fn names(committee: &Committee, seats: impl Iterator<Item = WitnessId>) -> Vec<String> {
