@@ -284,6 +284,8 @@ async fn status_asks_for_a_followers_log_before_any_approval_if_only_an_old_stat
     step(&world, 1, "follower", &[("FOLLOWERS_DATA", data.to_str().unwrap())]).unwrap();
     world.start(1);
     stop_as_advised(&world, 1..2).await;
+    is_advised(&world, 0, "`hollowmere reopen give-up-folders`").await;
+    step(&world, 0, "give-up-folders", &[]).unwrap();
     let draft = agreed(&world, &[0, 1, 2, 3], |draft| draft.holes.is_empty()).await;
     approve(&world, "approve-uncounted", &draft);
     last.assert_is_kept(&world.nodes[0].url).await;
