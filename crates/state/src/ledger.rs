@@ -138,6 +138,10 @@ impl<'a, S: Storage> Guarded<'a, S> {
                 let (old, account) = self.citizen(id).expect("the id was checked");
                 let mut record = Entity { area: old.area, ..entity }.begin_record(account.len());
                 record.extend_from_slice(account);
+                if self.terms.is_strict && old.area != entity.area {
+                    let why = "only its own actions can move it, so it stayed";
+                    self.storage.note(self.fault(format!("moved citizen {id}, but {why}")));
+                }
                 record
             }
             _ if is_default(&entity) => Vec::new(),

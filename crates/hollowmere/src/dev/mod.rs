@@ -213,7 +213,7 @@ async fn show_ticks(mut observer: Player, applied: &AtomicU64) {
             }
             Event::Health(Health::Halted) => {
                 say(format!(
-                    "Halted: a tick needs {} witnesses that reach each other.",
+                    "Halted: a tick needs {} witnesses that reach each other and sign.",
                     founding.committees.newest().quorum()
                 ));
             }

@@ -31,6 +31,7 @@ const SEND_CARAVAN: u8 = 7;
 const COUNT_ARRIVALS: u8 = 8;
 const TELL_SIGNER: u8 = 9;
 const UNWRAP_PAGE: u8 = 10;
+const THROW: u8 = 11;
 
 const GOAL: Area = Area { x: 1, y: 1 };
 /// The tick of the timer that each thing of the first state has.
@@ -106,6 +107,7 @@ impl Game for Workshop {
                 let signer = ledger.signer().unwrap();
                 applied.outcome = encode(&(signer.is_owner, signer.key));
             }
+            (THROW, _) => ledger.set_entity(number.into(), &Entity::seen(GOAL, b"thrown", &[7])),
             (UNWRAP_PAGE, _) => applied.outcome = ledger.page(id, number.into()).unwrap(),
             _ => {}
         }
@@ -186,6 +188,16 @@ fn a_bad_write_is_named_and_from_the_strict_version_on_fails_its_action() {
         assert_eq!(world.act(1, &[0, BREAK_LIMIT, number]), AccountOutcome::BrokenLimit.encode());
     }
     assert_eq!([0, 1].map(|id| world.body(id).unwrap().len()), [6, 1]);
+}
+
+#[test]
+fn a_write_that_would_move_another_citizen_is_named() {
+    let mut world = TestWorld::new(&Workshop);
+    world.act_together(&[(0, [0, THROW, 1]), (0, [0, THROW, 0])]);
+    assert_eq!([0, 1].map(|id| world.area_of(id)), [Some(GOAL), None]);
+    assert_eq!(world.body(1).unwrap(), [7]);
+    let [fault] = world.faults() else { panic!("{:?}", world.faults()) };
+    assert!(fault.cause.contains("moved citizen 1"), "{fault}");
 }
 
 #[test]
