@@ -7,4 +7,4 @@
   Consents repeat, so a removal that waited goes ahead with no new vote. This is part of [the corrected counting](../counting.md).
 - **Not enough by itself:** a check in `nominate`, since a cold ballot is cast days later. It remains for worlds with the first counting.
 - **Cost.** A removal is accepted a few ticks later. One that waits adds an action for each staying seat in every eighth tick. Seats that die in the 200 ticks after the acceptance can still halt the world, as at any hand-over.
-- **Tests.** `old_votes_of_dead_seats_hand_them_no_world` and `a_removal_waits_while_the_pledges_…` in `state/tests/succession/removal.rs`, and `a_removal_waits_while_too_few_of_those_who_stay_are_running` on real witnesses.
+- **Tests.** `old_votes_of_dead_seats_hand_them_no_world` and `a_removal_waits_while_the_pledges_…` in `governance/tests/governance/removal.rs`, and `a_removal_waits_while_too_few_of_those_who_stay_are_running` on real witnesses.

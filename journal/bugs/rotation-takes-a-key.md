@@ -10,4 +10,4 @@
   `status` also says why a motion cannot be carried out, and `nominate` refuses a card whose key an accepted change has taken.
 - **Not chosen.** Binding the proof of possession to the card would make released clients refuse every hand-over. Seating the key twice would count one signature for two seats. The state cannot compare keys, since motions hold only hashes of cards.
 - **Cost.** A tick checks at most one such signature, with its key's proof. Beside cheats that send false ones, a rotation may wait for its turn. The releases' histories replay as before. A rotation that an unreleased build accepted under the corrected counting does not.
-- **Tests.** `a_rotation_takes_no_key_of_anothers_candidate` and its two neighbours in `state/tests/succession/owners.rs`.
+- **Tests.** `a_rotation_takes_no_key_of_anothers_candidate` and its two neighbours in `governance/tests/governance/owners.rs`.

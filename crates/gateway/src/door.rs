@@ -18,19 +18,13 @@ use crate::{
     joins::{Join, Joins},
 };
 use foldhash::HashMap;
+use hollowmere_governance::{amendment, cold_keys};
 use hollowmere_host::{Budget, time::Instant};
 use hollowmere_protocol::{
     Action, ActionError, ActionId, CheckedAction, EntityId, Founding,
     account::{self, ALLOWANCE_BURST, ALLOWANCE_PER_TICK, AccountVerb},
     api::Reason,
     keys::PublicKey,
-};
-use hollowmere_state::{
-    Ballot,
-    amendment::{self, Amendment},
-    cold_keys,
-    pledges::Statements,
-    succession,
 };
 use parking_lot::Mutex;
 use rand::CryptoRng;
@@ -157,11 +151,7 @@ impl Door {
         let tick = newest.certified.tick() + 1;
         let is_seats = amendment::is_reserved(action.citizen);
         if is_seats {
-            let is_vote =
-                Ballot::<Amendment>::cast_by(&action, &newest.world, tick, &self.founding)
-                    .is_some()
-                    || Statements::after(&action, &newest.world, tick, &self.founding).is_some();
-            if !is_vote && !succession::admits(&action, &newest.world, tick, &self.founding) {
+            if !hollowmere_governance::admits(&action, &newest.world, tick, &self.founding) {
                 return Err(Reason::Unauthorised);
             }
         } else {

@@ -111,7 +111,7 @@ fn an_allowance_is_spent_only_by_its_own_citizen() {
 
 #[test]
 fn votes_pass_a_crowd_of_players_and_take_a_quarter_of_the_room_at_most() {
-    use hollowmere_state::amendment::{Amendment, voter_id};
+    use hollowmere_governance::amendment::{Amendment, voter_id};
     let porch = Porch::new(400, Limits::default());
     for citizen in 0..400 {
         porch.offer(porch.sign(citizen, 0), &sender("192.0.2.1", citizen.into()), 0);
@@ -139,7 +139,7 @@ fn votes_pass_a_crowd_of_players_and_take_a_quarter_of_the_room_at_most() {
 
 #[test]
 fn a_thiefs_votes_do_not_use_up_the_allowance_for_calling_off_a_cold_key() {
-    use hollowmere_state::{
+    use hollowmere_governance::{
         cold_keys,
         succession::{Nomination, nominator_id},
     };

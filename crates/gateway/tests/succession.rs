@@ -3,8 +3,8 @@
 mod stage;
 
 use hollowmere_client::{ActError, Client, Config, Follow, Health, Now, Trouble};
+use hollowmere_governance::succession::{Acceptance, Nomination, nominator_id};
 use hollowmere_protocol::{Action, Epoch, HANDOVER_ID, SeatChange, keys::WitnessKey};
-use hollowmere_state::succession::{Acceptance, Nomination, nominator_id};
 use stage::{
     Stage,
     town::{Mood, Person, Town},

@@ -5,16 +5,16 @@
 
 use anyhow::{Context, ensure};
 use hollowmere_gateway::json;
-use hollowmere_protocol::{
-    Action, Committee, EntityId, Epoch, Founding, FoundingRecord, Tick, WitnessId, decode,
-    keys::{PublicKey, SecretKey, Signature},
-};
-use hollowmere_state::{
+use hollowmere_governance::{
     amendment::{Amendment, voter_id},
     cold_keys,
     motion::{Candidate, Subject, Vote},
     pledges::{Statement, pledger_id},
     succession::nominator_id,
+};
+use hollowmere_protocol::{
+    Action, Committee, EntityId, Epoch, Founding, FoundingRecord, Tick, WitnessId, decode,
+    keys::{PublicKey, SecretKey, Signature},
 };
 use serde::{Deserialize, Serialize};
 

@@ -1,10 +1,6 @@
 //! The seats and the slots in an operator's words. Others' text is escaped, since it goes to a terminal.
 
-use hollowmere_protocol::{
-    ChangeKind, Committee, Founding, Resize, Tick, WitnessId, account, keys::PublicKey,
-};
-use hollowmere_state::{
-    World,
+use hollowmere_governance::{
     cold_keys::Custody,
     counting::{self, Counting},
     election::{self, Obstacle},
@@ -12,6 +8,10 @@ use hollowmere_state::{
     pledges,
     succession::{Nomination, nominator_id},
 };
+use hollowmere_protocol::{
+    ChangeKind, Committee, Founding, Resize, Tick, WitnessId, account, keys::PublicKey,
+};
+use hollowmere_state::World;
 use hollowmere_witness::SharingConfig;
 
 /// What the motion would do, as in "votes to ...".
@@ -125,8 +125,9 @@ pub fn idle_setting(
     key: &PublicKey,
 ) -> Option<String> {
     let seat = founding.committees.at(tick).witness_with(key)?;
-    (Custody::of(world, seat).cold_key().is_some() && pledges::lacks_vote(world, seat, founding))
-        .then(|| format!("SHARING  {}", SharingConfig::NEEDS_COLD_KEY))
+    (Custody::of(world, seat).cold_key().is_some()
+        && pledges::lacks_vote(world, seat, world.tick(), founding))
+    .then(|| format!("SHARING  {}", SharingConfig::NEEDS_COLD_KEY))
 }
 
 /// The change that ends this committee's epoch, once it is accepted.

@@ -5,6 +5,7 @@ mod export;
 use std::{fs, path::Path, process::Command, sync::Arc};
 
 use futures::executor::block_on;
+use hollowmere_governance::succession::{Acceptance, Nomination, nominator_id};
 use hollowmere_history::Archive;
 use hollowmere_protocol::{
     Action, Attestation, Conflict, Epoch, HANDOVER_ID, Hash, Header, Inputs, Tick, TickRecord,
@@ -12,10 +13,7 @@ use hollowmere_protocol::{
     keys::{SecretKey, WitnessKey},
 };
 use hollowmere_rules::{Hollowmere, Verb};
-use hollowmere_state::{
-    Execute, Executor, Threads,
-    succession::{self, Acceptance, Nomination, nominator_id},
-};
+use hollowmere_state::{Execute, Executor, Threads};
 use hollowmere_testing::{TestCommittee, first_world};
 use tempfile::TempDir;
 
@@ -81,9 +79,7 @@ impl Case {
             header.entities.0[0] ^= u8::from(lie == Some(Lie::State(Tick(tick))));
             header.epoch += u64::from(lie == Some(Lie::Epoch(Tick(tick))));
             if newcomer.is_some() && tick == 1 {
-                founding
-                    .learn(succession::handover(&world, &committee.certify(header)).unwrap())
-                    .unwrap();
+                founding.learn(world.handover(&committee.certify(header)).unwrap()).unwrap();
             }
             records.push(TickRecord::new(
                 committee.certificate(header, 0..3),

@@ -246,7 +246,7 @@ fn an_amendment_comes_into_force_at_any_stage() {
         assert!(failures.is_empty(), "{at_s}: {failures:?}\n{report}");
         let voters =
             played.history.iter().flat_map(|it| it.inputs.iter().map(|action| action.citizen));
-        let ids = Vec::from_iter((0..4).map(hollowmere_state::amendment::voter_id));
+        let ids = Vec::from_iter((0..4).map(hollowmere_governance::amendment::voter_id));
         assert!(voters.filter(|id| ids.contains(id)).count() >= 3, "no quorum voted");
         let cap = played.plan.founding.committees.newest().tick_work();
         assert!(at_s > 1.0 || cap == 2 * played.plan.founding.tick_work, "the cap is {cap}");

@@ -1,11 +1,8 @@
 //! Records, outcomes, sights and pages as JSON, for people. Nothing here is evidence.
 
-use crate::{
-    Play, World,
-    amendment::{SCHEDULE_ID, Schedule},
-    questions,
-};
+use crate::{Play, World, questions};
 use hollowmere_game::{Context, Entity, Game, Json, Subject};
+use hollowmere_governance::amendment::{SCHEDULE_ID, Schedule};
 use hollowmere_protocol::{
     Founding, Tick,
     account::{Account, AccountOutcome, AccountVerb},

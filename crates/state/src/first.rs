@@ -3,13 +3,13 @@
 use crate::{
     Damaged, Disk, Note, Play, Storage, Store, Threads, World,
     checkpoint::Claim,
-    counting::{COUNTING_ID, Counting},
     entities::Entities,
     entity::{BLOCK_IDS, Entity},
     pages::Pages,
     upkeep::{self, Timers},
 };
 use hollowmere_game::{Context, Game};
+use hollowmere_governance::counting::{COUNTING_ID, Counting};
 use hollowmere_protocol::{EntityId, FoundingRecord, Roots, Tick, page_hash};
 use std::{
     io, slice,
@@ -22,7 +22,7 @@ use std::{
 /// A thread writes its pages once it holds this many bytes.
 const BYTES_AT_ONCE: usize = 1 << 20;
 
-/// Says whether a first state has the [corrected counting](crate::counting) of votes.
+/// Says whether a first state has the [corrected counting](hollowmere_governance::counting) of votes.
 #[derive(Clone, Copy, Debug)]
 pub enum Origin {
     /// A world that is founded now, and so has it.

@@ -5,7 +5,6 @@
 
 use crate::{
     Damaged, Fault, Note, Storage, Timer,
-    ballot::{tagged, untagged},
     fault::{Cause, Occasion, in_engine},
     overlay::Overlay,
     upkeep::{CREATED_ID, timer_count},
@@ -14,6 +13,7 @@ use hollowmere_game::{
     Area, Context, Entity, IDS_MAX, Ledger, OUTCOME_BYTES_MAX, PAGE_BYTES_MAX, PAGES_MAX, Signer,
     TIMERS_MAX, steps,
 };
+use hollowmere_governance::{tagged, untagged};
 use hollowmere_protocol::{EntityId, Tick, account::Account, keys::PublicKey};
 use std::cell::{Cell, OnceCell};
 

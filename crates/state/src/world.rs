@@ -56,6 +56,10 @@ impl Snapshot {
 }
 
 impl World {
+    pub fn tick(&self) -> Tick {
+        self.scenes.tick
+    }
+
     pub fn roots(&self) -> Roots {
         Roots { entities: self.entities.root(), scenes: self.scenes.tree.root() }
     }

@@ -6,6 +6,7 @@
 //! needs a new rules version. `UPDATE_VECTORS=1` writes the history only if someone has deleted it,
 //! which CONTRIBUTING.md forbids.
 
+use hollowmere_governance::amendment::{self, Amendment};
 use hollowmere_protocol::{
     Action, Area, Domain, Founding, Inputs, Receipts, Tick, WorldParams,
     account::{AccountOutcome, admit},
@@ -14,10 +15,7 @@ use hollowmere_protocol::{
     keys::Signature,
 };
 use hollowmere_rules::{Outcome, Params, Recipe};
-use hollowmere_state::{
-    Executed, Storage, World,
-    amendment::{self, Amendment},
-};
+use hollowmere_state::{Executed, Storage, World};
 use hollowmere_testing::{
     Deed, MemoryStorage, Mob, TestCommittee,
     replica::{self, Replica, Setup},

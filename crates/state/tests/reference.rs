@@ -4,11 +4,9 @@
 use hollowmere_game::{
     Applied, Area, Call, Context, Entity, EntityId, Game, Ledger, Reads, Waiting, WorldParams,
 };
+use hollowmere_governance::amendment::{Amendment, SCHEDULE_ID, Schedule};
 use hollowmere_protocol::{Domain, FoundingRecord, Tick, encode, keys::SecretKey};
-use hollowmere_state::{
-    Execute, Executor, Play, Threads, World,
-    amendment::{Amendment, SCHEDULE_ID, Schedule},
-};
+use hollowmere_state::{Execute, Executor, Play, Threads, World};
 use hollowmere_testing::{Deed, MemoryStorage, Random, TestCommittee, replica};
 use std::sync::Arc;
 

@@ -1,5 +1,6 @@
 //! A committee whose keys anyone can derive, for tests and trials.
 
+use hollowmere_governance::pledges::{Statement, pledger_id};
 use hollowmere_protocol::{
     Action, Arrival, Attestation, Certificate, Certified, ChangeKind, CommitteeChange, Domain,
     Founding, FoundingRecord, HANDOVER_ID, Handover, Header, Resize, Roots, Seed, Signers, Tick,
@@ -7,7 +8,6 @@ use hollowmere_protocol::{
     keys::{BlsSignature, WitnessKey},
     pledge::Pledge,
 };
-use hollowmere_state::pledges::{Statement, pledger_id};
 use std::sync::Arc;
 
 pub struct TestCommittee {

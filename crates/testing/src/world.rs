@@ -2,6 +2,7 @@
 
 use crate::{Deed, TestCommittee, replica};
 use hollowmere_game::{Area, Context, Entity, EntityId, Game, WorldParams};
+use hollowmere_governance::amendment::{Amendment, SCHEDULE_ID, Schedule};
 use hollowmere_protocol::{
     FoundingRecord, Header, Tick,
     account::{Account, AccountOutcome, AccountVerb},
@@ -9,10 +10,7 @@ use hollowmere_protocol::{
     keys::{PublicKey, SecretKey},
     page_hash,
 };
-use hollowmere_state::{
-    Execute, Executor, Fault, Parent, Threads, World,
-    amendment::{Amendment, SCHEDULE_ID, Schedule},
-};
+use hollowmere_state::{Execute, Executor, Fault, Parent, Threads, World};
 use std::sync::Arc;
 
 /// Any game on the executor that witnesses use, in memory. Each tick is executed twice, and the test

@@ -10,13 +10,13 @@ use crate::{Config, Recent, Upcoming, replica::Event};
 use bytes::Bytes;
 use commonware_macros::select;
 use futures::{StreamExt, stream::FuturesUnordered};
+use hollowmere_governance::amendment::{SCHEDULE_ID, Schedule};
 use hollowmere_history::{CertifiedInputs, Guesser, History};
 use hollowmere_host::{Runtime, blocking, or_never, watch};
 use hollowmere_network::{Peers, Topic};
 use hollowmere_protocol::{
     Action, Certificate, Founding, Inputs, Tick, WitnessId, decode, decode_first, encode,
 };
-use hollowmere_state::amendment::{SCHEDULE_ID, Schedule};
 use std::sync::Arc;
 
 /// More would seldom fit in one answer, and must be asked for in pieces.

@@ -1,6 +1,11 @@
 //! A newcomer's one deed before it has a seat: to accept it, once it would be able to vote.
 
 use crate::{Config, Recent, Role, replica::Lease};
+use hollowmere_governance::{
+    counting,
+    election::{self, Consent},
+    succession::{self, Acceptance},
+};
 use hollowmere_host::{Runtime, watch};
 use hollowmere_network::Peers;
 use hollowmere_ordering::{TICKS_AHEAD_MAX, is_epoch_untouched};
@@ -8,11 +13,7 @@ use hollowmere_protocol::{
     Action, Card, Committee, Epoch, Founding, HANDOVER_ID, Tick,
     keys::{PublicKey, WitnessKey},
 };
-use hollowmere_state::{
-    World, counting,
-    election::{self, Consent},
-    succession::{self, Acceptance},
-};
+use hollowmere_state::World;
 use std::sync::Arc;
 
 /// An acceptance is sent anew after so many ticks, since it may be lost, and expires while others are awaited.
@@ -109,7 +110,9 @@ fn acceptance(
     cold_key: Option<PublicKey>,
     founding: &Founding,
 ) -> Option<Vec<u8>> {
-    match succession::elected(world, founding).filter(|elected| elected.card == card.hash()) {
+    match succession::elected(world, founding.committees.at(world.tick()))
+        .filter(|elected| elected.card == card.hash())
+    {
         Some(nomination) => Some(Acceptance::new(&nomination, card).verb()),
         None => election::is_elected(world, card).then(|| {
             Consent::verb_under((key, card), cold_key, counting::Counting::of(world), founding)

@@ -1,13 +1,13 @@
 //! What a witness says for its seat by itself, so that the state can count on the seats as they are now.
 
 use crate::{Handle, PhaseLabel, SavedTick};
-use hollowmere_protocol::{
-    CheckedAction, EntityId, HANDOVER_ID, Tick, keys::SecretKey, pledge::Pledge,
-};
-use hollowmere_state::{
+use hollowmere_governance::{
     counting::{self, Counting},
     election::{self, Consent},
     pledges::{self, Statement, Statements, pledger_id},
+};
+use hollowmere_protocol::{
+    CheckedAction, EntityId, HANDOVER_ID, Tick, keys::SecretKey, pledge::Pledge,
 };
 use std::convert::Infallible;
 

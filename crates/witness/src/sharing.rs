@@ -6,6 +6,11 @@ use crate::{
     handle::{Stores, while_open},
 };
 use futures::future::join;
+use hollowmere_governance::{
+    cold_keys::Custody,
+    next_sequence,
+    pledges::{self, Statement, Statements, pledger_id},
+};
 use hollowmere_history::fragments::{Seat, SharingStatus, View, rules::Limits};
 use hollowmere_host::Leisure;
 use hollowmere_protocol::{
@@ -13,12 +18,7 @@ use hollowmere_protocol::{
     keys::SecretKey,
     pledge::{Pledge, Terms, Vote},
 };
-use hollowmere_state::{
-    Threads, World,
-    cold_keys::Custody,
-    next_sequence,
-    pledges::{self, Statement, Statements, pledger_id},
-};
+use hollowmere_state::{Threads, World};
 use std::{convert::Infallible, sync::LazyLock, time::Duration};
 
 const PAUSE: Duration = Duration::from_millis(100);
@@ -82,7 +82,7 @@ impl Sharer<'_> {
             (self.handle.recent().newest_if_current()?.clone(), &self.handle.founding);
         let (tick, world) = (newest.certified.tick(), &newest.world);
         let seat = founding.committees.at(tick).witness_with(&self.key.public())?;
-        if !pledges::lacks_vote(world, seat, founding) {
+        if !pledges::lacks_vote(world, seat, tick, founding) {
             return Some(());
         }
         if Custody::of(world, seat).cold_key().is_some() {

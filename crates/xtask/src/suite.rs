@@ -42,6 +42,7 @@ const SIMULATED: &[&str] = &[
     "gateway/nearest",
     "gateway/recovery",
     "gateway/succession",
+    "governance/governance",
     "history/history",
     "lab/buried_ticks",
     "lab/cheats",

@@ -17,7 +17,7 @@ fn dependencies(name: &str) -> Vec<String> {
 
 #[test]
 fn the_engine_does_not_depend_on_the_rules() {
-    for name in ["protocol", "state", "witness", "gateway", "client"] {
+    for name in ["protocol", "governance", "state", "witness", "gateway", "client"] {
         let all = dependencies(&format!("hollowmere-{name}"));
         assert!(all.contains(&"hollowmere-game".into()), "{name} has {all:?}");
         assert!(!all.contains(&"hollowmere-rules".into()), "{name} depends on the rules");
@@ -29,6 +29,13 @@ fn the_rules_depend_on_nothing_of_the_engine_but_the_trait() {
     let mut ours = dependencies("hollowmere-rules");
     ours.retain(|name| name.starts_with("hollowmere"));
     assert_eq!(ours, ["hollowmere-rules", "hollowmere-game"]);
+}
+
+#[test]
+fn the_counting_of_votes_depends_on_nothing_of_the_engine_but_the_protocol() {
+    let mut ours = dependencies("hollowmere-governance");
+    ours.retain(|name| name.starts_with("hollowmere"));
+    assert_eq!(ours, ["hollowmere-governance", "hollowmere-protocol", "hollowmere-game"]);
 }
 
 #[test]

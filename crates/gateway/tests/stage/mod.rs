@@ -11,7 +11,7 @@ use hollowmere_protocol::{
     encode, keys::SecretKey,
 };
 use hollowmere_rules::{Hollowmere, Verb};
-use hollowmere_state::{Execute, Executor, Threads, succession};
+use hollowmere_state::{Execute, Executor, Threads};
 use hollowmere_testing::{TestCommittee, first_world};
 use std::sync::Arc;
 
@@ -53,7 +53,7 @@ impl Stage {
     pub fn advance(&mut self, actions: Vec<Action>) {
         let executed = self.execute(actions).executed;
         let (certified, world) = (self.committee.certify(executed.header), executed.world.clone());
-        if let Some(handover) = succession::handover(&world, &certified) {
+        if let Some(handover) = world.handover(&certified) {
             self.founding.learn(handover).unwrap();
         }
         self.ticks.push(Arc::new(SavedTick {

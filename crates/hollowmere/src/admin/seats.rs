@@ -7,8 +7,9 @@ use axum::{
     routing::{get, post},
 };
 use hollowmere_gateway::refuse_query;
+use hollowmere_governance::cold_keys::Custody;
 use hollowmere_protocol::Tick;
-use hollowmere_state::{World, cold_keys::Custody};
+use hollowmere_state::World;
 use prometheus_client::{
     metrics::{
         counter::Counter,

@@ -1,10 +1,10 @@
-//! `hollowmere amend`: casts this witness's vote on the rules or the cap. See [`hollowmere_state::amendment`].
+//! `hollowmere amend`: casts this witness's vote on the rules or the cap. See [`hollowmere_governance::amendment`].
 
 use std::sync::Arc;
 
 use anyhow::ensure;
+use hollowmere_governance::amendment::{self, Amendment, SCHEDULE_ID, Schedule};
 use hollowmere_protocol::{Founding, Tick};
-use hollowmere_state::amendment::{self, Amendment, SCHEDULE_ID, Schedule};
 
 use super::{
     ports::Ports,

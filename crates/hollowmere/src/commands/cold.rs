@@ -1,4 +1,4 @@
-//! `hollowmere cold`: a key that votes for a seat and stays offline. See [`hollowmere_state::cold_keys`].
+//! `hollowmere cold`: a key that votes for a seat and stays offline. See [`hollowmere_governance::cold_keys`].
 
 use std::{
     path::{Path, PathBuf},
@@ -6,12 +6,12 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use hollowmere_protocol::{Action, Fate, Tick};
-use hollowmere_state::{
+use hollowmere_governance::{
     cold_keys::{self, COLD_KEYS_ID, ColdKeys},
     last_sequence,
     succession::{self, nominator_id},
 };
+use hollowmere_protocol::{Action, Fate, Tick};
 
 use super::{
     amend,

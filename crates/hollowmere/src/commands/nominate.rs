@@ -1,4 +1,4 @@
-//! `hollowmere nominate`: votes to replace, add or remove seats, or to add slots. See [`hollowmere_state::motion`].
+//! `hollowmere nominate`: votes to replace, add or remove seats, or to add slots. See [`hollowmere_governance::motion`].
 
 use std::{
     path::{Path, PathBuf},
@@ -6,14 +6,14 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use hollowmere_protocol::{Arrival, Card, ChangeKind, Committee, Domain, Hash, Resize, WitnessId};
-use hollowmere_state::{
+use hollowmere_governance::{
     cold_keys::Custody,
     counting::{COUNTING_ID, Counting},
     election,
     motion::{Candidate, MOTIONS_MAX, Motion, Subject},
     removal, succession,
 };
+use hollowmere_protocol::{Arrival, Card, ChangeKind, Committee, Domain, Hash, Resize, WitnessId};
 
 use super::{
     voter::{self, Voter},

@@ -1,14 +1,14 @@
-//! `hollowmere share-history`: casts this witness's vote on sharing old history. See [`hollowmere_state::pledges`].
+//! `hollowmere share-history`: casts this witness's vote on sharing old history. See [`hollowmere_governance::pledges`].
 
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use clap::value_parser;
+use hollowmere_governance::pledges::{self, SHARING_ID, Statement};
 use hollowmere_protocol::{
     ChangeKind, Committee, Resize,
     pledge::{Terms, Vote},
 };
-use hollowmere_state::pledges::{self, SHARING_ID, Statement};
 
 use super::voter::{self, Voter};
 use crate::{files, node::config};

@@ -9,13 +9,13 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use hollowmere_gateway::json;
-use hollowmere_protocol::{
-    Action, EntityId, Epoch, Fate, Founding, FoundingRecord, Tick, WitnessId, keys::SecretKey,
-};
-use hollowmere_state::{
+use hollowmere_governance::{
     cold_keys::{COLD_KEYS_ID, ColdKeys, Custody},
     motion::{Motions, Vote},
     next_sequence,
+};
+use hollowmere_protocol::{
+    Action, EntityId, Epoch, Fate, Founding, FoundingRecord, Tick, WitnessId, keys::SecretKey,
 };
 
 use super::ports::Ports;

@@ -1,11 +1,11 @@
 //! `hollowmere nominate --withdraw`: takes back nominations that stand, and says which.
 
 use anyhow::{bail, ensure};
-use hollowmere_protocol::{Committee, Epoch, Tick, WitnessId};
-use hollowmere_state::{
+use hollowmere_governance::{
     motion::{Motion, Vote},
     succession,
 };
+use hollowmere_protocol::{Committee, Epoch, Tick, WitnessId};
 
 use super::{nominate::motion_for, ports::Ports, voter::Voter};
 use crate::seating;

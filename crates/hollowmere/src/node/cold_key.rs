@@ -2,14 +2,14 @@
 
 use std::{convert::Infallible, fmt, str::FromStr, time::Duration};
 
-use hollowmere_protocol::{
-    Action, Domain, Epoch, Founding, Tick, WitnessId, decode, encode,
-    keys::{PublicKey, WitnessKey},
-};
-use hollowmere_state::{
+use hollowmere_governance::{
     cold_keys::{self, COLD_KEYS_ID, ColdKeys, Custody},
     pledges,
     succession::nominator_id,
+};
+use hollowmere_protocol::{
+    Action, Domain, Epoch, Founding, Tick, WitnessId, decode, encode,
+    keys::{PublicKey, WitnessKey},
 };
 use hollowmere_witness::Handle;
 use rand::seq::IteratorRandom;
@@ -117,7 +117,7 @@ fn owes_vote_on_sharing(handle: &Handle, seat: WitnessId) -> bool {
     handle
         .recent()
         .newest()
-        .is_some_and(|it| pledges::lacks_vote(&it.world, seat, handle.founding()))
+        .is_some_and(|it| pledges::lacks_vote(&it.world, seat, it.world.tick(), handle.founding()))
 }
 
 /// The tick that follows a certified state, and the cold keys in that state.

@@ -2,7 +2,7 @@
 //! the first way, and a quorum of them could certify a tick that no new build can replay.
 
 use super::folder::Label;
-use hollowmere_state::counting::Counting;
+use hollowmere_governance::counting::Counting;
 use hollowmere_witness::{Handle, Recent};
 use std::{convert::Infallible, path::Path, sync::Arc, time::Duration};
 

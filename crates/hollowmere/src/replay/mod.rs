@@ -24,7 +24,6 @@ use anyhow::{Context, anyhow, bail, ensure};
 use hollowmere_protocol::{Certificate, Certified, Founding, HANDOVER_ID, Tick, TickRecord};
 use hollowmere_state::{
     self as state, Execute, Executed, Executor, Instability, Opened, Store, Threads, World, Writes,
-    succession,
 };
 
 /// About 50 ticks at peak.
@@ -86,7 +85,7 @@ impl Replay {
             bail!("tick 0 is bad: the world's parameters do not give the founding record's roots");
         };
         let (world, certified) = snapshot.into_parts();
-        if let Some(handover) = succession::handover(&world, &certified) {
+        if let Some(handover) = world.handover(&certified) {
             founding.learn(handover)?;
         }
         let executor = Executor::new(founding.clone(), game, threads.clone());
@@ -180,8 +179,7 @@ impl Replay {
                 }
                 // The source's chain may be short, and it must not be another than the state's.
                 if executed.changed.binary_search(&HANDOVER_ID).is_ok()
-                    && let Some(handover) =
-                        succession::handover(&executed.world, &certify(&record.certificate))
+                    && let Some(handover) = executed.world.handover(&certify(&record.certificate))
                 {
                     founding.learn(handover)?;
                 }

@@ -5,8 +5,9 @@
 
 use super::Export;
 use anyhow::{Context, anyhow, bail, ensure};
+use hollowmere_governance::{counting::Counting, succession};
 use hollowmere_protocol::{Founding, HandoverError, Header, Inputs, Tick};
-use hollowmere_state::{Execute, World, counting::Counting, succession};
+use hollowmere_state::{Execute, World};
 
 /// The inputs of consecutive ticks, in each version that the sources have. None is trusted.
 #[derive(Default)]

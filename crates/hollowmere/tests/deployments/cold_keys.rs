@@ -6,12 +6,12 @@ use axum::{
     http::{Method, Uri},
 };
 use futures::future::join_all;
-use hollowmere_protocol::{EntityProof, Tick, decode};
-use hollowmere_state::{
+use hollowmere_governance::{
     amendment::Amendment,
     cold_keys::{COLD_KEYS_ID, ColdKeys, Custody, FRESH_TICKS},
     pledges::{Statements, pledger_id},
 };
+use hollowmere_protocol::{EntityProof, Tick, decode};
 use rustix::process::Signal;
 use serde_json::Value;
 use std::fs;

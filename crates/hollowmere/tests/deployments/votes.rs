@@ -1,7 +1,7 @@
 //! What operators' votes do on real witnesses, and what the commands say of them.
 
 use futures::future::join_all;
-use hollowmere_state::{counting::COUNTING_ID, pledges::pledger_id};
+use hollowmere_governance::{counting::COUNTING_ID, pledges::pledger_id};
 use rustix::process::Signal;
 
 use crate::{

@@ -11,8 +11,8 @@ use crate::{
     world::{FOLLOWER, World, until},
 };
 use hollowmere::node::key_file;
+use hollowmere_governance::succession::{Nomination, nominator_id};
 use hollowmere_protocol::{Action, Epoch, Tick, WitnessId, encode, keys::WitnessKey};
-use hollowmere_state::succession::{Nomination, nominator_id};
 use hollowmere_witness::PhaseLabel;
 
 /// So that a hand-over's notice takes 16 s.

@@ -8,10 +8,10 @@ use std::{fs, path::Path, sync::Arc};
 
 use futures::executor::block_on;
 use hollowmere::{files::read_founding, replay::Source};
+use hollowmere_governance::amendment::{SCHEDULE_ID, Schedule};
 use hollowmere_history::Archive;
 use hollowmere_protocol::{Epoch, Tick};
 use hollowmere_rules::VERSION_NEWEST;
-use hollowmere_state::amendment::{SCHEDULE_ID, Schedule};
 use rustix::process::Signal;
 use serde_json::Value;
 

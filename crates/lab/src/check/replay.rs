@@ -62,8 +62,7 @@ pub fn replay_in_memory(
             Ok(certified) => certified,
             Err(error) => return findings.add(Promise::Saved, error.to_string()),
         };
-        if let Some(handover) = hollowmere_state::succession::handover(&executed.world, &certified)
-        {
+        if let Some(handover) = executed.world.handover(&certified) {
             for chain in [founding, known] {
                 if let Err(error) = succession::learn(chain, handover.clone(), findings) {
                     return findings.add(Promise::Replay, error.to_string());

@@ -4,16 +4,14 @@ use super::{
     Script,
     honest::{HONEST, TICKS},
 };
+use hollowmere_governance::amendment::{self, Amendment, Schedule};
 use hollowmere_protocol::{
     FoundingRecord, Tick,
     account::{Account, AccountOutcome, AccountVerb},
     decode, encode,
 };
 use hollowmere_rules::{self as rules, Hollowmere, Outcome, Page, Params, Record, Sight, Verb};
-use hollowmere_state::{
-    Execute, Executor, Threads,
-    amendment::{self, Amendment, Schedule},
-};
+use hollowmere_state::{Execute, Executor, Threads};
 use hollowmere_testing::{Deed, MemoryStorage, Mob, replica, rewritten, sights};
 use serde_json::Value;
 use std::{collections::BTreeSet, sync::LazyLock};
@@ -135,12 +133,12 @@ fn vote(script: &mut Script, tick: u64) -> Deed {
 }
 
 fn motion(script: &mut Script, tick: u64) -> Deed {
-    use hollowmere_protocol::{CommitteeChange, Epoch, HANDOVER_ID};
-    use hollowmere_state::{
+    use hollowmere_governance::{
         election::Consent,
         motion::{Candidate, Motion},
         succession::nominator_id,
     };
+    use hollowmere_protocol::{CommitteeChange, Epoch, HANDOVER_ID};
     let (witness, number) = (script.below(4), script.number());
     let card = &HONEST.founding.witnesses[witness];
     let candidate = Candidate {

@@ -11,15 +11,15 @@ use std::{
 
 use commonware_runtime::{Clock, Supervisor};
 use hollowmere_gateway::Source;
-use hollowmere_network::Peers;
-use hollowmere_protocol::{Action, CheckedAction, EntityId, FoundingRecord, Tick, WitnessId};
-use hollowmere_state::{
+use hollowmere_governance::{
     Ballot,
     amendment::{Amendment, voter_id},
     last_sequence,
     motion::{Candidate, Motion, Motions},
     succession::{Nomination, nominator_id},
 };
+use hollowmere_network::Peers;
+use hollowmere_protocol::{Action, CheckedAction, EntityId, FoundingRecord, Tick, WitnessId};
 use hollowmere_witness::Newcomer;
 use parking_lot::Mutex;
 

@@ -8,16 +8,13 @@ mod timers;
 pub use timers::Timer;
 pub(crate) use timers::{Timers, timer_count};
 
-use crate::{
-    Damaged, Play, Storage,
-    amendment::{SCHEDULE_ID, Schedule},
-    ballot::{tagged, untagged},
-    fault::Occasion,
-    ledger::Terms,
-    overlay::Overlay,
-};
+use crate::{Damaged, Play, Storage, fault::Occasion, ledger::Terms, overlay::Overlay};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_game::{IDS_MAX, Ledger, WAKE_RETRY_TICKS, steps};
+use hollowmere_governance::{
+    amendment::{SCHEDULE_ID, Schedule},
+    tagged, untagged,
+};
 use hollowmere_protocol::{EntityId, Founding, Tick};
 use std::ops::Range;
 

@@ -4,12 +4,10 @@
 //! inserted in rising order, whatever the order in which they were set.
 
 use super::{TIMER_PAGE_IDS, TIMERS_ID};
-use crate::{
-    Damaged, Parent, Storage,
-    ballot::{tagged, untagged},
-};
+use crate::{Damaged, Parent, Storage};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_game::{PAGES_MAX, TIMERS_MAX, steps};
+use hollowmere_governance::{tagged, untagged};
 use hollowmere_protocol::{EntityId, FoundingRecord, decode, encode};
 use std::collections::{BTreeMap, btree_map::Entry};
 

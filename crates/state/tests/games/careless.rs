@@ -4,12 +4,13 @@ use super::Story;
 use hollowmere_game::{
     Applied, Call, Context, EntityId, Game, IDS_MAX, Json, Ledger, Reads, Subject, WorldParams,
 };
+use hollowmere_governance::amendment::voter_id;
 use hollowmere_protocol::{
     Inputs,
     account::{AccountOutcome, AccountVerb},
     keys::SecretKey,
 };
-use hollowmere_state::{Describer, Execute, RunningCall, amendment::voter_id, check_params};
+use hollowmere_state::{Describer, Execute, RunningCall, check_params};
 use hollowmere_testing::{Deed, replica};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 

@@ -8,6 +8,7 @@ use hollowmere_game::{
     Applied, Area, Call, Context, Entity, EntityId, Game, IDS_MAX, Ledger, OUTCOME_BYTES_MAX,
     Sight, Waiting, WorldParams,
 };
+use hollowmere_governance::amendment::{self, Amendment, SCHEDULE_ID};
 use hollowmere_protocol::{
     FoundingRecord, Header, Inputs, Tick,
     account::{Account, AccountOutcome},
@@ -15,10 +16,7 @@ use hollowmere_protocol::{
     keys::{PublicKey, SecretKey},
 };
 use hollowmere_rules::{Hollowmere, Params};
-use hollowmere_state::{
-    Describer, Execute, Executed, Executor, Threads, World,
-    amendment::{self, Amendment, SCHEDULE_ID},
-};
+use hollowmere_state::{Describer, Execute, Executed, Executor, Threads, World};
 use hollowmere_testing::{Deed, Mob, TestCommittee, replica};
 use std::{collections::BTreeSet, sync::Arc};
 

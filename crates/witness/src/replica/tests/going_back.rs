@@ -1,7 +1,7 @@
 //! A quorum has gone back to builds that do not know the switch of counting.
 
 use super::*;
-use hollowmere_state::counting::Counting;
+use hollowmere_governance::counting::Counting;
 
 #[test]
 fn a_replica_follows_old_builds_past_the_switch_of_counting() {

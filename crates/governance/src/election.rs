@@ -6,11 +6,12 @@
 //! who would stay. Nothing is counted in a tick without a vote or a consent, but once in each epoch.
 
 use crate::{
-    Records, Storage, World,
-    ballot::{TAG, is_cast, last_sequence, tagged, untagged},
+    Records, RecordsMut,
+    ballot::{is_cast, last_sequence},
     cold_keys::{ColdKeys, Custody},
     counting::Counting,
     motion::{Candidate, Motion, Motions, VERB_TAG, Vote},
+    records::{TAG, tagged, untagged},
     removal,
     succession::{self, Acceptance, nominator_id},
 };
@@ -93,23 +94,28 @@ impl Consent {
 }
 
 /// Whether this card's consent is wanted.
-pub fn is_elected(world: &World, card: &Card) -> bool {
-    Election::of(world).elected.contains(&card.hash())
+pub fn is_elected(records: &impl Records, card: &Card) -> bool {
+    Election::of(records).elected.contains(&card.hash())
 }
 
 /// For the end of the first counting, which also heard old builds. The others consent again by themselves.
-pub(crate) fn forget_consents(storage: &mut impl Storage) {
-    let election = Election::of(storage);
+pub(crate) fn forget_consents(records: &mut impl RecordsMut) {
+    let election = Election::of(records);
     if !election.ready.is_empty() {
-        storage.set_record(ELECTION_ID, tagged(&Election { ready: Vec::new(), ..election }));
+        records.write(ELECTION_ID, tagged(&Election { ready: Vec::new(), ..election }));
     }
 }
 
-/// Whether a door should let `action` in for `tick`, which follows `world`.
-pub(crate) fn admits(action: &Action, world: &World, tick: Tick, founding: &Founding) -> bool {
-    vote_of(action, world, tick, founding).is_some()
-        || Consent::card_of(action, Counting::of(world), tick)
-            .is_some_and(|card| is_elected(world, &card))
+/// Whether a door should let `action` in for `tick`, which follows `records`.
+pub(crate) fn admits(
+    action: &Action,
+    records: &impl Records,
+    tick: Tick,
+    founding: &Founding,
+) -> bool {
+    vote_of(action, records, tick, founding).is_some()
+        || Consent::card_of(action, Counting::of(records), tick)
+            .is_some_and(|card| is_elected(records, &card))
 }
 
 fn vote_of(
@@ -132,17 +138,17 @@ pub(crate) fn is_rotation(records: &impl Records, epoch: Epoch) -> bool {
 
 /// Rewrites the motions for the first tick of `next`, once their records are in their voters' new seats.
 pub(crate) fn carry_over(
-    storage: &mut impl Storage,
+    records: &mut impl RecordsMut,
     next: &Committee,
     heir: impl Fn(WitnessId) -> Option<WitnessId>,
 ) {
     let seated = Vec::from_iter(next.newcomers().iter().map(|newcomer| newcomer.card.hash()));
     for id in next.witness_ids().map(nominator_id) {
-        let motions = Motions::from_record(storage.record(id));
-        if let Some(sequence) = storage.record(id).and_then(last_sequence)
+        let motions = Motions::from_record(records.read(id).as_deref());
+        if let Some(sequence) = records.read(id).as_deref().and_then(last_sequence)
             && !motions.is_empty()
         {
-            storage.set_record(id, motions.carried_over(next, &seated, &heir).record(sequence));
+            records.write(id, motions.carried_over(next, &seated, &heir).record(sequence));
         }
     }
 }
@@ -150,7 +156,7 @@ pub(crate) fn carry_over(
 /// Counts the votes and consents among `actions`, and fills in their `outcomes`. Returns the change
 /// to make now, which is none unless the tick `may_change` the committee.
 pub(crate) fn count(
-    storage: &mut impl Storage,
+    records: &mut impl RecordsMut,
     (actions, outcomes): (&[Action], &mut [Option<Vec<u8>>]),
     may_change: bool,
     tick: Tick,
@@ -161,9 +167,9 @@ pub(crate) fn count(
     if actions.is_empty() && tick != settled_at {
         return None;
     }
-    record_votes(storage, (actions, outcomes), tick, founding);
-    let (by_quorum, alone) = elected(storage, committee, tick);
-    let counting = Counting::of(storage);
+    record_votes(records, (actions, outcomes), tick, founding);
+    let (by_quorum, alone) = elected(records, committee, tick);
+    let counting = Counting::of(records);
     let asked = |motion: &Motion| match motion {
         Motion::Remove { seats } if counting.is_corrected() => {
             Vec::from_iter(removal::stayers(seats, committee).map(Card::hash))
@@ -171,7 +177,7 @@ pub(crate) fn count(
         _ => Vec::from_iter(motion.candidates().iter().map(|candidate| candidate.card)),
     };
     let cards = |motions: &[Motion]| Vec::from_iter(motions.iter().flat_map(asked));
-    let before = Election::of(storage);
+    let before = Election::of(records);
     let mut election =
         Election { elected: [cards(&by_quorum), cards(&alone)].concat(), ..before.clone() };
     let voted_count = cards(&by_quorum).len();
@@ -183,19 +189,19 @@ pub(crate) fn count(
         .enumerate()
         .filter_map(|(at, it)| Some((at, it, election.change_for(it)?)))
         .filter(|&(at, it, _)| {
-            election.obstacle((it, at < by_quorum.len()), storage, tick, founding).is_none()
+            election.obstacle((it, at < by_quorum.len()), records, tick, founding).is_none()
         })
         .map(|(at, _, kind)| (at, kind))
         .filter(|(_, kind)| founding.check_change(tick, kind).is_ok())
         .find(|(at, kind)| {
             *at < by_quorum.len()
-                || is_owners_card(kind, (actions, &mut has_checked_one), storage, tick, founding)
+                || is_owners_card(kind, (actions, &mut has_checked_one), records, tick, founding)
         });
     if change.as_ref().is_some_and(|(at, _)| *at >= by_quorum.len()) {
         election.rotation = committee.epoch().next();
     }
     if election != before {
-        storage.set_record(ELECTION_ID, tagged(&election));
+        records.write(ELECTION_ID, tagged(&election));
     }
     change.map(|(_, kind)| kind)
 }
@@ -231,24 +237,25 @@ fn rotation_message(card: &Card, cold_key: PublicKey, founding: &Founding) -> (N
 
 /// Each voter's record is read and written once, however many votes it has sent.
 fn record_votes(
-    storage: &mut impl Storage,
+    records: &mut impl RecordsMut,
     (actions, outcomes): (&[Action], &mut [Option<Vec<u8>>]),
     tick: Tick,
     founding: &Founding,
 ) {
     let mut outcomes = outcomes.iter_mut();
     for own in actions.chunk_by(|one, next| one.citizen == next.citizen) {
-        let (mut motions, mut last) = (Motions::from_record(storage.record(own[0].citizen)), None);
+        let (mut motions, mut last) =
+            (Motions::from_record(records.read(own[0].citizen).as_deref()), None);
         for (action, outcome) in own.iter().zip(&mut outcomes) {
             if last < Some(action.sequence)
-                && let Some(vote) = vote_of(action, storage, tick, founding)
+                && let Some(vote) = vote_of(action, records, tick, founding)
                 && motions.cast(vote, tick, founding)
             {
                 (last, *outcome) = (Some(action.sequence), Some(vec![TAG]));
             }
         }
         if let Some(sequence) = last {
-            storage.set_record(own[0].citizen, motions.record(sequence));
+            records.write(own[0].citizen, motions.record(sequence));
         }
     }
 }

@@ -1,22 +1,24 @@
 //! How nominations and an acceptance change a seat, and all that must not.
 
+mod amendments;
 mod cold_keys;
 mod counting;
 mod motions;
 mod owners;
+mod pledges;
 mod removal;
 
+use hollowmere_governance::{
+    amendment::{Amendment, voter_id},
+    counting::consent_sequence,
+    succession::{self, Acceptance, Nomination, nominator_id},
+};
 use hollowmere_protocol::{
     Action, Card, CertificateError, Epoch, FoundingRecord, HANDOVER_ID, HandoverError, Header,
     Inputs, SeatChange, Tick, WitnessId, WorldParams, keys::WitnessKey,
 };
 use hollowmere_rules::Hollowmere;
-use hollowmere_state::{
-    Execute, Executor, Origin, Threads, World,
-    amendment::{Amendment, voter_id},
-    counting::consent_sequence,
-    succession::{self, Acceptance, Nomination, nominator_id},
-};
+use hollowmere_state::{Execute, Executor, Origin, Threads, World};
 use hollowmere_testing::{TestCommittee, first_world};
 
 struct Story {
@@ -90,7 +92,7 @@ impl Story {
             .is_some_and(|change| founding.committees.of(change.epoch).is_none());
         if is_news {
             let certified = self.committee.certify(self.header);
-            let handover = succession::handover(&self.world, &certified).unwrap();
+            let handover = self.world.handover(&certified).unwrap();
             assert_eq!(founding.learn(handover), Ok(true));
         }
         executed.receipts.iter().count()
@@ -150,7 +152,12 @@ fn only_the_card_s_owner_accepts_and_only_what_was_offered_and_not_withdrawn() {
         vec![story.sign(&key, nominator_id(4), 9, choice.verb())],
     ];
     let admits = |story: &Story, action: &Action| {
-        succession::admits(action, &story.world, story.header.tick + 1, &story.committee.founding)
+        hollowmere_governance::admits(
+            action,
+            &story.world,
+            story.header.tick + 1,
+            &story.committee.founding,
+        )
     };
     assert!(!void.iter().flatten().any(|action| admits(&story, action)));
     assert_eq!(story.tick(void.concat()), 0);

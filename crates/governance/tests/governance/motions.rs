@@ -1,16 +1,16 @@
 //! How standing motions replace, add and remove seats, and all that must not.
 
 use super::{Story, newcomer};
+use hollowmere_governance::{
+    election::{self, Consent, SETTLE_TICKS},
+    motion::{Candidate, Motion, Subject, Vote},
+    succession::nominator_id,
+};
 use hollowmere_protocol::{
     Action, Card, Committee, Entity, Epoch, HANDOVER_ID, IDS_MAX, Tick, WitnessId,
     account::AccountVerb,
 };
-use hollowmere_state::{
-    Storage,
-    election::{self, Consent, SETTLE_TICKS},
-    motion::{Candidate, Motion, Subject, Vote},
-    succession::{self, nominator_id},
-};
+use hollowmere_state::Storage;
 use hollowmere_testing::MemoryStorage;
 use std::{ops::Range, sync::Arc};
 
@@ -167,7 +167,7 @@ fn no_vote_or_consent_counts_twice_after_its_withdrawal_after_a_month_or_for_a_r
     assert_eq!([story.tick(votes.clone()), story.tick(votes)], [6, 0]);
     let consent = story.sign(&key, HANDOVER_ID, 0, Consent::verb(&card));
     let admits = |story: &Story| {
-        succession::admits(
+        hollowmere_governance::admits(
             &consent,
             &story.world,
             story.header.tick.next(),

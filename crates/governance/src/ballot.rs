@@ -2,46 +2,18 @@
 //! [successor](crate::succession).
 
 use crate::{
-    Storage, World,
+    Records, RecordsMut,
     cold_keys::Custody,
     pledges::{self, Statements},
+    records::{TAG, tagged, untagged},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
-    Action, Committee, EntityId, Founding, Tick, WitnessId, decode, encode, keys::PublicKey,
+    Action, Committee, EntityId, Founding, Tick, WitnessId, keys::PublicKey,
 };
-use std::borrow::Cow;
-
-/// Starts every verb, outcome and record under a reserved id, and none of the game's.
-pub(crate) const TAG: u8 = 0xff;
 
 /// More sequence numbers than an honest seat uses in a tick, or in the life of one cold key.
 pub(crate) const SEQUENCES_PER_TICK: u64 = 1 << 16;
-
-pub(crate) fn tagged(value: &impl BorshSerialize) -> Vec<u8> {
-    encode(&(TAG, value))
-}
-
-pub(crate) fn untagged<T: BorshDeserializeBounded>(bytes: &[u8]) -> Option<T> {
-    decode(bytes.strip_prefix(&[TAG])?).ok()
-}
-
-/// The records that a door or a tick judges a ballot by.
-pub trait Records {
-    fn read(&self, id: EntityId) -> Option<Cow<'_, [u8]>>;
-}
-
-impl Records for World {
-    fn read(&self, id: EntityId) -> Option<Cow<'_, [u8]>> {
-        self.record(id).map(Cow::Owned)
-    }
-}
-
-impl<S: Storage> Records for S {
-    fn read(&self, id: EntityId) -> Option<Cow<'_, [u8]>> {
-        self.record(id).map(Cow::Borrowed)
-    }
-}
 
 /// The key that casts this seat's ballots.
 pub fn voters_key(
@@ -118,14 +90,14 @@ impl<C: Choice> Ballot<C> {
 
 /// Records the ballots that these actions cast, and gives each action's outcome.
 pub(crate) fn count_ballots<C: Choice>(
-    storage: &mut impl Storage,
+    records: &mut impl RecordsMut,
     actions: &[Action],
     tick: Tick,
     founding: &Founding,
 ) -> Vec<Option<Vec<u8>>> {
     let outcomes = actions.iter().map(|action| {
-        let ballot = Ballot::<C>::cast_by(action, storage, tick, founding)?;
-        storage.set_record(action.citizen, tagged(&ballot));
+        let ballot = Ballot::<C>::cast_by(action, records, tick, founding)?;
+        records.write(action.citizen, tagged(&ballot));
         Some(vec![TAG])
     });
     outcomes.collect()

@@ -1,8 +1,7 @@
 //! A cold key against a thief of the hot one, and against its own seat's cheating.
 
 use super::{Story, motions::replace, newcomer};
-use hollowmere_protocol::{Action, Card, Epoch, HANDOVER_ID, Tick, WitnessId, keys::WitnessKey};
-use hollowmere_state::{
+use hollowmere_governance::{
     amendment::{Amendment, voter_id},
     cold_keys::{self, Custody, FRESH_TICKS},
     counting::Counting,
@@ -11,6 +10,7 @@ use hollowmere_state::{
     motion::{Motion, Vote},
     succession::nominator_id,
 };
+use hollowmere_protocol::{Action, Card, Epoch, HANDOVER_ID, Tick, WitnessId, keys::WitnessKey};
 
 pub fn cold(number: u8) -> WitnessKey {
     WitnessKey::from_seed(&[200 + number; 32])

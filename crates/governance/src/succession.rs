@@ -5,20 +5,20 @@
 //! have those in their histories, so they count for ever. `docs/succession.md` has the bytes.
 
 use crate::{
-    Ballot, Storage, World,
+    Ballot, Records, RecordsMut,
     amendment::{Amendment, SCHEDULE_ID, Schedule},
-    ballot::{Choice, TAG, count_ballots, tagged, untagged},
+    ballot::{Choice, count_ballots},
     cold_keys,
     counting::Counting,
     election,
     motion::{Candidate, Motion, Motions},
     pledges,
+    records::{TAG, tagged, untagged},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
-    Action, Arrival, Card, Certified, ChangeKind, Committee, CommitteeChange, EntityId, Epoch,
-    Founding, FoundingRecord, HANDOVER_ID, Handover, Hash, Header, IDS_MAX, SeatChange, Tick,
-    WitnessId,
+    Action, Arrival, Card, ChangeKind, Committee, CommitteeChange, EntityId, Epoch, Founding,
+    FoundingRecord, HANDOVER_ID, Hash, Header, IDS_MAX, SeatChange, Tick, WitnessId,
     keys::{BlsPublicKey, BlsSignature},
 };
 
@@ -116,69 +116,60 @@ pub fn standing(record: Option<&[u8]>, committee: &Committee, tick: Tick) -> Vec
 }
 
 /// The newest change of the committee, whether or not it is in force yet.
-pub fn newest_change(world: &World) -> Option<CommitteeChange> {
-    CommitteeChange::of_record(&world.record(HANDOVER_ID)?)
+pub fn newest_change(records: &impl Records) -> Option<CommitteeChange> {
+    CommitteeChange::of_record(&records.read(HANDOVER_ID)?)
 }
 
 /// The nomination that a quorum has made for the next epoch, and that nobody has accepted yet.
-pub fn elected(world: &World, founding: &Founding) -> Option<Nomination> {
-    elected_in(|id| world.record(id), founding.committees.at(world.scenes.tick))
-}
-
-fn elected_in<R: std::ops::Deref<Target = [u8]>>(
-    record: impl Fn(EntityId) -> Option<R>,
-    committee: &Committee,
-) -> Option<Nomination> {
+/// `committee` is that of the records' own tick.
+pub fn elected(records: &impl Records, committee: &Committee) -> Option<Nomination> {
     // A stranger can make the door do this, so the nominations are compared as bytes.
-    let ballots = Vec::from_iter(committee.witness_ids().filter_map(|id| record(nominator_id(id))));
+    let ballots =
+        Vec::from_iter(committee.witness_ids().filter_map(|id| records.read(nominator_id(id))));
     let undecoded = ballots.iter().filter_map(|it| it.get(size_of::<u8>() + size_of::<u64>()..));
     let mut choices = Vec::from_iter(undecoded);
     choices.sort_unstable();
     let choice =
         choices.chunk_by(|a, b| a == b).find(|equal| equal.len() >= committee.quorum())?[0];
     let nomination: Nomination = hollowmere_protocol::decode(choice).ok()?;
-    let newest = record(HANDOVER_ID).as_deref().and_then(CommitteeChange::of_record);
+    let newest = records.read(HANDOVER_ID).as_deref().and_then(CommitteeChange::of_record);
     let epoch = newest.map_or(Epoch(0), |change| change.epoch);
     (nomination.epoch == epoch.next()).then_some(nomination)
 }
 
-/// The hand-over that a certified state holds, from the acceptance until the old committee's last tick.
-pub fn handover(world: &World, certified: &Certified) -> Option<Handover> {
-    let is_pending = newest_change(world)?.first_tick > certified.tick();
-    is_pending.then(|| Handover {
-        certificate: certified.certificate().clone(),
-        entity: world.prove_entity(HANDOVER_ID),
-    })
-}
-
-/// Whether a door should let `action` in for `tick`, which follows `world`.
-pub fn admits(action: &Action, world: &World, tick: Tick, founding: &Founding) -> bool {
-    if election::admits(action, world, tick, founding)
-        || cold_keys::after(action, world, tick, founding).is_some()
+/// Whether a door should let `action` in for `tick`, which follows `records`.
+pub(crate) fn admits(
+    action: &Action,
+    records: &impl Records,
+    tick: Tick,
+    founding: &Founding,
+) -> bool {
+    if election::admits(action, records, tick, founding)
+        || cold_keys::after(action, records, tick, founding).is_some()
     {
         return true;
     }
     if action.citizen != HANDOVER_ID {
-        return Ballot::<Nomination>::cast_by(action, world, tick, founding).is_some();
+        return Ballot::<Nomination>::cast_by(action, records, tick, founding).is_some();
     }
-    elected(world, founding)
-        .is_some_and(|it| Acceptance::card_of(action, &it, Counting::of(world), tick).is_some())
+    elected(records, founding.committees.at(Tick(tick.0.saturating_sub(1))))
+        .is_some_and(|it| Acceptance::card_of(action, &it, Counting::of(records), tick).is_some())
 }
 
 /// Begins the tick after `parent`, and returns its epoch. Votes move with their voters, and a newcomer
 /// inherits none: the leaver could have left a sequence number that nothing exceeds.
 pub(crate) fn begin_tick(
-    storage: &mut impl Storage,
+    records: &mut impl RecordsMut,
     parent: &Header,
     founding: &Founding,
 ) -> Epoch {
     let tick = parent.tick.next();
-    let change = storage.record(HANDOVER_ID).and_then(CommitteeChange::of_record);
+    let change = records.read(HANDOVER_ID).as_deref().and_then(CommitteeChange::of_record);
     let Some(change) = change.filter(|change| change.first_tick == tick) else {
         return parent.epoch;
     };
     let before = founding.committees.at(parent.tick);
-    let is_rotation = election::is_rotation(storage, change.epoch);
+    let is_rotation = election::is_rotation(records, change.epoch);
     let heir = |seat: WitnessId| {
         let heir = if is_rotation { Some(seat) } else { change.seat_after(seat, before.size()) };
         heir.filter(|_| before.witness_ids().contains(&seat))
@@ -187,78 +178,75 @@ pub(crate) fn begin_tick(
     for seat in before.witness_ids().filter(|&seat| heir(seat) != Some(seat)) {
         for first_id in SEAT_RECORDS {
             let id = first_id + EntityId::from(seat);
-            if let (Some(heir), Some(record)) = (heir(seat), storage.record(id)) {
-                storage.set_record(first_id + EntityId::from(heir), record.to_vec());
+            if let (Some(heir), Some(record)) = (heir(seat), records.read(id)) {
+                records.write(first_id + EntityId::from(heir), record.into_owned());
             }
-            storage.set_record(id, Vec::new());
+            records.write(id, Vec::new());
         }
     }
     let next = founding.committees.at(tick);
-    cold_keys::carry_over(storage, heir, is_rotation, tick, founding);
-    election::carry_over(storage, next, heir);
-    if Counting::of(storage).is_corrected() {
-        pledges::carry_over(storage, heir, tick, founding);
+    cold_keys::carry_over(records, heir, is_rotation, tick, founding);
+    election::carry_over(records, next, heir);
+    if Counting::of(records).is_corrected() {
+        pledges::carry_over(records, heir, tick, founding);
     }
     if next.size() < before.size() {
-        withdraw_nominations(storage, next);
+        withdraw_nominations(records, next);
     }
     change.epoch
 }
 
 /// Nothing says by which epoch's numbers a [`Nomination`] from the notice of a removal names its seat.
-fn withdraw_nominations(storage: &mut impl Storage, committee: &Committee) {
+fn withdraw_nominations(records: &mut impl RecordsMut, committee: &Committee) {
     for id in committee.witness_ids().map(nominator_id) {
-        if let Some(ballot) = Ballot::<Nomination>::from_record(storage.record(id))
+        if let Some(ballot) = Ballot::<Nomination>::from_record(records.read(id).as_deref())
             && ballot.choice.epoch > committee.epoch()
         {
-            storage.set_record(id, tagged(&Ballot { choice: Nomination::NONE, ..ballot }));
+            records.write(id, tagged(&Ballot { choice: Nomination::NONE, ..ballot }));
         }
     }
 }
 
 /// Counts a tick's inputs under the reserved ids up to [`HANDOVER_ID`], and gives each one's outcome.
 pub(crate) fn count(
-    storage: &mut impl Storage,
+    records: &mut impl RecordsMut,
     actions: &[Action],
     tick: Tick,
     founding: &Founding,
 ) -> Vec<Option<Vec<u8>>> {
-    let mut outcomes = count_ballots::<Nomination>(storage, actions, tick, founding);
-    let newest = storage.record(HANDOVER_ID).and_then(CommitteeChange::of_record);
+    let mut outcomes = count_ballots::<Nomination>(records, actions, tick, founding);
+    let newest = records.read(HANDOVER_ID).as_deref().and_then(CommitteeChange::of_record);
     let is_free = newest.is_none_or(|change| change.first_tick <= tick);
     let mut kind = None;
     if is_free
         && !actions.is_empty()
-        && let Some((place, accepted)) = accepted(storage, actions, tick, founding)
+        && let Some((place, accepted)) = accepted(records, actions, tick, founding)
     {
         (outcomes[place], kind) = (Some(vec![TAG]), Some(accepted));
     }
     let may_change = is_free && kind.is_none();
-    let elected = election::count(storage, (actions, &mut outcomes), may_change, tick, founding);
-    cold_keys::count(storage, (actions, &mut outcomes), tick, founding);
+    let elected = election::count(records, (actions, &mut outcomes), may_change, tick, founding);
+    cold_keys::count(records, (actions, &mut outcomes), tick, founding);
     if let Some(kind) = kind.or(elected) {
         let (epoch, first_tick) =
             (founding.committees.at(tick).epoch().next(), tick + SeatChange::NOTICE_TICKS);
-        let tick_work =
-            Schedule::from_record(storage.record(SCHEDULE_ID), founding).tick_work_at(first_tick);
-        storage.set_record(
-            HANDOVER_ID,
-            CommitteeChange { epoch, first_tick, tick_work, kind }.record(),
-        );
+        let tick_work = Schedule::from_record(records.read(SCHEDULE_ID).as_deref(), founding)
+            .tick_work_at(first_tick);
+        records.write(HANDOVER_ID, CommitteeChange { epoch, first_tick, tick_work, kind }.record());
     }
     outcomes
 }
 
 /// The change that an [`Acceptance`] among these actions makes, and that action's place.
 fn accepted(
-    storage: &impl Storage,
+    records: &impl Records,
     actions: &[Action],
     tick: Tick,
     founding: &Founding,
 ) -> Option<(usize, ChangeKind)> {
-    let nomination = elected_in(|id| storage.record(id), founding.committees.at(tick))?;
+    let nomination = elected(records, founding.committees.at(tick))?;
     let (place, card) = actions.iter().enumerate().find_map(|(place, action)| {
-        Some((place, Acceptance::card_of(action, &nomination, Counting::of(storage), tick)?))
+        Some((place, Acceptance::card_of(action, &nomination, Counting::of(records), tick)?))
     })?;
     // This costs a pairing. All acceptances of one nomination have the same card, so one check will do.
     card.check().ok()?;

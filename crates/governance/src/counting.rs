@@ -6,13 +6,12 @@
 //! compute the same states until no seat has an old one.
 //!
 //! A word outlives its build, so a quorum that has gone back can certify the tick of the switch without
-//! the switch. The certificate then decides: see [`Executed::following`](crate::Executed::following).
+//! the switch. The certificate then decides: see `Executed::following` in the state's crate.
 
 use crate::{
-    Records, Storage,
-    ballot::{tagged, untagged},
-    election,
+    Records, RecordsMut, election,
     pledges::Statements,
+    records::{tagged, untagged},
 };
 use hollowmere_protocol::{
     Action, CommitteeChange, EntityId, Founding, HANDOVER_ID, Tick, WitnessId,
@@ -39,7 +38,8 @@ impl Counting {
         record.and_then(untagged).map_or(Self::First, |first_tick| Self::Corrected { first_tick })
     }
 
-    pub(crate) fn record(first_tick: Tick) -> Vec<u8> {
+    /// The record of [`COUNTING_ID`] from that tick on.
+    pub fn record(first_tick: Tick) -> Vec<u8> {
         tagged(&first_tick)
     }
 
@@ -79,21 +79,21 @@ pub fn awaited_seats(records: &impl Records, tick: Tick, founding: &Founding) ->
 
 /// Ends the counting of `tick`. While a change of seats is waiting, its newcomers' builds are unknown.
 pub(crate) fn end_tick(
-    storage: &mut impl Storage,
+    records: &mut impl RecordsMut,
     has_statement: bool,
     tick: Tick,
     founding: &Founding,
 ) {
     let is_settled = || {
-        let change = storage.record(HANDOVER_ID).and_then(CommitteeChange::of_record);
+        let change = records.read(HANDOVER_ID).as_deref().and_then(CommitteeChange::of_record);
         change.is_none_or(|change| change.first_tick <= tick)
     };
     if (has_statement || tick == founding.committees.at(tick).first_tick())
-        && Counting::of(storage) == Counting::First
+        && Counting::of(records) == Counting::First
         && is_settled()
-        && awaited_seats(storage, tick, founding).is_empty()
+        && awaited_seats(records, tick, founding).is_empty()
     {
-        storage.set_record(COUNTING_ID, Counting::record(tick.next()));
-        election::forget_consents(storage);
+        records.write(COUNTING_ID, Counting::record(tick.next()));
+        election::forget_consents(records);
     }
 }

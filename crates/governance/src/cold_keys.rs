@@ -8,11 +8,12 @@
 //! All seats share one record, which is read only in ticks that have a ballot or begin an epoch.
 
 use crate::{
-    Records, Storage,
+    Records, RecordsMut,
     amendment::voter_id,
-    ballot::{SEQUENCES_PER_TICK, TAG, is_cast, tagged, untagged},
+    ballot::{SEQUENCES_PER_TICK, is_cast},
     counting::Counting,
     pledges,
+    records::{TAG, tagged, untagged},
     succession::nominator_id,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -156,30 +157,30 @@ pub(crate) fn after(
 
 /// Counts the adoptions among `actions`, and fills in their `outcomes`.
 pub(crate) fn count(
-    storage: &mut impl Storage,
+    records: &mut impl RecordsMut,
     (actions, outcomes): (&[Action], &mut [Option<Vec<u8>>]),
     tick: Tick,
     founding: &Founding,
 ) {
     let mut last_seat = None;
     for (action, outcome) in actions.iter().zip(outcomes) {
-        let change = after(action, storage, tick, founding);
+        let change = after(action, records, tick, founding);
         let Some((seat, custody)) = change.filter(|it| Some(it.0) != last_seat) else { continue };
         let same_holders_since = founding.committees.at(tick).epoch();
         let mut keys =
-            ColdKeys::of(storage).unwrap_or(ColdKeys { same_holders_since, seats: Vec::new() });
+            ColdKeys::of(records).unwrap_or(ColdKeys { same_holders_since, seats: Vec::new() });
         let is_fresh = keys.custody(seat) == Custody::Hot;
         keys.set(seat, custody);
-        storage.set_record(COLD_KEYS_ID, tagged(&keys));
+        records.write(COLD_KEYS_ID, tagged(&keys));
         // The last key's ballots may be a thief's. Numbers start high, so that no ballot counts again
         // which the new key signed for an earlier seat.
         if custody.cold_key().is_some() {
             for id in [voter_id(seat), nominator_id(seat)] {
-                storage.set_record(id, tagged(&tick.0.saturating_mul(SEQUENCES_PER_TICK)));
+                records.write(id, tagged(&tick.0.saturating_mul(SEQUENCES_PER_TICK)));
             }
             // A new seat's witness casts the vote of its settings just before it adopts its cold key.
-            if Counting::of(storage).is_corrected() {
-                pledges::change_voters_key(storage, seat, is_fresh, tick, founding);
+            if Counting::of(records).is_corrected() {
+                pledges::change_voters_key(records, seat, is_fresh, tick, founding);
             }
         }
         (last_seat, *outcome) = (Some(seat), Some(vec![TAG]));
@@ -188,13 +189,13 @@ pub(crate) fn count(
 
 /// For the first tick of an epoch. `heir` gives the seat that each seat's holder has in it.
 pub(crate) fn carry_over(
-    storage: &mut impl Storage,
+    records: &mut impl RecordsMut,
     heir: impl Fn(WitnessId) -> Option<WitnessId>,
     is_rotation: bool,
     tick: Tick,
     founding: &Founding,
 ) {
-    let Some(before) = ColdKeys::of(storage) else { return };
+    let Some(before) = ColdKeys::of(records) else { return };
     let committee = founding.committees.at(tick);
     let same_holders_since =
         if is_rotation { before.same_holders_since } else { committee.epoch() };
@@ -208,5 +209,5 @@ pub(crate) fn carry_over(
         }
         keys.set(seat, custody);
     }
-    storage.set_record(COLD_KEYS_ID, tagged(&keys));
+    records.write(COLD_KEYS_ID, tagged(&keys));
 }

@@ -1,16 +1,16 @@
 //! A removal looks at the seats that stay, and at their fragments, in the tick that accepts it.
 
 use super::Story;
-use hollowmere_protocol::{
-    Hash, WitnessId,
-    pledge::{Chapters, Code, Head, Holding, Pledge, Terms, Vote},
-};
-use hollowmere_state::{
-    Origin,
+use hollowmere_governance::{
     election::{self, Consent, Obstacle},
     motion::Motion,
     pledges::{Statement, pledger_id},
 };
+use hollowmere_protocol::{
+    Hash, WitnessId,
+    pledge::{Chapters, Code, Head, Holding, Pledge, Terms, Vote},
+};
+use hollowmere_state::Origin;
 use std::ops::Range;
 
 const TERMS: Terms = Terms { chapter_ticks: 10, day_ticks: 30 };

@@ -1,7 +1,7 @@
 //! What a seat can nominate. Its motions stand side by side, each until it is carried out, withdrawn
 //! or a month old. [`crate::election`] counts them, and `docs/succession.md` has the bytes.
 
-use crate::ballot::{tagged, untagged};
+use crate::records::{tagged, untagged};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{Committee, Epoch, Founding, Hash, Tick, WitnessId, decode, encode};
 use serde::{Deserialize, Serialize};

@@ -8,13 +8,8 @@ use super::{
     motions::{add, replace},
     newcomer,
 };
-use hollowmere_protocol::{
-    Card, EntityId, FoundingError, Tick, WitnessId,
-    keys::WitnessKey,
-    pledge::{self, Pledge, Terms},
-};
-use hollowmere_state::{
-    Ballot, Origin,
+use hollowmere_governance::{
+    Ballot,
     amendment::{Amendment, voter_id},
     cold_keys::{self, FRESH_TICKS},
     election,
@@ -23,6 +18,12 @@ use hollowmere_state::{
     pledges::{Statement, Statements, pledger_id},
     succession::nominator_id,
 };
+use hollowmere_protocol::{
+    Card, EntityId, FoundingError, Tick, WitnessId,
+    keys::WitnessKey,
+    pledge::{self, Pledge, Terms},
+};
+use hollowmere_state::Origin;
 
 /// The last of five, so that it moves when another is removed.
 const SEAT: WitnessId = 4;

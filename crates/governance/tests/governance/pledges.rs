@@ -1,10 +1,15 @@
-use super::*;
-use crate::{Execute, Executor, Threads};
+//! Votes to share history, and pledges, in executed ticks.
+
+use hollowmere_governance::{
+    pledges::{Statement, Statements, pledger_id, sharing},
+    tagged,
+};
 use hollowmere_protocol::{
-    Hash, Header, Inputs, WorldParams,
-    pledge::{Chapters, Code, Head, Holding},
+    Action, Hash, Header, Inputs, Tick, WitnessId, WorldParams,
+    pledge::{Chapters, Code, Head, Holding, Pledge, Sharing, Terms, Vote},
 };
 use hollowmere_rules::Hollowmere;
+use hollowmere_state::{Execute, Executor, Threads, World};
 use hollowmere_testing::TestCommittee;
 use std::ops::Range;
 

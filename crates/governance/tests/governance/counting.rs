@@ -5,18 +5,18 @@ use super::{
     motions::{add, replace},
     newcomer,
 };
-use hollowmere_protocol::{
-    HANDOVER_ID, Tick, WitnessId,
-    pledge::{Pledge, Sharing, Terms, Vote},
-};
-use hollowmere_state::{
-    Origin,
+use hollowmere_governance::{
     amendment::{Amendment, SCHEDULE_ID, Schedule, voter_id},
     counting::{COUNTING_ID, Counting, awaited_seats},
     election::Consent,
     motion::Motion,
     pledges::{self, Statement},
 };
+use hollowmere_protocol::{
+    HANDOVER_ID, Tick, WitnessId,
+    pledge::{Pledge, Sharing, Terms, Vote},
+};
+use hollowmere_state::Origin;
 use std::ops::Range;
 
 pub const AMENDMENT: Amendment = Amendment { version: 2, first_tick: Tick(1 << 30), tick_work: 0 };

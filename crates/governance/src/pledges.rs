@@ -4,9 +4,10 @@
 //! pledge, and each witness judges for itself what the pledges allow. `docs/fragment-format.md` has the bytes.
 
 use crate::{
-    Storage, World,
-    ballot::{Records, TAG, tagged, untagged, voters_key},
+    Records, RecordsMut,
+    ballot::voters_key,
     counting::Counting,
+    records::{TAG, tagged, untagged},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
@@ -119,7 +120,7 @@ impl Statements {
 /// For the first tick of an epoch. `heir` gives the seat that each seat's owner has in it. The owner's vote
 /// goes there. A pledge stays only with the same key in the same seat, whose number names its fragments.
 pub(crate) fn carry_over(
-    storage: &mut impl Storage,
+    records: &mut impl RecordsMut,
     heir: impl Fn(WitnessId) -> Option<WitnessId>,
     tick: Tick,
     founding: &Founding,
@@ -131,12 +132,12 @@ pub(crate) fn carry_over(
             continue;
         }
         let Statements { last_vote, vote, .. } =
-            Statements::read(storage, seat, tick - 1, founding);
-        storage.set_record(pledger_id(seat), Vec::new());
+            Statements::read(records, seat, tick - 1, founding);
+        records.write(pledger_id(seat), Vec::new());
         if let Some(heir) = heir(seat) {
             let vote = vote.map(|vote| Recorded { tick, ..vote });
             let carried = Statements { last_vote, vote, pledge: None };
-            storage.set_record(pledger_id(heir), carried.record());
+            records.write(pledger_id(heir), carried.record());
         }
     }
 }
@@ -144,26 +145,30 @@ pub(crate) fn carry_over(
 /// For the tick in which a cold key comes into force. The last key's vote to share may be a thief's, and
 /// goes unless it `is_trusted`. A vote to stop deletes nothing, and stays.
 pub(crate) fn change_voters_key(
-    storage: &mut impl Storage,
+    records: &mut impl RecordsMut,
     seat: WitnessId,
     is_trusted: bool,
     tick: Tick,
     founding: &Founding,
 ) {
-    let all = Statements::read(storage, seat, tick, founding);
+    let all = Statements::read(records, seat, tick, founding);
     let vote = all.vote.filter(|vote| is_trusted || vote.value == Vote::Stop);
     // No ballot counts that was made before, and the witness's key can still vote to stop.
-    storage.set_record(pledger_id(seat), Statements { last_vote: tick.0, vote, ..all }.record());
+    records.write(pledger_id(seat), Statements { last_vote: tick.0, vote, ..all }.record());
 }
 
-pub fn sharing(world: &World) -> Option<Sharing> {
-    sharing_in(&world.record(SHARING_ID)?)
+pub fn sharing(records: &impl Records) -> Option<Sharing> {
+    sharing_in(&records.read(SHARING_ID)?)
 }
 
-/// Whether the world has made no choice on sharing, and this seat has no vote on it.
-pub fn lacks_vote(world: &World, seat: WitnessId, founding: &Founding) -> bool {
-    sharing(world).is_none()
-        && Statements::read(world, seat, world.scenes.tick, founding).vote.is_none()
+/// Whether the world has made no choice on sharing, and this seat has no vote on it. `tick` is the records' own.
+pub fn lacks_vote(
+    records: &impl Records,
+    seat: WitnessId,
+    tick: Tick,
+    founding: &Founding,
+) -> bool {
+    sharing(records).is_none() && Statements::read(records, seat, tick, founding).vote.is_none()
 }
 
 /// `record` is that of [`SHARING_ID`].
@@ -173,31 +178,31 @@ pub fn sharing_in(record: &[u8]) -> Option<Sharing> {
 
 /// Counts a tick's inputs under the reserved ids before [`PLEDGERS_END`], and gives each one's outcome.
 pub(crate) fn count(
-    storage: &mut impl Storage,
+    records: &mut impl RecordsMut,
     actions: &[Action],
     tick: Tick,
     founding: &Founding,
 ) -> Vec<Option<Vec<u8>>> {
-    let mut has_vote = Counting::of(storage).recounts(tick, founding);
+    let mut has_vote = Counting::of(records).recounts(tick, founding);
     let outcomes = Vec::from_iter(actions.iter().map(|action| {
-        let all = Statements::after(action, storage, tick, founding)?;
+        let all = Statements::after(action, records, tick, founding)?;
         has_vote |= all.vote.as_ref().is_some_and(|vote| vote.tick == tick);
-        storage.set_record(action.citizen, all.record());
+        records.write(action.citizen, all.record());
         Some(vec![TAG])
     }));
-    if has_vote && let Some(sharing) = chosen(storage, tick, founding) {
-        storage.set_record(SHARING_ID, tagged(&sharing));
+    if has_vote && let Some(sharing) = chosen(records, tick, founding) {
+        records.write(SHARING_ID, tagged(&sharing));
     }
     outcomes
 }
 
 /// What the votes change at the end of `tick`, if anything.
-fn chosen(storage: &impl Storage, tick: Tick, founding: &Founding) -> Option<Sharing> {
+fn chosen(records: &impl Records, tick: Tick, founding: &Founding) -> Option<Sharing> {
     let committee = founding.committees.at(tick);
-    let vote = |seat| Statements::read(storage, seat, tick, founding).vote;
+    let vote = |seat| Statements::read(records, seat, tick, founding).vote;
     let votes = Vec::from_iter(committee.witness_ids().filter_map(vote).map(|vote| vote.value));
     let support = |vote: &Vote| votes.iter().filter(|&other| other == vote).count();
-    let before = storage.record(SHARING_ID).and_then(sharing_in);
+    let before = records.read(SHARING_ID).as_deref().and_then(sharing_in);
     // Stopping is safe, so one honest vote is enough, and cheats cannot keep deletions going.
     if support(&Vote::Stop) > committee.faults_max() {
         return Some(Sharing { first_tick: Tick::MAX, ..before? });
@@ -211,6 +216,3 @@ fn chosen(storage: &impl Storage, tick: Tick, founding: &Founding) -> Option<Sha
     (is_change && terms.is_sound() && committee.size() >= Terms::SEATS_MIN)
         .then_some(Sharing { terms, first_tick })
 }
-
-#[cfg(test)]
-mod tests;
