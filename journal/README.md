@@ -18,6 +18,8 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [orderer](orderer.md) | How is ordering tested without a runtime, a log or an engine? |
 | [cometbft](cometbft.md) | Would an engine off the shelf have done? |
 | [execution](execution.md) | How do 18,000 actions run in 100 ms? |
+| [tick-budget](tick-budget.md) | Where does a tick's time go, beside the prototype and the roofline? |
+| [allocator](allocator.md) | Is an allocator of our own worth its risk? |
 | [flat-state](flat-state.md) | How do entities change in place, while a world stays a value? |
 | [hashing-in-lanes](hashing-in-lanes.md) | How are thousands of short inputs hashed side by side? |
 | [an-actions-own-cost](an-actions-own-cost.md) | What do sorting, receipts, the rules and a signature cost for one action? |

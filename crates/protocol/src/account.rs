@@ -7,7 +7,10 @@
 //! An action either is refused, and leaves no trace and no receipt, or uses its sequence number and
 //! gets a receipt. Failing in the game is of the second kind, so a failure is never run again.
 
-use crate::{Action, ActionBody, Tick, WorldParams, api::Reason, decode, encode, keys::PublicKey};
+use crate::{
+    Action, ActionBody, Tick, WorldParams, api::Reason, decode, decode_first, encode,
+    keys::PublicKey,
+};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_game::Entity;
 use serde::{Deserialize, Serialize};
@@ -248,7 +251,17 @@ impl Account {
 
     /// `None` unless the record is a citizen's.
     pub fn of_record(record: &[u8]) -> Option<Self> {
-        decode(Entity::split_record(record)?.1).ok()
+        // Each action comes through here, and borsh's decoder moves each key several times.
+        let (mut bytes, mut keys) = (Entity::split_record(record)?.1, Vec::new());
+        let (allowance, has_earned, count): (_, _, u32) = decode_first(&mut bytes).ok()?;
+        keys.reserve_exact((bytes.len() / (32 + 64)).min(count as usize));
+        for _ in 0..count {
+            let public = bytes.split_off(..32)?.first_chunk()?;
+            let (owner, revoked_at, highest) = decode_first(&mut bytes).ok()?;
+            let window = Window { highest, used: *bytes.split_off(..64)?.first_chunk()? };
+            keys.push(Key { public: PublicKey(*public), owner, revoked_at, window });
+        }
+        bytes.is_empty().then_some(Self { allowance, has_earned, keys })
     }
 
     /// A citizen's whole record.
@@ -425,7 +438,7 @@ impl Window {
 
     pub fn mark_used(&mut self, sequence: u64) {
         // Numbers that enter the window take the bits of those that leave it.
-        for entering in (self.highest..=sequence).skip(1).take(WINDOW_NUMBERS as usize) {
+        for entering in (self.highest.saturating_add(1)..sequence).take(WINDOW_NUMBERS as usize) {
             self.set(entering, false);
         }
         self.highest = self.highest.max(sequence);
@@ -459,4 +472,23 @@ fn is_weak(PublicKey(public): &PublicKey) -> bool {
     ];
     let half = |bytes: Option<&[u8; 16]>| bytes.map_or(0, |bytes| u128::from_le_bytes(*bytes));
     WEAK.contains(&(half(public.last_chunk()) & ONES >> 1, half(public.first_chunk())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_gives_its_account_exactly_when_and_as_borsh_decodes_that() {
+        let mut account = Account::new(PublicKey([7; 32]));
+        account.keys[0].window.mark_used(700);
+        account.keys.push(Key { revoked_at: Some(Tick(9)), ..Key::new(PublicKey([8; 32]), false) });
+        let (head, whole) = (Entity::default().begin_record(0), encode(&account));
+        for (at, byte) in (0..=whole.len()).flat_map(|at| [0, 1, 2, 255].map(|byte| (at, byte))) {
+            let changed = [&whole[..at], &[byte], whole.get(at + 1..).unwrap_or_default()].concat();
+            for bytes in [&changed, &whole[..at]] {
+                assert_eq!(Account::of_record(&[&head, bytes].concat()), decode(bytes).ok());
+            }
+        }
+    }
 }

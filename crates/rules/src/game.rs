@@ -7,7 +7,7 @@ use crate::{
     founding::{Chance, first_vaults, house_pages},
     page::{in_turn, journal_page, vault_page},
     turn::{Turn, newcomer},
-    verb::SAY_TAG,
+    verb::{CANCEL_TAG, MOVE_TAG, SAY_TAG, TRADE_TAG},
 };
 use alloc::vec::Vec;
 use hollowmere_game::{Applied, Call, Context, Game, Json, Ledger, Reads, Subject, Waiting};
@@ -80,6 +80,9 @@ impl Game for Hollowmere {
     fn reads(&self, context: &Context, call: &Call) -> Reads {
         let params = &Params(*context.world);
         let own_page = |number| Reads { page: Some((call.citizen, number)), ..Reads::default() };
+        if call.verb.first() == Some(&MOVE_TAG) {
+            return Reads::default();
+        }
         // Decoding the text would allocate.
         if call.verb.first() == Some(&SAY_TAG) {
             return own_page(journal_page(first_vaults(params, call.citizen), call.sequence));
@@ -103,7 +106,7 @@ impl Game for Hollowmere {
     }
 
     fn may_settle(&self, _: &Context, call: &Call) -> bool {
-        matches!(Verb::decode(call.verb), Some(Verb::Trade { .. } | Verb::Cancel { .. }))
+        matches!(call.verb, [TRADE_TAG | CANCEL_TAG, ..])
     }
 
     fn describe(&self, _: &Context, subject: Subject) -> Option<Json> {
@@ -123,7 +126,8 @@ fn act(context: &Context, call: &Call, ledger: &mut dyn Ledger) -> Result<Outcom
     // A build that lacks a later version's rows cannot decode them, and all builds must agree.
     let verb = Verb::decode(call.verb).filter(|verb| verb.since() <= version);
     let verb = verb.ok_or(Failure::Malformed)?;
-    Citizen::update(call.citizen, ledger, |citizen, ledger| {
+    let uses_goods = !matches!(verb, Verb::Move { .. } | Verb::Travel { .. } | Verb::Say { .. });
+    Citizen::update_part(call.citizen, uses_goods, ledger, |citizen, ledger| {
         let seed = &context.seed;
         let outcome = Turn { params, version, tick, seed, call, ledger, citizen }.act(verb)?;
         citizen.career.note(&outcome, version);

@@ -91,6 +91,12 @@ impl BorshDeserializeBounded for Goods {
 }
 
 impl Goods {
+    /// Takes encoded goods off the front of `bytes`, unchecked.
+    #[inline]
+    pub(crate) fn take_encoded<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+        bytes.split_off(..=usize::from(*bytes.first()?).saturating_mul(9))
+    }
+
     /// Decodes into goods that are empty, which saves moving them.
     #[inline]
     pub(crate) fn fill(&mut self, reader: &mut impl io::Read) -> io::Result<()> {

@@ -25,6 +25,9 @@ pub const SPEECH_TICKS: u64 = 20;
 /// Of all that a citizen says in one tick, line breaks included. With its head, that fills a sight.
 pub(crate) const SPOKEN_BYTES_MAX: usize = game::Sight::BYTES_MAX - 9;
 
+/// Of a citizen's sights and body together.
+const CITIZEN_BYTES_MAX: usize = 640 + 2 * Goods::BYTES_MAX;
+
 /// The first bytes of sights and bodies. A [`Record`] and its first [`Sight`] have the same tag.
 const TAG_CITIZEN: u8 = 0;
 const TAG_NAME: u8 = 4;
@@ -75,7 +78,9 @@ impl Record {
     /// Lends the entity to `take`. Its bytes are on the stack, since this runs for every action.
     pub fn with_entity<T>(&self, take: impl FnOnce(&Entity) -> T) -> T {
         let (tile, sight) = match *self {
-            Record::Citizen(ref citizen) => return citizen.with_entity(&Entity::default(), take),
+            Record::Citizen(ref citizen) => {
+                return citizen.with_entity(&Undecoded::default(), take);
+            }
             Record::Book(ref book) => {
                 return take(&Entity::unseen(
                     Room(&mut [0; Entity::BODY_BYTES_MAX]).put(&(TAG_BOOK, book)),
@@ -106,7 +111,7 @@ impl Citizen {
         let (name, _): (_, Look) = decode(name.bytes.strip_prefix(&[TAG_NAME])?)?;
         let speech = speech.bytes.strip_prefix(&[TAG_SPEECH]).and_then(decode);
         let mut citizen = Citizen { name, speech, ..Self::blank() };
-        citizen.fill_all_but_words(entity)?;
+        citizen.fill(entity, true)?;
         Some(citizen)
     }
 
@@ -116,18 +121,26 @@ impl Citizen {
     }
 
     /// Decodes in place, since a citizen is large enough for each move of it to show in a tick's time.
-    fn fill_all_but_words(&mut self, entity: &Entity) -> Option<()> {
+    /// Leaves out its name and speech. Returns the bytes of its bag and of its dealings.
+    #[inline]
+    fn fill<'a>(&mut self, entity: &Entity<'a>, with_goods: bool) -> Option<[&'a [u8]; 2]> {
         let [walk, _, _, offer] = &entity.sights;
-        self.offer = offer.bytes.strip_prefix(&[TAG_OFFER]).and_then(decode);
+        if let Some(offer) = offer.bytes.strip_prefix(&[TAG_OFFER]) {
+            self.offer = decode(offer);
+        }
         self.walk = decode(walk.bytes.strip_prefix(&[TAG_CITIZEN])?)?;
         let body = &mut entity.body.strip_prefix(&[TAG_CITIZEN])?;
         self.healed_at = decode_first(body)?;
-        self.bag.fill(body).ok()?;
+        let bag = Goods::take_encoded(body)?;
         (self.plot, self.vaults, self.career) = decode_first(body)?;
-        let Dealings { bound, packed_house, next_order, orders } = &mut self.dealings;
-        bound.fill(body).ok()?;
-        (*packed_house, *next_order, *orders) = decode(body)?;
-        Some(())
+        let dealings = *body;
+        if with_goods {
+            self.bag.fill(&mut { bag }).ok()?;
+            let Dealings { bound, packed_house, next_order, orders } = &mut self.dealings;
+            bound.fill(body).ok()?;
+            (*packed_house, *next_order, *orders) = decode(body)?;
+        }
+        Some([bag, dealings])
     }
 
     /// Lends a citizen to `act`, and writes it back unless that fails. No verb reads a name or what
@@ -137,33 +150,50 @@ impl Citizen {
         ledger: &mut dyn Ledger,
         act: impl FnOnce(&mut Citizen, &mut dyn Ledger) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
-        let entity = ledger.entity(id).unwrap_or_default();
+        Self::update_part(id, true, ledger, act)
+    }
+
+    /// The same. Unless `with_goods`, the bag and the dealings stay bytes too.
+    pub(crate) fn update_part<T>(
+        id: u32,
+        with_goods: bool,
+        ledger: &mut dyn Ledger,
+        act: impl FnOnce(&mut Citizen, &mut dyn Ledger) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let Some(entity) = &ledger.entity(id) else { return Err(Failure::NoSuchTarget) };
         let mut citizen = Self::blank();
-        citizen.fill_all_but_words(&entity).ok_or(Failure::NoSuchTarget)?;
-        let room = &mut Room(&mut [0; 288]);
-        let [_, name, speech, _] = entity.sights;
+        let goods = citizen.fill(entity, with_goods).ok_or(Failure::NoSuchTarget)?;
+        let room = &mut Room(&mut [0; CITIZEN_BYTES_MAX]);
+        let [_, name, speech, _] = &entity.sights;
         let look_bytes = borsh::object_length(&citizen.career.gear.look()).unwrap_or(0);
         let name = name.bytes.get(..name.bytes.len().saturating_sub(look_bytes));
-        let name = game::Sight::lasting(room.copy(name.unwrap_or_default()));
-        let speech = game::Sight { bytes: room.copy(speech.bytes), until: speech.until };
-        let sights = [game::Sight::NONE, name, speech, game::Sight::NONE];
+        let undecoded = Undecoded {
+            name: room.copy(name.unwrap_or_default()),
+            speech: game::Sight { bytes: room.copy(speech.bytes), until: speech.until },
+            goods: (!with_goods).then(|| goods.map(|bytes| room.copy(bytes))),
+        };
         let outcome = act(&mut citizen, ledger)?;
-        let words = Entity { sights, ..Entity::default() };
-        citizen.with_entity(&words, |entity| ledger.set_entity(id, entity));
+        citizen.with_entity(&undecoded, |entity| ledger.set_entity(id, entity));
         Ok(outcome)
     }
 
-    /// Where this citizen has no name or no speech, it takes that of `words`, whose name lacks the look.
-    fn with_entity<T>(&self, words: &Entity, take: impl FnOnce(&Entity) -> T) -> T {
-        let Citizen { name, walk, speech, offer, healed_at, bag, plot, vaults, career, dealings } =
-            self;
-        let room = &mut Room(&mut [0; 640 + 2 * Goods::BYTES_MAX]);
-        let body = room.put(&(TAG_CITIZEN, healed_at, bag, plot, vaults, career, dealings));
-        let mut sights = words.sights;
+    fn body(&self, bag: impl BorshSerialize, dealings: impl BorshSerialize) -> impl BorshSerialize {
+        (TAG_CITIZEN, self.healed_at, bag, self.plot, self.vaults, &self.career, dealings)
+    }
+
+    fn with_entity<T>(&self, undecoded: &Undecoded, take: impl FnOnce(&Entity) -> T) -> T {
+        let Citizen { name, walk, speech, offer, career, .. } = self;
+        let room = &mut Room(&mut [0; CITIZEN_BYTES_MAX]);
+        let body = match undecoded.goods {
+            Some([bag, dealings]) => room.put(&self.body(Raw(bag), Raw(dealings))),
+            None => room.put(&self.body(&self.bag, &self.dealings)),
+        };
+        let mut sights = [game::Sight::NONE; Entity::SIGHTS_MAX];
         sights[0].bytes = room.put(&(TAG_CITIZEN, walk));
+        sights[2] = undecoded.speech;
         let look = career.gear.look();
         sights[1].bytes = match name.is_empty() {
-            true => room.put(&(Raw(sights[1].bytes), look)),
+            true => room.put(&(Raw(undecoded.name), look)),
             false => room.put(&(TAG_NAME, name, look)),
         };
         if let Some(speech) = speech {
@@ -176,6 +206,17 @@ impl Citizen {
         }
         take(&Entity { area: Some(walk.to.area()), sights, body })
     }
+}
+
+/// The parts of a citizen that are written back as they were read.
+#[derive(Default)]
+struct Undecoded<'a> {
+    /// Without the look. Used if the citizen has no name.
+    name: &'a [u8],
+    /// Used if the citizen has no speech.
+    speech: game::Sight<'a>,
+    /// The bag and the dealings.
+    goods: Option<[&'a [u8]; 2]>,
 }
 
 impl Speech {

@@ -5,7 +5,10 @@ use alloc::string::String;
 use core::fmt;
 
 pub const SPEECH_BYTES_MAX: usize = 100;
+pub(crate) const MOVE_TAG: u8 = 0x01;
 pub(crate) const SAY_TAG: u8 = 0x83;
+pub(crate) const TRADE_TAG: u8 = 0x27;
+pub(crate) const CANCEL_TAG: u8 = 0x28;
 
 data! {
     /// The top three bits of a tag, plus one, are the verb's price in units of work. To change a price,
@@ -15,7 +18,7 @@ data! {
     #[borsh(use_discriminant = true)]
     pub enum Verb {
         /// Walks towards a tile, and stops short of an obstacle or after 24 steps.
-        Move { to: Tile } = 0x01,
+        Move { to: Tile } = MOVE_TAG,
         /// A move by waystone: arrives at once, anywhere in that area.
         Travel { area: Area } = 0x22,
         Say { text: String } = SAY_TAG,
@@ -24,9 +27,9 @@ data! {
         Craft { recipe: Recipe, times: u16 } = 0x05,
         Attack { creature: u32 } = 0x06,
         /// Takes part in this tick's auction, at `price` or better. The rest waits as an order.
-        Trade { side: Side, good: Good, price: u32, amount: u32 } = 0x27,
+        Trade { side: Side, good: Good, price: u32, amount: u32 } = TRADE_TAG,
         /// Closes an order, and collects what it has bought or earned while it waited.
-        Cancel { order: u32 } = 0x28,
+        Cancel { order: u32 } = CANCEL_TAG,
         Deposit { vault: u32, good: Good, amount: u64 } = 0x89,
         Withdraw { vault: u32, good: Good, amount: u64 } = 0x8a,
         /// Adds to the citizen's house. The first time, it claims the plot.

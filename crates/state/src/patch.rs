@@ -126,15 +126,17 @@ impl Differ {
         let (mut done, mut old_done, mut at) = (0, 0, 0);
         while at + COPY_MIN <= new.len() {
             let expected = old_done + at - done;
+            let start = new[at..].first_chunk::<4>();
             let found_at = |from: usize| {
-                let length = common_length(old.get(from..)?, &new[at..]);
+                let old = old.get(from..).filter(|old| old.first_chunk() == start)?;
+                let length = common_length(old, &new[at..]);
                 (length >= COPY_MIN).then_some((from, length))
             };
             // Most changes overwrite a number and move nothing.
             let found = found_at(expected).or_else(|| {
                 (at - done >= 8).then_some(())?;
                 places.note(old, old_done.saturating_sub(REACH), expected + REACH);
-                found_at(places.by_hash[hash(&new[at..])?].into())
+                found_at(places.by_hash[hash(new[at..].first_chunk()?)].into())
             });
             let Some((from, length)) = found else {
                 at += 1;
@@ -159,23 +161,23 @@ struct Places {
 
 impl Places {
     fn note(&mut self, old: &[u8], start: usize, end: usize) {
-        for at in start.max(self.end)..end.min(old.len()) {
-            if let Some(hash) = hash(&old[at..]) {
-                self.by_hash[hash] = at as u16;
-            }
+        let start = start.max(self.end);
+        for (at, word) in (start..end).zip(old.get(start..).unwrap_or_default().array_windows()) {
+            self.by_hash[hash(word)] = at as u16;
         }
         self.end = self.end.max(end);
     }
 }
 
-fn hash(bytes: &[u8]) -> Option<usize> {
-    let word = u64::from_le_bytes(*bytes.first_chunk()?);
-    Some((word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as usize)
+fn hash(word: &[u8; 8]) -> usize {
+    (u64::from_le_bytes(*word).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as usize
 }
 
+#[inline(never)]
 fn common_length(a: &[u8], b: &[u8]) -> usize {
-    let mut length = 0;
-    for (a, b) in a.as_chunks().0.iter().zip(b.as_chunks().0) {
+    let chunks = a.as_chunks::<32>().0.iter().zip(b.as_chunks::<32>().0);
+    let mut length = 32 * chunks.take_while(|(a, b)| a == b).count();
+    for (a, b) in a[length..].as_chunks().0.iter().zip(b[length..].as_chunks().0) {
         let difference = u64::from_le_bytes(*a) ^ u64::from_le_bytes(*b);
         if difference != 0 {
             return length + difference.trailing_zeros() as usize / 8;

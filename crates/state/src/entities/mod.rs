@@ -189,9 +189,9 @@ impl Entities {
             }
             let (old, new) = (old.lock(), new.lock());
             let (old, new) = (old.view(), new.view());
-            let end = old.flat().end().max(new.flat().end());
-            let places = place(ids.start)..end.min(place(ids.end - 1) + 1);
-            let pairs = ids.zip(old.entities(places.clone()).into_iter().zip(new.entities(places)));
+            let places = old.places_apart(new, place(ids.start)..place(ids.end - 1) + 1);
+            let ids = places.iter().map(|&it| ids.start / SHARD_IDS * SHARD_IDS + u32::from(it));
+            let pairs = ids.zip(old.entities(&places).into_iter().zip(new.entities(&places)));
             let unshared = pairs.filter(|(_, (old, new))| {
                 !std::ptr::eq(old.record, new.record) || !old.pages.is_shared_with(new.pages)
             });

@@ -81,6 +81,10 @@ impl Records {
         Some(self.spans.get(place)?.of(&self.bytes))
     }
 
+    pub fn places(&self, within: Range<u16>) -> impl Iterator<Item = u16> {
+        self.spans.keys(within)
+    }
+
     pub fn range(&self, places: Range<u16>) -> impl Iterator<Item = (u16, &[u8])> + Clone {
         self.spans.range(places).map(|(place, span)| (place, span.of(&self.bytes)))
     }
@@ -113,6 +117,14 @@ impl<T> Sparse<T> {
         let from = &self.keys[self.keys.partition_point(|it| it.0 < keys.start)..];
         let within = from.iter().take_while(move |it| it.0 < keys.end);
         within.map(|&(key, at)| (key, &self.values[usize::from(at)]))
+    }
+
+    pub fn keys(&self, within: Range<u16>) -> impl Iterator<Item = u16> {
+        self.range(within).map(|(key, _)| key)
+    }
+
+    pub fn last_key_before(&self, end: u16) -> Option<u16> {
+        Some(self.keys[..self.keys.partition_point(|it| it.0 < end)].last()?.0)
     }
 
     pub fn change_each(&mut self, mut change: impl FnMut(u16, &mut T)) {

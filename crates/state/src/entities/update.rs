@@ -19,7 +19,7 @@ use hollowmere_protocol::{EntityId, Hash, entity_leaves, merkle};
 use std::sync::Arc;
 
 /// A task takes whole shards until it has so many changes: few enough to stay in the cache.
-const CHANGES_AT_ONCE: usize = 384;
+const CHANGES_AT_ONCE: usize = 192;
 /// How many changes ahead their memory is asked for.
 const AHEAD: usize = 8;
 
@@ -143,10 +143,12 @@ impl Entities {
             for ((old, nodes), run) in shards.iter_mut().zip(runs) {
                 let old = old.view();
                 for siblings in run.chunk_by(|a, b| a / 4 == b / 4) {
-                    let family = families.push_mut(old.family(level, siblings[0] / 4));
+                    let first = node_key(level, siblings[0] & !3);
+                    let family = families.push_mut(*old.flat().family(first));
+                    old.patch_family(first, family);
                     for (&index, hash) in siblings.iter().zip(&mut new) {
                         family[index as usize % 4] = *hash;
-                        nodes.push(node_key(level, index), *hash);
+                        nodes.push(first | (index % 4) as u16, *hash);
                     }
                 }
             }

@@ -197,10 +197,17 @@ impl<'a> View<'a> {
     }
 
     /// The four nodes at `level` under the node `parent`.
-    #[inline]
     pub fn family(self, level: u8, parent: u32) -> [Hash; 4] {
         let first = node_key(level, 4 * parent);
-        let (mut family, mut is_patched) = (*self.shard.flat.family(first), [false; 4]);
+        let mut family = *self.shard.flat.family(first);
+        self.patch_family(first, &mut family);
+        family
+    }
+
+    /// Turns the flat copy's family, which begins with the node `first`, into this version's.
+    #[inline(always)]
+    pub fn patch_family(self, first: u16, family: &mut [Hash; 4]) {
+        let mut is_patched = [false; 4];
         for patch in self.patches() {
             for (key, hash) in patch.hashes.range(first..first + 4) {
                 if !std::mem::replace(&mut is_patched[usize::from(key % 4)], true) {
@@ -208,20 +215,51 @@ impl<'a> View<'a> {
                 }
             }
         }
-        family
     }
 
-    /// As [`Self::entity`] for each place, but it reads each patch only once.
-    pub fn entities(self, places: Range<u16>) -> Vec<EntityRef<'a>> {
-        let flat = &self.shard.flat;
-        let plain = |place| EntityRef { record: flat.record(place), pages: flat.pages(place) };
-        let mut entities = Vec::from_iter(places.clone().map(plain));
-        for patch in Vec::from_iter(self.patches()).into_iter().rev() {
-            for (place, record) in patch.records.range(places.clone()) {
-                entities[usize::from(place - places.start)].record = record;
+    /// Those of the places at which the two may differ, rising.
+    pub fn places_apart(self, other: Self, places: Range<u16>) -> Vec<u16> {
+        if !std::ptr::eq(self.shard, other.shard) {
+            let end = self.flat().end().max(other.flat().end());
+            return Vec::from_iter(places.start..places.end.min(end));
+        }
+        // Both ways end at the head, and the patches that lie on both change both alike.
+        let [mut own, mut theirs] = [self, other].map(|view| Vec::from_iter(view.patches()));
+        while own.pop_if(|own| theirs.last().is_some_and(|it| std::ptr::eq(*it, *own))).is_some() {
+            theirs.pop();
+        }
+        let mut is_apart = [0_u64; SHARD_IDS as usize / 64];
+        for Patch { records, pages, .. } in own.into_iter().chain(theirs) {
+            for place in records.places(places.clone()).chain(pages.keys(places.clone())) {
+                is_apart[usize::from(place / 64)] |= 1 << (place % 64);
             }
-            for (place, pages) in patch.pages.range(places.clone()) {
-                entities[usize::from(place - places.start)].pages = pages;
+        }
+        let mut apart =
+            Vec::with_capacity(is_apart.iter().map(|it| it.count_ones() as usize).sum());
+        for (first, mut bits) in (0..).step_by(64).zip(is_apart) {
+            while bits != 0 {
+                apart.push(first + bits.trailing_zeros() as u16);
+                bits &= bits - 1;
+            }
+        }
+        apart
+    }
+
+    /// As [`Self::entity`] for each of some rising places, but it reads each patch only once.
+    pub fn entities(self, places: &[u16]) -> Vec<EntityRef<'a>> {
+        let (Some(&first), Some(&last)) = (places.first(), places.last()) else {
+            return Vec::new();
+        };
+        let flat = &self.shard.flat;
+        places.iter().for_each(|&place| flat.prefetch_slot(place));
+        let plain = |&place| EntityRef { record: flat.record(place), pages: flat.pages(place) };
+        let mut entities = Vec::from_iter(places.iter().map(plain));
+        for patch in Vec::from_iter(self.patches()).into_iter().rev() {
+            for (place, record) in patch.records.range(first..last + 1) {
+                places.binary_search(&place).iter().for_each(|&at| entities[at].record = record);
+            }
+            for (place, pages) in patch.pages.range(first..last + 1) {
+                places.binary_search(&place).iter().for_each(|&at| entities[at].pages = pages);
             }
         }
         entities

@@ -184,7 +184,7 @@ impl Played {
         all.filter(|(group, _)| !self.voided.has(*group)).map(|(_, note)| note)
     }
 
-    pub fn into_new_pages(self) -> NewPages {
-        self.runs.into_iter().flat_map(|run| run.written.new_pages).collect()
+    pub fn into_new_pages(self, threads: &Threads) -> NewPages {
+        threads.map(self.runs, |run| run.written.new_pages).into_iter().flatten().collect()
     }
 }

@@ -1,0 +1,28 @@
+# Stacks in front of the allocator
+
+**Decision.** The global allocator stays plain mimalloc. ceaecdf8 has one of our own in front of it (`hollowmere/src/memory/allocator.rs`), with a stack of addresses for each thread and each size up to 5 KiB. That is left out, since it is `unsafe` code under every signed result.
+**Why.** mimalloc links free blocks through the blocks themselves. Ours are freed 16 ticks after their last use, by another thread, so taking one was a cache miss, even for a value that lives a microsecond.
+Allocating and freeing took 13% of a tick with its chores, and about 0.16 of the 1.8 cores of a witness at 75,000 actions a second.
+**Result.** A tick takes 9% less processor time, and 2% less again with a prefetch. The price is an `unsafe` allocator of our own, and memory: 25 MB more after a start, and 100 MB more at the peak's load.
+
+## Options
+
+18,000 actions on 3 million entities. Each pair ran once, [at the same time on one core](tick-budget.md#how-it-was-measured).
+
+| | Processor ms a tick, without and with |
+| --- | --- |
+| A stack for each thread alone, [tried earlier](flat-state.md#what-failed) | 157, 153 |
+| **Stacks and depots** | 85.4, 77.6 |
+| **Also prefetching the first 256 bytes of each block that comes from a depot** | 82.6, 81.0 |
+
+We think that the depot is what the first try lacked: without it, all that the freeing thread gives back still goes through mimalloc's lists. Our first runs of the new design, on separate cores, showed gains of 2% and 9% and a loss of 7%.
+
+- **Fewer allocations** was the other way. An action's outcome, record and keys are vectors in public interfaces, and a scene's leaves must outlive their tick. [Taking four from each list of pages](tick-budget.md#what-each-step-gained) gained nothing that we could measure.
+- **jemalloc** keeps such arrays itself, and would be a library in place of our code. We did not try it: the [bounds on memory](memory.md) were all measured with mimalloc's way of giving memory back. It is the first thing to try if this code should go.
+
+## Bounds and safety
+
+A thread keeps at most 2 MB, and frees that when it ends. The depots hold at most 92 MB in all, and never give it back. A block that lies there also keeps mimalloc's page around it from being returned.
+A depot is only ever tried, so no thread waits for another, whatever their priorities.
+
+Each class has one layout, and each small block is got from mimalloc with that. A test lets threads come and go, resize blocks of random sizes and alignments, free each other's, and check every byte.
