@@ -8,6 +8,7 @@ pub mod check;
 pub mod faults;
 pub mod fuzz;
 pub mod html;
+pub mod packets;
 pub mod run;
 pub mod schedule;
 pub mod sim;

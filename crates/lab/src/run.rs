@@ -27,8 +27,8 @@ pub const RETIRED: &str = "retired";
 pub const LOAD: &str = "load";
 /// A folder with the follower's log.
 pub const FOLLOWER: &str = "follower";
-/// What the processes share of [the witnesses' links](crate::faults::cards) while they run.
-pub const CARDS: &str = "cards";
+/// With real packets, a [sample](crate::packets::Sample) of the links a line.
+pub const PACKETS: &str = "packets.jsonl";
 pub const ARCHIVE: &str = "archive";
 /// The [`Inside`] of a simulated run.
 pub const INSIDE: &str = "inside.json";
@@ -54,7 +54,7 @@ pub enum Imitation {
     /// To whole messages, by a model of the links.
     #[default]
     Modelled,
-    /// To each packet, below the links that ship.
+    /// To each [packet](crate::packets), of the links that ship and of the players' connections.
     RealPackets,
     /// By the network itself, outside the lab.
     Outside,

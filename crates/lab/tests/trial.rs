@@ -12,7 +12,8 @@ use std::{
 
 use hollowmere::{dev::ReservedPort, node::folder::DataFolder};
 use hollowmere_lab::{
-    check::{Promise, Report},
+    bots::record::{self, Record, Tag, What},
+    check::{self, Promise, Report},
     run::{self, Crash, read_json, unix_ms},
     tap::{self, Kind},
 };
@@ -98,10 +99,21 @@ fn the_smoke_world_keeps_its_promises_through_its_leaders_death() {
 
 #[test]
 fn a_world_plays_on_links_that_its_players_share() {
-    let small = SMALL.replace("witness_mbit_s", "link_mbit_s");
+    let small = SMALL.replace(
+        "witness_mbit_s = 200",
+        "link_mbit_s = 200, declared_mbit_s = 300, lines = [{ percent = 50, round_trip_ms = 20 }, \
+        { percent = 50, round_trip_ms = 100, loss_percent = 1, mbit_s = 2 }]",
+    );
     let home = home_with(&format!("{small}phase = [{{ for_s = 10, {LOAD} }}]"));
     trial(home.path()).finish();
-    kept_its_promises(&home.path().join("out"));
+    let out = home.path().join("out");
+    let report = kept_its_promises(&out);
+    let (phase, packets) = (&report.phases[0], report.phases[0].packets.unwrap());
+    assert_eq!((report.network, phase.lines.len()), (run::Imitation::RealPackets, 2));
+    for link in [packets.out, packets.r#in] {
+        assert!(link.peers_mbit_s > 0.0 && link.players_mbit_s > 0.0, "{packets:?}");
+    }
+    assert!(fs::read_to_string(out.join("report.html")).unwrap().contains("Real packets"));
 }
 
 #[test]
@@ -164,6 +176,52 @@ fn a_fault_from_outside_is_held_against_those_that_it_really_hit() {
     assert!(report.recoveries.iter().map(|row| row.witness).eq([0, 1]));
 }
 
+/// Witness 1 is dead, so its host gets its share of the ticks from the others.
+#[test]
+fn a_bots_machine_catches_falsified_records_with_only_its_own_receipts() {
+    let fault = "at_s = 3, do = 'kill', who = { ids = [1] }";
+    on_many_machines_and_then(fault, false, |home, addresses, mut hosts| {
+        let dir = home.join("b1/records");
+        let run: run::Run = read_json(&dir.join(run::RUN)).unwrap();
+        let plan = check::read_plan(&dir, run.start_ms).unwrap();
+        let (addresses, mut truth) =
+            (Vec::from_iter(addresses.split(',').map(String::from)), vec![]);
+        record::read(&record::troupe_file(&dir, 1), |record| truth.push(record)).unwrap();
+        let judge = |falsify: &dyn Fn(&mut What) -> bool| {
+            let (path, mut records) = (home.join("falsified.zst"), truth.clone());
+            records.retain_mut(|Record { what, .. }| falsify(what));
+            let mut writer = record::Writer::create(&path).unwrap();
+            writer.write(records).unwrap();
+            writer.finish().unwrap();
+            let findings = check::judge_shard(&plan, &[path], &addresses).unwrap().findings.0;
+            Vec::from_iter(findings.into_iter().map(|(promise, it)| (promise, it.count as usize)))
+        };
+        let receipts = truth.iter().filter(|it| matches!(it.what, What::Applied { .. })).count();
+        // Each is caught, so no tick's receipts were left out.
+        let every_receipt = [(Promise::ExactlyOnce, receipts)];
+        let false_outcomes = |what: &mut What| {
+            if let What::Applied { outcome, .. } = what {
+                *outcome = [&outcome[..], &[0]].concat().into();
+            }
+            true
+        };
+        let hidden_actions = |what: &mut What| {
+            !matches!(what, What::Sent(_) | What::Applied { .. } | What::Rejected { .. })
+        };
+        let false_states = |what: &mut What| {
+            if let What::Saw { state, .. } = what {
+                *state = Tag([0; 8]);
+            }
+            true
+        };
+        assert_eq!(judge(&|_| true), []);
+        assert_eq!(judge(&false_outcomes), every_receipt);
+        assert_eq!(judge(&false_states)[0].0, Promise::CertifiedOnly);
+        drop(hosts.remove(2));
+        assert_eq!(judge(&hidden_actions), every_receipt);
+    });
+}
+
 #[test]
 fn machines_that_meet_learn_one_time_and_the_counter_fails_if_one_is_missing() {
     let meet = |others: usize, within_s: u64| {
@@ -217,6 +275,15 @@ fn claim_addresses() -> (Vec<UdpSocket>, String) {
 
 /// If the fault is `from_outside`, the hosts of witnesses 0 and 1 are killed and started again.
 fn on_many_machines(fault: &str, from_outside: bool) -> Report {
+    on_many_machines_and_then(fault, from_outside, |_, _, _| ())
+}
+
+/// `then` gets the folder of all machines, the witnesses' addresses, and their hosts, which still run.
+fn on_many_machines_and_then(
+    fault: &str,
+    from_outside: bool,
+    then: impl FnOnce(&Path, &str, Vec<Lab>),
+) -> Report {
     let home =
         home_with(&format!("{SMALL}phase = [{{ for_s = 14, {LOAD} }}]\nfault = [{{ {fault} }}]"));
     let lab = |arguments: String| Lab::start(home.path(), &arguments);
@@ -250,6 +317,7 @@ fn on_many_machines(fault: &str, from_outside: bool) -> Report {
     let report = kept_its_promises(&home.path().join("out"));
     assert_eq!((&*report.place, report.promises.replay), ("many-machines", None));
     assert!(report.signatures_audited > 0);
+    then(home.path(), &addresses, hosts);
     report
 }
 

@@ -20,6 +20,7 @@ use super::{
     plan::rank,
     record::{Kind, Sent, Tag, View, What},
 };
+use crate::packets::Party;
 
 pub const ACTIONS_PER_TICK_MAX: usize = 2;
 /// About as many targets of one kind as an area holds.
@@ -289,7 +290,8 @@ impl Bot {
                     let witness = gateway % FIRST_NEWCOMER;
                     let url = newcomer_url(self.client.founding(), witness, u64::MAX);
                     let url = url.filter(|_| gateway >= FIRST_NEWCOMER);
-                    Order::Connect { link: own(link), witness, url, address: self.address }
+                    let (address, from) = (self.address, Party::Citizen(self.citizen));
+                    Order::Connect { link: own(link), witness, url, address, from }
                 }
                 Command::Send { link, frame } => Order::Send { link: own(link), frame },
                 Command::Close { link } => {

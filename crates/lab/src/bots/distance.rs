@@ -1,5 +1,5 @@
-//! The distance between bots and witnesses, in a workload that has regions, and their wait at a
-//! witness's capped link.
+//! The distance between bots and witnesses, in a workload that has regions or lines, and their wait at a
+//! witness's capped link. Of a line, only the round trip is modelled.
 //!
 //! [`Distant`] stands between [`Players`] and their driver, and holds back what passes either way. So real sockets
 //! and the simulator's get the same delays. Each connection keeps its order.
@@ -15,6 +15,7 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance};
 use super::{Link, Order, Output, Players, Share};
 use crate::{
     faults::cards::{Queue, Way},
+    packets::Party,
     workload::Network,
 };
 
@@ -55,8 +56,8 @@ impl<P: Players, C: Fn() -> u64> Distant<P, C> {
         let chance = Chance::seed_from_u64(seed ^ u64::from(share.troupe) << 32);
         let (paths, events, orders, out) = Default::default();
         let network = match network {
-            Network { link_mbit_s, cards, .. } if network.regions.is_empty() => {
-                Network { link_mbit_s, cards, ..Network::default() }
+            Network { link_mbit_s, cards, lines, .. } if network.regions.is_empty() => {
+                Network { link_mbit_s, cards, lines, ..Network::default() }
             }
             network => network,
         };
@@ -65,16 +66,18 @@ impl<P: Players, C: Fn() -> u64> Distant<P, C> {
 
     /// Then every call goes straight through.
     fn is_direct(&self) -> bool {
-        self.network.regions.is_empty() && self.network.link_mbit_s.is_none()
+        let Network { regions, lines, link_mbit_s, cards, .. } = &self.network;
+        regions.is_empty() && lines.is_empty() && (link_mbit_s.is_none() || cards.is_none())
     }
 
-    /// A bot lives beside one of the witnesses. Steps of the golden ratio spread any run of bots evenly over them.
-    fn round_trip_ms(&self, link: Link, witness: usize) -> f64 {
+    fn round_trip_ms(&self, link: Link, from: Party, witness: usize) -> f64 {
         let bot =
             u64::from(link.owner) * u64::from(self.share.troupes) + u64::from(self.share.troupe);
-        let witnesses: usize = self.network.regions.iter().sum();
-        let place = u128::from(bot.wrapping_mul(0x9e37_79b9_7f4a_7c15)) * witnesses as u128;
-        self.network.player_ms + self.network.round_trip_ms_between((place >> 64) as usize, witness)
+        let line_ms = match from {
+            Party::Citizen(citizen) => self.network.line_of(citizen).round_trip_ms,
+            _ => self.network.player_ms,
+        };
+        line_ms + self.network.round_trip_ms_from_region(bot, witness)
     }
 
     /// A place in a queue for what sets out now. `None` if the link is closed.
@@ -101,8 +104,8 @@ impl<P: Players, C: Fn() -> u64> Distant<P, C> {
     fn hold_orders(&mut self) {
         while let Some(order) = self.players.output().orders.pop_front() {
             let due = match order {
-                Order::Connect { link, witness, .. } => {
-                    let round_trip_ms = self.round_trip_ms(link, witness);
+                Order::Connect { link, witness, from, .. } => {
+                    let round_trip_ms = self.round_trip_ms(link, from, witness);
                     let queues = [Way::Out, Way::In].map(|way| self.network.queue(witness, way));
                     self.paths.insert(link, Path { round_trip_ms, due_ms: [0; 2], queues });
                     self.due(link, Way::In, HOPS_TO_CONNECT, 0)

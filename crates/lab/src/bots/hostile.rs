@@ -20,7 +20,7 @@ use super::{
     plan::Share,
     record::{Kind, What},
 };
-use crate::workload::Hostile;
+use crate::{packets::Party, workload::Hostile};
 
 pub const SPAM_BURST: u64 = 64;
 /// The owner of all hostile links.
@@ -115,7 +115,13 @@ impl Attacker {
                 let (link, witness) = (pipe.link(), at % self.witnesses);
                 let url = newcomer_url(&self.founding, witness, out.now_ms);
                 let address = address::of_attacker(self.share, pipe.number);
-                out.orders.push_back(Order::Connect { link, witness, url, address });
+                out.orders.push_back(Order::Connect {
+                    link,
+                    witness,
+                    url,
+                    address,
+                    from: Party::Attacker,
+                });
             }
         }
     }

@@ -33,13 +33,14 @@ use hollowmere_protocol::{EntityId, Founding, WitnessId};
 pub use observers::Observers;
 pub use plan::{Plan, Share};
 use record::{Record, What, Writer};
+use sockets::Gateways;
 pub use troupe::Troupe;
 
 use crate::{
     check,
-    faults::cards::Cards,
-    run::{self, unix_ms},
-    workload::Workload,
+    packets::Party,
+    run::unix_ms,
+    workload::{Network, Workload},
 };
 
 /// A thread's worth. Real players have a device each, and the last bot of a thread waits for all
@@ -64,6 +65,8 @@ pub enum Order {
         url: Option<String>,
         /// Where the gateway is to believe that the connection comes from.
         address: IpAddr,
+        /// Who opens it, which decides its way through the network.
+        from: Party,
     },
     Send {
         link: Link,
@@ -143,6 +146,9 @@ pub struct Args {
     /// The witnesses are as far away as they should be, so the workload's regions add no delay.
     #[arg(long)]
     real_network: bool,
+    /// This process is in a trial's network of real packets, where each bot has its own address.
+    #[arg(long, hide = true)]
+    real_packets: bool,
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -166,25 +172,22 @@ pub fn run(args: &Args) -> Result<()> {
     let own = (0..threads).map(|thread| thread * shards + shard);
 
     let certificates = Arc::<CertificateCache>::default();
-    let cards = Cards::open(&dir.join(run::CARDS))?;
+    let gateways = Gateways { addresses, has_real_packets: args.real_packets };
     let play = |troupe| {
         let share = Share { troupe, troupes: threads * shards };
         let writer = Writer::create(&record::troupe_file(dir, troupe))?;
         let troupe = Troupe::new(plan.clone(), share, certificates.clone(), unix_ms());
         let Workload { network, seed, .. } = &plan.workload;
-        let network = if args.real_network {
-            network.without_distance()
-        } else {
-            network.with_cards(cards.clone())
-        };
+        let is_distant = !args.real_network && !args.real_packets;
+        let network = if is_distant { network.clone() } else { Network::default() };
         let troupe = Distant::new(troupe, network, share, *seed, unix_ms);
-        sockets::drive(troupe, addresses, writer, || true)
+        sockets::drive(troupe, gateways, writer, || true)
     };
     let all_played = AtomicBool::new(false);
     let observe = || {
         let writer = Writer::create(&record::observers_file(dir))?;
         let observers = Observers::new(plan.clone(), unix_ms());
-        sockets::drive(observers, addresses, writer, || all_played.load(Ordering::Relaxed))
+        sockets::drive(observers, gateways, writer, || all_played.load(Ordering::Relaxed))
     };
     thread::scope(|scope| {
         let join = |thread: thread::ScopedJoinHandle<Result<()>>| {

@@ -9,6 +9,7 @@ use hollowmere_protocol::{
 };
 
 use super::{Link, Order, Output, Plan, Players, address, newcomer_url, record::What};
+use crate::packets::Party;
 
 const REDIAL_MS: u64 = 100;
 /// A machine that lost its power closes no connection.
@@ -123,7 +124,8 @@ impl Players for Observers {
             (post.is_up, post.redial_ms) = (true, now_ms + SILENCE_MS);
             let (witness, address) = (post.link.owner as usize, address::of_observers());
             let url = newcomer_url(&self.founding, witness, now_ms);
-            self.out.orders.push_back(Order::Connect { link: post.link, witness, url, address });
+            let (link, from) = (post.link, Party::Lab);
+            self.out.orders.push_back(Order::Connect { link, witness, url, address, from });
         }
     }
 

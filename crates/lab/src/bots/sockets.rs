@@ -33,7 +33,7 @@ use super::{
     frames::Frames,
     record::{Record, What, Writer},
 };
-use crate::run::unix_ms;
+use crate::{packets::Party, run::unix_ms};
 
 /// How often to look whether the run is over, and whether a slow reader reads again.
 const LOOK_MS: u64 = 100;
@@ -59,9 +59,16 @@ enum Stage {
     Open(Frames),
 }
 
+#[derive(Clone, Copy)]
+pub struct Gateways<'a> {
+    pub addresses: &'a [SocketAddr],
+    /// Whether they are reached through a network of [real packets](crate::packets).
+    pub has_real_packets: bool,
+}
+
 struct Driver<'a, P> {
     players: P,
-    addresses: &'a [SocketAddr],
+    gateways: Gateways<'a>,
     poll: Poll,
     wires: HashMap<Link, Wire>,
     ready: BinaryHeap<Reverse<(u64, Link)>>,
@@ -74,13 +81,13 @@ struct Driver<'a, P> {
 /// Returns once the players are done and `may_end` agrees.
 pub fn drive(
     players: impl Players,
-    addresses: &[SocketAddr],
+    gateways: Gateways,
     mut writer: Writer,
     may_end: impl Fn() -> bool,
 ) -> Result<()> {
     let (wires, ready, stalled) = Default::default();
     let (poll, buffer) = (Poll::new()?, vec![0; BUFFER_BYTES]);
-    let mut driver = Driver { players, addresses, poll, wires, ready, stalled, lag_ms: 0, buffer };
+    let mut driver = Driver { players, gateways, poll, wires, ready, stalled, lag_ms: 0, buffer };
     let mut events = Events::with_capacity(1 << 14);
     let mut look_ms = 0;
     loop {
@@ -154,11 +161,12 @@ impl<P: Players> Driver<'_, P> {
     fn obey(&mut self) -> Result<()> {
         while let Some(order) = self.players.output().orders.pop_front() {
             match order {
-                Order::Connect { link, witness, url, address } => {
+                Order::Connect { link, witness, url, address, from } => {
                     let named = url.and_then(|url| {
                         url.strip_prefix("http://")?.to_socket_addrs().ok()?.next()
                     });
-                    self.connect(link, named.unwrap_or(self.addresses[witness]), address)?
+                    let gateway = named.unwrap_or(self.gateways.addresses[witness]);
+                    self.connect(link, self.gateways.source(gateway, link, from), gateway, address)?
                 }
                 Order::Close { link } => drop(self.wires.remove(&link)),
                 Order::Send { link, frame } => {
@@ -173,10 +181,16 @@ impl<P: Players> Driver<'_, P> {
         Ok(())
     }
 
-    fn connect(&mut self, link: Link, gateway: SocketAddr, player: IpAddr) -> Result<()> {
+    fn connect(
+        &mut self,
+        link: Link,
+        source: Option<Ipv4Addr>,
+        gateway: SocketAddr,
+        player: IpAddr,
+    ) -> Result<()> {
         /// This process has too many open files: the tester's trouble, not the witness's.
         const EMFILE: i32 = 24;
-        match dial(gateway, link) {
+        match dial(source, gateway) {
             Ok(mut stream) => {
                 let interest = Interest::READABLE | Interest::WRITABLE;
                 self.poll.registry().register(&mut stream, token_of(link), interest)?;
@@ -234,17 +248,24 @@ impl<P: Players> Driver<'_, P> {
     }
 }
 
-/// Real players do not share their ports. From one address, the kernel's search for a free one took
-/// half of a machine of 32 cores whenever 40,000 bots reconnected.
-fn dial(gateway: SocketAddr, link: Link) -> io::Result<TcpStream> {
-    if !(gateway.is_ipv4() && gateway.ip().is_loopback()) {
-        return TcpStream::connect(gateway);
+impl Gateways<'_> {
+    /// Real players do not share their ports. From one address, the kernel's search for a free one took
+    /// half of a machine of 32 cores whenever 40,000 bots reconnected.
+    fn source(&self, gateway: SocketAddr, link: Link, from: Party) -> Option<Ipv4Addr> {
+        if gateway.is_ipv4() && gateway.ip().is_loopback() {
+            return Some(Ipv4Addr::new(127, 1, link.owner as u8, 1));
+        }
+        self.has_real_packets.then(|| from.address())
     }
+}
+
+fn dial(source: Option<Ipv4Addr>, gateway: SocketAddr) -> io::Result<TcpStream> {
+    let Some(source) = source else { return TcpStream::connect(gateway) };
     let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
     let socket = net::socket_with(AddressFamily::INET, SocketType::STREAM, flags, None)?;
     // The port is then chosen when the destination is known, and is taken from nobody else.
     setsockopt(&socket, IpBindAddressNoPort, &true)?;
-    net::bind(&socket, &SocketAddr::from((Ipv4Addr::new(127, 1, link.owner as u8, 1), 0)))?;
+    net::bind(&socket, &SocketAddr::from((source, 0)))?;
     match net::connect(&socket, &gateway) {
         Ok(()) | Err(Errno::INPROGRESS) => Ok(socket.into()),
         Err(error) => Err(error.into()),

@@ -8,12 +8,12 @@ use std::{
     ops::Range,
 };
 
-use hollowmere_protocol::{Certificate, EntityId, Hash, Header, Receipts, Tick, WitnessId};
+use hollowmere_protocol::{Certificate, EntityId, Hash, Header, Tick, WitnessId};
 use hollowmere_rules::Outcome;
 
 use super::{
-    Excuse, PhaseTally, Promise, Verdict, join::PROMISED_MS, players::AFTERMATH_MS, succession,
-    verdict::SecondTally,
+    Excuse, PhaseTally, Promise, Verdict, extracts, join::PROMISED_MS, players::AFTERMATH_MS,
+    succession, verdict::SecondTally,
 };
 use crate::bots::{
     Plan,
@@ -145,6 +145,11 @@ impl<'a> Audit<'a> {
     pub fn newest_seen(&self) -> Tick {
         let shown = self.shown.keys().next_back().map(|&(tick, _)| tick);
         shown.max(self.observed.keys().next_back().map(|&(tick, _)| tick)).unwrap_or(Tick(0))
+    }
+
+    /// Only their receipts are looked at.
+    pub fn citizens(&self) -> impl Iterator<Item = EntityId> {
+        self.sessions.keys().copied()
     }
 
     pub fn handle_record(&mut self, Record { at_ms, citizen, witness, what }: Record) {
@@ -397,7 +402,7 @@ impl<'a> Audit<'a> {
     }
 
     /// The next tick of the history. The caller has checked its certificate and its receipts.
-    pub fn handle_tick(&mut self, header: &Header, receipts: &Receipts) {
+    pub fn handle_tick(&mut self, header: &Header, receipts: &[extracts::Entry]) {
         let Verdict { hashes, findings, .. } = &mut self.verdict;
         let tick = header.tick;
         if tick != Tick(hashes.len() as u64) {
@@ -414,11 +419,10 @@ impl<'a> Audit<'a> {
             findings.add(Promise::OneHash, case);
         }
         hashes.push(header.state_hash());
-        for (citizen, receipt) in receipts.iter() {
+        for &extracts::Entry { citizen, action: id, sequence, ref outcome } in receipts {
             if !self.sessions.contains_key(&citizen) {
                 continue;
             }
-            let (id, sequence) = (Tag::of(&receipt.action), receipt.sequence);
             let mut breach = |case: String| {
                 let action = format!("action {id:?}, number {sequence} of citizen {citizen}");
                 findings.add(Promise::ExactlyOnce, format!("tick {tick} applies {action}, {case}"));
@@ -433,7 +437,7 @@ impl<'a> Audit<'a> {
             if matches!(action.kind, Kind::Forged | Kind::Malformed) || tick > action.expiry {
                 breach(format!("of kind {:?} and with expiry {}", action.kind, action.expiry));
             }
-            action.applied.get_or_insert(Applied::new(tick, &receipt.outcome));
+            action.applied.get_or_insert(Applied::new(tick, outcome));
         }
     }
 
@@ -547,8 +551,12 @@ impl<'a> Audit<'a> {
         let second = self.second_at(action.scheduled_ms);
         self.verdict.seconds.entry(second).or_default().add_coarsely(wait_ms);
         let follower = self.plan.workload.follower.map(|_| self.plan.follower_index());
+        let line = self.plan.workload.network.kind_of_line(action.citizen);
         let tally = self.tally(action.phase);
         tally.wait_ms.add(wait_ms);
+        if let Some(line) = line {
+            tally.by_line.entry(line as u32).or_default().add(wait_ms);
+        }
         match follower {
             Some(index) if index == usize::from(action.witness) => {
                 tally.follower_wait_ms.add(wait_ms)

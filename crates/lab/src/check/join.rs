@@ -118,6 +118,11 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
     })
 }
 
+fn line_report((&line, waits): (&u32, &Histogram)) -> LineReport {
+    let (actions, wait_ms) = (waits.count(), waits.into());
+    LineReport { line, actions, in_time_percent: percent(in_time(waits), actions), wait_ms }
+}
+
 fn second_point((&at_s, waits): (&u32, &Histogram)) -> SecondPoint {
     SecondPoint {
         at_s,
@@ -367,6 +372,8 @@ impl Evidence<'_> {
                 wait_ms: (&tally.follower_wait_ms).into(),
                 direct_wait_ms: (&tally.direct_wait_ms).into(),
             }),
+            lines: tally.by_line.iter().map(line_report).collect(),
+            packets: None,
             reply_ticks: (&tally.reply_ticks).into(),
             login_ms: (&tally.login_ms).into(),
             tick_ms: (&ticks().map(|point| point.tick_ms).collect::<Histogram>()).into(),
@@ -471,6 +478,6 @@ pub(super) fn percent(part: u64, whole: u64) -> f64 {
     if whole == 0 { 100.0 } else { round(100.0 * part as f64 / whole as f64) }
 }
 
-fn round(figure: f64) -> f64 {
+pub(super) fn round(figure: f64) -> f64 {
     (figure * 1000.0).round() / 1000.0
 }

@@ -6,11 +6,13 @@
 
 mod audit;
 mod excuses;
+mod extracts;
 mod forgetting;
 mod growth;
 mod histogram;
 mod join;
 mod legs;
+mod packets;
 mod players;
 mod replay;
 mod report;
@@ -28,6 +30,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 pub use audit::Audit;
 pub use excuses::{Excuse, Excuses};
+pub use extracts::Clerk;
+use extracts::Extract;
 use futures::executor::block_on;
 pub use histogram::Histogram;
 use hollowmere::replay::Source;
@@ -35,6 +39,7 @@ use hollowmere_history::Archive;
 use hollowmere_protocol::{Founding, Tick, TickRecord};
 pub use join::{Evidence, judge};
 pub use legs::{Legs, LegsReport};
+pub use packets::{LinkReport, PacketsReport};
 pub use players::{IN_TIME_MS, IN_TIME_PERCENT_MIN, NORMAL_WAIT_MS};
 use rayon::prelude::*;
 pub use replay::replay_in_memory;
@@ -94,7 +99,7 @@ pub fn run(dir: &Path) -> Result<Report> {
     }
 
     let usage = dir.join(run::USAGE);
-    let report = judge(Evidence {
+    let mut report = judge(Evidence {
         plan: &plan,
         run: &run,
         faults: &read_json(&dir.join(run::FAULTS))?,
@@ -104,18 +109,23 @@ pub fn run(dir: &Path) -> Result<Report> {
         verdict,
         replayed,
     })?;
+    let samples = crate::packets::read(dir)?;
+    for (phase, at) in report.phases.iter_mut().zip(0..) {
+        let during = samples.iter().filter(|(_, sample)| plan.phase_at(sample.at_ms) == Some(at));
+        phase.packets = PacketsReport::of(&Vec::from_iter(during));
+    }
     run::write_json(&dir.join(REPORT), &report)?;
     Ok(report)
 }
 
-/// The first step alone, for one machine's records, with the history fetched from the witnesses.
+/// The first step alone, for one machine's records, with the history's [`extracts`] for its bots.
 pub fn judge_shard(plan: &Plan, files: &[PathBuf], addresses: &[String]) -> Result<Verdict> {
     let audits = read_records(plan, files)?;
     let urls: Vec<_> = addresses.iter().map(|address| format!("http://{address}")).collect();
-    let mut source = Source::open(&plan.founding, &urls)?;
-    let ticks =
-        Tick(1).through(audits.iter().map(Audit::newest_seen).fold(source.newest(), Tick::max));
-    Ok(hear(plan, audits, ticks.map(|tick| source.get(tick))))
+    let newest = Source::open(&plan.founding, &urls)?.newest();
+    let last = audits.iter().map(Audit::newest_seen).fold(newest, Tick::max);
+    let citizens = audits.iter().flat_map(Audit::citizens).collect();
+    Ok(hear_extracts(plan, audits, extracts::fetch(plan, addresses, last, citizens)?))
 }
 
 fn read_records<'a>(plan: &'a Plan, files: &[PathBuf]) -> Result<Vec<Audit<'a>>> {
@@ -131,16 +141,23 @@ fn read_records<'a>(plan: &'a Plan, files: &[PathBuf]) -> Result<Vec<Audit<'a>>>
 /// the history has checked its certificates; where it fails, the history ends.
 pub fn hear<'a>(
     plan: &'a Plan,
+    audits: Vec<Audit<'a>>,
+    history: impl Iterator<Item = Result<Arc<TickRecord>>>,
+) -> Verdict {
+    hear_extracts(plan, audits, history.map(|record| Extract::of(&*record?)))
+}
+
+fn hear_extracts<'a>(
+    plan: &'a Plan,
     mut audits: Vec<Audit<'a>>,
-    mut history: impl Iterator<Item = Result<Arc<TickRecord>>>,
+    mut history: impl Iterator<Item = Result<Extract>>,
 ) -> Verdict {
     // Even without any records, the history's own chain is checked.
     audits.push(Audit::new(plan));
     let began = std::time::Instant::now();
-    let heard = history.try_for_each(|record| {
-        let record = record?;
-        let (header, receipts) = (&record.certificate.header, record.receipts()?);
-        audits.iter_mut().for_each(|audit| audit.handle_tick(header, &receipts));
+    let heard = history.try_for_each(|extract| {
+        let Extract { certificate, receipts } = extract?;
+        audits.iter_mut().for_each(|audit| audit.handle_tick(&certificate.header, &receipts));
         anyhow::Ok(())
     });
     let mut verdict = Verdict::default();

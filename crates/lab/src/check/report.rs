@@ -5,7 +5,12 @@ use std::{collections::BTreeMap, fmt};
 use hollowmere_protocol::{Hash, Tick};
 use serde::{Deserialize, Serialize};
 
-use super::{Excuses, Findings, Histogram, IN_TIME_MS, IN_TIME_PERCENT_MIN};
+use super::{Excuses, Findings, Histogram, IN_TIME_MS, IN_TIME_PERCENT_MIN, PacketsReport};
+use crate::packets::Effort;
+
+/// Beyond these, the lab's own delays are a large part of what a phase measured.
+const UNREAD_MS_MAX: u64 = 300;
+const LATE_PACKETS_PERCENT_MAX: f64 = 5.0;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
@@ -113,12 +118,26 @@ pub struct PhaseReport {
     pub crowd_wait_ms: Waits,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub follower: Option<FollowerReport>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lines: Vec<LineReport>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub packets: Option<PacketsReport>,
     pub reply_ticks: Waits,
     pub login_ms: Spread,
     pub tick_ms: Spread,
     pub player_kbit_s: Spread,
     pub crowd_kbit_s: Spread,
     pub witness: WitnessReport,
+}
+
+/// The honest actions of the bots with one kind of line.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LineReport {
+    /// Its place among the workload's `lines`, from 0.
+    pub line: u32,
+    pub actions: u64,
+    pub in_time_percent: f64,
+    pub wait_ms: Waits,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -263,6 +282,27 @@ impl Report {
             )
         })
     }
+
+    /// A sentence for each part of the lab that was itself short of processor in a measured phase.
+    pub fn distortions(&self) -> Vec<String> {
+        let mut sentences = Vec::new();
+        for (phase, number) in self.phases.iter().zip(1..).filter(|(phase, _)| phase.measured) {
+            if let Some(ms) = phase.unread_ms.p99.filter(|&ms| ms > UNREAD_MS_MAX) {
+                sentences.push(format!(
+                    "in phase {number}, the bots left updates unread for {ms} ms: give them more \
+                     cores, or keep the witnesses off theirs with `shared_cores`"
+                ));
+            }
+            let late_percent = phase.packets.map_or(0.0, |packets| packets.late_percent);
+            if late_percent > LATE_PACKETS_PERCENT_MAX {
+                sentences.push(format!(
+                    "in phase {number}, the lab forwarded {late_percent:.0}% of the packets over {} ms late",
+                    Effort::LAG_MS_MAX
+                ));
+            }
+        }
+        sentences
+    }
 }
 
 impl PhaseReport {
@@ -337,6 +377,13 @@ impl fmt::Display for Report {
                 figures([wait.p50, wait.p99, wait.p999]),
                 figures([tick.p50, tick.p99, tick.max]),
             )?;
+            for LineReport { line, in_time_percent, wait_ms: wait, .. } in &phase.lines {
+                let (number, wait) = (line + 1, figures([wait.p50, wait.p99, wait.p999]));
+                writeln!(f, "  on line {number}: {in_time_percent:.1}% in time, wait {wait} ms")?;
+            }
+            if let Some(packets) = phase.packets {
+                writeln!(f, "  busiest link: {}", packets.out)?;
+            }
             if let Some(FollowerReport { actions, wait_ms, direct_wait_ms }) = phase.follower {
                 let [through, direct] =
                     [wait_ms, direct_wait_ms].map(|wait| figures([wait.p50, wait.p99, wait.p999]));
@@ -388,6 +435,7 @@ impl fmt::Display for Report {
             writeln!(f, "BROKEN: {promise:?}, {} times", breaches.count)?;
             breaches.first.iter().try_for_each(|case| writeln!(f, "  {case}"))?;
         }
+        self.distortions().iter().try_for_each(|it| writeln!(f, "DISTORTED: {it}"))?;
         self.lateness().try_for_each(|sentence| writeln!(f, "LATE: {sentence}"))?;
         match (self.passed(), self.promises.replay) {
             (true, Some(_)) => write!(f, "Every promise was kept."),

@@ -166,6 +166,8 @@ pub struct PhaseTally {
     pub follower_wait_ms: Histogram,
     pub direct_wait_ms: Histogram,
     pub by_witness: BTreeMap<WitnessId, Legs>,
+    /// Waits, by the place of the bot's kind of line among the workload's.
+    pub by_line: BTreeMap<u32, Histogram>,
     /// From the newest tick that a bot had seen when it acted, to the tick of the receipt.
     pub reply_ticks: Histogram,
     pub login_ms: Histogram,
@@ -245,6 +247,7 @@ impl PhaseTally {
         self.follower_wait_ms.merge(&other.follower_wait_ms);
         self.direct_wait_ms.merge(&other.direct_wait_ms);
         merge(&mut self.by_witness, other.by_witness, |all, more| all.merge(&more));
+        merge(&mut self.by_line, other.by_line, |all, more| all.merge(&more));
         self.reply_ticks.merge(&other.reply_ticks);
         self.login_ms.merge(&other.login_ms);
         self.kbit_s.merge(&other.kbit_s);

@@ -58,8 +58,8 @@ impl Rig {
         let tap: Arc<dyn Fn(Signed) + Send + Sync> = tap.into();
         let (operating, record) = (context.child("operator"), tap.clone());
         let tap = Box::new(move |signed| tap(signed));
-        if let Some(mbit_s) = network.link_mbit_s {
-            config.capacity = config.capacity.on_link(mbit_s as u32);
+        if let Some(mbit_s) = network.told_mbit_s() {
+            config.capacity = config.capacity.on_link(mbit_s);
         }
         if let Role::Witness { outbox, .. } = &mut config.role {
             let links =

@@ -1,5 +1,6 @@
 //! `report.html`: one file that needs nothing else, with plots over time and the faults marked.
 
+mod links;
 mod plot;
 mod stages;
 
@@ -19,6 +20,7 @@ use crate::{
         Changes, Comeback, IN_TIME_MS, NORMAL_WAIT_MS, PhaseReport, PlayersPoint, Promises,
         RecoveryReport, Report, or_never,
     },
+    packets::{self, Sample},
     run::{self, Crash, Load, Run, Usage, read_json},
     schedule::{FaultLog, Injected},
     workload::Harm,
@@ -50,6 +52,7 @@ pub fn write(dir: &Path, report: &Report, crashes: &[Crash]) -> Result<PathBuf> 
         usage,
         loads: read_loads(dir),
         timings: Timings::read(dir),
+        packets: packets::read(dir)?,
     };
     let mut html = String::new();
     page.write(&mut html)?;
@@ -110,6 +113,8 @@ struct Page<'a> {
     /// By what the machines ran: all, witnesses or bots.
     loads: BTreeMap<String, Vec<Load>>,
     timings: Timings,
+    /// Each with the seconds that it covers.
+    packets: Vec<(f64, Sample)>,
 }
 
 impl Page<'_> {
@@ -127,6 +132,7 @@ impl Page<'_> {
         self.comebacks(html)?;
         self.players(html)?;
         self.churn(html)?;
+        self.links(html)?;
         self.stages(html)?;
         self.witnesses(html)?;
         self.machines(html)?;
@@ -158,6 +164,9 @@ impl Page<'_> {
         }
         for sentence in self.report.lateness() {
             write!(html, "<p class=broken>Players were served late: {sentence}.</p>")?;
+        }
+        for sentence in self.report.distortions() {
+            write!(html, "<p class=broken>The figures are distorted: {sentence}.</p>")?;
         }
         for panic in &self.report.panics {
             write!(html, "<p class=broken>A witness panicked: {}</p>", escape(panic))?;

@@ -324,7 +324,7 @@ impl<P: Players> Seats<P> {
     fn obey<'a>(&mut self, gateway: impl Fn(usize) -> Option<&'a Gateway>) {
         while let Some(order) = self.players.output().orders.pop_front() {
             match order {
-                Order::Connect { link, witness, url, address } => {
+                Order::Connect { link, witness, url, address, .. } => {
                     let ((sender, frames), unread) = (unbounded_channel(), Arc::default());
                     self.wires.insert(link, (sender, Arc::clone(&unread)));
                     let socket =

@@ -81,7 +81,7 @@ pub fn play(workload: &Workload, setup: Setup) -> Result<Played> {
 }
 
 pub fn play_against(workload: &Workload, setup: Setup, script: Option<Script>) -> Result<Played> {
-    let network = workload.network.with_cards(crate::faults::cards::Cards::in_memory()?);
+    let network = workload.network.with_cards();
     let workload = &Workload { network, ..workload.clone() };
     let first = Life::new(Arc::default(), setup.into(), 0, Span::none());
     let params = world::params(workload)?;

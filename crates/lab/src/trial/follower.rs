@@ -9,11 +9,11 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use hollowmere::node::folder::files_in;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use super::{
     folders::{self, Folders},
     machine::{self, Owned, Ports},
+    placement::{Placement, reserve_cores},
     site::Layout,
     status::Enquirer,
 };
@@ -24,7 +24,7 @@ const START_TIME_MAX: Duration = Duration::from_secs(120);
 pub struct Follower {
     pub address: String,
     folders: Folders,
-    cores: CpuSet,
+    placement: Placement,
     process: Option<Owned>,
     _ports: Ports,
 }
@@ -35,18 +35,11 @@ impl Follower {
     pub fn prepare(wanted: workload::Follower, disk: &Path, first: &Folders) -> Result<Self> {
         let folders = Folders::under(disk, disk);
         folders::mirror(&files_in(&first.state), &files_in(&folders.state))?;
-        let mut others = sched_getaffinity(None)?;
-        ensure!(others.count() as usize > wanted.cores, "the follower would take every core");
-        let all = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| others.is_set(core)));
-        let mut cores = CpuSet::new();
-        for &core in all.iter().rev().take(wanted.cores) {
-            others.unset(core);
-            cores.set(core);
-        }
-        sched_setaffinity(None, &others)?;
+        let cores = Some(reserve_cores(wanted.cores, "follower.cores")?);
+        let placement = Placement { cores, namespace: None };
         let ports = machine::claim_ports(1)?.remove(0);
         let address = format!("127.0.0.1:{}", ports.first);
-        Ok(Self { address, folders, cores, process: None, _ports: ports })
+        Ok(Self { address, folders, placement, process: None, _ports: ports })
     }
 
     /// Returns once it serves players.
@@ -66,11 +59,7 @@ impl Follower {
         command.arg("--archive").arg(&self.folders.archive);
         command.stderr(File::create(records.join("log"))?);
 
-        // A child inherits the cores of the thread that starts it.
-        let others = sched_getaffinity(None)?;
-        sched_setaffinity(None, &self.cores)?;
-        let process = command.spawn().map(Owned);
-        sched_setaffinity(None, &others)?;
+        let process = self.placement.spawn(&mut command).map(Owned);
         self.process = Some(process.context("cannot start the follower")?);
 
         let enquirer = Enquirer::new(std::slice::from_ref(&self.address))?;

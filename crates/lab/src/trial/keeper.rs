@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
-use super::{folders::Folders, machine::Owned};
+use super::{folders::Folders, machine::Owned, placement::Placement};
 use crate::{
     run::{self, Crash, unix_ms},
     schedule::{Conditions, Injected},
@@ -50,6 +50,7 @@ pub enum Order {
 pub struct Keeper {
     witness: usize,
     command: Command,
+    placement: Placement,
     folders: Folders,
     log: Log,
     pid: Arc<AtomicU32>,
@@ -67,6 +68,7 @@ impl Keeper {
     pub fn new(
         witness: usize,
         mut command: Command,
+        placement: Placement,
         folders: Folders,
         log: Log,
         pid: Arc<AtomicU32>,
@@ -79,6 +81,7 @@ impl Keeper {
         Self {
             witness,
             command,
+            placement,
             folders,
             log,
             pid,
@@ -150,7 +153,8 @@ impl Keeper {
     }
 
     fn start(&mut self) -> Result<()> {
-        let mut child = self.command.spawn().context("cannot start a witness")?;
+        let mut child =
+            self.placement.spawn(&mut self.command).context("cannot start a witness")?;
         self.log.follow(child.stderr.take().expect("it is piped"));
         self.pid.store(child.id(), Ordering::Relaxed);
         self.child = Some(Owned(child));

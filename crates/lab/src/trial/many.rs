@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs, io,
+    net::TcpListener,
     path::{Path, PathBuf},
     sync::mpsc::{self, RecvTimeoutError},
     thread,
@@ -22,9 +23,10 @@ use super::{
     machine::{self, Owned},
     site::{Layout, Site},
     status::Enquirer,
-    usage, world,
+    usage, witness, world,
 };
 use crate::{
+    check::Clerk,
     run::{self, Crash, Run, Usage, read_json, unix_ms, write_json},
     schedule::FaultLog,
     workload::{Workload, World},
@@ -58,7 +60,8 @@ struct Common {
     /// As given to `prepare`.
     #[arg(long, value_name = "FOLDER")]
     work: PathBuf,
-    /// Every witness's host:port for players, by id. Witnesses link up one port higher.
+    /// Every witness's host:port for players, by id. One port higher, witnesses link up over UDP,
+    /// and hosts answer the bots' machines over TCP.
     #[arg(long, value_delimiter = ',', required = true)]
     addresses: Vec<String>,
     /// When the first phase begins, in Unix milliseconds: the same on all machines.
@@ -241,7 +244,7 @@ impl Host {
             common.sync_records()?;
         }
         // A newcomer shares its leaver's host, on ports above those of every founder.
-        let ports = common.addresses.iter().map(|address| Ok(super::witness::split(address)?.1));
+        let ports = common.addresses.iter().map(|address| Ok(witness::split(address)?.1));
         let highest = ports.collect::<Result<Vec<_>>>()?.into_iter().max().unwrap_or(0);
         let newcomer_count = workload.machine_count() - workload.world.witnesses;
         let layout = Layout {
@@ -249,12 +252,14 @@ impl Host {
             run: common.records(),
             gateways: common.addresses.clone(),
             witnesses: [(self.witness, folders)].into(),
+            placements: BTreeMap::new(),
             threads: self.threads.unwrap_or_else(machine::cores),
             network: imitation(self.add_distance),
             faults_from_outside: self.faults_from_outside,
             log_bytes_max: 500_000,
         };
         usage::record_load(&layout.run, &format!("witnesses-{}", self.witness))?;
+        let _clerk = self.start_clerk(&founding)?;
         let mut site = Site::start(&workload, &founding, &layout)?;
         while unix_ms() + 2_000 < common.start_ms {
             thread::sleep(Duration::from_millis(500));
@@ -287,6 +292,15 @@ impl Host {
         drop(stop);
         exporter.join().expect("exporting does not panic")?;
         export(&common.records(), &common.out)
+    }
+
+    /// The clerk is idle until the bots' machines judge their records.
+    fn start_clerk(&self, founding: &Founding) -> Result<tokio::runtime::Runtime> {
+        let (gateways, own) = (&self.common.addresses, &self.common.addresses[self.witness]);
+        let (ip, port) = (witness::listening_ip(witness::split(own)?.0), Clerk::port(own)?);
+        let listener = TcpListener::bind((ip, port))
+            .with_context(|| format!("cannot listen for the bots' machines on TCP port {port}"))?;
+        Clerk::new(founding, gateways, Some(self.witness)).serve(listener)
     }
 }
 

@@ -7,6 +7,7 @@ pub(crate) mod machine;
 pub mod many;
 pub mod meet;
 mod outages;
+mod placement;
 mod site;
 mod status;
 mod succession;
@@ -33,18 +34,22 @@ use hollowmere_history::Archive;
 use hollowmere_protocol::{Founding, Roots};
 pub use machine::prepare_process;
 use machine::{Owned, Scratch};
+use placement::{Placement, reserve_cores};
 use rayon::prelude::*;
 use site::{Layout, Site};
 
 use crate::{
     check, html,
+    packets::{PacketNetwork, Party},
     run::{self, Crash, Imitation, Run, unix_ms},
     schedule::mementos,
-    workload::Workload,
+    workload::{Workload, World},
 };
 
 /// A process may have 20,000 open files, and a bot that is changing witness has two.
 const BOTS_PER_PROCESS: u32 = 8_000;
+/// The bots and witnesses on this many cores send fewer packets than one thread can forward.
+const CORES_PER_FORWARDER: usize = 8;
 /// 110 ticks, and time for the bots to write their records.
 const DRAIN_MS_MAX: u64 = 66_000 + 30_000;
 
@@ -58,13 +63,13 @@ pub struct Args {
     /// Where the witnesses' disks are while the trial runs.
     #[arg(long, value_name = "FOLDER", default_value_os_t = std::env::temp_dir())]
     pub scratch: PathBuf,
-    /// The cores that each witness plans for [default: its share of this machine's].
+    /// The cores that each witness plans for [default: its share of this machine's, or of `shared_cores`].
     #[arg(long)]
     pub threads: Option<usize>,
     /// The cap on a tick's work, whatever the workload says.
     #[arg(long, value_name = "UNITS")]
     pub tick_work: Option<u32>,
-    /// Delay and drop each packet between witnesses, in place of modelling that for whole messages.
+    /// Use real packets, whatever the workload says. That needs root.
     #[arg(long)]
     pub real_packets: bool,
 }
@@ -73,9 +78,15 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<bool> {
     let mut workload = Workload::read_for_a_trial(&args.workload)?;
     workload.world.tick_work = args.tick_work.or(workload.world.tick_work);
+    workload.network.real_packets |= args.real_packets;
+    let World { witnesses: count, shared_cores, .. } = workload.world;
+    let (cores, machines) = (machine::cores(), format!("1 x {}", machine::describe()));
+    let witness_cores =
+        shared_cores.map(|count| reserve_cores(count, "shared_cores")).transpose()?;
+    let mut packets = enter_packet_network(&workload, cores.div_ceil(CORES_PER_FORWARDER))?;
     begin_run(&args.out, &fs::read(&args.workload)?)?;
+    packets.iter().try_for_each(|packets| packets.record(&args.out))?;
     let commit = commit();
-    let count = workload.world.witnesses;
     let copies = count + mementos(&workload).iter().map(|one| one.witnesses.len()).sum::<usize>();
     let copies =
         copies + usize::from(workload.follower.is_some()) + workload.machine_count() - count;
@@ -86,13 +97,22 @@ pub fn run(args: &Args) -> Result<bool> {
         let disk = scratch.path.join(witness.to_string());
         (witness, Folders::under(&disk, &disk))
     };
+    let gateway = |(witness, ports): (usize, &machine::Ports)| match packets {
+        Some(_) => format!("{}:{}", Party::Witness(witness).address(), ports.first),
+        None => format!("127.0.0.1:{}", ports.first),
+    };
+    let placement = |witness: usize| {
+        let namespace = packets.as_ref().map(|it| it.namespace(Party::Witness(witness)).clone());
+        (witness, Placement { cores: witness_cores, namespace })
+    };
     let layout = Layout {
         run: args.out.clone(),
-        gateways: ports.iter().map(|ports| format!("127.0.0.1:{}", ports.first)).collect(),
+        gateways: ports.iter().enumerate().map(gateway).collect(),
         newcomers_ports: spare_ports.iter().map(|ports| ports.first).collect(),
         witnesses: (0..count).map(folders).collect(),
-        threads: args.threads.unwrap_or((machine::cores() / count).clamp(1, 8)),
-        network: if args.real_packets { Imitation::RealPackets } else { Imitation::Modelled },
+        placements: (0..count).map(placement).collect(),
+        threads: args.threads.unwrap_or((shared_cores.unwrap_or(cores) / count).clamp(1, 8)),
+        network: if packets.is_some() { Imitation::RealPackets } else { Imitation::Modelled },
         faults_from_outside: false,
         log_bytes_max: 20_000_000,
     };
@@ -116,27 +136,41 @@ pub fn run(args: &Args) -> Result<bool> {
 
     // Bots log on before the first phase.
     let start_ms = unix_ms() + 3_000 + u64::from(workload.phases[0].online) / 10;
-    let machines = format!("1 x {}", machine::describe());
     let run =
         Run { place: "one-machine".into(), machines, network: layout.network, commit, start_ms };
     run::write_json(&args.out.join(run::RUN), &run)?;
     let shards = workload.most_online().div_ceil(BOTS_PER_PROCESS).max(1);
-    let bots = |shard| bots(&args.out, shard, shards, start_ms, &gateways).spawn().map(Owned);
+    let bots = |shard| {
+        let mut bots = bots(&args.out, shard, shards, start_ms, &gateways);
+        bots.args(packets.is_some().then_some("--real-packets")).spawn().map(Owned)
+    };
     let mut bots = (0..shards).map(bots).collect::<Result<Vec<_>, _>>()?;
     tracing::info!("playing for {} s", workload.length_ms() / 1000);
     let deadline_ms = start_ms + workload.length_ms() + DRAIN_MS_MAX;
     site.conduct(start_ms, || {
         ensure!(unix_ms() < deadline_ms, "the bots did not stop after the drain");
         follower.as_mut().map_or(Ok(()), Follower::check_alive)?;
+        packets.as_mut().map_or(Ok(()), PacketNetwork::check_alive)?;
         have_ended(&mut bots)
     })?;
 
     let founding = Arc::new(founding);
-    drop((site, follower));
+    drop((site, follower, packets));
     gather_history(&founding, &layout)?;
     drop(scratch);
     tracing::info!("checking");
     conclude(&args.out)
+}
+
+/// If the workload needs real packets, moves the calling thread, and so all that it starts, into their network.
+fn enter_packet_network(workload: &Workload, threads: usize) -> Result<Option<PacketNetwork>> {
+    let Workload { network, world, seed, .. } = workload;
+    if !network.needs_real_packets() {
+        return Ok(None);
+    }
+    let packets = PacketNetwork::start(network, world.witnesses, *seed, threads)?;
+    packets.namespace(Party::Lab).enter()?;
+    Ok(Some(packets))
 }
 
 /// Judges the records in a run's folder, writes both reports, and prints the outcome.
@@ -161,7 +195,7 @@ pub(crate) fn begin_run(dir: &Path, workload: &[u8]) -> Result<()> {
             run::USAGE,
             run::CRASHES,
             run::INSIDE,
-            run::CARDS,
+            run::PACKETS,
             check::REPORT,
             html::PAGE,
         ] {

@@ -19,6 +19,7 @@ use super::{
     folders::Folders,
     keeper::{Keeper, Log, Order},
     outages,
+    placement::Placement,
     status::{self, Enquirer},
     succession::Nominations,
     usage::{self, Meter, Watched},
@@ -48,6 +49,8 @@ pub struct Layout {
     pub newcomers_ports: Vec<u16>,
     /// The witnesses of this machine.
     pub witnesses: BTreeMap<usize, Folders>,
+    /// By seat, for those that do not simply run beside the lab.
+    pub placements: BTreeMap<usize, Placement>,
     pub threads: usize,
     pub network: run::Imitation,
     /// Something else does to this machine what the schedule says, which is only recorded here.
@@ -59,6 +62,10 @@ impl Layout {
     pub fn folders_of(&self, Place { seat, machine }: Place) -> Folders {
         let founders = &self.witnesses[&seat];
         if machine == seat { founders.clone() } else { founders.of_newcomer(machine) }
+    }
+
+    pub fn placement_of(&self, place: Place) -> Placement {
+        self.placements.get(&place.seat).cloned().unwrap_or_default()
     }
 
     pub fn gateway_of(&self, Place { seat, machine }: Place) -> Result<String> {
@@ -107,7 +114,10 @@ impl Site {
         for &seat in layout.witnesses.keys() {
             site.keep(Place { seat, machine: seat }, Conditions::default())?;
         }
-        let mut meter = Meter::new(to_watch);
+        let mut meter = Meter::new(
+            to_watch,
+            layout.placements.values().filter_map(|it| it.namespace.clone()).collect(),
+        );
         let samples = Arc::downgrade(&site.usage);
         thread::spawn(move || {
             while let Some(samples) = samples.upgrade() {
@@ -129,7 +139,15 @@ impl Site {
         let watched =
             Watched { witness: place.machine, pid: pid.clone(), folders: folders.clone(), port };
         self.meter.send(watched).ok().context("the meter has stopped")?;
-        let keeper = Keeper::new(place.machine, command, folders, log, pid, self.crashes.clone());
+        let keeper = Keeper::new(
+            place.machine,
+            command,
+            self.layout.placement_of(place),
+            folders,
+            log,
+            pid,
+            self.crashes.clone(),
+        );
         let (orders, received) = mpsc::channel();
         orders.send(Order::Suffer(None, conditions)).ok().context("the channel is new")?;
         self.keepers.insert(place.machine, (orders, thread::spawn(move || keeper.run(&received))));

@@ -116,7 +116,10 @@ impl Nominations {
         let log = run::witness_folder(&layout.run, voter.machine).join("nominate.log");
         let log = File::options().create(true).append(true).open(log)?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        self.0.insert((voter.machine, subject), Owned(command.spawn()?));
+        self.0.insert(
+            (voter.machine, subject),
+            Owned(layout.placement_of(voter).spawn(&mut command)?),
+        );
         Ok(())
     }
 }

@@ -16,7 +16,10 @@ use std::{
 };
 
 use super::{folders::Folders, traffic};
-use crate::run::{LOAD, Load, Usage, unix_ms};
+use crate::{
+    packets::Namespace,
+    run::{LOAD, Load, Usage, unix_ms},
+};
 
 /// Reading the table of 80,000 sockets is not free.
 pub const INTERVAL: Duration = Duration::from_secs(2);
@@ -34,6 +37,8 @@ pub struct Meter {
     watched: Vec<Watched>,
     /// Each witness comes here as its machine is set up.
     started: mpsc::Receiver<Watched>,
+    /// The witnesses' own, if they have any. Each has its own table of sockets.
+    namespaces: Vec<Namespace>,
     last_at: Instant,
     cpu_s_by_pid: HashMap<u32, f64>,
     link_bytes_by_pid: HashMap<u32, u64>,
@@ -41,11 +46,12 @@ pub struct Meter {
 }
 
 impl Meter {
-    pub fn new(started: mpsc::Receiver<Watched>) -> Self {
+    pub fn new(started: mpsc::Receiver<Watched>, namespaces: Vec<Namespace>) -> Self {
         let (watched, cpu_s_by_pid, link_bytes_by_pid, bytes_by_inode) = Default::default();
         Self {
             watched,
             started,
+            namespaces,
             last_at: Instant::now(),
             cpu_s_by_pid,
             link_bytes_by_pid,
@@ -82,7 +88,9 @@ impl Meter {
     fn bytes_sent(&mut self) -> Vec<u64> {
         let mut sent = vec![0; self.watched.len()];
         let before = std::mem::take(&mut self.bytes_by_inode);
-        for socket in traffic::sockets().unwrap_or_default() {
+        let own = self.namespaces.is_empty().then(traffic::sockets);
+        let tables = self.namespaces.iter().map(|it| it.within(traffic::sockets)).chain(own);
+        for socket in tables.flatten().flatten() {
             let Some(owner) = self.watched.iter().position(|one| one.port == socket.local_port)
             else {
                 continue;

@@ -25,7 +25,7 @@ use rustix::process::{Signal, getpid, kill_process};
 use super::{keeper::Notice, machine, site::Layout, usage, world};
 use crate::{
     cheats,
-    faults::{Arrivals, Faults, FaultyWire, Operator, Rig, cards::Cards},
+    faults::{Arrivals, Faults, FaultyWire, Operator, Rig},
     run::{self, Imitation},
     tap::{self, Signed},
     workload::{Network, Workload},
@@ -51,12 +51,17 @@ pub struct Args {
     node: node::config::Args,
 }
 
-pub(super) fn split(address: &str) -> Result<(&str, u16)> {
+pub(crate) fn split(address: &str) -> Result<(&str, u16)> {
     let split =
         || address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
     split()
         .filter(|(_, port)| *port < u16::MAX)
         .with_context(|| format!("{address} is not a host:port"))
+}
+
+/// A machine may not have the address under which the others know it.
+pub(super) fn listening_ip(host: &str) -> &str {
+    if host == "127.0.0.1" { host } else { "0.0.0.0" }
 }
 
 /// Which machine, in which seat.
@@ -97,7 +102,7 @@ pub(super) fn command(workload: &Workload, layout: &Layout, place: Place) -> Res
 pub(super) fn add_settings(command: &mut Command, layout: &Layout, place: Place) -> Result<()> {
     let (folders, gateway) = (layout.folders_of(place), layout.gateway_of(place)?);
     let (host, port) = split(&gateway)?;
-    let ip = if host == "127.0.0.1" { host } else { "0.0.0.0" };
+    let ip = listening_ip(host);
     for (flag, path) in [
         ("--founding", &layout.run.join(run::FOUNDING)),
         ("--key", &folders.key()),
@@ -121,11 +126,10 @@ pub(super) fn add_settings(command: &mut Command, layout: &Layout, place: Place)
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut workload = Workload::read(&args.run.join(run::WORKLOAD))?;
-    workload.network.cards = Some(Cards::open(&args.run.join(run::CARDS))?);
+    let workload = Workload::read(&args.run.join(run::WORKLOAD))?;
     let mut config = args.node.load()?;
     // No link limits a trial that names none.
-    let link_mbit_s = workload.network.link_mbit_s.map_or(100_000, |cap| cap as u32);
+    let link_mbit_s = workload.network.told_mbit_s().unwrap_or(100_000);
     config.limits = Limits { link_mbit_s, trust_forwarded_for: true, ..config.limits };
     let mut node = Node::open(hollowmere::Program::HOLLOWMERE, config)?;
     node.sharing.vote = (workload.world.share_history)
@@ -152,27 +156,26 @@ pub fn run(args: Args) -> Result<()> {
         written.unwrap_or_else(|error| give_up(&error.into()));
     });
     let network = match args.network {
-        Imitation::Modelled => workload.network.clone(),
+        Imitation::Modelled => workload.network.with_cards(),
         Imitation::RealPackets => Network::default(),
         Imitation::Outside => workload.network.without_distance(),
     };
-    let mut inward = network.clone();
-    if args.network == Imitation::RealPackets {
-        // Packets are shaped where they leave, so the receiver's cap is left for whole messages.
-        let Network { witness_mbit_s, link_mbit_s, cards, .. } = workload.network.clone();
-        inward = Network { witness_mbit_s, link_mbit_s, cards, ..inward };
-    }
 
     node.runner().start(|context| async move {
         let context = Monotonic::new(context);
         let (count, seed) = (faults.witness_count(), workload.seed ^ (machine as u64) << 32);
         let inbox = Inbox::new(count);
-        let arrivals =
-            Arrivals::new(context.child("in"), Arc::new(inbox.clone()), &inward, seat, count, seed);
+        let arrivals = Arrivals::new(
+            context.child("in"),
+            Arc::new(inbox.clone()),
+            &network,
+            seat,
+            count,
+            seed,
+        );
         let outbox = node.connect_through(key, Arc::new(arrivals), |sockets| {
-            let packets =
-                (args.network == Imitation::RealPackets).then_some((&workload.network, seed));
-            let wire = Arc::new(FaultyWire::new(sockets, faults.clone(), seats, packets));
+            let has_real_packets = args.network == Imitation::RealPackets;
+            let wire = Arc::new(FaultyWire::new(sockets, faults.clone(), seats, has_real_packets));
             let counted = wire.clone();
             usage::note_sent(args.sent, move || counted.sent_bytes());
             wire

@@ -38,6 +38,19 @@ fn a_real_link_is_not_capped_a_second_time() {
 }
 
 #[test]
+fn every_region_has_each_kind_of_line_in_its_share() {
+    let network: Network = toml::from_str(
+        "regions = [3, 1]\nround_trips_ms = [[0, 100], [100, 0]]
+        lines = [{ percent = 80, round_trip_ms = 20 }, { percent = 20, round_trip_ms = 40 }]",
+    )
+    .unwrap();
+    for (hop_ms, expected) in [(10, 600), (20, 150), (60, 200), (70, 50)] {
+        let has_it = |&citizen: &u32| network.path_of_bot(citizen, 0).hop.as_millis() == hop_ms;
+        assert!((0..1_000).filter(has_it).count().abs_diff(expected) <= 10, "{hop_ms} ms");
+    }
+}
+
+#[test]
 fn a_key_that_means_nothing_there_is_an_error_that_names_it() {
     assert!(refusal("onlin = 3").contains("onlin"));
     assert!(refusal("mix = { fly = 3 }").contains("fly"));
@@ -49,6 +62,14 @@ fn a_key_that_means_nothing_there_is_an_error_that_names_it() {
     assert!(map("regions = [3, 2]").contains("add up"));
     assert!(map("regions = [3, 1]\nround_trip_ms = 5").contains("not both"));
     assert!(refusal("[network]\nplayer_ms = 3").contains("needs `regions`"));
+    assert!(refusal("[network]\ndeclared_mbit_s = 0").contains("declared_mbit_s"));
+    let lines =
+        |first: &str| refusal(&format!("[network]\nlines = [{{ {first} }}, {{ percent = 5 }}]"));
+    assert!(lines("percent = 90").contains("add up to 95"));
+    assert!(lines("round_trip_ms = 3").contains("line 1 needs a `percent`"));
+    for key in ["round_trip_ms", "loss_percent", "mbit_s", "latency"] {
+        assert!(lines(&format!("percent = 95, {key} = -1")).contains(key));
+    }
     let fault = |keys: &str| refusal(&format!("[[fault]]\nat_s = 1\n{keys}"));
     assert!(fault("do = 'kill'\nwho = { all = true }\ndelay_ms = 3").contains("delay_ms"));
     assert!(fault("do = 'partition'\nsides = [2, 2]\nwho = { all = true }").contains("`who`"));
