@@ -110,7 +110,8 @@ impl Clerk {
                 .map(|it| encode(&it))
                 .map_err(|it| (StatusCode::BAD_REQUEST, it.to_string()))
         };
-        let every_citizen = DefaultBodyLimit::max(2 * size_of::<EntityId>() << (2 * ENTITY_DEPTH));
+        let every_citizen =
+            DefaultBodyLimit::max((2 * size_of::<EntityId>()) << (2 * ENTITY_DEPTH));
         let routes = Router::new().route(PATH, post(answer)).layer(every_citizen);
         listener.set_nonblocking(true)?;
         let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;

@@ -21,7 +21,7 @@ use super::{
 pub const PACKET_BYTES_MAX: usize = 1_500;
 const DEVICE: &str = "wan";
 /// What a device holds for a forwarder that is late. Only the router is meant to drop packets.
-const DEVICE_PACKETS_MAX: u32 = 65_536;
+const DEVICE_PACKETS_MAX: u32 = 30_000;
 const PRIVILEGES: &str = "real packets need root, for network namespaces and /dev/net/tun. \
     Where users may have namespaces of their own, `unshare --map-root-user COMMAND` is enough";
 
