@@ -20,7 +20,6 @@ mod switch;
 use std::{fs::File, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use clap::ValueEnum;
 use hollowmere::node::folder::files_in;
 use hollowmere_protocol::{Founding, WitnessId};
 pub use process::{Args, run};
@@ -31,7 +30,11 @@ use super::{
     machine::{self, Owned, Scratch},
     site::Layout,
 };
-use crate::{run, workload::Workload};
+use crate::{
+    packets::{PacketNetwork, Party},
+    run,
+    workload::Workload,
+};
 
 /// The seat of the real witness.
 const REAL: WitnessId = 0;
@@ -85,13 +88,17 @@ impl Phantoms {
         Ok(Self { process: None, scratch })
     }
 
-    pub fn start(&mut self, layout: &Layout) -> Result<()> {
+    pub fn start(&mut self, layout: &Layout, packets: Option<&PacketNetwork>) -> Result<()> {
         let records = layout.run.join(run::PHANTOMS);
         std::fs::create_dir_all(&records)?;
-        let network = layout.network.to_possible_value().expect("none is skipped");
         let mut command = machine::this_program("phantoms");
         command.arg("--run").arg(&layout.run).arg("--scratch").arg(&self.scratch.path);
-        command.args(["--network", network.get_name(), "--gateways", &layout.gateways.join(",")]);
+        for (seat, gateway) in layout.gateways.iter().enumerate() {
+            command.arg("--gateway").arg(gateway);
+            if let Some(packets) = packets {
+                command.arg("--namespace").arg(packets.namespace(Party::Witness(seat)).path());
+            }
+        }
         command.arg(format!("--threads={}", layout.threads));
         command.stderr(File::create(records.join(LOG))?);
         self.process = Some(Owned(command.spawn().context("cannot start the phantoms")?));

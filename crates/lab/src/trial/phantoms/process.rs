@@ -25,8 +25,9 @@ use super::{
 use crate::{
     bots::{Plan, Share},
     check,
-    faults::{Arrivals, Faults, FaultyWire},
-    run::{self, Imitation, Run},
+    faults::Arrivals,
+    packets::Namespace,
+    run::{self, Run},
     trial::{usage, witness::split, world},
     workload::{Network, Workload},
 };
@@ -40,11 +41,12 @@ pub struct Args {
     /// Holds a copy of the first state.
     #[arg(long, value_name = "FOLDER")]
     scratch: PathBuf,
-    #[arg(long)]
-    network: Imitation,
     /// Each seat's, as host:port. Its links listen one port higher.
-    #[arg(long, value_delimiter = ',', required = true)]
+    #[arg(long = "gateway", required = true)]
     gateways: Vec<String>,
+    /// Each seat's, with real packets.
+    #[arg(long = "namespace")]
+    namespaces: Vec<PathBuf>,
     /// For the model, and as many for the leader.
     #[arg(long)]
     threads: usize,
@@ -138,7 +140,7 @@ impl Process {
         Ok((host.parse::<std::net::IpAddr>()?, port + 1).into())
     }
 
-    /// Opens the seat's link to the real witness. No phantom's link has a cap.
+    /// Opens the seat's link to the real witness.
     fn connect(
         &self,
         context: &Monotonic<runtime::Context>,
@@ -162,7 +164,7 @@ impl Process {
             if cast.is_deaf(seat) { Arc::new(DeafEar { inner, count }) } else { inner }
         };
         let (arrivals, near) = (ear(Arc::new(far)), ear(near));
-        let packets = (self.args.network == Imitation::RealPackets).then_some((&network, seed));
+        let namespace = self.args.namespaces.get(usize::from(seat));
         let real = (world::witness_name(REAL.into()), Address::Number(self.address(REAL)?));
         let setup = Setup {
             founding: founding.clone(),
@@ -170,13 +172,18 @@ impl Process {
             addresses: [real].into(),
             versions: VERSIONS,
             build: "a phantom".into(),
-            inbox: if packets.is_some() { near } else { arrivals.clone() },
+            inbox: if namespace.is_some() { near } else { arrivals.clone() },
         };
-        let sockets =
-            Sockets::bind(self.address(seat)?, 1).context("cannot listen for the witness")?;
-        let faults = Faults::new(workload, seat, seat.into());
-        let wire = FaultyWire::new(sockets.clone(), faults, |_| Some(REAL.into()), packets);
-        let link = hollowmere_network::connect(setup, sockets, Arc::new(wire))?;
+        let address = self.address(seat)?;
+        let connect = || {
+            let sockets = Sockets::bind(address, 1)?;
+            hollowmere_network::connect(setup, sockets.clone(), sockets)
+        };
+        let link = match namespace {
+            Some(path) => Namespace::open(path)?.within(connect),
+            None => connect(),
+        };
+        let link = link.with_context(|| format!("cannot listen on {address}"))?;
         Ok(Ends { link, arrivals, own_claims: Mutex::default() })
     }
 

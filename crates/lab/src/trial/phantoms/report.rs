@@ -25,6 +25,8 @@ pub struct Tally {
     pub refused: u64,
     pub outcomes: u64,
     pub changed_state: u64,
+    /// How many lanes have had their first outcome.
+    pub lanes_begun: u64,
     pub requests: u64,
     /// The longest.
     pub behind_ms: u64,
@@ -36,6 +38,7 @@ impl Tally {
         self.refused += other.refused;
         self.outcomes += other.outcomes;
         self.changed_state += other.changed_state;
+        self.lanes_begun += other.lanes_begun;
         self.requests += other.requests;
         self.behind_ms = self.behind_ms.max(other.behind_ms);
     }
@@ -57,6 +60,8 @@ pub struct Line {
 /// Of the ticks that fell due in one phase. Times of stages count from the boundary.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PhantomsReport {
+    /// The phantoms' lanes whose actions have been applied, in this phase or any other.
+    pub lanes: u64,
     /// The receipts of all lanes, the real witness's included.
     pub world_per_s: f64,
     pub changed_state_percent: f64,
@@ -69,7 +74,7 @@ pub struct PhantomsReport {
     pub requests: u64,
     /// The most that any phantom's action was behind its schedule, in each tick.
     pub behind_ms: Spread,
-    /// Phantoms' actions for which their lane had no room.
+    /// Phantoms' actions for which their lane had no room within a tick and a half.
     pub refused_percent: f64,
     /// Every certificate waits for the model's execution.
     pub model_execute_ms: Spread,
@@ -101,6 +106,7 @@ pub fn read_report(dir: &Path, plan: &Plan) -> Result<Vec<PhantomsReport>> {
     let lines: Vec<Line> = read_lines(&dir.join(run::PHANTOMS).join(TICKS))?;
     let real: Vec<(Tick, Stages)> =
         read_lines(&run::witness_folder(dir, REAL.into()).join(run::STAGES))?;
+    let lanes = lines.iter().map(|line| line.tally.lanes_begun).sum();
     let report = |phase| {
         let is_within = |tick| plan.phase_at(plan.founding.boundary_ms(tick)) == Some(phase);
         let pairs = lines.windows(2).map(|pair| (&pair[0], &pair[1]));
@@ -113,6 +119,7 @@ pub fn read_report(dir: &Path, plan: &Plan) -> Result<Vec<PhantomsReport>> {
         lines().for_each(|line| tally.merge(line.tally));
         let percent = |part: u64, whole: u64| ratio(100.0 * part as f64, whole as f64);
         PhantomsReport {
+            lanes,
             world_per_s: ratio(lines().map(|line| line.receipts as f64).sum(), seconds),
             changed_state_percent: percent(tally.changed_state, tally.outcomes),
             proposed_ms: spread(real().map(|stages| stages.proposed)),
