@@ -43,6 +43,8 @@ A quorum's reports in an epoch that had not begun let a restarted witness serve.
 - Seed 1000000022 failed by the checker's new part. Two of five lost power in the old committee's last ticks, and it blamed the healthy four who stay for a first tick that they could not yet sign.
   A committee now owes ticks only once the one before has had a healthy quorum.
 - Clients of 93ed34e took the new record for a lie: `watch` said that the world had halted, and `join` said nothing in 80 s. A resized world now refuses version 1 of the stream by name. The first fix refused version 2, on the unchecked guess that those clients spoke it.
+- In `box-growth`, one player skipped 45 ticks after seats 3 to 23 were killed, and opened 25 connections. Clients had put newcomers at the end of their order, by seat, so all 21 dead ones came in a row.
+  Each now gets a place by the client's luck. Over all 1,000 lucks, the run of dead ones is then 1.4 long on average and 5 at most. The trial, and a second one that kept every promise with this change, ran on the work that ceaecdf8 shelved.
 - The test of slots first found 101 of 101 open. With one slot a citizen lapses after 100 ticks, which is less than a notice.
 
 ## What remains

@@ -9,6 +9,8 @@ MARGIN_MS = 30
 PROBES_MAX = 16
 # The search rests for this many timely ticks after the first departure, and at most 512 times as long.
 REST_TICKS, DOUBLINGS_MAX = 8, 9
+# So many gateways are tried in a row without a wait, so their order hardly matters.
+FREE_TRIES_MAX = 8
 
 
 class Choice:
@@ -24,9 +26,12 @@ class Choice:
         # Whether the next try goes by nearness. Only one in a row does.
         self._prefers_near = False
 
-    def add(self, gateway: int) -> None:
+    def add(self, gateway: int, luck: int) -> None:
+        """Newcomers come by seat, and neighbours may fail together. So in a long order, `luck` gives each its turn."""
         if gateway not in self.order:
-            self.order.append(gateway)
+            count = len(self.order)
+            lot = (512 * (luck + 1) + count) ** 2 % 65_521
+            self.order.insert(count if count < FREE_TRIES_MAX else 1 + lot % count, gateway)
         self.newcomers.add(gateway)
         self.liars.discard(gateway)
         self._left.discard(gateway)

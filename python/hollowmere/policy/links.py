@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 from .backoff import Backoff
-from .choice import MARGIN_MS, NEAR_MS, Choice
+from .choice import FREE_TRIES_MAX, MARGIN_MS, NEAR_MS, Choice
 from .line import Line
 from .messages import LONG_AGO, NEVER, TIMELY_MS, Input, Output, Settings, Why, clamp
 from .patience import Blame
@@ -121,9 +121,9 @@ class Links:
 
     def add(self, gateway: int) -> None:
         """Leavers' addresses stay among those to try, so each newcomer brings one more free try."""
-        self.choice.add(gateway)
+        self.choice.add(gateway, self._settings.luck)
         self.line.handle_new(gateway)
-        self._redials.free = clamp(len(self.choice.order), self._redials.free, 8)
+        self._redials.free = clamp(len(self.choice.order), self._redials.free, FREE_TRIES_MAX)
 
     @property
     def own(self) -> Link | None:

@@ -18,6 +18,8 @@ const PROBES_MAX: i64 = 16;
 /// The search rests for this many timely ticks after the first departure, and at most 512 times as long.
 const REST_TICKS: i64 = 8;
 const DOUBLINGS_MAX: i64 = 9;
+/// So many gateways are tried in a row without a wait, so their order hardly matters.
+pub const FREE_TRIES_MAX: i64 = 8;
 
 #[derive(Default)]
 pub struct Choice {
@@ -44,9 +46,14 @@ impl Choice {
     }
 
     /// A newcomer owes nothing to whoever had this place before it.
-    pub fn add(&mut self, gateway: Gateway) {
+    ///
+    /// Newcomers come by seat, and neighbours may fail together. So in a long order, `luck` gives each its turn.
+    pub fn add(&mut self, gateway: Gateway, luck: i64) {
         if !self.order.contains(&gateway) {
-            self.order.push(gateway);
+            let count = self.count();
+            let lot = (512 * (luck + 1) + count).pow(2) % 65_521;
+            let place = if count < FREE_TRIES_MAX { count } else { 1 + lot % count };
+            self.order.insert(place as usize, gateway);
         }
         self.newcomers.insert(gateway);
         self.liars.remove(&gateway);
@@ -132,5 +139,26 @@ impl Choice {
         self.rest_ticks = (self.rest_ticks - 1).max(0);
         self.prefers_near = self.rest_ticks == 0;
         self.prefers_near
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn after_a_growth_a_dead_third_of_neighbours_is_no_longer_a_run_than_chance_makes_it() {
+        let dead_run = |luck| {
+            let mut choice = Choice::new(vec![3, 0, 1, 2]);
+            (4..64).for_each(|newcomer| choice.add(newcomer, luck));
+            // The living founders have had their turns.
+            (0..3).for_each(|founder| choice.send_back(founder));
+            (0..64).take_while(|_| (3..24).contains(&choice.next(None))).count()
+        };
+        let runs = Vec::from_iter((0..1000).map(dead_run));
+        assert!(
+            runs.iter().sum::<usize>() < 2_000 && runs.iter().all(|&run| run <= 10),
+            "{runs:?}"
+        );
     }
 }

@@ -9,6 +9,8 @@ export const MARGIN_MS = 30;
 const PROBES_MAX = 16;
 /** The search rests for this many timely ticks after the first departure, and at most 512 times as long. */
 const [REST_TICKS, DOUBLINGS_MAX] = [8, 9];
+/** So many gateways are tried in a row without a wait, so their order hardly matters. */
+export const FREE_TRIES_MAX = 8;
 
 export class Choice {
   readonly liars = new Set<number>();
@@ -34,8 +36,11 @@ export class Choice {
     return this.#order.length;
   }
 
-  add(gateway: number): void {
-    if (!this.#order.includes(gateway)) this.#order.push(gateway);
+  /** Newcomers come by seat, and neighbours may fail together. So in a long order, `luck` gives each its turn. */
+  add(gateway: number, luck: number): void {
+    const { count } = this;
+    const place = count < FREE_TRIES_MAX ? count : 1 + (((512 * (luck + 1) + count) ** 2 % 65_521) % count);
+    if (!this.#order.includes(gateway)) this.#order.splice(place, 0, gateway);
     this.newcomers.add(gateway);
     for (const known of [this.liars, this.#left, this.roundTripsMs]) known.delete(gateway);
   }

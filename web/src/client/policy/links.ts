@@ -2,7 +2,7 @@
 // take each tick from whichever brings it first.
 
 import { Backoff } from "./backoff.ts";
-import { Choice, MARGIN_MS, NEAR_MS } from "./choice.ts";
+import { Choice, FREE_TRIES_MAX, MARGIN_MS, NEAR_MS } from "./choice.ts";
 import { Line } from "./line.ts";
 import type { Blame } from "./patience.ts";
 import type { Sender } from "./sender.ts";
@@ -141,9 +141,9 @@ export class Links {
 
   /** Leavers' addresses stay among those to try, so each newcomer brings one more free try. */
   add(gateway: number): void {
-    this.choice.add(gateway);
+    this.choice.add(gateway, this.settings.luck);
     this.line.handleNew(gateway);
-    this.#redials.free = clamp(this.choice.count, this.#redials.free, 8);
+    this.#redials.free = clamp(this.choice.count, this.#redials.free, FREE_TRIES_MAX);
   }
 
   /** One gateway that is not ready may only be starting. */

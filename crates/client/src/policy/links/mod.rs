@@ -10,7 +10,7 @@ mod dialling;
 use super::{
     ActionNumber, LONG_AGO, Ms, NEVER, Output, Settings, TIMELY_MS, Why,
     backoff::Backoff,
-    choice::{Choice, MARGIN_MS, NEAR_MS},
+    choice::{Choice, FREE_TRIES_MAX, MARGIN_MS, NEAR_MS},
     line::Line,
     patience::Blame,
     sender::Sender,
@@ -194,9 +194,9 @@ impl Links {
 
     /// Leavers' addresses stay among those to try, so each newcomer brings one more free try.
     pub fn add(&mut self, gateway: Gateway) {
-        self.choice.add(gateway);
+        self.choice.add(gateway, self.luck);
         self.line.handle_new(gateway);
-        self.redials.free = self.choice.count().clamp(self.redials.free, 8);
+        self.redials.free = self.choice.count().clamp(self.redials.free, FREE_TRIES_MAX);
     }
 
     /// The own link, once it has answered.

@@ -24,7 +24,20 @@ impl World {
 pub fn recorded() -> impl Iterator<Item = String> {
     [silence(3, 1), silence(4, 2), halt(1), growth(1), notice(1), join(1), join_for_a_doors_slot(1)]
         .into_iter()
+        .chain([dead_neighbours(3)])
         .flat_map(|world| world.lines)
+}
+
+/// A world grows from 4 seats to 64, and then loses its founders and their 20 neighbours.
+fn dead_neighbours(seed: u32) -> World {
+    let mut world = World::new(seed, vec![Honest; 4]);
+    world.pass(3_000);
+    world.moods.resize(64, Honest);
+    (4..64).for_each(|gateway| world.tell(Input::Add { gateway }));
+    world.moods[..24].fill(Paused);
+    world.pass(12_000);
+    assert!(world.policy.own().is_some_and(|(_, own)| own >= 24), "it still tries the dead");
+    world
 }
 
 fn silence(count: usize, seed: u32) -> World {
