@@ -58,6 +58,15 @@ but would take 2.5 s on a far and lossy TCP connection.
 With four real witnesses on 7 busy cores, real packets, 200 ms and 0.3% loss, one was paused for 40 s of 6,000 actions a second. It signed again after 9.4 and 7.6 s, against 7.6 s in one run before.
 So there is no gain at that load: the first tick came after 2.5 to 5.2 s (2.7 before), and execution took the rest. That first wait was not traced. Nothing heavier ran on real sockets.
 
+## Old ticks
+
+On 64 machines, readers of history used up every witness's budget. A piece of an old tick cost its peer the whole tick, which must be unpacked, and the pieces came from as many peers.
+Now the first peer that is asked keeps the tick unless another is three times as quick, and of the requests that come together only the first unpacks it.
+In a simulated test with six peers, ten ticks were unpacked 120 times, and now fewer than 30 times: 10 for the outlines, and the rest for the pieces. The two changes were not counted apart.
+
+ceaecdf8 made requests wait behind one of 16 locks, chosen by the tick's last bits. A segment that hangs would then have held up the pieces of all other ticks, so each tick has its own.
+It also doubled the cache of unpacked ticks, which nothing measured, and which is left out.
+
 ## Bytes that nobody needed
 
 - A witness that was 350 ms behind fetched whole records, although it had their inputs and certificates, and was only short of processor time. It now waits 3 s then.

@@ -10,7 +10,7 @@ use hollowmere_protocol::{Certified, Inputs, Receipts, Tick, TickRecord, encode}
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, oneshot};
 
 /// A pack's tables have 4 MB at peak.
 pub(crate) const TABLES_CACHE_BYTES: usize = 16 << 20;
@@ -21,17 +21,46 @@ pub(crate) struct Unpacked {
     tables: Mutex<Cache<(Span, Arc<Tables>)>>,
     /// Frames with good checksums, since peers ask for a tick piece by piece.
     frames: Mutex<Cache<Bytes>>,
+    /// Requests for a tick's pieces come together, and only the first must unpack it.
+    turns: Turns<Tick, 1>,
 }
 
 impl Default for Unpacked {
     fn default() -> Self {
         let (tables, frames) = (Cache::new(TABLES_CACHE_BYTES), Cache::new(FRAMES_CACHE_BYTES));
-        Self { tables: Mutex::new(tables), frames: Mutex::new(frames) }
+        Self { tables: Mutex::new(tables), frames: Mutex::new(frames), turns: Turns::default() }
     }
 }
 
-/// The turns of each segment that is being read.
-pub(crate) type SegmentReads = Mutex<BTreeMap<Span, Arc<Semaphore>>>;
+impl Unpacked {
+    /// Only the read of a piece waits for one.
+    async fn turn(&self, stretch: Stretch) -> Option<OwnedSemaphorePermit> {
+        stretch.window?;
+        self.turns.take(stretch.from).await
+    }
+}
+
+/// So many turns for each key, so that a read that hangs holds up only others with its key.
+pub(crate) struct Turns<K, const COUNT: usize>(Mutex<BTreeMap<K, Arc<Semaphore>>>);
+
+pub(crate) type SegmentReads = Turns<Span, SEGMENT_READS_MAX>;
+
+impl<K, const COUNT: usize> Default for Turns<K, COUNT> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<K: Ord, const COUNT: usize> Turns<K, COUNT> {
+    async fn take(&self, key: K) -> Option<OwnedSemaphorePermit> {
+        let turns = {
+            let mut all = self.0.lock();
+            all.retain(|_, turns| Arc::strong_count(turns) > 1);
+            all.entry(key).or_insert_with(|| Semaphore::new(COUNT).into()).clone()
+        };
+        turns.acquire_owned().await.ok()
+    }
+}
 
 /// What a read gave, and how many bytes it took to read and unpack beyond those.
 type Part = (Bytes, usize);
@@ -200,6 +229,7 @@ impl Shared {
                 0,
             ));
         }
+        let _turn = self.unpacked.turn(stretch).await;
         if let Some(frame) =
             self.unpacked.frames.lock().get(stretch.from).filter(|_| stretch.window.is_some())
         {
@@ -237,6 +267,7 @@ impl Shared {
                 .in_turn_of(span, async move { Ok((archive.read_part(span, stretch).await?, 0)) })
                 .await;
         }
+        let _turn = self.unpacked.turn(stretch).await;
         let cached = stretch.window.and_then(|_| self.unpacked.frames.lock().get(stretch.from));
         if let Some(frame) = cached {
             return Some(Ok((stretch.cut(&frame), 0)));
@@ -359,12 +390,7 @@ impl Shared {
         span: Span,
         read: impl Future<Output = T> + Send + 'static,
     ) -> Option<T> {
-        let turns = {
-            let mut all = self.segment_reads.lock();
-            all.retain(|_, turns| Arc::strong_count(turns) > 1);
-            all.entry(span).or_insert_with(|| Semaphore::new(SEGMENT_READS_MAX).into()).clone()
-        };
-        let turn = turns.acquire_owned().await.ok()?;
+        let turn = self.segment_reads.take(span).await?;
         self.in_turn(async move {
             let _turn = turn;
             read.await

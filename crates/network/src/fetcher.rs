@@ -61,6 +61,8 @@ pub fn common_tip(peers: &Peers, now: Instant) -> Tick {
 /// Whether a peer has what is wanted, as far as the caller can tell.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Holds {
+    /// It has the thing at hand, which any other would first have to unpack.
+    Unpacked,
     Claims,
     Maybe,
     No,
@@ -224,13 +226,16 @@ impl<W> Fetcher<W> {
             trusted_count += usize::from(is_trusted);
             // Right after a timeout, a request to one that has just died would bring on the next.
             let is_doubtful = has_timed_out && !self.table.is_live(peer, now);
-            if is_trusted && holds == Holds::Claims && !is_full && !is_doubtful {
+            if is_trusted && holds <= Holds::Claims && !is_full && !is_doubtful {
                 claimants.push(peer);
             }
             let delay = if is_trusted { score.delay.unwrap_or(untried) } else { ASK_TIME_MAX };
             // A peer that has been silent for so long may well stay so for as long again.
             let silence = self.table.silence(peer, now).saturating_sub(PeerTable::SILENCE_MAX);
             let cost = delay.max(age).max(silence.min(ASK_TIME_MAX)) * (count + 1);
+            // Even if it is full, another must be three times as quick to be worth the unpacking.
+            let favour = if holds == Holds::Unpacked { 3 * self.asks_per_peer_max } else { 1 };
+            let cost = cost / favour as u32;
             offers.push((is_doubtful, cost, holds, self.lots.random::<u32>(), peer, is_full));
         }
         // If only a third claim it, the lot would fall on a cheat every time.

@@ -1,4 +1,6 @@
 //! Gets the pieces that outlines name, oldest first, each from whichever peer would give it soonest.
+//!
+//! A peer must unpack all of an old tick to give any piece of it, so those come from few peers each.
 
 use super::{LOOK_AGAIN, stall::Stall};
 use crate::pieces;
@@ -8,7 +10,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use hollowmere_host::{Tasks, or_never, time::Instant};
 use hollowmere_network::{
     Peers, Topic,
-    fetcher::{ASK_TIME_MAX, AskId, Fetcher, Holds, Verdict},
+    fetcher::{ASK_TIME_MAX, AskId, Fetcher, Holds, Verdict, common_tip},
 };
 use hollowmere_protocol::{Hash, Tick, WitnessId, decode, encode};
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +24,8 @@ use tokio::sync::{mpsc, oneshot};
 const ASKS_PER_PEER_MAX: usize = 24;
 /// A peer that was no further behind when it last spoke has probably got the tick since.
 const LIKELY_TICKS: u64 = 20;
+/// A heavy tick that is older has left the peers' logs, and is held only in packs.
+const LOGGED_TICKS: u64 = 120;
 /// Nobody may have the pieces that a guess names.
 const GUESS_TIME_MAX: Duration = Duration::from_secs(5);
 /// So it is also given up once the requests that brought nothing outnumber its pieces by more than this.
@@ -61,6 +65,8 @@ struct Job {
     pieces: Vec<Option<Bytes>>,
     began_at: Instant,
     miss_count: usize,
+    /// If the tick is old: the peers that were asked for pieces of it, and have failed none.
+    unpackers: Option<BTreeSet<WitnessId>>,
 }
 
 impl Job {
@@ -133,13 +139,16 @@ impl Gather {
         pieces.resize(order.hashes.len(), None);
         let missing = (0..pieces.len()).filter(|&number| pieces[number].is_none());
         self.queue.extend(missing.map(|number| (self.job_count, number)));
-        self.jobs.insert(self.job_count, Job { order, pieces, began_at: now, miss_count: 0 });
+        let is_old = common_tip(&self.peers, now).since(order.tick) > LOGGED_TICKS;
+        let unpackers = is_old.then(BTreeSet::new);
+        let job = Job { order, pieces, began_at: now, miss_count: 0, unpackers };
+        self.jobs.insert(self.job_count, job);
     }
 
     fn poll_ask(&mut self, now: Instant) -> Option<(AskId, Ask)> {
         self.finish_jobs(now);
         while let Some(&ask) = self.fetcher.poll_overdue(now) {
-            self.requeue(ask.piece);
+            self.requeue(ask);
         }
         self.poll_queue(now).or_else(|| {
             let (&number, job) = self.jobs.first_key_value()?;
@@ -164,23 +173,39 @@ impl Gather {
     }
 
     fn poll_queue(&mut self, now: Instant) -> Option<(AskId, Ask)> {
-        let &piece = self.queue.first()?;
-        let (job, table) = (&self.jobs[&piece.0], self.peers.table());
+        let mut piece = *self.queue.first()?;
+        let peer = loop {
+            if let Some(peer) = self.choose(piece.0, now) {
+                break peer;
+            }
+            // While one tick waits for the peer that has unpacked it, others can give the next.
+            self.jobs[&piece.0].unpackers.as_ref()?.first()?;
+            piece = *self.queue.range((piece.0 + 1, 0)..).next()?;
+        };
+        let job = self.jobs.get_mut(&piece.0).expect("a queued piece has a job");
+        job.unpackers.as_mut().map(|unpackers| unpackers.insert(peer));
+        let ask = job.ask(peer, piece);
+        self.queue.remove(&piece);
+        Some((self.fetcher.handle_sent(peer, ask, now), ask))
+    }
+
+    fn choose(&mut self, number: u64, now: Instant) -> Option<WitnessId> {
+        let (job, table) = (&self.jobs[&number], self.peers.table());
         // A follower hears of its sources' newest ticks only when it asks them for something.
-        let is_urgent = self.jobs.keys().next() == Some(&piece.0);
+        let is_urgent = self.jobs.keys().next() == Some(&number);
         let holds = |peer| match job.order.tick.since(table.tip(peer)) {
+            _ if job.unpackers.as_ref().is_some_and(|it| it.contains(&peer)) => Holds::Unpacked,
             0 => Holds::Claims,
             _ if peer == job.order.author => Holds::Claims,
             behind if is_urgent || behind <= LIKELY_TICKS => Holds::Maybe,
             _ => Holds::No,
         };
-        let ask = job.ask(self.fetcher.choose(holds, now)?, piece);
-        self.queue.remove(&piece);
-        Some((self.fetcher.handle_sent(ask.peer, ask, now), ask))
+        self.fetcher.choose(holds, now)
     }
 
-    fn requeue(&mut self, piece: Piece) {
-        if self.jobs.get(&piece.0).is_some_and(|job| job.pieces[piece.1].is_none()) {
+    fn requeue(&mut self, Ask { peer, piece, .. }: Ask) {
+        if let Some(job) = self.jobs.get_mut(&piece.0).filter(|job| job.pieces[piece.1].is_none()) {
+            job.unpackers.as_mut().map(|unpackers| unpackers.remove(&peer));
             self.queue.insert(piece);
         }
     }
@@ -198,7 +223,7 @@ impl Gather {
             }
             (Err(_), Some(job)) if !flight.is_overdue => {
                 job.miss_count += 1;
-                self.requeue(name);
+                self.requeue(flight.work);
             }
             _ => {}
         }

@@ -171,6 +171,44 @@ fn busy_log_files_are_written_once_as_packs_and_read_like_any_segment() {
 }
 
 #[test]
+fn a_reader_of_old_ticks_has_each_unpacked_by_few_of_many_peers() {
+    let chain = Chain::new(200, |tick| if (41..=50).contains(&tick) { 30_000 } else { 0 });
+    simulate(|context| async move {
+        let (archive, mut holders) = (Archive::memory(), Vec::new());
+        for name in ["a", "b", "c", "d", "e", "f"] {
+            let history = chain.open_packing(&context, name, &archive).await;
+            history.mend_from(&peers_of(&[]));
+            chain.append(&history, 1..=200).await;
+            seconds(&context, 70).await;
+            holders.push(history);
+        }
+        let (unpacked, clock) =
+            (Arc::new(parking_lot::Mutex::new(0)), Arc::new(context.child("hop")));
+        let counted = unpacked.clone();
+        let peers = Peers::new(0..6, move |peer, _, request| {
+            let (holder, unpacked) = (holders[usize::from(peer)].clone(), counted.clone());
+            let clock = clock.clone();
+            async move {
+                clock.sleep(Duration::from_millis(200)).await;
+                let (answer, read_bytes) = holder.answer_and_count(request).await;
+                *unpacked.lock() += usize::from(read_bytes > 1 << 20);
+                Some(answer)
+            }
+        });
+        let now = hollowmere_host::time::instant(&context);
+        (0..6).for_each(|peer| peers.table().handle_tip(peer, Tick(200), now));
+        let reader = chain.open(&context, "reader", &Archive::memory()).await;
+        let mut records: hollowmere_history::Fetch = reader.fetch(&peers, Tick(41));
+        for tick in 41..=50 {
+            assert!(records.next().await == chain.at(tick));
+        }
+        // Each of the ten once for its outline, and mostly once for its pieces.
+        let count = *unpacked.lock();
+        assert!((20..30).contains(&count), "{count}");
+    });
+}
+
+#[test]
 fn no_file_leaves_the_log_while_its_pack_cannot_be_written() {
     let chain = Chain::new(100, |_| 10);
     let folder = tempfile::tempdir().unwrap();
