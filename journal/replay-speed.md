@@ -17,5 +17,18 @@ The history is a trial of 93ed34e with 8,000 players: 181 ticks, 603,691 actions
 The last two rows had the state engine of 85bdb415, and the signature library [built as one unit](release-profile.md). With the old engine, runs and lanes took the ticks from 4.7, 5.2 and 5.1 s to 4.1 s each time, on 4 cores.
 The two were not timed apart. On 3 cores the freeing thread gains little: 3.0, 3.2 and 3.2 s against 3.4, 3.2 and 3.3.
 
-So ticks replay 1.8 to 2.0 times as fast, and the aim of 2.5 is **missed**. Execution is now 55% of the processor time, reading and checking 38%, and freeing 7%. These ticks have only 3,300 actions each.
-A history at the peak was not timed.
+So ticks replay 1.8 to 2.0 times as fast, which missed the aim of 2.5 for this small history. Execution is now 55% of the processor time, reading and checking 38%, and freeing 7%. These ticks have only 3,300 actions each.
+
+## At the peak, from a packed archive
+
+The first table is of ceaecdf8, which also had [an allocator of its own](allocator.md). The benchmark's bots made 150 ticks of 18,000 actions on 93ed34e's engine, with true signatures and certificates. Each program replayed them on 8 cores of a busy machine with IFMA, from a first state on tmpfs, and saved its state at the end.
+
+| Seconds, in turn | At a load average of about 130 | At about 60 |
+| --- | --- | --- |
+| 93ed34e, from plain segments | 14.8, 14.2, 14.9 | 12.1, 11.8, 13.2 |
+| d66bea8a, from packed ones | 6.5 | |
+| With the [cheaper tick](tick-budget.md) | 6.1, 5.9, 5.7; from plain ones 6.1 | 4.9, 4.9, 5.0 |
+| Also records decoded in place, and signatures checked at a lower priority | | 4.8, 4.4, 4.6 |
+
+So a history at the peak replays **2.5 to 2.9 times as fast**, which just meets the aim. The small history above was not timed again. Unpacking is about 1% of the processor time, execution 48% and signatures about 30%.
+The last two steps were not timed apart. An earlier form of the lower priority gained 5 and 7% alone. It also read on those threads, where a slow peer could have held up a check.

@@ -150,7 +150,7 @@ impl Reader {
         let (tick, path) = (self.next, self.archive.path(segment.span).to_string());
         let check = |tick| {
             let frame = segment.contents.frame(tick).ok_or(None)?;
-            let record = segment::decode_record(&frame.record_bytes()).ok_or(None)?;
+            let record = segment::decode_record_in_place(frame.record_bytes()).ok_or(None)?;
             record.verify(&self.founding).map_err(Some)?;
             Ok(record)
         };

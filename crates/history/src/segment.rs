@@ -114,6 +114,12 @@ pub(crate) fn decode_record(mut bytes: &[u8]) -> Option<TickRecord> {
     Some(TickRecord { certificate, inputs, outcomes: decode(bytes).ok()? })
 }
 
+/// The same without an allocation for each verb and outcome. They keep the whole buffer alive.
+pub(crate) fn decode_record_in_place(bytes: Bytes) -> Option<TickRecord> {
+    let [_, inputs, outcomes] = split_record(&bytes)?.map(<[u8]>::first_chunk::<4>);
+    if inputs == outcomes { TickRecord::decode(bytes).ok() } else { None }
+}
+
 /// A record's encoded certificate, inputs and outcomes. Of each action only its verb's length is read.
 pub(crate) fn split_record(record: &[u8]) -> Option<[&[u8]; 3]> {
     const LENGTH_AT: usize = Action::HEAD_BYTES - size_of::<Signature>() - size_of::<u32>();

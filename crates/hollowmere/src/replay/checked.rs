@@ -7,7 +7,7 @@
 use super::{Source, rescued::Rescued};
 use anyhow::ensure;
 use hollowmere_protocol::{Action, Founding, Tick, TickRecord};
-use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use std::{
     sync::{Arc, mpsc},
     thread::Scope,
@@ -24,10 +24,16 @@ type Read = anyhow::Result<(Rescued, Arc<TickRecord>)>;
 /// A record after any rescued inputs, and whether its seed is true.
 type Checked = anyhow::Result<(Rescued, Arc<TickRecord>, bool)>;
 
+/// For signatures. They yield to execution, where one thread that waits for a core holds up the others.
+pub fn threads() -> anyhow::Result<ThreadPool> {
+    let builder = ThreadPoolBuilder::new().thread_name(|index| format!("check-{index}"));
+    Ok(builder.start_handler(|_| hollowmere_host::yield_to_voting(5)).build()?)
+}
+
 /// The ticks `next..=to`. Its two threads end when the iterator is dropped.
 pub fn ticks<'scope>(
     scope: &'scope Scope<'scope, '_>,
-    source: &'scope mut Source,
+    (source, threads): (&'scope mut Source, &'scope ThreadPool),
     founding: &'scope Founding,
     mut next: Tick,
     to: Tick,
@@ -44,7 +50,8 @@ pub fn ticks<'scope>(
         }
     });
     let (send_checked, checked) = mpsc::sync_channel(0);
-    scope.spawn(move || read.iter().all(|run| send_checked.send(check(run, founding)).is_ok()));
+    let check = |run| threads.install(|| check(run, founding));
+    scope.spawn(move || read.iter().all(|run| send_checked.send(check(run)).is_ok()));
     checked.into_iter().flatten()
 }
 

@@ -134,8 +134,9 @@ impl Replay {
         // The source has checked every certificate. Only those that are kept are checked again.
         let certify = |last: &Certificate| last.clone().verify(founding).expect("it passed before");
         let mut last = certified.certificate().clone();
+        let checkers = &checked::threads()?;
         let result = thread::scope(|scope| {
-            let records = checked::ticks(scope, source, founding, first, to);
+            let records = checked::ticks(scope, (source, checkers), founding, first, to);
             let (save, saves) = mpsc::sync_channel::<(World, Certified)>(0);
             let saver = scope.spawn(move || {
                 saves.iter().try_for_each(|(world, certified)| store.checkpoint(&world, &certified))
