@@ -48,6 +48,20 @@ One finding is [still open](bugs/sharing-stops-at-a-destroyed-tick.md). The firs
 It has three honest seats, one or two cheats and a slack of one. Its three worlds have 17,489, 159,380 and 51,480 states: stale pledges with halts and hand-overs, delayed pledges with restarts, and two codes with a changing committee.
 No world combines all of these. It finds each of seven planted mistakes. The arithmetic for 64 seats is tested apart, for every mix of single and double holders.
 
+## What coding costs
+
+`measure FOLDER 97 45000 1` of ceaecdf8, which also has a cheaper packer, in turn on one core of a busy virtual machine, in ns an action with 64 seats:
+
+| | Verifying and packing a chapter again | Coding it |
+| --- | --- | --- |
+| At first | 1,027, 939, 935 | 837, 638, 745 |
+| With the new encoder | 1,166, 768, 810 | 356, 277, 277 |
+
+In a profile, about half of the coding was restoring every stripe from parity as a test, and a sixth was copying the pack byte by byte. The test guards against a bug that all seats share, and the code is linear, so the first stripe of each pack is enough.
+All seats must test the same stripe: if each took another, only four would fail, and the rest could still delete. A fault of one machine gives a root that nobody else counts.
+
+Most of the first column is rebuilding each tick's receipts, and its gain is within the noise. Trusting the checksum would save about 0.6 µs. But a bit that flipped before the checksum was made would then give a false manifest, which needs an operator, where now the tick is fetched again.
+
 ## Trials
 
 `audit/run sharing`, with 16 witnesses and 1,300 bots on three cores of a busy machine: 1,000 actions a second, modelled round trips of 20 ms, chapters of 50 ticks, and the upper crates at opt-level 1. All three runs came before the change below.

@@ -2,9 +2,9 @@
 
 use commonware_runtime::{Clock, Runner, Supervisor, tokio as runtime};
 use futures::{StreamExt, stream};
-use hollowmere_history::{Archive, Config, History};
+use hollowmere_history::{Archive, Config, History, fragments::code::Layout};
 use hollowmere_host::time::Monotonic;
-use hollowmere_protocol::{Tick, TickRecord};
+use hollowmere_protocol::{Tick, TickRecord, pledge::Code};
 use hollowmere_testing::{Load, Town, Traffic};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -35,6 +35,20 @@ fn play(ticks: u64, actions: u64) -> (Town, Vec<Arc<TickRecord>>) {
     (town, records)
 }
 
+/// What a seat of 64 does to share these ticks.
+async fn share(history: &History, last: Tick, actions: u64) {
+    let now = || processor_ns().iter().sum::<u64>();
+    let (mut first, mut spent) = (Tick(1), [0, 0]);
+    while first <= last {
+        let (began, pack, packed) = (now(), history.pack(first, last).await.unwrap(), now());
+        Layout::encode(Code(16), first..=pack.last, &pack.parts, &[63]).unwrap();
+        spent = [spent[0] + packed - began, spent[1] + now() - packed];
+        first = pack.last.next();
+    }
+    let [packing, coding] = spent.map(|ns| ns / (last.0 * actions).max(1));
+    println!("sharing an action: {packing} ns to verify and pack it, and {coding} ns to code it");
+}
+
 fn report(what: &str, mut times: Vec<Duration>) {
     times.sort();
     let [p50, p99, max] = [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
@@ -49,6 +63,7 @@ fn main() {
     let founding = town.committee.founding;
     let archive = Archive::folder(&folder.join("archive")).unwrap();
     let mut config = Config::new(founding.clone(), archive.clone());
+    config.mend_bytes_per_s = 1 << 30;
     if arguments.get(5).is_some_and(|it| it == "plain") {
         config.pack_file_bytes = u64::MAX;
     }
@@ -97,5 +112,6 @@ fn main() {
         }
         report("an old tick's receipts", first);
         report("the same again", again);
+        share(history, Tick(ticks.min(48)), actions).await;
     });
 }

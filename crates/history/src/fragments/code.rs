@@ -11,8 +11,9 @@ use hollowmere_protocol::{
     merkle::{Proof, Tree},
     pledge::Code,
 };
+use reed_solomon_simd::ReedSolomonEncoder;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     ops::{Range, RangeInclusive},
 };
 
@@ -108,16 +109,16 @@ struct BlockProof {
 /// The proven entries of one run of stripes, by the number of their fragment.
 pub type Entries = BTreeMap<u16, Bytes>;
 
-/// All blocks of one stripe, and their tree.
+/// The wanted blocks of one stripe, and the tree of all.
 struct CodedStripe {
-    blocks: Vec<Vec<u8>>,
+    blocks: BTreeMap<u16, Vec<u8>>,
     tree: Tree,
 }
 
 impl Layout {
-    /// Codes the pack that is made of these parts, and
-    /// gives the files of the `wanted` fragments. Each stripe is restored from parity
-    /// alone on the way, and `None` means that it came out differently.
+    /// Codes the pack that is made of these parts, and gives the files of the `wanted` fragments. The first
+    /// stripe is restored from parity alone, and `None` means that it came out differently. One is enough,
+    /// since the code is linear, and a fault of this machine gives a root that no other seat counts.
     pub fn encode(
         code: Code,
         ticks: RangeInclusive<Tick>,
@@ -126,21 +127,27 @@ impl Layout {
     ) -> Option<(Self, Vec<Vec<u8>>)> {
         let length = u32::try_from(parts.iter().map(Bytes::len).sum::<usize>()).ok();
         let length = length.filter(|length| (1..=PACK_BYTES_MAX).contains(length))?;
-        let mut bytes = parts.iter().flat_map(|part| part.iter());
+        let mut unread = VecDeque::from_iter(parts.iter().map(|part| &part[..]));
         let (first, last) = ticks.into_inner();
         let mut layout = Self { code, pack: CodedPack { first, last, length, root: Hash::EMPTY } };
-        let mut stripes = Vec::new();
-        for _ in layout.stripes() {
-            let mut data = Vec::with_capacity(layout.stripe_bytes());
-            data.extend(bytes.by_ref().take(layout.stripe_bytes()));
+        let (mut stripes, mut data, mut encoder) = (Vec::new(), Vec::new(), layout.encoder());
+        for at in layout.stripes() {
+            data.clear();
+            while let Some(part) = unread.front_mut().filter(|_| data.len() < layout.stripe_bytes())
+            {
+                let count = part.len().min(layout.stripe_bytes() - data.len());
+                data.extend_from_slice(part.split_off(..count)?);
+                unread.pop_front_if(|part| part.is_empty());
+            }
             data.resize(layout.stripe_bytes(), 0);
-            let mut stripe = layout.code_stripe(&data);
-            let numbered = (0..code.fragment_count()).zip(stripe.blocks.iter().map(Vec::as_slice));
-            if layout.restore_stripe(&numbered.rev().take(code.needed()).collect())? != data {
+            let parity =
+                (0..code.fragment_count()).rev().take(if at == 0 { code.needed() } else { 0 });
+            let kept = Vec::from_iter(parity.clone().chain(wanted.iter().copied()));
+            let stripe = layout.code_stripe(&mut encoder, &data, &kept);
+            let parity = parity.map(|number| (number, &stripe.blocks[&number][..]));
+            if at == 0 && layout.restore_stripe(&parity.collect())? != data {
                 return None;
             }
-            let unwanted = (0..).zip(&mut stripe.blocks).filter(|(it, _)| !wanted.contains(it));
-            unwanted.for_each(|(_, block)| *block = Vec::new());
             stripes.push(stripe);
         }
         let roots = (0..).zip(stripes.iter().map(|stripe| stripe.tree.root()));
@@ -215,11 +222,16 @@ impl Layout {
     /// The entries of the same stripes in fragment `number`.
     pub fn rebuild(&self, number: u16, entries: &Entries) -> Option<Vec<u8>> {
         let any = entries.values().next().filter(|_| number < self.code.fragment_count())?;
-        let mut rebuilt = Vec::with_capacity(any.len());
+        let (mut rebuilt, mut encoder) = (Vec::with_capacity(any.len()), self.encoder());
         for (data, entry) in self.restore(entries)?.iter().zip(any.chunks(self.entry_bytes())) {
             let BlockProof { in_pack, .. } =
                 decode_first(&mut &entry[self.block_bytes()..]).ok()?;
-            self.push_entry(&mut rebuilt, &self.code_stripe(data), number, in_pack);
+            self.push_entry(
+                &mut rebuilt,
+                &self.code_stripe(&mut encoder, data, &[number]),
+                number,
+                in_pack,
+            );
         }
         Some(rebuilt)
     }
@@ -242,18 +254,37 @@ impl Layout {
         depth_for(self.stripes().end)
     }
 
-    fn code_stripe(&self, data: &[u8]) -> CodedStripe {
-        let mut blocks = Vec::from_iter(data.chunks(self.block_bytes()).map(<[u8]>::to_vec));
-        let parity = reed_solomon_simd::encode(self.code.needed(), self.parity_count(), &blocks);
-        blocks.extend(parity.expect("the library takes every code and block size of ours"));
-        let leaves = (0..).zip(blocks.iter().map(|block| BLOCK.hash(block)));
-        CodedStripe { tree: Tree::build(self.stripe_depth(), leaves.collect()), blocks }
+    fn encoder(&self) -> ReedSolomonEncoder {
+        ReedSolomonEncoder::new(self.code.needed(), self.parity_count(), self.block_bytes())
+            .expect("the library takes every code and block size of ours")
+    }
+
+    fn code_stripe(
+        &self,
+        encoder: &mut ReedSolomonEncoder,
+        data: &[u8],
+        wanted: &[u16],
+    ) -> CodedStripe {
+        for block in data.chunks(self.block_bytes()) {
+            encoder.add_original_shard(block).expect("a stripe is made of whole blocks");
+        }
+        let parity = encoder.encode().expect("the stripe has all its blocks");
+        let (mut leaves, mut blocks) = (Vec::new(), BTreeMap::new());
+        for (number, block) in
+            (0..).zip(data.chunks(self.block_bytes()).chain(parity.recovery_iter()))
+        {
+            leaves.push((u32::from(number), BLOCK.hash(block)));
+            if wanted.contains(&number) {
+                blocks.insert(number, block.to_vec());
+            }
+        }
+        CodedStripe { tree: Tree::build(self.stripe_depth(), leaves), blocks }
     }
 
     fn push_entry(&self, file: &mut Vec<u8>, stripe: &CodedStripe, number: u16, in_pack: Proof) {
         let (in_stripe, stripe_root) = (stripe.tree.prove(&[number.into()]), stripe.tree.root());
         let end = file.len() + self.entry_bytes();
-        file.extend(&stripe.blocks[usize::from(number)]);
+        file.extend(&stripe.blocks[&number]);
         file.extend(encode(&BlockProof { in_stripe, stripe_root, in_pack }));
         file.resize(end, 0);
     }
