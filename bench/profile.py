@@ -240,6 +240,8 @@ def main(command: list[str]) -> int:
             spans.append((due_ms + stages["executing"], due_ms + stages["executed"]))
     seconds = (samples[-1].at_ms - samples[0].at_ms) / 1000
     per_s = json.loads((out / "report.json").read_text())["phantoms"][number]["world_per_s"]
+    if not spans:
+        sys.exit("the witness executed no tick of the measured phase")
     summary = [*by_stage(samples, seconds, per_s * seconds), *inside_execution(samples, spans, waited)]
     print("\n".join(summary))
     details = busiest_functions(samples, per_s * seconds)

@@ -68,6 +68,13 @@ impl Outbox for Chorus {
             self.deaf.tell(cast.model, channel, &message);
         }
         if !is_copied(channel, &message) {
+            // An answer to a request that this phantom has passed on.
+            if let To::One(peer) = to
+                && (cast.is_deaf(peer) || peer != REAL && channel == Channel::Asks)
+                && !is_request(channel, &message)
+            {
+                switch.send(peer, To::One(REAL), channel, message);
+            }
             return;
         }
         let speaks = |seat| cast.is_deaf(seat) || channel == Channel::Attestations;

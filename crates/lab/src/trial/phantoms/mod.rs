@@ -8,7 +8,7 @@
 //! | each other | that ordering too, but it hears only proposals and finalizations | its lane's batches |
 //!
 //! The rest of what a phantom says is a [copy](copies) of what the model says, signed with the
-//! phantom's own key. Each has its own QUIC link to the real witness, which cannot tell it from a real peer.
+//! phantom's own key. Each has its own QUIC link to the real witness, which takes it for a real peer.
 
 mod copies;
 mod lanes;

@@ -20,7 +20,7 @@ use super::{
     lanes,
     report::{self, Line, Tally},
     seats::{self, Seat},
-    switch::{Deaf, DeafEar, Ends, ModelsEar, Mouth, Switch},
+    switch::{Deaf, Ear, Ends, ModelsEar, Mouth, Switch},
 };
 use crate::{
     bots::{Plan, Share},
@@ -75,9 +75,8 @@ impl Process {
         let inboxes = BTreeMap::from_iter(cast.phantoms().map(inbox));
         let deaf = inboxes.iter().filter(|(seat, _)| cast.is_deaf(**seat));
         let deaf = Deaf(deaf.map(|(_, inbox)| inbox.clone()).collect());
-        let ends = inboxes
-            .iter()
-            .map(|(&seat, inbox)| Ok((seat, self.connect(&context, seat, inbox.clone(), &deaf)?)));
+        let ends =
+            cast.phantoms().map(|seat| Ok((seat, self.connect(&context, seat, &inboxes, &deaf)?)));
         let switch = Arc::new(Switch { cast: *cast, ends: ends.collect::<Result<_>>()? });
         let seat = |seat: WitnessId, outbox: Arc<dyn Outbox>| Seat {
             founding: founding.clone(),
@@ -145,25 +144,22 @@ impl Process {
         &self,
         context: &Monotonic<runtime::Context>,
         seat: WitnessId,
-        inbox: Inbox,
+        inboxes: &BTreeMap<WitnessId, Inbox>,
         deaf: &Deaf,
     ) -> Result<Ends> {
         let Self { workload, founding, cast, .. } = self;
         let network =
             Network { witness_mbit_s: None, link_mbit_s: None, ..workload.network.clone() };
         let (count, seed) = (cast.count.into(), workload.seed ^ u64::from(seat) << 32);
+        let [inbox, model] = [seat, cast.model].map(|seat| inboxes[&seat].clone());
+        let (is_deaf, tally) = (cast.is_deaf(seat), self.tally.clone());
         let near: Arc<dyn Deliver> = match seat == cast.model {
             true => Arc::new(ModelsEar { inbox, deaf: deaf.clone() }),
-            false => Arc::new(inbox),
+            false => Arc::new(Ear { seat, is_deaf, inbox, model, tally }),
         };
         let far =
             Arrivals::new(context.child("in"), near.clone(), &network, seat.into(), count, seed);
-        let ear = |inner: Arc<dyn Deliver>| -> Arc<dyn Deliver> {
-            let tally = self.tally.clone();
-            let count = move |from| tally.lock().requests += u64::from(from == REAL);
-            if cast.is_deaf(seat) { Arc::new(DeafEar { inner, count }) } else { inner }
-        };
-        let (arrivals, near) = (ear(Arc::new(far)), ear(near));
+        let arrivals: Arc<dyn Deliver> = Arc::new(far);
         let namespace = self.args.namespaces.get(usize::from(seat));
         let real = (world::witness_name(REAL.into()), Address::Number(self.address(REAL)?));
         let setup = Setup {

@@ -70,7 +70,7 @@ pub struct PhantomsReport {
     /// How long it took to execute a tick.
     pub execute_ms: Spread,
     pub saved_ms: Spread,
-    /// How often it asked a deaf phantom for batches or cuts.
+    /// How often it asked for batches, cuts or history, which the model then served for a phantom.
     pub requests: u64,
     /// The most that any phantom's action was behind its schedule, in each tick.
     pub behind_ms: Spread,

@@ -8,7 +8,7 @@ use hollowmere_ordering::{lanes::Claim, message::Message};
 use hollowmere_protocol::{WitnessId, decode};
 use parking_lot::Mutex;
 
-use super::{Cast, REAL};
+use super::{Cast, REAL, report::Tally};
 
 /// No batch is this short, and a request for a lane's dictionary is.
 const KEYS_REQUEST_BYTES_MAX: usize = 64;
@@ -71,17 +71,32 @@ pub fn is_request(channel: Channel, message: &[u8]) -> bool {
     }
 }
 
-/// Of all that is sent to a deaf phantom, passes on only requests, and counts them.
-pub struct DeafEar<F> {
-    pub inner: Arc<dyn Deliver>,
-    pub count: F,
+/// The ear of the leader, or of a deaf phantom, which hears only requests.
+///
+/// The real witness may ask for what this phantom does not hold. The model then gets the request as
+/// the phantom's own, so that each phantom has its own budget, and the answer goes back the same way.
+pub struct Ear {
+    pub seat: WitnessId,
+    pub is_deaf: bool,
+    pub inbox: Inbox,
+    pub model: Inbox,
+    pub tally: Arc<Mutex<Tally>>,
 }
 
-impl<F: Fn(WitnessId) + Send + Sync + 'static> Deliver for DeafEar<F> {
+impl Deliver for Ear {
     fn deliver(&self, from: WitnessId, channel: Channel, message: Bytes) {
-        if is_request(channel, &message) {
-            (self.count)(from);
-            self.inner.deliver(from, channel, message);
+        let is_request = is_request(channel, &message);
+        let is_beyond_it = match channel {
+            Channel::Asks => true,
+            Channel::Repair => self.is_deaf,
+            Channel::Cuts => self.is_deaf && is_request,
+            _ => false,
+        };
+        if from == REAL && is_beyond_it {
+            self.tally.lock().requests += 1;
+            self.model.deliver(self.seat, channel, message);
+        } else if is_request || !self.is_deaf {
+            self.inbox.deliver(from, channel, message);
         }
     }
 }
