@@ -223,11 +223,13 @@ def main(command: list[str]) -> int:
     # In memory, so that the witness has its disk to itself.
     with tempfile.TemporaryDirectory(dir="/dev/shm") as scratch:
         data, pid = Path(scratch) / "perf.data", witness_of(trial.pid)
-        record = f"perf record -q -k CLOCK_REALTIME -e cpu-clock -F {HERTZ} -m 4096 -p {pid}"
-        record += f" --call-graph dwarf,16384 -o {data} -- sleep {phases[number]['for_s'] - 1}"
-        waited = -waited_ms(pid)
-        subprocess.run(record.split(), check=True)
-        waited += waited_ms(pid)
+        for_s = phases[number]["for_s"] - 1
+        record = f"perf record -q -B -k CLOCK_REALTIME -e cpu-clock -F {HERTZ} -m 4096 -p {pid}"
+        record += f" --call-graph dwarf,16384 -o {data} -- sleep {for_s}"
+        with subprocess.Popen(record.split()):
+            waited = -waited_ms(pid)
+            time.sleep(for_s)
+            waited += waited_ms(pid)
         status = trial.wait()
         samples = sorted(samples_in(data), key=lambda it: it.at_ms)
 
