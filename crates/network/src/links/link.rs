@@ -17,7 +17,10 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_protocol::{Epoch, Handover, encode, keys::PublicKey};
 use quinn_proto::{Connection, StreamId, Transmit};
-use std::time::{Duration, Instant};
+use std::{
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
 
 /// QUIC would wait ever longer to call again, or to send beyond a window that is full of lost
 /// packets, and so keep a healed network halted.
@@ -245,7 +248,8 @@ impl Link {
         buffer.clear();
         while let Some(transmit) = self.poll_transmit(buffer, now) {
             let each_bytes = transmit.segment_size.unwrap_or(transmit.size);
-            self.send(wire, buffer, each_bytes);
+            // After a move, QUIC also challenges the old path.
+            self.send_to(transmit.destination, wire, buffer, each_bytes);
             let before = std::mem::replace(&mut stats, self.connection.stats());
             if before.udp_tx.datagrams == 0 && self.connection.side().is_client() {
                 self.greeting = Some((buffer.clone(), now + CALL_EVERY));
@@ -318,7 +322,11 @@ impl Link {
     }
 
     fn send(&mut self, wire: &dyn Wire, bytes: &[u8], each_bytes: usize) {
-        let (to, from) = (self.connection.remote_address(), self.connection.local_ip());
+        self.send_to(self.connection.remote_address(), wire, bytes, each_bytes);
+    }
+
+    fn send_to(&mut self, to: SocketAddr, wire: &dyn Wire, bytes: &[u8], each_bytes: usize) {
+        let from = self.connection.local_ip();
         self.sent_bytes += bytes.len() as u64;
         wire.send(Datagrams { to, from, bytes, each_bytes });
     }

@@ -52,6 +52,23 @@ fn a_link_follows_a_nat_to_another_port_but_to_no_other_host() {
     assert!(net.sent.contains_key(&(ELSEWHERE, 0)) && !net.sent.contains_key(&(0, ELSEWHERE)));
 }
 
+/// RFC 9000, 9.3.3: whoever forwards copies of a peer's packets from another port must not get to keep the link.
+#[test]
+fn the_port_that_a_link_has_left_is_challenged() {
+    let mut net = after_a_change_of_address(|_| {});
+    wait_ms(&mut net, (ELSEWHERE, 1), &[0]);
+    net.run_ms(1_000);
+    let old = net.translated[&ELSEWHERE];
+    net.translated.insert(ELSEWHERE, SocketAddr::new(old.ip(), old.port() + 1));
+    net.sent.clear();
+    // Witness 0 has nothing else to send before it hears of the move.
+    net.send(ELSEWHERE, To::All, Channel::Votes, "vote");
+    net.run_ms(100);
+    let nobody = usize::from(old.port() - home(0).port());
+    let (_, bytes) = net.sent.get(&(0, nobody)).copied().unwrap_or_default();
+    assert!(bytes >= 1_200, "a challenge fills its datagram, and {bytes} bytes went there");
+}
+
 #[test]
 fn a_name_is_reached_at_its_one_ipv4_address_behind_four_of_ipv6() {
     let (mut net, world) = (Net::new(hops_of(1), 1), TestCommittee::of(4));
