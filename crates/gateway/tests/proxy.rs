@@ -2,13 +2,13 @@
 
 mod stage;
 
-use hollowmere_gateway::Limits;
+use hollowmere_gateway::{Limits, Serving};
 use socket2::{Domain, Socket, Type};
 use stage::{Stage, port::Backstage};
 use std::{
     fs,
     io::{Read, Write},
-    net::{Ipv4Addr, SocketAddr, TcpStream},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream},
     path::PathBuf,
     process::{Child, Command},
     thread::sleep,
@@ -53,6 +53,21 @@ fn is_served(player: Ipv4Addr, address: SocketAddr, headers: &str) -> bool {
 
 /// Gives `trial` the address of a proxy that has served this player once. `None` without nginx.
 fn with_proxy(player: Ipv4Addr, trial: impl FnOnce(SocketAddr) -> bool) -> Option<bool> {
+    with_site(player, |site| trial(site.address))
+}
+
+struct Site {
+    address: SocketAddr,
+    /// Answers a PROXY line with the keys by which that client's network and address are counted.
+    keys: SocketAddr,
+    witness: Serving,
+}
+
+fn has_ipv6() -> bool {
+    TcpListener::bind((Ipv6Addr::LOCALHOST, 0)).is_ok()
+}
+
+fn with_site<T>(player: Ipv4Addr, trial: impl FnOnce(Site) -> T) -> Option<T> {
     if !fs::exists(NGINX).unwrap() || !fs::exists(STREAM_MODULE).unwrap() {
         assert!(std::env::var_os("CI").is_none(), ".ci/run installs nginx");
         eprintln!("skipped: nginx or its stream module is not installed");
@@ -61,10 +76,17 @@ fn with_proxy(player: Ipv4Addr, trial: impl FnOnce(SocketAddr) -> bool) -> Optio
     let limits = Limits { trust_forwarded_for: true, ..Limits::default() };
     let (_, serving) = Backstage::serve(Stage::new(4, 4, 0), limits, 1);
     // While these are bound, nobody who asks for any port is given them.
-    let reserved = [(); 3].map(|()| bound(Ipv4Addr::LOCALHOST));
-    let [address, inner, beyond] =
+    let reserved = [(); 4].map(|()| bound(Ipv4Addr::LOCALHOST));
+    let [address, inner, beyond, keys] =
         reserved.each_ref().map(|it| it.local_addr().unwrap().as_socket().unwrap());
+    let listen_ipv6 = format!("listen [::1]:{};", address.port());
+    let teller = format!(
+        "stream {{ server {{ listen {keys} proxy_protocol; set_real_ip_from 127.0.0.1; \
+         return $hollowmere_network$hollowmere_address; }}"
+    );
     let front = include_str!("../../../deploy/nginx-stream.conf")
+        .replace("stream {", &teller)
+        .replace("listen [::]:443;", if has_ipv6() { &listen_ipv6 } else { "" })
         .replace("listen 443", &format!("listen {address}"))
         .replace("127.0.0.1:7443", &inner.to_string())
         .replace("127.0.0.1:7444", &beyond.to_string())
@@ -95,7 +117,58 @@ fn with_proxy(player: Ipv4Addr, trial: impl FnOnce(SocketAddr) -> bool) -> Optio
         assert_eq!(proxy.0.try_wait().unwrap(), None, "nginx refuses the configuration");
         sleep(Duration::from_millis(50));
     }
-    Some(trial(address))
+    Some(trial(Site { address, keys, witness: serving }))
+}
+
+fn answer_to(request: &str, to: SocketAddr) -> Vec<u8> {
+    let (mut stream, mut answer) = (TcpStream::connect(to).unwrap(), Vec::new());
+    stream.write_all(request.as_bytes()).unwrap();
+    stream.read_to_end(&mut answer).unwrap();
+    answer
+}
+
+fn status_page(at: SocketAddr) -> String {
+    String::from_utf8(answer_to(&format!("{HALF_A_HEAD}Connection: close\r\n\r\n"), at)).unwrap()
+}
+
+#[test]
+fn a_player_is_served_over_ipv6_within_its_networks_share_and_beyond() {
+    if !has_ipv6() {
+        return eprintln!("skipped: this machine has no IPv6");
+    }
+    with_site(PLAYER, |site| {
+        let address = SocketAddr::from((Ipv6Addr::LOCALHOST, site.address.port()));
+        assert!(status_page(address).starts_with("HTTP/1.1 200"));
+        let _share = TcpStream::connect(address).unwrap();
+        assert!(status_page(address).starts_with("HTTP/1.1 200"));
+    });
+}
+
+#[test]
+fn connections_are_counted_by_prefixes_however_an_address_is_written() {
+    with_site(PLAYER, |site| {
+        for client in ["2001:db8::1", "2001:db8:0:1::1", "2001:a0a::", "::1", "10.0.10.7"] {
+            let (family, prefixes) = match client.parse().unwrap() {
+                IpAddr::V4(it) => (4, [&it.octets()[..3], &it.octets()].concat()),
+                IpAddr::V6(it) => (6, [&it.octets()[..6], &it.octets()[..8]].concat()),
+            };
+            let line = format!("PROXY TCP{family} {client} {client} 1 1\r\n");
+            assert_eq!(answer_to(&line, site.keys), prefixes, "{client}");
+        }
+    });
+}
+
+#[test]
+fn any_origin_may_read_the_witnesss_answer_and_the_proxys_own() {
+    with_site(PLAYER, |site| {
+        let served = status_page(site.address);
+        drop(site.witness);
+        for (answer, status) in [(served, "200"), (status_page(site.address), "502")] {
+            // A browser refuses the header if it comes twice.
+            let count = answer.to_lowercase().matches("access-control-allow-origin: *").count();
+            assert_eq!((&answer[9..12], count), (status, 1), "{answer}");
+        }
+    });
 }
 
 /// Whether a player is served while an address in each of so many networks keeps beginning requests.
