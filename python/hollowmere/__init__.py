@@ -9,6 +9,7 @@ from .client import Client, Closed, Lapsed
 from .founding import Founding, TwoChains
 from .gateways import Unreachable
 from .layouts import Account, Area, Entity, read_record
+from .saving import to_json
 from .verifier import Tick
 from .world import CannotEnter, JoinRefused, World
 
@@ -30,4 +31,5 @@ __all__ = [
     "Unreachable",
     "World",
     "read_record",
+    "to_json",
 ]

@@ -4,6 +4,7 @@ An argument goes into a request and then into the check of the answer. Text such
 fail in the second, where it would be taken for the witness's lie.
 """
 
+import inspect
 import operator
 import re
 
@@ -34,3 +35,11 @@ def world_id_from(text: str) -> bytes:
     if not re.fullmatch("[0-9a-fA-F]{64}", text.strip()):
         raise ValueError(f"a world's id is 64 hex digits, and this is {text!r}")
     return bytes.fromhex(text)
+
+
+def passes(verdict: object) -> bool:
+    """What a caller's test says. A coroutine would pass for a yes."""
+    if inspect.iscoroutine(verdict):
+        verdict.close()
+        raise TypeError("a test must answer at once, so it cannot be async")
+    return bool(verdict)

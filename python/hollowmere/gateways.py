@@ -18,6 +18,7 @@ from .present import Present
 from .proofs import verify_receipts
 from .seats import arrivals
 from .transport import get_json
+from .troubles import trouble_at
 
 # How many addresses one witness may name for each seat, so that it cannot bury the honest ones under decoys.
 NAMED_PER_SEAT = 2
@@ -90,16 +91,17 @@ class Gateways:
                     self.liars[url] = trouble = str(lie)
                     continue
                 except FAILURES as failure:
-                    trouble = f"{url}: {failure}"
+                    trouble = trouble_at(url, failure)
                     is_behind |= isinstance(failure, aiohttp.ClientResponseError) and failure.status == 503
                     continue
                 if answer.present is None:
                     return answer.value
                 if answer.present < floor:
-                    trouble, is_behind = f"{url}: the answer is from tick {answer.present}", True
+                    trouble, is_behind = trouble_at(url, f"the answer is from tick {answer.present}"), True
                     continue
                 if not await self.present.confirm(answer.present, url):
-                    trouble, is_behind = f"{url}: tick {answer.present} is old, and not proved the newest", True
+                    trouble = trouble_at(url, f"tick {answer.present} is old, and not proved the newest")
+                    is_behind = True
                     continue
                 self._lookup_url, floor = url, answer.present
                 if held or not answer.is_denial:

@@ -9,6 +9,7 @@ from urllib.request import getproxies, proxy_bypass
 import aiohttp
 
 REPLY_BYTES_MAX = 4 << 20
+TIMEOUT_S = 5.0
 
 
 def open_session() -> aiohttp.ClientSession:
@@ -31,15 +32,17 @@ async def request(http: aiohttp.ClientSession, url: str, data: bytes | None = No
 
 
 async def _request_once(http: aiohttp.ClientSession, url: str, data: bytes | None) -> bytes:
-    method, timeout = "POST" if data else "GET", aiohttp.ClientTimeout(5)
-    async with http.request(
-        method, url, data=data, proxy=_proxy_for(url), raise_for_status=True, timeout=timeout
-    ) as answer:
-        body = bytearray()
-        async for chunk in answer.content.iter_any():
-            body += chunk
-            if len(body) > 4 * REPLY_BYTES_MAX:
-                raise ValueError("the answer is too long")
+    method, timeout, body = "POST" if data else "GET", aiohttp.ClientTimeout(TIMEOUT_S), bytearray()
+    try:
+        async with http.request(
+            method, url, data=data, proxy=_proxy_for(url), raise_for_status=True, timeout=timeout
+        ) as answer:
+            async for chunk in answer.content.iter_any():
+                body += chunk
+                if len(body) > 4 * REPLY_BYTES_MAX:
+                    raise ValueError("the answer is too long")
+    except TimeoutError:
+        raise TimeoutError(f"it gave no answer in {TIMEOUT_S:g} s") from None
     return bytes(body)
 
 

@@ -3,12 +3,14 @@
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { b, defineGame, World as AnyWorld } from "../src/client/engine.ts";
 import { Founding, GOODS, type Client, type ClientOptions, type Tick } from "../src/client/index.ts";
+import { actionId } from "../src/client/protocol/hashes.ts";
 import { FOUNDING, handover, KEY, ScriptedWorld } from "./scripted.ts";
 import { serveFromFetch } from "./wire.ts";
 
 serveFromFetch();
 
 const START = 1_000;
+const HELLO = { type: "say", text: "hello" } as const;
 const MISTAKE = new Error("the caller's own mistake");
 const slip = () => {
   throw MISTAKE;
@@ -100,6 +102,14 @@ test.each([
   expect([tidy.url, tidy.health, reported]).toEqual(["http://w0", "live", []]);
 });
 
+test("a game's own constant stays the same object in every tick", async () => {
+  const OAK = { wood: 3 };
+  script.sendsDeltas = true;
+  const client = playAs(b.mapped(b.rest, () => OAK, slip));
+  await pass(4);
+  expect(client.tick!.things![0]!.sights[0]).toBe(OAK);
+});
+
 test("an edited record does not outlast its tick when the next brings none", async () => {
   const client = play();
   await pass(1);
@@ -116,7 +126,7 @@ test("an edited tick changes no action's life or fate", async () => {
   const client = play();
   client.on("tick", spoil);
   await pass(1);
-  const fate = client.act({ type: "say", text: "hello" });
+  const fate = client.act(HELLO);
   await pass(2);
   expect(await fate).toMatchObject({ type: "applied", tick: START + 2, outcome: { type: "said" } });
 });
@@ -162,4 +172,78 @@ test("a layout that throws ends the client with that cause, and blames no witnes
     .catch((error) => error);
   await pass(1);
   expect(await outcome).toMatchObject({ cause: MISTAKE, message: expect.stringMatching(/outdated/) });
+});
+
+test("an async test is refused, since its promise would pass for a yes", async () => {
+  const client = play();
+  const outcome = client.next(async () => false).catch((error) => error);
+  await pass(1);
+  expect(await outcome).toBeInstanceOf(TypeError);
+  expect(() => client.nearest(async () => false)).toThrow("async");
+});
+
+test("an action waits until `onSigned` has saved it, and only a change of keys overtakes it", async () => {
+  const client = play();
+  await pass(1);
+  let finishSaving!: () => void;
+  const onSigned = () => new Promise<void>((resolve) => (finishSaving = resolve));
+  const fates = [
+    client.act(HELLO, { onSigned }),
+    client.act(HELLO),
+    client.act({ type: "revoke_key", key: KEY.public }),
+  ];
+  await pass(2);
+  expect(script.applied).toHaveLength(1);
+  finishSaving();
+  await pass(2);
+  const [first, second, revocation] = (await Promise.all(fates)).map(({ id }) => id);
+  expect(script.applied.map(actionId)).toEqual([revocation, first, second]);
+});
+
+test("an action that could not be saved is never sent, and holds up no other", async () => {
+  const client = play();
+  await pass(1);
+  const fates = Promise.allSettled(
+    [slip, async () => slip(), () => {}].map((onSigned) => client.act(HELLO, { onSigned })),
+  );
+  await pass(2);
+  expect(script.applied).toHaveLength(1);
+  expect(await fates).toMatchObject([{ reason: MISTAKE }, { reason: MISTAKE }, { value: { type: "applied" } }]);
+});
+
+test("an action that is never saved expires", async () => {
+  const client = play();
+  await pass(1);
+  const fate = client.act(HELLO, { lifeTicks: 2, onSigned: () => new Promise(() => {}) });
+  await pass(3);
+  expect([(await fate).type, script.knocks, reported]).toEqual(["expired", 0, []]);
+});
+
+const saved = (value: unknown) => JSON.parse(JSON.stringify(value));
+
+test.each([
+  ["bytes", b.rest, [...Array(8).keys()]],
+  ["a bigint", b.bigU64, "506097522914230528"],
+  [
+    "a variant with one",
+    b.union({ won: { tag: b.u8, seed: b.mapped(b.fixed(6), () => 5n, slip) } }),
+    { type: "won", tag: 1, seed: "5" },
+  ],
+  ["a list of them", b.array(b.bigU64, 1), ["506097522914230528"]],
+])("JSON keeps an outcome that is %s", async (_, outcome: b.Codec<any>, json) => {
+  script.outcome = Uint8Array.from(Array(8).keys());
+  const world = new AnyWorld(defineGame({ name: "hollowmere", outcome }), new Founding(FOUNDING.record), ["http://w0"]);
+  const client = world.play(0, { key: KEY, connect: script.connect });
+  closers.push(client);
+  await pass(1);
+  const fate = client.act(Uint8Array.of(1));
+  await pass(1);
+  const tick = saved(client.tick);
+  expect([saved(await fate).outcome, tick.outcomes]).toEqual([json, [json]]);
+  expect(tick.things[0].sights).toEqual([[...(client.tick!.things![0]!.sights[0] as Uint8Array)]]);
+  expect(tick.me.keys[0].window.highest).toBe(String(client.me.keys[0]!.window.highest));
+});
+
+test("JSON keeps the committees", () => {
+  expect(saved(script.world.founding.committees)[0].cards).toEqual(FOUNDING.record.witnesses);
 });

@@ -75,6 +75,9 @@ test.each([
   const { tick, pages } = await changed;
   expect(pages.get(ada.citizen)!.get(0)).toMatchObject({ type: "vault", holds: { coin: 3 } });
   expect(tick).toBe(fate.tick);
+  const saved = JSON.parse(JSON.stringify([await changed, await world.actions(tick, ada.citizen, ada.citizen)]));
+  expect([saved[0].entities[ada.citizen].name, saved[0].pages[ada.citizen][0].holds.coin]).toEqual(["Ada", 3]);
+  expect(saved[1].value.actions[0].sequence).toMatch(/^\d+$/);
   // On a busy machine the watcher may have left the proxy for being slow.
   if (hasCheated) expect(reasons.join()).toContain(why);
 });

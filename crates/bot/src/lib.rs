@@ -258,11 +258,16 @@ impl Bot {
         self.act(verb).await
     }
 
-    /// Walks round obstacles until `goal` is `within` so many tiles. False if there is no such way.
+    /// Walks round obstacles until `goal` is `within` so many tiles, and waits out a halt. False if there is no such way.
     pub async fn walk_to(&mut self, goal: Tile, within: u32) -> Result<bool, Error> {
         while self.position().distance(goal) > within {
             let Some(to) = next_leg(&self.params, self.position(), goal) else { return Ok(false) };
-            let Outcome::Moved(walk) = self.act(Verb::Move { to }).await? else { continue };
+            let walk = match self.act(Verb::Move { to }).await {
+                Ok(Outcome::Moved(walk)) => walk,
+                // A move that expired, as in a halt, says nothing of the way.
+                Ok(_) | Err(Error::Rejected(_)) => continue,
+                Err(error) => return Err(error),
+            };
             while self.me.walk.started < walk.started
                 || self.position() != self.me.walk.to && self.position().distance(goal) > within
             {

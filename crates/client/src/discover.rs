@@ -6,20 +6,32 @@ use crate::{
 };
 use hollowmere_protocol::{Founding, Hash};
 use rand::seq::SliceRandom;
-use std::{sync::Arc, time::Duration};
+use std::{error::Error, sync::Arc, time::Duration};
 
 const ADDRESSES_MAX: usize = 512;
 
 #[derive(Debug, thiserror::Error)]
 pub enum DiscoverError {
-    #[error("no witness answers there: {0}")]
-    Unreachable(#[from] reqwest::Error),
+    #[error("no witness answers there: {}", root_cause(.0))]
+    Unreachable(#[source] reqwest::Error),
     #[error("the answer is not a witness's: {0}")]
     Malformed(String),
     #[error("that address serves another world, {0}")]
     OtherWorld(Hash),
     #[error(transparent)]
     KeptChain(#[from] KeptChainError),
+}
+
+impl From<reqwest::Error> for DiscoverError {
+    /// The URL may hold a password, and the caller knows it.
+    fn from(error: reqwest::Error) -> Self {
+        Self::Unreachable(error.without_url())
+    }
+}
+
+/// reqwest's own message is the same for a timeout, a refused connection and a bad certificate.
+fn root_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a dyn Error {
+    error.source().map_or(error, root_cause)
 }
 
 /// Asks the witness at `url` for the founding record, and returns that with the addresses to try:
@@ -56,4 +68,21 @@ async fn get(url: &str, path: &str) -> Result<Vec<u8>, DiscoverError> {
         return Err(DiscoverError::Malformed(format!("it redirects to {target:?}")));
     }
     transport::body(response).await?.ok_or(DiscoverError::Malformed("it is too long".into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_error_names_its_reason_and_no_password() {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        // reqwest leaves a name that is no UTF-8 in the URL.
+        for name in ["ada", "%ff"] {
+            let url = format!("http://{name}:made-up-word@{}", silent.local_addr().unwrap());
+            let error = discover(&url, None).await.map(drop).unwrap_err();
+            assert!(error.to_string().ends_with("timed out"), "{error}");
+            assert!(!format!("{error} {error:?}").contains("made-up-word"), "{error:?}");
+        }
+    }
 }

@@ -5,6 +5,7 @@ from contextlib import contextmanager
 from typing import NamedTuple
 
 from ..actions import Fate
+from ..arguments import passes
 from ..borsh import Lie, decode
 from ..client import Client
 from .land import Land, distance, walk_position
@@ -38,6 +39,10 @@ class Rejected(Exception):
     def __init__(self, fate: Fate) -> None:
         super().__init__(f"the action was {fate.kind} in tick {fate.tick}")
         self.fate = fate
+
+    def __reduce__(self) -> tuple[type["Rejected"], tuple[Fate], dict[str, object]]:
+        """Otherwise `pickle` would give the message to `__init__`, and a worker's error would hang its pool."""
+        return type(self), (self.fate,), self.__dict__
 
 
 class Outdated(Exception):
@@ -94,7 +99,7 @@ class Bot:
                     yield Thing(entity, sight.tile, sight)
 
     def nearest(self, test: Callable[[Sight], object]) -> Thing | None:
-        here, passing = self.position, (thing for thing in self.things() if test(thing.sight))
+        here, passing = self.position, (thing for thing in self.things() if passes(test(thing.sight)))
         return min(passing, key=lambda thing: distance(here, thing.at), default=None)
 
     async def act(self, verb: Verb) -> Outcome:
@@ -122,7 +127,11 @@ class Bot:
         while distance(self.position, goal) > within:
             if not (leg := self.land.next_leg(self.position, goal)):
                 return False
-            await self.act(Move(leg))
+            try:
+                await self.act(Move(leg))
+            except Rejected:
+                # A move that expired, as in a halt, says nothing of the way.
+                continue
             await self.client.until(
                 lambda _: self.position == self.me.walk.to or distance(self.position, goal) <= within
             )

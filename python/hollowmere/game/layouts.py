@@ -1,6 +1,7 @@
 """The game's bytes (docs/rules.md). Each verb, outcome and sight is a class, so that `match` can tell them apart."""
 
 from collections import Counter
+from collections.abc import Iterable, Mapping
 from typing import Annotated, Literal
 
 from ..borsh import I8, U8, U16, U32, U64, Codec, Lie, Struct, codec, decode, repeated
@@ -36,11 +37,23 @@ class Lot(Struct):
 
 
 _lots = repeated(Lot, codec(U8))
+
+
+class _Amounts(Counter[Good]):
+    """`dataclasses.asdict` makes a dictionary anew from its pairs, and a plain `Counter` would count those."""
+
+    def __init__(self, amounts: Mapping[Good, int] | Iterable[tuple[Good, int]] = ()) -> None:
+        super().__init__(dict(amounts))
+
+    def __repr__(self) -> str:
+        return repr(Counter(self))
+
+
 # A good of which there is none counts as 0.
 Goods = Annotated[
     Counter[Good],
     Codec(
-        lambda reader: Counter({lot.good: lot.amount for lot in _lots.read(reader)}),
+        lambda reader: _Amounts((lot.good, lot.amount) for lot in _lots.read(reader)),
         lambda goods: _lots.write([Lot(*held) for held in goods.items()]),
     ),
 ]

@@ -13,3 +13,9 @@ export function checkWhole(what: string, value: number, most = Number.MAX_SAFE_I
 export const checkId = (id: number): void => checkWhole("An id", id, LAST_ID);
 
 export const checkTick = (tick: number): void => checkWhole("A tick", tick);
+
+/** What a caller's test says. A promise would pass for a yes. */
+export function passes(verdict: unknown): boolean {
+  if (verdict instanceof Promise) throw new TypeError("A test must answer at once, so it cannot be async.");
+  return Boolean(verdict);
+}

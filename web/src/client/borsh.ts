@@ -219,20 +219,12 @@ type Fields = Record<string, Codec<any>>;
 type Struct<F extends Fields> = { [Name in keyof F]: Of<F[Name]> };
 type Union<V extends Record<string, Fields>> = { [Name in keyof V]: { type: Name } & Struct<V[Name]> }[keyof V];
 
-/** `JSON.stringify` throws on a BigInt, so it is given a decimal string. */
-function withoutBigInts(this: object): object {
-  const plain = (field: unknown) => (typeof field === "bigint" ? String(field) : field);
-  return Object.fromEntries(Object.entries(this).map(([name, field]) => [name, plain(field)]));
-}
-
 export function struct<F extends Fields>(fields: F): Codec<Struct<F>> {
   const entries = Object.entries(fields);
-  const hasBigInt = Object.values(fields).includes(bigU64);
   return {
     read(reader) {
       const value: Record<string, unknown> = {};
       for (const [name, codec] of entries) value[name] = codec.read(reader);
-      if (hasBigInt) Object.defineProperty(value, "toJSON", { value: withoutBigInts });
       return value as Struct<F>;
     },
     write(value, out) {

@@ -1,5 +1,6 @@
 // Follows a citizen or an area, and sees each of a citizen's actions through to its fate.
 
+import { passes } from "./arguments.ts";
 import { encode, toHex, type Hex } from "./borsh.ts";
 import { Calls } from "./calls.ts";
 import { Emitter } from "./emitter.ts";
@@ -7,7 +8,9 @@ import type { Game, Types } from "./game.ts";
 import { Gaps, type Numbered, type Ticks } from "./gaps.ts";
 import type { Gateways } from "./gateways.ts";
 import type { Health } from "./health.ts";
+import { savable } from "./json.ts";
 import { leapFrom, RESTART_GAP } from "./leap.ts";
+import { Outbox } from "./outbox.ts";
 import { OLD_MS, Present } from "./present.ts";
 import { isStillOf, liveKey, safeUntilOf } from "./protocol/accounts.ts";
 import { fateIn, LIFE_TICKS, VERB_BYTES_MAX, type Fate as RawFate, type Key } from "./protocol/actions.ts";
@@ -80,7 +83,7 @@ export type Fate<T extends Types> = { id: Hex; signed: Hex; tick: number } & (
 export function readFate<T extends Types>(game: Game<T>, action: Action, tick: number, fate: RawFate): Fate<T> {
   const common = { id: actionId(action.body), signed: toHex(encode(Action, action)), tick };
   return fate.type === "applied"
-    ? { ...common, type: "applied", outcome: decodeCopy(game.outcome, fate.outcome) }
+    ? savable({ ...common, type: "applied", outcome: decodeCopy(game.outcome, fate.outcome) })
     : { ...common, type: fate.type };
 }
 
@@ -130,8 +133,11 @@ export interface ClientOptions extends StreamOptions {
 export interface ActOptions {
   /** For how many ticks from now it is worth trying, in a halt too: 20 unless it changes keys, and at most 96. */
   lifeTicks?: number;
-  /** Given the action each time that it is signed, before it is sent. With the last, `World.fate` tells a later run its fate. */
-  onSigned?: (signed: Hex) => void;
+  /**
+   * Given the action each time that it is signed, and awaited before that or a later one is sent. With the last,
+   * `World.fate` tells a later run its fate.
+   */
+  onSigned?: (signed: Hex) => unknown;
 }
 
 type ClientEvents<T extends Types> = Omit<StreamEvents, "verified" | "recalled"> & {
@@ -171,6 +177,8 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
   /** What actions wait for while we are far behind. They share it, and so keep their order. */
   #catchingUp: Promise<void> | null = null;
   readonly #calls = new Calls();
+  /** Changes of keys have their own, since a thief would not wait for a routine action to be saved. */
+  readonly #outboxes = { routine: new Outbox(), urgent: new Outbox() };
   #sequence = 0n;
   readonly #leaps: boolean;
   /** Why the client has ended, if it has. */
@@ -249,7 +257,7 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
       const stopWaitingForClose = this.on("closed", () => reject(this.#ending));
       const stop = this.on("tick", (tick) => {
         try {
-          if (!test(tick)) return;
+          if (!passes(test(tick))) return;
           resolve(tick);
         } catch (error) {
           reject(error);
@@ -324,15 +332,21 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     // No record has shown the key yet, but it may be live by the time that this arrives.
     if (this.#sequence === 0n && this.#leaps && kind !== "join") this.#sequence = leapFrom(0n);
     const action = key.sign(this.founding.id, { citizen, sequence: this.#sequence++, expiry, verb: bytes });
-    onSigned?.(toHex(encode(Action, action)));
-    const [id, firstTick] = [actionId(action.body), expiry - LIFE_TICKS];
+    const [id, firstTick, isUrgent] = [actionId(action.body), expiry - LIFE_TICKS, changesKeys(bytes)];
     return new Promise<Fate<T>>((resolve, reject) => {
-      this.#pending.add({ id, action, giveUpAt, resolve, reject });
-      this.#stream.submit(id, action, {
-        is_urgent: changesKeys(bytes),
-        life_ms: Math.max(0, Math.floor(giveUpAt - now)),
-        first_tick: firstTick <= this.#reached().tick + 1 ? 0 : firstTick,
-      });
+      // Its fate is watched from now on, since the caller may send it by another way.
+      const promised = { id, action, giveUpAt, resolve, reject };
+      this.#pending.add(promised);
+      const send = () => {
+        if (!this.#pending.has(promised)) return;
+        this.#stream.submit(id, action, {
+          is_urgent: isUrgent,
+          life_ms: Math.max(0, Math.floor(giveUpAt - performance.now())),
+          first_tick: firstTick <= this.#reached().tick + 1 ? 0 : firstTick,
+        });
+      };
+      const fail = (error: Error) => this.#pending.delete(promised) && reject(error);
+      this.#outboxes[isUrgent ? "urgent" : "routine"].post(() => onSigned?.(toHex(encode(Action, action))), send, fail);
     });
   }
 
@@ -404,10 +418,14 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     const isBare = this.follow.type === "citizen" && !surroundings;
     const me = record ? (proved && this.#isOurs(proved) ? proved : null) : isBare ? undefined : proved;
     const recordTick = record ? certified.tick : (this.#newest?.recordTick ?? 0);
-    const outcomes = receipts.map(({ outcome }) => decodeCopy(this.game.outcome, outcome));
+    const outcomes = this.#outcomesOf(receipts);
     const things = surroundings && this.#thingsIn(surroundings);
     const crowd = surroundings && { citizens: surroundings.citizenCount, oneIn: 2 ** surroundings.thinning };
     return { ...structuredClone(certified), me, recordTick, outcomes, things, crowd, ...this.#readNamed(named) };
+  }
+
+  #outcomesOf(receipts: Receipt[]): T["outcome"][] {
+    return savable(receipts.map(({ outcome }) => decodeCopy(this.game.outcome, outcome)));
   }
 
   #citizenIn(record: Uint8Array): T["citizen"] | null {
@@ -426,7 +444,7 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
       if (page === null) entities.set(entity, bytes && decodeCopy(this.game.entity, bytes));
       else pages.set(entity, (pages.get(entity) ?? new Map()).set(page, bytes && decodeCopy(this.game.page, bytes)));
     }
-    return { entities, pages };
+    return savable({ entities, pages });
   }
 
   /** Given each record in turn. The first that shows the key is taken for ours. */
@@ -490,7 +508,7 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
   #handleRecalled({ from, tick, receipts }: StreamEvents["recalled"]): void {
     let outcomes: T["outcome"][];
     try {
-      outcomes = receipts.map(({ outcome }) => decodeCopy(this.game.outcome, outcome));
+      outcomes = this.#outcomesOf(receipts);
     } catch (error) {
       return this.#endAsOutdated(tick, error);
     }

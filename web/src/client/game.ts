@@ -1,6 +1,7 @@
 // What a client needs to know of a game: how to read and write its bytes.
 
 import * as b from "./borsh.ts";
+import { savable } from "./json.ts";
 import type { Area } from "./protocol/layouts.ts";
 import {
   ACCOUNT_OUTCOMES,
@@ -12,7 +13,7 @@ import {
 } from "./protocol/records.ts";
 import type { Scene } from "./protocol/scenes.ts";
 import { eachEntry, entityOf, type Leaf } from "./protocol/trie.ts";
-import { copier, copyOf } from "./values.ts";
+import { copier } from "./values.ts";
 
 /** What a game's bytes decode to. */
 export interface Types {
@@ -101,6 +102,7 @@ export function defineGame<
       while (sights.length < key % 128) sights.push(null);
       sights.push(read(sight, bytes.subarray(start, end)));
     });
+    for (const { sights } of things) savable(sights);
     return things;
   });
   return {
@@ -126,21 +128,14 @@ export function defineGame<
     },
     join: (name) => ({ type: "engine", verb: { type: "join", name } }),
     asCitizen: (entity) => (entity.keys ? (entity as typeof entity & Account) : null),
-    thingsIn: (scene, area) => thingsOf(scene).map((thing) => ({ ...thing, area })),
+    thingsIn: (scene, area) => thingsOf(scene).map(({ id, sights }) => ({ id, sights, area })),
   };
 }
 
 /** A leaf holds all parts of its entities, and is decoded once for as long as it does not change. Callers get copies. */
-export function byLeaf<T>(
-  decodeLeaf: (bytes: Uint8Array) => T[],
-  copy: (thing: T) => T = copyOf,
-): (scene: Scene) => T[] {
+export function byLeaf<T>(decodeLeaf: (bytes: Uint8Array) => T[], copy?: (things: T[]) => T[]): (scene: Scene) => T[] {
   const makers = new WeakMap<Leaf, () => T[]>();
-  const makerOf = ({ bytes }: Leaf) =>
-    copier(
-      () => decodeLeaf(new Uint8Array(bytes)),
-      (things) => things.map(copy),
-    );
+  const makerOf = ({ bytes }: Leaf) => copier(() => decodeLeaf(new Uint8Array(bytes)), copy);
   const thingsOf = (leaf: Leaf) => (makers.get(leaf) ?? makers.set(leaf, makerOf(leaf)).get(leaf)!)();
   return ({ leaves }) => ([] as T[]).concat(...leaves.map(thingsOf));
 }

@@ -16,10 +16,21 @@ export class Behind extends Error {}
 /** A POST if there is a body, and otherwise a GET. */
 export async function request(url: string, body?: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
   const question = { method: body ? "POST" : "GET", body, signal: AbortSignal.timeout(TIMEOUT_MS), headers: HEADERS };
-  const response = await (IS_NODE ? fetchInNode(url, question) : fetch(url, { ...question, redirect: "manual" }));
+  try {
+    return await bodyOf(
+      url,
+      await (IS_NODE ? fetchInNode(url, question) : fetch(url, { ...question, redirect: "manual" })),
+    );
+  } catch (error) {
+    // In the middle of a body, Node says only "aborted".
+    throw question.signal.aborted ? new Error(`it gave no answer in ${TIMEOUT_MS / 1000} s`) : error;
+  }
+}
+
+async function bodyOf(url: string, response: Response): Promise<Uint8Array> {
   if (response.status !== 200) {
     const target = response.headers.get("location");
-    const trouble = `${url} answered ${response.status}${target ? `, and redirects to ${JSON.stringify(target)}` : ""}`;
+    const trouble = `it answered ${response.status}${target ? `, and redirects to ${JSON.stringify(target)}` : ""}`;
     throw new (response.status === 503 ? Behind : Error)(trouble);
   }
   const bytesMax = /\/v1\/scenes\/[\d/]+$/.test(url) ? SCENE_BYTES_MAX : ANSWER_BYTES_MAX;
@@ -28,7 +39,7 @@ export async function request(url: string, body?: Uint8Array<ArrayBuffer>): Prom
     length += piece.length;
     if (length <= bytesMax) continue;
     await reader.cancel();
-    throw new Error(`${url} gave too long an answer`);
+    throw new Error("it gave too long an answer");
   }
   return new Uint8Array(await new Blob(pieces).arrayBuffer());
 }

@@ -89,7 +89,7 @@ function ask(url: string, question: Question): Promise<IncomingMessage> {
       if (request.reusedSocket && !isAnswered && error.code === "ECONNRESET") resolve(ask(url, question));
       else reject(signal.reason ?? error);
     });
-    request.on("close", () => reject(new Error(`${url} gave no answer`))).end(body);
+    request.on("close", () => reject(new Error("it gave no answer"))).end(body);
   });
 }
 

@@ -1,6 +1,9 @@
+import { takeRequireBack } from "./require.ts";
 import NodeSocket from "ws";
 import { HEADERS, IS_NODE } from "./http.ts";
 import { wayTo } from "./node.ts";
+
+takeRequireBack();
 
 const REPLY_BYTES_MAX = 4 << 20;
 
@@ -24,10 +27,17 @@ const openInNode = (url: string, address: string) =>
   new NodeSocket(address, { ...wayTo(url), headers: HEADERS, maxPayload: REPLY_BYTES_MAX }) as unknown as WebSocket;
 
 export const connectWebSocket: Connect = (url, handlers) => {
+  // For browsers, `ws` is a stub. Node 20 has no WebSocket to use in its place, and a later one cannot bound a frame.
+  if (IS_NODE && !NodeSocket.OPEN)
+    throw new Error(
+      "This runs under Node, but its packages were resolved for browsers. Bundle it for Node (esbuild: --platform=node).",
+    );
+  // Outside the `try`, so that a runtime without one gets an error, and no outage.
+  const BrowserSocket = IS_NODE ? null : WebSocket;
   const address = `${url.replace(/^http/, "ws")}/v1/stream`;
   let socket: WebSocket;
   try {
-    socket = IS_NODE ? openInNode(url, address) : new WebSocket(address);
+    socket = BrowserSocket ? new BrowserSocket(address) : openInNode(url, address);
   } catch {
     // A malformed address, or plain http from a secure page.
     const timer = setTimeout(handlers.closed);

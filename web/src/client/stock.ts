@@ -1,5 +1,6 @@
 // Hollowmere, the game, as one user of the client for any game.
 
+import { passes } from "./arguments.ts";
 import type { Hex } from "./borsh.ts";
 import * as client from "./client.ts";
 import type { ActOptions, ClientOptions } from "./client.ts";
@@ -84,7 +85,7 @@ export class Client extends client.GameClient<Stock> {
     const here = this.position;
     const { things, tick } = this.tick!;
     return (things ?? [])
-      .filter((thing) => test(thing, tick))
+      .filter((thing) => passes(test(thing, tick)))
       .map((thing) => ({ ...thing, at: this.land.position(thing, tick) }))
       .sort((one, other) => distance(here, one.at) - distance(here, other.at))[0];
   }

@@ -30,7 +30,7 @@ export type Thing = { id: number } & (Person | Resource | Creature | Plot);
 
 const bare = (): Look => ({ tool: null, weapon: null, armour: null });
 
-export const thingsIn = byLeaf(decodeLeaf, copyThing);
+export const thingsIn = byLeaf(decodeLeaf, (things) => things.map(copyThing));
 
 /** A crowd is thousands of people in each tick, and objects of a known shape are copied several times as fast. */
 function copyThing(thing: Thing): Thing {
