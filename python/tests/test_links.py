@@ -38,6 +38,8 @@ class Town:
         self.full = set(self.urls if is_full else [])
         for module in (client, stream):
             monkeypatch.setattr(module, "time", Mock(monotonic=lambda: self.now))
+        # The loop's clock stands still, so that no timer of the client fires because the machine is slow.
+        monkeypatch.setattr(asyncio.get_running_loop(), "time", lambda: 0.0)
         monkeypatch.setattr(stream, "random", Mock(random=lambda: 0.5))
         monkeypatch.setattr(stream, "Link", self._connect)
         founding = Mock(newest_tick=0, record=Mock(tick_ms=600, witnesses=self.urls, world=Mock(citizen_slots=100)))
@@ -228,7 +230,7 @@ async def wait_in_vain_to_catch_up(town: Town, monkeypatch: pytest.MonkeyPatch) 
     town.run(6.5)
     # The wait for catching up ends by the loop's clock.
     loop = asyncio.get_running_loop()
-    monkeypatch.setattr(loop, "time", lambda real=loop.time: real() + 6.5)
+    monkeypatch.setattr(loop, "time", lambda before=loop.time: before() + 6.5)
     await spin()
 
 

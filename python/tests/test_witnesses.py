@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager, suppress
 from dataclasses import replace
 from functools import wraps
+from threading import Timer
 from typing import Any
 
 import aiohttp
@@ -23,8 +24,17 @@ NO_SUCH_KEY = AccountOutcome("no_such_key").encode()
 
 
 def story(test: Callable[..., Coroutine[Any, Any, None]]) -> Callable[..., None]:
-    """The limit only ends a test that hangs."""
-    return wraps(test)(lambda **fixtures: asyncio.run(asyncio.wait_for(test(**fixtures), 240)))
+    """The limit only ends a test that hangs. It has a thread of its own, since a test may stop the loop's clock."""
+
+    async def run(**fixtures: object) -> None:
+        task = asyncio.create_task(test(**fixtures))
+        (limit := Timer(240, task.get_loop().call_soon_threadsafe, [task.cancel, "the test hangs"])).start()
+        try:
+            await task
+        finally:
+            limit.cancel()
+
+    return wraps(test)(lambda **fixtures: asyncio.run(run(**fixtures)))
 
 
 class Cheat:
