@@ -301,6 +301,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [password](bugs/operators-password-in-status.md) | a password in the address list was shown to anybody | fixed |
 | [hung disk](bugs/operators-hung-state-disk.md) | a hung state disk is not reported while the witness still signs | fixed |
 | [page's keys](bugs/page-keys-and-fates.md) | the page left keys behind, saved dying ones, hid fates, and acted twice on a double click | fixed |
+| [page's fields](bugs/page-fields-and-news.md) | a price edited from 100 to 200 became 2, and five answers about keys and gifts were wrong | fixed |
 | [two ways out](bugs/clients-two-ways-out.md) | a client's lookups and its stream used different proxies | fixed |
 | [one index](bugs/clients-one-index-hid-an-action.md) | one index could hide an action from a citizen's past | fixed |
 | [following](bugs/clients-following-what-is-not-there.md) | clients waited for what no witness would stream, and joined games that they could not read | fixed |

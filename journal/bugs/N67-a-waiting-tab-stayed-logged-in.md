@@ -13,4 +13,4 @@ When the world moved again, the second tab played as the citizen. On a shared co
 
 **Attack.** A second reader held a tab up after it had read its key and before it began to listen. That tab missed the logout, and played on. It now compares its key with the saved one as it begins to listen.
 
-**Tests.** "logging out also ends a tab that is still waiting for its first tick" and "logging out also ends a tab that has read its key and is still opening" in `web/test/returning.test.ts`.
+**Tests.** "logging out also ends a tab that is still waiting for its first tick" and "logging out also ends a tab that has read its key and is still opening" in `web/test/logouts.test.ts`.

@@ -15,4 +15,4 @@ By reading, a tick could also have stored a key again while it was being forgott
 **Attack.** A second reader held up the reloads and found [two more ways to play on](N83-logged-out-and-playing-on.md): in another tab, and through a sign-in that was under way. By reading, the map, errands, quests and orders all stop without a citizen.
 A third found that [the chat could still throw](N92-a-scroll-after-the-chat.md) as it was removed.
 
-**Tests.** "a page that has logged out plays no more, however long its reload takes" in `web/test/page.test.ts`. The test that first failed is unchanged.
+**Tests.** "a page that has logged out plays no more, however long its reload takes" in `web/test/logouts.test.ts`. The test that first failed is unchanged.

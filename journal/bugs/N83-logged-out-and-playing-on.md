@@ -15,4 +15,4 @@ By reading, the first could have failed "logging out also ends a tab that is sti
 **Attack.** A second reader tried, in Chromium, three key replacements with three tabs open, a join in a second tab, a logout that the storage refuses, and forgetting a key while it is being replaced. No key was lost, no tab was stuck, and nothing threw.
 By reading, a tab that is opening or renewing its key in the instant that another forgets that key could store it again. That was later shown, and is [fixed](page-keys-and-fates.md).
 
-**Tests.** "nor does its other tab" and "nor does a sign-in that was still being checked bring it back" in `web/test/page.test.ts`.
+**Tests.** "nor does its other tab" and "nor does a sign-in that was still being checked bring it back" in `web/test/logouts.test.ts`.

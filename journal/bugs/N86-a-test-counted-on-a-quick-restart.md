@@ -13,4 +13,4 @@ In a run that passed, half of that was gone by then. In those that failed and we
 
 **Attack.** A second reader broke the page so that it does not repeat an action that was shut out. The new test then failed, with one deposit of two made.
 
-**Tests.** The test itself, in `web/test/page.test.ts`. It also passed with the halt drawn out by 12 s and by 20 s.
+**Tests.** The test itself, in `web/test/halts.test.ts`. It also passed with the halt drawn out by 12 s and by 20 s.

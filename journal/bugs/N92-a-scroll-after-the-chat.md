@@ -11,4 +11,4 @@ A player would not have noticed, but the tests of the page fail on any uncaught 
 
 **Cost.** None.
 
-**Tests.** "a chat that scrolls as the player logs out breaks nothing" in `web/test/page.test.ts`.
+**Tests.** "a chat that scrolls as the player logs out breaks nothing" in `web/test/logouts.test.ts`.

@@ -20,12 +20,12 @@
 
 The test of every panel found two more: a long name pushed "See offer" under the minimap, and amounts of seven digits ran into each other in the list of goods.
 
-**Tests.** `storage.test.ts`, `deeds.test.ts`, `devices.test.ts` and `screens.test.ts` in `web/test/`. `fixtures/storage-93ed34e.json` was recorded from the page of 93ed34e.
+**Tests.** `storage.test.ts`, `forgetting.test.ts`, `deeds.test.ts`, `rejections.test.ts`, `claims.test.ts`, `devices.test.ts` and `screens.test.ts` in `web/test/`. `fixtures/storage-93ed34e.json` was recorded from the page of 93ed34e.
 
 **A pending key across the upgrade: fixed.** The page of 0.1.0 did not mark a key whose replacement was pending, so "forget key" deleted it if the record did not list it yet.
 Now every unlisted key of the citizen is awaited, for 200 ticks from the first current tick at which a page finds it. The cost is that a dead key from a rejected replacement under 0.1.0 shuts "Save key file" for two minutes, once.
-The test is "nor can a key whose replacement the page of 93ed34e left pending" in `storage.test.ts`.
+The test is "nor can a key whose replacement the page of 93ed34e left pending" in `forgetting.test.ts`.
 
 **A wait that never ended: fixed.** Found by reading. After a replacement whose rejection was only looked up, or after two replacements, every later page without a record kept "Save key file" shut, as in a halt. Nothing was lost by that.
 A page without a record cannot tell that the awaited tick has passed, so the first that has one now notes that in the key's entry. The key is kept.
-The test is "also after a replacement that was rejected while no tab was open" in `storage.test.ts`.
+The test is "also after a replacement that was rejected while no tab was open" in `forgetting.test.ts`.

@@ -1,6 +1,6 @@
 # Web tests that have failed on a busy machine
 
-**Two failures are not traced.** Four tests each failed in one of three runs of the suite, beside other trials. Two had found faults in the page, and one asserted more than the client promises.
+**Some failures are not traced.** Four tests each failed in one of three runs of the suite, beside other trials. Two had found faults in the page, and one asserted more than the client promises.
 
 | Test | Cause | Fix |
 | --- | --- | --- |
@@ -41,8 +41,15 @@ The lives, limits and assertions are the same. These are the seconds from the fi
 | `a split halts the world…` | 2.3; 2.0 | 1.8; 1.9 |
 | Python's, which sleeps for 3 s of that | 11.4; 8.4 | 7.4; 6.8 |
 
-The witnesses' recovery after the heal still runs on the real clock, so a machine that is slow enough can still fail these tests, Python's first.
+The witnesses' recovery after the heal still ran on the real clock, so a machine that was slow enough could fail these tests.
+They now run in a world whose ticks last 4.5 s (`dev --tick-ms`, a hidden flag). An action keeps its usual life of 20 ticks and the client its own retries, but that life is 90 s, as long as a web test waits for anything.
+The halts are as long as before in ticks: two in the web tests, which now wait for them to fall due, and five in Python's. The assertions are the same.
+What they no longer check is that witnesses resume within 12 s of wall-clock time, which is the dependence that was to go. A client that waited 20 s to send again would pass them too.
+We rejected a longer life at the usual tick, since it ends at 58 s and is not the life that players get, and a postdated action, since the client still stops sending it after 12 s.
 The retries across kills in a halt of 8 s are therefore also tested on pretend clocks: `actions outlast a halt in which the witnesses that hold them are killed…` and `test_actions_are_sent_again_within_their_life_after_a_halt…`.
+
+`a newcomer is led…` and `a replacement key that has never acted…` once ran into their limit of 240 s at the same time, with five worlds and browsers on three cores of a machine at a load of 180.
+Their logs were not kept, so that is not traced either. Alone they took 37 s and 86 s.
 
 ## Tests that passed Node's transport by
 

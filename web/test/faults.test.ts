@@ -12,13 +12,6 @@ import { Stage } from "./stage.ts";
 
 const stage = new Stage("dev");
 
-/** What the page displayed only ever went forwards, and is what the witnesses certified. */
-async function expectTrueTicks(shown: [number, string][]): Promise<void> {
-  expect(shown.length).toBeGreaterThan(1);
-  expect(shown.filter(([tick], i) => i > 0 && tick <= shown[i - 1]![0])).toEqual([]);
-  for (const [tick, hash] of shown) await expect.poll(async () => (await stage.world.tick(tick)).stateHash).toBe(hash);
-}
-
 test("their witness is killed, and play goes on", async () => {
   const [ada, bram] = [await stage.enter("Ada"), await stage.enter("Bram")];
   const shown = await ada.noteTicks();
@@ -40,31 +33,7 @@ test("their witness is killed, and play goes on", async () => {
     await player.pressInRow(theirs, "Start");
     await player.page.getByText("stopped", { exact: true }).waitFor({ state: "detached" });
   }
-  await expectTrueTicks(await shown());
-});
-
-test("a split halts the world, a click stays pending, and a heal goes on without a fork", async () => {
-  const ada = await stage.enter("Ada");
-  const shown = await ada.noteTicks();
-  await ada.press("Witnesses");
-  await ada.press("Split the network");
-  await ada.sees("Heal the network");
-  await ada.sees("No quorum: the world has stopped");
-
-  const haltedAt = await ada.tick();
-  // On a busy machine, two whole presses can take longer than an action lives.
-  const heal = await ada.aimAt("Heal the network");
-  await ada.press("Craft");
-  const showWitnesses = await ada.aimAt("Witnesses");
-  await ada.pressInRow("plank", "Make");
-  await ada.page.locator(".deeds .pending").waitFor();
-  expect(await Promise.all([ada.carries("wood"), ada.carries("plank"), ada.tick()])).toEqual([6, 0, haltedAt]);
-
-  await showWitnesses();
-  await heal();
-  await ada.page.locator(".health.live").waitFor();
-  await expect.poll(async () => [await ada.carries("wood"), await ada.carries("plank")]).toEqual([4, 1]);
-  await expectTrueTicks(await shown());
+  await stage.expectTrueTicks(await shown());
 });
 
 describe("a witness that lies is dropped, and its lie is never shown", () => {
@@ -140,7 +109,7 @@ describe("a witness that lies is dropped, and its lie is never shown", () => {
     await ada.hears(`The truth, from ${citizen}`);
     await ada.sees(`via ${new URL(honest.url).host}`);
     expect(await ada.page.locator("body").textContent()).not.toMatch(/FORGED|99 coins/);
-    await expectTrueTicks(await shown());
+    await stage.expectTrueTicks(await shown());
   });
 
   test("a tampered lookup", async () => {

@@ -2,7 +2,7 @@
 
 import { expect, onTestFinished, test } from "vitest";
 import { Player } from "./player.ts";
-import { hostPage, startCookieSetter, startProxy } from "./servers.ts";
+import { ANY_WORLD, hostPage, startCookieSetter, startProxy } from "./servers.ts";
 import { Stage } from "./stage.ts";
 
 const stage = new Stage("dev");
@@ -95,4 +95,24 @@ test("one witness's cookies do not lock the page out of others under the same do
 test.fails("a witness without nginx serves its page whatever cookies come", async () => {
   const headers = { cookie: `a=${"x".repeat(20_000)}` };
   expect((await fetch(stage.dev.witnesses[0]!.url, { headers })).status).toBe(200);
+});
+
+test("a link may have an action in upper case, shows who asked for what, and says if it is another world's", async () => {
+  const bram = await stage.world.join("Bram");
+  const { id, signed, tick } = await bram.act({ type: "say", text: "Hello" }).finally(() => bram.close());
+  const ada = await stage.open(`${stage.url}#action/${id.toUpperCase()}/${tick}/${bram.citizen}`);
+  await ada.sees("Said it, in tick");
+  await ada.page.goto(`${stage.url}#action/${signed}`);
+  await ada.page.locator(".result").getByText("For", { exact: true }).waitFor();
+  expect(await ada.page.locator(".result dl").allTextContents()).toContainEqual(
+    expect.stringMatching(new RegExp(`${bram.citizen}.*Say “Hello”`)),
+  );
+
+  const host = await hostPage(ANY_WORLD);
+  onTestFinished(host.close);
+  const stranger = await stage.open(
+    `${host.url}/game/?world=${"00".repeat(32)}&witness=${stage.dev.witnesses[0]!.url}`,
+  );
+  await stranger.sees("Check the link");
+  expect(await stranger.page.getByRole("alert").textContent()).not.toMatch(/http|Still trying/);
 });

@@ -4,6 +4,8 @@ import { expect, test, vi } from "vitest";
 import type { Game } from "../src/page/game.ts";
 import { Orders } from "../src/page/orders.ts";
 
+vi.stubGlobal("localStorage", { getItem: () => null });
+
 test.each([
   ["is cancelled once", 1, 10, 1],
   ["does not cancel that of a citizen who was just chosen", 2, 11, 0],
@@ -13,6 +15,7 @@ test.each([
   const game = {
     saved: { citizen: 1 },
     me: holding(10),
+    hasLiveKey: true,
     on: (_event: string, listener: typeof tell) => (tell = listener),
     name: vi.fn(),
     act: vi.fn(() => new Promise(() => {})),
@@ -29,13 +32,18 @@ test.each([
 
 test("an offer that expires is announced once", () => {
   let tell = (_tick: unknown) => {};
-  const me = { dealings: { orders: [] }, offer: { to: 2, until: 5, terms: { gives: [], wants: [] } } };
+  const me = {
+    allowance: { at: 1 },
+    dealings: { orders: [] },
+    offer: { to: 2, until: 5, terms: { gives: [], wants: [] } },
+  };
   const game = {
     saved: { citizen: 1 },
     me,
     on: (_: string, listener: typeof tell) => (tell = listener),
     name: vi.fn(),
     notify: vi.fn(),
+    store: vi.fn(),
   };
   new Orders(game as unknown as Game);
   const counts = [4, 5, 6, 7].map((tick) => (tell({ tick, outcomes: [], me }), game.notify.mock.calls.length));

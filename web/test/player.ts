@@ -88,6 +88,12 @@ export class Player {
     return isWanted;
   }
 
+  /** With the bank open. */
+  async deposit(coins: number): Promise<void> {
+    await this.page.getByLabel("Amount of coin").fill(`${coins}`);
+    await this.press("Deposit");
+  }
+
   async say(text: string): Promise<void> {
     await this.page.getByLabel("Say something").fill(text);
     await this.page.keyboard.press("Enter");
@@ -106,6 +112,11 @@ export class Player {
     const id = Number(await this.page.locator("[data-citizen]").textContent());
     await this.press("Close");
     return id;
+  }
+
+  /** With the keys open. */
+  maySaveKey(): Promise<boolean> {
+    return this.page.getByRole("button", { name: "Save key file" }).isEnabled();
   }
 
   async carries(good: string): Promise<number> {
@@ -158,6 +169,17 @@ export class Player {
       return shown;
     });
     return () => noted.jsonValue();
+  }
+
+  /** From now on, notes all the text that the page displays, however briefly. */
+  async noteText(): Promise<() => Promise<string>> {
+    const noted = await this.page.evaluateHandle(() => {
+      const shown = new Set([document.body.textContent]);
+      const changes = { childList: true, characterData: true, subtree: true };
+      new MutationObserver(() => shown.add(document.body.textContent)).observe(document.body, changes);
+      return shown;
+    });
+    return () => noted.evaluate((shown) => [...shown].join("\n"));
   }
 
   /** Saves a picture of the page, if the variable `SHOTS` names a folder. */

@@ -1,6 +1,5 @@
-// Coming back to a citizen, and leaving it, in real Chromium against real witness processes.
+// Coming back to a citizen, in real Chromium against real witness processes.
 
-import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
 import { hasActed, Key } from "../src/client/index.ts";
 import { hostPage } from "./servers.ts";
@@ -90,63 +89,4 @@ test("a reload works while the page's host takes connections and answers nothing
   isPaused = true;
   await ada.page.reload();
   await ada.page.getByLabel("Your citizen").waitFor();
-});
-
-test("logging out also ends a tab that is still waiting for its first tick", async () => {
-  const host = await hostPage({ world: stage.dev.id, witnesses: stage.dev.witnesses.map(({ url }) => url) });
-  onTestFinished(host.close);
-  const ada = await stage.enter("Ada", `${host.url}/game/`);
-  await ada.press("Keys");
-  await ada.save("Save key file", join(stage.dev.folder, "forgotten"));
-  await stage.dev.control("stop", { witnesses: [2, 3] });
-  await ada.sees(/No quorum: the world has stopped|No honest witness answers/);
-  const tab = await ada.openTab(`${host.url}/game/`);
-  await tab.page.getByLabel("Witnesses").waitFor();
-  await ada.press("Log out and forget key");
-  await ada.page.getByLabel("Your name").waitFor();
-  await stage.dev.control("start", { witnesses: [2, 3] });
-  await tab.page.getByLabel("Your name").or(tab.page.getByLabel("Your citizen")).waitFor();
-  expect(await tab.page.getByLabel("Your citizen").count()).toBe(0);
-});
-
-test("logging out also ends a tab that has read its key and is still opening", async () => {
-  const host = await hostPage({ world: stage.dev.id, witnesses: stage.dev.witnesses.map(({ url }) => url) });
-  onTestFinished(host.close);
-  const ada = await stage.enter("Ada", `${host.url}/game/`);
-  await ada.press("Keys");
-  await ada.save("Save key file", join(stage.dev.folder, "forgotten-early"));
-  // That tab's first check of its hand-overs lasts until it is released.
-  await ada.page.context().addInitScript(`{
-    const post = Worker.prototype.postMessage;
-    Worker.prototype.postMessage = function (call) {
-      if (call.name !== "learn" || location.search !== "?slow" || sessionStorage.wasHeld) return post.call(this, call);
-      sessionStorage.wasHeld = true;
-      window.release = () => post.call(this, call);
-    };
-  }`);
-  const tab = await ada.openTab(`${host.url}/game/?slow`);
-  await tab.page.waitForFunction(() => "release" in window);
-  await ada.press("Log out and forget key");
-  await ada.page.getByLabel("Your name").waitFor();
-  await tab.page.evaluate(() => void setTimeout((window as any).release));
-  await tab.page.getByLabel("Your name").or(tab.page.getByLabel("Your citizen")).waitFor();
-  expect(await tab.page.getByLabel("Your citizen").count()).toBe(0);
-});
-
-test.each(["before", "after"])("a key that was revoked %s the log-out is not offered for ever", async (when) => {
-  const ada = await stage.enter("Ada");
-  const twin = await stage.twinOf(ada);
-  const revoke = () => twin.act({ type: "replace_key", key: new Key().public });
-  const offer = `Play as citizen ${twin.citizen}`;
-  await ada.press("Keys");
-  if (when === "before") await revoke().then(() => ada.sees("This key was revoked"));
-  await ada.press("Log out");
-  await ada.page.getByLabel("Your name").waitFor();
-  if (when === "after") {
-    const { tick } = await revoke();
-    await expect.poll(() => ada.tick()).toBeGreaterThan(tick);
-    await ada.press(offer);
-    await ada.sees("That key may not act for this citizen");
-  }
-  expect(await ada.page.getByText(offer).count()).toBe(0);
 });

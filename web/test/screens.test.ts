@@ -94,6 +94,29 @@ test("under the arrow is its tree, also where the arrow had to leave that", asyn
   await expect.poll(underArrow).toContain("Gather wood");
 });
 
+test("what the arrow points at takes the click, though another thing stands before it", async () => {
+  const ada = await stage.enter("Ada", stage.url, SCREENS.laptop);
+  // One tree, with a quarry on its tile that comes first among the things.
+  await reloadWith(
+    ada,
+    `me.career.quest = 1;
+    const [tile, of] = [{ x: me.walk.to.x + 3, y: me.walk.to.y }, (kind) => tick.things.find((it) => it.kind === kind)];
+    tick.things &&= [
+      ...tick.things.filter((it) => it.type === "citizen"),
+      { ...of("tree"), id: 1e7, kind: "quarry", tile },
+      { ...of("tree"), tile },
+    ];`,
+  );
+  const findArrow = await arrowFinder(ada);
+  await expect.poll(() => findArrow.evaluate((find) => find() !== null)).toBe(true);
+  const arrow = await findArrow.evaluate((find) => find()!.toJSON());
+  const named = new Set<string>();
+  for (let y = arrow.y; y < arrow.y + 160; y += 10) {
+    await ada.clickIf(arrow.x + 10, y, (hint) => !named.add(hint.split(" · ")[0]!));
+  }
+  expect([...named].filter(Boolean)).toEqual(["Gather wood"]);
+});
+
 test("the arrow's point stays clear of a notice, wherever under it the goal is", () => {
   const notice = { left: 99, top: 300, right: 276, bottom: 323 } as DOMRect;
   // A sprite is drawn 8 units below its place.
@@ -173,3 +196,39 @@ describe.each(Object.entries(SCREENS))("on a %s", (screen, device) => {
     expect(await faultsIn(ada.page.locator(".tip"))).toEqual([]);
   });
 });
+
+test.each([
+  ["upright", SCREENS.phone.viewport],
+  ["on its side", { width: 667, height: 375 }],
+])(
+  "on a phone that is %s, tips, notices and results leave the chat, the quest and the dock free",
+  async (way, viewport) => {
+    const ada = await stage.enter("Ada", stage.url, { ...SCREENS.phone, viewport });
+    await reloadWith(ada, `me.career.quest = 3; tick.outcomes.push({ type: "rewarded", quest: "sawdust" });`);
+    await ada.sees("Save my key");
+    // With the page's clock stopped, a result stays.
+    await ada.page.evaluate("{ const now = performance.now(); performance.now = () => now; }");
+    await ada.say("Can you see this?");
+    await ada.hears("Can you see this?");
+    const faultsAmong = (...selectors: string[]) =>
+      ada.page.evaluate((selectors) => {
+        const parts = selectors.map((name) => ({ name, box: document.querySelector(name)?.getBoundingClientRect() }));
+        const meet = (one: DOMRect, other: DOMRect) =>
+          one.left < other.right && other.left < one.right && one.top < other.bottom && other.top < one.bottom;
+        return parts.flatMap(({ name, box }, at) =>
+          box?.height
+            ? parts
+                .slice(at + 1)
+                .flatMap((other) => (other.box && meet(box, other.box) ? `${name} meets ${other.name}` : []))
+            : `${name} is hidden`,
+        );
+      }, selectors);
+    await ada.shoot(`phone-${way}-tip`);
+    expect.soft(await faultsAmong(".tip", ".chat ol", ".chat input", ".quest", ".dock", ".deeds li")).toEqual([]);
+    expect.soft(await faultsAmong(".tip", ".chat ol", ".quest", ".notices li:last-child")).toEqual([]);
+    await ada.press("Market");
+    await ada.page.locator(".panel").waitFor();
+    await ada.shoot(`phone-${way}-panel`);
+    expect(await faultsAmong(".panel", ".dock", ".notices li:last-child", ".deeds li")).toEqual([]);
+  },
+);

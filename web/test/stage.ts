@@ -14,11 +14,11 @@ export class Stage {
   url!: string;
   readonly #players: Player[] = [];
 
-  /** Which host serves the page to a player who is given no address. */
-  constructor(server: "static" | "dev" = "static") {
+  /** Which host serves the page to a player who is given no address, and the flags for `hollowmere dev`. */
+  constructor(server: "static" | "dev" = "static", ...flags: string[]) {
     let host: Awaited<ReturnType<typeof hostPage>>;
     beforeAll(async () => {
-      const dev = (this.dev = await startDevWorld("--bots", "0"));
+      const dev = (this.dev = await startDevWorld("--bots", "0", ...flags));
       [this.world, this.browser] = await Promise.all([World.open(dev.url, dev.id), launch()]);
       host = await hostPage({ world: dev.id, witnesses: dev.witnesses.map(({ url }) => url) });
       this.url = server === "dev" ? dev.url : `${host.url}/game/`;
@@ -75,6 +75,13 @@ export class Stage {
     const watcher = this.world.play(citizen);
     await watcher.next(({ recordTick }) => recordTick >= tick).finally(() => watcher.close());
     return watcher.me;
+  }
+
+  /** What the page displayed only ever went forwards, and is what the witnesses certified. */
+  async expectTrueTicks(shown: [number, string][]): Promise<void> {
+    expect(shown.length).toBeGreaterThan(1);
+    expect(shown.filter(([tick], i) => i > 0 && tick <= shown[i - 1]![0])).toEqual([]);
+    for (const [tick, hash] of shown) await expect.poll(async () => (await this.world.tick(tick)).stateHash).toBe(hash);
   }
 
   split(): Promise<void> {

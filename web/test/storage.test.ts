@@ -7,32 +7,16 @@ import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
 import { encode, toHex } from "../src/client/borsh.ts";
-import { Founding, Key, liveKey } from "../src/client/index.ts";
+import { Founding, Key } from "../src/client/index.ts";
 import { Handover } from "../src/client/protocol/layouts.ts";
 import { DESKTOP, launch, Player } from "./player.ts";
 import { FOUNDING, handover } from "./scripted.ts";
+import { button, forget, saveKey, secretsIn } from "./secrets.ts";
 import { ANY_WORLD, hostPage } from "./servers.ts";
 import { Stage } from "./stage.ts";
 import { behindTls } from "./tls.ts";
 
 const stage = new Stage();
-
-const button = ({ page }: Player, name: string) => page.getByRole("button", { name, exact: true });
-
-/** In local storage and in IndexedDB. */
-async function secretsIn({ page }: Player): Promise<string[]> {
-  const all = JSON.stringify(await page.context().storageState({ indexedDB: true }));
-  return [...new Set([...all.matchAll(/secret\W+(?:v\W+)?([0-9a-f]{64})/g)].map(([, secret]) => secret!))];
-}
-
-async function saveKey(player: Player, label = "Save key file"): Promise<{ citizen: number; secret: string }> {
-  return JSON.parse(await readFile(await player.save(label, join(stage.dev.folder, "key.json")), "utf8"));
-}
-
-async function forget(player: Player): Promise<void> {
-  await player.press("Log out and forget key");
-  await player.page.getByLabel("Your name").waitFor();
-}
 
 // In the page of 93ed34e, Ada joined, saved her key, muted Pest and opened Proofs. She logged out, and Bram joined.
 // Back as Ada, she added a second key and signed in with its link, which left that key in use beside the owner's.
@@ -57,7 +41,7 @@ test("all that the page of 93ed34e left in a browser opens", async () => {
     .poll(() => stage.keyOf(ada))
     .toMatchObject({ secret: secrets.Ada, muted: [citizens.Pest], lessons: ["proofs"] });
   await ada.press("Keys");
-  expect((await saveKey(ada, "Save file")).secret).toBe(secrets.second);
+  expect((await saveKey(stage, ada, "Save file")).secret).toBe(secrets.second);
   await ada.press(`Play as citizen ${citizens.Bram}`);
   await ada.page.getByLabel("Your citizen").getByText("Bram").waitFor();
   await ada.say("Still me");
@@ -74,126 +58,15 @@ test("all that the page of 93ed34e left in a browser opens", async () => {
   expect(await kept()).toEqual([toHex(encode(Handover, handover(10, "newcomer", founding)))]);
 });
 
-test("a second key's link does not demote its owner's browser, and forgetting leaves neither key", async () => {
-  const ada = await stage.enter("Ada");
-  const { secret } = await stage.keyOf(ada);
-  await ada.press("Keys");
-  await ada.press("Add a second key");
-  const [page] = await Promise.all([ada.page.context().waitForEvent("page"), ada.press("Open")]);
-  const tab = new Player(page);
-  await tab.page.getByLabel("Your citizen").waitFor();
-  await tab.press("Sign in");
-  await tab.page.getByLabel("Your code").waitFor({ state: "detached" });
-  await tab.press("Keys");
-  expect((await saveKey(tab)).secret).toBe(secret);
-  expect(await secretsIn(tab)).toHaveLength(2);
-  await forget(tab);
-  await ada.page.getByLabel("Your name").waitFor();
-  expect(await secretsIn(tab)).toEqual([]);
-});
-
-test("a key that is being replaced can be neither saved nor forgotten, also in a tab that is opened in the halt", async () => {
-  const ada = await stage.enter("Ada");
-  const { secret } = await stage.keyOf(ada);
-  await ada.press("Keys");
-  await saveKey(ada);
-  await stage.halt(ada);
-  await ada.press("Replace this key");
-  await ada.page.locator(".deeds .pending").waitFor();
-  async function expectLocked(player: Player): Promise<void> {
-    for (const name of ["Save key file", "Log out and forget key"])
-      expect(await button(player, name).isDisabled(), name).toBe(true);
-    expect(await button(player, "Copy code").count()).toBe(0);
-  }
-  await expectLocked(ada);
-  const tab = await ada.openTab(stage.url);
-  await tab.page.getByRole("button", { name: /^Keys/ }).click();
-  await expectLocked(tab);
-  await tab.page.close();
-
-  await stage.dev.control("heal");
-  const saved = await saveKey(ada);
-  expect(saved.secret).not.toBe(secret);
-  expect(liveKey(await stage.recordOf(ada), new Key(saved.secret).public)?.owner).toBe(true);
-});
-
-test("nor can a key whose replacement the page of 93ed34e left pending", async () => {
-  const ada = await stage.enter("Ada");
-  await ada.press("Keys");
-  await saveKey(ada);
-  const [twin, next] = [await stage.twinOf(ada), new Key()];
-  const name = `hollowmere:${stage.dev.id}:key:${twin.citizen}:${next.public}`;
-  const entry = JSON.stringify({ ...next, citizen: twin.citizen, safeUntil: twin.safeUntil });
-  await ada.page.evaluate(([name, entry]) => localStorage.setItem(name!, entry!), [name, entry]);
-  await ada.page.reload();
-  await ada.page.getByLabel("Your citizen").waitFor();
-  await ada.press("Keys");
-  await ada.seesTicks(3);
-  for (const name of ["Save key file", "Log out and forget key"])
-    expect(await button(ada, name).isDisabled(), name).toBe(true);
-  // Had the replacement been lost, the wait would end at this tick.
-  const awaitedUntil = () => ada.page.evaluate((name) => JSON.parse(localStorage[name]).awaitedUntil, name);
-  await expect.poll(awaitedUntil).toBeGreaterThan(twin.tick!.tick + 100);
-
-  await twin.act({ type: "replace_key", key: next.public });
-  expect((await saveKey(ada)).secret).toBe(next.secret);
-});
-
-test("a key that was saved may be forgotten, in another tab too, and after another key was saved", async () => {
-  const ada = await stage.enter("Ada");
-  const { citizen } = await stage.keyOf(ada);
-  const tab = await ada.openTab(stage.url);
-  for (const each of [ada, tab]) await each.press("Keys");
-  await saveKey(ada);
-  await expect.poll(() => button(tab, "Log out and forget key").isEnabled(), { timeout: 90_000 }).toBe(true);
-  await tab.page.close();
-  await ada.press("Log out");
-  await ada.join("Bram");
-  await ada.press("Keys");
-  const { secret } = await saveKey(ada);
-  await ada.press("Log out");
-  await ada.press(`Play as citizen ${citizen}`);
-  await ada.press("Keys");
-  await forget(ada);
-  expect(await secretsIn(ada)).toEqual([secret]);
-});
-
-test("a page that gets no tick still lets the player save the key and forget it", async () => {
-  const { url, proxy } = await stage.behindProxy();
-  const ada = await stage.enter("Ada", url);
-  const { secret } = await stage.keyOf(ada);
-  proxy.isMute = true;
-  await ada.page.reload();
-  await ada.press("Keys and log out");
-  await ada.shoot("keys-without-a-tick");
-  expect((await saveKey(ada)).secret).toBe(secret);
-  await forget(ada);
-  expect(await secretsIn(ada)).toEqual([]);
-});
-
-test("also after a replacement that was rejected while no tab was open", async () => {
-  const { url, proxy } = await stage.behindProxy();
-  const ada = await stage.enter("Ada", url);
-  const [{ citizen, secret }, next] = [await stage.keyOf(ada), new Key()];
-  const name = `hollowmere:${stage.dev.id}:key:${citizen}:${next.public}`;
-  const entry = JSON.stringify({ ...next, citizen, awaitedUntil: await ada.tick() });
-  await ada.page.evaluate(([name, entry]) => localStorage.setItem(name!, entry!), [name, entry]);
-  await ada.page.waitForFunction((name) => JSON.parse(localStorage[name]).awaitedUntil === 0, name);
-  proxy.isMute = true;
-  await ada.page.reload();
-  await ada.press("Keys and log out");
-  expect((await saveKey(ada)).secret).toBe(secret);
-});
-
 test("a double click adds one second key, which can be had again until it is revoked", async () => {
   const ada = await stage.enter("Ada");
   await ada.press("Keys");
   await button(ada, "Add a second key").dblclick();
-  const lent = await saveKey(ada, "Save file");
+  const lent = await saveKey(stage, ada, "Save file");
   expect((await stage.recordOf(ada)).keys).toHaveLength(2);
   await ada.page.reload();
   await ada.press("Keys");
-  expect((await saveKey(ada, "Save file")).secret).toBe(lent.secret);
+  expect((await saveKey(stage, ada, "Save file")).secret).toBe(lent.secret);
   await ada.press("Revoke");
   await button(ada, "Save file").waitFor({ state: "detached" });
   await expect.poll(() => secretsIn(ada)).toEqual([(await stage.keyOf(ada)).secret]);
@@ -202,7 +75,7 @@ test("a double click adds one second key, which can be had again until it is rev
 test("a sign-in that is being checked in one tab does not store a key that another tab forgets meanwhile", async () => {
   const ada = await stage.enter("Ada");
   await ada.press("Keys");
-  await saveKey(ada);
+  await saveKey(stage, ada);
   await ada.press("Log out");
   await ada.page.getByLabel("Your name").waitFor();
   const tab = await ada.openTab(stage.url);
@@ -341,7 +214,7 @@ test("with a full storage the player is told, plays on, and replaces no key", as
   await ada.press("Keys");
   await ada.press("Replace this key");
   await ada.sees("cannot store a key");
-  expect((await saveKey(ada)).secret).toBe((await stage.keyOf(ada)).secret);
+  expect((await saveKey(stage, ada)).secret).toBe((await stage.keyOf(ada)).secret);
   expect((await stage.recordOf(ada)).keys).toHaveLength(1);
   expect(await secretsIn(ada)).toHaveLength(1);
 });

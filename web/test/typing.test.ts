@@ -81,6 +81,8 @@ test("travel goes to the area that was typed", async () => {
   expect(await type(ada, south, ALL, ..."100", "Home", "Delete")).toBe("00");
   await ada.press("Go there");
   await expect.poll(async () => areaOf((await stage.recordOf(ada)).walk.to)).toEqual({ x: 1, y: 0 });
+  await ada.press("Proofs");
+  await ada.page.locator(".entries").getByText("Arrived at").waitFor();
 });
 
 test("an offer has the goods and amounts that were typed", async () => {

@@ -2,6 +2,7 @@
 //
 // An action is in local storage from its signing until its fate is known, so a page that is opened later looks the fate
 // up and reports it. Whichever tab learns of a rejection first removes the entry, and only that tab may send the verb again.
+// A rejection is stored in turn, until the player dismisses it.
 
 import { randomBytes } from "@noble/hashes/utils.js";
 import { decode, fromHex, toHex } from "../client/borsh.ts";
@@ -12,7 +13,7 @@ import { Action, type ActionBody } from "../client/protocol/layouts.ts";
 import type { Game } from "./game.ts";
 import { isClaim } from "./quests.ts";
 import { namesUnder, read } from "./storage.ts";
-import { verbInWords } from "./words.ts";
+import { deedInWords, REVOKED, notDoneInWords, verbInWords } from "./words.ts";
 
 const DEEDS_KEPT = 30;
 const LOOK_TICKS = 3;
@@ -34,18 +35,28 @@ export interface Deed {
   settledAt?: number;
 }
 
+export interface Rejection {
+  /** Of its entry in local storage. */
+  name: string;
+  citizen: number;
+  text: string;
+}
+
+const rejectionNameOf = ({ name }: Deed): string => name.replace(":action:", ":rejected:");
+
 /** Errands send several of these in a tick, and the map shows what they did. They are not stored. */
 export const isStep = ({ type }: Verb): boolean => type === "move" || type === "gather" || type === "attack";
 
-const bodyOf = (signed: Hex): ActionBody => decode(Action, fromHex(signed)).body;
+export const bodyOf = (signed: Hex): ActionBody => decode(Action, fromHex(signed)).body;
 
 export class Deeds extends Emitter<{ fate: Deed; signedAnew: Deed }> {
   /** Those that the player has yet to dismiss. */
-  rejected: Deed[] = [];
+  rejected: Rejection[] = [];
   #all: Deed[] = [];
 
   constructor(readonly game: Game) {
     super();
+    this.on("signedAnew", (deed) => this.dismiss([{ name: rejectionNameOf(deed) }]));
     // An entry may be written anew and removed again between two lookups, so reading it then is not enough.
     addEventListener("storage", ({ key, newValue }) => {
       const deed = this.#all.find(({ name }) => name === key);
@@ -65,6 +76,24 @@ export class Deeds extends Emitter<{ fate: Deed; signedAnew: Deed }> {
     return this.own.some((deed) => !deed.fate && isSame(deed.verb));
   }
 
+  /** Takes up the rejections that were not dismissed on an earlier page. */
+  recallRejections(): void {
+    this.rejected = namesUnder(`hollowmere:${this.game.id}:rejected:`).flatMap((name) => read<Rejection>(name) ?? []);
+  }
+
+  dismiss(rejections: Pick<Rejection, "name">[] = this.rejected): void {
+    for (const { name } of rejections) localStorage.removeItem(name);
+    this.rejected = this.rejected.filter(({ name }) => !rejections.some((it) => it.name === name));
+  }
+
+  #reject(deed: Deed, text: string): void {
+    if (isStep(deed.verb)) return;
+    const rejection = { name: rejectionNameOf(deed), citizen: deed.citizen, text };
+    this.rejected.push(rejection);
+    this.dismiss(this.rejected.slice(0, -DEEDS_KEPT));
+    this.game.store(rejection.name, rejection);
+  }
+
   /** Takes up the actions that were stored by an earlier page, or by another tab. */
   resume(): void {
     for (const name of namesUnder(this.#prefix)) {
@@ -80,6 +109,10 @@ export class Deeds extends Emitter<{ fate: Deed; signedAnew: Deed }> {
     const { game } = this;
     const name = `${this.#prefix}${Date.now()}-${toHex(randomBytes(8))}`;
     const deed = this.#add({ name, citizen: game.saved.citizen!, verb });
+    if (game.isKeyRevoked) {
+      this.#reject(deed, notDoneInWords(verb, REVOKED));
+      return void this.#drop(deed);
+    }
     let [signed, isStored] = [undefined as Hex | undefined, false];
     const store = (action: Hex) => {
       if (signed) this.emit("signedAnew", deed);
@@ -124,7 +157,6 @@ export class Deeds extends Emitter<{ fate: Deed; signedAnew: Deed }> {
   #handleSignedAnew(deed: Deed, signed: Hex): void {
     const { name, citizen, verb } = deed;
     this.#all = this.#all.filter((other) => other !== deed);
-    this.rejected = this.rejected.filter((other) => other !== deed);
     this.emit("signedAnew", deed);
     void this.#lookUp(this.#add({ name, citizen, verb }), signed);
   }
@@ -155,7 +187,7 @@ export class Deeds extends Emitter<{ fate: Deed; signedAnew: Deed }> {
     const isOwn = deed.citizen === this.game.saved.citizen;
     const isKeyRevoked = Boolean(me && isOwn && !liveKey(me, bodyOf(fate.signed).key));
     Object.assign(deed, { fate, isKeyRevoked, settledAt: performance.now() });
-    if (fate.type !== "applied" && !isStep(deed.verb)) this.rejected.push(deed);
+    if (fate.type !== "applied") this.#reject(deed, deedInWords(deed));
     this.emit("fate", deed);
     localStorage.removeItem(deed.name);
     this.game.changed();

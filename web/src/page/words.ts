@@ -113,7 +113,8 @@ export function outcomeInWords(outcome: Outcome): string {
     case "joined":
       return "Joined the world";
     case "moved":
-      return `Set off for ${outcome.to.x}, ${outcome.to.y}`;
+      // A travel sets the citizen down at once, so its walk has no length.
+      return `${outcome.from_dx || outcome.from_dy ? "Set off for" : "Arrived at"} ${outcome.to.x}, ${outcome.to.y}`;
     case "said":
       return "Said it";
     case "gathered":
@@ -158,9 +159,12 @@ export function outcomeInWords(outcome: Outcome): string {
   }
 }
 
+export const REVOKED = "its key was revoked";
+export const notDoneInWords = (verb: Verb, why: string): string => `“${verbInWords(verb)}” was not done: ${why}`;
+
 export function rejectionInWords({ type }: Fate, isKeyRevoked = false): string {
   if (type === "displaced") return "another tab was quicker";
-  return isKeyRevoked ? "its key was revoked" : "it did not reach the witnesses in time";
+  return isKeyRevoked ? REVOKED : "it did not reach the witnesses in time";
 }
 
 export const fateInWords = (fate: Fate): string =>
@@ -170,7 +174,16 @@ export const fateInWords = (fate: Fate): string =>
 export function deedInWords({ verb, fate, isKeyRevoked }: Deed): string {
   if (!fate) return verbInWords(verb);
   if (fate.type === "applied") return outcomeInWords(fate.outcome);
-  return `“${verbInWords(verb)}” was not done: ${rejectionInWords(fate, isKeyRevoked)}`;
+  return notDoneInWords(verb, rejectionInWords(fate, isKeyRevoked));
+}
+
+const OTHER_WORLD = "the founding record is another world's";
+
+/** The library's message lists the witnesses that it asked, each with its trouble. */
+export function openingTroubleInWords(message: string): string {
+  return message.split("; ").every((trouble) => trouble.includes(OTHER_WORLD))
+    ? `These witnesses do not run the world that was asked for: ${OTHER_WORLD}. Check the link.`
+    : `${message} Still trying.`;
 }
 
 export function thingInWords(thing: Thing, now: number, me?: Citizen | null): string {

@@ -5,6 +5,7 @@ import type { Outcome, Tile } from "../../client/index.ts";
 import { iconUrl } from "../art/icons.ts";
 import { MARKS } from "../art/marks.ts";
 import { SPEECH_TICKS, type Game } from "../game.ts";
+import { isClosedAlready } from "../orders.ts";
 import { nextStep } from "../quests.ts";
 import { isDangerous, outcomeInWords, thingInWords } from "../words.ts";
 import { isMishap } from "../errands.ts";
@@ -42,8 +43,8 @@ export class MapView {
   #inView: Figure[] = [];
   #pointer: Tile | null = null;
   #pointedOut: Figure | undefined;
-  /** Where the arrow's point was last drawn, if that is not over its figure. */
-  #strayArrow: Tile | null = null;
+  /** Where the arrow's point was last drawn. */
+  #arrow: Tile | null = null;
   /** Read at the first frame after each change, since cards are drawn only after its listeners have run. */
   #covers: DOMRect[] | null = null;
   /** When the player last touched anything, or the own citizen last moved. */
@@ -110,7 +111,8 @@ export class MapView {
     if (["gathered", "fought", "built"].includes(outcome.type)) own.shake(target?.at);
     if (outcome.type === "gathered") float(`+${outcome.amount}`, "good", outcome.good);
     else if (outcome.type === "crafted") float(`+${outcome.times}`, "good", RECIPES[outcome.recipe].makes);
-    else if (outcome.type === "failed" && !isMishap(outcome)) float(outcomeInWords(outcome), "bad");
+    else if (outcome.type === "failed" && !isMishap(outcome) && !isClosedAlready(outcome))
+      float(outcomeInWords(outcome), "bad");
     else if (outcome.type === "fought") {
       if (target) float(outcome.dealt ? `−${outcome.dealt}` : "Too few fighters", "good", undefined, target);
       if (outcome.coins_won) float(`+${outcome.coins_won}`, "good", "coin");
@@ -136,9 +138,9 @@ export class MapView {
     game.errands.walkTo({ x: Math.round(spot.x), y: Math.round(spot.y) });
   }
 
-  /** The nearest to the spot, except that neither a crowd nor the player ever hides what can be worked on. */
+  /** The nearest to the spot, except that nothing hides the arrow's figure, nor a crowd or the player what can be worked on. */
   #figureAt(spot: Tile): Figure | undefined {
-    if (this.#strayArrow && isAtArrow(this.#strayArrow, spot)) return this.#pointedOut;
+    if (this.#arrow && (isAtArrow(this.#arrow, spot) || this.#pointedOut?.covers(spot))) return this.#pointedOut;
     const gap = ({ at, height }: Figure) => Math.hypot(at.x - spot.x, at.y - height / 2 - spot.y);
     const under = this.#inView.filter((figure) => figure.covers(spot)).sort((one, other) => gap(one) - gap(other));
     const things = under.filter(({ thing }) => thing.type !== "citizen");
@@ -222,8 +224,9 @@ export class MapView {
         -10,
       );
     }
-    this.#strayArrow = null;
-    if (this.#pointedOut && own && errand?.target === undefined) {
+    this.#arrow = null;
+    const isFollowed = kindOf(this.#figures.get(errand?.target ?? -1)) === kindOf(this.#pointedOut);
+    if (this.#pointedOut && own && !isFollowed) {
       // One that is out of view, or under a card, is pointed at from the edge.
       const { left, top, right, bottom } = this.#camera.bounds(-0.5);
       const { at, height } = this.#pointedOut;
@@ -232,9 +235,8 @@ export class MapView {
       const camera = this.#camera;
       this.#covers ??= findCovers();
       const clear = firstClear(camera.toScreen(tip), camera.toScreen(own.at), camera.tilePixels, this.#covers);
-      const point = camera.toTile(clear);
-      if (Math.hypot(point.x - at.x, point.y + up - at.y) > 0.01) this.#strayArrow = point;
-      mark("arrow", point, 1e9);
+      this.#arrow = camera.toTile(clear);
+      mark("arrow", this.#arrow, 1e9);
     }
     return stamps;
   }
@@ -282,5 +284,7 @@ export class MapView {
     labels.sweep();
   }
 }
+
+const kindOf = (figure?: Figure) => (figure && "kind" in figure.thing ? figure.thing.kind : undefined);
 
 const isOnWaystone = ({ x, y }: Tile) => [0, 1].some((up) => isWaystone({ x: Math.round(x), y: Math.round(y) + up }));

@@ -2,8 +2,10 @@
 
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import { accountFor, GOODS, lapseTicks, LAST_ID } from "../../client/index.ts";
+import { decode } from "../../client/borsh.ts";
+import { accountFor, GOODS, lapseTicks, LAST_ID, Verb } from "../../client/index.ts";
 import type { Applied, Certified, Citizen, EntityRecord, Past, Proved } from "../../client/index.ts";
+import { bodyOf } from "../deeds.ts";
 import type { Game } from "../game.ts";
 import { currentLink, linkTo, permanent, type Link } from "../links.ts";
 import { deedInWords, fateInWords, figure, outcomeInWords, short, thingInWords, verbInWords } from "../words.ts";
@@ -27,7 +29,7 @@ type ViewProps = Props & { link: Link };
 const go = (hash: string) => void (location.hash = hash);
 const timeOf = (game: Game, tick: number) => new Date(game.record.founded_at_ms + tick * game.record.tick_ms);
 const didInWords = ({ outcome }: Applied) => (outcome ? outcomeInWords(outcome) : UNREADABLE);
-const askedInWords = ({ verb }: Applied) =>
+const askedInWords = ({ verb }: { verb?: Verb | null }) =>
   !verb ? "An unknown verb" : "text" in verb ? `${verbInWords(verb)} “${verb.text}”` : verbInWords(verb);
 
 /** The id's holder in `tick`, who may be another than today's if there has been time for a lapse. */
@@ -242,9 +244,31 @@ function FateView({ game, link: { subject } }: ViewProps) {
     return proved;
   });
   if (!found) return <Waiting trouble={trouble} />;
+  const fate = found.value;
+  const { citizen, verb } = bodyOf(fate.signed);
   return (
-    <Result game={game} title={`${fateInWords(found.value)}, in tick ${figure(found.value.tick)}`} proved={found} />
+    <Result game={game} title={`${fateInWords(fate)}, in tick ${figure(fate.tick)}`} proved={found}>
+      <Facts
+        facts={{
+          For: <a href={`#citizen/${citizen}`}>{nameOf(game, citizen, fate.tick)}</a>,
+          Asked: askedInWords({ verb: verbIn(verb) }),
+          Id: fate.id,
+        }}
+      />
+      {fate.type !== "applied" && (
+        <p class="quiet">Anyone can write an action in a citizen's name, so this does not prove who asked for it.</p>
+      )}
+    </Result>
   );
+}
+
+/** Anyone can make a link, with any bytes for a verb. */
+function verbIn(bytes: Uint8Array): Verb | undefined {
+  try {
+    return decode(Verb, bytes);
+  } catch {
+    return undefined;
+  }
 }
 
 function EntityView({ game, link: { subject } }: ViewProps) {

@@ -7,6 +7,7 @@ import { paint } from "../art/pen.ts";
 import { citizen } from "../art/people.ts";
 import { isStep, type Deed } from "../deeds.ts";
 import { faceOf } from "../map/figure.ts";
+import { isClosedAlready } from "../orders.ts";
 import { claim, isClaim, isClaimPending, nextStep, questOf } from "../quests.ts";
 import { deedInWords, figure, goodsInWords } from "../words.ts";
 import { backUp } from "./keys.tsx";
@@ -184,6 +185,7 @@ export function Notices({ game }: Props) {
 
 /** What a step does shows on the map, and a claim as a notice. Any rejection but a step's is an alert, which stays. */
 function isListed({ verb, fate }: Deed): boolean {
+  if (isClosedAlready(fate?.outcome)) return false;
   return fate && fate.type !== "applied" ? isStep(verb) : !isStep(verb) && !isClaim(verb);
 }
 

@@ -48,14 +48,20 @@ export function SignIn({ game }: Props) {
         .toLowerCase()
         .replace(/.*#key\//, ""),
     ) ?? [];
-  const adopt = (citizen: number, secret: Hex) =>
-    game
-      .adopt(citizen, [{ secret, safeUntil: safeUntil ? Number(safeUntil) : undefined }])
-      .catch((error) => game.complain(error));
+  const [isChecking, setChecking] = useState(false);
+  const check = (signIn: Promise<unknown>) => {
+    setChecking(true);
+    void signIn.catch((error) => game.complain(error)).finally(() => setChecking(false));
+  };
+  const submit = (event: Event) => {
+    event.preventDefault();
+    const keys = secret && [{ secret, safeUntil: safeUntil ? Number(safeUntil) : undefined }];
+    if (keys) check(game.adopt(Number(citizen), keys).then(() => setCode("")));
+  };
   return (
     <div class="sign-in">
       {game.offeredCode && secret && <p>This link signs you in as citizen {citizen}. Go on only if you made it.</p>}
-      <form class="row" onSubmit={(event) => (event.preventDefault(), secret && adopt(Number(citizen), secret))}>
+      <form class="row" onSubmit={submit}>
         <input
           type="password"
           aria-label="Your code"
@@ -70,9 +76,14 @@ export function SignIn({ game }: Props) {
       {code.trim() && !secret && (
         <p class="error">That is not a whole code. A code is a citizen's number, a dash, and 64 letters and digits.</p>
       )}
-      <ImportKey game={game} label="Open a key file" />
+      {isChecking && (
+        <p class="quiet" role="status">
+          Asking the witnesses about this key…
+        </p>
+      )}
+      <ImportKey game={game} check={check} />
       {game.formerCitizens.map((citizen) => (
-        <button class="link" onClick={() => game.returnTo(citizen).catch((error) => game.complain(error))}>
+        <button class="link" onClick={() => check(game.returnTo(citizen))}>
           Play as citizen {citizen}
         </button>
       ))}
@@ -143,7 +154,7 @@ function SecondKey({ game, lent }: Props & { lent: Pair }) {
   );
 }
 
-function ImportKey({ game, label }: Props & { label: string }) {
+function ImportKey({ game, check }: Props & { check(signIn: Promise<unknown>): void }) {
   const input = useRef<HTMLInputElement>(null);
   const load = async (file: File) => {
     const parsed = await file
@@ -166,13 +177,13 @@ function ImportKey({ game, label }: Props & { label: string }) {
   };
   const choose = () => {
     const file = input.current!.files?.[0];
-    if (file) load(file).catch((error) => game.complain(error));
+    if (file) check(load(file));
     input.current!.value = "";
   };
   return (
     <>
       <button type="button" class="link" onClick={() => input.current!.click()}>
-        {label}
+        Open a key file
       </button>
       <input ref={input} type="file" accept=".json" hidden onChange={choose} />
     </>

@@ -1,6 +1,6 @@
 import { useState } from "preact/hooks";
 import { bookId, GOODS, ITEMS, limitFor, ORDERS_MAX, PRICE_MAX, spare } from "../../client/index.ts";
-import type { Good, Level, Order } from "../../client/index.ts";
+import type { Citizen, Good, Level, Lot, Order } from "../../client/index.ts";
 import { count, figure, nameOf } from "../words.ts";
 import { NumberField, Refusal, useNumber } from "./fields.tsx";
 import { ActButton, Bound, GoodPicker, ProvedAt, useName, Waiting, type Props } from "./parts.tsx";
@@ -17,7 +17,7 @@ export function Market({ game }: Props) {
   const found = game.tick!.entities.get(id);
   const book = found?.type === "book" ? found : undefined;
   const { orders } = me.dealings;
-  const order = { good, price: price.value, amount: amount.value };
+  const plans = (["buy", "sell"] as const).map((side) => planOf(me, side, good, price.value, amount.value));
   return (
     <>
       <GoodPicker
@@ -34,12 +34,20 @@ export function Market({ game }: Props) {
       <div class="row">
         <NumberField label="Amount" draft={amount} />
         <NumberField label="Price each" draft={price} />
+        {plans.map(({ label, verb, total, obstacle }) => (
+          <ActButton game={game} verb={verb} disabled={!total || Boolean(obstacle)}>
+            {label}
+          </ActButton>
+        ))}
       </div>
       <Refusal of="amount" draft={amount} />
       <Refusal of="price" draft={price} />
-      <ul class="rows">
-        <Placing game={game} side="buy" {...order} />
-        <Placing game={game} side="sell" {...order} />
+      <ul class="plans">
+        {plans.map(({ label, total, obstacle }) => (
+          <li aria-label={label}>
+            {total} <span class="error">{obstacle}</span>
+          </li>
+        ))}
       </ul>
       <p class="quiet">
         All who trade in a tick get one price{book?.last_price ? `, last ${figure(book.last_price)}` : ""}. What finds
@@ -47,53 +55,55 @@ export function Market({ game }: Props) {
       </p>
       <Bound game={game} goods={["coin", good]} />
       <ul class="rows" aria-label="Your orders">
-        {orders.map((own) => {
-          const filled = game.orders.known.get(own.number)?.filled;
-          return (
-            <li key={own.number}>
-              <div>
-                {own.side === "buy" ? "Buying" : "Selling"} {count(own.amount, own.good)} at {figure(own.price)}{" "}
-                {filled ? <small>{Math.floor((100 * filled) / own.amount)}% filled</small> : null}
-              </div>
-              <ActButton game={game} verb={{ type: "cancel", order: own.number }}>
-                Cancel
-              </ActButton>
-            </li>
-          );
-        })}
+        {orders.map((own) => (
+          <Resting game={game} order={own} key={own.number} />
+        ))}
       </ul>
     </>
   );
 }
 
-type PlacingProps = Props & Pick<Order, "side" | "good"> & { price: number | null; amount: number | null };
+/** What has been filled stays with the order until that is closed. */
+function Resting({ game, order: { number, side, good, amount, price } }: Props & { order: Order }) {
+  const { filled = 0, coins = 0 } = game.orders.known.get(number) ?? {};
+  // Orders at one price share what is filled, and a fraction is rounded by lot.
+  const about = Number.isInteger(filled) && Number.isInteger(coins) ? "" : "about ";
+  const [goods, paid] = [count(Math.round(filled), good), count(Math.round(coins), "coin")];
+  return (
+    <li>
+      <div>
+        {side === "buy" ? "Buying" : "Selling"} {count(amount, good)} at {figure(price)}
+        {filled > 0 && (
+          <div>
+            <small>
+              {side === "buy" ? "Bought" : "Sold"} {about}
+              {goods} for {paid} so far. You get the {side === "buy" ? "goods" : "coins"} when the rest is filled, or
+              you cancel.
+            </small>
+          </div>
+        )}
+      </div>
+      <ActButton game={game} verb={{ type: "cancel", order: number }}>
+        Cancel
+      </ActButton>
+    </li>
+  );
+}
 
-/** Says what the order comes to, and why it cannot be placed. */
-function Placing({ game, side, good, price, amount }: PlacingProps) {
-  const [me, isBuying] = [game.me!, side === "buy"];
+/** What an order comes to, and why it cannot be placed. It has no total while a field is refused. */
+function planOf(me: Citizen, side: Order["side"], good: Good, price: number | null, amount: number | null) {
+  const [label, bound] = side === "buy" ? ["Buy", "most"] : ["Sell", "least"];
+  const verb = { type: "trade", good, price: price ?? 0, amount: amount ?? 0, side } as const;
   const limit = price && limitFor(side, price);
-  const total = limit && amount && limit * amount;
-  const stake = isBuying ? { good: "coin" as const, amount: total ?? 0 } : { good, amount: amount ?? 0 };
+  if (!limit || !amount) return { label, verb };
+  const stake: Lot = side === "buy" ? { good: "coin", amount: limit * amount } : { good, amount };
+  const step = limit === price ? "" : ` (prices go in steps: ${figure(limit)} each)`;
   const obstacle =
     me.dealings.orders.length >= ORDERS_MAX
       ? `You have all the ${ORDERS_MAX} orders that you may.`
       : spare(me, stake.good) < stake.amount && `You can spare ${count(spare(me, stake.good), stake.good)}.`;
-  return (
-    <li aria-label={isBuying ? "Buying" : "Selling"}>
-      <div>
-        {total ? `${count(amount, good)} for at ${isBuying ? "most" : "least"} ${count(total, "coin")}` : "…"}{" "}
-        {limit && limit !== price && <small>Prices go in steps, so at {figure(limit)} each. </small>}
-        {obstacle && <small class="error">{obstacle}</small>}
-      </div>
-      <ActButton
-        game={game}
-        verb={{ type: "trade", good, price: price ?? 0, amount: amount ?? 0, side }}
-        disabled={!total || Boolean(obstacle)}
-      >
-        {isBuying ? "Buy" : "Sell"}
-      </ActButton>
-    </li>
-  );
+  const total = `${label} ${count(amount, good)} for at ${bound} ${count(limit * amount, "coin")}${step}.`;
+  return { label, verb, total, obstacle };
 }
 
 function Side({ title, levels, choose }: { title: string; levels: Level[]; choose(price: number): void }) {

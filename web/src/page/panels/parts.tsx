@@ -5,7 +5,7 @@ import { useEffect, useLayoutEffect, useState } from "preact/hooks";
 import type { Certified, Good, Name, Verb } from "../../client/index.ts";
 import { iconUrl, type IconName } from "../art/icons.ts";
 import type { Game } from "../game.ts";
-import { compact, count, figure } from "../words.ts";
+import { compact, count, figure, nameOf } from "../words.ts";
 
 const LOOK_AGAIN_MS = 2_000;
 
@@ -76,6 +76,7 @@ export function GoodPicker(props: {
           onClick={() => props.choose(good)}
         >
           <Icon name={good} />
+          <span>{nameOf(good)}</span>
           <small>{compact(props.held(good))}</small>
         </button>
       ))}

@@ -4,7 +4,7 @@ import { useEffect, useState } from "preact/hooks";
 import { quorumOf } from "../../client/protocol/seats.ts";
 import type { Certified, Health } from "../../client/index.ts";
 import { controlDev } from "../source.ts";
-import { deedInWords, duration, figure } from "../words.ts";
+import { duration, figure } from "../words.ts";
 import type { Props } from "./parts.tsx";
 import { Turnout } from "./turnout.tsx";
 
@@ -140,14 +140,14 @@ export function Alerts({ game }: Props) {
       {game.deeds.rejected.length > 0 && (
         <div class="alert mild">
           <ul aria-label="Rejected actions">
-            {game.deeds.rejected.map((deed) => (
-              <li key={deed.name}>
-                {deed.citizen !== game.saved.citizen && `Citizen ${deed.citizen}: `}
-                {deedInWords(deed)}.
+            {game.deeds.rejected.map(({ name, citizen, text }) => (
+              <li key={name}>
+                {citizen !== game.saved.citizen && `Citizen ${citizen}: `}
+                {text}.
               </li>
             ))}
           </ul>
-          {dismiss(() => (game.deeds.rejected = []))}
+          {dismiss(() => game.deeds.dismiss())}
         </div>
       )}
       {game.trouble && !game.hasEnded && (
