@@ -24,7 +24,6 @@ use anyhow::{Context, anyhow, bail, ensure};
 use hollowmere_protocol::{Certificate, Certified, Founding, HANDOVER_ID, Tick, TickRecord};
 use hollowmere_state::{
     self as state, Execute, Executed, Executor, Instability, Opened, Store, Threads, World, Writes,
-    succession,
 };
 
 /// About 50 ticks at peak.
@@ -86,7 +85,7 @@ impl Replay {
             bail!("tick 0 is bad: the world's parameters do not give the founding record's roots");
         };
         let (world, certified) = snapshot.into_parts();
-        if let Some(handover) = succession::handover(&world, &certified) {
+        if let Some(handover) = world.handover(&certified) {
             founding.learn(handover)?;
         }
         let executor = Executor::new(founding.clone(), game, threads.clone());
@@ -135,8 +134,9 @@ impl Replay {
         // The source has checked every certificate. Only those that are kept are checked again.
         let certify = |last: &Certificate| last.clone().verify(founding).expect("it passed before");
         let mut last = certified.certificate().clone();
+        let checkers = &checked::threads()?;
         let result = thread::scope(|scope| {
-            let records = checked::ticks(scope, source, founding, first, to);
+            let records = checked::ticks(scope, (source, checkers), founding, first, to);
             let (save, saves) = mpsc::sync_channel::<(World, Certified)>(0);
             let saver = scope.spawn(move || {
                 saves.iter().try_for_each(|(world, certified)| store.checkpoint(&world, &certified))
@@ -180,8 +180,7 @@ impl Replay {
                 }
                 // The source's chain may be short, and it must not be another than the state's.
                 if executed.changed.binary_search(&HANDOVER_ID).is_ok()
-                    && let Some(handover) =
-                        succession::handover(&executed.world, &certify(&record.certificate))
+                    && let Some(handover) = executed.world.handover(&certify(&record.certificate))
                 {
                     founding.learn(handover)?;
                 }
