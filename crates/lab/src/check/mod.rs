@@ -25,6 +25,8 @@ use std::{
     fs,
     path::{Path, PathBuf},
     sync::Arc,
+    thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -55,6 +57,7 @@ use crate::{
 
 pub const REPORT: &str = "report.json";
 const VERDICTS: &str = "verdicts";
+const REFUSALS_TIME_MAX: Duration = Duration::from_secs(30);
 
 pub fn verdict_file(dir: &Path, shard: u32) -> PathBuf {
     dir.join(VERDICTS).join(format!("shard-{shard}.zst"))
@@ -121,11 +124,24 @@ pub fn run(dir: &Path) -> Result<Report> {
 /// The first step alone, for one machine's records, with the history's [`extracts`] for its bots.
 pub fn judge_shard(plan: &Plan, files: &[PathBuf], addresses: &[String]) -> Result<Verdict> {
     let audits = read_records(plan, files)?;
-    let urls: Vec<_> = addresses.iter().map(|address| format!("http://{address}")).collect();
-    let newest = Source::open(&plan.founding, &urls)?.newest();
+    let newest = newest_at(&plan.founding, addresses)?;
     let last = audits.iter().map(Audit::newest_seen).fold(newest, Tick::max);
     let citizens = audits.iter().flat_map(Audit::citizens).collect();
     Ok(hear_extracts(plan, audits, extracts::fetch(plan, addresses, last, citizens)?))
+}
+
+/// Also teaches `founding` the hand-overs. A witness that is serving much history to others refuses for a while.
+fn newest_at(founding: &Arc<Founding>, addresses: &[String]) -> Result<Tick> {
+    let urls: Vec<_> = addresses.iter().map(|address| format!("http://{address}")).collect();
+    let began = Instant::now();
+    loop {
+        match Source::open(founding, &urls) {
+            Err(_) if began.elapsed() < REFUSALS_TIME_MAX => {
+                thread::sleep(Duration::from_millis(250))
+            }
+            source => return Ok(source?.newest()),
+        }
+    }
 }
 
 fn read_records<'a>(plan: &'a Plan, files: &[PathBuf]) -> Result<Vec<Audit<'a>>> {
@@ -154,7 +170,7 @@ fn hear_extracts<'a>(
 ) -> Verdict {
     // Even without any records, the history's own chain is checked.
     audits.push(Audit::new(plan));
-    let began = std::time::Instant::now();
+    let began = Instant::now();
     let heard = history.try_for_each(|extract| {
         let Extract { certificate, receipts } = extract?;
         audits.iter_mut().for_each(|audit| audit.handle_tick(&certificate.header, &receipts));
