@@ -48,8 +48,8 @@ use crate::{
 
 /// A process may have 20,000 open files, and a bot that is changing witness has two.
 const BOTS_PER_PROCESS: u32 = 8_000;
-/// The bots and witnesses on this many cores send fewer packets than one thread can forward.
-const CORES_PER_FORWARDER: usize = 8;
+/// A busy core of bots and witnesses sends about 20,000 packets a second, and one thread forwards 150,000.
+const CORES_PER_FORWARDER: usize = 6;
 /// 110 ticks, and time for the bots to write their records.
 const DRAIN_MS_MAX: u64 = 66_000 + 30_000;
 
