@@ -112,6 +112,8 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [checker](checker.md) | How do bots and a checker avoid flattering us? |
 | [excuses](excuses.md) | What does the checker let pass, and how often? |
 | [fault-injection](fault-injection.md) | How are real processes broken, with no switch in what ships? |
+| [real-packets](real-packets.md) | How does one machine show what players' TCP does to a witness's link? |
+| [judging](judging.md) | How do 20 bots' machines judge 19 million actions without each fetching them all? |
 | [cheats](cheats.md) | How is a witness made to cheat plausibly? |
 | [lab-operators](lab-operators.md) | When do the lab's simulated operators vouch and reopen? |
 | [hostile-players](hostile-players.md) | What can one laptop with free keys do, and how do attacks keep up with the defences? |

@@ -26,7 +26,7 @@ use crate::{run::unix_ms, workload::Network};
 
 /// A forwarder naps instead of waiting for its devices, since waking it would cost each sender more
 /// than the packet does. So a packet may be this much late at each of its two ends.
-const NAP: Duration = Duration::from_micros(250);
+const NAP: Duration = Duration::from_micros(500);
 /// From one device in one turn, so that a flood on one holds up no other.
 const READS_MAX: usize = 256;
 /// Packets have no way around a forwarder, so it comes before the trial's other threads.

@@ -48,8 +48,8 @@ use crate::{
 
 /// A process may have 20,000 open files, and a bot that is changing witness has two.
 const BOTS_PER_PROCESS: u32 = 8_000;
-/// A busy core of bots and witnesses sends about 20,000 packets a second, and one thread forwards 150,000.
-const CORES_PER_FORWARDER: usize = 6;
+/// Far fewer threads would carry the mean. But all updates of a tick leave at once, and would wait for them.
+const CORES_PER_FORWARDER: usize = 2;
 /// 110 ticks, and time for the bots to write their records.
 const DRAIN_MS_MAX: u64 = 66_000 + 30_000;
 
