@@ -116,6 +116,13 @@ impl Archive {
         Self { uploads: store.clone(), store, pool: Arc::default(), root: None, is_bucket: false }
     }
 
+    /// The same archive, which fails like one that is down whenever `guard` does. That may block.
+    pub fn guarded(&self, guard: impl Fn() -> io::Result<()> + Send + Sync + 'static) -> Self {
+        let mut pool = Pool::clone(&self.pool);
+        pool.guard = Some(Arc::new(guard));
+        Self { pool: Arc::new(pool), ..self.clone() }
+    }
+
     pub fn is_folder(&self) -> bool {
         self.root.is_some()
     }
@@ -238,7 +245,7 @@ impl WorldArchive {
 
     async fn stamps_in_bucket(&self, chapter: u64) -> Result<BTreeMap<Span, Stamp>, ArchiveError> {
         let objects: Vec<_> =
-            self.store.list(Some(&chapter_name(chapter).into())).try_collect().await?;
+            self.pool.run(self.store.list(Some(&chapter_name(chapter).into())).try_collect()).await?;
         let stamp = |object: &ObjectMeta| {
             Some((Span::from_path(object.location.as_ref(), &self.world)?, stamp_of_object(object)))
         };
@@ -280,7 +287,7 @@ impl WorldArchive {
         let names = if self.is_folder() {
             self.in_folder(folder::names).await?
         } else {
-            let folders = self.store.list_with_delimiter(None).await?.common_prefixes;
+            let folders = self.pool.run(self.store.list_with_delimiter(None)).await?.common_prefixes;
             folders.into_iter().map(String::from).collect()
         };
         let chapter = |name: &String| name.parse().ok().filter(|&it| chapter_name(it) == *name);

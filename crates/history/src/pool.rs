@@ -2,30 +2,51 @@
 //! each restart from a disk's error, so it must not take one of those that sync votes.
 
 use futures::future;
-use std::{io, pin::pin};
+use std::{fmt, io, pin::pin, sync::Arc};
 use tokio::runtime;
 
 /// Those of the reads, and one each for sealing, mending, finding copies, the scrub, surveys, proofs,
 /// making room, packing and states.
 const THREADS_MAX: usize = crate::ARCHIVE_READS_MAX + 9;
 
-#[derive(Debug, Default)]
-pub(crate) struct Pool(Option<runtime::Runtime>);
+#[derive(Clone, Default)]
+pub(crate) struct Pool {
+    threads: Arc<Threads>,
+    /// Comes before each call, which fails with it.
+    pub guard: Option<Arc<dyn Fn() -> io::Result<()> + Send + Sync>>,
+}
+
+#[derive(Default)]
+struct Threads(Option<runtime::Runtime>);
+
+impl fmt::Debug for Pool {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.threads.0.fmt(formatter)
+    }
+}
 
 impl Pool {
     pub fn with_threads() -> io::Result<Self> {
         let mut pool = runtime::Builder::new_current_thread();
-        Ok(Self(Some(pool.max_blocking_threads(THREADS_MAX).thread_name("archive").build()?)))
+        let pool = pool.max_blocking_threads(THREADS_MAX).thread_name("archive").build()?;
+        Ok(Self { threads: Arc::new(Threads(Some(pool))), guard: None })
     }
 
     /// A folder's store blocks on the pool of whichever runtime it is polled in. Outside any, as in
     /// simulated time, it blocks its caller.
     fn enter(&self) -> Option<runtime::EnterGuard<'_>> {
         runtime::Handle::try_current().ok()?;
-        self.0.as_ref().map(runtime::Runtime::enter)
+        self.threads.0.as_ref().map(runtime::Runtime::enter)
     }
 
-    pub async fn run<F: Future>(&self, call: F) -> F::Output {
+    pub async fn run<T>(
+        &self,
+        call: impl Future<Output = object_store::Result<T>>,
+    ) -> object_store::Result<T> {
+        if self.guard.is_some() {
+            let failure = |error: io::Error| object_store::Error::Generic { store: "folder", source: error.into() };
+            self.blocking(|| Ok(())).await.map_err(failure)?;
+        }
         let mut call = pin!(call);
         future::poll_fn(|waker| {
             let _entered = self.enter();
@@ -38,14 +59,16 @@ impl Pool {
         &self,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        match self.0.as_ref().filter(|_| runtime::Handle::try_current().is_ok()) {
+        let guard = self.guard.clone();
+        let work = move || guard.map_or(Ok(()), |guard| guard()).and_then(|()| work());
+        match self.threads.0.as_ref().filter(|_| runtime::Handle::try_current().is_ok()) {
             Some(pool) => pool.spawn_blocking(work).await?,
             None => work(),
         }
     }
 }
 
-impl Drop for Pool {
+impl Drop for Threads {
     fn drop(&mut self) {
         if let Some(runtime) = self.0.take() {
             runtime.shutdown_background();

@@ -34,7 +34,7 @@ impl Archive {
     /// The files in a folder, by their names without the folder's.
     pub async fn list_files(&self, folder: &str) -> Result<BTreeMap<String, Stamp>, ArchiveError> {
         if self.root.is_none() {
-            let objects = self.store.list_with_delimiter(Some(&folder.into())).await?.objects;
+            let objects = self.pool.run(self.store.list_with_delimiter(Some(&folder.into()))).await?.objects;
             let named = objects
                 .iter()
                 .filter_map(|it| Some((it.location.filename()?.into(), stamp_of_object(it))));
@@ -71,7 +71,7 @@ impl Archive {
             self.of_no_world().in_folder(list).await?
         } else {
             let folders =
-                self.store.list_with_delimiter(Some(&folder.into())).await?.common_prefixes;
+                self.pool.run(self.store.list_with_delimiter(Some(&folder.into()))).await?.common_prefixes;
             folders.iter().filter_map(|path| path.filename().map(String::from)).collect()
         };
         names.sort();

@@ -6,7 +6,6 @@ mod records;
 use super::{Driver, Error, Shared, attestation_log::AttestationLog, blocking};
 use crate::{
     Config, Role, Status,
-    known::Known,
     reopening::{Ceremony, Change, Facts, Record, Source},
     replica::POLL_INTERVAL,
 };
@@ -35,7 +34,7 @@ const ASK_PATIENCE: Duration = Duration::from_secs(4);
 /// So many peers are asked in turn while ordering stands still, unless a reopening is under way.
 const ASKED_AT_ONCE: usize = 3;
 
-/// Stops ordering while a certified tick is [awaited](Known::awaited). The operator's stops count from 1.
+/// Stops ordering while a certified tick is [awaited](crate::judge::Verdict::awaited). The operator's stops count from 1.
 const AWAITING: u64 = 0;
 
 /// What holds for one run of the driver.
@@ -49,6 +48,8 @@ pub struct Reopened {
     committee: OnceLock<Arc<Committee>>,
     /// The newest look at the archive that the ceremony has asked for, by its count.
     look: Option<(u64, Arc<commonware_runtime::Handle<()>>)>,
+    /// The count of the newest that has ended.
+    looked: watch::Sender<u64>,
     poll_at: Instant,
 }
 
@@ -199,7 +200,7 @@ impl<E: Runtime> Driver<E> {
     pub(super) fn tell_stop(&self) {
         let ceremony = self.shared.ceremony.as_ref().expect("it is a witness");
         let stop = ceremony.lock().stop_number();
-        let stop = stop.or(self.disks.known(Known::awaited).map(|_| AWAITING));
+        let stop = stop.or(self.disks.verdict().awaited.map(|_| AWAITING));
         self.shared.word.send_if_modified(|word| std::mem::replace(&mut word.stop, stop) != stop);
     }
 
@@ -207,33 +208,26 @@ impl<E: Runtime> Driver<E> {
     async fn add_known(&mut self, facts: &mut Facts, shown: Vec<Certified>) -> Result<(), Error> {
         let Self { disks, history, context, .. } = self;
         if let Some(handover) = disks.handover_after(disks.newest_tick()) {
-            disks.update(|known| known.add(handover));
+            disks.known.lock().add(handover);
         }
         for shown in shown {
             disks.keep_shown(context, shown).await?;
         }
         let saved = history.newest().max(facts.saved.map_or(Tick(0), |header| header.tick));
-        disks.update(|known| {
-            known.handle_progress(saved, &facts.executed);
-            known.set_unread(Source::Log, history.may_hide_later_ticks());
-        });
-        if self.replica.has_only_followed() {
-            disks.note_following(context, saved).await?;
-        }
+        disks.handle_progress(saved, &facts.executed);
+        disks.handle_following(context, self.replica.has_only_followed()).await;
         if self.replica.has_moved_on()
             && disks.newest_tick() == history.newest()
-            && !disks.known(Known::is_settled)
+            && !disks.is_settled()
         {
             disks.settle(context).await?;
         }
-        (facts.newest, facts.unread) =
-            disks.known(|it| (it.newest().cloned(), it.unread().collect()));
-        facts.missing = disks.known(|known| known.missing().collect());
-        facts.untagged = disks.known(|known| known.untagged().collect());
+        facts.verdict = disks.verdict();
+        facts.newest = disks.known.lock().newest().cloned();
         facts.kept = disks.newest_tick();
         // Until then the draft would give up the ticks that only the archive holds.
-        let is_listed = history.is_listed() || disks.known(Known::is_settled);
-        facts.unread.extend((!is_listed).then_some(Source::Archive));
+        let is_listed = history.is_listed() || disks.is_settled();
+        facts.verdict.unread.extend((!is_listed).then_some(Source::Archive));
         Ok(())
     }
 
@@ -252,7 +246,6 @@ impl<E: Runtime> Driver<E> {
         facts.due = self.config.founding.tick_at_ms(now.wall.0);
         facts.state = facts.state.into_iter().chain(self.kept.clone()).max_by_key(Certified::tick);
         facts.attested = signing.log.attestations().map(|it| (it.tick, it.state_hash)).collect();
-        facts.marked = self.config.mark.attested();
         if facts.stopped.is_some() {
             let is_held = |&tick: &Tick| self.history.held_through(tick - 1) >= tick;
             facts.held = facts.recent_ticks().filter(is_held).collect();
@@ -263,12 +256,15 @@ impl<E: Runtime> Driver<E> {
         };
         self.disks.give_up(given_up);
         if look_count > self.reopened.look.as_ref().map_or(0, |it| it.0) {
-            let disks = self.disks.clone();
-            let task = self.context.child("look").spawn(move |it| disks.look_again(it, look_count));
+            let (disks, looked) = (self.disks.clone(), self.reopened.looked.clone());
+            let task = self.context.child("look").spawn(move |context| async move {
+                disks.look_again(context).await;
+                looked.send_replace(look_count);
+            });
             self.reopened.look.replace((look_count, task.into())).inspect(|(_, last)| last.abort());
         }
         // Before the facts that this look has found.
-        facts.look_count = Some(self.disks.known(|known| known.look_count));
+        facts.look_count = Some(*self.reopened.looked.borrow());
         let shown = ceremony.lock().shown();
         self.add_known(&mut facts, shown).await?;
         let (certified, assemblies, must_end) = {

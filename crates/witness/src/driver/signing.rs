@@ -32,8 +32,6 @@ pub struct Signing {
     level_at: time::Instant,
     /// See [`ordering::Config::began_by`].
     began_by: watch::Sender<Option<Tick>>,
-    /// What was [noted beside the key](super::last_tick) when this run began.
-    last_tick: Tick,
 }
 
 /// Each epoch has its own ordering, links and table of peers.
@@ -54,11 +52,13 @@ impl<E: Runtime> Driver<E> {
         inbox: Inbox,
         asker: Arc<Asker>,
     ) -> Result<(), Error> {
-        let sources = (self.disks.clone(), self.history.clone());
-        let has_entered = self.reopened.entered_after.is_some();
-        let last_tick =
-            super::last_tick::read_and_keep(&self.context, &self.config, sources, has_entered)
-                .await?;
+        let sources = (self.disks.clone(), self.history.clone(), self.shared.recent.subscribe());
+        let (config, has_entered) = (self.config.clone(), self.reopened.entered_after.is_some());
+        if has_entered {
+            self.disks.update(|evidence| evidence.key_tick = Tick(0));
+        }
+        let keep = move |context| super::last_tick::keep(context, config, sources, has_entered);
+        self.context.child("last_tick").spawn(keep);
         let (log, log_writer) = AttestationLog::open(self.context.child("attestations")).await?;
         self.events.add(async { Err(Error::Log(log_writer.await?)) });
         let nonce = self.context.next_u64();
@@ -78,7 +78,6 @@ impl<E: Runtime> Driver<E> {
             asker,
             epochs,
             began_by,
-            last_tick,
         });
         self.follow_chain().await
     }
@@ -150,7 +149,7 @@ impl<E: Runtime> Driver<E> {
     /// `is_first` if the epoch is open from the start of this run.
     fn start_epoch(&mut self, committee: &Arc<Committee>, table: PeerTable, is_first: bool) {
         let Config { founding, executor, threads, mark, standing_word, .. } = self.config.clone();
-        let Signing { log, key, nonce, outbox, inbox, epochs, began_by, last_tick, .. } =
+        let Signing { log, key, nonce, outbox, inbox, epochs, began_by, .. } =
             self.signing.as_mut().expect("it is a witness");
         let epoch = committee.epoch();
         if epochs.contains_key(&epoch) {
@@ -171,7 +170,7 @@ impl<E: Runtime> Driver<E> {
             .attestations()
             .map(|it| it.tick)
             .fold(self.history.newest_logged().max(self.reopened.base()), Tick::max);
-        let signed = mark.attested().max(*last_tick);
+        let signed = self.disks.verdict().signed();
         let config = ordering::Config {
             founding: founding.in_epoch_of(committee),
             committee: committee.clone(),

@@ -10,7 +10,10 @@ use super::{
     notice::{self, Notice, Stop},
     statement::{Accepted, Member, Reopening, Statement},
 };
-use crate::attester::{Assembled, Assembly};
+use crate::{
+    attester::{Assembled, Assembly},
+    judge::Verdict,
+};
 use hollowmere_host::time::Instant;
 use hollowmere_ordering::Standing;
 use hollowmere_protocol::{
@@ -67,7 +70,8 @@ struct Round {
     nonce: Hash,
     /// Set when ordering first confirms the stop.
     number: u64,
-    waives: bool,
+    /// The newest certified tick that the operator gives up, or 0 if only uncertified ones.
+    waiver: Option<Tick>,
     may_cancel: bool,
     /// The last stop that ordering has confirmed in this round.
     confirmed: Option<u64>,
@@ -137,7 +141,7 @@ impl Ceremony {
         // That verdict alone is not written, or the mark would tell against the true disk if it returned.
         self.synced = Some(self.record.clone());
         if self.record.is_stopped {
-            self.stop(false);
+            self.stop(None);
         }
     }
 
@@ -224,8 +228,11 @@ impl Ceremony {
         self.synced.as_ref().ok_or(Refusal::Opening)?;
         self.seat().ok_or(Refusal::NoSeat)?;
         match command {
-            Command::Stop { .. } if self.awaits_its_seat() => return Err(Refusal::SeatNotBegun),
-            Command::Stop { waive } => self.stop(waive),
+            Command::Stop { .. } | Command::Waive(_) if self.awaits_its_seat() => {
+                return Err(Refusal::SeatNotBegun);
+            }
+            Command::Stop { waive } => self.stop(waive.then_some(Tick(0))),
+            Command::Waive(tick) => self.stop(Some(tick)),
             Command::Without(seats) => self.without = seats,
             Command::Show(certificate) => self.show(certificate.verify(&self.founding)?),
             Command::ShowHandover(bytes) => {
@@ -243,7 +250,7 @@ impl Ceremony {
 
     /// Gives up what `status` names: the unread sources, or else the missing and untagged folders.
     fn give_up_folders(&mut self) -> Result<(), Refusal> {
-        let Facts { unread, missing, untagged, .. } = &self.facts;
+        let Verdict { unread, missing, untagged, .. } = &self.facts.verdict;
         let names_unread = matches!(self.view().step, Step::Vetoed(Veto::Unread(_)));
         if names_unread && !unread.is_subset(&self.given_up_unread) {
             self.given_up_unread.extend(unread);
@@ -256,10 +263,10 @@ impl Ceremony {
         Ok(())
     }
 
-    fn stop(&mut self, waives: bool) {
+    fn stop(&mut self, waiver: Option<Tick>) {
         let may_cancel = self.round.as_ref().map_or(!self.record.is_stopped, |it| it.may_cancel);
         let nonce = self.draw("stop");
-        self.round = Some(Round { nonce, waives, may_cancel, ..Round::default() });
+        self.round = Some(Round { nonce, waiver, may_cancel, ..Round::default() });
         self.stop_number += 1;
         self.look_count += 1;
         self.record.is_stopped = true;
@@ -378,7 +385,7 @@ impl Ceremony {
         if self.facts.stopped == Some(self.stop_number) {
             // Ordering may have rejoined between the signature and the stop that follows it.
             if round.signature.is_some() && round.confirmed != self.facts.stopped && is_vetoed {
-                return self.stop(false);
+                return self.stop(None);
             }
             if round.confirmed.replace(self.stop_number).is_none() {
                 round.number = number;
@@ -440,9 +447,11 @@ impl Ceremony {
     fn binding_facts(&self, round: &Round) -> Facts {
         let mut facts = self.facts.clone();
         facts.attested.extend(self.record.base);
-        if round.waives {
-            (facts.attested, facts.marked) = (Vec::new(), Tick(0));
-            facts.unread = &facts.unread - &self.given_up_unread;
+        if let Some(waived) = round.waiver {
+            let Verdict { noted, marked, unread, .. } = &mut facts.verdict;
+            (facts.attested, *marked) = (Vec::new(), Tick(0));
+            *noted = if *noted > waived { *noted } else { Tick(0) };
+            unread.retain(|source| !self.given_up_unread.contains(source));
         }
         facts
     }
@@ -482,7 +491,7 @@ impl Ceremony {
             epoch: self.committee().epoch(),
             nonce: round.nonce,
             is_counted: facts.standing.is_counted()
-                && !round.waives
+                && round.waiver.is_none()
                 && !self.record.bars(|statement| self.seat_in(statement), facts.certified),
             round: round.number,
             reaches: reached.map(|header| (header.tick, header.state_hash())),

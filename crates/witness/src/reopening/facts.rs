@@ -1,9 +1,9 @@
 //! What a witness knows by itself, and which bases that forbids it to sign.
 
+use crate::judge::Verdict;
 use hollowmere_ordering::Standing;
 use hollowmere_protocol::{Certified, Hash, Header, Tick};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
 
 #[derive(Clone, Default)]
 pub struct Facts {
@@ -19,14 +19,10 @@ pub struct Facts {
     pub certified: Tick,
     /// The newest certificate that is [known](crate::known) from the disks.
     pub newest: Option<Certified>,
-    /// The parts of the disks that may hold a later one.
-    pub unread: BTreeSet<Source>,
+    /// What else they and the key's notes show.
+    pub verdict: Verdict,
     /// The ceremony's [count](super::Ceremony::look_count) when the last finished look at the archive began.
     pub look_count: Option<u64>,
-    /// The folders that the witness last used, and in whose places it has found others.
-    pub missing: Vec<Source>,
-    /// The folders of which it cannot know that.
-    pub untagged: Vec<Source>,
     /// The newest tick whose certificate outlasts a restart.
     pub kept: Tick,
     /// The newest state that the witness can serve, which may have outlived its history.
@@ -37,8 +33,6 @@ pub struct Facts {
     pub executed: Vec<Header>,
     /// By the log of attestations.
     pub attested: Vec<(Tick, Hash)>,
-    /// The newest tick that the key has attested, by the mark.
-    pub marked: Tick,
     /// The recent ticks whose records history holds.
     pub held: Vec<Tick>,
 }
@@ -82,6 +76,8 @@ pub enum Veto {
     Missing(Source),
     #[error("this witness cannot tell whether its {0} is the one that it last used")]
     Untagged(Source),
+    #[error("the draft leaves out tick {0}, which this witness saw certified")]
+    Noted(Tick),
 }
 
 impl Facts {
@@ -99,25 +95,16 @@ impl Facts {
 
     /// The newest tick that a base must include.
     pub(super) fn owed(&self) -> Tick {
-        self.attested.iter().map(|it| it.0).fold(self.marked.max(self.certified), Tick::max)
+        self.attested.iter().map(|it| it.0).fold(self.verdict.signed().max(self.certified), Tick::max)
     }
 
     pub(super) fn check_base(&self, base: Tick, hash: Hash) -> Result<(), Veto> {
         if self.certified > base {
             return Err(Veto::Certified(self.certified));
         }
-        // First, since the attested tick may be there.
-        if let Some(&source) = self.unread.first() {
-            return Err(Veto::Unread(source));
-        }
+        self.verdict.veto(base, self.standing.is_counted()).map_or(Ok(()), Err)?;
         if self.owed() > base {
             return Err(Veto::Attested(self.owed()));
-        }
-        // A log that is known to be true has every tick that the other folders had.
-        let missing = self.missing.first().copied().map(Veto::Missing);
-        let untagged = self.untagged.first().copied().map(Veto::Untagged);
-        if let Some(veto) = missing.or(untagged).filter(|_| !self.standing.is_counted()) {
-            return Err(veto);
         }
         if self
             .newest

@@ -182,7 +182,7 @@ fn a_tick_that_one_member_attested_is_certified_before_anybody_enters() {
 #[test]
 fn an_attested_tick_that_nobody_can_supply_must_be_waived_which_uncounts_the_member() {
     let mut story = Story::new();
-    story.witnesses[0].facts.marked = Tick(12);
+    story.witnesses[0].facts.verdict.marked = Tick(12);
     story.stop(0..3);
     story.all(0..3, story.approval(0));
     assert_eq!(story.view(0).step, Step::Vetoed(Veto::Attested(Tick(12))));
@@ -408,7 +408,7 @@ fn a_certificate_on_one_members_disk_is_the_base_of_every_draft_and_no_waiver_gi
 #[test]
 fn a_member_that_cannot_read_a_disk_signs_only_after_a_waiver_which_uncounts_it() {
     let mut story = Story::new();
-    story.witnesses[0].facts.unread = [Source::Archive].into();
+    story.witnesses[0].facts.verdict.unread = [Source::Archive].into();
     story.stop(0..3);
     story.all(0..3, story.approval(0));
     assert_eq!(story.view(0).step, Step::Vetoed(Veto::Unread(Source::Archive)));
@@ -438,12 +438,12 @@ fn a_member_signs_only_after_a_look_at_its_archive_that_began_after_the_approval
 #[test]
 fn a_waiver_covers_no_unread_source_that_was_not_given_up() {
     let mut story = Story::new();
-    story.witnesses[0].facts.unread = [Source::State].into();
-    story.witnesses[0].facts.marked = Tick(40);
+    story.witnesses[0].facts.verdict.unread = [Source::State].into();
+    story.witnesses[0].facts.verdict.marked = Tick(40);
     story.stop(0..3);
     assert_eq!(story.view(0).step, Step::Vetoed(Veto::Unread(Source::State)));
     story.tell(0, Command::GiveUpFolders).unwrap();
-    story.witnesses[0].facts.unread.insert(Source::Archive);
+    story.witnesses[0].facts.verdict.unread.insert(Source::Archive);
     story.all(0..3, Command::Stop { waive: true });
     story.all(0..3, story.approval(1));
     assert_eq!(story.view(0).step, Step::Vetoed(Veto::Unread(Source::Archive)));
@@ -567,7 +567,7 @@ fn attestations_on_a_branch_that_a_certificate_has_outweighed_hold_up_no_reopeni
 fn a_missing_folder_keeps_only_an_uncounted_member_from_signing_even_if_it_waives() {
     let mut story = Story::new();
     assert_eq!(story.tell(0, Command::GiveUpFolders), Err(Refusal::NothingMissing));
-    (0..2).for_each(|seat| story.witnesses[seat].facts.missing = vec![Source::Archive]);
+    (0..2).for_each(|seat| story.witnesses[seat].facts.verdict.missing = [Source::Archive].into());
     story.witnesses[0].facts.standing = Standing::Unsure;
     story.all(0..4, Command::Stop { waive: true });
     story.all(0..4, story.approval(1));
@@ -578,7 +578,7 @@ fn a_missing_folder_keeps_only_an_uncounted_member_from_signing_even_if_it_waive
 #[test]
 fn an_untagged_folder_keeps_an_uncounted_member_from_signing() {
     let mut story = Story::new();
-    (0..2).for_each(|seat| story.witnesses[seat].facts.untagged = vec![Source::State]);
+    (0..2).for_each(|seat| story.witnesses[seat].facts.verdict.untagged = [Source::State].into());
     story.witnesses[0].facts.standing = Standing::Lost;
     story.stop(0..4);
     story.all(0..4, story.approval(1));

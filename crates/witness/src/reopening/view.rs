@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, BorshSerialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Command {
-    /// Stops the witness, or begins a new round with a new nonce. A witness that waives its
-    /// attestations, and whatever it cannot read, accepts a base without them, and is not counted.
+    /// Stops the witness, or begins a new round with a new nonce. A witness that waives its attestations
+    /// of uncertified ticks, and whatever it cannot read, accepts a base without them, and is not counted.
     Stop {
         waive: bool,
     },
@@ -28,6 +28,8 @@ pub enum Command {
     /// The [missing](View::missing) folders are lost for good, and no [untagged](View::untagged) one hides another.
     /// While [unread](View::unread) sources veto the draft, it means only that those are lost for good.
     GiveUpFolders,
+    /// A stop with a waiver that also gives up the certified ticks up to this one, which the witness [lacks](View::lacked).
+    Waive(Tick),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -80,6 +82,9 @@ pub struct View {
     /// The folders of which it cannot know that.
     #[serde(default)]
     pub untagged: Vec<Source>,
+    /// A tick that the witness saw certified, by the note beside its key, and of which no certificate is at hand.
+    #[serde(default)]
+    pub lacked: Option<Tick>,
     /// A tick for which the witness has attested another result than it has now. It signs no draft unless it waives that.
     #[serde(default)]
     pub contradicted: Option<Tick>,

@@ -37,15 +37,13 @@ impl Replica {
         })
     }
 
-    /// Whether this witness is lost, and has attested nothing since its start.
-    pub fn has_only_followed(&self) -> bool {
+    /// Whether this witness is lost, and has attested nothing since its start. `None` until its logs are read.
+    pub fn has_only_followed(&self) -> Option<bool> {
         let is_lost = |signer: &Signer| {
-            let ordering = signer.ordering();
-            ordering.has_read_log
-                && ordering.standing == Standing::Lost
-                && signer.newest_attested() == Tick(0)
+            signer.ordering().standing == Standing::Lost && signer.newest_attested() == Tick(0)
         };
-        !self.signers.is_empty() && self.signers.iter().all(is_lost)
+        let have_read = self.signers.iter().all(|it| it.ordering().has_read_log);
+        (have_read && !self.signers.is_empty()).then(|| self.signers.iter().all(is_lost))
     }
 
     /// A certificate that came by another way than a peer's report.

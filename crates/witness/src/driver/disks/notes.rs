@@ -1,7 +1,6 @@
-//! The two things that a witness must remember of [`Known`](crate::known::Known), since no later look at
-//! its disks would find them again.
+//! The notes in the log folder.
 
-use super::super::{blocking, reports};
+use super::super::{self as driver, blocking, reports};
 use crate::Config;
 use commonware_runtime::Error;
 use hollowmere_host::{
@@ -10,6 +9,39 @@ use hollowmere_host::{
 };
 use hollowmere_protocol::{Certificate, Certified, Founding, Tick};
 use hollowmere_state::unreadable_prefix;
+use std::collections::BTreeSet;
+
+/// A number, as the name of an empty file in a folder of its own.
+pub struct Number(&'static str);
+
+/// The [tag](crate::judge::Stamp::tags) of the folders with which this log was last used.
+pub const TAG: Number = Number("tag");
+/// Is there while the state's tick is not known, since the operator may move that folder away. It is the
+/// [number](hollowmere_state::Certificates::unread_number) from the first look that failed, so that
+/// the same state still ends the doubt if it returns after another has taken its place.
+pub const UNKNOWN_STATE: Number = Number("unknown-state");
+
+impl Number {
+    fn folder(&self, context: &impl Runtime) -> impl Folder {
+        Partition { storage: context.child("note"), name: self.0.into() }
+    }
+
+    /// There are two after a kill during a change.
+    pub async fn read(&self, context: &impl Runtime) -> Result<BTreeSet<u64>, driver::Error> {
+        self.folder(context).list().await.map(BTreeSet::from_iter).map_err(driver::Error::Notes)
+    }
+
+    pub async fn set(&self, context: &impl Runtime, new: Option<u64>) -> Result<(), driver::Error> {
+        let (folder, mut old) = (self.folder(context), self.read(context).await?);
+        if let Some(new) = new.filter(|new| !old.remove(new)) {
+            folder.open(new).await.map_err(driver::Error::Notes)?;
+        }
+        for old in old {
+            folder.remove(old).await.map_err(driver::Error::Notes)?;
+        }
+        Ok(())
+    }
+}
 
 /// The newest certificate that the witness was shown. Either folder may be lost alone, so each has a
 /// copy. In the log folder, a file's number is its tick.
@@ -17,32 +49,6 @@ const SHOWN: &str = "shown.json";
 
 fn shown_folder(context: &impl Runtime) -> impl Folder {
     Partition { storage: context.child("shown"), name: "shown".into() }
-}
-
-/// Holds an empty file while the state's tick is not known, since the operator may move that folder away.
-fn unknown_folder(context: &impl Runtime) -> impl Folder {
-    Partition { storage: context.child("unknown"), name: "unknown-state".into() }
-}
-
-/// The [number](hollowmere_state::Certificates::unread_number) from the first look that failed, so that
-/// the same state still ends the doubt if it returns after another has taken its place.
-pub async fn was_state_unknown(context: &impl Runtime) -> Result<Option<u64>, Error> {
-    Ok(unknown_folder(context).list().await?.into_iter().max())
-}
-
-pub async fn set_state_unknown(context: &impl Runtime, number: Option<u64>) -> Result<(), Error> {
-    let folder = unknown_folder(context);
-    let noted = folder.list().await?;
-    match number {
-        Some(number) if noted.is_empty() => drop(folder.open(number).await?),
-        Some(_) => {}
-        None => {
-            for number in noted {
-                folder.remove(number).await?;
-            }
-        }
-    }
-    Ok(())
 }
 
 /// The copies that can be read, and whether a later one may be among the others.
@@ -105,8 +111,8 @@ pub async fn write_shown(
 }
 
 /// Once history has passed every tick that was shown.
-pub async fn remove_shown(context: &impl Runtime, config: &Config) -> Result<(), Error> {
-    let (folder, disk) = (shown_folder(context), config.disk.clone());
+pub async fn remove_shown(context: &impl Runtime, config: &Config) -> Result<(), driver::Error> {
+    let disk = config.disk.clone();
     let remove = move || match reports::read(&*disk, SHOWN) {
         Ok(None) => Ok(()),
         Ok(Some(_)) => disk.remove(SHOWN),
@@ -114,8 +120,5 @@ pub async fn remove_shown(context: &impl Runtime, config: &Config) -> Result<(),
     };
     // A copy that stays does no harm, and the next start tries again.
     let _ = blocking(context, remove).await?;
-    for number in folder.list().await? {
-        folder.remove(number).await?;
-    }
-    Ok(())
+    Number("shown").set(context, None).await
 }

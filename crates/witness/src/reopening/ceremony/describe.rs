@@ -19,15 +19,17 @@ impl Ceremony {
         let has_not_entered = |_: &Member, notice: Option<&Notice>| {
             notice.is_none_or(|notice| notice.entered != generation)
         };
-        let waives = self.round.as_ref().is_some_and(|round| round.waives);
+        let waiver = self.round.as_ref().and_then(|round| round.waiver);
+        let (waives, verdict) = (waiver.is_some(), &self.facts.verdict);
         View {
             challenge: self.draw("command"),
             step: self.round.as_ref().map_or(Step::Running, |it| self.step(it, statement.as_ref())),
             certified: self.facts.certified,
             kept: self.facts.kept,
-            unread: Vec::from_iter(&self.facts.unread - &self.given_up_unread),
-            missing: self.facts.missing.clone(),
-            untagged: self.facts.untagged.clone(),
+            unread: Vec::from_iter(&verdict.unread - &self.given_up_unread),
+            missing: verdict.missing.iter().copied().collect(),
+            untagged: verdict.untagged.iter().copied().collect(),
+            lacked: Some(verdict.noted).filter(|&it| it > self.facts.certified),
             contradicted: self.facts.contradicted(self.certified.header).filter(|_| !waives),
             waives,
             is_stop_final: self.round.as_ref().is_some_and(|round| !round.may_cancel),
