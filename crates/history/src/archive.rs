@@ -127,6 +127,11 @@ impl Archive {
         self.root.is_some()
     }
 
+    /// Without links.
+    pub fn folder_path(&self) -> Option<&std::path::Path> {
+        self.root.as_deref()
+    }
+
     pub(crate) fn is_bucket(&self) -> bool {
         self.is_bucket
     }

@@ -14,7 +14,12 @@ const HALT_TICKS: u64 = 8;
 pub fn next_step(report: &Report) -> Option<String> {
     let Report { reopening, quorum, .. } = report;
     let draft = reopening.draft.as_ref();
-    let own_flag = if reopening.waives { " (you with `--waive`)" } else { "" };
+    let waive = reopening.lacked.map_or("--waive".into(), |tick| format!("--waive {tick}"));
+    let own_flag = if reopening.waives { format!(" (you with `{waive}`)") } else { String::new() };
+    // An operator who is about to give up a folder must know what goes with it.
+    let then_waive = reopening.lacked.map_or(String::new(), |tick| {
+        format!("; unless another member has tick {tick}, that then takes `{waive}`, and can fork the world")
+    });
     let again = format!(
         "all run `hollowmere reopen stop` again{own_flag}, and then `hollowmere reopen draft"
     );
@@ -53,6 +58,7 @@ pub fn next_step(report: &Report) -> Option<String> {
                 "{safer}wait until {quorum} witnesses, not counting those left out, have run `hollowmere reopen stop`"
             )
         }
+        Step::Listing => "wait, while this witness lists its archive".into(),
         Step::Approve => {
             let (hash, needs) = (draft?.hash, draft?.needs);
             let may_vouch = report.status.standing == Some(Standing::Unsure) && !report.status.is_unread;
@@ -69,6 +75,9 @@ pub fn next_step(report: &Report) -> Option<String> {
         }
         Step::Vetoed(veto @ Veto::Attested(_)) => format!(
             "{veto}: bring a witness that has that tick, or else run `hollowmere reopen stop --waive`"
+        ),
+        Step::Vetoed(veto @ Veto::Noted(tick)) => format!(
+            "{veto}: mount every disk and restart, or bring a witness or a follower's log that has it; only if every copy is destroyed, run `hollowmere reopen stop --waive {tick}`, which can fork the world for whoever saw tick {tick}"
         ),
         Step::Vetoed(Veto::LacksBase(base))
             if draft?.base_holders.is_empty() && *base > reopening.certified =>
@@ -90,7 +99,7 @@ pub fn next_step(report: &Report) -> Option<String> {
             "you have said that the unread {source} is lost for good: run `hollowmere reopen stop --waive`"
         ),
         Step::Vetoed(Veto::Unread(_)) => format!(
-            "this witness has not been able to read the {}, which may have a later tick: wait for that, or make it readable; only if all that is lost for good, run `hollowmere reopen give-up-folders`",
+            "this witness has not been able to read the {}, which may have a later tick: wait for that, or make it readable by mounting or mending its disk; only if all that is lost for good, run `hollowmere reopen give-up-folders`{then_waive}",
             folder_names(&reopening.unread)
         ),
         Step::Vetoed(Veto::Missing(_)) => missing(&reopening.missing),
@@ -127,10 +136,11 @@ fn is_halted(report: &Report) -> bool {
     }
 }
 
-/// Whether a quorum could vote on its logs if nobody had stopped.
-fn are_logs_enough(Report { witnesses, quorum, .. }: &Report) -> bool {
+/// Whether a quorum could vote on its logs if all who can cancelled their stops.
+fn are_logs_enough(Report { witnesses, quorum, reopening, .. }: &Report) -> bool {
     let has_log = |row: &&WitnessRow| row.connected && row.standing >= Some(Standing::Unsure);
-    witnesses.iter().filter(has_log).count() >= *quorum
+    let may_cancel = |row: &&WitnessRow| !reopening.stopped_for_good.contains(&row.name);
+    witnesses.iter().filter(has_log).filter(may_cancel).count() >= *quorum
 }
 
 /// The step that may give the world a quorum without those who have stopped.
@@ -164,7 +174,10 @@ fn in_a_halt(report: &Report) -> String {
         let or_else = quorum_by_return(report).map_or(String::new(), |step| format!(", or {step}"));
         format!(
             "ask {} to run `hollowmere reopen cancel`{or_else}; if that is refused and no other quorum can be had, or the world must be reopened all the same, run `hollowmere reopen stop`",
-            list(&reopening.stopped)
+            list(&names(&|row| {
+                reopening.stopped.contains(&row.name)
+                    && !reopening.stopped_for_good.contains(&row.name)
+            }))
         )
     } else if at_least(Standing::Unsure) < *quorum && absent.is_empty() {
         "too few witnesses can vote on their logs: run `hollowmere reopen stop`".into()

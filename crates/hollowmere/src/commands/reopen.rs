@@ -1,6 +1,6 @@
 //! `hollowmere reopen`: the steps by which operators resume a world that cannot resume by itself.
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::{Path, PathBuf}, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use hollowmere_protocol::{Certificate, Epoch, Founding, Hash, Tick, encode, keys::WitnessKey};
@@ -17,7 +17,7 @@ use super::{
 use crate::{
     admin::{Reopen, Report},
     chain, files,
-    node::{Identity, config},
+    node::{Identity, config, folder::Mounts},
 };
 
 #[derive(clap::Subcommand)]
@@ -25,9 +25,10 @@ pub enum Step {
     /// Step 1: make this witness sign nothing more. Run it again to begin a new round.
     Stop {
         /// Give up the uncertified ticks that this witness attested and nobody can supply, and
-        /// whatever it cannot read. It is then not counted.
-        #[arg(long)]
-        waive: bool,
+        /// whatever it cannot read. It is then not counted. With the tick that `status` names, also
+        /// give up the certified ticks up to that one, which forks the world for whoever saw them.
+        #[arg(long, value_name = "TICK")]
+        waive: Option<Option<u64>>,
         #[command(flatten)]
         config: config::Args,
     },
@@ -98,7 +99,14 @@ pub async fn run(step: Step) -> anyhow::Result<()> {
             Ok(())
         }
         Step::GiveUpFolders(config) => {
-            Witness::of(config)?.order(Command::GiveUpFolders).await?;
+            let config = config.load()?;
+            let folders = [&config.log_folder, &config.state_folder, Path::new(&config.archive)];
+            // A node that waits for a disk takes no orders, and may not be running at all.
+            let disks = Mounts::of(&config).give_up(&folders).context("cannot give up a disk")?;
+            disks.iter().for_each(|at| println!("No disk is expected at {} any more.", at.display()));
+            if disks.is_empty() {
+                Witness::with(config)?.order(Command::GiveUpFolders).await?;
+            }
             println!("That is given up. `hollowmere status` names any next step.");
             Ok(())
         }
@@ -114,7 +122,10 @@ struct Witness {
 
 impl Witness {
     fn of(config: config::Args) -> anyhow::Result<Self> {
-        let config = config.load()?;
+        Self::with(config.load()?)
+    }
+
+    fn with(config: config::Config) -> anyhow::Result<Self> {
         let founding = files::read_founding(&config.founding)?;
         let Identity { key, .. } =
             Identity::load(&config, &founding)?.context("a reopening needs your `key`")?;
@@ -134,13 +145,17 @@ impl Witness {
         Ok(())
     }
 
-    async fn stop(&self, waive: bool) -> anyhow::Result<()> {
+    async fn stop(&self, waive: Option<Option<u64>>) -> anyhow::Result<()> {
+        let stop = match waive {
+            Some(Some(tick)) => Command::Waive(Tick(tick)),
+            _ => Command::Stop { waive: waive.is_some() },
+        };
         let Report { status, due, quorum, .. } = self.report().await?;
         ensure!(
             status.phase != PhaseLabel::Signing || due.since(status.saved) > 2,
             "the world is moving, so it needs no reopening"
         );
-        self.order(Command::Stop { waive }).await?;
+        self.order(stop.clone()).await?;
         for _ in 0..300 {
             // A witness whose disk was full starts afresh once it has room, and is silent meanwhile.
             if let Ok(Report { own_name, reopening, .. }) = self.report().await {
@@ -152,7 +167,7 @@ impl Witness {
                 }
                 if reopening.step == reopening::Step::Running {
                     // A refusal ends when the new process has read its log folder.
-                    let _ = self.order(Command::Stop { waive }).await;
+                    let _ = self.order(stop.clone()).await;
                 }
             }
             tokio::time::sleep(Duration::from_millis(100)).await;

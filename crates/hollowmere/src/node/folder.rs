@@ -16,7 +16,7 @@ use anyhow::{Context, bail, ensure};
 pub(crate) use hollowmere_client::durable::sync_parent;
 use hollowmere_client::durable::{self, Readers};
 use hollowmere_protocol::{Domain, Hash, keys::PublicKey};
-pub use place::Place;
+pub use place::{Mounts, NOT_MOUNTED};
 use serde::{Deserialize, Serialize};
 
 /// Raise it when a build can no longer read what earlier builds wrote.
@@ -120,17 +120,23 @@ fn checksum(text: &str) -> Hash {
 /// The lock lasts until this is dropped or the process ends, however it ends.
 pub struct DataFolder {
     path: PathBuf,
-    pub place: Place,
-    _lock: File,
+    lock: File,
 }
 
 impl DataFolder {
     pub fn lock(path: &Path) -> anyhow::Result<Self> {
-        let _lock = lock(path)?;
-        let place = Place::of(path, &_lock).with_context(|| unusable(path))?;
-        let folder = Self { path: path.to_owned(), place, _lock };
+        let folder = Self { path: path.to_owned(), lock: lock(path)? };
         fs::create_dir_all(folder.files()).with_context(|| unusable(path))?;
         Ok(folder)
+    }
+
+    /// Refuses to begin a folder beneath a bare mount point. One that a node has used there is for the witness to judge.
+    pub fn lock_on(mounts: &mut Mounts, path: &Path) -> anyhow::Result<Self> {
+        if matches!(path.join(LABEL_FILE).try_exists(), Ok(false)) {
+            mounts.check(path)?;
+        }
+        mounts.add(path);
+        Self::lock(path)
     }
 
     pub fn files(&self) -> PathBuf {

@@ -67,11 +67,11 @@ impl Operator {
                 note(Kind::Lost, start, Hash::EMPTY);
             }
 
-            // No simulated disk is only unmounted, so a folder that holds the witness up is lost for good.
+            // A folder that holds the witness up is given up, even if its disk is only unmounted.
             // Without harm to a disk none may be missing, and the halt must show.
             let is_held_up = match view.step {
                 Step::Running => status.is_unread,
-                _ => !matches!(view.step, Step::Vetoed(Veto::Unread(_))),
+                _ => !matches!(view.step, Step::Listing | Step::Vetoed(Veto::Unread(_))),
             };
             let is_lost = !view.missing.is_empty() && conditions.knowledge.may_have_lost_a_folder;
             if is_held_up && (is_lost || !view.untagged.is_empty()) {

@@ -82,14 +82,18 @@ impl Reopener {
                 stop(false)
             }
             Step::Vetoed(Veto::Unread(_))
-                if knowledge.was_disk_damaged || self.manner == Manner::Reckless =>
+                if knowledge.was_disk_damaged || self.manner >= Manner::Reckless =>
             {
                 if !view.unread.is_empty() {
                     handle.reopen(Command::GiveUpFolders).ok()?;
                 }
                 stop(true)
             }
-            Step::Vetoed(_) => stop(self.manner == Manner::Reckless),
+            Step::Vetoed(Veto::Noted(tick)) if self.manner == Manner::Waiving => {
+                handle.reopen(Command::Waive(*tick)).ok()?;
+                Some((Kind::Stop, view.certified, Hash::EMPTY))
+            }
+            Step::Vetoed(_) => stop(self.manner >= Manner::Reckless),
             _ => stop(false),
         }
     }
@@ -106,7 +110,7 @@ impl Reopener {
         let living = committee.size() - knowledge.gone.len();
         let dares = |counted: usize, has_holes: bool| {
             let is_safe = counted > committee.faults_max() + knowledge.faulty_count && !has_holes;
-            is_safe || self.manner == Manner::Reckless
+            is_safe || self.manner >= Manner::Reckless
         };
         match view.step {
             // A few may be cheats that were left out, and must not stop the new generation at once.
@@ -130,7 +134,7 @@ impl Reopener {
                     _ => DOUBTFUL_MS,
                 })
             }
-            Step::Gathering => None,
+            Step::Gathering | Step::Listing => None,
             Step::Approve => {
                 let draft = view.draft.as_ref()?;
                 let is_complete = draft.seats.len() >= living;

@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, TryCryptoRng, TryRng, rngs::Xoshiro256PlusPlus};
 
 use super::drive::{Drive, File};
-use crate::workload::Setup;
+use crate::workload::{Folder, Setup};
 
 /// The longest that things take on a healthy machine. Each takes a random time up to that.
 #[derive(Clone, Copy, Debug)]
@@ -211,6 +211,7 @@ impl Disk for Life {
     }
 
     fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.drive.check(Folder::State)?;
         let files = self.drive.state.lock();
         let file = files.get(name).ok_or(ErrorKind::NotFound)?.lock();
         file.now.read(offset, buffer).ok_or(ErrorKind::UnexpectedEof.into())
@@ -327,6 +328,7 @@ impl Blob for OpenBlob {
         length: usize,
         _: ReadOptions,
     ) -> Result<IoBufsMut, Error> {
+        self.process.life.drive.check(Folder::Log).map_err(|_| Error::ReadFailed)?;
         let mut bytes = vec![0; length];
         self.file.lock().now.read(offset, &mut bytes).ok_or(Error::BlobInsufficientLength)?;
         Ok(bytes.into())

@@ -21,6 +21,8 @@ pub struct Facts {
     pub newest: Option<Certified>,
     /// What else they and the key's notes show.
     pub verdict: Verdict,
+    /// Whether all that is unread is the archive's first listing, which has had no time to end.
+    pub is_listing: bool,
     /// The ceremony's [count](super::Ceremony::look_count) when the last finished look at the archive began.
     pub look_count: Option<u64>,
     /// The newest tick whose certificate outlasts a restart.

@@ -1,76 +1,167 @@
-//! Whether a folder's path still leads to the folder that was locked, and if not, whether its disk is away.
+//! Whether a folder's path still leads to the same folder, and if not, whether its disk is away.
+//!
+//! A path leads to the disk beneath once its own is unmounted. A file that is absent there may still exist, and
+//! one that is written there is hidden when the disk returns. Nothing there shows that, so a node notes
+//! the mount points above its folders beside its key, and creates nothing beneath one that is bare.
 
 use std::{
-    fs::{self, File},
+    collections::BTreeSet,
+    fs,
     io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+    time::UNIX_EPOCH,
 };
 
+use hollowmere_client::durable::{self, Readers};
+use hollowmere_witness::{CheckPlace, FindArchive};
+use rustix::fs::{AtFlags, CWD, Statx, StatxAttributes, StatxFlags, statx};
+
+use super::DataFolder;
+use crate::node::config::Config;
+
+/// Is in each error that [`Mounts::check`] returns.
+pub const NOT_MOUNTED: &str = "its disk is not mounted";
+
+/// The mount points above a node's folders.
 #[derive(Clone)]
-pub struct Place {
-    path: PathBuf,
-    /// Without links.
-    real_path: PathBuf,
-    /// The folder's device and inode.
-    identity: (u64, u64),
-    /// The device that its disk is mounted on.
-    beneath: Option<u64>,
+pub struct Mounts {
+    note: PathBuf,
+    /// Those that only this process knows: the note lies on that disk itself, or cannot be written.
+    unnoted: BTreeSet<PathBuf>,
 }
 
-impl Place {
-    pub(super) fn of(path: &Path, folder: &File) -> io::Result<Self> {
-        let (about, real_path) = (folder.metadata()?, path.canonicalize()?);
-        let beneath = devices_above(&real_path).find(|&device| device != about.dev());
-        Ok(Self { path: path.into(), real_path, identity: (about.dev(), about.ino()), beneath })
+impl Mounts {
+    /// Those that earlier starts have noted.
+    pub fn of(config: &Config) -> Self {
+        let beside = config.key.as_ref().map(|key| config.seal_beside(key));
+        let beside = beside.unwrap_or_else(|| config.home.join("key"));
+        Self { note: beside.with_file_name(".last-run.mounts"), unnoted: BTreeSet::new() }
     }
 
-    /// Of the folder, or if there is none, of the nearest above it. `None` if that cannot be opened, since
-    /// the folders above a failed disk say nothing of its mount.
-    pub fn near(path: &Path) -> Option<Self> {
-        let path = std::path::absolute(path).ok()?;
-        let nearest = path.ancestors().find(|it| !matches!(it.try_exists(), Ok(false)))?;
-        Self::of(nearest, &File::open(nearest).ok()?).ok()
+    /// Adds those that are above this folder now.
+    pub fn add(&mut self, folder: &Path) {
+        let (mut present, mut noted) = (above(folder), self.read().unwrap_or_default());
+        present.retain(|path| is_mount_point(path));
+        let new = &(&present - &above(&self.note)) - &noted;
+        noted.extend(new.iter().cloned());
+        if !new.is_empty()
+            && let Err(error) = self.write(&noted)
+        {
+            tracing::warn!(%error, "cannot note which disks must be mounted at the next start");
+            noted.clear();
+        }
+        self.unnoted.extend(&present - &noted);
+    }
+
+    fn read(&self) -> io::Result<BTreeSet<PathBuf>> {
+        match fs::read(&self.note) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeSet::new()),
+            bytes => Ok(serde_json::from_slice(&bytes?)?),
+        }
+    }
+
+    fn write(&self, points: &BTreeSet<PathBuf>) -> io::Result<()> {
+        durable::replace(&self.note, &serde_json::to_vec(points)?, Readers::All)
+    }
+
+    /// Fails if the folder lies beneath a mount point that is bare, or if that cannot be known.
+    pub fn check(&self, folder: &Path) -> io::Result<()> {
+        let noted = self.read().map_err(|error| {
+            let note = self.note.display();
+            io::Error::other(format!("cannot read {note} ({error}); mend or delete it"))
+        })?;
+        let points = &above(folder) & &(&noted | &self.unnoted);
+        let Some(bare) = points.iter().find(|path| !is_mount_point(path)) else { return Ok(()) };
+        let way_out = match noted.contains(bare) {
+            true => "run `hollowmere reopen give-up-folders`",
+            false => "restart this node",
+        };
+        Err(io::Error::other(format!(
+            "the folder {} has lost its disk; mount that again, or if it is lost for good, {way_out}: \
+             {NOT_MOUNTED} at {}",
+            folder.display(),
+            bare.display()
+        )))
+    }
+
+    /// Forgets the bare mount points above these folders, and returns them.
+    pub fn give_up(&self, folders: &[&Path]) -> io::Result<BTreeSet<PathBuf>> {
+        let (noted, mut bare) = (self.read()?, BTreeSet::new());
+        folders.iter().for_each(|folder| bare.extend(&above(folder) & &noted));
+        bare.retain(|path| !is_mount_point(path));
+        if !bare.is_empty() {
+            self.write(&(&noted - &bare))?;
+        }
+        Ok(bare)
     }
 
     /// Only a path that is known to lead elsewhere fails. Any other error is for a read or a write to meet.
-    pub fn check(&self) -> io::Result<()> {
-        let mut what = match fs::metadata(&self.path) {
-            Ok(about) if (about.dev(), about.ino()) != self.identity => "has been replaced".into(),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => format!("is gone: {error}"),
-            _ => return Ok(()),
+    pub fn watch(&self, folders: [&DataFolder; 2]) -> io::Result<CheckPlace> {
+        let [log, state] =
+            folders.map(|it| io::Result::Ok((it.path.clone(), identity(&it.lock.metadata()?))));
+        let (mounts, folders) = (self.clone(), [log?, state?]);
+        Ok(Arc::new(move || {
+            for (path, locked) in &folders {
+                let what = match fs::metadata(path) {
+                    Ok(about) if identity(&about) != *locked => "has been replaced".into(),
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => format!("is gone: {error}"),
+                    _ => continue,
+                };
+                mounts.check(path)?;
+                return Err(io::Error::other(format!("the folder {} {what}", path.display())));
+            }
+            Ok(())
+        }))
+    }
+
+    /// `path` has no links. An archive that was deleted from a disk that is still there is made anew.
+    pub fn watch_archive(&self, path: PathBuf) -> FindArchive {
+        let last = Mutex::new((self.clone(), None));
+        let find = |path: &Path| {
+            let about = fs::metadata(path)?;
+            // A new folder often gets the inode of one that was just deleted.
+            let born = about.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+            io::Result::Ok(identity(&about) ^ born.unwrap_or_default().as_nanos())
         };
-        if self.is_unmounted() {
-            what = "has lost its disk; mount that again, or restart this node to go on without it"
-                .into();
-        }
-        Err(io::Error::other(format!("the folder {} {what}", self.path.display())))
-    }
-
-    /// Whether the path now ends on the disk beneath the folder's mount point.
-    pub fn is_unmounted(&self) -> bool {
-        let is_redirected = self.path.canonicalize().is_ok_and(|path| path != self.real_path);
-        !is_redirected
-            && self.beneath.is_some()
-            && devices_above(&self.real_path).next() == self.beneath
+        Arc::new(move || {
+            let (found, (mounts, last)) = (find(&path).ok(), &mut *last.lock().expect("no call panics"));
+            if found.is_none() || found != *last {
+                mounts.check(&path)?;
+                mounts.add(&path);
+                *last = Some(fs::create_dir_all(&path).and_then(|()| find(&path))?);
+            }
+            Ok(last.expect("it was just found"))
+        })
     }
 }
 
-/// Of the path and each folder above it that is there.
-fn devices_above(path: &Path) -> impl Iterator<Item = u64> {
-    path.ancestors().filter_map(|path| Some(fs::metadata(path).ok()?.dev()))
+fn identity(about: &fs::Metadata) -> u128 {
+    u128::from(about.dev()) << 64 | u128::from(about.ino())
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_folder_that_fails_is_not_taken_for_the_one_above_it() {
-        let home = tempfile::tempdir().unwrap();
-        let path = home.path().join("log");
-        assert!(Place::near(&path).is_some());
-        std::os::unix::fs::symlink("log", &path).unwrap();
-        assert!(Place::near(&path).is_none());
+/// The path and the folders above it, along every link on the way, whether or not they are there.
+fn above(path: &Path) -> BTreeSet<PathBuf> {
+    let (mut all, mut real) = (BTreeSet::new(), PathBuf::new());
+    for part in std::path::absolute(path).unwrap_or_default().components() {
+        real.push(part);
+        real = match (real.canonicalize(), real.read_link()) {
+            (Ok(real), _) => real,
+            (_, Ok(target)) => real.with_file_name(target),
+            _ => real,
+        };
+        all.extend(real.ancestors().map(Path::to_owned));
     }
+    all
+}
+
+/// Devices alone would miss a bind mount within one device, and only Linux 5.8 and later have the attribute.
+fn is_mount_point(path: &Path) -> bool {
+    let look = |path| statx(CWD, path, AtFlags::empty(), StatxFlags::empty()).ok();
+    let device = |about: Statx| (about.stx_dev_major, about.stx_dev_minor);
+    look(path).is_some_and(|about| {
+        about.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
+            || path.parent().and_then(look).map(device) != Some(device(about))
+    })
 }
