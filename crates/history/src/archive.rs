@@ -249,8 +249,10 @@ impl WorldArchive {
     }
 
     async fn stamps_in_bucket(&self, chapter: u64) -> Result<BTreeMap<Span, Stamp>, ArchiveError> {
-        let objects: Vec<_> =
-            self.pool.run(self.store.list(Some(&chapter_name(chapter).into())).try_collect()).await?;
+        let objects: Vec<_> = self
+            .pool
+            .run(self.store.list(Some(&chapter_name(chapter).into())).try_collect())
+            .await?;
         let stamp = |object: &ObjectMeta| {
             Some((Span::from_path(object.location.as_ref(), &self.world)?, stamp_of_object(object)))
         };
@@ -292,7 +294,8 @@ impl WorldArchive {
         let names = if self.is_folder() {
             self.in_folder(folder::names).await?
         } else {
-            let folders = self.pool.run(self.store.list_with_delimiter(None)).await?.common_prefixes;
+            let folders =
+                self.pool.run(self.store.list_with_delimiter(None)).await?.common_prefixes;
             folders.into_iter().map(String::from).collect()
         };
         let chapter = |name: &String| name.parse().ok().filter(|&it| chapter_name(it) == *name);

@@ -44,7 +44,10 @@ impl Pool {
         call: impl Future<Output = object_store::Result<T>>,
     ) -> object_store::Result<T> {
         if self.guard.is_some() {
-            let failure = |error: io::Error| object_store::Error::Generic { store: "folder", source: error.into() };
+            let failure = |error: io::Error| object_store::Error::Generic {
+                store: "folder",
+                source: error.into(),
+            };
             self.blocking(|| Ok(())).await.map_err(failure)?;
         }
         let mut call = pin!(call);

@@ -107,7 +107,8 @@ impl Evidence {
         let mut later_tags = self.log_tags.clone();
         for (source, folder) in [(Source::State, &self.state), (Source::Archive, &self.archive)] {
             // Without the stamp, nobody knows which ticks were only followed.
-            let followed_after = folder.stamp.as_ref().map_or(Some(Tick(0)), |it| it.followed_after);
+            let followed_after =
+                folder.stamp.as_ref().map_or(Some(Tick(0)), |it| it.followed_after);
             let own = folder.newest.min(followed_after.unwrap_or(Tick::MAX));
             verdict.reached = verdict.reached.max(own);
             awaited = awaited.max(if own < folder.newest { folder.newest } else { Tick(0) });
@@ -137,11 +138,13 @@ impl Evidence {
     /// pass no more. Until then nothing is signed on them, and a disk that was given up may still return.
     pub fn tag_for_all(&self, draw: impl FnOnce() -> u64) -> Option<u64> {
         let Verdict { missing, untagged, .. } = self.judge();
-        let (state, archive) = (&self.state.stamp.as_ref()?.tags, &self.archive.stamp.as_ref()?.tags);
+        let (state, archive) =
+            (&self.state.stamp.as_ref()?.tags, &self.archive.stamp.as_ref()?.tags);
         let of_key = if let Reading::Found(tag) = self.key_tag { Some(tag) } else { None };
         let fit = self.log_tags.is_subset(state) && state.is_subset(archive);
         let shared = state.first().copied().filter(|_| fit);
-        let has_all = |tag| of_key == Some(tag) && self.log_tags.iter().eq([&tag]) && *state == self.log_tags;
+        let has_all =
+            |tag| of_key == Some(tag) && self.log_tags.iter().eq([&tag]) && *state == self.log_tags;
         if !missing.is_empty() || !untagged.is_empty() || shared.is_some_and(has_all) {
             return None;
         }

@@ -34,7 +34,8 @@ impl Archive {
     /// The files in a folder, by their names without the folder's.
     pub async fn list_files(&self, folder: &str) -> Result<BTreeMap<String, Stamp>, ArchiveError> {
         if self.root.is_none() {
-            let objects = self.pool.run(self.store.list_with_delimiter(Some(&folder.into()))).await?.objects;
+            let objects =
+                self.pool.run(self.store.list_with_delimiter(Some(&folder.into()))).await?.objects;
             let named = objects
                 .iter()
                 .filter_map(|it| Some((it.location.filename()?.into(), stamp_of_object(it))));
@@ -70,8 +71,11 @@ impl Archive {
             };
             self.of_no_world().in_folder(list).await?
         } else {
-            let folders =
-                self.pool.run(self.store.list_with_delimiter(Some(&folder.into()))).await?.common_prefixes;
+            let folders = self
+                .pool
+                .run(self.store.list_with_delimiter(Some(&folder.into())))
+                .await?
+                .common_prefixes;
             folders.iter().filter_map(|path| path.filename().map(String::from)).collect()
         };
         names.sort();

@@ -1,6 +1,9 @@
 //! `hollowmere reopen`: the steps by which operators resume a world that cannot resume by itself.
 
-use std::{path::{Path, PathBuf}, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, bail, ensure};
 use hollowmere_protocol::{Certificate, Epoch, Founding, Hash, Tick, encode, keys::WitnessKey};
@@ -103,7 +106,9 @@ pub async fn run(step: Step) -> anyhow::Result<()> {
             let folders = [&config.log_folder, &config.state_folder, Path::new(&config.archive)];
             // A node that waits for a disk takes no orders, and may not be running at all.
             let disks = Mounts::of(&config).give_up(&folders).context("cannot give up a disk")?;
-            disks.iter().for_each(|at| println!("No disk is expected at {} any more.", at.display()));
+            disks
+                .iter()
+                .for_each(|at| println!("No disk is expected at {} any more.", at.display()));
             if disks.is_empty() {
                 Witness::with(config)?.order(Command::GiveUpFolders).await?;
             }

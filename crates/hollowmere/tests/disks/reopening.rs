@@ -96,7 +96,8 @@ pub fn approve(world: &World, name: &str, draft: &Draft) {
 /// Each operator names the tick that their witness lacks, if it lacks one.
 async fn waive_every_tick(world: &World) {
     for id in WITNESSES {
-        let lacked = until("a report", async || world.nodes[id].report().await).await.reopening.lacked;
+        let lacked =
+            until("a report", async || world.nodes[id].report().await).await.reopening.lacked;
         step(world, id, "waive", &[("TICK", &lacked.unwrap_or_default().to_string())]).unwrap();
     }
 }

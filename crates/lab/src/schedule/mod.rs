@@ -340,7 +340,8 @@ pub fn mementos(workload: &Workload) -> Vec<Memento> {
         foreseeable &= !observes;
         let known = foreseeable || matches!(schedule.next_who(), Some(Who::Ids(_)));
         if let Some(Step::Started(fault)) = schedule.step(at_ms, &Observed::default())
-            && let Harm::Rollback { age_ms, .. } | Harm::Misplace { age_ms: age_ms @ 1.., .. } = fault.harm
+            && let Harm::Rollback { age_ms, .. } | Harm::Misplace { age_ms: age_ms @ 1.., .. } =
+                fault.harm
         {
             let witnesses = if known { fault.witnesses } else { everybody.clone() };
             mementos.push(Memento {

@@ -44,12 +44,14 @@ impl Schedule {
     pub(super) fn knowledge(&self, machine: usize) -> Knowledge {
         let replacements = self.log.faults_of(machine).filter(|it| it.harm.replaces_a_disk());
         // The disk that comes back is a replacement too, since the witness may have signed on its stand-in.
-        let misplaced = || self.log.faults_of(machine).filter(|it| matches!(it.harm, Harm::Misplace { .. }));
+        let misplaced =
+            || self.log.faults_of(machine).filter(|it| matches!(it.harm, Harm::Misplace { .. }));
         let changes_ms = misplaced().map(|fault| fault.ended_ms.unwrap_or(u64::MAX));
         let disk_replaced_ms = replacements.map(|fault| fault.started_ms).chain(changes_ms).max();
         let was_disk_damaged =
             self.log.faults_of(machine).any(|it| matches!(it.harm, Harm::CorruptDisk { .. }));
-        let may_have_lost_a_folder = self.log.faults_of(machine).any(|it| it.harm.loses_a_disk()) || misplaced().next().is_some();
+        let may_have_lost_a_folder = self.log.faults_of(machine).any(|it| it.harm.loses_a_disk())
+            || misplaced().next().is_some();
         let mut knowledge = Knowledge {
             disk_replaced_ms,
             was_disk_damaged,

@@ -241,7 +241,11 @@ impl Drive {
     }
 
     pub fn check(&self, folder: workload::Folder) -> std::io::Result<()> {
-        if self.failing.lock().contains(&folder) { Err(std::io::Error::other("the disk fails")) } else { Ok(()) }
+        if self.failing.lock().contains(&folder) {
+            Err(std::io::Error::other("the disk fails"))
+        } else {
+            Ok(())
+        }
     }
 
     pub fn lose_power(&self, rng: &mut impl Rng) {

@@ -71,7 +71,8 @@ standing_word = '{word}'
 
 impl Draw {
     fn add(&mut self, at_ms: u64, for_ms: u64, harm: &str, ids: &[usize]) {
-        self.mended_ms = self.mended_ms.max(write_fault(&mut self.faults, at_ms, for_ms, harm, ids));
+        self.mended_ms =
+            self.mended_ms.max(write_fault(&mut self.faults, at_ms, for_ms, harm, ids));
     }
 
     /// An old copy is from `copied_ms` or from any time.
@@ -158,7 +159,8 @@ pub fn failures(played: &Played) -> Vec<String> {
     if (history.len() as u64) < newest {
         failures.push(format!("Lost: tick {} of {newest} is on no disk", history.len() + 1));
     }
-    let must_resume = plan.workload.simulator.operators >= Manner::Reckless && played.is_newest_in_place;
+    let must_resume =
+        plan.workload.simulator.operators >= Manner::Reckless && played.is_newest_in_place;
     if must_resume && newest < plan.tick_at(plan.end_ms()).0 {
         failures.push(format!("Stalled: at tick {newest}, although every true disk is back"));
     }

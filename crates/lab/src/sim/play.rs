@@ -225,7 +225,8 @@ impl Director {
         }
         let has_survived = !self.stage.setup.ends_in_blackout || self.black_out(seen).await;
         self.gather_chain();
-        let Self { context, stage, mut machines, chain, schedule, leaders, usage, knocks, .. } = self;
+        let Self { context, stage, mut machines, chain, schedule, leaders, usage, knocks, .. } =
+            self;
         let stand_ins = Vec::from_iter(machines.values_mut().flat_map(Machine::take_stand_ins));
         let drives = Vec::from_iter(machines.into_values().map(|it| it.into_drive(&stage)));
         let is_honest = |machine| {
@@ -234,7 +235,8 @@ impl Director {
         let signed = stage.take_signed();
         let signed_against_held = stage.holdings.lock().breaches(&chain, &signed, is_honest);
         let (chain, certified) = (Arc::new(chain), stage.holdings.lock().certified());
-        let all = (!stand_ins.is_empty()).then(|| drives.iter().map(Drive::remount).chain(stand_ins).collect());
+        let all = (!stand_ins.is_empty())
+            .then(|| drives.iter().map(Drive::remount).chain(stand_ins).collect());
         let mut history = read_history(&context, &stage, &chain, drives).await;
         let in_place_count = history.len();
         if let Some(all) = all {

@@ -68,17 +68,8 @@ impl<E: Runtime> Driver<E> {
         let began_by = watch::Sender::new(self.reopened.entered_after);
         self.date_newcomers_start(&key, began_by.clone());
         let level_at = time::instant(&self.context);
-        self.signing = Some(Signing {
-            level_at,
-            log,
-            key,
-            nonce,
-            outbox,
-            inbox,
-            asker,
-            epochs,
-            began_by,
-        });
+        self.signing =
+            Some(Signing { level_at, log, key, nonce, outbox, inbox, asker, epochs, began_by });
         self.follow_chain().await
     }
 

@@ -97,7 +97,10 @@ impl Facts {
 
     /// The newest tick that a base must include.
     pub(super) fn owed(&self) -> Tick {
-        self.attested.iter().map(|it| it.0).fold(self.verdict.signed().max(self.certified), Tick::max)
+        self.attested
+            .iter()
+            .map(|it| it.0)
+            .fold(self.verdict.signed().max(self.certified), Tick::max)
     }
 
     pub(super) fn check_base(&self, base: Tick, hash: Hash) -> Result<(), Veto> {

@@ -576,6 +576,22 @@ fn a_missing_folder_keeps_only_an_uncounted_member_from_signing_even_if_it_waive
 }
 
 #[test]
+fn only_a_waiver_that_names_it_gives_up_a_tick_that_was_seen_certified() {
+    let mut story = Story::new();
+    story.witnesses[0].facts.verdict.noted = Tick(12);
+    for stop in [Command::Stop { waive: true }, Command::Waive(Tick(11))] {
+        story.all(0..4, stop);
+        story.all(0..4, story.approval(1));
+        let View { step, lacked, .. } = story.view(0);
+        assert_eq!((step, lacked), (Step::Vetoed(Veto::Noted(Tick(12))), Some(Tick(12))));
+        assert!(!story.has_signed(0));
+    }
+    story.all(0..4, Command::Waive(Tick(12)));
+    story.all(0..4, story.approval(1));
+    assert!(story.has_signed(0) && story.draft(0).counted == 0);
+}
+
+#[test]
 fn an_untagged_folder_keeps_an_uncounted_member_from_signing() {
     let mut story = Story::new();
     (0..2).for_each(|seat| story.witnesses[seat].facts.verdict.untagged = [Source::State].into());

@@ -6,8 +6,7 @@
 
 use std::{
     collections::BTreeSet,
-    fs,
-    io,
+    fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
@@ -106,7 +105,9 @@ impl Mounts {
             for (path, locked) in &folders {
                 let what = match fs::metadata(path) {
                     Ok(about) if identity(&about) != *locked => "has been replaced".into(),
-                    Err(error) if error.kind() == io::ErrorKind::NotFound => format!("is gone: {error}"),
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                        format!("is gone: {error}")
+                    }
                     _ => continue,
                 };
                 mounts.check(path)?;
@@ -126,7 +127,8 @@ impl Mounts {
             io::Result::Ok(identity(&about) ^ born.unwrap_or_default().as_nanos())
         };
         Arc::new(move || {
-            let (found, (mounts, last)) = (find(&path).ok(), &mut *last.lock().expect("no call panics"));
+            let (found, (mounts, last)) =
+                (find(&path).ok(), &mut *last.lock().expect("no call panics"));
             if found.is_none() || found != *last {
                 mounts.check(&path)?;
                 mounts.add(&path);

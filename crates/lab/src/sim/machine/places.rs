@@ -119,7 +119,8 @@ impl Places {
     /// The stand-ins on which a tick may rightly be left. Nobody has chosen a bare mount point as an archive.
     pub fn take_used(&mut self) -> impl Iterator<Item = Drive> + use<> {
         let used = std::mem::take(&mut self.used).into_iter();
-        let counts = |folder, bare: bool| folder == Folder::Log || folder == Folder::Archive && !bare;
+        let counts =
+            |folder, bare: bool| folder == Folder::Log || folder == Folder::Archive && !bare;
         used.filter(move |it| counts(it.0, it.1.is_bare))
             .map(|(folder, _, drive)| Drive::default().with_folder(folder, drive))
     }

@@ -87,7 +87,8 @@ pub async fn migrate(context: &impl Runtime, config: &Config) -> Result<(), Erro
     const OLD: &str = "only-followed.json";
     let (disk, suffix) = (config.disk.clone(), suffix(config));
     let rename = move || {
-        let note: serde_json::Value = serde_json::from_slice(&reports::read(&*disk, OLD).ok()??).ok()?;
+        let note: serde_json::Value =
+            serde_json::from_slice(&reports::read(&*disk, OLD).ok()??).ok()?;
         disk.rename(OLD, &format!("{FOLLOWED}-{}{suffix}", note["after"].as_u64()?)).ok()
     };
     Ok(blocking(context, rename).await.map(drop)?)

@@ -29,17 +29,19 @@ fn an_archive_that_reads_only_after_the_world_has_moved_on_is_still_compared() {
         let config =
             Config::new(founding.clone(), &Fickle, role, disk, archive.clone(), Threads::ONE);
         let (disks, history) =
-            Disks::open(&context, config.clone(), config.history, Tick(0)).await.unwrap();
-        disks.update(|known| known.set_unread(Source::Archive, true));
+            Disks::open(&context, config.clone(), config.history, (Tick(0), true)).await.unwrap();
+        disks.update(|it| it.archive.is_unread = true);
         history.append(first_tick(Hash([1; 32]))).await.unwrap();
         disks.settle(&context).await.unwrap();
 
         let mut writer = archive.write(&founding);
         writer.push(&first_tick(Hash([2; 32]))).await.unwrap();
         writer.finish().await.unwrap();
-        disks.clone().reread(context.child("reread"), true).await.unwrap();
+        let _ = context
+            .timeout(2 * LONG_PAUSE, disks.clone().tend_archive(context.child("tend")))
+            .await;
         let compare = disks.clone().compare_with_history(context.child("compare"));
-        let _ = context.timeout(2 * COMPARE_PAUSE, compare).await;
-        assert!(disks.known(|known| known.fork().is_some()));
+        let _ = context.timeout(2 * LONG_PAUSE, compare).await;
+        assert!(disks.known.lock().fork().is_some());
     });
 }

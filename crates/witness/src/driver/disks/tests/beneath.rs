@@ -1,47 +1,20 @@
 //! A witness has once run on a bare mount point, so its own disk hides folders that agree with each other.
 
 use super::{
-    swapped::{Folders, lose_log_folder, missing, town, untagged, write_notes},
+    swapped::{Folders, KeyFolder, lose_log_folder, missing, town, untagged, write_notes},
     *,
 };
-use crate::KeyNote;
-use hollowmere_host::files::{Folder, Partition};
-use std::io;
 
 const BOTH: [Source; 2] = [Source::State, Source::Archive];
 
-#[derive(Default)]
-struct KeyFolder {
-    tag: Option<u64>,
-    is_read_only: bool,
-    is_damaged: bool,
-}
-
-impl KeyNote for Mutex<KeyFolder> {
-    fn read(&self) -> io::Result<Option<u64>> {
-        let folder = self.lock();
-        if folder.is_damaged { Err(io::Error::other("damaged")) } else { Ok(folder.tag) }
-    }
-
-    fn write(&self, tag: u64) -> io::Result<()> {
-        if self.lock().is_read_only {
-            return Err(io::ErrorKind::ReadOnlyFilesystem.into());
-        }
-        *self.lock() = KeyFolder { tag: Some(tag), ..KeyFolder::default() };
-        Ok(())
-    }
-}
-
 /// One key, and two sets of empty folders for it.
 fn machine() -> (Arc<Mutex<KeyFolder>>, [Folders; 2]) {
-    let key = Arc::<Mutex<KeyFolder>>::default();
-    let folders = [(); 2].map(|()| Folders { last_tag: Some(key.clone()), ..Folders::empty() });
-    (key, folders)
+    let own = Folders::empty();
+    (own.key.clone(), [own.others(), own])
 }
 
 async fn mount_log_folder(context: &deterministic::Context, tag: u64) {
-    lose_log_folder(context).await;
-    Partition { storage: context.child("tag"), name: "tag".into() }.open(tag).await.unwrap();
+    notes::TAG.set(context, Some(tag)).await.unwrap();
 }
 
 fn passes(disks: &Disks) -> bool {
@@ -95,9 +68,12 @@ fn a_key_without_a_tag_lets_no_folder_pass_and_holds_up_no_vouch() {
             assert_eq!(untagged(&disks), BOTH);
             assert!(!disks.elsewhere().borrow().is_unread);
             disks.give_up(BOTH.into());
-            assert!(disks.write_notes(&mut context.child("notes")).await.is_err());
+            assert!(disks.write_stamps(&mut context.child("notes")).await.is_err());
             assert!(passes(&disks));
-            assert_eq!(InArchive::read(&disks.config).await.unwrap().tags.len(), 1);
+            assert_eq!(
+                stamps::read(&context, &disks.config, Source::Archive).await.unwrap().tags.len(),
+                1
+            );
         }
         key.lock().is_read_only = false;
         own.start(&context, &town).await;

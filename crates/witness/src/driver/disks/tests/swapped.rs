@@ -10,12 +10,43 @@ use std::{io, time::UNIX_EPOCH};
 pub(super) struct Folders {
     pub state: Arc<dyn Disk>,
     pub archive: Archive,
-    pub last_tag: Option<Arc<dyn crate::KeyNote>>,
+    pub key: Arc<Mutex<KeyFolder>>,
+}
+
+#[derive(Default)]
+pub(super) struct KeyFolder {
+    pub tag: Option<u64>,
+    pub is_read_only: bool,
+    pub is_damaged: bool,
+}
+
+impl KeyNote for Mutex<KeyFolder> {
+    fn read(&self) -> io::Result<Option<u64>> {
+        let folder = self.lock();
+        if folder.is_damaged { Err(io::Error::other("damaged")) } else { Ok(folder.tag) }
+    }
+
+    fn write(&self, tag: u64) -> io::Result<()> {
+        if self.lock().is_read_only {
+            return Err(io::ErrorKind::ReadOnlyFilesystem.into());
+        }
+        *self.lock() = KeyFolder { tag: Some(tag), ..KeyFolder::default() };
+        Ok(())
+    }
 }
 
 impl Folders {
     pub fn empty() -> Self {
-        Self { state: Arc::new(MemoryDisk::default()), archive: Archive::memory(), last_tag: None }
+        Self {
+            state: Arc::new(MemoryDisk::default()),
+            archive: Archive::memory(),
+            key: Arc::default(),
+        }
+    }
+
+    /// Empty ones, for the same key.
+    pub fn others(&self) -> Self {
+        Self { key: self.key.clone(), ..Self::empty() }
     }
 
     /// Each start has a log of its own, without ticks. The log folder's notes stay.
@@ -38,17 +69,17 @@ impl Folders {
         town: &Town,
         log: &str,
     ) -> Disks {
-        let (Self { state, archive, last_tag }, founding) =
+        let (Self { state, archive, key }, founding) =
             (self.clone(), town.committee.founding.clone());
         let role = Role::Follower { peers: Peers::new(0..0, |_, _, _| async { None }) };
         let mut config = Config::new(founding, &Hollowmere, role, state, archive, Threads::ONE);
         config.history.partition = log.into();
-        config.last_tag = last_tag;
+        config.last_tag = Some(key);
         let (disks, _) =
-            Disks::open(context, config.clone(), config.history, Tick(0)).await.unwrap();
+            Disks::open(context, config.clone(), config.history, (Tick(0), true)).await.unwrap();
         // History wins the race to the archive.
         context.sleep(Duration::from_secs(1)).await;
-        disks.read_all(context, true).await.unwrap();
+        disks.read_all(context).await.unwrap();
         write_notes(context, &disks).await;
         disks
     }
@@ -62,16 +93,15 @@ impl Folders {
 }
 
 pub(super) async fn write_notes(context: &deterministic::Context, disks: &Disks) {
-    disks.write_notes(&mut context.child("notes")).await.unwrap();
+    disks.write_stamps(&mut context.child("notes")).await.unwrap();
 }
 
 pub(super) async fn lose_log_folder(context: &deterministic::Context) {
-    commonware_runtime::Storage::remove(context, "tag", None).await.unwrap();
-    followed::remove_in_log(context).await.unwrap();
+    notes::TAG.set(context, None).await.unwrap();
 }
 
 pub(super) fn missing(disks: &Disks) -> Vec<Source> {
-    disks.known(|known| known.missing().collect())
+    Vec::from_iter(disks.verdict().missing)
 }
 
 pub(super) fn town() -> Town {
@@ -86,7 +116,7 @@ pub(super) fn next_record(town: &mut Town) -> TickRecord {
 
 /// Whether the witness knows of this tick, or knows that a read has failed.
 fn heeds(disks: &Disks, tick: Tick) -> bool {
-    disks.newest_tick() >= tick || disks.known(|known| known.unread().next().is_some())
+    disks.newest_tick() >= tick || !disks.verdict().unread.is_empty()
 }
 
 #[test]
@@ -105,7 +135,8 @@ fn an_archive_that_is_not_mounted_is_unknown() {
 #[test]
 fn a_folder_stays_missing_through_restarts_until_it_is_back() {
     deterministic::Runner::default().start(async |context| {
-        let (town, own, empty) = (town(), Folders::empty(), Folders::empty());
+        let (town, own) = (town(), Folders::empty());
+        let empty = own.others();
         own.take_part(&context, &town).await;
         let no_state = Folders { state: empty.state.clone(), ..own.clone() };
         let no_archive = Folders { archive: empty.archive.clone(), ..own.clone() };
@@ -130,7 +161,8 @@ fn a_folder_stays_missing_through_restarts_until_it_is_back() {
 fn folders_are_replaced_once_the_world_moves_on_or_the_operator_gives_them_up() {
     for is_given_up in [false, true] {
         deterministic::Runner::default().start(async |context| {
-            let (town, old, new) = (town(), Folders::empty(), Folders::empty());
+            let (town, old) = (town(), Folders::empty());
+            let new = old.others();
             old.take_part(&context, &town).await;
             let disks = new.start(&context, &town).await;
             if is_given_up {
@@ -141,10 +173,9 @@ fn folders_are_replaced_once_the_world_moves_on_or_the_operator_gives_them_up() 
             assert!(missing(&disks).is_empty() && !disks.elsewhere().borrow().is_unread);
             write_notes(&context, &disks).await;
             assert_eq!(missing(&new.start(&context, &town).await), []);
-            assert_eq!(
-                missing(&old.start(&context, &town).await),
-                [Source::State, Source::Archive]
-            );
+            // Nothing was signed on the new ones, so a disk that was given up may still return.
+            let expected = if is_given_up { &[][..] } else { &[Source::State, Source::Archive] };
+            assert_eq!(missing(&old.start(&context, &town).await), expected);
         });
     }
 }
@@ -154,7 +185,7 @@ fn is_true_log_old_after_a_start_on(wrong: fn(Folders) -> Folders) -> bool {
     deterministic::Runner::default().start(async |context| {
         let (mut town, own) = (town(), Folders::empty());
         let lost = wrong(own.clone()).start(&context, &town).await;
-        lost.note_following(&context, Tick(1)).await.unwrap();
+        lost.handle_following(&context, Some(true)).await;
         write_notes(&context, &lost).await;
         own.archive_next_tick(&mut town).await;
         let back = own.start(&context, &town).await;
@@ -170,7 +201,7 @@ fn a_start_without_the_log_does_not_make_it_old() {
 
 #[test]
 fn a_start_without_the_log_and_the_state_does_not_make_the_log_old() {
-    let wrong = |own: Folders| Folders { archive: own.archive, ..Folders::empty() };
+    let wrong = |own: Folders| Folders { archive: own.archive.clone(), ..own.others() };
     assert!(!is_true_log_old_after_a_start_on(wrong), "the true log counts as old");
 }
 
@@ -248,13 +279,14 @@ fn an_earlier_certificate_does_not_replace_a_shown_one_that_cannot_be_read() {
 }
 
 pub(super) fn untagged(disks: &Disks) -> Vec<Source> {
-    disks.known(|known| known.untagged().collect())
+    Vec::from_iter(disks.verdict().untagged)
 }
 
 #[test]
 fn a_witness_that_has_lost_its_log_takes_no_mount_point_for_its_folder() {
     deterministic::Runner::default().start(async |context| {
-        let (mut town, own, empty) = (town(), Folders::empty(), Folders::empty());
+        let (mut town, own) = (town(), Folders::empty());
+        let empty = own.others();
         own.take_part(&context, &town).await;
         lose_log_folder(&context).await;
         let no_state = Folders { state: empty.state.clone(), ..own.clone() };
@@ -283,18 +315,18 @@ fn an_archive_that_is_mounted_under_a_wiped_witness_is_read_within_seconds() {
         own.take_part(&context, &town).await;
         own.archive_next_tick(&mut town).await;
         lose_log_folder(&context).await;
-        let mut wiped = Folders::empty().start(&context, &town).await;
+        let mut wiped = own.others().start(&context, &town).await;
         wiped.config.history.archive = own.archive;
-        let reread = wiped.clone().reread(context.child("reread"), true);
-        context.timeout(Duration::from_secs(2), reread).await.unwrap().unwrap();
+        let _ = context
+            .timeout(Duration::from_secs(2), wiped.clone().tend_archive(context.child("tend")))
+            .await;
         assert_eq!((wiped.newest_tick(), untagged(&wiped)), (Tick(1), vec![Source::State]));
     });
 }
 
 async fn look_again(context: &deterministic::Context, disks: &Disks) {
-    let look = disks.clone().look_again(context.child("look"), 1);
-    let _ = context.timeout(Duration::from_millis(500), look).await;
-    assert_eq!(disks.known(|known| known.look_count), 1);
+    let look = disks.clone().look_again(context.child("look"));
+    context.timeout(Duration::from_millis(500), look).await.unwrap();
 }
 
 #[test]
@@ -316,7 +348,7 @@ fn giving_up_the_state_does_not_cover_an_archive_that_is_unmounted_later() {
         own.take_part(&context, &town).await;
         lose_log_folder(&context).await;
         let mut disks =
-            Folders { archive: own.archive, ..Folders::empty() }.start(&context, &town).await;
+            Folders { archive: own.archive.clone(), ..own.others() }.start(&context, &town).await;
         disks.give_up(untagged(&disks).into_iter().collect());
         write_notes(&context, &disks).await;
         disks.config.history.archive = Archive::memory();
@@ -330,8 +362,7 @@ fn no_look_counts_while_a_disk_is_mounted_over_the_folders_in_use() {
     deterministic::Runner::default().start(async |context| {
         let mut disks = Folders::empty().take_part(&context, &town()).await;
         disks.config.check_place = Some(Arc::new(|| Err(io::Error::other("replaced"))));
-        let look = disks.clone().look_again(context.child("look"), 1);
-        let _ = context.timeout(Duration::from_secs(60), look).await;
-        assert_eq!(disks.known(|known| known.look_count), 0);
+        let look = disks.clone().look_again(context.child("look"));
+        assert!(context.timeout(Duration::from_secs(60), look).await.is_err());
     });
 }

@@ -1,0 +1,140 @@
+//! A witness starts without a disk that it had, or finds another folder in its archive's place.
+//! Each disk is a bind mount within one device.
+
+use std::path::{Path, PathBuf};
+
+use hollowmere::node::folder::files_under;
+use hollowmere_witness::reopening::Source;
+
+use crate::{
+    CITIZENS,
+    passing::shell,
+    reopening::{self, is_advised, step},
+    room::Mount,
+    world::{WITNESSES, World, until},
+};
+
+fn mount(world: &World, disk: &Path, folder: &str) -> Option<Mount> {
+    Mount::at(&world.nodes[0].folder.join(folder), &["--bind", disk.to_str().unwrap()])
+}
+
+async fn has_tags(world: &World) {
+    until("the tag", async || world.key_note(0, "tag")).await;
+}
+
+/// Witness 0 has signed with its archive on `disk`, and is down now.
+async fn world_without_the_archives_disk(disk: &Path, has_old_copy: bool) -> Option<World> {
+    let mut world = World::found(CITIZENS, 600, 0);
+    let mounted = mount(&world, disk, "data/archive")?;
+    world.start_all().await;
+    has_tags(&world).await;
+    world.kill(0);
+    drop(mounted);
+    if has_old_copy {
+        shell(&world, 0, &format!("cp -a {}/. data/archive", disk.display()));
+    }
+    Some(world)
+}
+
+async fn signs_beside_a_failing_archive(world: &World) {
+    let (node, due) = (&world.nodes[0], world.founding.tick_at(std::time::SystemTime::now()));
+    until("a signature", async || (node.report().await?.status.attested > due + 5).then_some(()))
+        .await;
+    until("the alarm", async || {
+        node.metric("history_archive_failing").await.filter(|&it| it == 1.0)
+    })
+    .await;
+}
+
+/// A start seals the log's last file.
+async fn archives_tick_1(world: &World) {
+    let verify = "hollowmere verify --from data/archive --tick 1";
+    until("the archive", async || reopening::shell(world, 0, verify, &[]).ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_witness_that_starts_without_its_archives_disk_signs_and_writes_nothing_beneath_it() {
+    for has_old_copy in [false, true] {
+        let disk = tempfile::tempdir().unwrap();
+        let Some(mut world) = world_without_the_archives_disk(disk.path(), has_old_copy).await
+        else {
+            return;
+        };
+        let beneath = world.nodes[0].files("archive");
+        world.start(0);
+        signs_beside_a_failing_archive(&world).await;
+        assert_eq!(world.nodes[0].files("archive"), beneath, "it wrote beneath the mount point");
+        let _mounted = mount(&world, disk.path(), "data/archive");
+        archives_tick_1(&world).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_running_witness_goes_on_without_an_archives_disk_that_is_given_up() {
+    let disk = tempfile::tempdir().unwrap();
+    let Some(mut world) = world_without_the_archives_disk(disk.path(), false).await else { return };
+    world.start(0);
+    signs_beside_a_failing_archive(&world).await;
+    step(&world, 0, "give-up-folders", &[]).unwrap();
+    archives_tick_1(&world).await;
+    world.recovers(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_that_is_mounted_over_the_archive_is_listed_and_filled() {
+    let (disk, mut world) = (tempfile::tempdir().unwrap(), World::found(CITIZENS, 600, 0));
+    world.start_all().await;
+    world.kill(0);
+    world.start(0);
+    archives_tick_1(&world).await;
+    let Some(_mounted) = mount(&world, disk.path(), "data/archive") else { return };
+    archives_tick_1(&world).await;
+    world.recovers(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_start_begins_a_log_on_a_bare_mount_point_until_its_disk_is_given_up() {
+    let (disk, mut world) = (tempfile::tempdir().unwrap(), World::found(CITIZENS, 600, 0));
+    shell(&world, 0, &format!("mv data/* {}", disk.path().display()));
+    let Some(mounted) = mount(&world, disk.path(), "data") else { return };
+    world.start_all().await;
+    world.kill(0);
+    drop(mounted);
+
+    world.start(0);
+    let node = &world.nodes[0];
+    until("the refusal", async || {
+        assert_eq!(
+            files_under(&node.folder.join("data")),
+            [] as [PathBuf; 0],
+            "it began a second log"
+        );
+        node.has_logged("if it is lost for good, run `hollowmere reopen give-up-folders`")
+            .then_some(())
+    })
+    .await;
+    world.kill_unless_ended(0);
+    step(&world, 0, "give-up-folders", &[]).unwrap();
+    world.start(0);
+    world.recovers(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_archive_that_returns_after_it_was_given_up_in_a_halt_is_not_missing() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    world.start_all().await;
+    has_tags(&world).await;
+    WITNESSES.for_each(|id| world.kill(id));
+    shell(&world, 0, "mv data/archive unmounted");
+    world.start(0);
+    let missing = async |world: &World| Some(world.nodes[0].report().await?.reopening.missing);
+    until("the loss", async || missing(&world).await.filter(|it| it == &[Source::Archive])).await;
+    step(&world, 0, "give-up-folders", &[]).unwrap();
+    until("its tag", async || world.nodes[0].files("archive/witnesses").pop()).await;
+
+    world.kill(0);
+    shell(&world, 0, "rm -r data/archive && mv unmounted data/archive");
+    (0..2).for_each(|id| world.start(id));
+    is_advised(&world, 0, "wait until 3 witnesses reach each other").await;
+    assert_eq!(missing(&world).await, Some(Vec::new()));
+}
