@@ -132,7 +132,7 @@ impl DataFolder {
 
     /// Refuses to begin a folder beneath a bare mount point. One that a node has used there is for the witness to judge.
     pub fn lock_on(mounts: &mut Mounts, path: &Path) -> anyhow::Result<Self> {
-        if matches!(path.join(LABEL_FILE).try_exists(), Ok(false)) {
+        if !path.join(LABEL_FILE).exists() {
             mounts.check(path)?;
         }
         mounts.add(path);
