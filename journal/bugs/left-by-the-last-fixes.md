@@ -6,9 +6,9 @@
 | --- | --- | --- | --- |
 | Old copies beneath mount points were reopened without a waiver, and the world forked | The ceremony does not read the [tick beside the key](restores-that-spared-the-key.md) | It vetoes, after the folders' vetoes. In 621862f3 it vetoed before them, so `status` said "waive" where it must say "mount the disk", and two tests failed. Other tests had hidden the fork, since an empty tick gets the same hash again | `the_tick_beside_the_key_vetoes_a_reopening_from_restored_folders` |
 | A sentry lost 6 of 7 actions that its witness had admitted just before a kill | [Orphans](N39-lost-behind-a-follower.md) were sent at once, to a source that was down | They wait in memory for a source that is up. The finder's script still fails, untraced | `what_the_only_source_has_lost_waits_until_that_is_up_again` |
-| A waiting witness started on the bare mount point | It took the folder above a dead mount for its place | It does not wait then, and so exits. The finder's script still fails | `a_folder_that_fails_is_not_taken_for_the_one_above_it` |
+| A waiting witness started on the bare mount point | It took the folder above a dead mount for its place | [Mount points are noted beside the key](../one-judge-of-folders.md) | `no_start_begins_a_log_on_a_bare_mount_point_until_its_disk_is_given_up` |
 | A [start afresh](exit-when-a-disk-failed-again.md) exits on an XFS that has shut down | The old process's places are not passed on, and the error is "File exists" | Not tried | None |
-| The true disk counts as missing after `give-up-folders` on a bare mount point | The key's tag moves before anything is signed there | Not tried. A second give-up ends it | None |
+| The true disk counts as missing after `give-up-folders` on a bare mount point | The key's tag moves before anything is signed there | A give-up keeps the key's tag | `an_archive_that_returns_after_it_was_given_up_in_a_halt_is_not_missing` |
 | A sentry stays `no_quorum` if its witness stops right after `retire` | It asks every 2 s | Not tried | None |
 | Twelve readers of a hung segment delayed another's by up to 29 s, in one run of two | By reading, they hold all turns of `serving_archived` | Not tried | None |
 | With the archives' disks away for 20,000 ticks, 4,000 saved ticks ended on no mounted disk | The archive goes by its path. Each witness wrote beneath the mount point, read that back, and pruned its log | An archive fails while its mount point is none | `an_archive_whose_disk_is_unmounted_fails_and_gets_every_tick_once_that_is_back` |

@@ -1,9 +1,6 @@
 //! `hollowmere reopen`: the steps by which operators resume a world that cannot resume by itself.
 
-use std::{
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use hollowmere_protocol::{Certificate, Epoch, Founding, Hash, Tick, encode, keys::WitnessKey};
@@ -103,9 +100,8 @@ pub async fn run(step: Step) -> anyhow::Result<()> {
         }
         Step::GiveUpFolders(config) => {
             let config = config.load()?;
-            let folders = [&config.log_folder, &config.state_folder, Path::new(&config.archive)];
             // A node that waits for a disk takes no orders, and may not be running at all.
-            let disks = Mounts::of(&config).give_up(&folders).context("cannot give up a disk")?;
+            let disks = Mounts::give_up(&config).context("cannot give up a disk")?;
             disks
                 .iter()
                 .for_each(|at| println!("No disk is expected at {} any more.", at.display()));

@@ -171,7 +171,7 @@ async fn an_archive_whose_disk_is_unmounted_fails_and_gets_every_tick_once_that_
         world.nodes[0].metric("history_archive_failing").await.filter(|&it| it == 1.0)
     };
     until("the alarm", is_reported).await;
-    assert!(world.nodes[0].has_logged("its disk is not mounted"));
+    assert!(world.nodes[0].has_logged("has lost its disk; mount that again"));
 
     let _mounted = mount();
     let replay = "hollowmere replay --from data/archive --to 1000";

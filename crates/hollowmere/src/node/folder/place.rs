@@ -18,10 +18,10 @@ use hollowmere_witness::{CheckPlace, FindArchive};
 use rustix::fs::{AtFlags, CWD, Statx, StatxAttributes, StatxFlags, statx};
 
 use super::DataFolder;
-use crate::node::config::Config;
+use crate::node::config::{Config, FILE_NAME};
 
 /// Is in each error that [`Mounts::check`] returns.
-pub const NOT_MOUNTED: &str = "its disk is not mounted";
+pub const NOT_MOUNTED: &str = "has lost its disk";
 
 /// The mount points above a node's folders.
 #[derive(Clone)]
@@ -34,9 +34,12 @@ pub struct Mounts {
 impl Mounts {
     /// Those that earlier starts have noted.
     pub fn of(config: &Config) -> Self {
-        let beside = config.key.as_ref().map(|key| config.seal_beside(key));
-        let beside = beside.unwrap_or_else(|| config.home.join("key"));
-        Self { note: beside.with_file_name(".last-run.mounts"), unnoted: BTreeSet::new() }
+        let key = config.key.as_ref().map(|key| config.seal_beside(key));
+        Self::beside(&key.unwrap_or_else(|| config.home.join(FILE_NAME)))
+    }
+
+    fn beside(file: &Path) -> Self {
+        Self { note: file.with_file_name(".last-run.mounts"), unnoted: BTreeSet::new() }
     }
 
     /// Adds those that are above this folder now.
@@ -78,22 +81,26 @@ impl Mounts {
             false => "restart this node",
         };
         Err(io::Error::other(format!(
-            "the folder {} has lost its disk; mount that again, or if it is lost for good, {way_out}: \
-             {NOT_MOUNTED} at {}",
+            "the folder {} {NOT_MOUNTED}; mount that again at {}, or if it is lost for good, {way_out}",
             folder.display(),
             bare.display()
         )))
     }
 
-    /// Forgets the bare mount points above these folders, and returns them.
-    pub fn give_up(&self, folders: &[&Path]) -> io::Result<BTreeSet<PathBuf>> {
-        let (noted, mut bare) = (self.read()?, BTreeSet::new());
-        folders.iter().for_each(|folder| bare.extend(&above(folder) & &noted));
-        bare.retain(|path| !is_mount_point(path));
-        if !bare.is_empty() {
-            self.write(&(&noted - &bare))?;
+    /// Forgets the bare mount points above the node's folders, and returns them.
+    pub fn give_up(config: &Config) -> io::Result<BTreeSet<PathBuf>> {
+        let folders = [&config.log_folder, &config.state_folder, Path::new(&config.archive)];
+        let bare = folders.into_iter().flat_map(above).filter(|path| !is_mount_point(path));
+        let (bare, mut given_up) = (BTreeSet::from_iter(bare), BTreeSet::new());
+        // The service may be handed the key that a command reads from a file.
+        for mounts in [Self::of(config), Self::beside(&config.home.join(FILE_NAME))] {
+            let noted = mounts.read()?;
+            if !noted.is_disjoint(&bare) {
+                mounts.write(&(&noted - &bare))?;
+                given_up.extend(&noted & &bare);
+            }
         }
-        Ok(bare)
+        Ok(given_up)
     }
 
     /// Only a path that is known to lead elsewhere fails. Any other error is for a read or a write to meet.
