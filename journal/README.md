@@ -73,6 +73,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [forgetting](forgetting.md) | When may a witness vote whose log may be old or lost, and how are two processes on one key noticed? |
 | [rejoin](rejoin.md) | Why does one handshake cover both votes and attestations, and where does it live? |
 | [restarts](restarts.md) | When may a witness vote, if a restored disk looks like a power cut? |
+| [one judge of the folders](one-judge-of-folders.md) | What may a witness conclude from folders that may be empty, old, unreadable or unmounted? |
 | [known certificates](known-certificates.md) | How does a witness never sign against a certificate that it has? |
 | [unseen restores](unseen-restores.md) | Which forks and losses can no witness prevent? |
 | [ageing](ageing.md) | What ages out in a long fault, and what happens then? |
@@ -505,5 +506,6 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [slow disks and far links](bugs/slow-disks-and-far-links.md) | slow disks and far links make ticks late | open |
 | [starved gateways](bugs/starved-gateways.md) | gateways that all lack processor time serve late, and actions expire | open |
 | [unfinished state kept the disk full](bugs/unfinished-state-kept-the-disk-full.md) | an unfinished archived state kept the disk full | fixed |
+| [stranded members](bugs/members-stranded-by-their-disks.md) | disks that change just after a reopening leave a base that too few can reach | open |
 | [left by the last fixes](bugs/left-by-the-last-fixes.md) | what independent tests of the last fixes found | open |
 | [no seed founded a new world](bugs/no-seed-founded-a-new-world.md) | no random seed founded a world with the corrected counting | fixed |

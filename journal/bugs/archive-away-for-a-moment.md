@@ -10,4 +10,6 @@
 
 **Cost.** After an archive is really replaced under a running witness, a restart before the next segment finds it missing.
 
-**Test.** `an_archive_that_is_away_for_a_moment_gives_way_only_to_one_with_later_ticks` in `crates/witness/src/driver/disks/tests/mounted.rs`.
+**Since replaced:** a run [uses only the archive that it began on](../one-judge-of-folders.md).
+
+**Test, until then.** `an_archive_that_is_away_for_a_moment_gives_way_only_to_one_with_later_ticks` in `crates/witness/src/driver/disks/tests/mounted.rs`.

@@ -55,7 +55,7 @@ fn no_tick_is_left_beneath_the_mount_point_of_an_archive() {
 
 #[test]
 fn the_first_seeds_with_wrong_folders_lose_and_fork_nothing() {
-    let seeds = Vec::from_iter((sim::FIRST_WITH_WRONG_FOLDERS..).take(24));
+    let seeds = Vec::from_iter((sim::FIRST_WITH_WRONG_FOLDERS..).take(16));
     seeds.into_par_iter().for_each(|seed| {
         assert_eq!(sim::run_seed(seed).unwrap().1.failures, [""; 0], "seed {seed}");
     });

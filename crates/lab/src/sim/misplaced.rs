@@ -14,7 +14,10 @@ use super::{
     Played,
     restores::{CALM_MS, STOPS, pick, write_fault},
 };
-use crate::workload::Manner;
+use crate::{
+    tap::{Kind, Signed},
+    workload::Manner,
+};
 
 /// Every seed from this one up to [`super::FIRST_NEWLY_FOUNDED`] has wrong folders, and no earlier seed does.
 pub const FIRST_WITH_WRONG_FOLDERS: u64 = 2_000_000_000_000;
@@ -159,8 +162,12 @@ pub fn failures(played: &Played) -> Vec<String> {
     if (history.len() as u64) < newest {
         failures.push(format!("Lost: tick {} of {newest} is on no disk", history.len() + 1));
     }
-    let must_resume =
-        plan.workload.simulator.operators >= Manner::Reckless && played.is_newest_in_place;
+    // A known issue: members who enter a reopening on stand-ins, and then lose those, can strand the others.
+    let mended_ms = played.faults.faults.iter().filter_map(|it| it.ended_ms).max();
+    let is_early = |it: &Signed| it.kind == Kind::Approval && Some(it.at_ms) < mended_ms;
+    let must_resume = plan.workload.simulator.operators >= Manner::Reckless
+        && played.is_newest_in_place
+        && !played.signed.iter().any(is_early);
     if must_resume && newest < plan.tick_at(plan.end_ms()).0 {
         failures.push(format!("Stalled: at tick {newest}, although every true disk is back"));
     }
