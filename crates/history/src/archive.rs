@@ -1,6 +1,6 @@
 //! Sealed segments in an object store. Segments may overlap, and any of them may be damaged.
 
-use crate::direct::{DirectFolder, InChunks, Root};
+use crate::direct::{DirectFolder, InChunks};
 use crate::pool::Pool;
 use crate::segment::{self, CHAPTER_TICKS, Frame, Kind, SEGMENT_BYTES_MAX, Span, Stretch};
 use crate::{bucket, folder, pack::Tables, packed};
@@ -38,7 +38,7 @@ pub struct Archive {
     uploads: Arc<dyn ObjectStore>,
     pool: Arc<Pool>,
     /// `None` unless the archive is a folder.
-    root: Option<Root>,
+    root: Option<Arc<std::path::Path>>,
     is_bucket: bool,
 }
 
@@ -98,12 +98,12 @@ impl Archive {
 
     pub fn folder(path: &std::path::Path) -> Result<Self, ArchiveError> {
         let (root, pool) = fs::create_dir_all(path)
-            .and_then(|()| Ok((Root::of(path)?, Pool::with_threads()?)))
+            .and_then(|()| Ok((path.canonicalize()?, Pool::with_threads()?)))
             .map_err(|error| ArchiveError::Folder(path.display().to_string(), error))?;
         let (folder, pool) =
             (LocalFileSystem::new_with_prefix(path)?.with_fsync(true), Arc::new(pool));
-        let store = DirectFolder { folder, pool: pool.clone(), root: root.clone() };
-        Ok(Self { pool, root: Some(root), ..Self::new(store) })
+        let store = DirectFolder { folder, pool: pool.clone() };
+        Ok(Self { pool, root: Some(root.into()), ..Self::new(store) })
     }
 
     /// For the simulator. Clones share their contents.
@@ -116,8 +116,20 @@ impl Archive {
         Self { uploads: store.clone(), store, pool: Arc::default(), root: None, is_bucket: false }
     }
 
+    /// The same archive, which fails like one that is down whenever `guard` does. That may block.
+    pub fn guarded(&self, guard: impl Fn() -> io::Result<()> + Send + Sync + 'static) -> Self {
+        let mut pool = Pool::clone(&self.pool);
+        pool.guard = Some(Arc::new(guard));
+        Self { pool: Arc::new(pool), ..self.clone() }
+    }
+
     pub fn is_folder(&self) -> bool {
         self.root.is_some()
+    }
+
+    /// Without links.
+    pub fn folder_path(&self) -> Option<&std::path::Path> {
+        self.root.as_deref()
     }
 
     pub(crate) fn is_bucket(&self) -> bool {
@@ -188,7 +200,7 @@ pub(crate) struct WorldArchive {
     store: Arc<dyn ObjectStore>,
     uploads: Arc<dyn ObjectStore>,
     pool: Arc<Pool>,
-    root: Option<Root>,
+    root: Option<Arc<std::path::Path>>,
     world: Hash,
     /// The listings used last. Locked while listing, so that none misses a segment put meanwhile.
     chapters: Mutex<VecDeque<(u64, BTreeSet<Span>)>>,
@@ -237,8 +249,10 @@ impl WorldArchive {
     }
 
     async fn stamps_in_bucket(&self, chapter: u64) -> Result<BTreeMap<Span, Stamp>, ArchiveError> {
-        let objects: Vec<_> =
-            self.store.list(Some(&chapter_name(chapter).into())).try_collect().await?;
+        let objects: Vec<_> = self
+            .pool
+            .run(self.store.list(Some(&chapter_name(chapter).into())).try_collect())
+            .await?;
         let stamp = |object: &ObjectMeta| {
             Some((Span::from_path(object.location.as_ref(), &self.world)?, stamp_of_object(object)))
         };
@@ -252,9 +266,8 @@ impl WorldArchive {
     ) -> Result<T, ArchiveError> {
         let Some(root) = &self.root else { return Ok(T::default()) };
         let folder = root.clone();
-        let done =
-            self.pool.blocking(move || folder.check().and_then(|()| work(&folder.path))).await;
-        done.map_err(|error| ArchiveError::Folder(root.path.display().to_string(), error))
+        let done = self.pool.blocking(move || work(&folder)).await;
+        done.map_err(|error| ArchiveError::Folder(root.display().to_string(), error))
     }
 
     /// Whether the object is durable. What somebody else has put into a folder may be in the cache
@@ -281,7 +294,8 @@ impl WorldArchive {
         let names = if self.is_folder() {
             self.in_folder(folder::names).await?
         } else {
-            let folders = self.store.list_with_delimiter(None).await?.common_prefixes;
+            let folders =
+                self.pool.run(self.store.list_with_delimiter(None)).await?.common_prefixes;
             folders.into_iter().map(String::from).collect()
         };
         let chapter = |name: &String| name.parse().ok().filter(|&it| chapter_name(it) == *name);
@@ -575,8 +589,6 @@ impl WorldArchive {
     }
 
     async fn delete_object(&self, path: &Path) -> Result<(), ArchiveError> {
-        // Fails if the folder's disk is away.
-        self.in_folder(|_| Ok(())).await?;
         match self.pool.run(self.store.delete(path)).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(error.into()),

@@ -102,6 +102,9 @@ pub fn draw(seed: u64) -> String {
             .replace("\n[simulator]\n", "\n[simulator]\nis_newly_founded = true\n")
             .replace("\nsimulator = { ", "\nsimulator = { is_newly_founded = true, ");
     }
+    if seed >= super::FIRST_WITH_WRONG_FOLDERS {
+        return super::misplaced::draw(seed);
+    }
     if seed >= super::FIRST_WITH_FOLDERS {
         return super::folders::draw(seed);
     }

@@ -88,6 +88,11 @@ impl Holdings {
         }
     }
 
+    /// Every state that a witness has shown, by tick.
+    pub fn certified(&self) -> Vec<(Tick, Hash)> {
+        self.parents.keys().copied().collect()
+    }
+
     /// The newest that any player may have.
     pub fn newest(&self) -> Option<Certificate> {
         self.newest.clone()
