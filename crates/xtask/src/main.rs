@@ -1,6 +1,7 @@
 //! The repository's chores.
 
 mod bugs;
+mod check;
 mod dist;
 mod planted;
 mod suite;
@@ -9,20 +10,22 @@ use std::{
     env,
     os::unix::process::CommandExt,
     path::Path,
-    process::{Command, ExitCode},
-    thread,
+    process::{Command, ExitCode, Stdio},
     time::Instant,
 };
 
-use suite::{Part, Suite};
+use suite::Part;
 
 const USAGE: &str = "\
 cargo xtask dev [FLAGS]   build the page and the program, and run a small world
 cargo xtask build         build the page and both programs
 cargo xtask dist          make the files of a release in target/dist; nothing is published
     [--program FILE --out FOLDER]   pack a program that is built already
-cargo xtask test          run every check, and all tests but the long ones
-cargo xtask soak          run the long tests, the many seeds and the planted bugs
+cargo xtask check [BASE]  judge what has changed since the branch BASE, or main, in minutes
+cargo xtask test [FLAGS]  run the lints, and all tests but the long ones; the flags go to cargo-nextest
+    [--and-soak]          and the long ones too, as CI does
+cargo xtask soak [FLAGS]  run the long tests, the planted bugs, the other builds and the audit
+cargo xtask keep-durations    order the tests from now on by how long they took in the last run
 cargo xtask planted [BUG] plant bugs in a copy, and see which seed catches each";
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
@@ -39,8 +42,14 @@ fn main() -> ExitCode {
         Some((chore, [a, program, b, out])) if [chore, a, b] == ["dist", "--program", "--out"] => {
             dist::pack(Path::new(program), Path::new(out))
         }
-        Some((chore, [])) if chore == "test" => test(),
-        Some((chore, [])) if chore == "soak" => soak(),
+        Some((chore, [])) if chore == "check" => check::run_since("main"),
+        Some((chore, [base])) if chore == "check" => check::run_since(base),
+        Some((chore, [first, flags @ ..])) if [chore, first] == ["test", "--and-soak"] => {
+            test(Part::Whole, flags)
+        }
+        Some((chore, flags)) if chore == "test" => test(Part::Quick, flags),
+        Some((chore, flags)) if chore == "soak" => test(Part::Long, flags),
+        Some((chore, [])) if chore == "keep-durations" => suite::durations::keep(),
         Some((chore, names)) if chore == "planted" => planted::run(names),
         _ => Err(USAGE.into()),
     };
@@ -85,27 +94,9 @@ fn dev(flags: &[String]) -> Result {
     Err(format!("cannot run cargo: {}", Command::new("cargo").args(arguments).args(flags).exec()))
 }
 
-fn test() -> Result {
+fn test(part: Part, flags: &[String]) -> Result {
     build_page()?;
-    all([
-        run(".", "cargo fmt --all --check"),
-        run(".", "cargo clippy --release --locked --workspace --all-targets -- -D warnings"),
-        run("web", "npm run check"),
-        run(".", "python/run check"),
-        suite::build(Part::Quick).and_then(Suite::run),
-        run(".", "cargo test --release --locked --workspace --doc"),
-    ])
-}
-
-fn soak() -> Result {
-    build_page()?;
-    // First, since the two builds share a lock.
-    let tests = suite::build(Part::Long)?;
-    let (tested, built) = thread::scope(|scope| {
-        let building = scope.spawn(planted::build);
-        (tests.run(), building.join().expect("the build does not panic"))
-    });
-    all([tested, built.and_then(|()| planted::catch(&[]))])
+    suite::test(part, flags)
 }
 
 /// Each step has run whether or not an earlier one failed, so that one run shows all failures.
@@ -123,4 +114,12 @@ fn run(folder: &str, line: &str) -> Result {
     let status = status.map_err(|error| format!("cannot run {program}: {error}"))?;
     eprintln!("({} s)", started.elapsed().as_secs());
     if status.success() { Ok(()) } else { Err(format!("`{line}` failed")) }
+}
+
+/// The command's standard output, without the last line break.
+fn output(command: &mut Command) -> std::result::Result<String, String> {
+    let output = command.stderr(Stdio::inherit()).output();
+    let output = output.map_err(|error| format!("cannot run {command:?}: {error}"))?;
+    let text = String::from_utf8_lossy(&output.stdout).trim_end().to_owned();
+    if output.status.success() { Ok(text) } else { Err(format!("{text}\n{command:?} failed")) }
 }

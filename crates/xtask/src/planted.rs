@@ -41,16 +41,15 @@ pub fn run(names: &[String]) -> Result {
     catch(names)
 }
 
-/// At the lowest priority, so that tests may run beside it.
-pub fn build() -> Result {
+fn build() -> Result {
     copy_with_bugs().map_err(|error| error.to_string())?;
     // The libraries are shared with the usual build, and only the finished program lands in the copy.
     let flags = "--release --offline --config build.build-dir='..' --target-dir target";
-    crate::run(COPY, &format!("nice -n 19 cargo build {flags} --bin hollowmere-lab"))
+    crate::run(COPY, &format!("cargo build {flags} --bin hollowmere-lab"))
 }
 
 /// Needs [`build`] first.
-pub fn catch(names: &[String]) -> Result {
+fn catch(names: &[String]) -> Result {
     let is_wanted = |bug: &&Bug| names.is_empty() || names.iter().any(|name| name == bug.name);
     let bugs: Vec<_> = BUGS.iter().filter(is_wanted).collect();
     let caught = hunt(&bugs);

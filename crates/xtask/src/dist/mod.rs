@@ -6,10 +6,10 @@ use std::{
     env, fs,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
-    process::{Command, Stdio},
+    process::Command,
 };
 
-use crate::Result;
+use crate::{Result, output};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 
@@ -77,12 +77,4 @@ fn write(path: &Path, contents: impl AsRef<[u8]>, mode: u32) -> Result {
         .and_then(|()| fs::write(path, contents))
         .and_then(|()| fs::set_permissions(path, fs::Permissions::from_mode(mode)))
         .map_err(|error| format!("cannot write {}: {error}", path.display()))
-}
-
-/// The command's standard output, without the last line break.
-fn output(command: &mut Command) -> std::result::Result<String, String> {
-    let output = command.stderr(Stdio::inherit()).output();
-    let output = output.map_err(|error| format!("cannot run {command:?}: {error}"))?;
-    let text = String::from_utf8_lossy(&output.stdout).trim_end().to_owned();
-    if output.status.success() { Ok(text) } else { Err(format!("{text}\n{command:?} failed")) }
 }
