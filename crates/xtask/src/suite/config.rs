@@ -23,16 +23,16 @@ const LONG: &[&str] = &[
     "soak::",
 ];
 
-/// The test programs that never wait for a real clock. Any other counts as real, which is the safe mistake.
+/// Patterns of the test programs that never wait for a real clock. Any other counts as real, the safe mistake.
 const SIMULATED: &[&str] = &[
-    "hollowmere-gateway::{crowds,failover,nearest,recovery,succession}",
-    "hollowmere-history::history",
-    "hollowmere-lab::{buried_ticks,cheats,full_house,held_certificates,known_issues,long_faults}",
-    "hollowmere-lab::{lost_disks,overload,players,reopening,simulator,skipped_ticks,storms}",
-    "hollowmere-lab::{succession,unseen_restores,work}",
-    "hollowmere-network::links",
-    "hollowmere-{lab,ordering,protocol,state}",
-    "hollowmere-{protocol,rules,state}::*",
+    "gateway::(crowds|failover|nearest|recovery|succession)",
+    "history::history",
+    "lab::(buried_ticks|cheats|full_house|held_certificates|known_issues|long_faults)",
+    "lab::(lost_disks|overload|players|reopening|simulator|skipped_ticks|storms)",
+    "lab::(succession|unseen_restores|work)",
+    "network::links",
+    "(lab|ordering|protocol|state)",
+    "(governance|protocol|rules|state)::.*",
 ];
 
 /// The jobs of `tests/scripts.rs` that keep the compiler busy.
@@ -44,7 +44,7 @@ const CORES_FOR_BROWSERS: usize = 8;
 const BRIEF_S: u32 = 20;
 
 pub fn write(part: Part, cores: usize, durations: &[Duration]) -> String {
-    let simulated = any(SIMULATED.iter().map(|glob| format!("binary_id(#{glob})")));
+    let simulated = any(SIMULATED.iter().map(|name| format!("binary_id(/^hollowmere-{name}$/)")));
     let long = any(LONG.iter().map(|name| format!("test(~{name})")));
     let wanted = match part {
         Part::Brief => {
