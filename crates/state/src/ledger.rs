@@ -5,7 +5,6 @@
 
 use crate::{
     Damaged, Fault, Note, Storage, Timer,
-    ballot::{tagged, untagged},
     fault::{Cause, Occasion, in_engine},
     overlay::Overlay,
     upkeep::{CREATED_ID, timer_count},
@@ -14,6 +13,7 @@ use hollowmere_game::{
     Area, Context, Entity, IDS_MAX, Ledger, OUTCOME_BYTES_MAX, PAGE_BYTES_MAX, PAGES_MAX, Signer,
     TIMERS_MAX, steps,
 };
+use hollowmere_governance::{tagged, untagged};
 use hollowmere_protocol::{EntityId, Tick, account::Account, keys::PublicKey};
 use std::cell::{Cell, OnceCell};
 
@@ -138,6 +138,10 @@ impl<'a, S: Storage> Guarded<'a, S> {
                 let (old, account) = self.citizen(id).expect("the id was checked");
                 let mut record = Entity { area: old.area, ..entity }.begin_record(account.len());
                 record.extend_from_slice(account);
+                if self.terms.is_strict && old.area != entity.area {
+                    let why = "only its own actions can move it, so it stayed";
+                    self.storage.note(self.fault(format!("moved citizen {id}, but {why}")));
+                }
                 record
             }
             _ if is_default(&entity) => Vec::new(),
