@@ -42,9 +42,9 @@ The lives, limits and assertions are the same. These are the seconds from the fi
 | Python's, which sleeps for 3 s of that | 11.4; 8.4 | 7.4; 6.8 |
 
 The witnesses' recovery after the heal still ran on the real clock, so a machine that was slow enough could fail these tests.
-They now run in a world whose ticks last 4.5 s (`dev --tick-ms`, a hidden flag). An action keeps its usual life of 20 ticks and the client its own retries, but that life is 90 s, as long as a web test waits for anything.
-The halts are as long as before in ticks: two in the web tests, which now wait for them to fall due, and five in Python's. The assertions are the same.
-What they no longer check is that witnesses resume within 12 s of wall-clock time, which is the dependence that was to go. A client that waited 20 s to send again would pass them too.
+**Tried and taken out** (22a11c5f, 8e728cb3): a world whose ticks last 4.5 s. An action keeps its usual life of 20 ticks and the client its own retries, but that life is 90 s, as long as a web test waits for anything.
+The halts were as long as before in ticks: two in the web tests, which waited for them to fall due, and five in Python's. The assertions were the same.
+But a client that waited 20 s to send again would have passed them too, so they were weaker. They keep the usual tick, and get [cores of their own](../test-suite.md).
 We rejected a longer life at the usual tick, since it ends at 58 s and is not the life that players get, and a postdated action, since the client still stops sending it after 12 s.
 The retries across kills in a halt of 8 s are therefore also tested on pretend clocks: `actions outlast a halt in which the witnesses that hold them are killed…` and `test_actions_are_sent_again_within_their_life_after_a_halt…`.
 

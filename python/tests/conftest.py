@@ -17,8 +17,6 @@ ROOT = Path(__file__).parents[2]
 PROGRAM = os.environ.get(
     "HOLLOWMERE_BINARY", ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "release/hollowmere"
 )
-# An action's 20 ticks then last 90 s, so that a slow machine does not make it expire in a halt.
-SLOW_TICK_MS = 4_500
 
 
 @dataclass
@@ -43,17 +41,8 @@ def watched(lines: Iterable[str]) -> Iterator[str]:
 
 @pytest.fixture(scope="module")
 def dev() -> Iterator[Dev]:
-    yield from run_dev()
-
-
-@pytest.fixture
-def slow_dev() -> Iterator[Dev]:
-    yield from run_dev("--tick-ms", str(SLOW_TICK_MS))
-
-
-def run_dev(*more_flags: str) -> Iterator[Dev]:
     with TemporaryDirectory() as folder:
-        flags = ["dev", "--dir", folder, "--port", "0", "--bots", "2", *more_flags]
+        flags = ["dev", "--dir", folder, "--port", "0", "--bots", "2"]
         with subprocess.Popen([PROGRAM, *flags], stdout=subprocess.PIPE, text=True) as process:
             assert process.stdout
             try:

@@ -11,7 +11,7 @@ from typing import Any
 import aiohttp
 import pytest
 from aiohttp import web
-from conftest import SLOW_TICK_MS, Dev
+from conftest import Dev
 
 from hollowmere import CannotEnter, Client, Closed, Key, Tick, Unreachable, World, layouts
 from hollowmere.borsh import decode
@@ -215,8 +215,7 @@ async def test_an_action_that_applied_in_a_skipped_tick_is_proved_applied(dev: D
 
 
 @story
-async def test_no_tick_or_action_is_lost_or_doubled_as_witnesses_are_killed_and_the_world_halts(slow_dev: Dev) -> None:
-    dev = slow_dev
+async def test_no_tick_or_action_is_lost_or_doubled_as_witnesses_are_killed_and_the_world_halts(dev: Dev) -> None:
     urls = await asyncio.to_thread(dev.order, "heal")
     async with World.open(urls) as world:
         client = await world.join("Edda")
@@ -236,7 +235,7 @@ async def test_no_tick_or_action_is_lost_or_doubled_as_witnesses_are_killed_and_
         await asyncio.to_thread(dev.order, "start", str(killed))
         await until_it_listens(urls[killed])
         await order_between_actions("stop", str((killed + 1) % 4))
-        await asyncio.sleep(5 * SLOW_TICK_MS / 1000)
+        await asyncio.sleep(3)
         assert not actions[-1].done()
         await order_between_actions("heal")
         await asyncio.to_thread(dev.order, "start", "0", "1", "2", "3")

@@ -58,10 +58,6 @@ pub struct NewWorld {
     /// The version of the rules that a new world begins with. The default is the newest.
     #[arg(long, value_name = "VERSION")]
     rules_version: Option<u32>,
-    /// How long a tick of a new world is. An action's life is counted in ticks, so tests use long
-    /// ones to let it outlast a halt on a slow machine.
-    #[arg(long, hide = true, default_value_t = FoundingRecord::TICK_MS_USUAL)]
-    tick_ms: u32,
 }
 
 pub async fn run(program: Program, folder: &Path, port: u16, new: &NewWorld) -> anyhow::Result<()> {
@@ -158,7 +154,6 @@ fn found(program: Program, folder: &Path, new: &NewWorld) -> anyhow::Result<Foun
     let record = FoundingRecord::new("dev", now_ms(), cards, program.game.name(), world, roots);
     let record = FoundingRecord {
         rules_version: context.version,
-        tick_ms: new.tick_ms,
         notice_ticks: FoundingRecord::NOTICE_TICKS_SHORT,
         game_params: new.game_params.clone(),
         ..record

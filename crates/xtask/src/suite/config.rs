@@ -29,7 +29,7 @@ const SIMULATED: &[&str] = &[
     "history::history",
     "lab::(buried_ticks|cheats|full_house|held_certificates|known_issues|long_faults)",
     "lab::(lost_disks|overload|players|reopening|simulator|skipped_ticks|storms)",
-    "lab::(succession|unseen_restores|work)",
+    "lab::(succession|unseen_restores|work|wrong_folders)",
     "network::links",
     "(lab|ordering|protocol|state)",
     "(governance|protocol|rules|state)::.*",
