@@ -14,11 +14,19 @@ const REPLAYED: &str = "Every state hash is the certified one";
 
 #[tokio::test]
 async fn the_grown_world_that_d66bea8a_left_plays_on_and_replays() {
+    plays_on_and_replays("d66bea8a-grown").await;
+}
+
+#[tokio::test]
+async fn the_grown_world_that_6df7ebea_left_plays_on_and_replays() {
+    plays_on_and_replays("6df7ebea-grown").await;
+}
+
+async fn plays_on_and_replays(world: &str) {
     let home = tempfile::tempdir().unwrap();
     let mut names: [String; 18] = std::array::from_fn(|at| format!("seat{at}"));
     [names[16], names[17]] = ["follower".into(), "player".into()];
-    let unpacking =
-        unpack_for(names.each_ref().map(String::as_str), 4..16, "d66bea8a-grown", home.path());
+    let unpacking = unpack_for(names.each_ref().map(String::as_str), 4..16, world, home.path());
     let Some([mut seats @ .., mut follower, player]) = unpacking.await else { return };
     let receipt = json(&player, "cat receipt.json").await;
     let before = json(&player, "cat me.json").await;
