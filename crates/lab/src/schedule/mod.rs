@@ -228,7 +228,7 @@ impl Schedule {
                 Harm::SlowDisk { delay_ms } => now.sync_delay_ms += delay_ms,
                 Harm::DiskFull => now.disk_full = true,
                 Harm::ClockSkew { offset_ms } => now.clock_offset_ms += offset_ms,
-                Harm::CorruptDisk { .. } | Harm::HandOver { .. } => {}
+                Harm::CorruptDisk { .. } | Harm::HandOver { .. } | Harm::Misplace { .. } => {}
                 Harm::Diverge { bad_build: true } => {
                     // As planned, since machines that each do it at their own moment must agree.
                     let planned_ms = self.start_ms + self.faults[fault.index].at_ms;
@@ -340,7 +340,8 @@ pub fn mementos(workload: &Workload) -> Vec<Memento> {
         foreseeable &= !observes;
         let known = foreseeable || matches!(schedule.next_who(), Some(Who::Ids(_)));
         if let Some(Step::Started(fault)) = schedule.step(at_ms, &Observed::default())
-            && let Harm::Rollback { age_ms, .. } = fault.harm
+            && let Harm::Rollback { age_ms, .. } | Harm::Misplace { age_ms: age_ms @ 1.., .. } =
+                fault.harm
         {
             let witnesses = if known { fault.witnesses } else { everybody.clone() };
             mementos.push(Memento {

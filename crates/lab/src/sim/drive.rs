@@ -4,7 +4,7 @@
 //! a copy for a rollback, and the same first state on 64 machines all cost next to nothing.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -48,6 +48,10 @@ pub struct Drive {
     /// By partition.
     pub log: Mutex<BTreeMap<String, Folder<Vec<u8>>>>,
     pub archive: Arc<InMemory>,
+    /// The tag and the tick beside the key.
+    pub key: Mutex<[Option<u64>; 2]>,
+    /// The folders that cannot be read now.
+    pub failing: Mutex<BTreeSet<workload::Folder>>,
     is_corrupted: AtomicBool,
 }
 
@@ -156,6 +160,8 @@ impl Drive {
             state: Mutex::new(map(&self.state.lock(), change)),
             log: Mutex::new(log.iter().map(|(name, it)| (name.clone(), map(it, change))).collect()),
             archive: Arc::new(self.archive.fork()),
+            key: Mutex::new(*self.key.lock()),
+            failing: Mutex::default(),
             is_corrupted: self.is_corrupted().into(),
         }
     }
@@ -206,6 +212,39 @@ impl Drive {
             workload::Folder::Log => Self { log: other.log, ..self.remount() },
             workload::Folder::State => Self { state: other.state, ..self.remount() },
             workload::Folder::Archive => Self { archive: other.archive, ..self.remount() },
+            workload::Folder::Key => Self { key: other.key, ..self.remount() },
+        }
+    }
+
+    /// In place, so that whoever has this drive finds the other's folder.
+    pub fn exchange(&self, folder: workload::Folder, other: &Self) {
+        use std::mem::swap;
+        match folder {
+            workload::Folder::Log => swap(&mut *self.log.lock(), &mut other.log.lock()),
+            workload::Folder::State => swap(&mut *self.state.lock(), &mut other.state.lock()),
+            workload::Folder::Key => swap(&mut *self.key.lock(), &mut other.key.lock()),
+            workload::Folder::Archive => {
+                let take_all = |store: &InMemory| {
+                    let files: Vec<ObjectMeta> = at_once(store.list(None).try_collect());
+                    Vec::from_iter(files.into_iter().map(|ObjectMeta { location, .. }| {
+                        let bytes = at_once(at_once(store.get(&location)).bytes());
+                        at_once(store.delete(&location));
+                        (location, bytes)
+                    }))
+                };
+                let (own, others) = (take_all(&self.archive), take_all(&other.archive));
+                for (store, files) in [(&self.archive, others), (&other.archive, own)] {
+                    files.into_iter().for_each(|it| _ = at_once(store.put(&it.0, it.1.into())));
+                }
+            }
+        }
+    }
+
+    pub fn check(&self, folder: workload::Folder) -> std::io::Result<()> {
+        if self.failing.lock().contains(&folder) {
+            Err(std::io::Error::other("the disk fails"))
+        } else {
+            Ok(())
         }
     }
 

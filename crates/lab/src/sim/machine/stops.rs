@@ -23,14 +23,14 @@ impl Stops {
         &mut self,
         stage: &Stage,
         machine: usize,
-        drive: &Drive,
+        drive: Option<&Drive>,
         handle: &Handle,
         at_ms: u64,
     ) {
         let (view, mut holdings) = (handle.reopening(), stage.holdings.lock());
         let was_stopped = std::mem::replace(&mut self.is_stopped, view.step != Step::Running);
         if self.is_stopped && !was_stopped {
-            holdings.search(machine, drive, stage.plan.founding.id(), at_ms);
+            drive.inspect(|it| holdings.search(machine, it, stage.plan.founding.id(), at_ms));
             self.showing = holdings.newest().filter(|_| stage.setup.is_shown == Some(machine));
             // A witness refuses a certificate whose committee it does not know.
             self.showing.take_if(|it| handle.reopen(Command::Show(it.clone().into())).is_err());

@@ -19,8 +19,9 @@ impl Ceremony {
         let has_not_entered = |_: &Member, notice: Option<&Notice>| {
             notice.is_none_or(|notice| notice.entered != generation)
         };
-        let waives = self.round.as_ref().is_some_and(|round| round.waives);
-        let unread = self.facts.unread.difference(&self.given_up_unread);
+        let waiver = self.round.as_ref().and_then(|round| round.waiver);
+        let (waives, verdict) = (waiver.is_some(), &self.facts.verdict);
+        let unread = verdict.unread.difference(&self.given_up_unread);
         let is_final = |&seat: &WitnessId| match key_of(self.committee(), seat) {
             key if key == self.key.ed25519().public() => self.is_stop_final(),
             key => self.final_stops.contains(&key),
@@ -34,8 +35,9 @@ impl Ceremony {
             certified: self.facts.certified,
             kept: self.facts.kept,
             unread: Vec::from_iter(unread.copied().filter(|_| !self.facts.is_listing)),
-            missing: self.facts.missing.clone(),
-            untagged: self.facts.untagged.clone(),
+            missing: verdict.missing.iter().copied().collect(),
+            untagged: verdict.untagged.iter().copied().collect(),
+            lacked: Some(verdict.noted).filter(|&it| it > self.facts.certified),
             contradicted: self.facts.contradicted(self.certified.header).filter(|_| !waives),
             waives,
             is_stop_final: self.is_stop_final(),
