@@ -58,7 +58,7 @@ An earlier run with 2 GB of state, on a machine with IFMA that had 78 runnable t
 
 ## Processor time
 
-Run 2, by `bench/profile.py`. The estimate and the floor are for a machine with IFMA, and were derived from a world of 4 at 30,000 a second and one of 64 at 1,500.
+Run 2, by `bench/profile_witness.py`. The estimate and the floor are for a machine with IFMA, and were derived from a world of 4 at 30,000 a second and one of 64 at 1,500.
 
 | Stage | Cores | µs an action | Of it kernel | Estimate | Floor | Largest parts, µs |
 | --- | ---: | ---: | ---: | ---: | ---: | --- |
@@ -105,7 +105,7 @@ The serial turns were another. The one large serial part is the sort.
 Nothing here was tried. The gains are bounds from the profile.
 
 1. **Let execution have the cores.** Checks for the next tick, and history, should yield to it. Up to 60 ms of 160, and the feedback of run 4.
-2. **Check closing batches sooner.** They took 266 ms from arrival to verdict, so the vote left at 170 ms in place of 110, and the inputs were final at 418 ms in place of 300. This and the first compete for the same cores, so make signatures cheaper too. Without IFMA a third of their time is in square roots, and half of those are of public keys that come again and again.
+2. **Check closing batches sooner.** They took 266 ms from arrival to verdict, so the vote left at 170 ms in place of 110, and the inputs were final at 418 ms in place of 300. This and the first compete for the same cores, so make signatures cheaper too.
 3. **History, at 2.2 µs an action.** Its busiest functions unpack, decode and hash records that this witness has just made.
 4. **The allocator in execution:** 94 ms of 636.
 5. **Sort each batch as it arrives,** and only merge in the tick: up to 11 ms of wall time.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs a trial with phantoms, and profiles its real witness through the measured phase.
 
-    bench/profile.py target/release/hollowmere-lab trial workloads/box-record.toml --out DIR
+    bench/profile_witness.py target/release/hollowmere-lab trial workloads/box-record.toml --out DIR
 
 Needs `perf`, and the right to sample the kernel. Prints the profile, and leaves it in DIR/profile.txt
 with each stage's busiest functions.
@@ -142,7 +142,9 @@ def waited_ms(pid: int) -> float:
 
 def witness_of(trial: int) -> int:
     children = subprocess.run(
-        ["pgrep", "-P", str(trial), "-f", "^hollowmere-lab witness"], capture_output=True, check=True
+        ["pgrep", "-P", str(trial), "-f", "^hollowmere-lab witness"],
+        capture_output=True,
+        check=True,
     )
     return int(children.stdout)
 
@@ -164,7 +166,9 @@ def inside_execution(
     """All figures are means for one tick. Each moment is shared among the threads that work in it."""
     starts = [start for start, _ in spans]
     within = [
-        it for it in samples if it.at_ms > starts[0] and it.at_ms < spans[bisect(starts, it.at_ms) - 1][1]
+        it
+        for it in samples
+        if it.at_ms > starts[0] and it.at_ms < spans[bisect(starts, it.at_ms) - 1][1]
     ]
     per_tick = SAMPLE_MS / len(spans)
     own = [(it, it.step()) for it in within if it.stage == "execution"]
@@ -238,13 +242,19 @@ def main(command: list[str]) -> int:
     for line in (out / "witnesses/0/stages.jsonl").read_text().splitlines():
         tick, stages = json.loads(line)
         due_ms = founding["founded_at_ms"] + tick * founding["tick_ms"]
-        if stages["executed"] and samples[0].at_ms < due_ms < samples[-1].at_ms - stages["executed"]:
+        if (
+            stages["executed"]
+            and samples[0].at_ms < due_ms < samples[-1].at_ms - stages["executed"]
+        ):
             spans.append((due_ms + stages["executing"], due_ms + stages["executed"]))
     seconds = (samples[-1].at_ms - samples[0].at_ms) / 1000
     per_s = json.loads((out / "report.json").read_text())["phantoms"][number]["world_per_s"]
     if not spans:
         sys.exit("the witness executed no tick of the measured phase")
-    summary = [*by_stage(samples, seconds, per_s * seconds), *inside_execution(samples, spans, waited)]
+    summary = [
+        *by_stage(samples, seconds, per_s * seconds),
+        *inside_execution(samples, spans, waited),
+    ]
     print("\n".join(summary))
     details = busiest_functions(samples, per_s * seconds)
     (out / "profile.txt").write_text("\n".join([*summary, *details, ""]))
