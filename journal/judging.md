@@ -40,6 +40,11 @@ All figures run from 0.3 s after the last phase until the last `play` has ended,
 | 6df7ebea, which failed (see below) | 46.9 | 67.3 | 1.9 | 47.8 | 1,885 |
 | extracts | 4.9 | 12.0 | 2.6 | 2.5 | 161 |
 | 6df7ebea | 19.2 | 55.8 | 0.3 | 29.3 | 2,108 |
+| extracts | 5.1 | 12.4 | 2.7 | 2.6 | 157 |
+| 6df7ebea | 20.2 | 59.4 | 0.4 | 30.7 | 2,110 |
+| extracts | 4.9 | 12.0 | 2.4 | 2.4 | 155 |
+
+The first run was also starved by other programs, and the first with extracts lacked the repeated question below. Here all 20 machines share 5 cores and one address, so the wall times show the total work, and not a cluster's.
 
 `a_bots_machine_catches_falsified_records_with_only_its_own_receipts` doctors a real run's records, beside a dead witness and then a dead host. Every false outcome and every hidden action is counted, and false state hashes are caught.
 
