@@ -74,8 +74,8 @@ pub const BUGS: &[Bug] = &[
     Bug { name: "timeouts-never-grow", edits: &[
         ("ordering/src/pacemaker/mod.rs", "measured.after(self.ledger.failed_terms(self.view))", "if BUG { Pace::default() } else { OLD }"),
         // The waits for lost packets would otherwise be long enough for any link that a seed draws.
-        ("ordering/src/pacemaker/mod.rs", "self.voted >= self.view", "OLD && !BUG"),
-        ("ordering/src/pacemaker/mod.rs", "(chosen.is_some() || !self.is_drawing())", "OLD && !BUG"),
+        ("ordering/src/pacemaker/deadline.rs", "self.voted >= self.view", "OLD && !BUG"),
+        ("ordering/src/pacemaker/deadline.rs", "(has_chosen || !self.is_drawing())", "OLD && !BUG"),
     ] },
     Bug { name: "batches-are-not-checked", edits: &[
         ("ordering/src/lanes/checker.rs", "keys::verify_all(", "BUG || OLD"),

@@ -2,14 +2,18 @@
 
 use super::*;
 use crate::cuts::Cut;
-use commonware_consensus::simplex::types::{Finalize, Notarize, Nullification, Nullify};
+use commonware_codec::Encode;
+use commonware_consensus::simplex::types::{
+    Attributable, Finalize, Notarize, Nullification, Nullify, Proposal,
+};
+use commonware_cryptography::certificate::Scheme as _;
 use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
 use commonware_utils::{Faults, N3f1, iter::NonEmpty};
 use hollowmere_host::wal::{Log, Opened};
-use hollowmere_network::{Deliver, Inbox, Outbox, To};
-use hollowmere_protocol::Tick;
+use hollowmere_network::{Channel, Deliver, Inbox, Outbox, To};
+use hollowmere_protocol::{Epoch, Tick, WitnessId};
 use hollowmere_testing::TestCommittee;
-use std::sync::Mutex;
+use std::{sync::Mutex, time::Duration};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 #[derive(Default)]
