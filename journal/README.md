@@ -8,6 +8,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | **An action's way** | |
 | [signatures](signatures.md) | Which signatures, certificates and hashes? |
 | [lanes](lanes.md) | How do 2 MB a tick reach 64 witnesses in one hop? |
+| [slowest-waits](slowest-waits.md) | When does a lane seal, so that few actions miss their cut? |
 | [packed-batches](packed-batches.md) | How few bytes does an action need between witnesses? |
 | [transport](transport.md) | How do witnesses talk, so that lost packets cost no time? |
 | [ordering-engine](ordering-engine.md) | Whose consensus, and what had to be built around it? |

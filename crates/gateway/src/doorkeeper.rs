@@ -1,13 +1,15 @@
 //! When the door is served, and by which thread.
 //!
 //! A signature costs a quarter as much in a large pool as alone. A lane takes what was admitted only when
-//! it seals a batch, three times a tick, so until then an action may as well wait unchecked. The door's
-//! thread sleeps for most of the time that is left, again and again: the first pools are large, and the
-//! last is small and ends just before the seal. `journal/door-costs.md` has the measurements.
+//! it seals a batch, four times a tick, so until then an action may as well wait unchecked. The door's
+//! thread checks two large pools before each early seal. Before the closing one it sleeps for half of the
+//! time that is left, again and again, so a late waking leaves out few actions. `journal/door-costs.md`
+//! and `journal/slowest-waits.md` have the measurements.
 
 use crate::{Door, Gateway, Recent, Refusals, Sender, clock::now};
 use hollowmere_host::Budget;
 use hollowmere_protocol::{Action, api::Reason};
+use hollowmere_witness::NextSeal;
 use parking_lot::Mutex;
 use std::{
     sync::{
@@ -25,6 +27,10 @@ use std::{
 const INLINE_CHECKS_PER_S: u64 = 50;
 /// So near to a seal, one more pool would gain too little.
 const LAST_CALL: Duration = Duration::from_millis(4);
+/// The same for a seal that is not the tick's last.
+const EARLY_CALL: Duration = Duration::from_millis(16);
+/// By then the lane has said when its next seal is.
+const AFTER_SEAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Doorkeeper {
     /// Held by whoever serves the door.
@@ -112,17 +118,8 @@ impl Gateway {
             while self.serve_door() && self.door.was_pool_full() {}
             drop(serving);
             if !keeper.is_closed.load(Relaxed) {
-                thread::park_timeout(self.pause());
+                thread::park_timeout(pause(self.source.until_seal()));
             }
-        }
-    }
-
-    fn pause(&self) -> Duration {
-        match self.source.until_seal() {
-            Some(left) if left > LAST_CALL => left * 3 / 4,
-            // The shortest time between two seals is a fifth of a tick.
-            Some(left) => left + self.source.founding().tick_length() / 8,
-            None => Door::RETRY,
         }
     }
 
@@ -133,5 +130,35 @@ impl Gateway {
         });
         self.counters.admitted.fetch_add(count, Relaxed);
         any
+    }
+}
+
+fn pause(seal: Option<NextSeal>) -> Duration {
+    match seal {
+        Some(NextSeal { left, is_closing: true }) if left > LAST_CALL => left / 2,
+        Some(NextSeal { left, .. }) if left > EARLY_CALL => left * 3 / 4,
+        Some(NextSeal { left, .. }) => left + AFTER_SEAL,
+        None => Door::RETRY,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How long before the seal each pool is checked, if every waking is so late.
+    fn calls_ms(left_ms: u64, is_closing: bool, late_ms: u64) -> Vec<u64> {
+        let next = |&ms: &u64| {
+            let pause = pause(Some(NextSeal { left: Duration::from_millis(ms), is_closing }));
+            ms.checked_sub(pause.as_millis() as u64 + late_ms)
+        };
+        std::iter::successors(Some(left_ms), next).collect()
+    }
+
+    #[test]
+    fn only_the_closing_seal_is_worth_small_pools_and_a_late_thread_misses_few() {
+        assert_eq!(calls_ms(190, false, 0).len(), 3);
+        assert!(calls_ms(50, true, 0).last() <= Some(&4));
+        assert!(calls_ms(50, true, 15).last() <= Some(&15));
     }
 }

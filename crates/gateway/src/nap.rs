@@ -1,7 +1,7 @@
 //! A busy gateway reads its sockets in bursts.
 //!
-//! Waking a thread costs more than reading an action does, and no action is needed before its lane seals. So a thread
-//! that has run out of work naps before it waits for the sockets again, unless a seal is near.
+//! Waking a thread costs more than reading an action does, and no action is needed before its lane closes. So a thread
+//! that has run out of work naps before it waits for the sockets again, unless that is near.
 
 use crate::{Gateway, clock::now};
 use hollowmere_host::time::Instant;
@@ -21,7 +21,11 @@ pub(crate) struct Naps(Mutex<(Instant, u64, u64)>);
 impl Naps {
     pub fn take(&self, gateway: &Gateway) {
         if self.actions_per_s(gateway.counters.admitted.load(Relaxed)) >= ACTIONS_PER_S_MIN {
-            let nap = gateway.source.until_seal().map_or(NAP_MAX / 4, |left| left / 3);
+            let nap = match gateway.source.until_seal() {
+                Some(seal) if seal.is_closing => seal.left / 3,
+                Some(_) => NAP_MAX,
+                None => NAP_MAX / 4,
+            };
             if nap >= Duration::from_millis(1) {
                 std::thread::sleep(nap.min(NAP_MAX));
             }

@@ -211,9 +211,11 @@ impl Gateway {
         let router = http::router(self, routes);
         let mut serving = Serving { gateway: self.clone(), address, router, runtimes: Vec::new() };
         let [handle, rounds] = runtimes(&mut serving)?;
+        // One thread cannot starve many cores, and the lane closes while the round takes them all.
+        let niceness = if rounds.metrics().num_workers() < 4 { NICENESS } else { 0 };
         let gateway = self.clone();
         let door = thread::Builder::new().name("door".into()).spawn(move || {
-            hollowmere_host::yield_to_voting(NICENESS);
+            hollowmere_host::yield_to_voting(niceness);
             gateway.keep_door();
         })?;
         self.doorkeeper.thread.set(door.thread().clone()).expect("a gateway is served once");

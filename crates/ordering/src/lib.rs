@@ -38,7 +38,7 @@ pub use actor::{Config, Ordering, Progress, Status, Work, start};
 pub use cuts::{Agenda, ClosedCut, Fork, TICKS_AHEAD_MAX, UNSAVED_TICKS_MAX, is_epoch_untouched};
 pub use epochs::{found_log, is_whole_before};
 pub use generations::{begin_generation, delete_generation};
-pub use lanes::{Busy, Door, LaneLoad};
+pub use lanes::{Busy, Door, LaneLoad, NextSeal};
 pub use mark::{Mark, MarkStore};
 pub use rejoin::{Elsewhere, Word};
 pub use seconding::Backers;

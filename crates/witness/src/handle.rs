@@ -234,9 +234,8 @@ impl Handle {
     }
 
     /// How long an action can still wait, and be in the lane's next batch. `None` if no batch is due.
-    pub fn until_seal(&self) -> Option<Duration> {
-        let now = (self.clock)().instant;
-        self.door.next_seal().filter(|&at| at >= now).map(|at| at - now)
+    pub fn until_seal(&self) -> Option<crate::NextSeal> {
+        self.door.next_seal((self.clock)().instant)
     }
 
     /// A follower has no lane: whoever runs it takes the waiting actions and forwards them.

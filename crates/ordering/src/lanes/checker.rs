@@ -19,16 +19,16 @@ const POOL_ACTIONS_MIN_AT_LEISURE: usize = 2048;
 const TURN_WORK: usize = 1024;
 
 /// How long a batch may wait for others to share its check, while no vote waits for it. That also
-/// moves the checks out of the way of a tick's execution, and of its delivery to the players.
-const GATHER: Duration = Duration::from_millis(135);
+/// moves the checks out of the way of a tick's execution, and ends them before its last votes come.
+const GATHER: Duration = Duration::from_millis(100);
 /// The wait while there is a full pool for every thread. Such a tick takes longer to execute, and its
-/// checks would take every core. They run when the tick has been certified, and the cores are idle.
+/// checks would take every core. They run while the attestations are on their way.
 const GATHER_BUSY: Duration = Duration::from_millis(335);
 /// Closing batches come just before the boundary, and are needed one hop after it.
 const GATHER_CLOSING: Duration = Duration::from_millis(25);
 /// So long before a boundary the middle batches have come. From then on a full pool waits for nothing,
-/// or it would be checked with the closing batches, while the vote waits.
-const BEFORE_BOUNDARY: Duration = Duration::from_millis(120);
+/// so it is checked in time to be claimed, and before the certificate and the round need the cores.
+const BEFORE_BOUNDARY: Duration = Duration::from_millis(200);
 
 pub struct Arrival {
     pub batch: Arc<Batch>,
@@ -157,12 +157,12 @@ mod tests {
             let (scene, ms) = (Scene::with_share(4, 4_096), Instant::from_ms);
             let committee = scene.founding.committees.newest().clone();
             let mut checker = Checker::new(context, scene.founding.clone(), committee, 1);
-            let (batch, at) = (scene.batch(0, Head::default(), 700), ms(470));
+            let (batch, at) = (scene.batch(0, Head::default(), 700), ms(390));
             let due = [(); 3].map(|()| {
                 checker.push(Arrival { batch: batch.clone(), from: 0, at, suspect: false });
                 checker.poll(false, ms(600), at).unwrap()
             });
-            assert!(due[1] > ms(480) && due[2] == ms(480), "{due:?}");
+            assert!(due[1] > ms(400) && due[2] == ms(400), "{due:?}");
         });
     }
 

@@ -4,7 +4,7 @@
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::{Action, CheckedAction};
 use parking_lot::Mutex;
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// So many of the witness's own actions wait for room: a consent, an adoption, a vote and a pledge.
 const OWN_MAX: usize = 4;
@@ -19,7 +19,7 @@ struct Waiting {
     /// These have no room yet.
     own: VecDeque<Action>,
     room: DoorRoom,
-    next_seal: Option<Instant>,
+    next_seal: Option<(Instant, bool)>,
     load: LaneLoad,
 }
 
@@ -30,6 +30,14 @@ impl Waiting {
             self.actions.extend(self.own.pop_front());
         }
     }
+}
+
+/// When the lane will next take what waits at its door.
+#[derive(Clone, Copy, Debug)]
+pub struct NextSeal {
+    pub left: Duration,
+    /// An action that misses this one waits a tick longer. To miss any other costs it nothing.
+    pub is_closing: bool,
 }
 
 /// What lanes demanded in the newest final cut, in units of work for a tick.
@@ -89,15 +97,16 @@ impl Door {
         self.0.lock().room.sure_work()
     }
 
-    /// When the lane will next take what waits here. A follower has no lane.
-    pub fn next_seal(&self) -> Option<Instant> {
-        self.0.lock().next_seal
+    /// `None` if no batch is due. A follower has no lane.
+    pub fn next_seal(&self, now: Instant) -> Option<NextSeal> {
+        let (at, is_closing) = self.0.lock().next_seal?;
+        (at >= now).then(|| NextSeal { left: at - now, is_closing })
     }
 
     /// Around a hand-over two sealers share the door, and the earlier seal counts.
-    pub(crate) fn expect_seal(&self, at: Instant, now: Instant) {
+    pub(crate) fn expect_seal(&self, at: Instant, is_closing: bool, now: Instant) {
         let next = &mut self.0.lock().next_seal;
-        *next = Some(next.filter(|&other| other > now).map_or(at, |other| other.min(at)));
+        *next = next.filter(|&(other, _)| now < other && other < at).or(Some((at, is_closing)));
     }
 
     pub fn load(&self) -> LaneLoad {

@@ -23,7 +23,7 @@ pub use batch::{Batch, BatchBody, Head, Link};
 pub(crate) use checker::{Arrival, Checker};
 pub use claims::Claim;
 pub(crate) use claims::Claims;
-pub use door::{Busy, Door, LaneLoad};
+pub use door::{Busy, Door, LaneLoad, NextSeal};
 pub(crate) use lane::{Lane, ORPHAN_TICKS, Path};
 pub(crate) use own::{OwnLane, Seal};
 pub use packing::{Packer, Received, Unpacker};

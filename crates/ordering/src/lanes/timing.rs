@@ -8,34 +8,48 @@ use hollowmere_host::time::{Instant, Now, UnixMs};
 use hollowmere_protocol::{EpochFounding, Tick};
 use std::{collections::VecDeque, time::Duration};
 
-const SAMPLES_MAX: usize = 16;
+const SAMPLES_MAX: usize = 32;
+/// The advice is never below the median of so many, so it follows a lasting rise however large.
+const RECENT_SAMPLES: usize = 16;
+/// To save one of the sampled batches from missing its cut is worth a lead that is this much longer.
+const MISS_MS: i64 = 15;
 const MARGIN_MS: i64 = 4;
+/// With fewer, the closing batch is sent and checked in no time anyway.
+const THIRD_ACTIONS_MIN: usize = 32;
 
+/// For each of the last ticks, when the lane closed and how long its slowest closing batch took.
 #[derive(Clone, Default)]
-pub struct Lags(VecDeque<i64>);
+pub struct Lags(VecDeque<(UnixMs, i64)>);
 
 impl Lags {
     pub fn record(&mut self, sealed_at: UnixMs, held_at: UnixMs) {
+        self.0.pop_back_if(|(other, _)| *other == sealed_at);
         if self.0.len() == SAMPLES_MAX {
             self.0.pop_front();
         }
-        self.0.push_back((held_at.0.wrapping_sub(sealed_at.0) as i64).clamp(-30_000, 30_000));
+        let lag_ms = held_at.0.wrapping_sub(sealed_at.0) as i64;
+        self.0.push_back((sealed_at, lag_ms.clamp(-30_000, 30_000)));
     }
 
-    /// Covers all but the worst sample. One stall must not make every later action wait longer.
+    /// The lead that would have cost least. It covers the usual spread, but no stall far beyond
+    /// that, which would make every later action wait longer.
     pub fn lead_ms(&self) -> Option<i16> {
-        let mut lags: Vec<_> = self.0.iter().copied().collect();
+        let mut lags = Vec::from_iter(self.0.iter().map(|&(_, lag)| lag));
+        let recent = lags.rchunks_mut(RECENT_SAMPLES).next()?;
+        let median = *recent.select_nth_unstable(recent.len() / 2).1;
         lags.sort_unstable();
-        let high = *lags.get(lags.len().saturating_sub(2))?;
-        Some((high.min(lags[lags.len() / 2] + 40) + MARGIN_MS) as i16)
+        let leads = (0..).zip(lags.into_iter().rev()).take_while(|&(_, lag)| lag >= median);
+        let (_, lead) = leads.min_by_key(|&(misses, lag)| lag + misses * MISS_MS)?;
+        Some((lead + MARGIN_MS) as i16)
     }
 }
 
-/// Which of a tick's three seals.
+/// Which of a tick's four seals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Occasion {
     First,
     Second,
+    Third,
     Closing,
 }
 
@@ -43,8 +57,9 @@ impl Occasion {
     /// A batch costs a packet and a wake-up for each peer, so an early one must be worth that.
     pub fn actions_min(self, founding: &EpochFounding) -> usize {
         match self {
-            Self::First => founding.size() - 1,
+            Self::First => 2 * (founding.size() - 1),
             Self::Second => (founding.size() - 1) / 4,
+            Self::Third => THIRD_ACTIONS_MIN,
             Self::Closing => 0,
         }
     }
@@ -52,7 +67,9 @@ impl Occasion {
 
 /// The next time to seal, later than `after`.
 ///
-/// Two earlier batches take most of the signature checks out of the closing one's way.
+/// The earlier batches leave the closing one a tenth of the tick's actions. So it is quick to send
+/// and to check, and few actions wait a tick longer if it misses its cut. The second is early enough to be
+/// claimed before the proposal. With hops of a sixth of a tick, none shares the link with a vote.
 pub fn next_seal(
     founding: &EpochFounding,
     after: Instant,
@@ -63,7 +80,8 @@ pub fn next_seal(
     let wall_ms = now.wall.0 as i64 + (after.as_ms() as i64 - now.instant.as_ms() as i64);
     let into_tick =
         (wall_ms + lead_ms).wrapping_sub(founding.founded_at_ms as i64).rem_euclid(tick);
-    let early = [(tick * 2 / 5, Occasion::First), (tick * 4 / 5, Occasion::Second)];
+    let early = [(10, Occasion::First), (20, Occasion::Second), (27, Occasion::Third)];
+    let early = early.map(|(thirtieths, occasion)| (tick * thirtieths / 30, occasion));
     let early = early.into_iter().find(|&(at, _)| at > into_tick && tick >= 300);
     let (at, occasion) = early.unwrap_or((tick, Occasion::Closing));
     (after + Duration::from_millis((at - into_tick) as u64), occasion)
@@ -80,20 +98,42 @@ mod tests {
     use super::*;
     use hollowmere_testing::TestCommittee;
 
+    /// Each tick has so many closing batches, of which the last takes longest.
+    fn lead(batch_count: u64, lags_ms: impl IntoIterator<Item = u64>) -> i64 {
+        let mut lags = Lags::default();
+        for (sealed_ms, lag_ms) in (0..).step_by(600).zip(lags_ms) {
+            for sooner_ms in (0..batch_count).rev() {
+                lags.record(UnixMs(sealed_ms), UnixMs(sealed_ms + lag_ms - sooner_ms));
+            }
+        }
+        lags.lead_ms().unwrap().into()
+    }
+
+    #[test]
+    fn the_lead_covers_the_usual_spread_but_not_two_stalls() {
+        for batch_count in [1, 4] {
+            let usual = [118, 111].into_iter().chain([104; 24]);
+            assert_eq!(lead(batch_count, usual.chain([300, 104, 250])), 118 + MARGIN_MS);
+        }
+    }
+
+    #[test]
+    fn the_lead_follows_a_clock_that_was_set() {
+        assert_eq!(lead(1, [100; 32].into_iter().chain([5_000; 8])), 5_000 + MARGIN_MS);
+        assert_eq!(lead(1, [5_000; 32].into_iter().chain([100; 9])), 100 + MARGIN_MS);
+    }
+
     #[test]
     fn the_closing_batch_leaves_one_lag_before_the_boundary_despite_one_stall() {
-        let mut lags = Lags::default();
-        [103, 100, 900, 106, 101]
-            .into_iter()
-            .for_each(|lag| lags.record(UnixMs(5_000), UnixMs(5_000 + lag)));
-        let lead = lags.lead_ms().unwrap().into();
+        let lead = lead(1, [103, 100, 900, 106, 101]);
         let founding = TestCommittee::of(4).founding.in_first_epoch();
         let at = Instant::from_ms;
         let now = Now { instant: at(1_000), wall: UnixMs(7_000) };
-        assert_eq!(next_seal(&founding, at(1_000), lead, now), (at(1_090), Occasion::Closing));
-        assert_eq!(next_seal(&founding, at(1_090), lead, now), (at(1_330), Occasion::First));
+        assert_eq!(next_seal(&founding, at(1_000), lead, now), (at(1_030), Occasion::Third));
+        assert_eq!(next_seal(&founding, at(1_030), lead, now), (at(1_090), Occasion::Closing));
+        assert_eq!(next_seal(&founding, at(1_090), lead, now), (at(1_290), Occasion::First));
         let ticks =
-            [7_090, 7_200, 7_330, 7_690].map(|ms| tick_sealed_for(&founding, lead, UnixMs(ms)));
+            [7_090, 7_200, 7_290, 7_690].map(|ms| tick_sealed_for(&founding, lead, UnixMs(ms)));
         assert_eq!(ticks, [12, 12, 13, 13].map(Tick));
     }
 }
