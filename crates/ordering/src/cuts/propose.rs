@@ -6,6 +6,7 @@
 //!
 //! In a busy world no link could pass the honest lanes' last batches on to everybody. The leader
 //! then owes each to a few voters drawn by lot, its *relays*, where the others' next sweep finds it.
+//! A batch that a quorum claims has honest holders already, and needs none.
 
 use super::{Cut, Room, TICKS_AHEAD_MAX, assured_bytes, fits, heavy_bytes, heavy_bytes_max};
 use crate::{
@@ -23,6 +24,9 @@ const RELAYS_MIN: usize = 8;
 /// Relays cost a sweep. So with them the dearest lanes may on average be only so many times as dear
 /// as some honest one. That may be the busiest.
 const RELAYED_SKEW_MAX: usize = 3;
+/// Voters may have to sweep for so much of a lane, in per cent of the median lane. Gateways spread
+/// their players, so honest lanes stay below that.
+const SWEPT_PERCENT_MAX: usize = 160;
 
 pub struct Proposer<'a> {
     pub founding: &'a EpochFounding,
@@ -57,12 +61,18 @@ struct Candidate {
     owed_to: WitnessSet,
     /// The bytes that passing it on could take.
     cost: usize,
+    has_quorum: bool,
 }
 
 impl Candidate {
     /// The bytes that passing it on to one voter could take.
     fn copy_bytes(&self) -> usize {
         self.cost.min(self.batch.bytes.len())
+    }
+
+    /// The bytes that one relay could need.
+    fn relayed_bytes(&self) -> usize {
+        if self.has_quorum { 0 } else { self.copy_bytes() }
     }
 }
 
@@ -74,6 +84,13 @@ fn affordable(branch: &[Candidate], budget: usize, cost: impl Fn(&Candidate) -> 
         spent <= budget
     });
     within.count()
+}
+
+/// Each branch's sum, from the least.
+fn sorted_sums(branches: &[Vec<Candidate>], of: impl Fn(&Candidate) -> usize) -> Vec<usize> {
+    let mut sums = Vec::from_iter(branches.iter().map(|branch| branch.iter().map(&of).sum()));
+    sums.sort_unstable();
+    sums
 }
 
 impl Proposer<'_> {
@@ -101,16 +118,19 @@ impl Proposer<'_> {
         let branches: Vec<_> = branches.collect();
 
         // The `faults_max` dearest lanes together stay within the budget.
-        let mut costs: Vec<usize> =
-            branches.iter().map(|branch| branch.iter().map(|it| it.cost).sum()).collect();
-        costs.sort_unstable();
+        let mut costs = sorted_sums(&branches, |it| it.cost);
         let dearest = costs.split_off(self.founding.quorum());
         let honest_cost = if self.is_bid { 0 } else { costs[costs.len() - 1] };
         let relayed_budget = RELAYED_SKEW_MAX * dearest.len() * honest_cost;
         let relayed_cost_max = fair_level(dearest.clone(), relayed_budget);
-        let budget = self.founding.capacity().pass_on_bytes()
-            / if self.is_bid || self.is_late { 4 } else { 1 };
-        let cost_max = fair_level(dearest, budget);
+        let caution = if self.is_bid || self.is_late { 4 } else { 1 };
+        let cost_max = fair_level(dearest, self.founding.capacity().pass_on_bytes() / caution);
+        let relayed_max = cost_max / RELAYS_MIN;
+        let median_bytes = sorted_sums(&branches, |it| it.batch.bytes.len())[branches.len() / 2];
+        // Each cheat's lane has one honest holder's share, of which one sweep brings about half.
+        let servable_bytes = self.founding.capacity().served_bytes() / 2;
+        let usual_bytes = median_bytes * SWEPT_PERCENT_MAX / 100;
+        let swept_max = relayed_max.max(usual_bytes.min(servable_bytes) / caution);
 
         let mut named = vec![Vec::new(); branches.len()];
         let mut owed = vec![Vec::new(); branches.len()];
@@ -118,13 +138,17 @@ impl Proposer<'_> {
         for (lane, mut branch) in branches.into_iter().enumerate() {
             let direct_count = affordable(&branch, cost_max, |it| it.cost);
             let relayed_count = affordable(&branch, relayed_cost_max, |it| it.cost)
-                .min(affordable(&branch, cost_max / RELAYS_MIN, Candidate::copy_bytes));
+                .min(affordable(&branch, relayed_max, Candidate::relayed_bytes))
+                .min(affordable(&branch, swept_max, Candidate::copy_bytes));
             branch.truncate(direct_count.max(relayed_count));
-            if relayed_count > direct_count {
-                let copy_bytes: usize = branch.iter().map(Candidate::copy_bytes).sum();
-                relay_counts[lane] = Some(cost_max / copy_bytes);
+            let is_relayed = relayed_count > direct_count;
+            if is_relayed {
+                let relayed_bytes: usize = branch.iter().map(Candidate::relayed_bytes).sum();
+                relay_counts[lane] = cost_max.checked_div(relayed_bytes);
             }
-            for Candidate { batch, owed_to, .. } in branch {
+            for Candidate { batch, owed_to, has_quorum, .. } in branch {
+                let owed_to =
+                    if is_relayed && has_quorum { WitnessSet::default() } else { owed_to };
                 owed[lane].push((batch.head, owed_to));
                 named[lane].push(batch);
             }
@@ -162,10 +186,11 @@ impl Proposer<'_> {
                 let owed_to =
                     if is_free { WitnessSet::default() } else { self.voters - holders.all };
                 let cost = owed_to.count() * batch.bytes.len();
+                let has_quorum = holders.quorum_at.is_some();
                 let is_allowed = fits(self.founding, &named, batch, room)
-                    && (holders.quorum_at.is_some() || !needs_quorum)
+                    && (has_quorum || !needs_quorum)
                     && (cost == 0 || self.is_fetched);
-                is_allowed.then(|| Candidate { batch: batch.clone(), owed_to, cost })
+                is_allowed.then(|| Candidate { batch: batch.clone(), owed_to, cost, has_quorum })
             };
             let children = lane.children(at).filter_map(price);
             let Some(next) = children.min_by_key(|it| it.cost) else { return branch };

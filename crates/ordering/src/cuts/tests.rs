@@ -29,7 +29,7 @@ impl Scene {
         }
     }
 
-    fn proposer(&self) -> Proposer<'_> {
+    pub(super) fn proposer(&self) -> Proposer<'_> {
         let (founding, lanes) = (&self.founding, &self.lanes);
         let voters = founding.witness_ids().skip(1).collect();
         Proposer {
@@ -220,6 +220,30 @@ fn a_busy_world_s_last_batches_make_their_cut_and_the_leader_owes_no_more_for_th
     }));
     owed.sort_unstable();
     assert!(owed[43..].iter().sum::<usize>() <= scene.founding.capacity().pass_on_bytes());
+}
+
+/// A whole tick at 130,000 actions a second. Sixteen voters are catching up, and claim nothing.
+#[test]
+fn voters_that_lag_hold_back_no_usual_lane_but_one_far_above_the_median() {
+    let mut scene = Scene::with_share(64, 5_000);
+    let mut hold = |lane: WitnessId| {
+        let heads = scene.hold_chain(lane, if lane == 0 { 6 } else { 3 }, 400);
+        for &head in &heads[..heads.len() - 1] {
+            scene.claim(lane.into(), head, 0..48, 600);
+        }
+        heads
+    };
+    let chains = Vec::from_iter((0..64).map(&mut hold));
+    let first = Cut::first(scene.founding.committees.founders());
+    let Proposed { cut, owed, relay_counts } =
+        scene.proposer().propose(&first, Tick(0), at(600)).unwrap();
+    assert_eq!(cut.heads[0], chains[0][3]);
+    for lane in 1..64 {
+        assert_eq!(cut.heads[lane], chains[lane][2]);
+        let is_owed = Vec::from_iter(owed[lane].iter().map(|(_, voters)| voters.count() > 0));
+        assert_eq!(is_owed, [false, false, true]);
+        assert!(relay_counts[lane] >= Some(8));
+    }
 }
 
 #[test]
