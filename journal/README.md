@@ -15,6 +15,8 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [leaders](leaders.md) | Who leads, so that failed leaders do not add up? |
 | [censorship](censorship.md) | When may a voter blame a leader for what its cut leaves out? |
 | [starving](starving.md) | How does a witness get what cheats keep from it, when half of those who claim it lie? |
+| [relays](relays.md) | How much may a leader name that lagging voters lack, when cheats can feign them? |
+| [asking-less](asking-less.md) | What may a witness that is behind ask for, without filling its own link? |
 | [seed](seed.md) | Where do dice come from that no player can foresee, without a further hop? |
 | [orderer](orderer.md) | How is ordering tested without a runtime, a log or an engine? |
 | [cometbft](cometbft.md) | Would an engine off the shelf have done? |
@@ -107,6 +109,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [whole-witness](whole-witness.md) | What did the quicker parts gain together, and what gives way now? |
 | [half-a-core](half-a-core.md) | How do 64 witnesses fit on one machine? |
 | [full-size](full-size.md) | What holds on 64 machines, and what gives way first? |
+| [the-target](the-target.md) | What did 100,000 players on 64 machines show, and where does the world give way? |
 | **How we know** | |
 | [checker](checker.md) | How do bots and a checker avoid flattering us? |
 | [excuses](excuses.md) | What does the checker let pass, and how often? |

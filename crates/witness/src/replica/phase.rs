@@ -21,7 +21,7 @@ const BEHIND_MAX: Duration = Duration::from_secs(2);
 /// anywhere else, which in a general overload they are not.
 const OUTPACED_BEHIND_MAX: Duration = Duration::from_millis(600);
 /// Once the next tick is this late, the status speaks of a halt.
-const HALT: Duration = Duration::from_millis(2_500);
+pub const HALT: Duration = Duration::from_millis(2_500);
 /// A voter is stalled once it has signed nothing for this long, while so many ticks were certified.
 const STALL: Duration = Duration::from_secs(10);
 const STALL_TICKS: u64 = 8;
