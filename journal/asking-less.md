@@ -36,7 +36,7 @@ Those rows are of d66bea8a, whose peers answered every request within their budg
 
 The rules that were left out also covered a witness that is level and whose batches come late. We did not count the copies in that case again.
 
-With seven real witnesses on one busy machine and modelled links, [`fifth-catch-up`](../bench/workloads/fifth-catch-up.toml) took 25.7 s to sign after its minute's pause, and 10.2 s with the second row, in one run each. The second build was less optimized. The inputs alone need about 8.5 s of that link.
+With seven real witnesses on one busy machine and modelled links, `fifth-catch-up` (in ceaecdf8) took 25.7 s to sign after its minute's pause, and 10.2 s with the second row, in one run each. The second build was less optimized. The inputs alone need about 8.5 s of that link.
 
 | Not built | Why |
 | --- | --- |
