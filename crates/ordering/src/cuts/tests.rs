@@ -78,7 +78,7 @@ impl Scene {
     fn claim(&mut self, lane: usize, head: Head, by: impl Iterator<Item = WitnessId>, ms: u64) {
         let claim = Claim { head, is_first_hand: true, size_kib: 1 };
         for from in by {
-            self.lanes[lane].claims.handle_report(from, vec![claim], at(ms).instant);
+            self.lanes[lane].claims.add(from, vec![claim], at(ms).instant);
         }
     }
 }
