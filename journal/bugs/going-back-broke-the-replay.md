@@ -13,6 +13,8 @@ Reading showed a third form. A quorum that goes back after the switch counts the
 - A witness gives its word only while every seat that has given one is linked to it with a new build, which avoids a split vote. If old builds have passed the switch, it gives its word again under the same condition. `status` names the seats that it waits for.
 - Once a node has a corrected state, it raises the format in its log's label. Both releases refuse to start on that.
 
+Since 6df7ebea a node raises the format at its first start, before it gives any word, and has no link with the older builds. That replaced the second and third rules.
+
 The second rule alone was the first fix. It missed the switch in an epoch's first tick, and no rule on words can cover a word that is still on its way.
 Accepting old builds' results after the switch too was rejected: `replay` would then pass any removal that the corrected counting forbids.
 
@@ -20,5 +22,5 @@ Accepting old builds' results after the switch too was rejected: `replay` would 
 An old build still starts on an empty log. In a corrected world it is a bad build like any other, and a quorum of those can certify a wrong hash.
 
 **Tests.** `ticks_that_old_builds_certified_without_the_switch_of_counting_replay`, `a_replica_follows_old_builds_past_the_switch_of_counting`,
-`the_counting_stays_while_a_seat_that_has_said_that_it_upgraded_cannot_show_it`, and the end of `a_released_world_gets_the_corrected_counting_once_its_last_seat_has_upgraded`.
+and the end of `a_released_world_gets_the_corrected_counting_once_its_last_seat_has_upgraded`.
 The tests have no old build, so only a trial with d66bea8a showed the repeated word and the refusal.

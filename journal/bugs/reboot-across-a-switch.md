@@ -18,8 +18,8 @@ It now asks the public ports for a follower's proof at each start, until it has 
 
 **Cost.** One proof for each start of a newcomer in its notice.
 
-**What is left.** A newcomer that is down at the switch itself, or reaches no public port, counts like any witness that has rebooted. So does one that starts in the last 128 ticks, in a world that still has the first counting.
+**What is left.** A newcomer that is down at the switch itself, or reaches no public port, counts like any witness that has rebooted.
 
 **Tests.** `a_reboot_across_the_switch_beside_a_dead_seat_needs_no_operator` and `nor_does_one_after_a_reboot_of_the_newcomer` in `crates/lab/tests/succession.rs`.
 `a_newcomer_that_is_wiped_late_in_the_notice_takes_its_seat_beside_a_bare_quorum` in `crates/lab/tests/known_issues.rs`.
-`nor_do_those_two_reboots_in_an_older_world` is expected to fail.
+`nor_do_those_two_reboots_in_an_older_world` passes since builds before 6df7ebea, which voted up to 128 ticks sooner, get no link.

@@ -22,7 +22,7 @@ A member concludes that as it enters, and needs no nonce. It counts as a sure ma
 **Cost.** Nothing while ticks are certified within a tick's length. Otherwise the next epoch's ordering begins once the certificates have caught up.
 
 **A wrong guess.** We first bore the risk that older builds vote sooner. An independent test then made keys that had run d66bea8a finalize two cuts in one view, on real processes.
-So the margin of 128 ticks stays until the corrected counting shows that every seat has upgraded.
+So 6df7ebea kept the margin of 128 ticks until the corrected counting showed that every seat had upgraded. Later builds have no link with those older ones, and no margin.
 
 **What is left.** After a base among the last two ticks, a wiped member may have voted. To wait for the last certificate too would leave one tick, and cost every switch a hop.
 A whole fix needs a statement that also begins a generation of the next epoch, which a quorum of that committee would have to sign. That is what the second reopening is.

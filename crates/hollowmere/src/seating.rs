@@ -41,13 +41,7 @@ pub fn motion(motion: &Motion, committee: &Committee) -> String {
 }
 
 /// The lines of `hollowmere status` for the change that is accepted after `tick`, and for each standing vote.
-/// `is_upgraded` tells by a name whether that witness runs a build with the corrected counting now.
-pub fn lines(
-    world: Option<&World>,
-    founding: &Founding,
-    tick: Tick,
-    is_upgraded: impl Fn(&str) -> bool,
-) -> Vec<String> {
+pub fn lines(world: Option<&World>, founding: &Founding, tick: Tick) -> Vec<String> {
     let committee = founding.committees.at(tick);
     let mut lines = Vec::from_iter(accepted(committee));
     let Some(world) = world else { return lines };
@@ -68,17 +62,10 @@ pub fn lines(
     }));
     if Counting::of(world) == Counting::First {
         let awaited = counting::awaited_seats(world, tick, founding);
-        // While a seat that has given its word is down or has gone back, the others withhold theirs.
-        let is_behind =
-            |seat: &WitnessId| !is_upgraded(&committee.cards()[usize::from(*seat)].name);
-        let behind = Vec::from_iter(committee.witness_ids().filter(is_behind));
         let until = match awaited[..] {
             [] if committee.next().is_some() => "the seats have changed".into(),
-            [] if behind.is_empty() => "every seat runs a new build".into(),
-            _ => {
-                let seats = if behind.is_empty() { awaited } else { behind };
-                format!("these seats have upgraded, or are gone: {}", names(seats, committee))
-            }
+            [] => "every seat runs a new build".into(),
+            _ => format!("these seats have upgraded, or are gone: {}", names(awaited, committee)),
         };
         lines.push(format!("counting votes are counted the old way until {until}"));
     }
@@ -185,7 +172,7 @@ mod tests {
         });
         let founding = committee.founding.clone();
         let is_shown = || {
-            let shown = lines(Some(&world), &founding, Tick(1), |_| true).join("\n");
+            let shown = lines(Some(&world), &founding, Tick(1)).join("\n");
             shown.contains("nominee  3 of 3 votes give the seat of witness-3")
         };
         assert!(is_shown());

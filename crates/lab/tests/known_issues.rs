@@ -67,10 +67,8 @@ fn nor_does_one_whose_logs_were_lost_in_the_last_two_ticks() {
     assert!(report.reopenings <= 1, "the world halts again at the switch");
 }
 
-/// The same known issue.
 #[test]
-#[should_panic(expected = "the world halts again at the switch")]
-fn nor_does_one_whose_seats_may_have_run_an_older_build() {
+fn a_world_with_the_first_counting_needs_no_second_reopening_either() {
     let mut workload = read("a-reopening-late-in-a-notice");
     workload.simulator.is_newly_founded = false;
     assert!(judge(&workload).report.reopenings <= 1, "the world halts again at the switch");

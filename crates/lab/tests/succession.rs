@@ -476,9 +476,7 @@ fn nor_does_one_after_a_reboot_of_the_newcomer() {
     play_two_reboots(true);
 }
 
-/// Known issue: see `journal/bugs/reboot-across-a-switch.md`.
 #[test]
-#[should_panic(expected = "the world waits for a vouch")]
 fn nor_do_those_two_reboots_in_an_older_world() {
     play_two_reboots(false);
 }

@@ -3,7 +3,7 @@
 use crate::{Config, Recent, Role, replica::Lease};
 use hollowmere_host::{Runtime, watch};
 use hollowmere_network::Peers;
-use hollowmere_ordering::{TICKS_AHEAD_MAX, is_epoch_untouched};
+use hollowmere_ordering::is_epoch_untouched;
 use hollowmere_protocol::{
     Action, Card, Committee, Epoch, Founding, HANDOVER_ID, Tick,
     keys::{PublicKey, WitnessKey},
@@ -97,9 +97,8 @@ pub(crate) fn first_committee<'a>(
     founding.committees.iter().find(|it| it.witness_with(&key).is_some())
 }
 
-/// With the margin that older builds need, which vote as soon as ordering reaches the epoch.
 fn is_early(lease: Lease, first_tick: Tick) -> bool {
-    lease != Lease::default() && is_epoch_untouched(lease.tick + (TICKS_AHEAD_MAX - 1), first_tick)
+    lease != Lease::default() && is_epoch_untouched(lease.tick, first_tick)
 }
 
 /// The verb with which this card accepts, if it is elected.
@@ -125,7 +124,7 @@ mod tests {
     #[test]
     fn only_a_lease_from_before_the_old_epoch_could_have_ended_makes_a_newcomer_sure() {
         let is_sure = |tick| is_early(Lease::new(Tick(tick), Now::default()), Tick(300));
-        assert_eq!([100, 170, 171, 299, 400].map(is_sure), [true, true, false, false, false]);
+        assert_eq!([100, 297, 298, 299, 400].map(is_sure), [true, true, false, false, false]);
         assert!(!is_early(Lease::default(), Tick(300)), "it has had no lease");
     }
 }

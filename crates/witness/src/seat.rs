@@ -22,18 +22,13 @@ type Word = (EntityId, u64, Vec<u8>);
 impl Handle {
     /// Consents to an elected removal that leaves this seat, for as long as the witness signs. In an older
     /// world it also says that this build has the [corrected counting](counting).
-    /// `is_upgraded` tells by a peer's name whether it runs such a build now.
-    pub async fn speak_for_seat(
-        &self,
-        key: &SecretKey,
-        is_upgraded: impl Fn(&str) -> bool,
-    ) -> Infallible {
+    pub async fn speak_for_seat(&self, key: &SecretKey) -> Infallible {
         let (mut recent, mut again_at) = (self.watch(), Tick(0));
         while recent.changed().await.is_ok() {
             let newest = recent.borrow_and_update().newest_if_current().cloned();
             if let Some(newest) = newest.filter(|it| again_at <= it.certified.tick())
                 && let expiry = newest.certified.tick() + LIFE_TICKS
-                && let Some((id, sequence, verb)) = self.word(key, &newest, expiry, &is_upgraded)
+                && let Some((id, sequence, verb)) = self.word(key, &newest, expiry)
             {
                 again_at = newest.certified.tick() + AGAIN_TICKS;
                 let verb = verb.into();
@@ -50,13 +45,7 @@ impl Handle {
         std::future::pending().await
     }
 
-    fn word(
-        &self,
-        key: &SecretKey,
-        newest: &SavedTick,
-        expiry: Tick,
-        is_upgraded: impl Fn(&str) -> bool,
-    ) -> Option<Word> {
+    fn word(&self, key: &SecretKey, newest: &SavedTick, expiry: Tick) -> Option<Word> {
         let (world, tick) = (&newest.world, newest.certified.tick().next());
         let committee = self.founding.committees.at(tick);
         let seat = committee.witness_with(&key.public())?;
@@ -70,16 +59,10 @@ impl Handle {
         }
         // Where history is shared, the keeper's pledges say it.
         let last = Statements::read(world, seat, tick, &self.founding).pledge;
-        // A word outlives its build, and the switch would split the vote beside a seat that has gone back.
         let awaited = counting::awaited_seats(world, tick, &self.founding);
-        let are_all_words_true = (committee.witness_ids().zip(committee.cards()))
-            .all(|(it, card)| it == seat || awaited.contains(&it) || is_upgraded(&card.name));
         // Old builds have certified the tick of the switch, and only another word brings it again.
         let is_overdue = awaited.is_empty() && committee.next().is_none();
-        ((awaited.contains(&seat) || is_overdue)
-            && are_all_words_true
-            && pledges::sharing(world).is_none())
-        .then(|| {
+        ((awaited.contains(&seat) || is_overdue) && pledges::sharing(world).is_none()).then(|| {
             let pledge = Pledge { nonce: Pledge::nonce_from(0), ..Pledge::default() };
             let sequence = last.map_or(0, |last| last.sequence + 1);
             (pledger_id(seat), sequence, Statement::Pledge(pledge).verb())

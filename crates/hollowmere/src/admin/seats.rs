@@ -77,14 +77,7 @@ impl Admin {
         let sharer = world.zip(key).filter(|_| self.config.share_history);
         let idle =
             sharer.and_then(|(world, key)| seating::idle_setting(world, founding, tick, &key));
-        // A node without a seat has no links to go by.
-        let own =
-            founding.committees.at(tick).cards().iter().find(|card| Some(card.ed25519) == key);
-        let seated = own.zip(self.ties.network.as_ref());
-        let is_upgraded = |name: &str| {
-            seated.is_none_or(|(own, links)| own.name == name || links.is_upgraded(name))
-        };
-        seating::lines(world, founding, tick, is_upgraded).into_iter().chain(idle).collect()
+        seating::lines(world, founding, tick).into_iter().chain(idle).collect()
     }
 
     /// How many seconds ago two processes last showed this witness's key.

@@ -19,10 +19,9 @@ use hollowmere_protocol::{Domain, Hash, keys::PublicKey};
 pub use place::Place;
 use serde::{Deserialize, Serialize};
 
-/// Raise it when a build can no longer read what earlier builds wrote.
-const FORMAT: u32 = 1;
-/// The same files in a world with the corrected counting. Builds that lack it refuse this number.
-const CORRECTED_FORMAT: u32 = 2;
+/// A build reads every format up to its own, and leaves its own in the label. So raise it when earlier builds
+/// must not start on what this one wrote.
+const FORMAT: u32 = 2;
 const LABEL_FILE: &str = "label";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,8 +55,8 @@ impl Label {
         let Some(found) = found else { return Ok(()) };
         let Self { holds, world, .. } = self;
         ensure!(
-            (FORMAT..=CORRECTED_FORMAT).contains(&found.format),
-            "the folder {shown} is in format {}, and this build reads up to format {CORRECTED_FORMAT}; \
+            found.format <= FORMAT,
+            "the folder {shown} is in format {}, and this build reads up to format {FORMAT}; \
              run the build that wrote it, or start on an empty folder and let it catch up",
             found.format
         );
@@ -78,16 +77,6 @@ impl Label {
             found.witness.map_or("by a follower".into(), |key| format!("with the key {key:.16}"))
         );
         Ok(())
-    }
-
-    /// Keeps builds that lack the corrected counting from starting on this folder.
-    pub fn bar_old_builds(folder: &Path) -> io::Result<()> {
-        match Self::of(folder)?.ok_or(io::ErrorKind::NotFound)? {
-            found @ Self { format: FORMAT, .. } => {
-                Self { format: CORRECTED_FORMAT, ..found }.write(folder)
-            }
-            _ => Ok(()),
-        }
     }
 
     fn write(&self, folder: &Path) -> io::Result<()> {
@@ -141,11 +130,14 @@ impl DataFolder {
         Label::of(&self.path).ok()?
     }
 
-    /// Labels the folder, unless it has a label, or one that cannot be read now.
+    /// Labels the folder. A label that it has only gets this build's format, and one that cannot be read now stays.
     pub fn claim(&self, label: &Label) {
         // A full disk must not stop the start: the witness waits for room by itself.
-        let write =
-            |found: Option<Label>| found.map_or_else(|| label.write(&self.path), |_| Ok(()));
+        let write = |found: Option<Label>| match found {
+            None => label.write(&self.path),
+            Some(old) if old.format < FORMAT => Label { format: FORMAT, ..old }.write(&self.path),
+            Some(_) => Ok(()),
+        };
         if let Err(error) = Label::of(&self.path).and_then(write) {
             tracing::warn!(folder = %self.path.display(), %error, "cannot read or write the label");
         }
@@ -241,12 +233,12 @@ mod tests {
         assert!(refusal(Label::log(Hash([9; 32]), ADA)).contains("belongs to the world 0101"));
         assert!(refusal(Label::log(WORLD, None)).contains("with the key 0202"));
         assert!(refusal(Label::state(WORLD)).contains("swapped"));
-        Label::bar_old_builds(home.path()).unwrap();
-        folder.claim(&Label::log(WORLD, ADA));
-        assert_eq!(folder.label(), Some(Label { format: 2, ..Label::log(WORLD, ADA) }));
+        Label { format: 1, ..Label::log(WORLD, ADA) }.write(home.path()).unwrap();
         folder.check(&Label::log(WORLD, ADA)).unwrap();
-        Label { format: 3, ..Label::log(WORLD, ADA) }.write(home.path()).unwrap();
-        assert!(refusal(Label::log(WORLD, ADA)).contains("is in format 3"));
+        folder.claim(&Label::log(WORLD, ADA));
+        assert_eq!(folder.label(), Some(Label::log(WORLD, ADA)), "older builds refuse it now");
+        Label { format: 99, ..Label::log(WORLD, ADA) }.write(home.path()).unwrap();
+        assert!(refusal(Label::log(WORLD, ADA)).contains("is in format 99"));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! What operators' votes do on real witnesses, and what the commands say of them.
 
 use futures::future::join_all;
-use hollowmere_state::{counting::COUNTING_ID, pledges::pledger_id};
+use hollowmere_state::counting::COUNTING_ID;
 use rustix::process::Signal;
 
 use crate::{
@@ -79,32 +79,6 @@ async fn all_but_one_upgraded(home: &std::path::Path) -> Option<([Person; 3], Pe
     early.iter_mut().for_each(|operator| operator.start(step("run")));
     join_all(early.iter().map(vouches_if_asked)).await;
     Some((early, eve))
-}
-
-/// It may come back with an old build, and those must not certify the tick of the last word.
-#[tokio::test]
-async fn the_counting_stays_while_a_seat_that_has_said_that_it_upgraded_cannot_show_it() {
-    let home = tempfile::tempdir().unwrap();
-    let Some((mut early, mut eve)) = all_but_one_upgraded(home.path()).await else { return };
-    let [ada, bram, _] = &mut early;
-    for seat in 0..3 {
-        let url = format!("{}/v1/entities/{}", bram.url, pledger_id(seat));
-        let record = async || Some(get(&url).await.filter(|it| it.0 == 200)?.1["record"].clone());
-        until("a word", async || record().await.filter(|it| !it.is_null())).await;
-    }
-    ada.stop(Signal::TERM).await;
-
-    eve.start(step("run"));
-    vouches_if_asked(&eve).await;
-    for _ in 0..6 {
-        signs_on(&eve).await;
-    }
-    let said = status(&eve).await;
-    assert!(said.contains("until these seats have upgraded, or are gone: ada"), "{said}");
-
-    ada.start(step("run"));
-    let is_corrected = async || (!status(&eve).await.contains("counted the old way")).then_some(());
-    until("the corrected counting", is_corrected).await;
 }
 
 #[tokio::test]

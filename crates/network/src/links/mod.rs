@@ -60,9 +60,7 @@ use teachers::Teachers;
 use twins::Twins;
 
 /// The versions of the protocol between witnesses that this build speaks, newest first.
-/// The second differs only in saying that a build has the corrected counting of votes.
-pub const VERSIONS: &[&str] = &["hollowmere/2", FIRST_VERSION];
-pub const FIRST_VERSION: &str = "hollowmere/1";
+pub const VERSIONS: &[&str] = &["hollowmere/2"];
 /// No witness sends a longer datagram.
 const DATAGRAM_BYTES_MAX: usize = 1400;
 const CHORES_EVERY: Duration = Duration::from_millis(50);

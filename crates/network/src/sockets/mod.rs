@@ -8,7 +8,7 @@ pub use udp::Sockets;
 
 use crate::{
     Backlog, Channel, Outbox, To,
-    links::{FIRST_VERSION, LinkReport, Links, Setup, Wire},
+    links::{LinkReport, Links, Setup, Wire},
 };
 use bytes::Bytes;
 use futures::{FutureExt, future::LocalBoxFuture};
@@ -62,12 +62,6 @@ impl Network {
     /// The names of the peers whose keys two processes use.
     pub fn twins(&self) -> Vec<String> {
         self.reports.lock().iter().filter(|it| it.has_twin).map(|it| it.name.clone()).collect()
-    }
-
-    /// Whether the peer of this name is linked now, with a build that has the corrected counting of votes.
-    pub fn is_upgraded(&self, name: &str) -> bool {
-        let reports = self.reports.lock();
-        reports.iter().any(|it| it.name == name && it.down.is_none() && it.version != FIRST_VERSION)
     }
 
     pub fn reports(&self) -> Vec<LinkReport> {

@@ -459,7 +459,7 @@ fn play_before_a_switch(story: impl AsyncFnOnce(Story)) {
         scene.founding = committee.founding.in_epoch_of(committee.founding.committees.newest());
         scene.keys = committee.keys;
         let mut started = Story::start_in(scene, context, Mark::default()).await;
-        (started.rejoin.is_due, started.rejoin.upgraded_at) = (false, Some(Tick(1)));
+        started.rejoin.is_due = false;
         story(started).await
     });
 }
@@ -486,17 +486,4 @@ fn a_twin_tells_against_a_start_from_before_the_epoch() {
         story.rejoin.handle_began_by(Tick(200));
         assert_eq!(story.wait().await, Unsure);
     });
-}
-
-#[test]
-fn a_seat_that_may_have_run_an_older_build_may_have_voted_128_ticks_sooner() {
-    for (upgraded_at, certified, standing) in
-        [(None, 170, Sure), (None, 171, Lost), (Some(310), 200, Lost)]
-    {
-        play_before_a_switch(async |mut story| {
-            story.rejoin.upgraded_at = upgraded_at.map(Tick);
-            story.rejoin.handle_began_by(Tick(certified));
-            assert_eq!(story.wait().await, standing);
-        });
-    }
 }
