@@ -8,8 +8,8 @@
 use crate::{
     Ballot, Records, RecordsMut,
     ballot::{Choice, count_ballots},
-    counting::Counting,
     records::{tagged, untagged},
+    upgrades::Upgrades,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
@@ -157,7 +157,7 @@ pub(crate) fn count_votes(
 ) -> Vec<Option<Vec<u8>>> {
     let outcomes = count_ballots::<Amendment>(records, actions, tick, founding);
     let schedule = Schedule::from_record(records.read(SCHEDULE_ID).as_deref(), founding);
-    if (outcomes.iter().any(Option::is_some) || Counting::of(records).recounts(tick, founding))
+    if (outcomes.iter().any(Option::is_some) || Upgrades::of(records).recounts(tick, founding))
         && let Some(choice) = choice_of_quorum(records, founding.committees.at(tick))
         && let Some(schedule) = schedule.amended(choice, tick, founding)
     {

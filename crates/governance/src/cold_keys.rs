@@ -11,14 +11,15 @@ use crate::{
     Records, RecordsMut,
     amendment::voter_id,
     ballot::{SEQUENCES_PER_TICK, is_cast},
-    counting::Counting,
     pledges,
     records::{TAG, tagged, untagged},
     succession::nominator_id,
+    upgrades::Upgrades,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
-    Action, EntityId, Epoch, Founding, SeatChange, Tick, WitnessId, decode, encode, keys::PublicKey,
+    Action, EntityId, Epoch, Founding, SeatChange, Tick, Upgrade, WitnessId, decode, encode,
+    keys::PublicKey,
 };
 
 /// The entity whose record is the [`ColdKeys`]. It is vacant until the first adoption is announced.
@@ -179,7 +180,7 @@ pub(crate) fn count(
                 records.write(id, tagged(&tick.0.saturating_mul(SEQUENCES_PER_TICK)));
             }
             // A new seat's witness casts the vote of its settings just before it adopts its cold key.
-            if Counting::of(records).is_corrected() {
+            if Upgrades::of(records).has(Upgrade::CORRECTED_COUNTING) {
                 pledges::change_voters_key(records, seat, is_fresh, tick, founding);
             }
         }

@@ -9,16 +9,16 @@ use crate::{
     Records, RecordsMut,
     ballot::{is_cast, last_sequence},
     cold_keys::{ColdKeys, Custody},
-    counting::Counting,
     motion::{Candidate, Motion, Motions, VERB_TAG, Vote},
     records::{TAG, tagged, untagged},
     removal,
     succession::{self, Acceptance, nominator_id},
+    upgrades::Upgrades,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
     Action, Arrival, Card, ChangeKind, Committee, Domain, EntityId, Epoch, Founding, FoundingError,
-    HANDOVER_ID, Hash, Resize, Tick, WitnessId, decode, decode_first, encode,
+    HANDOVER_ID, Hash, Resize, Tick, Upgrade, WitnessId, decode, decode_first, encode,
     keys::{BlsPublicKey, BlsSignature, Namespace, PublicKey, WitnessKey},
     safe_quorum,
 };
@@ -66,11 +66,11 @@ impl Consent {
     pub fn verb_under(
         (key, card): (&WitnessKey, &Card),
         cold_key: Option<PublicKey>,
-        counting: Counting,
+        upgrades: Upgrades,
         founding: &Founding,
     ) -> Vec<u8> {
         let end = match cold_key {
-            Some(cold_key) if !counting.is_corrected() => encode(&cold_key),
+            Some(cold_key) if !upgrades.has(Upgrade::CORRECTED_COUNTING) => encode(&cold_key),
             // No seat can choose another name alone, and a long one would leave no room.
             Some(cold_key) if Card::is_plain_name(&card.name) => {
                 let (namespace, message) = rotation_message(card, cold_key, founding);
@@ -81,13 +81,14 @@ impl Consent {
         [Self::verb(card), end].concat()
     }
 
-    fn card_of(action: &Action, counting: Counting, tick: Tick) -> Option<Card> {
+    fn card_of(action: &Action, upgrades: Upgrades, tick: Tick) -> Option<Card> {
         let mut rest = action.verb.strip_prefix(&[VERB_TAG])?;
         let Self { name, bls, possession } = decode_first(&mut rest).ok()?;
-        let consents = counting.hears_consent(action, tick)
+        let consents = upgrades.hears_consent(action, tick)
             && (rest.is_empty()
                 || decode::<PublicKey>(rest).is_ok()
-                || counting.is_corrected() && decode::<BlsSignature>(rest).is_ok())
+                || upgrades.has(Upgrade::CORRECTED_COUNTING)
+                    && decode::<BlsSignature>(rest).is_ok())
             && name.len() <= Acceptance::NAME_BYTES_MAX;
         consents.then_some(Card { name, ed25519: action.key, bls, possession })
     }
@@ -98,7 +99,7 @@ pub fn is_elected(records: &impl Records, card: &Card) -> bool {
     Election::of(records).elected.contains(&card.hash())
 }
 
-/// For the end of the first counting, which also heard old builds. The others consent again by themselves.
+/// For the start of an upgrade, before which older builds were heard too. The others consent again by themselves.
 pub(crate) fn forget_consents(records: &mut impl RecordsMut) {
     let election = Election::of(records);
     if !election.ready.is_empty() {
@@ -114,7 +115,7 @@ pub(crate) fn admits(
     founding: &Founding,
 ) -> bool {
     vote_of(action, records, tick, founding).is_some()
-        || Consent::card_of(action, Counting::of(records), tick)
+        || Consent::card_of(action, Upgrades::of(records), tick)
             .is_some_and(|card| is_elected(records, &card))
 }
 
@@ -169,9 +170,9 @@ pub(crate) fn count(
     }
     record_votes(records, (actions, outcomes), tick, founding);
     let (by_quorum, alone) = elected(records, committee, tick);
-    let counting = Counting::of(records);
+    let upgrades = Upgrades::of(records);
     let asked = |motion: &Motion| match motion {
-        Motion::Remove { seats } if counting.is_corrected() => {
+        Motion::Remove { seats } if upgrades.has(Upgrade::CORRECTED_COUNTING) => {
             Vec::from_iter(removal::stayers(seats, committee).map(Card::hash))
         }
         _ => Vec::from_iter(motion.candidates().iter().map(|candidate| candidate.card)),
@@ -181,7 +182,7 @@ pub(crate) fn count(
     let mut election =
         Election { elected: [cards(&by_quorum), cards(&alone)].concat(), ..before.clone() };
     let voted_count = cards(&by_quorum).len();
-    election.record_consents((actions, outcomes), voted_count, (committee, counting), tick);
+    election.record_consents((actions, outcomes), voted_count, (committee, upgrades), tick);
 
     let motions = by_quorum.iter().chain(&alone).filter(|_| may_change && tick >= settled_at);
     let mut has_checked_one = false;
@@ -217,11 +218,11 @@ fn is_owners_card(
 ) -> bool {
     let ChangeKind::Replace(seat, Arrival { card, .. }) = kind else { return false };
     let Some(cold_key) = Custody::of(records, *seat).cold_key() else { return false };
-    let (counting, start) = (Counting::of(records), Consent::verb(card));
+    let (upgrades, start) = (Upgrades::of(records), Consent::verb(card));
     let own =
-        actions.iter().filter(|it| Consent::card_of(it, counting, tick).as_ref() == Some(card));
+        actions.iter().filter(|it| Consent::card_of(it, upgrades, tick).as_ref() == Some(card));
     let mut ends = own.filter_map(|it| it.verb.strip_prefix(&start[..]));
-    if !counting.is_corrected() {
+    if !upgrades.has(Upgrade::CORRECTED_COUNTING) {
         return ends.any(|end| end == cold_key.0);
     }
     let (namespace, message) = rotation_message(card, cold_key, founding);
@@ -371,7 +372,7 @@ impl Election {
         let committee = founding.committees.at(tick);
         let ready = || self.ready.iter().filter(|it| tick <= it.0).map(|it| &it.1);
         match motion {
-            _ if Counting::of(records) == Counting::First => None,
+            _ if !Upgrades::of(records).has(Upgrade::CORRECTED_COUNTING) => None,
             Motion::Remove { seats } => {
                 match removal::absent(seats, committee, |card| ready().any(|it| it == card)) {
                     0 if removal::spares_history(records, seats, tick, founding) => None,
@@ -392,14 +393,14 @@ impl Election {
         &mut self,
         (actions, outcomes): (&[Action], &mut [Option<Vec<u8>>]),
         voted_count: usize,
-        (committee, counting): (&Committee, Counting),
+        (committee, upgrades): (&Committee, Upgrades),
         tick: Tick,
     ) {
         self.ready.retain(|&(expiry, _)| tick <= expiry);
         let mut consents = BTreeMap::new();
         for (place, action) in actions.iter().enumerate() {
             consents.extend(
-                Consent::card_of(action, counting, tick).map(|card| (card.hash(), (place, card))),
+                Consent::card_of(action, upgrades, tick).map(|card| (card.hash(), (place, card))),
             );
         }
         let mut has_checked_one = false;

@@ -8,13 +8,13 @@
 pub mod amendment;
 mod ballot;
 pub mod cold_keys;
-pub mod counting;
 pub mod election;
 pub mod motion;
 pub mod pledges;
 mod records;
 pub mod removal;
 pub mod succession;
+pub mod upgrades;
 
 pub use ballot::{Ballot, Choice, last_sequence, next_sequence};
 pub use records::{Records, RecordsMut, tagged, untagged};
@@ -37,7 +37,7 @@ pub struct Counted {
 }
 
 /// Counts the tick after `parent`. `votes` are its inputs under [reserved ids](amendment::is_reserved), in
-/// their order. Without `may_switch` the tick ends as in builds that have only the first [counting].
+/// their order. Without `may_switch` no [upgrade](upgrades) begins after the tick.
 pub fn count(
     records: &mut impl RecordsMut,
     parent: &Header,
@@ -61,7 +61,7 @@ pub fn count(
     outcomes.extend(succession::count(records, seats, tick, founding));
     outcomes.extend(amendment::count_votes(records, amendments, tick, founding));
     if may_switch {
-        counting::end_tick(records, has_statement, tick, founding);
+        upgrades::end_tick(records, has_statement, tick, founding);
     }
     Counted { epoch, outcomes }
 }

@@ -6,8 +6,8 @@
 use crate::{
     Records, RecordsMut,
     ballot::voters_key,
-    counting::Counting,
     records::{TAG, tagged, untagged},
+    upgrades::Upgrades,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
@@ -183,7 +183,7 @@ pub(crate) fn count(
     tick: Tick,
     founding: &Founding,
 ) -> Vec<Option<Vec<u8>>> {
-    let mut has_vote = Counting::of(records).recounts(tick, founding);
+    let mut has_vote = Upgrades::of(records).recounts(tick, founding);
     let outcomes = Vec::from_iter(actions.iter().map(|action| {
         let all = Statements::after(action, records, tick, founding)?;
         has_vote |= all.vote.as_ref().is_some_and(|vote| vote.tick == tick);

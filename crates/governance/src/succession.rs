@@ -8,17 +8,16 @@ use crate::{
     Ballot, Records, RecordsMut,
     amendment::{Amendment, SCHEDULE_ID, Schedule},
     ballot::{Choice, count_ballots},
-    cold_keys,
-    counting::Counting,
-    election,
+    cold_keys, election,
     motion::{Candidate, Motion, Motions},
     pledges,
     records::{TAG, tagged, untagged},
+    upgrades::Upgrades,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
     Action, Arrival, Card, ChangeKind, Committee, CommitteeChange, EntityId, Epoch, Founding,
-    FoundingRecord, HANDOVER_ID, Hash, Header, IDS_MAX, SeatChange, Tick, WitnessId,
+    FoundingRecord, HANDOVER_ID, Hash, Header, IDS_MAX, SeatChange, Tick, Upgrade, WitnessId,
     keys::{BlsPublicKey, BlsSignature},
 };
 
@@ -97,12 +96,12 @@ impl Acceptance {
     fn card_of(
         action: &Action,
         nomination: &Nomination,
-        counting: Counting,
+        upgrades: Upgrades,
         tick: Tick,
     ) -> Option<Card> {
         let Self { epoch, seat, name, bls, possession } = untagged(&action.verb)?;
         let card = Card { name, ed25519: action.key, bls, possession };
-        let accepts = counting.hears_consent(action, tick)
+        let accepts = upgrades.hears_consent(action, tick)
             && card.name.len() <= Self::NAME_BYTES_MAX
             && (epoch, seat, card.hash()) == (nomination.epoch, nomination.seat, nomination.card);
         accepts.then_some(card)
@@ -153,7 +152,7 @@ pub(crate) fn admits(
         return Ballot::<Nomination>::cast_by(action, records, tick, founding).is_some();
     }
     elected(records, founding.committees.at(Tick(tick.0.saturating_sub(1))))
-        .is_some_and(|it| Acceptance::card_of(action, &it, Counting::of(records), tick).is_some())
+        .is_some_and(|it| Acceptance::card_of(action, &it, Upgrades::of(records), tick).is_some())
 }
 
 /// Begins the tick after `parent`, and returns its epoch. Votes move with their voters, and a newcomer
@@ -187,7 +186,7 @@ pub(crate) fn begin_tick(
     let next = founding.committees.at(tick);
     cold_keys::carry_over(records, heir, is_rotation, tick, founding);
     election::carry_over(records, next, heir);
-    if Counting::of(records).is_corrected() {
+    if Upgrades::of(records).has(Upgrade::CORRECTED_COUNTING) {
         pledges::carry_over(records, heir, tick, founding);
     }
     if next.size() < before.size() {
@@ -246,7 +245,7 @@ fn accepted(
 ) -> Option<(usize, ChangeKind)> {
     let nomination = elected(records, founding.committees.at(tick))?;
     let (place, card) = actions.iter().enumerate().find_map(|(place, action)| {
-        Some((place, Acceptance::card_of(action, &nomination, Counting::of(records), tick)?))
+        Some((place, Acceptance::card_of(action, &nomination, Upgrades::of(records), tick)?))
     })?;
     // This costs a pairing. All acceptances of one nomination have the same card, so one check will do.
     card.check().ok()?;

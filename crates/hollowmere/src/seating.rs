@@ -2,14 +2,14 @@
 
 use hollowmere_governance::{
     cold_keys::Custody,
-    counting::{self, Counting},
     election::{self, Obstacle},
     motion::{Candidate, Motion},
     pledges,
     succession::{Nomination, nominator_id},
+    upgrades::{self, Upgrades},
 };
 use hollowmere_protocol::{
-    ChangeKind, Committee, Founding, Resize, Tick, WitnessId, account, keys::PublicKey,
+    ChangeKind, Committee, Founding, Resize, Tick, Upgrade, WitnessId, account, keys::PublicKey,
 };
 use hollowmere_state::World;
 use hollowmere_witness::SharingConfig;
@@ -60,16 +60,22 @@ pub fn lines(world: Option<&World>, founding: &Founding, tick: Tick) -> Vec<Stri
         nominee(&equal[0], equal.len())
             + "; these votes are of version 0.1.0, and add up with no others"
     }));
-    if Counting::of(world) == Counting::First {
-        let awaited = counting::awaited_seats(world, tick, founding);
-        let until = match awaited[..] {
-            [] if committee.next().is_some() => "the seats have changed".into(),
-            [] => "every seat runs a new build".into(),
-            _ => format!("these seats have upgraded, or are gone: {}", names(awaited, committee)),
-        };
-        lines.push(format!("counting votes are counted the old way until {until}"));
-    }
+    lines.extend(next_upgrade(world, founding, tick));
     lines
+}
+
+/// What the world's next upgrade waits for, if this build or any seat's has it.
+fn next_upgrade(world: &World, founding: &Founding, tick: Tick) -> Option<String> {
+    let (next, committee) = (Upgrades::of(world).newest.next(), founding.committees.at(tick));
+    let awaited = upgrades::awaited_seats(world, tick, founding);
+    (next <= Upgrade::NEWEST || awaited.len() < committee.size()).then_some(())?;
+    let until = match awaited[..] {
+        [] if committee.next().is_some() => "the seats have changed".into(),
+        [] => "every seat runs a build that has it".into(),
+        _ => format!("these seats have upgraded, or are gone: {}", names(awaited, committee)),
+    };
+    let lack = if next > Upgrade::NEWEST { "; this build lacks it" } else { "" };
+    Some(format!("coming   {next} waits until {until}{lack}"))
 }
 
 /// What a motion waits for, beside a quorum's votes and its candidates.

@@ -32,6 +32,7 @@ mod sort;
 mod spread;
 mod tick;
 pub mod time;
+mod upgrade;
 
 pub use action::{Action, ActionBody, ActionError, ActionId, CheckedAction};
 pub use capacity::Capacity;
@@ -61,6 +62,7 @@ pub use seed::Seed;
 pub use slots::Slots;
 pub use spread::{Serial, Spread};
 pub use tick::{Header, Inputs, RecordError, TickRecord};
+pub use upgrade::Upgrade;
 
 /// A witness's seat: its place in its committee.
 pub type WitnessId = u16;

@@ -1,7 +1,7 @@
 //! What witnesses say in the certified state about sharing old history: their votes for it, and
 //! their pledges of the fragments that they hold. `docs/fragment-format.md` has the bytes.
 
-use crate::{Committees, Hash, Tick, WitnessId};
+use crate::{Committees, Hash, Tick, Upgrade, WitnessId};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use std::ops::Range;
 
@@ -167,16 +167,14 @@ pub struct Pledge {
 impl Pledge {
     /// No more fit a verb.
     pub const HOLDINGS_MAX: usize = 4;
-    /// The top three bytes of a nonce, by which a build says that it has the corrected counting of votes.
-    const COUNTING_MARK: u64 = 0xc0_2e_c7;
 
-    /// The nonce of a process that has drawn `salt`.
-    pub fn nonce_from(salt: u64) -> u64 {
-        Self::COUNTING_MARK << 40 | salt >> 24
+    /// The nonce of a process that has drawn `salt`, and pledges to this upgrade.
+    pub fn nonce_from(upgrade: Upgrade, salt: u64) -> u64 {
+        upgrade.mark() << 40 | salt >> 24
     }
 
-    pub fn knows_corrected_counting(&self) -> bool {
-        self.nonce >> 40 == Self::COUNTING_MARK
+    pub fn is_to(&self, upgrade: Upgrade) -> bool {
+        self.nonce >> 40 == upgrade.mark()
     }
 
     /// The latest `whole_from` that more seats have reached than can be `cheats`.

@@ -9,7 +9,7 @@ use crate::{
     upkeep::{self, Timers},
 };
 use hollowmere_game::{Context, Game};
-use hollowmere_governance::counting::{COUNTING_ID, Counting};
+use hollowmere_governance::upgrades::{UPGRADES_ID, record_with_next};
 use hollowmere_protocol::{EntityId, FoundingRecord, Roots, Tick, page_hash};
 use std::{
     io, slice,
@@ -22,7 +22,7 @@ use std::{
 /// A thread writes its pages once it holds this many bytes.
 const BYTES_AT_ONCE: usize = 1 << 20;
 
-/// Says whether a first state has the [corrected counting](hollowmere_governance::counting) of votes.
+/// Says whether a first state has the corrected counting of votes.
 #[derive(Clone, Copy, Debug)]
 pub enum Origin {
     /// A world that is founded now, and so has it.
@@ -72,7 +72,7 @@ impl World {
             Origin::Older => self,
             Origin::Recorded(roots) if roots == self.roots() => self,
             Origin::New | Origin::Recorded(_) => {
-                self.with_record(COUNTING_ID, Counting::record(Tick(0)))
+                self.with_record(UPGRADES_ID, record_with_next(None, Tick(0)))
             }
         }
     }

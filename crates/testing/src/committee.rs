@@ -4,7 +4,7 @@ use hollowmere_governance::pledges::{Statement, pledger_id};
 use hollowmere_protocol::{
     Action, Arrival, Attestation, Certificate, Certified, ChangeKind, CommitteeChange, Domain,
     Founding, FoundingRecord, HANDOVER_ID, Handover, Header, Resize, Roots, Seed, Signers, Tick,
-    WitnessId, WorldParams,
+    Upgrade, WitnessId, WorldParams,
     keys::{BlsSignature, WitnessKey},
     pledge::Pledge,
 };
@@ -122,7 +122,10 @@ impl TestCommittee {
 
     /// The pledges in which all founders say that their builds have the corrected counting.
     pub fn upgrade_words(&self, sequence: u64) -> Vec<Action> {
-        let pledge = Pledge { nonce: Pledge::nonce_from(0), ..Pledge::default() };
+        let pledge = Pledge {
+            nonce: Pledge::nonce_from(Upgrade::CORRECTED_COUNTING, 0),
+            ..Pledge::default()
+        };
         let verb = Statement::Pledge(pledge).verb();
         let sign = |(seat, key): (WitnessId, &WitnessKey)| {
             let (key, verb) = (key.ed25519(), verb.clone().into());

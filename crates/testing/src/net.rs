@@ -155,6 +155,11 @@ impl Net {
         self.machines.remove(&machine);
     }
 
+    pub fn upgrade(&mut self, machine: usize, upgrade: hollowmere_protocol::Upgrade) {
+        let machine = self.machines.get_mut(&machine).expect("it runs");
+        machine.links.handle_upgrade(upgrade, self.began_at + self.now);
+    }
+
     pub fn links(&self, machine: usize) -> &Links {
         &self.machines[&machine].links
     }

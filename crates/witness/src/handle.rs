@@ -14,7 +14,7 @@ use hollowmere_host::{time::Now, watch};
 use hollowmere_network::Topic;
 use hollowmere_ordering::{Busy, Door, Word};
 use hollowmere_protocol::{
-    Capacity, Certified, CheckedAction, Founding, Inputs, Receipts, Tick, decode, encode,
+    Capacity, Certified, CheckedAction, Founding, Inputs, Receipts, Tick, Upgrade, decode, encode,
     keys::PublicKey,
 };
 use hollowmere_state::{Executed, World};
@@ -120,6 +120,8 @@ pub(crate) struct Stores {
 pub struct Handle {
     pub(crate) founding: Arc<Founding>,
     pub(crate) key: Option<PublicKey>,
+    /// See [`crate::Config::build`].
+    pub(crate) build: Upgrade,
     pub(crate) recent: watch::Receiver<Arc<Recent>>,
     pub(crate) lease: watch::Receiver<Lease>,
     pub(crate) clock: Arc<dyn Fn() -> Now + Send + Sync>,

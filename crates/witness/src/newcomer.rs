@@ -2,15 +2,15 @@
 
 use crate::{Config, Recent, Role, replica::Lease};
 use hollowmere_governance::{
-    counting,
     election::{self, Consent},
     succession::{self, Acceptance},
+    upgrades::Upgrades,
 };
 use hollowmere_host::{Runtime, watch};
 use hollowmere_network::Peers;
 use hollowmere_ordering::is_epoch_untouched;
 use hollowmere_protocol::{
-    Action, Card, Committee, Epoch, Founding, HANDOVER_ID, Tick,
+    Action, Card, Committee, Epoch, Founding, HANDOVER_ID, Tick, Upgrade,
     keys::{PublicKey, WitnessKey},
 };
 use hollowmere_state::World;
@@ -38,7 +38,7 @@ impl Newcomer {
         self,
         context: impl Runtime,
         founding: Arc<Founding>,
-        key: WitnessKey,
+        (key, build): (WitnessKey, Upgrade),
         mut recent: watch::Receiver<Arc<Recent>>,
     ) -> Result<(), hollowmere_ordering::Error> {
         // With a lost log it could vote only once the world had moved without it, and beside a third
@@ -68,7 +68,7 @@ impl Newcomer {
                     &founding,
                     key.ed25519(),
                     HANDOVER_ID,
-                    counting::consent_sequence(expiry),
+                    build.consent_sequence(expiry),
                     expiry,
                     verb,
                 ));
@@ -113,9 +113,8 @@ fn acceptance(
         .filter(|elected| elected.card == card.hash())
     {
         Some(nomination) => Some(Acceptance::new(&nomination, card).verb()),
-        None => election::is_elected(world, card).then(|| {
-            Consent::verb_under((key, card), cold_key, counting::Counting::of(world), founding)
-        }),
+        None => election::is_elected(world, card)
+            .then(|| Consent::verb_under((key, card), cold_key, Upgrades::of(world), founding)),
     }
 }
 

@@ -2,13 +2,14 @@
 
 use crate::{Handle, PhaseLabel, SavedTick};
 use hollowmere_governance::{
-    counting::{self, Counting},
     election::{self, Consent},
     pledges::{self, Statement, Statements, pledger_id},
+    upgrades::{self, Upgrades},
 };
 use hollowmere_protocol::{
-    CheckedAction, EntityId, HANDOVER_ID, Tick, keys::SecretKey, pledge::Pledge,
+    CheckedAction, EntityId, HANDOVER_ID, Tick, Upgrade, WitnessId, keys::SecretKey, pledge::Pledge,
 };
+use hollowmere_state::World;
 use std::convert::Infallible;
 
 /// A word is sent anew after so many ticks, since it may be lost.
@@ -20,8 +21,8 @@ const LIFE_TICKS: u64 = 2 * AGAIN_TICKS;
 type Word = (EntityId, u64, Vec<u8>);
 
 impl Handle {
-    /// Consents to an elected removal that leaves this seat, for as long as the witness signs. In an older
-    /// world it also says that this build has the [corrected counting](counting).
+    /// Pledges to the world's next [upgrade](upgrades) if this build has it. Consents to an elected removal
+    /// that leaves this seat, for as long as the witness signs.
     pub async fn speak_for_seat(&self, key: &SecretKey) -> Infallible {
         let (mut recent, mut again_at) = (self.watch(), Tick(0));
         while recent.changed().await.is_ok() {
@@ -47,25 +48,32 @@ impl Handle {
 
     fn word(&self, key: &SecretKey, newest: &SavedTick, expiry: Tick) -> Option<Word> {
         let (world, tick) = (&newest.world, newest.certified.tick().next());
-        let committee = self.founding.committees.at(tick);
-        let seat = committee.witness_with(&key.public())?;
-        if Counting::of(world).is_corrected() {
-            let card = &committee.cards()[usize::from(seat)];
-            let consents = committee.next().is_none()
-                && election::is_elected(world, card)
-                && self.status.borrow().phase == PhaseLabel::Signing;
-            return consents
-                .then(|| (HANDOVER_ID, counting::consent_sequence(expiry), Consent::verb(card)));
-        }
-        // Where history is shared, the keeper's pledges say it.
-        let last = Statements::read(world, seat, tick, &self.founding).pledge;
-        let awaited = counting::awaited_seats(world, tick, &self.founding);
-        // Old builds have certified the tick of the switch, and only another word brings it again.
-        let is_overdue = awaited.is_empty() && committee.next().is_none();
-        ((awaited.contains(&seat) || is_overdue) && pledges::sharing(world).is_none()).then(|| {
-            let pledge = Pledge { nonce: Pledge::nonce_from(0), ..Pledge::default() };
+        let seat = self.founding.committees.at(tick).witness_with(&key.public())?;
+        self.pledge(world, seat, tick).or_else(|| self.consent(world, seat, tick, expiry))
+    }
+
+    /// Where history is shared, the keeper's pledges name the upgrade.
+    fn pledge(&self, world: &World, seat: WitnessId, tick: Tick) -> Option<Word> {
+        let next = Upgrades::of(world).newest.next();
+        (next <= self.build && pledges::sharing(world).is_none()).then_some(())?;
+        let awaited = upgrades::awaited_seats(world, tick, &self.founding);
+        // Older builds have certified the tick that opens the gate, and only another word brings it again.
+        let is_overdue = awaited.is_empty() && self.founding.committees.at(tick).next().is_none();
+        (awaited.contains(&seat) || is_overdue).then(|| {
+            let pledge = Pledge { nonce: Pledge::nonce_from(next, 0), ..Pledge::default() };
+            let last = Statements::read(world, seat, tick, &self.founding).pledge;
             let sequence = last.map_or(0, |last| last.sequence + 1);
             (pledger_id(seat), sequence, Statement::Pledge(pledge).verb())
         })
+    }
+
+    fn consent(&self, world: &World, seat: WitnessId, tick: Tick, expiry: Tick) -> Option<Word> {
+        let committee = self.founding.committees.at(tick);
+        let card = &committee.cards()[usize::from(seat)];
+        let consents = Upgrades::of(world).has(Upgrade::CORRECTED_COUNTING)
+            && committee.next().is_none()
+            && election::is_elected(world, card)
+            && self.status.borrow().phase == PhaseLabel::Signing;
+        consents.then(|| (HANDOVER_ID, self.build.consent_sequence(expiry), Consent::verb(card)))
     }
 }

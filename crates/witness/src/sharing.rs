@@ -10,11 +10,12 @@ use hollowmere_governance::{
     cold_keys::Custody,
     next_sequence,
     pledges::{self, Statement, Statements, pledger_id},
+    upgrades::Upgrades,
 };
 use hollowmere_history::fragments::{Seat, SharingStatus, View, rules::Limits};
 use hollowmere_host::Leisure;
 use hollowmere_protocol::{
-    Action, CheckedAction, Tick, WitnessId,
+    Action, CheckedAction, Tick, Upgrade, WitnessId,
     keys::SecretKey,
     pledge::{Pledge, Terms, Vote},
 };
@@ -129,6 +130,11 @@ impl Seat for Sharer<'_> {
 
     fn tick(&self) -> Tick {
         self.handle.recent().newest().map_or(Tick(0), |it| it.certified.tick())
+    }
+
+    fn upgrade(&self) -> Upgrade {
+        let upgrades = self.handle.recent().newest().map(|it| Upgrades::of(&it.world));
+        upgrades.unwrap_or_default().to_pledge(self.handle.build)
     }
 
     fn pledge(&self, seat: WitnessId, tick: Tick, sequence: u64, pledge: Pledge) {

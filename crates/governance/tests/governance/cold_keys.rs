@@ -4,11 +4,11 @@ use super::{Story, motions::replace, newcomer};
 use hollowmere_governance::{
     amendment::{Amendment, voter_id},
     cold_keys::{self, Custody, FRESH_TICKS},
-    counting::Counting,
     election::Consent,
     last_sequence,
     motion::{Motion, Vote},
     succession::nominator_id,
+    upgrades::Upgrades,
 };
 use hollowmere_protocol::{Action, Card, Epoch, HANDOVER_ID, Tick, WitnessId, keys::WitnessKey};
 
@@ -20,7 +20,7 @@ impl Story {
     /// The verb of a consent under the cold key with this number.
     pub fn consent_under(&self, own: (&WitnessKey, &Card), owner: Option<u8>) -> Vec<u8> {
         let cold_key = owner.map(|it| cold(it).ed25519().public());
-        Consent::verb_under(own, cold_key, Counting::of(&self.world), &self.committee.founding)
+        Consent::verb_under(own, cold_key, Upgrades::of(&self.world), &self.committee.founding)
     }
 
     pub fn custody(&self, seat: WitnessId) -> Custody {

@@ -7,13 +7,13 @@ use super::{
 };
 use hollowmere_governance::{
     amendment::{Amendment, SCHEDULE_ID, Schedule, voter_id},
-    counting::{COUNTING_ID, Counting, awaited_seats},
     election::Consent,
     motion::Motion,
     pledges::{self, Statement},
+    upgrades::{UPGRADES_ID, Upgrades, awaited_seats},
 };
 use hollowmere_protocol::{
-    HANDOVER_ID, Tick, WitnessId,
+    HANDOVER_ID, Tick, Upgrade, WitnessId,
     pledge::{Pledge, Sharing, Terms, Vote},
 };
 use hollowmere_state::Origin;
@@ -25,12 +25,15 @@ const TERMS: Terms = Terms { chapter_ticks: 100, day_ticks: 1_000 };
 impl Story {
     /// The first pledges of these seats say that their builds have the corrected counting.
     pub fn upgrade(&mut self, seats: Range<WitnessId>) {
-        let pledge = Pledge { nonce: Pledge::nonce_from(7), ..Pledge::default() };
+        let pledge = Pledge {
+            nonce: Pledge::nonce_from(Upgrade::CORRECTED_COUNTING, 7),
+            ..Pledge::default()
+        };
         self.state(seats, 0, Statement::Pledge(pledge));
     }
 
     /// Removes the last seat, and goes on until the next change can be made.
-    fn remove_last(&mut self) {
+    pub fn remove_last(&mut self) {
         let last = self.in_office().size() - 1;
         self.elect(0..last as WitnessId, &Motion::Remove { seats: vec![last as u8] });
         self.stand_by(0..last);
@@ -49,8 +52,8 @@ impl Story {
         schedule.coming(self.header.tick).is_some()
     }
 
-    fn counting(&self) -> Counting {
-        Counting::of(&self.world)
+    pub fn upgrades(&self) -> Upgrades {
+        Upgrades::of(&self.world)
     }
 }
 
@@ -59,15 +62,19 @@ fn an_older_world_keeps_its_counting_until_every_seat_has_said_that_it_has_the_n
     let mut story = Story::of(7);
     story.upgrade(0..6);
     story.state(6..7, 0, Statement::Pledge(Pledge { nonce: u64::MAX, ..Pledge::default() }));
-    assert_eq!(story.world.record(COUNTING_ID), None, "an old build would compute another state");
+    assert_eq!(story.world.record(UPGRADES_ID), None, "an old build would compute another state");
     assert_eq!(awaited_seats(&story.world, story.header.tick, &story.committee.founding), [6]);
-    let pledge = Pledge { nonce: Pledge::nonce_from(u64::MAX), ..Pledge::default() };
+    let pledge = Pledge {
+        nonce: Pledge::nonce_from(Upgrade::CORRECTED_COUNTING, u64::MAX),
+        ..Pledge::default()
+    };
     story.state(6..7, 1, Statement::Pledge(pledge));
-    let corrected = Counting::Corrected { first_tick: story.header.tick.next() };
-    assert_eq!(story.counting(), corrected);
+    let corrected =
+        Upgrades { newest: Upgrade::CORRECTED_COUNTING, since: story.header.tick.next() };
+    assert_eq!(story.upgrades(), corrected);
     story.state(0..7, 2, Statement::Vote(Vote::Stop));
     story.state(0..1, 1, Statement::Pledge(Pledge::default()));
-    assert_eq!(story.counting(), corrected, "there is no way back");
+    assert_eq!(story.upgrades(), corrected, "there is no way back");
 }
 
 #[test]
@@ -75,16 +82,19 @@ fn the_counting_changes_once_a_dead_seat_is_gone_and_not_before_accepted_newcome
     let mut story = Story::of(5);
     story.upgrade(0..4);
     story.remove_last();
-    assert_eq!(story.counting(), Counting::Corrected { first_tick: story.first_tick().next() });
+    assert_eq!(
+        story.upgrades(),
+        Upgrades { newest: Upgrade::CORRECTED_COUNTING, since: story.first_tick().next() }
+    );
 
     let mut story = Story::of(4);
     story.elect(0..3, &add(1..4));
     story.consent(1..4);
     story.upgrade(0..4);
     story.settle(1..4);
-    assert_eq!(story.counting(), Counting::First);
+    assert_eq!(story.upgrades(), Upgrades::default());
     story.upgrade(4..7);
-    assert!(story.counting().is_corrected());
+    assert!(story.upgrades().has(Upgrade::CORRECTED_COUNTING));
 }
 
 #[test]
@@ -106,7 +116,7 @@ fn no_consent_that_the_first_counting_heard_gives_a_seat_under_the_corrected_one
     assert_eq!(story.consent(1..4), 3);
     story.settle(0..0);
     story.tick(vec![]);
-    assert!(story.counting().is_corrected());
+    assert!(story.upgrades().has(Upgrade::CORRECTED_COUNTING));
     assert!(!story.is_changing(), "their builds are unknown");
     story.consent(1..4);
     assert!(story.is_changing());

@@ -7,15 +7,15 @@ mod motions;
 mod owners;
 mod pledges;
 mod removal;
+mod upgrades;
 
 use hollowmere_governance::{
     amendment::{Amendment, voter_id},
-    counting::consent_sequence,
     succession::{self, Acceptance, Nomination, nominator_id},
 };
 use hollowmere_protocol::{
     Action, Card, CertificateError, Epoch, FoundingRecord, HANDOVER_ID, HandoverError, Header,
-    Inputs, SeatChange, Tick, WitnessId, WorldParams, keys::WitnessKey,
+    Inputs, SeatChange, Tick, Upgrade, WitnessId, WorldParams, keys::WitnessKey,
 };
 use hollowmere_rules::Hollowmere;
 use hollowmere_state::{Execute, Executor, Origin, Threads, World};
@@ -63,7 +63,7 @@ impl Story {
 
     /// A consent or an acceptance, as this build's witness sends it.
     fn answer(&self, key: &WitnessKey, verb: Vec<u8>) -> Action {
-        self.sign(key, HANDOVER_ID, consent_sequence(self.header.tick + 50), verb)
+        self.sign(key, HANDOVER_ID, Upgrade::NEWEST.consent_sequence(self.header.tick + 50), verb)
     }
 
     fn sign(&self, key: &WitnessKey, citizen: u32, sequence: u64, verb: Vec<u8>) -> Action {
@@ -84,7 +84,8 @@ impl Story {
     /// Returns the number of receipts.
     fn tick(&mut self, actions: Vec<Action>) -> usize {
         let founding = &self.committee.founding;
-        let executor = Executor::new(founding.clone(), &Hollowmere, Threads::ONE);
+        let executor = Executor::new(founding.clone(), &Hollowmere, Threads::ONE)
+            .of_build(Upgrade::NEWEST.next());
         let executed = executor.execute(&self.world, &self.header, &Inputs::new(actions)).unwrap();
         self.world = executed.world;
         self.header = executed.header;

@@ -19,7 +19,7 @@ use hollowmere_governance::{
     succession::nominator_id,
 };
 use hollowmere_protocol::{
-    Card, EntityId, FoundingError, Tick, WitnessId,
+    Card, EntityId, FoundingError, Tick, Upgrade, WitnessId,
     keys::WitnessKey,
     pledge::{self, Pledge, Terms},
 };
@@ -68,10 +68,11 @@ impl Kind {
             Self::Nomination => Vote::For(SLOTS).verb(story.in_office().epoch()),
             Self::Share => Statement::Vote(pledge::Vote::Share(Terms::usual(600))).verb(),
             Self::Stop => Statement::Vote(pledge::Vote::Stop).verb(),
-            Self::Pledge => {
-                Statement::Pledge(Pledge { nonce: Pledge::nonce_from(0), ..Pledge::default() })
-                    .verb()
-            }
+            Self::Pledge => Statement::Pledge(Pledge {
+                nonce: Pledge::nonce_from(Upgrade::CORRECTED_COUNTING, 0),
+                ..Pledge::default()
+            })
+            .verb(),
         }
     }
 

@@ -15,7 +15,7 @@ use crate::{Coded, History, Shared, ranges::Ranges};
 use futures::future::{OptionFuture, join3};
 use hollowmere_host::{Leisure, time::Instant};
 use hollowmere_protocol::{
-    Tick, WitnessId,
+    Tick, Upgrade, WitnessId,
     keys::PublicKey,
     pledge::{Pledge, Recorded, Sharing, Terms},
 };
@@ -38,6 +38,8 @@ pub trait Seat: Send + Sync {
     fn view(&self) -> Option<View>;
     /// The tick of that state, whatever the world has chosen, or 0 without one.
     fn tick(&self) -> Tick;
+    /// The one that the seat names in its pledges now.
+    fn upgrade(&self) -> Upgrade;
     /// Signs a pledge for the ticks after `tick`, and hands it in. It may be lost.
     fn pledge(&self, seat: WitnessId, tick: Tick, sequence: u64, pledge: Pledge);
     fn leisure(&self) -> Leisure;
@@ -414,7 +416,7 @@ impl Keeper<'_> {
         heads.extend(shelf.heads(terms, plan::pledged_end(evidence)));
         // Not the archive's note, which nobody has vouched for.
         let whole_from = rounds.let_go_end.max(plan::given_up_end(evidence));
-        let nonce = Pledge::nonce_from(self.shared.salt);
+        let nonce = Pledge::nonce_from(self.seat.upgrade(), self.shared.salt);
         let pledge = Pledge { nonce, whole_from, holdings: plan.holdings(&heads) };
         let stands = match evidence.own_pledge() {
             Some((_, signed)) => *signed == pledge && rounds.signed_in >= rounds.listed_in,

@@ -8,12 +8,14 @@ use std::{
 use anyhow::{Context, ensure};
 use hollowmere_governance::{
     cold_keys::Custody,
-    counting::{COUNTING_ID, Counting},
     election,
     motion::{Candidate, MOTIONS_MAX, Motion, Subject},
     removal, succession,
+    upgrades::{UPGRADES_ID, Upgrades},
 };
-use hollowmere_protocol::{Arrival, Card, ChangeKind, Committee, Domain, Hash, Resize, WitnessId};
+use hollowmere_protocol::{
+    Arrival, Card, ChangeKind, Committee, Domain, Hash, Resize, Upgrade, WitnessId,
+};
 
 use super::{
     voter::{self, Voter},
@@ -186,7 +188,9 @@ async fn check_stayers(
     config: &config::Config,
 ) -> anyhow::Result<()> {
     let Motion::Remove { seats } = motion else { return Ok(()) };
-    if Counting::from_record(Some(&voter.look_up(COUNTING_ID).await?)).is_corrected() {
+    if Upgrades::from_record(Some(&voter.look_up(UPGRADES_ID).await?))
+        .has(Upgrade::CORRECTED_COUNTING)
+    {
         return Ok(());
     }
     let report = super::status::fetch(&config::local_url(config.listen_admin)).await;

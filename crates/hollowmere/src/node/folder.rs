@@ -15,13 +15,14 @@ use std::{
 use anyhow::{Context, bail, ensure};
 pub(crate) use hollowmere_client::durable::sync_parent;
 use hollowmere_client::durable::{self, Readers};
-use hollowmere_protocol::{Domain, Hash, keys::PublicKey};
+use hollowmere_protocol::{Domain, Hash, Upgrade, keys::PublicKey};
 pub use place::Place;
 use serde::{Deserialize, Serialize};
 
-/// A build reads every format up to its own, and leaves its own in the label. So raise it when earlier builds
-/// must not start on what this one wrote.
-const FORMAT: u32 = 2;
+/// A build reads every format up to its own, and leaves its own in the label. Each upgrade raises it, so that
+/// no earlier build starts on a log whose seat has pledged to more than that build has. Raise the first number
+/// when earlier builds can no longer read the files.
+const FORMAT: u32 = 1 + Upgrade::NEWEST.0 as u32;
 const LABEL_FILE: &str = "label";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,13 +1,15 @@
 //! Opens a witness's links to the others.
 
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc};
 
 use anyhow::Context as _;
+use hollowmere_governance::upgrades::Upgrades;
 use hollowmere_network::{
     Deliver, Outbox, Sockets,
     links::{Setup, VERSIONS, Wire},
 };
 use hollowmere_protocol::keys::WitnessKey;
+use hollowmere_witness::Handle;
 
 use super::{Node, cannot_listen};
 use crate::admin::{BUILD, Tapped};
@@ -20,6 +22,17 @@ impl Node {
         inbox: Arc<dyn Deliver>,
     ) -> anyhow::Result<Arc<dyn Outbox>> {
         self.connect_through(key, inbox, |sockets| sockets)
+    }
+
+    /// Tells the links of each upgrade that the world has certified.
+    pub(super) async fn follow_upgrades(&self, handle: &Handle) -> Infallible {
+        let mut recent = handle.watch();
+        while recent.changed().await.is_ok() {
+            if let Some((newest, links)) = handle.recent().newest().zip(self.network.get()) {
+                links.handle_upgrade(Upgrades::of(&newest.world).newest);
+            }
+        }
+        std::future::pending().await
     }
 
     /// `wrap` puts something between the links and their sockets.

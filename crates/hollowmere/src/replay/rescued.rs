@@ -5,7 +5,7 @@
 
 use super::Export;
 use anyhow::{Context, anyhow, bail, ensure};
-use hollowmere_governance::{counting::Counting, succession};
+use hollowmere_governance::{succession, upgrades::Upgrades};
 use hollowmere_protocol::{Founding, HandoverError, Header, Inputs, Tick};
 use hollowmere_state::{Execute, World};
 
@@ -41,12 +41,11 @@ impl Rescued {
                 if header.state_hash() == next.previous {
                     return Ok((version, switch_from, (world, header)));
                 }
-                match Counting::of(&world) {
-                    Counting::Corrected { first_tick } if first_tick > switch_from => {
-                        switch_from = first_tick;
-                    }
-                    _ => bail!("they do not give the hash that tick {} certifies", next.tick),
+                let since = Upgrades::of(&world).since;
+                if since <= switch_from {
+                    bail!("they do not give the hash that tick {} certifies", next.tick);
                 }
+                switch_from = since;
             }
         };
         let none = Err(anyhow!("there are none"));
@@ -65,7 +64,7 @@ impl Rescued {
     }
 }
 
-/// No tick before `switch_from` switches the counting.
+/// No tick before `switch_from` opens the gate to an upgrade.
 fn execute_one(
     founding: &Founding,
     executor: &impl Execute,

@@ -1,7 +1,7 @@
 //! What operators' votes do on real witnesses, and what the commands say of them.
 
 use futures::future::join_all;
-use hollowmere_governance::counting::COUNTING_ID;
+use hollowmere_governance::upgrades::UPGRADES_ID;
 use rustix::process::Signal;
 
 use crate::{
@@ -86,7 +86,7 @@ async fn a_released_world_gets_the_corrected_counting_once_its_last_seat_has_upg
     let home = tempfile::tempdir().unwrap();
     let Some((early, mut eve)) = all_but_one_upgraded(home.path()).await else { return };
     says(&early[0], "until these seats have upgraded, or are gone: eve\n").await;
-    let url = format!("{}/v1/entities/{COUNTING_ID}", early[0].url);
+    let url = format!("{}/v1/entities/{UPGRADES_ID}", early[0].url);
     let is_corrected =
         async || Some(!get(&url).await.filter(|it| it.0 == 200)?.1["record"].is_null());
     assert!(!until("an answer", is_corrected).await);
@@ -94,7 +94,7 @@ async fn a_released_world_gets_the_corrected_counting_once_its_last_seat_has_upg
     eve.start(step("run"));
     until("the corrected counting", async || is_corrected().await.filter(|&it| it)).await;
     signs_on(&eve).await;
-    assert!(!status(&eve).await.contains("counted the old way"));
+    assert!(!status(&eve).await.contains("upgrade 1"));
     eve.run(step("replay")).await;
     let bars_old_builds = async || eve.attempt(r#"grep '"format":2' data/log/label"#).await.ok();
     until("a label that the releases refuse", bars_old_builds).await;

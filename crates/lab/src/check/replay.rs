@@ -6,7 +6,7 @@ use anyhow::Result;
 use hollowmere::replay::{Replay, Source};
 use hollowmere_protocol::{Action, Founding, Tick, TickRecord};
 use hollowmere_rules::Hollowmere;
-use hollowmere_state::{Execute, Executed, Executor, Threads};
+use hollowmere_state::{Execute, Executed, Threads};
 use hollowmere_testing::first_world;
 
 use super::{Findings, Promise, Verdict, succession};
@@ -42,7 +42,8 @@ pub fn replay_in_memory(
     let Verdict { views, findings, .. } = verdict;
     // The replay finds each committee in the state that it computes, and takes nobody's word.
     let (known, founding) = (founding, &Arc::new(founding.fresh()));
-    let executor = Executor::new(founding.clone(), &Hollowmere, Threads::ONE);
+    // That differs from this build only in a run whose seats have all gone over to it.
+    let executor = crate::sim::NextBuild::new(founding.clone());
     let origin = hollowmere_state::Origin::Recorded(founding.first_state);
     let mut state = (first_world(&founding.world).founded_as(origin), founding.first_header());
     for record in history {

@@ -7,7 +7,7 @@ use super::{
     tls,
 };
 use crate::Address;
-use hollowmere_protocol::keys::PublicKey;
+use hollowmere_protocol::{Upgrade, keys::PublicKey};
 use quinn_proto::{
     ConnectionError, ConnectionHandle, EndpointEvent, Incoming, Side, TransportErrorCode,
 };
@@ -35,6 +35,8 @@ pub enum End {
     WrongKey,
     #[error("the builds share no version of the protocol")]
     NoCommonVersion,
+    #[error("the world has an upgrade that the older build lacks")]
+    Outdated,
     #[error("too many links")]
     Surplus,
     #[error("the protocol was broken")]
@@ -167,12 +169,32 @@ impl Links {
         }
     }
 
+    /// The world has this upgrade. A build that lacks it could compute or accept something else, so it gets no link.
+    pub fn handle_upgrade(&mut self, upgrade: Upgrade, now: Instant) {
+        if upgrade > self.upgrade {
+            self.upgrade = upgrade;
+            for handle in self.table.find(|link| self.is_outdated(link)) {
+                self.end(handle, &End::Outdated, now);
+            }
+        }
+    }
+
+    fn is_outdated(&self, link: &Link) -> bool {
+        let Some(version) = tls::version_of(&link.connection) else { return false };
+        let both_have = self.setup.versions.iter().skip_while(|&&own| own != version).count();
+        both_have < usize::from(self.upgrade.0)
+    }
+
     /// The handshake has ended, so the other end has proved a key.
     pub(super) fn handle_connected(&mut self, handle: ConnectionHandle) -> Result<(), End> {
+        let is_outdated = self.is_outdated(&self.table[handle]);
         let link = &mut self.table[handle];
         let key = tls::key_of(&link.connection).ok_or(Breach)?;
         if *link.key.get_or_insert(key) != key {
             return Err(End::WrongKey);
+        }
+        if is_outdated {
+            return Err(End::Outdated);
         }
         link.lot = tls::lot_of(&link.connection).ok_or(Breach)?;
         link.open_streams()?;

@@ -41,7 +41,7 @@ use bytes::{Bytes, BytesMut};
 use callers::Callers;
 use hollowmere_host::time;
 use hollowmere_protocol::{
-    Epoch, Founding, WitnessId,
+    Epoch, Founding, Upgrade, WitnessId,
     keys::{PublicKey, SecretKey},
 };
 use link::{Hello, Link};
@@ -59,8 +59,9 @@ use std::{
 use teachers::Teachers;
 use twins::Twins;
 
-/// The versions of the protocol between witnesses that this build speaks, newest first.
-pub const VERSIONS: &[&str] = &["hollowmere/2"];
+/// The versions of the protocol between witnesses that this build speaks, newest first. There is one for
+/// each upgrade, so the version of a link tells the newest upgrade that both ends have.
+pub const VERSIONS: &[&str; Upgrade::NEWEST.0 as usize] = &["hollowmere/2"];
 /// No witness sends a longer datagram.
 const DATAGRAM_BYTES_MAX: usize = 1400;
 const CHORES_EVERY: Duration = Duration::from_millis(50);
@@ -141,6 +142,8 @@ pub struct Links {
     lookups: Vec<(PublicKey, Address)>,
     /// See [`crate::Outbox::favor`].
     pub favored: Option<WitnessId>,
+    /// The world's newest.
+    upgrade: Upgrade,
     chores_at: Instant,
     chore_count: u64,
     /// The favored peer's link, if it has a new message to send.
@@ -166,6 +169,7 @@ impl Links {
             teachers: Teachers::default(),
             lookups: Vec::new(),
             favored: None,
+            upgrade: Upgrade::NONE,
             chores_at: now,
             chore_count: 0,
             first: None,

@@ -12,7 +12,7 @@ use crate::{
 };
 use bytes::Bytes;
 use futures::{FutureExt, future::LocalBoxFuture};
-use hollowmere_protocol::{Epoch, WitnessId, keys::PublicKey};
+use hollowmere_protocol::{Epoch, Upgrade, WitnessId, keys::PublicKey};
 use mio::{Events, Poll, Token, Waker};
 use parking_lot::Mutex;
 use std::{
@@ -48,6 +48,7 @@ pub struct Network {
     messages: SyncSender<Message>,
     waker: Waker,
     favored: Mutex<Option<WitnessId>>,
+    upgrade: Mutex<Upgrade>,
     reports: Mutex<Vec<LinkReport>>,
     backlogs: Mutex<Vec<(Epoch, WitnessId, Backlog)>>,
     sent_bytes: Arc<AtomicU64>,
@@ -62,6 +63,11 @@ impl Network {
     /// The names of the peers whose keys two processes use.
     pub fn twins(&self) -> Vec<String> {
         self.reports.lock().iter().filter(|it| it.has_twin).map(|it| it.name.clone()).collect()
+    }
+
+    /// See [`Links::handle_upgrade`].
+    pub fn handle_upgrade(&self, upgrade: Upgrade) {
+        *self.upgrade.lock() = upgrade;
     }
 
     pub fn reports(&self) -> Vec<LinkReport> {
@@ -96,9 +102,10 @@ pub fn connect(
     sockets.register(poll.registry())?;
     let (messages, handed) = mpsc::sync_channel(HANDED_MAX);
     let waker = Waker::new(poll.registry(), WAKER)?;
-    let (favored, reports, backlogs) = Default::default();
+    let (favored, upgrade, reports, backlogs) = Default::default();
     let sent_bytes = sockets.sent_bytes.clone();
-    let network = Arc::new(Network { messages, waker, favored, reports, backlogs, sent_bytes });
+    let network =
+        Arc::new(Network { messages, waker, favored, upgrade, reports, backlogs, sent_bytes });
     let links = Links::new(setup, wire, &mut rand::rng(), Instant::now());
     let seat_count = links.seat_count();
     let driver =
@@ -155,6 +162,7 @@ impl Driver {
             if now >= backlogs_at
                 && let Some(network) = self.network.upgrade()
             {
+                self.links.handle_upgrade(*network.upgrade.lock(), now);
                 *network.backlogs.lock() = self.links.backlogs();
                 backlogs_at = now + BACKLOGS_EVERY;
             }

@@ -212,6 +212,27 @@ fn builds_agree_on_a_version_and_an_operator_is_told_if_they_cannot() {
 }
 
 #[test]
+fn a_build_that_lacks_one_of_the_worlds_upgrades_loses_its_links_and_is_told_why() {
+    let (mut net, world) = (Net::new(hops_of(10), 1), TestCommittee::of(4));
+    let versions: [&[&str]; 3] = [&["one"], &["two", "one"], &["two", "one"]];
+    for (seat, versions) in versions.into_iter().enumerate() {
+        net.start_with(seat, &world.founding, &world.keys[seat], |it| it.versions = versions);
+    }
+    for (upgrade, is_linked) in [(1, true), (2, false)] {
+        net.run_ms(2_000);
+        for seat in [1, 2] {
+            net.upgrade(seat, hollowmere_protocol::Upgrade(upgrade));
+        }
+        net.run_ms(7_000);
+        for report in &net.links(0).reports()[..2] {
+            let is_told = |why: &str| why.contains("an upgrade that the older build lacks");
+            assert_eq!(report.down.as_deref().map(is_told), (!is_linked).then_some(true));
+        }
+        assert_eq!(wait_ms(&mut net, (1, 1), &[2]), 50);
+    }
+}
+
+#[test]
 fn both_ends_keep_the_same_link_of_a_name_with_several_addresses() {
     for seed in 0..60 {
         let (mut net, world) = (Net::new(hops_of(20), 1), TestCommittee::of(4));

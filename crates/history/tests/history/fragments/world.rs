@@ -10,7 +10,7 @@ use hollowmere_history::{
 };
 use hollowmere_network::Peers;
 use hollowmere_protocol::{
-    Tick, WitnessId,
+    Tick, Upgrade, WitnessId,
     keys::PublicKey,
     pledge::{Pledge, Recorded, Sharing, Terms},
 };
@@ -71,6 +71,10 @@ impl Seat for Witness {
 
     fn tick(&self) -> Tick {
         self.0.lock().tick
+    }
+
+    fn upgrade(&self) -> Upgrade {
+        Upgrade::NEWEST
     }
 
     fn pledge(&self, seat: WitnessId, tick: Tick, sequence: u64, value: Pledge) {

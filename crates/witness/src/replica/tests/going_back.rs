@@ -1,7 +1,8 @@
 //! A quorum has gone back to builds that do not know the switch of counting.
 
 use super::*;
-use hollowmere_governance::counting::Counting;
+use hollowmere_governance::upgrades::Upgrades;
+use hollowmere_protocol::Upgrade;
 
 #[test]
 fn a_replica_follows_old_builds_past_the_switch_of_counting() {
@@ -9,7 +10,7 @@ fn a_replica_follows_old_builds_past_the_switch_of_counting() {
     let Town { executor, world, header, committee, .. } = &story.town;
     let (words, none) = (Inputs::new(committee.upgrade_words(0)), Inputs::of([]));
     let switched = executor.execute(world, header, &words).unwrap();
-    assert!(Counting::of(&switched.world).is_corrected());
+    assert!(Upgrades::of(&switched.world).has(Upgrade::CORRECTED_COUNTING));
     let first = switched.unswitched.unwrap();
     let second = executor.execute(&first.world, &first.header, &none).unwrap();
     for (inputs, header) in [(words, first.header), (none, second.header)] {
@@ -24,7 +25,7 @@ fn a_replica_follows_old_builds_past_the_switch_of_counting() {
     story.execute();
     let written = story.written();
     assert_eq!(
-        Vec::from_iter(written.iter().map(|it| (it.certified.header, Counting::of(&it.world)))),
-        [(first.header, Counting::First), (second.header, Counting::First)]
+        Vec::from_iter(written.iter().map(|it| (it.certified.header, Upgrades::of(&it.world)))),
+        [(first.header, Upgrades::default()), (second.header, Upgrades::default())]
     );
 }
