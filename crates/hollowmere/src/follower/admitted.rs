@@ -10,7 +10,7 @@ use tokio::time::Instant;
 /// A source that is up so long after it has admitted an action has passed that on to the others.
 const SPREAD: Duration = Duration::from_secs(1);
 
-/// `None` if the source did not answer.
+/// `None` if the source did not say, as an older release never does.
 type Run = Option<u64>;
 
 pub struct Admitted<T> {
