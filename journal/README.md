@@ -134,6 +134,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [growing](growing.md) | How does a world add and remove seats and slots? |
 | [cold keys](cold-keys.md) | How does an offline key vote, and replace a stolen hot one? |
 | [counting](counting.md) | How does the counting of votes change while old histories still replay? |
+| [upgrades](upgrades.md) | How does any change to what a tick computes begin, while witnesses install it one at a time? |
 | [follower links](follower-links.md) | How does a far follower keep up, and a witness hide behind one? |
 | [bugs in rules](bugs-in-rules.md) | How is one call undone, and how do timers and migrations run? |
 | [named entities](named-entities.md) | How does a stream follow what is far away? |

@@ -1,0 +1,36 @@
+# One gate for every change to what a tick computes
+
+**Decision.** Such changes are numbered, and a world takes them in order. A seat pledges to the world's next one if its build has it, and the upgrade begins in the tick after the last seat's pledge.
+**Reason.** [The switch of counting](counting.md) already worked so, but with a mark, a record, a link version, a folder format and a task of its own. Each later change would have needed all of those again.
+Every one of its bytes turned out to be the case `n = 1` of a general rule, so no stored hash changes. [docs/upgrades.md](../docs/upgrades.md) has the rule.
+**What it does not solve:** a follower of 6df7ebea cannot be made to stop.
+
+## The options
+
+They were weighed by reading. Only the chosen ones were built.
+
+| How a seat says what it has | Why it lost |
+| --- | --- |
+| A new action, or a new field of a pledge | 6df7ebea would record another state, from the first such word on. |
+| The build's number in the nonce's low bytes | 6df7ebea draws those 40 bits at random where history is shared. A second mark and a number leave too few to tell two processes apart. |
+| The build's number in the top bytes, and "at least `n`" | 6df7ebea knows only the mark of upgrade 1. In a world with the first counting it would miss the switch that newer builds make. |
+| A holding with a reserved code | A pledge has room for only four holdings. |
+| **The mark of the world's next upgrade** | A world that is `k` upgrades behind needs `k` rounds of pledges, of about 5 s each. |
+
+| How older builds are stopped | |
+| --- | --- |
+| Write a version of the rules that they lack | 6df7ebea would then say `install a newer build` in every role. But players' clients read that record too, as `world.rules()`. |
+| Have the seats adopt a real amendment | That needs the cold keys. |
+| Raise the folders' format when the gate opens, as 6df7ebea did | A seat could go back between its pledge and that moment. A second rule had to withhold pledges while any seat that had pledged was not linked with a new build, so a seat that was merely down held the switch up. |
+| **Raise it at the first start, and refuse their links and consents** | An operator cannot go back by one build if that has an upgrade more. |
+
+The gate itself needs no knowledge of an upgrade. So a build that lacks one still computes the tick that writes the record, and stops cleanly before the next. 6df7ebea does not write that record, and nothing in a state could stop it sooner.
+
+**New worlds** stay at upgrade 1 in their first state, and take the others by pledges. Founders with different builds then still compute one founding record, and every new world exercises the gate. The price is that a founder who never starts holds later upgrades up until it is removed.
+
+**The record keeps every upgrade's first tick,** and not only the newest. Voters must begin a new rule 128 ticks after its upgrade, and two upgrades can follow each other within a few ticks.
+
+## Tests
+
+`crates/lab/tests/upgrades.rs` restarts simulated witnesses under load into a build whose extra upgrade changes every tick's hash. This build then replays that history: it gets every hash up to the gate, and stops there.
+`crates/governance/tests/governance/upgrades.rs` has the order and the newcomers, and `crates/network/tests/links/calls.rs` the links.
