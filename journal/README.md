@@ -497,7 +497,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [stop waits for leisure](bugs/stop-waits-for-leisure.md) | on a full machine, a stop waits for work of the lowest priority | fixed |
 | [log line split a traced call](bugs/log-line-split-a-traced-call.md) | a line of the log split a traced call | fixed |
 | [halts that wait for operators](bugs/halts-that-wait-for-operators.md) | some halts wait for operators, although faults should cost only time | open |
-| [logins wait at a growth](bugs/logins-wait-at-a-growth.md) | logins wait at a growth whose newcomers have just rebooted | open |
+| [logins wait at a growth](bugs/logins-wait-at-a-growth.md) | logins wait at a growth whose newcomers have just rebooted | partly fixed |
 | [advice forgot the absent](bugs/advice-forgot-the-absent.md) | `status` advised vouches and a risky reopening, although an absent witness could end the halt | fixed |
 | [destructor aborts the node](bugs/destructor-aborts-the-node.md) | a game's destructor that panics while its call is undone aborts every witness | open |
 | [exit when a disk failed again](bugs/exit-when-a-disk-failed-again.md) | a witness exited when its disk failed again | fixed |

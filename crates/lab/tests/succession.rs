@@ -432,9 +432,7 @@ fn logins_do_not_wait_at_a_growth() {
     assert_no_login_waits_at_a_growth("");
 }
 
-/// Known issue: see `journal/bugs/logins-wait-at-a-growth.md`.
 #[test]
-#[should_panic(expected = "a login waits at the switch")]
 fn logins_do_not_wait_at_a_growth_whose_newcomers_have_just_rebooted() {
     assert_no_login_waits_at_a_growth(
         "{ at_s = 100, for_s = 2, do = 'power_loss', who = { ids = [4, 5, 6, 7, 8] } }",
