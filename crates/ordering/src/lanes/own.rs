@@ -2,7 +2,7 @@
 //! more its door may admit, and what it demands of the next cuts.
 
 use super::{
-    BACKLOG_SHARES, BATCHES_MAX, Batch, BatchBody, Demand, Head, door::DoorRoom, shares::even_share,
+    BACKLOG_SHARES, BATCHES_MAX, Batch, BatchBody, Demand, Head, door::DoorRoom, shares::{self, even_share},
 };
 use crate::cuts::Cut;
 use hollowmere_host::time::UnixMs;
@@ -27,6 +27,8 @@ pub struct OwnLane {
     share: usize,
     /// Whether the final cut had room for the first batch that it left out.
     is_held_up: bool,
+    /// Whether the lanes of the final cut demand more than its cap.
+    is_cap_short: bool,
     /// How many final cuts in a row have named none of the batches in flight.
     passed_over_count: u32,
     /// The cap that the final cut has from this lane.
@@ -75,6 +77,7 @@ impl OwnLane {
             final_tick: committee.first_ordered_tick() - 1,
             share: even_share(&founding, committee.tick_work()),
             is_held_up: false,
+            is_cap_short: false,
             passed_over_count: 0,
             final_cap: committee.tick_work(),
             in_flight: VecDeque::new(),
@@ -171,8 +174,10 @@ impl OwnLane {
         actions.retain(|action| self.founding.may_carry(self.lane, action));
         let Seal { start, announce, at: sealed_at, tick, closing, cap, .. } = seal;
         if self.admitted.0 != tick {
+            // While the cap is short, room for a backlog that is gone is taken from a lane that still has one.
+            let (faded, halved) = (self.peak * 7 / 8, self.admitted.1.max(self.peak / 2));
+            self.peak = if self.is_cap_short { faded.min(halved) } else { faded };
             self.admitted = (tick, 0);
-            self.peak = self.peak * 7 / 8;
         }
         self.admitted.1 += actions.iter().map(Action::work).sum::<usize>();
         self.peak = self.peak.max(self.admitted.1);
@@ -212,6 +217,8 @@ impl OwnLane {
             (cut.heads[usize::from(self.lane)], cut.demands[usize::from(self.lane)]);
         let with_next = self.batches().take_while(|batch| batch.parent.height <= head.height);
         self.is_held_up = with_next.map(|batch| batch.work).sum::<usize>() <= self.share;
+        let demanded: usize = cut.demands.iter().map(|it| it.work as usize).sum();
+        self.is_cap_short = demanded > shares::cap(&self.founding, &cut.demands);
         self.final_tick = cut.closed;
         self.final_cap = demand.cap;
         self.share = share;
