@@ -2,7 +2,9 @@
 //! more its door may admit, and what it demands of the next cuts.
 
 use super::{
-    BACKLOG_SHARES, BATCHES_MAX, Batch, BatchBody, Demand, Head, door::DoorRoom, shares::{self, even_share},
+    BACKLOG_SHARES, BATCHES_MAX, Batch, BatchBody, Demand, Head,
+    door::DoorRoom,
+    shares::{self, even_share},
 };
 use crate::cuts::Cut;
 use hollowmere_host::time::UnixMs;
@@ -298,6 +300,23 @@ mod tests {
         own.handle_final(&cut_at(&scene, rival.head), 512);
         let again = &own.seal(Vec::new(), ANNOUNCING)[0];
         assert_eq!((again.parent, again.actions.len()), (rival.head, 0));
+    }
+
+    #[test]
+    fn a_lane_gives_up_room_that_it_no_longer_uses_sooner_while_the_cap_is_short() {
+        let peaks = |others_demand| {
+            let scene = Scene::new();
+            let mut own = scene.own_lane(0);
+            let demands = vec![Demand { work: others_demand, cap: scene.founding.tick_work }; 4];
+            own.handle_final(&Cut { demands, ..cut_at(&scene, Head::default()) }, 512);
+            let ticks = (1..).map(Tick).zip([256, 80, 80, 80, 0]);
+            Vec::from_iter(ticks.map(|(tick, count)| {
+                own.seal(scene.actions(count), Seal { tick, ..ANNOUNCING });
+                own.peak
+            }))
+        };
+        assert_eq!(peaks(512), [256, 224, 196, 171, 149]);
+        assert_eq!(peaks(513), [256, 224, 112, 80, 70]);
     }
 
     #[test]
