@@ -31,6 +31,8 @@ pub struct OwnLane {
     is_held_up: bool,
     /// Whether the lanes of the final cut demand more than its cap.
     is_cap_short: bool,
+    /// Whether the door has turned players away since `peak` last faded.
+    was_full: bool,
     /// How many final cuts in a row have named none of the batches in flight.
     passed_over_count: u32,
     /// The cap that the final cut has from this lane.
@@ -80,6 +82,7 @@ impl OwnLane {
             share: even_share(&founding, committee.tick_work()),
             is_held_up: false,
             is_cap_short: false,
+            was_full: false,
             passed_over_count: 0,
             final_cap: committee.tick_work(),
             in_flight: VecDeque::new(),
@@ -133,6 +136,7 @@ impl OwnLane {
 
     /// Players wanted more than the share, and nobody knows how much. An even share is always granted.
     pub fn handle_full_door(&mut self, cap: u32) {
+        self.was_full = true;
         self.peak = self.peak.max(self.share * 5 / 4).max(even_share(&self.founding, cap));
     }
 
@@ -178,7 +182,8 @@ impl OwnLane {
         if self.admitted.0 != tick {
             // While the cap is short, room for a backlog that is gone is taken from a lane that still has one.
             let (faded, halved) = (self.peak * 7 / 8, self.admitted.1.max(self.peak / 2));
-            self.peak = if self.is_cap_short { faded.min(halved) } else { faded };
+            let has_spare = !std::mem::take(&mut self.was_full);
+            self.peak = if self.is_cap_short && has_spare { faded.min(halved) } else { faded };
             self.admitted = (tick, 0);
         }
         self.admitted.1 += actions.iter().map(Action::work).sum::<usize>();
