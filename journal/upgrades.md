@@ -34,3 +34,12 @@ The gate itself needs no knowledge of an upgrade. So a build that lacks one stil
 
 `crates/lab/tests/upgrades.rs` restarts simulated witnesses under load into a build whose extra upgrade changes every tick's hash. This build then replays that history: it gets every hash up to the gate, and stops there.
 `crates/governance/tests/governance/upgrades.rs` has the order and the newcomers, and `crates/network/tests/links/calls.rs` the links.
+
+**By hand,** four real witnesses of 6df7ebea carried 100 bots with 100 actions a second. One went over to this build, and then all four, one at a time, to a build with a second upgrade that writes each tick's number into the state. That build differed from this one in five lines.
+
+| Who | What happened |
+| --- | --- |
+| The witnesses, with three builds side by side | None diverged. `status` named the seats that were awaited. The upgrade began with tick 82, within 2 s of the last restart. |
+| `replay` | 6df7ebea got every hash before the gate, and called tick 81 bad. This build stopped before tick 82 with `install a newer build`. The newest got all 175 ticks. |
+| Followers | This build's stopped after tick 81 with the same words. That of 6df7ebea diverged and repaired itself tick after tick. |
+| 6df7ebea as a witness afterwards | It refused its folders. On empty ones it got no link and no state. Its own `status` gave the reason for one peer, and `too many links` for the others, since both ends keep dialling. |

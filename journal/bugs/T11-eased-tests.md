@@ -26,6 +26,19 @@ Of the seeds 1 to 72, `93ed34e` misses that limit with one (58), and the present
 a full door that doubles its demand missed with 15 and 52, and one that keeps its demand for eight ticks with 13 and 58. The first would have passed the test by luck, so neither was kept. The cause is the clients' backoff.
 [A receipt now gives credit back](../client-policy.md), and `no_backoff_outlasts_a_pause` passes with the seed 13 and its original limits. But 6 seeds of 300 still miss the limit on the wait, so `nobody_still_waits_after_a_pause_with_any_seed` is expected to fail.
 
+**And again,** with [four seals a tick](../slowest-waits.md). With 13, the busiest door refused players for 6 s after the pause, and two moved. The quiet lanes still demanded the peak of a backlog that was gone, which fades by an eighth in a tick.
+Now, while the lanes demand more than the cap, a lane that turns nothing away halves its peak in each tick, down to what it last needed. Over the seeds 1 to 30, in the phase of the pause:
+
+| | Seeds that miss a limit | Worst p99 of the wait, ms | Worst p99.9 |
+| --- | --- | --- | --- |
+| 6df7ebea | 15 | 6,946 | 8,093 |
+| Four seals | 13 | 6,488 | 7,762 |
+| And the peak always halves while the cap is short | none | 5,059 | 5,953 |
+| The same, with half the headroom | none | 5,086 | 5,849 |
+| **It halves only in a lane that is not full, and not below its last tick** | none | 5,082 | 6,382 |
+
+Less headroom alone did not help the seed 13. Halving in every lane denied a newly busy lane its even share. Thirty seeds cannot show that misses have become rarer, but the slowest waits are shorter.
+
 **Verdicts** of a second reader, who made none of these changes:
 
 - *45 s in place of 30* (d472601): **eased, and now fixed.** A player who acts seldom met a late action in too few ticks. In all three clients the tick of a late receipt now counts too, and the test allows 30 s again. Such a player also leaves a world that is late everywhere a little sooner.
