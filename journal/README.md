@@ -76,6 +76,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [forgetting](forgetting.md) | When may a witness vote whose log may be old or lost, and how are two processes on one key noticed? |
 | [rejoin](rejoin.md) | Why does one handshake cover both votes and attestations, and where does it live? |
 | [restarts](restarts.md) | When may a witness vote, if a restored disk looks like a power cut? |
+| [one judge of the folders](one-judge-of-folders.md) | What may a witness conclude from folders that may be empty, old, unreadable or unmounted? |
 | [known certificates](known-certificates.md) | How does a witness never sign against a certificate that it has? |
 | [unseen restores](unseen-restores.md) | Which forks and losses can no witness prevent? |
 | [ageing](ageing.md) | What ages out in a long fault, and what happens then? |
@@ -116,6 +117,8 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [checker](checker.md) | How do bots and a checker avoid flattering us? |
 | [excuses](excuses.md) | What does the checker let pass, and how often? |
 | [fault-injection](fault-injection.md) | How are real processes broken, with no switch in what ships? |
+| [real-packets](real-packets.md) | How does one machine show what players' TCP does to a witness's link? |
+| [judging](judging.md) | How do 20 bots' machines judge 19 million actions without each fetching them all? |
 | [cheats](cheats.md) | How is a witness made to cheat plausibly? |
 | [lab-operators](lab-operators.md) | When do the lab's simulated operators vouch and reopen? |
 | [hostile-players](hostile-players.md) | What can one laptop with free keys do, and how do attacks keep up with the defences? |
@@ -308,6 +311,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [password](bugs/operators-password-in-status.md) | a password in the address list was shown to anybody | fixed |
 | [hung disk](bugs/operators-hung-state-disk.md) | a hung state disk is not reported while the witness still signs | fixed |
 | [page's keys](bugs/page-keys-and-fates.md) | the page left keys behind, saved dying ones, hid fates, and acted twice on a double click | fixed |
+| [page's fields](bugs/page-fields-and-news.md) | a price edited from 100 to 200 became 2, and five answers about keys and gifts were wrong | fixed |
 | [two ways out](bugs/clients-two-ways-out.md) | a client's lookups and its stream used different proxies | fixed |
 | [one index](bugs/clients-one-index-hid-an-action.md) | one index could hide an action from a citizen's past | fixed |
 | [following](bugs/clients-following-what-is-not-there.md) | clients waited for what no witness would stream, and joined games that they could not read | fixed |
@@ -370,6 +374,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [newcomer stopped in the notice](bugs/newcomer-stopped-in-the-notice.md) | a newcomer that was stopped before its seat began stayed stopped, and the world halted at the switch | fixed |
 | [newcomers sentry drops actions](bugs/newcomers-sentry-drops-actions.md) | during the notice, a newcomer's sentry takes actions and drops them | fixed |
 | [no way after an expired move](bugs/no-way-after-an-expired-move.md) | TypeScript's `walkTo` said that there was no way when a move had expired | fixed |
+| [old libraries wait for a record](bugs/old-libraries-wait-for-a-record.md) | on a full link, `act` of d66bea8a's libraries returns late | open |
 | [old newcomers seated after the switch](bugs/old-newcomers-seated-after-the-switch.md) | newcomers with an old build were seated under the corrected counting | fixed |
 | [old reopening ends a stop](bugs/old-reopening-ends-a-stop.md) | a reopening of an earlier epoch, shown late, ends a signer's stop | fixed |
 | [outside late after stalled links](bugs/outside-late-after-stalled-links.md) | in one flood, the world stood still for 9 s after short stalls of its links | not reproduced |
@@ -510,5 +515,6 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [slow disks and far links](bugs/slow-disks-and-far-links.md) | slow disks and far links make ticks late | open |
 | [starved gateways](bugs/starved-gateways.md) | gateways that all lack processor time serve late, and actions expire | open |
 | [unfinished state kept the disk full](bugs/unfinished-state-kept-the-disk-full.md) | an unfinished archived state kept the disk full | fixed |
+| [stranded members](bugs/members-stranded-by-their-disks.md) | disks that change just after a reopening leave a base that too few can reach | open |
 | [left by the last fixes](bugs/left-by-the-last-fixes.md) | what independent tests of the last fixes found | open |
 | [no seed founded a new world](bugs/no-seed-founded-a-new-world.md) | no random seed founded a world with the corrected counting | fixed |

@@ -52,9 +52,12 @@ pub fn judge(played: &Played) -> Result<Judged> {
     })?;
 
     let against_held = played.signed_against_held.first().map(|it| format!("Held: {it}"));
-    if plan.workload.simulator.may_fork {
+    if plan.workload.simulator.may_fork || plan.workload.misplaces_folders() {
         let panic = inside.panics.first().map(|panic| format!("Panic: {panic}"));
-        let failures = against_held.into_iter().chain(panic).collect();
+        let mut failures = Vec::from_iter(against_held.into_iter().chain(panic));
+        if !plan.workload.simulator.may_fork {
+            failures.extend(super::misplaced::failures(played));
+        }
         return Ok(Judged { report, failures, close_calls: Vec::new() });
     }
     let may_halt = Health::new(&plan.workload, faults).may_halt_for_good();
