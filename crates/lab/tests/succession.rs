@@ -432,9 +432,7 @@ fn logins_do_not_wait_at_a_growth() {
     assert_no_login_waits_at_a_growth("");
 }
 
-/// Known issue: see `journal/bugs/logins-wait-at-a-growth.md`.
 #[test]
-#[should_panic(expected = "a login waits at the switch")]
 fn logins_do_not_wait_at_a_growth_whose_newcomers_have_just_rebooted() {
     assert_no_login_waits_at_a_growth(
         "{ at_s = 100, for_s = 2, do = 'power_loss', who = { ids = [4, 5, 6, 7, 8] } }",
@@ -476,9 +474,7 @@ fn nor_does_one_after_a_reboot_of_the_newcomer() {
     play_two_reboots(true);
 }
 
-/// Known issue: see `journal/bugs/reboot-across-a-switch.md`.
 #[test]
-#[should_panic(expected = "the world waits for a vouch")]
 fn nor_do_those_two_reboots_in_an_older_world() {
     play_two_reboots(false);
 }

@@ -14,7 +14,7 @@ use hollowmere_host::{time::Now, watch};
 use hollowmere_network::Topic;
 use hollowmere_ordering::{Busy, Door, Word};
 use hollowmere_protocol::{
-    Capacity, Certified, CheckedAction, Founding, Inputs, Receipts, Tick, decode, encode,
+    Capacity, Certified, CheckedAction, Founding, Inputs, Receipts, Tick, Upgrade, decode, encode,
     keys::PublicKey,
 };
 use hollowmere_state::{Executed, World};
@@ -120,6 +120,8 @@ pub(crate) struct Stores {
 pub struct Handle {
     pub(crate) founding: Arc<Founding>,
     pub(crate) key: Option<PublicKey>,
+    /// See [`crate::Config::build`].
+    pub(crate) build: Upgrade,
     pub(crate) recent: watch::Receiver<Arc<Recent>>,
     pub(crate) lease: watch::Receiver<Lease>,
     pub(crate) clock: Arc<dyn Fn() -> Now + Send + Sync>,
@@ -234,9 +236,8 @@ impl Handle {
     }
 
     /// How long an action can still wait, and be in the lane's next batch. `None` if no batch is due.
-    pub fn until_seal(&self) -> Option<Duration> {
-        let now = (self.clock)().instant;
-        self.door.next_seal().filter(|&at| at >= now).map(|at| at - now)
+    pub fn until_seal(&self) -> Option<crate::NextSeal> {
+        self.door.next_seal((self.clock)().instant)
     }
 
     /// A follower has no lane: whoever runs it takes the waiting actions and forwards them.

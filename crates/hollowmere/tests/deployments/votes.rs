@@ -1,7 +1,7 @@
 //! What operators' votes do on real witnesses, and what the commands say of them.
 
 use futures::future::join_all;
-use hollowmere_governance::{counting::COUNTING_ID, pledges::pledger_id};
+use hollowmere_governance::upgrades::UPGRADES_ID;
 use rustix::process::Signal;
 
 use crate::{
@@ -81,38 +81,12 @@ async fn all_but_one_upgraded(home: &std::path::Path) -> Option<([Person; 3], Pe
     Some((early, eve))
 }
 
-/// It may come back with an old build, and those must not certify the tick of the last word.
-#[tokio::test]
-async fn the_counting_stays_while_a_seat_that_has_said_that_it_upgraded_cannot_show_it() {
-    let home = tempfile::tempdir().unwrap();
-    let Some((mut early, mut eve)) = all_but_one_upgraded(home.path()).await else { return };
-    let [ada, bram, _] = &mut early;
-    for seat in 0..3 {
-        let url = format!("{}/v1/entities/{}", bram.url, pledger_id(seat));
-        let record = async || Some(get(&url).await.filter(|it| it.0 == 200)?.1["record"].clone());
-        until("a word", async || record().await.filter(|it| !it.is_null())).await;
-    }
-    ada.stop(Signal::TERM).await;
-
-    eve.start(step("run"));
-    vouches_if_asked(&eve).await;
-    for _ in 0..6 {
-        signs_on(&eve).await;
-    }
-    let said = status(&eve).await;
-    assert!(said.contains("until these seats have upgraded, or are gone: ada"), "{said}");
-
-    ada.start(step("run"));
-    let is_corrected = async || (!status(&eve).await.contains("counted the old way")).then_some(());
-    until("the corrected counting", is_corrected).await;
-}
-
 #[tokio::test]
 async fn a_released_world_gets_the_corrected_counting_once_its_last_seat_has_upgraded() {
     let home = tempfile::tempdir().unwrap();
     let Some((early, mut eve)) = all_but_one_upgraded(home.path()).await else { return };
     says(&early[0], "until these seats have upgraded, or are gone: eve\n").await;
-    let url = format!("{}/v1/entities/{COUNTING_ID}", early[0].url);
+    let url = format!("{}/v1/entities/{UPGRADES_ID}", early[0].url);
     let is_corrected =
         async || Some(!get(&url).await.filter(|it| it.0 == 200)?.1["record"].is_null());
     assert!(!until("an answer", is_corrected).await);
@@ -120,7 +94,7 @@ async fn a_released_world_gets_the_corrected_counting_once_its_last_seat_has_upg
     eve.start(step("run"));
     until("the corrected counting", async || is_corrected().await.filter(|&it| it)).await;
     signs_on(&eve).await;
-    assert!(!status(&eve).await.contains("counted the old way"));
+    assert!(!status(&eve).await.contains("upgrade 1"));
     eve.run(step("replay")).await;
     let bars_old_builds = async || eve.attempt(r#"grep '"format":2' data/log/label"#).await.ok();
     until("a label that the releases refuse", bars_old_builds).await;

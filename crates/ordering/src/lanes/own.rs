@@ -2,7 +2,9 @@
 //! more its door may admit, and what it demands of the next cuts.
 
 use super::{
-    BACKLOG_SHARES, BATCHES_MAX, Batch, BatchBody, Demand, Head, door::DoorRoom, shares::even_share,
+    BACKLOG_SHARES, BATCHES_MAX, Batch, BatchBody, Demand, Head,
+    door::DoorRoom,
+    shares::{self, even_share},
 };
 use crate::cuts::Cut;
 use hollowmere_host::time::UnixMs;
@@ -27,6 +29,10 @@ pub struct OwnLane {
     share: usize,
     /// Whether the final cut had room for the first batch that it left out.
     is_held_up: bool,
+    /// Whether the lanes of the final cut demand more than its cap.
+    is_cap_short: bool,
+    /// Whether the door has turned players away since `peak` last faded.
+    was_full: bool,
     /// How many final cuts in a row have named none of the batches in flight.
     passed_over_count: u32,
     /// The cap that the final cut has from this lane.
@@ -75,6 +81,8 @@ impl OwnLane {
             final_tick: committee.first_ordered_tick() - 1,
             share: even_share(&founding, committee.tick_work()),
             is_held_up: false,
+            is_cap_short: false,
+            was_full: false,
             passed_over_count: 0,
             final_cap: committee.tick_work(),
             in_flight: VecDeque::new(),
@@ -128,6 +136,7 @@ impl OwnLane {
 
     /// Players wanted more than the share, and nobody knows how much. An even share is always granted.
     pub fn handle_full_door(&mut self, cap: u32) {
+        self.was_full = true;
         self.peak = self.peak.max(self.share * 5 / 4).max(even_share(&self.founding, cap));
     }
 
@@ -171,8 +180,11 @@ impl OwnLane {
         actions.retain(|action| self.founding.may_carry(self.lane, action));
         let Seal { start, announce, at: sealed_at, tick, closing, cap, .. } = seal;
         if self.admitted.0 != tick {
+            // While the cap is short, room for a backlog that is gone is taken from a lane that still has one.
+            let (faded, halved) = (self.peak * 7 / 8, self.admitted.1.max(self.peak / 2));
+            let has_spare = !std::mem::take(&mut self.was_full);
+            self.peak = if self.is_cap_short && has_spare { faded.min(halved) } else { faded };
             self.admitted = (tick, 0);
-            self.peak = self.peak * 7 / 8;
         }
         self.admitted.1 += actions.iter().map(Action::work).sum::<usize>();
         self.peak = self.peak.max(self.admitted.1);
@@ -212,6 +224,8 @@ impl OwnLane {
             (cut.heads[usize::from(self.lane)], cut.demands[usize::from(self.lane)]);
         let with_next = self.batches().take_while(|batch| batch.parent.height <= head.height);
         self.is_held_up = with_next.map(|batch| batch.work).sum::<usize>() <= self.share;
+        let demanded: usize = cut.demands.iter().map(|it| it.work as usize).sum();
+        self.is_cap_short = demanded > shares::cap(&self.founding, &cut.demands);
         self.final_tick = cut.closed;
         self.final_cap = demand.cap;
         self.share = share;
@@ -291,6 +305,23 @@ mod tests {
         own.handle_final(&cut_at(&scene, rival.head), 512);
         let again = &own.seal(Vec::new(), ANNOUNCING)[0];
         assert_eq!((again.parent, again.actions.len()), (rival.head, 0));
+    }
+
+    #[test]
+    fn a_lane_gives_up_room_that_it_no_longer_uses_sooner_while_the_cap_is_short() {
+        let peaks = |others_demand| {
+            let scene = Scene::new();
+            let mut own = scene.own_lane(0);
+            let demands = vec![Demand { work: others_demand, cap: scene.founding.tick_work }; 4];
+            own.handle_final(&Cut { demands, ..cut_at(&scene, Head::default()) }, 512);
+            let ticks = (1..).map(Tick).zip([256, 80, 80, 80, 0]);
+            Vec::from_iter(ticks.map(|(tick, count)| {
+                own.seal(scene.actions(count), Seal { tick, ..ANNOUNCING });
+                own.peak
+            }))
+        };
+        assert_eq!(peaks(512), [256, 224, 196, 171, 149]);
+        assert_eq!(peaks(513), [256, 224, 112, 80, 70]);
     }
 
     #[test]
