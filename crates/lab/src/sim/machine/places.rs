@@ -116,6 +116,11 @@ impl Places {
         self.hidden.values().map(|it| &it.1)
     }
 
+    /// The true folders that are hidden, and the stand-ins that have gone.
+    pub fn away(&self) -> impl Iterator<Item = &Drive> {
+        self.hidden().chain(self.used.iter().map(|it| &it.2))
+    }
+
     /// The stand-ins on which a tick may rightly be left. Nobody has chosen a bare mount point as an archive.
     pub fn take_used(&mut self) -> impl Iterator<Item = Drive> + use<> {
         let used = std::mem::take(&mut self.used).into_iter();
