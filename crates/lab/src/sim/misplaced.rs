@@ -27,6 +27,8 @@ struct Draw {
     /// Those whose key folders may be wrong come first.
     ids: Vec<usize>,
     wrong_key_count: usize,
+    /// Whether a power cut leaves no signer a true data folder, so that only the keys' notes prevent a fork.
+    spares_nothing: bool,
     faults: String,
     mended_ms: u64,
 }
@@ -38,7 +40,9 @@ pub fn draw(seed: u64) -> String {
     let mut ids = Vec::from_iter(0..witnesses);
     ids.shuffle(&mut rng);
     let wrong_key_count = if takes_risks { (witnesses - 1) / 3 } else { witnesses };
-    let mut draw = Draw { rng, ids, wrong_key_count, faults: String::new(), mended_ms: 0 };
+    let spares_nothing = seed % 4 == 3;
+    let mut draw =
+        Draw { rng, ids, wrong_key_count, spares_nothing, faults: String::new(), mended_ms: 0 };
     for _ in 0..draw.rng.random_range(1..=3) {
         let at_ms = draw.mended_ms + draw.rng.random_range(3_000..15_000);
         match draw.rng.random_range(0..4) {
@@ -51,8 +55,9 @@ pub fn draw(seed: u64) -> String {
     let operators = if takes_risks { "reckless" } else { "careful" };
     let word = if takes_risks && rng.random_ratio(1, 3) { "never-restored" } else { "none" };
     let (round_trip_ms, for_s) = (pick(&mut rng, &[10, 200]), (mended_ms + CALM_MS) / 1000);
+    let kind = if spares_nothing { " Power cuts spare nothing." } else { "" };
     format!(
-        "# Paths lead to the wrong folders.
+        "# Paths lead to the wrong folders.{kind}
 name = 'seed-{seed}'
 seed = {seed}
 world = {{ witnesses = {witnesses}, citizens = 60, entities = 400, state_mb = 0 }}
@@ -142,8 +147,14 @@ impl Draw {
         let cut = pick(&mut self.rng, &["'power_loss'", "'power_loss'", "'kill'"]);
         self.add(at_ms, 1_500, cut, signers);
         let spared_count = pick(&mut self.rng, &[0, 0, 1, 2]);
-        for &id in &signers[spared_count..] {
-            self.misplace_any((at_ms + 500, for_ms, parting_ms), id);
+        let times = (at_ms + 500, for_ms, parting_ms);
+        for (place, &id) in signers.iter().enumerate() {
+            if self.spares_nothing {
+                let shows = pick(&mut self.rng, &["old", "old", "empty", "used"]);
+                self.misplace(times, &format!("shows = '{shows}'"), id);
+            } else if place >= spared_count {
+                self.misplace_any(times, id);
+            }
         }
         if self.rng.random_ratio(1, 3) {
             let again_ms = at_ms + self.rng.random_range(2_000..for_ms);
