@@ -39,7 +39,14 @@ None of the losers was built. They were judged by reading, against the existing 
 - `judge/tests.rs` goes through all 900 ways in which the four folders can be true, empty, old, once used or unreadable, or the state and the archive followed.
 - The simulator's `misplace` puts those behind any path, at a start or during a run. Its operators give up every folder, approve every risk and give false words, but name no tick. The simulator tells the witness which disks are bare, so the reading of real mounts is tested only on real processes, in `tests/disks/mounts.rs`.
 
-RESULTS
+Both bugs were planted by hand, one at a time:
+
+| Planted | The story in `lab/tests/wrong_folders.rs` | Seeds |
+| --- | --- | --- |
+| The ceremony ignores the tick beside the key | "tick 26 has two certificates" | None of the first draws found it, in 16 seeds and in an unfinished run of 100. Some signer nearly always kept a folder with late ticks. So every fourth seed now spares no signer, and two of the three such seeds that were tried fork. |
+| Nothing guards the archive | "tick 15 of 135 is on no disk" | None of 16, and then 11 of about 60, from 2000000001007 on |
+
+Without planted bugs, two of the first 720 seeds failed in the checker itself. It looked for a shown tick in an archive that it had taken away in the same moment, and now looks there too.
 
 ## What is left
 
