@@ -8,12 +8,15 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | **An action's way** | |
 | [signatures](signatures.md) | Which signatures, certificates and hashes? |
 | [lanes](lanes.md) | How do 2 MB a tick reach 64 witnesses in one hop? |
+| [slowest-waits](slowest-waits.md) | When does a lane seal, so that few actions miss their cut? |
 | [packed-batches](packed-batches.md) | How few bytes does an action need between witnesses? |
 | [transport](transport.md) | How do witnesses talk, so that lost packets cost no time? |
 | [ordering-engine](ordering-engine.md) | Whose consensus, and what had to be built around it? |
 | [leaders](leaders.md) | Who leads, so that failed leaders do not add up? |
 | [censorship](censorship.md) | When may a voter blame a leader for what its cut leaves out? |
 | [starving](starving.md) | How does a witness get what cheats keep from it, when half of those who claim it lie? |
+| [relays](relays.md) | How much may a leader name that lagging voters lack, when cheats can feign them? |
+| [asking-less](asking-less.md) | What may a witness that is behind ask for, without filling its own link? |
 | [seed](seed.md) | Where do dice come from that no player can foresee, without a further hop? |
 | [orderer](orderer.md) | How is ordering tested without a runtime, a log or an engine? |
 | [cometbft](cometbft.md) | Would an engine off the shelf have done? |
@@ -110,6 +113,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [whole-witness](whole-witness.md) | What did the quicker parts gain together, and what gives way now? |
 | [half-a-core](half-a-core.md) | How do 64 witnesses fit on one machine? |
 | [full-size](full-size.md) | What holds on 64 machines, and what gives way first? |
+| [the-target](the-target.md) | What did 100,000 players on 64 machines show, and where does the world give way? |
 | **How we know** | |
 | [checker](checker.md) | How do bots and a checker avoid flattering us? |
 | [excuses](excuses.md) | What does the checker let pass, and how often? |
@@ -134,6 +138,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [growing](growing.md) | How does a world add and remove seats and slots? |
 | [cold keys](cold-keys.md) | How does an offline key vote, and replace a stolen hot one? |
 | [counting](counting.md) | How does the counting of votes change while old histories still replay? |
+| [upgrades](upgrades.md) | How does any change to what a tick computes begin, while witnesses install it one at a time? |
 | [follower links](follower-links.md) | How does a far follower keep up, and a witness hide behind one? |
 | [bugs in rules](bugs-in-rules.md) | How is one call undone, and how do timers and migrations run? |
 | [named entities](named-entities.md) | How does a stream follow what is far away? |
@@ -498,7 +503,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [stop waits for leisure](bugs/stop-waits-for-leisure.md) | on a full machine, a stop waits for work of the lowest priority | fixed |
 | [log line split a traced call](bugs/log-line-split-a-traced-call.md) | a line of the log split a traced call | fixed |
 | [halts that wait for operators](bugs/halts-that-wait-for-operators.md) | some halts wait for operators, although faults should cost only time | open |
-| [logins wait at a growth](bugs/logins-wait-at-a-growth.md) | logins wait at a growth whose newcomers have just rebooted | open |
+| [logins wait at a growth](bugs/logins-wait-at-a-growth.md) | logins wait at a growth whose newcomers have just rebooted | partly fixed |
 | [advice forgot the absent](bugs/advice-forgot-the-absent.md) | `status` advised vouches and a risky reopening, although an absent witness could end the halt | fixed |
 | [destructor aborts the node](bugs/destructor-aborts-the-node.md) | a game's destructor that panics while its call is undone aborts every witness | open |
 | [exit when a disk failed again](bugs/exit-when-a-disk-failed-again.md) | a witness exited when its disk failed again | fixed |

@@ -2,14 +2,14 @@
 
 use hollowmere_governance::{
     cold_keys::Custody,
-    counting::{self, Counting},
     election::{self, Obstacle},
     motion::{Candidate, Motion},
     pledges,
     succession::{Nomination, nominator_id},
+    upgrades::{self, Upgrades},
 };
 use hollowmere_protocol::{
-    ChangeKind, Committee, Founding, Resize, Tick, WitnessId, account, keys::PublicKey,
+    ChangeKind, Committee, Founding, Resize, Tick, Upgrade, WitnessId, account, keys::PublicKey,
 };
 use hollowmere_state::World;
 use hollowmere_witness::SharingConfig;
@@ -41,13 +41,7 @@ pub fn motion(motion: &Motion, committee: &Committee) -> String {
 }
 
 /// The lines of `hollowmere status` for the change that is accepted after `tick`, and for each standing vote.
-/// `is_upgraded` tells by a name whether that witness runs a build with the corrected counting now.
-pub fn lines(
-    world: Option<&World>,
-    founding: &Founding,
-    tick: Tick,
-    is_upgraded: impl Fn(&str) -> bool,
-) -> Vec<String> {
+pub fn lines(world: Option<&World>, founding: &Founding, tick: Tick) -> Vec<String> {
     let committee = founding.committees.at(tick);
     let mut lines = Vec::from_iter(accepted(committee));
     let Some(world) = world else { return lines };
@@ -66,23 +60,22 @@ pub fn lines(
         nominee(&equal[0], equal.len())
             + "; these votes are of version 0.1.0, and add up with no others"
     }));
-    if Counting::of(world) == Counting::First {
-        let awaited = counting::awaited_seats(world, tick, founding);
-        // While a seat that has given its word is down or has gone back, the others withhold theirs.
-        let is_behind =
-            |seat: &WitnessId| !is_upgraded(&committee.cards()[usize::from(*seat)].name);
-        let behind = Vec::from_iter(committee.witness_ids().filter(is_behind));
-        let until = match awaited[..] {
-            [] if committee.next().is_some() => "the seats have changed".into(),
-            [] if behind.is_empty() => "every seat runs a new build".into(),
-            _ => {
-                let seats = if behind.is_empty() { awaited } else { behind };
-                format!("these seats have upgraded, or are gone: {}", names(seats, committee))
-            }
-        };
-        lines.push(format!("counting votes are counted the old way until {until}"));
-    }
+    lines.extend(next_upgrade(world, founding, tick));
     lines
+}
+
+/// What the world's next upgrade waits for, if this build or any seat's has it.
+fn next_upgrade(world: &World, founding: &Founding, tick: Tick) -> Option<String> {
+    let (next, committee) = (Upgrades::of(world).newest.next(), founding.committees.at(tick));
+    let awaited = upgrades::awaited_seats(world, tick, founding);
+    (next <= Upgrade::NEWEST || awaited.len() < committee.size()).then_some(())?;
+    let until = match awaited[..] {
+        [] if committee.next().is_some() => "the seats have changed".into(),
+        [] => "every seat runs a build that has it".into(),
+        _ => format!("these seats have upgraded, or are gone: {}", names(awaited, committee)),
+    };
+    let lack = if next > Upgrade::NEWEST { "; this build lacks it" } else { "" };
+    Some(format!("coming   {next} waits until {until}{lack}"))
 }
 
 /// What a motion waits for, beside a quorum's votes and its candidates.
@@ -186,7 +179,7 @@ mod tests {
         });
         let founding = committee.founding.clone();
         let is_shown = || {
-            let shown = lines(Some(&world), &founding, Tick(1), |_| true).join("\n");
+            let shown = lines(Some(&world), &founding, Tick(1)).join("\n");
             shown.contains("nominee  3 of 3 votes give the seat of witness-3")
         };
         assert!(is_shown());

@@ -2,15 +2,15 @@
 
 use crate::{Config, Recent, Role, replica::Lease};
 use hollowmere_governance::{
-    counting,
     election::{self, Consent},
     succession::{self, Acceptance},
+    upgrades::Upgrades,
 };
 use hollowmere_host::{Runtime, watch};
 use hollowmere_network::Peers;
-use hollowmere_ordering::{TICKS_AHEAD_MAX, is_epoch_untouched};
+use hollowmere_ordering::is_epoch_untouched;
 use hollowmere_protocol::{
-    Action, Card, Committee, Epoch, Founding, HANDOVER_ID, Tick,
+    Action, Card, Committee, Epoch, Founding, HANDOVER_ID, Tick, Upgrade,
     keys::{PublicKey, WitnessKey},
 };
 use hollowmere_state::World;
@@ -38,7 +38,7 @@ impl Newcomer {
         self,
         context: impl Runtime,
         founding: Arc<Founding>,
-        key: WitnessKey,
+        (key, build): (WitnessKey, Upgrade),
         mut recent: watch::Receiver<Arc<Recent>>,
     ) -> Result<(), hollowmere_ordering::Error> {
         // With a lost log it could vote only once the world had moved without it, and beside a third
@@ -68,7 +68,7 @@ impl Newcomer {
                     &founding,
                     key.ed25519(),
                     HANDOVER_ID,
-                    counting::consent_sequence(expiry),
+                    build.consent_sequence(expiry),
                     expiry,
                     verb,
                 ));
@@ -98,9 +98,8 @@ pub(crate) fn first_committee<'a>(
     founding.committees.iter().find(|it| it.witness_with(&key).is_some())
 }
 
-/// With the margin that older builds need, which vote as soon as ordering reaches the epoch.
 fn is_early(lease: Lease, first_tick: Tick) -> bool {
-    lease != Lease::default() && is_epoch_untouched(lease.tick + (TICKS_AHEAD_MAX - 1), first_tick)
+    lease != Lease::default() && is_epoch_untouched(lease.tick, first_tick)
 }
 
 /// The verb with which this card accepts, if it is elected.
@@ -114,9 +113,8 @@ fn acceptance(
         .filter(|elected| elected.card == card.hash())
     {
         Some(nomination) => Some(Acceptance::new(&nomination, card).verb()),
-        None => election::is_elected(world, card).then(|| {
-            Consent::verb_under((key, card), cold_key, counting::Counting::of(world), founding)
-        }),
+        None => election::is_elected(world, card)
+            .then(|| Consent::verb_under((key, card), cold_key, Upgrades::of(world), founding)),
     }
 }
 
@@ -128,7 +126,7 @@ mod tests {
     #[test]
     fn only_a_lease_from_before_the_old_epoch_could_have_ended_makes_a_newcomer_sure() {
         let is_sure = |tick| is_early(Lease::new(Tick(tick), Now::default()), Tick(300));
-        assert_eq!([100, 170, 171, 299, 400].map(is_sure), [true, true, false, false, false]);
+        assert_eq!([100, 297, 298, 299, 400].map(is_sure), [true, true, false, false, false]);
         assert!(!is_early(Lease::default(), Tick(300)), "it has had no lease");
     }
 }
