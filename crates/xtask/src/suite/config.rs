@@ -75,7 +75,11 @@ pub fn write(part: Part, cores: usize, durations: &[Duration]) -> String {
         fail-fast = false
         # Only ends a test that hangs, so that the run ends and names it.
         slow-timeout = {{ period = '10m', terminate-after = {hung_after_periods} }}
-        failure-output = 'final'
+        failure-output = 'immediate-final'
+
+        [[profile.default.overrides]]
+        filter = 'test(=soak::build::planted_bugs)'
+        success-output = 'immediate'
 
         [[profile.default.overrides]]
         filter = '{BROWSERS}'
