@@ -162,6 +162,10 @@ impl Archive {
     }
 }
 
+pub(crate) fn inputs_name(world: &Hash, tick: Tick) -> String {
+    format!("{INPUTS}/{tick:012}.{world:.8}.inputs")
+}
+
 /// A stretch of a segment as it was read.
 pub(crate) struct Stored {
     stretch: Stretch,
@@ -536,7 +540,7 @@ impl WorldArchive {
     }
 
     fn inputs_path(&self, tick: Tick) -> Path {
-        format!("{INPUTS}/{tick:012}.{:.8}.inputs", self.world).into()
+        inputs_name(&self.world, tick).into()
     }
 
     pub async fn put_inputs(&self, tick: Tick, inputs: Bytes) -> Result<(), ArchiveError> {

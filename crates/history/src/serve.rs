@@ -45,6 +45,8 @@ pub(crate) enum Form {
     State(states::Question),
     /// Of inputs that are not certified yet: every `count`th packed piece from `piece` on, but not the last.
     Stripe,
+    /// A piece of the [rescued](crate::rescued) inputs of `from`.
+    Rescued,
 }
 
 /// The inputs that followers last asked for before their certificate.
@@ -178,6 +180,10 @@ impl Shared {
             Form::State(question) => {
                 turn.move_to(&self.serving_archived).await;
                 return self.answer_on_state(request.from, question).await;
+            }
+            Form::Rescued => {
+                turn.move_to(&self.serving_archived).await;
+                return self.answer_on_rescued(request).await;
             }
             _ => return self.read_records(turn, request, form).await,
         };

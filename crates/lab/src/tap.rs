@@ -50,6 +50,8 @@ pub enum Kind {
     Stop,
     /// Its operator approved a statement. The number is the base tick, and the digest its hash.
     Approval,
+    /// That statement needed `--risk-a-fork`.
+    Risk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserializeBounded)]

@@ -187,7 +187,21 @@ fn bots_do_all_that_a_phase_asks_for() {
 
     let count = |is: fn(&What) -> bool| played.bots.iter().filter(|it| is(&it.what)).count();
     assert!(count(|what| matches!(what, What::Stalled)) >= 10);
-    assert!(count(|what| matches!(what, What::Rejected { .. })) > 10, "some rivals win");
+    let (mut kinds, mut fates) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
+    for record in &played.bots {
+        match &record.what {
+            What::Sent(sent) => _ = kinds.entry(sent.action).or_insert(sent.kind),
+            What::Applied { action, .. } => *fates.entry((kinds[action], true)).or_default() += 1,
+            What::Rejected { action, .. } => *fates.entry((kinds[action], false)).or_default() += 1,
+            _ => {}
+        }
+    }
+    assert!(fates[&(Kind::Equivocate, false)] > 10, "some rivals win");
+    assert!(fates[&(Kind::Rival, true)] > 10, "and their bots see that: {fates:?}");
+    // The rest bear the names of bots that log off or stop reading.
+    for kind in [Kind::Forged, Kind::Malformed, Kind::Expired, Kind::Spam] {
+        assert!(fates[&(kind, false)] > 80, "{fates:?}");
+    }
     assert!(count(|what| matches!(what, What::LoggedOn { .. })) > 100 + 24);
 
     let (mut per_tick, mut crowd, mut first_witnesses) = (BTreeMap::new(), Vec::new(), [0; 4]);

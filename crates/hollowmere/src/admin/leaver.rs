@@ -1,16 +1,17 @@
 //! A sentry retires with its witness. No tick shows it when, since it gets none from the next committee,
 //! and a slow leaver may lack its own last ones. So a sentry that does not follow asks its witness.
+//! If that is gone, the sentry goes by the hand-overs and the clock.
 
 use std::{
     convert::Infallible,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use axum::{Router, middleware, routing::post};
 use bytes::Bytes;
 use hollowmere_gateway::{Sentry, refuse_query};
-use hollowmere_protocol::{decode, encode};
+use hollowmere_protocol::{decode, encode, keys::PublicKey};
 use hollowmere_witness::PhaseLabel;
 use tokio::time::{sleep, timeout};
 
@@ -32,13 +33,23 @@ impl Admin {
     pub async fn retire_with_witness(&self, sentry: &Sentry) -> Infallible {
         loop {
             sleep(PAUSE).await;
-            if self.handle.status().phase != PhaseLabel::Following
-                && let Some(link) = sentry.link.get()
-                && let Ok(Some(answer)) = timeout(PATIENCE, link.ask("retired", Bytes::new())).await
-                && let Ok(is_retired) = decode(&answer)
-            {
-                self.serves_a_leaver.store(is_retired, Relaxed);
+            if self.handle.status().phase == PhaseLabel::Following {
+                continue;
             }
+            let ask = async { sentry.link.get()?.ask("retired", Bytes::new()).await };
+            let answer = timeout(PATIENCE, ask).await.ok().flatten();
+            let is_retired = match answer.and_then(|answer| decode(&answer).ok()) {
+                Some(is_retired) => is_retired,
+                None => self.serves_a_leaver.load(Relaxed) || self.is_seat_over(&sentry.witness),
+            };
+            self.serves_a_leaver.store(is_retired, Relaxed);
         }
+    }
+
+    /// Whether the first tick after this key's last is due.
+    fn is_seat_over(&self, key: &PublicKey) -> bool {
+        let founding = self.handle.founding();
+        let last = founding.committees.iter().filter(|it| it.witness_with(key).is_some()).last();
+        last.is_some_and(|it| it.last_tick() < founding.tick_at(SystemTime::now()))
     }
 }

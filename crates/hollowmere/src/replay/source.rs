@@ -11,10 +11,11 @@ use std::{
 use anyhow::{Context, anyhow, ensure};
 use futures::future::join_all;
 use hollowmere_history::{
-    Archive, CodedReader, Fetch, ReadError, Reader, StateSource, fragments, newest_of, read_log,
+    Archive, CodedReader, Fetch, ReadError, Reader, StateSource, fragments, lacks, newest_of,
+    read_log, rescued_inputs_of,
 };
 use hollowmere_network::Peers;
-use hollowmere_protocol::{Founding, Tick, TickRecord};
+use hollowmere_protocol::{Founding, Inputs, Tick, TickRecord};
 use tokio::{runtime::Runtime, time::timeout};
 
 use super::rescued::Rescued;
@@ -129,6 +130,10 @@ impl Source {
 
     /// Its certificate, inputs and outcomes are verified. Quick for consecutive ticks, from 1 on.
     pub fn get(&mut self, tick: Tick) -> anyhow::Result<Arc<TickRecord>> {
+        self.get_from(true, tick)
+    }
+
+    fn get_from(&mut self, asks_peers: bool, tick: Tick) -> anyhow::Result<Arc<TickRecord>> {
         let Self { runtime, founding, archives, coded, peers, cursor, .. } = self;
         let _entered = runtime.enter();
         let last = cursor.take().filter(|(_, next)| *next == tick).map(|(cursor, _)| cursor);
@@ -136,7 +141,8 @@ impl Source {
         let readers = archives.iter().map(|it| Cursor::Archive(Box::new(it.read(founding, tick))));
         let readers = readers.chain(coded.iter().cloned().map(Cursor::Coded));
         let start = |peers| Fetch::start(&Tasks::on_tokio(), founding, peers, tick..Tick::MAX);
-        let fetch = peers.iter().filter(|_| !was_fetching).map(start).map(Cursor::Peers);
+        let fetch =
+            peers.iter().filter(|_| asks_peers && !was_fetching).map(start).map(Cursor::Peers);
         let mut error = None;
         for mut candidate in last.into_iter().chain(readers).chain(fetch) {
             match runtime.block_on(candidate.next(tick)) {
@@ -151,13 +157,16 @@ impl Source {
         Err(error.unwrap_or_else(|| anyhow!("tick {tick} is missing")))
     }
 
-    /// Like [`Self::get`]. If no source has that record but an archive has the tick's rescued inputs,
+    /// Like [`Self::get`]. If no source has that record but one has the tick's rescued inputs,
     /// this gives the next record that there is, and the inputs that lead up to it.
     pub fn get_past_holes(&mut self, mut tick: Tick) -> anyhow::Result<(Rescued, Arc<TickRecord>)> {
-        // One version for each archive, whose gaps the others fill.
-        let mut versions = vec![Vec::new(); self.archives.len()];
+        // One version for each source, whose gaps the others fill.
+        let peer_count = self.peers.as_ref().map_or(0, |peers| peers.ids().len());
+        let (mut versions, first) = (vec![Vec::new(); self.archives.len() + peer_count], tick);
         loop {
-            let mut error = match self.get(tick) {
+            // Damage often takes a run of records, and waiting for peers is worth it only for the first.
+            let asks_peers = tick == first || !self.do_peers_lack(tick);
+            let mut error = match self.get_from(asks_peers, tick) {
                 Ok(record) => {
                     versions.dedup();
                     return Ok((Rescued(versions), record));
@@ -172,12 +181,27 @@ impl Source {
                 }
                 found.push(read.ok().flatten());
             }
+            found.extend(self.rescued_by_peers(tick));
             let any = found.iter().flatten().next().ok_or(error)?.clone();
             for (version, own) in versions.iter_mut().zip(found) {
                 version.push(own.unwrap_or_else(|| any.clone()));
             }
             tick += 1;
         }
+    }
+
+    fn do_peers_lack(&self, tick: Tick) -> bool {
+        let Some(peers) = self.peers.as_ref().filter(|_| tick <= self.newest) else { return false };
+        let ask = async |&peer| timeout(STATUS_TIME_MAX, lacks(peers, peer, tick)).await;
+        self.block_on(join_all(peers.ids().iter().map(ask))).iter().all(|it| *it == Ok(Some(true)))
+    }
+
+    /// One entry for each peer.
+    fn rescued_by_peers(&self, tick: Tick) -> Vec<Option<Inputs>> {
+        let Some(peers) = &self.peers else { return Vec::new() };
+        let ask =
+            async |&peer| timeout(STALL_MAX, rescued_inputs_of(peers, peer, tick)).await.ok()?;
+        self.block_on(join_all(peers.ids().iter().map(ask)))
     }
 
     pub(super) fn state_sources(&self) -> Vec<StateSource> {

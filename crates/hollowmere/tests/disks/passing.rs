@@ -326,6 +326,10 @@ async fn the_inputs_of_a_tick_whose_record_is_given_up_are_kept() {
     let kept = world.nodes[2..4].iter().flat_map(|node| node.files("archive/inputs"));
     let mut kept = kept.map(|file| decode::<Inputs>(&fs::read(file).unwrap()).unwrap());
     assert!(kept.any(|inputs| inputs == record.inputs), "the tick's actions are lost");
+
+    let ([two, three], next) = ([2, 3].map(|id| &world.nodes[id].url), record.tick().next());
+    let said = world.run(0, &["replay", "--from", two, "--from", three, "--to", &next.to_string()]);
+    assert!(said.contains(&format!("Tick {next} proves their rescued inputs")), "{said}");
 }
 
 /// Takes each cut from the logs that pruning up to this tick would have dropped, and returns the last

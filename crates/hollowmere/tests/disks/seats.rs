@@ -8,6 +8,7 @@ use std::{
 
 use crate::{
     reopening::{is_advised, reopen_all},
+    sentry::start_with_a_sentry,
     world::{FOLLOWER, World, until},
 };
 use hollowmere::node::key_file;
@@ -210,24 +211,21 @@ async fn a_leavers_log_reaches_its_archive_also_once_it_is_stopped_and_has_no_ke
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_sentry_retires_with_its_witness_and_reports_no_halt() {
     let mut world = World::found(100, TICK_MS, 0);
-    let (leaver, sentry) = (&world.nodes[3], &world.nodes[FOLLOWER]);
-    let card = serde_json::to_string(&world.founding.witnesses[3]).unwrap();
-    fs::write(sentry.folder.join("card.json"), card).unwrap();
-    fs::write(sentry.folder.join("hollowmere.toml"), "sentry_for = 'card.json'").unwrap();
-    fs::write(leaver.folder.join("hollowmere.toml"), format!("sentries = ['{}']", sentry.url))
-        .unwrap();
-    world.start(FOLLOWER);
-    world.start_all().await;
-    world.recovers(FOLLOWER).await;
+    start_with_a_sentry(&mut world).await;
     let newcomer = world.add_newcomer(0);
     world.start(newcomer);
     nominate(&world, [(0, 0), (1, 1), (2, 2)], (1, 3), newcomer).await;
     reaches(&world, 3, PhaseLabel::Retired).await;
     reaches(&world, FOLLOWER, PhaseLabel::Retired).await;
 
-    world.kill(FOLLOWER);
-    world.start(FOLLOWER);
-    reaches(&world, FOLLOWER, PhaseLabel::Retired).await;
+    for is_witness_gone in [false, true] {
+        world.kill(FOLLOWER);
+        if is_witness_gone {
+            world.kill(3);
+        }
+        world.start(FOLLOWER);
+        reaches(&world, FOLLOWER, PhaseLabel::Retired).await;
+    }
     // What `WorldHalted`, `NotSigning` and `TicksStalled` go by.
     let sentry = &world.nodes[FOLLOWER];
     assert_eq!(sentry.metric(r#"phase{phase="no_quorum"}"#).await, Some(0.0));

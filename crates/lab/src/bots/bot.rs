@@ -65,6 +65,10 @@ pub struct Bot {
     pub wake_ms: u64,
     /// When each action without a fate was due, oldest first.
     waiting: VecDeque<(u64, u64)>,
+    /// What was sent in its name behind the client's back, and has no fate yet.
+    hostile: Vec<Action>,
+    /// The last tick whose receipts those were held against.
+    followed: Tick,
     /// The tick in which it last acted, by the clock, and how often.
     acted: (Tick, usize),
     player: Option<Player>,
@@ -109,6 +113,8 @@ impl Bot {
             equivocated_in: None,
             wake_ms: u64::MAX,
             waiting: VecDeque::new(),
+            hostile: Vec::new(),
+            followed: Tick(0),
             acted: (Tick(0), 0),
             player: None,
             is_behind: false,
@@ -192,6 +198,31 @@ impl Bot {
     pub fn sign(&self, sequence: u64, expiry: Tick, verb: &Verb) -> Action {
         let verb = Bytes::from(verb.encode());
         Action::sign(self.client.founding(), &self.key, self.citizen, sequence, expiry, verb)
+    }
+
+    /// The stream proves all of a citizen's receipts, so it gives the fate of an action that the client never saw.
+    pub fn follow(&mut self, hostile: Action) {
+        self.hostile.push(hostile);
+    }
+
+    fn tell_hostile_fates(&mut self, seen: &Seen, out: &mut Output) {
+        let tick = seen.tick();
+        // A skipped tick may have had their receipts.
+        if std::mem::replace(&mut self.followed, tick).next() != tick {
+            self.hostile.clear();
+        }
+        self.hostile.retain(|action| {
+            let id = Tag::of(&action.id());
+            let what = match Fate::in_tick(action, tick, &seen.receipts) {
+                // All of a spammer's receipts are noted, also those of skipped ticks.
+                Some(Fate::Applied { .. }) if self.role == Role::Spammer => return false,
+                Some(Fate::Applied { outcome, .. }) => What::Applied { action: id, tick, outcome },
+                None if tick < action.expiry => return true,
+                _ => What::Rejected { action: id, tick },
+            };
+            out.record(self.citizen, self.witness, what);
+            false
+        });
     }
 
     fn record_sent(&self, action: &Action, kind: Kind, due: Due, to: WitnessId, out: &mut Output) {
@@ -314,6 +345,7 @@ impl Bot {
         self.is_behind &= !seen.is_complete(Follow::Citizen(self.citizen))
             || self.client.health() != Health::Live;
         self.handle_receipts(tick, &seen.receipts, out);
+        self.tell_hostile_fates(seen, out);
         if self.player.is_none()
             && let Some((_, record)) = &seen.record
             && let Some(Entity::Citizen(citizen)) = Entity::decode(record)

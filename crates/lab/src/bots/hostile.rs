@@ -172,12 +172,12 @@ impl Attacker {
         let (own, other) = (self.babble(), self.babble());
         if let Some(action) = bot.act(&own, Kind::Equivocate, due, out) {
             let rival = bot.sign(action.sequence, action.expiry, &other);
-            self.submit(&rival, Kind::Rival, due, &[bot.witness()], out);
+            self.submit_for(bot, rival, Kind::Rival, due, out);
         }
     }
 
     /// Under the bot's next number, so that an honest action suffers if this one gets anywhere.
-    pub fn spoil(&mut self, bot: &Bot, kind: Kind, due: Due, out: &mut Output) {
+    pub fn spoil(&mut self, bot: &mut Bot, kind: Kind, due: Due, out: &mut Output) {
         let seen = bot.client.seen().map_or(Tick(0), |seen| seen.tick());
         let expiry = match kind {
             Kind::Expired => seen.saturating_sub(self.chance.random_range(0..8)),
@@ -188,20 +188,36 @@ impl Attacker {
             // In the scalar, where nothing short of the whole check shows it.
             action.signature.0[self.chance.random_range(32..62)] ^= 1;
         }
-        self.submit(&action, kind, due, &[], out);
+        self.submit_for(bot, action, kind, due, out);
     }
 
     pub fn spam(&mut self, bot: &mut Bot, plan: &Plan, due: Due, out: &mut Output) {
         let expiry = bot.client.seen().map_or(Tick(0), |seen| seen.tick()) + Action::LIFE_TICKS / 2;
         for _ in 0..SPAM_BURST {
             let verb = bot.choose(plan, play::Kind::Move, 0.0, &mut self.chance);
-            self.submit(&bot.sign(bot.next_sequence, expiry, &verb), Kind::Spam, due, &[], out);
+            let action = bot.sign(bot.next_sequence, expiry, &verb);
+            self.submit_for(bot, action, Kind::Spam, due, out);
             bot.next_sequence += 1;
         }
     }
 
     fn babble(&mut self) -> Verb {
         Verb::Say { text: format!("{:x}", self.chance.random::<u64>()) }
+    }
+
+    /// The bot whose name the action bears follows it to its fate. A rival avoids that bot's witness.
+    fn submit_for(
+        &mut self,
+        bot: &mut Bot,
+        action: Action,
+        kind: Kind,
+        due: Due,
+        out: &mut Output,
+    ) {
+        let avoid = (kind == Kind::Rival).then(|| bot.witness());
+        if self.submit(&action, kind, due, avoid.as_slice(), out).is_some() {
+            bot.follow(action);
+        }
     }
 
     /// Returns the witness that it went to, if any was to be had.

@@ -46,6 +46,7 @@ pub enum Excuse {
     LateForSpoiledTerms,
     AttestedBeyondAReopening,
     HaltedWithoutASafeReopening,
+    ForkedOnTheOperatorsWord,
 }
 
 /// How often each was granted. One that never was is left out.

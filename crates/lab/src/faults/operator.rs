@@ -97,6 +97,9 @@ impl Operator {
                 reopener.poll(&handle, &status, &view, &conditions, at_ms)
             {
                 note(kind, tick.0, hash);
+                if kind == Kind::Approval && view.draft.is_some_and(|it| it.needs.fork) {
+                    note(Kind::Risk, tick.0, hash);
+                }
             }
         }
     }

@@ -28,6 +28,19 @@ pub struct Judged {
     pub close_calls: Vec<String>,
 }
 
+/// Whether they approved a risky statement that leaves out an attested tick, or gave their word for a restored disk.
+fn did_operators_risk_a_fork(Played { plan, signed, .. }: &Played) -> bool {
+    let of = |kind| signed.iter().filter(move |it| it.kind == kind);
+    let gave_up_a_tick = of(Kind::Risk).any(|risk| {
+        of(Kind::Attestation).any(|it| it.at_ms <= risk.at_ms && it.number > risk.number)
+    });
+    let Workload { simulator, faults, .. } = &plan.workload;
+    let gave_their_word = simulator.standing_word == StandingWord::NeverRestored
+        || simulator.hides_restores && of(Kind::Vouch).next().is_some();
+    let restored = faults.iter().any(|it| matches!(it.harm, Harm::Rollback { .. }));
+    gave_up_a_tick || gave_their_word && restored
+}
+
 /// Beyond the promises, every witness must be back in time, and the world on its clock at the end.
 pub fn judge(played: &Played) -> Result<Judged> {
     let Played { plan, faults, signed, history, inside, usage, .. } = played;
@@ -54,7 +67,12 @@ pub fn judge(played: &Played) -> Result<Judged> {
     let against_held = played.signed_against_held.first().map(|it| format!("Held: {it}"));
     if plan.workload.simulator.may_fork {
         let panic = inside.panics.first().map(|panic| format!("Panic: {panic}"));
-        let failures = against_held.into_iter().chain(panic).collect();
+        let mut failures = Vec::from_iter(against_held.into_iter().chain(panic));
+        if !report.promises.one_hash && did_operators_risk_a_fork(played) {
+            report.excuses.grant(Excuse::ForkedOnTheOperatorsWord);
+        } else if !report.promises.one_hash {
+            failures.push("OneHash: the world forked with no false word and no risk taken".into());
+        }
         return Ok(Judged { report, failures, close_calls: Vec::new() });
     }
     let may_halt = Health::new(&plan.workload, faults).may_halt_for_good();
