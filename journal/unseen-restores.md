@@ -1,10 +1,11 @@
 # The forks and losses that no witness can prevent
 
-**Decision.** The cases below stay open, each with a test that is expected to fail.
+**Decision.** The cases below are [assumptions](../docs/assumptions.md), each with a test that its bound is exact. Only rules that agree by chance stay an open bug.
 **Reason.** In each, the witnesses see exactly what they would see after a harmless fault, from which the world must resume. A rule that stopped the one would stop the other for good.
 What can be done is done: [any certificate that survives](known-certificates.md) on a witness's disks, or that it is shown, binds that witness, and the simulator checks this.
 
-A review of the documents listed these cases, which had been called assumptions. Four [attempts](#attempts) were built. One narrows three of the forks, and the others each give up a promise. The tests are in `crates/lab/tests/unseen_restores.rs`, unless another file is named.
+A review of the documents listed these cases, which had been called assumptions. Four [attempts](#attempts) were built. One narrows three of the forks, and the others each give up a promise. They were then listed as open bugs, with the expected failures that the tables name, which 6df7ebea has in `crates/lab/tests/unseen_restores.rs`.
+That hid the one fork among them that could be fixed, and a test that fails with every signer faulty does not show where the bound lies. `assumptions.rs` has replaced them, and plays each with a third, and with one more, among four and among seven witnesses.
 
 ## The argument
 

@@ -14,6 +14,6 @@ A note for each vote would also catch the loss of the last second, but would put
 While the world moves, that changes nothing. If the quorum needs that witness, operators must reopen the world, where seconding may have resumed it before.
 With the note on every simulated machine, 37 of 39 tests in `lost_disks.rs` and `reopening.rs` pass. The other two demand a fork, and get none. The test with 64 seats was not run.
 
-**Tests.** The three tests `…_that_spare_the_keys_folders_…` and `the_tick_beside_the_key_tells_against_no_true_log` in `crates/lab/tests/unseen_restores.rs`.
+**Tests.** The three tests `…_that_spare_the_keys_folders_…` and `the_tick_beside_the_key_tells_against_no_true_log` in `crates/lab/tests/assumptions.rs`.
 On real processes, `the_tick_beside_the_key_tells_against_false_words_for_restored_folders` in `crates/hollowmere/tests/disks/known.rs`.
 The tests there, in `passing.rs` and in `fork.rs` that need a restore to go unseen now delete the note with the marks.

@@ -41,7 +41,8 @@ async fn a_sentry_shuts_when_its_witness_dies_and_what_it_took_until_then_applie
         let (citizen, expiry) = (count % CITIZENS, last + 100);
         let (key, verb) = (SecretKey::of_founding_citizen(founding.world.seed, citizen), verb(1));
         count += 1;
-        let action = Action::sign(&founding, &key, citizen, count.into(), expiry, verb.encode().into());
+        let action =
+            Action::sign(&founding, &key, citizen, count.into(), expiry, verb.encode().into());
         let post = client.post(format!("{sentry}/v1/peer/actions")).body(encode(&vec![&action]));
         let answer = post.send().await.ok()?.bytes().await.ok()?;
         let refusal = decode::<Vec<Option<Reason>>>(&answer).ok()?.pop()?;

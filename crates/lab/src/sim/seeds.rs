@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fs, ops::Range, thread};
 
 use anyhow::Result;
+use hollowmere_witness::StandingWord;
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -12,7 +13,8 @@ use crate::{
     check::{self, Audit, Evidence, Excuse, Excuses, Promise, RecoveryReport, Report, TickPoint},
     run,
     schedule::Health,
-    workload::Workload,
+    tap::Kind,
+    workload::{Harm, Workload},
 };
 
 /// A known miss: on slower links, ticks may be late. The other is in [`super::spoiled`].

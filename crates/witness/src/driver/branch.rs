@@ -77,17 +77,16 @@ mod tests {
 
     #[test]
     fn a_follower_whose_sources_answer_late_still_finds_the_fork() {
-        finds_the_fork_beside_sources_that_have_only(Tick(2));
+        assert!(finds_the_fork_beside_sources_that_have_only(Tick(2)));
     }
 
-    /// Known issue: see `journal/unseen-restores.md`.
+    /// See `docs/assumptions.md`.
     #[test]
-    #[should_panic(expected = "it would download the other branch")]
-    fn a_follower_finds_a_fork_beyond_a_tick_that_no_source_gives() {
-        finds_the_fork_beside_sources_that_have_only(Tick(3));
+    fn a_fork_beyond_a_tick_that_no_source_gives_looks_like_a_hole() {
+        assert!(!finds_the_fork_beside_sources_that_have_only(Tick(3)));
     }
 
-    fn finds_the_fork_beside_sources_that_have_only(theirs: Tick) {
+    fn finds_the_fork_beside_sources_that_have_only(theirs: Tick) -> bool {
         deterministic::Runner::timed(Duration::from_secs(600)).start(|context| async move {
             let committee = TestCommittee::of(4);
             // No two of these ticks follow each other.
@@ -118,11 +117,9 @@ mod tests {
             });
             let (founding, (out, mut events)) = (committee.founding, mpsc::unbounded_channel());
             select! {
-                () = check(context.child("fork"), founding, (own, peers), None, true, out) => {
-                    panic!("it would download the other branch");
-                },
-                event = events.recv() => assert!(matches!(event, Some(Event::Forked(_)))),
+                () = check(context.child("fork"), founding, (own, peers), None, true, out) => false,
+                event = events.recv() => matches!(event, Some(Event::Forked(_))),
             }
-        });
+        })
     }
 }
