@@ -123,3 +123,6 @@ An independent reader held each excuse against the brief's own words. None was r
 | `late_on_slow_links` | Does not follow; no row | The brief plans for round trips of 200 ms but puts no such limit on its 2 s, and above 300 ms this excuses any delay from any cause, which `limits.md` lists only as a limit. |
 | `late_for_spoiled_terms` | Does not follow; row T7 | A healthy quorum is connected and the tick takes over 2 s. |
 | `may_fork` (a setting that is neither in the table of excuses nor counted) | Does not follow; rows "unseen restores" and "uncounted reopenings" | The brief allows no fork, and these seeds pass every broken promise, failing only on a panic or on a key that signs against a certificate that it holds. |
+
+Two of those have been mended since. A bot follows each hostile action that bears its name in the receipts of its own stream. Asking `/v1/fate` for each would have added a hundred ticks' proofs an action to every workload, and the simulator has no HTTP.
+And `may_fork` passes only a fork that an operator risked, and counts it as `forked_on_the_operators_word`.

@@ -39,6 +39,19 @@ fn only_a_quorum_on_this_very_header_certifies() {
     assert_eq!(altered.verify(founding), forged);
 }
 
+/// See `docs/assumptions.md`.
+#[test]
+fn a_quorum_of_old_keys_deceives_only_a_client_that_knows_no_later_committee() {
+    let (thief, mut world) = (TestCommittee::of(64), TestCommittee::of(64));
+    world.hand_over(0, Tick(300));
+    let header = Header { tick: Tick(400), ..thief.founding.first_header() };
+    let [too_few, enough] = [42, 43].map(|count| thief.certificate(header, 0..count));
+    let new_client = world.founding.fresh();
+    assert!(too_few.verify(&new_client).is_err());
+    assert!(enough.clone().verify(&new_client).is_ok());
+    assert!(enough.verify(&world.founding).is_err());
+}
+
 #[test]
 fn the_founders_cannot_certify_for_another_epoch() {
     let committee = TestCommittee::of(4);

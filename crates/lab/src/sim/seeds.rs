@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fs, ops::Range, thread};
 
 use anyhow::Result;
+use hollowmere_witness::StandingWord;
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -12,7 +13,8 @@ use crate::{
     check::{self, Audit, Evidence, Excuse, Excuses, Promise, RecoveryReport, Report, TickPoint},
     run,
     schedule::Health,
-    workload::Workload,
+    tap::Kind,
+    workload::{Harm, Workload},
 };
 
 /// A known miss: on slower links, ticks may be late. The other is in [`super::spoiled`].
@@ -26,6 +28,19 @@ pub struct Judged {
     /// Why the seed fails. Empty if it passes.
     pub failures: Vec<String>,
     pub close_calls: Vec<String>,
+}
+
+/// Whether they approved a risky statement that leaves out an attested tick, or gave their word for a restored disk.
+fn did_operators_risk_a_fork(Played { plan, signed, .. }: &Played) -> bool {
+    let of = |kind| signed.iter().filter(move |it| it.kind == kind);
+    let gave_up_a_tick = of(Kind::Risk).any(|risk| {
+        of(Kind::Attestation).any(|it| it.at_ms <= risk.at_ms && it.number > risk.number)
+    });
+    let Workload { simulator, faults, .. } = &plan.workload;
+    let gave_their_word = simulator.standing_word == StandingWord::NeverRestored
+        || simulator.hides_restores && of(Kind::Vouch).next().is_some();
+    let restored = faults.iter().any(|it| matches!(it.harm, Harm::Rollback { .. }));
+    gave_up_a_tick || gave_their_word && restored
 }
 
 /// Beyond the promises, every witness must be back in time, and the world on its clock at the end.
@@ -57,6 +72,10 @@ pub fn judge(played: &Played) -> Result<Judged> {
         let mut failures = Vec::from_iter(against_held.into_iter().chain(panic));
         if !plan.workload.simulator.may_fork {
             failures.extend(super::misplaced::failures(played));
+        } else if !report.promises.one_hash && did_operators_risk_a_fork(played) {
+            report.excuses.grant(Excuse::ForkedOnTheOperatorsWord);
+        } else if !report.promises.one_hash {
+            failures.push("OneHash: the world forked with no false word and no risk taken".into());
         }
         return Ok(Judged { report, failures, close_calls: Vec::new() });
     }

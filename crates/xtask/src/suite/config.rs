@@ -27,7 +27,7 @@ const LONG: &[&str] = &[
 const SIMULATED: &[&str] = &[
     "gateway::(crowds|failover|nearest|recovery|succession)",
     "history::history",
-    "lab::(buried_ticks|cheats|full_house|held_certificates|known_issues|long_faults)",
+    "lab::(assumptions|buried_ticks|cheats|full_house|held_certificates|known_issues|long_faults)",
     "lab::(lost_disks|overload|players|reopening|simulator|skipped_ticks|storms)",
     "lab::(succession|unseen_restores|upgrades|work|wrong_folders)",
     "network::links",
