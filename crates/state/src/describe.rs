@@ -1,6 +1,6 @@
 //! Records, outcomes, sights and pages as JSON, for people. Nothing here is evidence.
 
-use crate::{Play, World, questions};
+use crate::{Native, Play, Rulebook, World, rules::InForce};
 use hollowmere_game::{Context, Entity, Game, Json, Subject};
 use hollowmere_governance::amendment::{SCHEDULE_ID, Schedule};
 use hollowmere_protocol::{
@@ -12,28 +12,36 @@ use serde_json::json;
 /// What the game does not describe, or panics on, is shown in hex.
 #[derive(Clone, Copy)]
 pub struct Describer<'a> {
-    game: Option<&'a dyn Game>,
+    rules: Option<InForce<'a>>,
     context: Context<'a>,
 }
 
 impl<'a> Describer<'a> {
     /// By the rules that are in force in `world`.
-    pub fn new(game: Option<&'a dyn Game>, founding: &'a Founding, world: &World) -> Self {
+    pub fn new(
+        rulebook: Option<impl Into<Rulebook<'a>>>,
+        founding: &'a Founding,
+        world: &World,
+    ) -> Self {
         let tick = world.scenes.tick;
         let version =
             Schedule::from_record(world.record(SCHEDULE_ID).as_deref(), founding).version_at(tick);
-        Self { game, context: founding.context(version, tick) }
+        let rules = rulebook.and_then(|it| it.into().rules(version, Some(world)));
+        Self { rules, context: founding.context(version, tick) }
     }
 
     /// By the newest rules that this build has, for a client, which holds no state. Another game's bytes stay in hex.
     pub fn newest(game: &'a dyn Game, founding: &'a Founding) -> Self {
         let context = founding.context(game.version_newest(), Tick(0));
-        Self { game: Some(game).filter(|game| game.name() == founding.game), context }
+        Self {
+            rules: (game.name() == founding.game).then_some(InForce::Native(Native(game))),
+            context,
+        }
     }
 
     /// By the rules that play a tick.
-    pub(crate) fn of(Play { game, context }: Play<'a>) -> Self {
-        Self { game: Some(game), context }
+    pub(crate) fn of(Play { rules, context }: Play<'a>) -> Self {
+        Self { rules: Some(rules), context }
     }
 
     pub fn verb(&self, verb: &[u8]) -> Json {
@@ -76,8 +84,7 @@ impl<'a> Describer<'a> {
     }
 
     fn describe(&self, subject: Subject, bytes: &[u8]) -> Json {
-        let game = self.game.filter(|game| self.context.version <= game.version_newest());
-        let described = game.and_then(|game| questions::describe(game, &self.context, subject));
+        let described = self.rules.and_then(|rules| rules.describe(&self.context, subject));
         described.unwrap_or_else(|| hex::encode(bytes).into())
     }
 }

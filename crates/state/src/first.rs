@@ -1,14 +1,14 @@
 //! The first state. It is made at the founding, and again only if no peer has any state to download.
 
 use crate::{
-    Damaged, Disk, Note, Play, Storage, Store, Threads, World,
+    Damaged, Disk, Note, Play, Rulebook, Storage, Store, Threads, World,
     checkpoint::Claim,
     entities::Entities,
     entity::{BLOCK_IDS, Entity},
     pages::Pages,
     upkeep::{self, Timers},
 };
-use hollowmere_game::{Context, Game};
+use hollowmere_game::Context;
 use hollowmere_governance::counting::{COUNTING_ID, Counting};
 use hollowmere_protocol::{EntityId, FoundingRecord, Roots, Tick, page_hash};
 use std::{
@@ -36,14 +36,14 @@ pub enum Origin {
 /// Makes the first state and returns its roots. With a disk, which must hold no state yet, the
 /// pages stream to it and [`Store::open`] will find tick 0 there. `progress` is told how many ids
 /// are done, and of how many.
-pub fn found(
-    game: &dyn Game,
+pub fn found<'a>(
+    rulebook: impl Into<Rulebook<'a>>,
     (context, origin): (Context, Origin),
     disk: Option<Arc<dyn Disk>>,
     threads: &Threads,
     progress: impl Fn(u64, u64) + Sync,
 ) -> io::Result<Roots> {
-    let play = &Play { game, context };
+    let play = &first_play(rulebook.into(), context)?;
     let Some(disk) = disk else {
         return Ok(generate(play, &Keep::Hashes, threads, progress)?.founded_as(origin).roots());
     };
@@ -61,9 +61,13 @@ pub fn found(
 
 impl World {
     /// The first state of an [older](Origin::Older) world with every page in memory, for small worlds.
-    pub fn first(game: &dyn Game, context: Context, threads: &Threads) -> Self {
-        generate(&Play { game, context }, &Keep::InMemory, threads, |_, _| ())
-            .expect("no disk is involved")
+    pub fn first<'a>(
+        rulebook: impl Into<Rulebook<'a>>,
+        context: Context,
+        threads: &Threads,
+    ) -> Self {
+        let play = first_play(rulebook.into(), context).expect("the rules are at hand");
+        generate(&play, &Keep::InMemory, threads, |_, _| ()).expect("no disk is involved")
     }
 
     /// Completes the first state of an older world to that of `origin`.
@@ -80,16 +84,22 @@ impl World {
 
 impl Store {
     /// The first state, with its pages in this store. It is in no checkpoint yet.
-    pub fn first_world(
+    pub fn first_world<'a>(
         &self,
-        game: &dyn Game,
+        rulebook: impl Into<Rulebook<'a>>,
         founding: &FoundingRecord,
         threads: &Threads,
     ) -> io::Result<World> {
-        let play = &Play { game, context: founding.first_context() };
+        let play = &first_play(rulebook.into(), founding.first_context())?;
         let world = self.write(|| generate(play, &Keep::On(self), threads, |_, _| ()))?;
         Ok(world.founded_as(Origin::Recorded(founding.first_state)))
     }
+}
+
+fn first_play<'a>(rulebook: Rulebook<'a>, context: Context<'a>) -> io::Result<Play<'a>> {
+    let missing =
+        || io::Error::other(format!("version {} of the rules cannot be had", context.version));
+    Ok(Play { rules: rulebook.founding_rules(context.version).ok_or_else(missing)?, context })
 }
 
 enum Keep<'a> {

@@ -1,11 +1,11 @@
 //! The state as one call of the rules may see and change it.
 //!
 //! The account is taken off each record that the game reads, and put back on each that it writes.
-//! A call that overspends or breaks a limit is ended on the spot, by unwinding as a panic does.
+//! A call that overspends or breaks a limit has failed, and whoever runs the rules must end it.
 
 use crate::{
-    Damaged, Fault, Note, Storage, Timer,
-    fault::{Cause, Occasion, in_engine},
+    CallLedger, Damaged, Fault, Note, Storage, Timer,
+    fault::{Cause, Occasion},
     overlay::Overlay,
     upkeep::{CREATED_ID, timer_count},
 };
@@ -35,7 +35,7 @@ pub(crate) struct Guarded<'a, S> {
     context: &'a Context<'a>,
     terms: &'a Terms<'a>,
     pub spent: Cell<u32>,
-    /// Set before the call is unwound, so that a game gains nothing by catching that.
+    /// The first one stands, whatever the rules do or answer after it.
     pub failure: OnceCell<Cause>,
     pub has_written_actor: bool,
     /// Kept from the game, which could otherwise turn a bad disk into an outcome.
@@ -63,13 +63,9 @@ impl<'a, S: Storage> Guarded<'a, S> {
         }
     }
 
-    /// Returns only to a destructor of the game's that runs while the call is unwound already.
     #[cold]
     fn fail(&self, cause: Cause) {
         let _ = self.failure.set(cause);
-        if !std::thread::panicking() {
-            std::panic::resume_unwind(Box::new(()));
-        }
     }
 
     #[cold]
@@ -184,16 +180,22 @@ fn is_default(Entity { area, sights, body }: &Entity) -> bool {
     area.is_none() && body.is_empty() && is_unseen()
 }
 
+impl<S: Storage> CallLedger for Guarded<'_, S> {
+    fn has_failed(&self) -> bool {
+        self.failure.get().is_some()
+    }
+}
+
 impl<S: Storage> Ledger for Guarded<'_, S> {
     fn entity(&self, id: EntityId) -> Option<Entity<'_>> {
         self.spend_if_strict(steps::ENTITY);
-        in_engine(|| if id < IDS_MAX { Entity::of_record(self.storage.record(id)?) } else { None })
+        if id < IDS_MAX { Entity::of_record(self.storage.record(id)?) } else { None }
     }
 
     fn set_entity(&mut self, id: EntityId, entity: &Entity) {
         let length = entity.body.len().min(Entity::BODY_BYTES_MAX);
         self.spend_if_strict(steps::SET_ENTITY + (length / steps::BODY_BYTES_PER_STEP) as u32);
-        if let Err(why) = in_engine(|| self.write_entity(id, entity)) {
+        if let Err(why) = self.write_entity(id, entity) {
             self.break_limit(format!("wrote entity {id}, but {why}"), "the write was dropped");
         }
     }
@@ -203,7 +205,7 @@ impl<S: Storage> Ledger for Guarded<'_, S> {
         if id >= IDS_MAX {
             return None;
         }
-        in_engine(|| self.storage.page(id, number)).unwrap_or_else(|damaged| {
+        self.storage.page(id, number).unwrap_or_else(|damaged| {
             self.health = self.health.and(Err(damaged));
             None
         })
@@ -211,7 +213,7 @@ impl<S: Storage> Ledger for Guarded<'_, S> {
 
     fn set_page(&mut self, id: EntityId, number: u32, page: Vec<u8>) {
         self.spend_if_strict(steps::SET_PAGE);
-        if let Err(why) = in_engine(|| self.write_page(id, number, page)) {
+        if let Err(why) = self.write_page(id, number, page) {
             let what = format!("wrote page {number} of entity {id}, but {why}");
             self.break_limit(what, "the write was dropped");
         }
@@ -219,20 +221,19 @@ impl<S: Storage> Ledger for Guarded<'_, S> {
 
     fn create(&mut self, entity: &Entity) -> Option<EntityId> {
         self.spend(steps::CREATE);
-        in_engine(|| self.vacant_id()).inspect(|&id| self.set_entity(id, entity))
+        self.vacant_id().inspect(|&id| self.set_entity(id, entity))
     }
 
     fn wake(&mut self, id: EntityId, tick: u64) {
         self.spend(steps::WAKE);
-        if in_engine(|| self.storage.parent().map_or(0, timer_count)) >= TIMERS_MAX {
+        if self.storage.parent().map_or(0, timer_count) >= TIMERS_MAX {
             self.fail(Cause::BrokenLimit(format!("set a timer, but {TIMERS_MAX} are waiting")));
         }
         self.storage.note(Note::Timer(Timer { tick: tick.max(self.context.tick + 1), id }));
     }
 
     fn in_area(&self, area: Area) -> Vec<EntityId> {
-        let ids =
-            in_engine(|| self.storage.parent().map(|it| it.seen_in(area))).unwrap_or_default();
+        let ids = self.storage.parent().map(|it| it.seen_in(area)).unwrap_or_default();
         self.spend(steps::IN_AREA + (ids.len() / steps::IDS_PER_STEP) as u32);
         ids
     }

@@ -4,10 +4,10 @@
 //! whose writes reach the storage once the call has ended well.
 
 use crate::{
-    Damaged, Storage,
-    fault::{Cause, Occasion, in_rules},
+    Damaged, Ending, Entry, Native, Storage,
+    fault::Cause,
     ledger::{Guarded, Terms},
-    running::Running,
+    rules::InForce,
 };
 use hollowmere_game::{Applied, Call, Context, Game, Waiting, steps};
 use hollowmere_protocol::{
@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 /// A game in one tick. After an error the storage may hold half a turn, and must be thrown away.
 #[derive(Clone, Copy, Debug)]
 pub struct Play<'a> {
-    pub game: &'a dyn Game,
+    pub(crate) rules: InForce<'a>,
     pub context: Context<'a>,
 }
 
@@ -34,13 +34,18 @@ fn budget(call: &Call) -> u32 {
 }
 
 /// What came of one call of the rules.
-pub(crate) struct Ran<T> {
-    /// After an error, the call has left nothing but a note of its fault.
-    pub result: Result<T, Cause>,
+pub(crate) struct Ran {
+    /// `None` for a join that was refused. After an error, the call has left nothing but a note of its fault.
+    pub result: Result<Option<Applied>, Cause>,
     pub steps: u32,
+    has_written_actor: bool,
 }
 
 impl<'a> Play<'a> {
+    pub fn new(game: &'a dyn Game, context: Context<'a>) -> Self {
+        Self { rules: InForce::Native(Native(game)), context }
+    }
+
     /// With the dice of its tick, which has these inputs.
     pub fn seeded(mut self, world: Hash, inputs: &Inputs) -> Self {
         self.context.seed = inputs.chance(world, Tick(self.context.tick)).0;
@@ -56,8 +61,9 @@ impl<'a> Play<'a> {
             Account { has_earned: true, ..Account::new(key) }
         });
         let actor = account.as_ref().map(|account| (id, account));
-        let terms = Terms { actor, ..self.terms(Occasion::First(id), u32::MAX) };
-        let ran = self.run(storage, &terms, |ledger| self.game.first(&self.context, id, ledger));
+        let entry = &mut Entry::First(id);
+        let terms = Terms { actor, ..self.terms(entry, u32::MAX) };
+        let ran = self.run(storage, &terms, entry);
         if let Err(cause) = ran.expect("no page is on disk yet").result {
             panic!("{} {cause}", terms.occasion);
         }
@@ -72,8 +78,7 @@ impl<'a> Play<'a> {
         storage: &mut impl Storage,
         action: &ActionBody,
     ) -> Result<Option<Applied>, Damaged> {
-        let (context, id) = (&self.context, action.citizen);
-        let tick = Tick(context.tick);
+        let (tick, id) = (Tick(self.context.tick), action.citizen);
         let Some(Admitted { mut account, newcomer }) = self.admit(storage, action) else {
             return Ok(None);
         };
@@ -84,20 +89,13 @@ impl<'a> Play<'a> {
             return Ok(Some(Applied { outcome, ..Applied::default() }));
         }
 
-        let ran = self.run(storage, &self.terms_of(action, &account), |ledger| {
-            let mut applied = match &newcomer {
-                Some(name) if !self.game.may_join(context, id, name, ledger) => return None,
-                Some(name) => {
-                    let outcome = self.game.join(context, id, name, ledger);
-                    Applied { outcome, ..Applied::default() }
-                }
-                None => self.game.apply(context, &call(action), ledger),
-            };
-            ledger.check_outcome(&mut applied.outcome);
-            Some((applied, ledger.has_written_actor))
-        });
-        let (applied, has_written_actor) = match ran?.result {
-            Ok(Some(done)) => done,
+        let entry = &mut match &newcomer {
+            Some(name) => Entry::Join(call(action), name),
+            None => Entry::Apply(call(action)),
+        };
+        let ran = self.run(storage, &self.terms_of(entry, action, &account), entry)?;
+        let (applied, has_written_actor) = match ran.result {
+            Ok(Some(applied)) => (applied, ran.has_written_actor),
             Err(cause) if newcomer.is_none() => {
                 (Applied { outcome: cause.outcome().encode(), ..Applied::default() }, false)
             }
@@ -116,10 +114,9 @@ impl<'a> Play<'a> {
         let Some(Admitted { account, newcomer: Some(name) }) = self.admit(storage, action) else {
             return false;
         };
-        let ran = self.run(storage, &self.terms_of(action, &account), |ledger| {
-            self.game.may_join(&self.context, action.citizen, &name, ledger)
-        });
-        !matches!(ran, Ok(Ran { result: Ok(true), .. }))
+        let entry = &mut Entry::MayJoin(call(action), &name);
+        let ran = self.run(storage, &self.terms_of(entry, action, &account), entry);
+        !matches!(ran, Ok(Ran { result: Ok(Some(_)), .. }))
     }
 
     fn admit(&self, storage: &mut impl Storage, action: &ActionBody) -> Option<Admitted> {
@@ -150,15 +147,12 @@ impl<'a> Play<'a> {
         }
         for (id, (places, mut waiting)) in queues {
             let budget = waiting.iter().map(|it| budget(&it.call)).fold(0, u32::saturating_add);
-            let ran =
-                self.run(storage, &self.terms(Occasion::Settlement(id), budget), |ledger| {
-                    self.game.settle(&self.context, id, &mut waiting, ledger);
-                    waiting.iter_mut().for_each(|it| ledger.check_outcome(&mut it.outcome));
-                })?;
+            let entry = &mut Entry::Settle(id, &mut waiting);
+            let ran = self.run(storage, &self.terms(entry, budget), entry)?;
             waiting.sort_by_key(|waiting| waiting.place);
             for (place, Waiting { outcome, .. }) in places.into_iter().zip(waiting) {
                 results[place].as_mut().expect("it was applied").outcome = match ran.result {
-                    Ok(()) => outcome,
+                    Ok(_) => outcome,
                     Err(_) => AccountOutcome::SettlementFailed.encode(),
                 };
             }
@@ -166,35 +160,51 @@ impl<'a> Play<'a> {
         Ok(())
     }
 
-    pub(crate) fn terms<'b>(&self, occasion: Occasion<'b>, budget: u32) -> Terms<'b> {
-        let is_strict = self.game.strict_since().is_some_and(|it| it <= self.context.version);
-        Terms { occasion, actor: None, key: None, budget, is_strict }
+    pub(crate) fn terms<'b>(&self, entry: &Entry<'b, '_>, budget: u32) -> Terms<'b> {
+        let is_strict = self.rules.is_strict(self.context.version);
+        Terms { occasion: entry.occasion(), actor: None, key: None, budget, is_strict }
     }
 
-    fn terms_of<'b>(&self, action: &'b ActionBody, account: &'b Account) -> Terms<'b> {
-        let (call, actor, key) = (call(action), Some((action.citizen, account)), Some(&action.key));
-        Terms { actor, key, ..self.terms(Occasion::Action(call), budget(&call)) }
+    fn terms_of<'b>(
+        &self,
+        entry: &Entry<'b, '_>,
+        action: &'b ActionBody,
+        account: &'b Account,
+    ) -> Terms<'b> {
+        let (actor, key) = (Some((action.citizen, account)), Some(&action.key));
+        Terms { actor, key, ..self.terms(entry, budget(&call(action))) }
     }
 
     /// Every call of the rules that has a ledger goes through here.
     #[inline]
-    pub(crate) fn run<S: Storage, T>(
+    pub(crate) fn run(
         &self,
-        storage: &mut S,
+        storage: &mut impl Storage,
         terms: &Terms,
-        rules: impl FnOnce(&mut Guarded<S>) -> T,
-    ) -> Result<Ran<T>, Damaged> {
+        entry: &mut Entry,
+    ) -> Result<Ran, Damaged> {
         let mut ledger = Guarded::new(storage, &self.context, terms);
-        let running = Running::begin(self.context.tick, &terms.occasion);
-        let result = in_rules(|| rules(&mut ledger));
-        drop(running);
+        let result = match self.rules.call(&self.context, entry, &mut ledger) {
+            Ending::Done(mut applied) => {
+                ledger.check_outcome(&mut applied.outcome);
+                if let Entry::Settle(_, waiting) = entry {
+                    waiting.iter_mut().for_each(|it| ledger.check_outcome(&mut it.outcome));
+                }
+                Ok(Some(applied))
+            }
+            Ending::Refused if matches!(entry, Entry::MayJoin(..) | Entry::Join(..)) => Ok(None),
+            Ending::Refused => Err(Cause::Panic(": it refused what was no join".into())),
+            Ending::Trapped(how) => Err(Cause::Panic(how)),
+            Ending::OutOfBudget { fuel } => Err(Cause::OutOfFuel(fuel)),
+        };
         ledger.health?;
         let result = ledger.failure.take().map_or(result, Err);
         match &result {
-            Ok(_) => ledger.storage.commit(),
+            Ok(Some(_)) => ledger.storage.commit(),
+            Ok(None) => {}
             Err(cause) => ledger.storage.under.note(ledger.fault(cause.to_string())),
         }
-        Ok(Ran { result, steps: ledger.spent.get() })
+        Ok(Ran { result, steps: ledger.spent.get(), has_written_actor: ledger.has_written_actor })
     }
 }
 

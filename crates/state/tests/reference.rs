@@ -200,8 +200,7 @@ fn compare(seed: u64, thread_count: usize) {
         Vec::from_iter((0..CITIZENS).map(|id| SecretKey::of_founding_citizen(seed, id).public()));
 
     let (mut header, mut plain) = (founding.first_header(), MemoryStorage::default());
-    let play =
-        |tick| Play { game: &Tangle, context: founding.context(version_at(tick), Tick(tick)) };
+    let play = |tick| Play::new(&Tangle, founding.context(version_at(tick), Tick(tick)));
     params.first_ids().into_iter().flatten().for_each(|id| play(0).first(&mut plain, id));
     plain.records.insert(SCHEDULE_ID, schedule);
     for tick in 1..=66 {

@@ -46,7 +46,7 @@ pub fn found(
 
 /// One tick of the game, to be played action by action.
 pub fn play(params: &WorldParams, version: u32, tick: u64) -> Play<'_> {
-    Play { game: &Hollowmere, context: Context { version, tick, ..Context::new(params) } }
+    Play::new(&Hollowmere, Context { version, tick, ..Context::new(params) })
 }
 
 /// What is seen of a record at the tick `now`: each part's area, number and bytes.

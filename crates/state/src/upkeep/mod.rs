@@ -8,9 +8,9 @@ mod timers;
 pub use timers::Timer;
 pub(crate) use timers::{Timers, timer_count};
 
-use crate::{Damaged, Play, Storage, fault::Occasion, ledger::Terms, overlay::Overlay};
+use crate::{Damaged, Entry, Play, Storage, ledger::Terms, overlay::Overlay};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use hollowmere_game::{IDS_MAX, Ledger, WAKE_RETRY_TICKS, steps};
+use hollowmere_game::{IDS_MAX, WAKE_RETRY_TICKS, steps};
 use hollowmere_governance::{
     amendment::{SCHEDULE_ID, Schedule},
     tagged, untagged,
@@ -21,7 +21,7 @@ use std::ops::Range;
 pub(crate) const IDS: Range<EntityId> = (1 << 24) - 768..(1 << 24) - 705;
 const TIMERS_ID: EntityId = IDS.start;
 const MIGRATION_ID: EntityId = IDS.start + 1;
-/// Holds the id that [`Ledger::create`] tries next.
+/// Holds the id that [`hollowmere_game::Ledger::create`] tries next.
 pub(crate) const CREATED_ID: EntityId = IDS.start + 2;
 const TIMER_PAGE_IDS: Range<EntityId> = IDS.start + 4..IDS.end;
 
@@ -61,8 +61,7 @@ impl Play<'_> {
         let kept = self.migration(storage, founding).map_or(0, |_| left / 2);
         while left > kept && timers.is_due(context.tick) {
             let id = timers.pop(storage)?.id;
-            let wake = |ledger: &mut dyn Ledger| self.game.wake(context, id, ledger);
-            let units = self.by_itself(storage, &mut timers, Occasion::Timer(id), wake)?;
+            let units = self.by_itself(storage, &mut timers, &mut Entry::Wake(id))?;
             if units.is_none() {
                 let retry = Timer { tick: context.tick + WAKE_RETRY_TICKS, id };
                 timers.insert_all(storage, vec![retry])?;
@@ -83,12 +82,12 @@ impl Play<'_> {
             };
             storage.set_record(MIGRATION_ID, tagged(&Migration { version, next: id + 1 }));
             let is_there = storage.record(id).is_some() || storage.page_count(id) > 0;
-            let units =
-                self.by_itself(storage, &mut timers, Occasion::Migration(id), |ledger| {
-                    if is_there {
-                        self.game.migrate(context, version, id, ledger);
-                    }
-                })?;
+            let units = match is_there {
+                true => {
+                    self.by_itself(storage, &mut timers, &mut Entry::Migrate { version, id })?
+                }
+                false => Some(1),
+            };
             left = left.saturating_sub(units.unwrap_or(FAILURE_UNITS));
         }
         timers.save(storage);
@@ -99,7 +98,7 @@ impl Play<'_> {
     fn migration(&self, storage: &impl Storage, founding: &Founding) -> Option<Migration> {
         let first = Migration { version: founding.rules_version + 1, next: 0 };
         let saved = storage.record(MIGRATION_ID).and_then(untagged).unwrap_or(first);
-        let version = (saved.version..=self.context.version).find(|&it| self.game.migrates(it))?;
+        let version = (saved.version..=self.context.version).find(|&it| self.rules.migrates(it))?;
         Some(Migration { version, ..saved })
     }
 
@@ -108,16 +107,15 @@ impl Play<'_> {
         &self,
         storage: &mut impl Storage,
         timers: &mut Timers,
-        occasion: Occasion,
-        rules: impl FnOnce(&mut dyn Ledger),
+        entry: &mut Entry,
     ) -> Result<Option<u32>, Damaged> {
-        let terms = Terms { is_strict: true, ..self.terms(occasion, steps::PER_WAKE) };
+        let terms = Terms { is_strict: true, ..self.terms(entry, steps::PER_WAKE) };
         let mut overlay = Overlay::new(storage);
-        let ran = self.run(&mut overlay, &terms, |ledger| rules(ledger))?;
+        let ran = self.run(&mut overlay, &terms, entry)?;
         let set = overlay.pending.timers();
         overlay.commit();
         timers.insert_all(storage, set)?;
-        Ok(ran.result.ok().map(|()| ran.steps.div_ceil(steps::PER_UNIT).max(1)))
+        Ok(ran.result.ok().map(|_| ran.steps.div_ceil(steps::PER_UNIT).max(1)))
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod careless;
 mod destructors;
+mod loaded;
 mod workshop;
 
 use hollowmere_game::{

@@ -237,7 +237,7 @@ impl Storage for Broken {
 #[test]
 fn a_damaged_page_or_a_panic_of_the_engine_is_no_outcome() {
     let (shape, storage) = (WorldParams::derive(1, 1, 1, 0), &mut Broken(MemoryStorage::default()));
-    let play = Play { game: &Workshop, context: Context { tick: 1, ..Context::new(&shape) } };
+    let play = Play::new(&Workshop, Context { tick: 1, ..Context::new(&shape) });
     play.first(storage, 0);
     let (before, key) = (storage.0.clone(), SecretKey::of_founding_citizen(1, 0).public());
     let mut read = |number| {

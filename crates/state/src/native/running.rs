@@ -52,13 +52,13 @@ impl RunningCall {
         SLOTS.lock().iter().filter_map(|slot| slot.upgrade()?.read()).collect()
     }
 
-    pub(crate) fn own() -> Option<Self> {
+    pub(super) fn own() -> Option<Self> {
         SLOT.with(|slot| slot.read())
     }
 }
 
 /// The call is shown until this is dropped.
-pub(crate) struct Running(());
+pub(super) struct Running(());
 
 impl Running {
     #[inline]

@@ -1,10 +1,9 @@
 //! Two results of one tick, from the same state and inputs: which action and which fields differ.
 
 use crate::{
-    Damaged, Describer, Executed, Play, World, divergence::differences, draft::Draft,
+    Damaged, Describer, Executed, Play, Rulebook, World, divergence::differences, draft::Draft,
     execute::play_after, overlay::Overlay, turns::by_lot,
 };
-use hollowmere_game::Game;
 use hollowmere_protocol::{EntityId, Founding, Hash, Header, Inputs, Tick};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -99,8 +98,8 @@ pub struct UnstableField {
 impl Instability {
     /// Both `results` are of executing `inputs` on `parent`. This applies each action many times, on
     /// one thread, so it takes seconds for a full tick.
-    pub fn between(
-        (game, founding): (&dyn Game, &Founding),
+    pub fn between<'a>(
+        (rulebook, founding): (impl Into<Rulebook<'a>>, &Founding),
         parent: &World,
         inputs: &Inputs,
         results: [&Writes; 2],
@@ -110,7 +109,8 @@ impl Instability {
             BTreeSet::from_iter(results.iter().flat_map(|it| it.entities.keys().copied()));
         ids.retain(|&id| results[0].entity(parent, id) != results[1].entity(parent, id));
 
-        let play = play_after(game, founding, parent, tick).expect("the tick was executed");
+        let play =
+            play_after(rulebook.into(), founding, parent, tick).expect("the tick was executed");
         let play = play.seeded(founding.id(), inputs);
         let outcomes = |place: usize| results.map(|it| it.outcomes.get(place)?.as_ref());
         let traced = trace(play, parent, inputs, &ids).unwrap_or_default();
