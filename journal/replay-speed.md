@@ -32,3 +32,15 @@ The first table is of ceaecdf8, which also had [an allocator of its own](allocat
 
 So a history at the peak replays **2.5 to 2.9 times as fast**, which just meets the aim. The small history above was not timed again. Unpacking is about 1% of the processor time, execution 48% and signatures about 30%.
 The last two steps were not timed apart. An earlier form of the lower priority gained 5 and 7% alone. It also read on those threads, where a slow peer could have held up a check.
+
+### On 3 cores
+
+The last two steps again, without that allocator: 98 such ticks from a packed archive, in turn, on 3 cores of a machine with a load average of 100 to 900. Every replay ended in the certified hash.
+
+| | Seconds | Processor seconds |
+| --- | --- | --- |
+| 6df7ebea | 11.6, 11.2, 12.1 | 24.2, 24.6, 25.3 |
+| With the cheaper tick | 11.7, 13.0, 12.1; later 12.3, 10.5, 10.4, 9.2, 10.1 | 23.6, 23.6, 26.5; 23.8, 24.1, 23.4, 22.2, 23.3 |
+| Also the last two steps | 13.4, 11.5, 11.8; later 11.1, 10.0, 9.6, 10.4, 10.5 | 23.8, 23.7, 25.0; 23.9, 23.9, 21.6, 23.2, 23.1 |
+
+**No gain shows here.** They are kept for the 6% on 8 cores above, which was not measured again.

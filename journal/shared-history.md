@@ -57,6 +57,8 @@ No world combines all of these. It finds each of seven planted mistakes. The ari
 | At first | 1,027, 939, 935 | 837, 638, 745 |
 | With the new encoder | 1,166, 768, 810 | 356, 277, 277 |
 
+The encoder alone, by `measure FOLDER 48 18000 1` in turn with 6df7ebea's on a machine with a load average of several hundred, took 439, 416 and 428 ns an action, against 1,539, 1,550 and 1,527.
+
 In a profile, about half of the coding was restoring every stripe from parity as a test, and a sixth was copying the pack byte by byte. The test guards against a bug that all seats share, and the code is linear, so the first stripe of each pack is enough.
 All seats must test the same stripe: if each took another, only four would fail, and the rest could still delete. A fault of one machine gives a root that nobody else counts.
 
