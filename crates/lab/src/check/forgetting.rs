@@ -6,6 +6,8 @@
 
 use std::collections::BTreeSet;
 
+use hollowmere_protocol::safe_quorum;
+
 use super::{Evidence, Excuse, Excuses, Findings, Promise};
 use crate::{
     schedule::Injected,
@@ -18,7 +20,7 @@ const LAG_MS: u64 = 2_000;
 
 impl Evidence<'_> {
     /// Those that are excused, and the others. Beside a cheat or a damaged log, none is excused if
-    /// they and the forgetful are more than may be faulty.
+    /// they and the forgetful are more than may be faulty in that vote's committee.
     pub(super) fn sort_out(
         &self,
         all: Vec<Contradiction>,
@@ -29,8 +31,12 @@ impl Evidence<'_> {
         if !faulty.is_empty() {
             faulty.extend(all.iter().filter(|it| is_excused(it)).map(|it| it.0.witness));
         }
-        let is_within_bound = faulty.len() <= self.plan.founding.committees.founders().faults_max();
-        all.into_iter().partition(|it| is_within_bound && is_excused(it))
+        let is_within_bound = |Contradiction(_, second): &Contradiction| {
+            let seated = self.plan.workload.seatings.of(second.epoch);
+            let count = seated.iter().filter(|it| faulty.contains(it)).count();
+            count <= seated.len() - safe_quorum(seated.len())
+        };
+        all.into_iter().partition(|it| is_within_bound(it) && is_excused(it))
     }
 
     fn is_seconded(&self, contradiction @ Contradiction(first, second): &Contradiction) -> bool {

@@ -179,7 +179,7 @@ impl Evidence<'_> {
     }
 
     /// Nothing is certified before its boundary, or while no side holds a quorum.
-    fn judge_early_certificates(
+    pub(super) fn judge_early_certificates(
         &self,
         health: &Health,
         findings: &mut Findings,
@@ -211,7 +211,9 @@ impl Evidence<'_> {
                 continue;
             }
             // Those whose clocks can have shown this boundary in time, and before their fault ended.
-            let hurried = (0..founding.witnesses.len()).filter(|&witness| {
+            let committee = founding.committees.at(tick);
+            let seated = self.plan.workload.seatings.of(committee.epoch());
+            let hurried = seated.iter().copied().filter(|&witness| {
                 let ahead = || {
                     self.faults_on(witness).filter(|it| it.started_ms <= held_ms && lead_ms(it) > 0)
                 };
@@ -221,7 +223,7 @@ impl Evidence<'_> {
                         it.ended_ms.is_none_or(|ended_ms| boundary_ms <= ended_ms + most_ms)
                     })
             });
-            if hurried.count() >= founding.committees.founders().quorum() {
+            if hurried.count() >= committee.quorum() {
                 excuses.grant(Excuse::EarlyByAQuorumsClocks);
                 continue;
             }

@@ -14,6 +14,8 @@ mod legs;
 mod players;
 mod replay;
 mod report;
+#[cfg(test)]
+mod resized;
 mod succession;
 #[cfg(test)]
 mod tests;
