@@ -4,7 +4,7 @@ use crate::path::{Bottleneck, HEADER_BYTES, Line, Path};
 use bytes::Bytes;
 use hollowmere_network::{
     Channel, Deliver, To,
-    links::{Datagrams, Links, Setup, VERSIONS, Wire},
+    links::{Class, Datagrams, Links, Setup, VERSIONS, Wire},
 };
 use hollowmere_protocol::{Founding, WitnessId, keys::WitnessKey};
 use parking_lot::Mutex;
@@ -162,6 +162,12 @@ impl Net {
     pub fn send(&mut self, machine: usize, to: To, channel: Channel, message: impl Into<Bytes>) {
         let machine = self.machines.get_mut(&machine).expect("it was started");
         machine.links.handle_message(to, channel, message.into(), self.began_at + self.now);
+        machine.wake_at = self.now;
+    }
+
+    pub fn write_unframed(&mut self, machine: usize, class: Class, bytes: Vec<u8>) {
+        let machine = self.machines.get_mut(&machine).expect("it was started");
+        machine.links.write_unframed(class, bytes.into());
         machine.wake_at = self.now;
     }
 

@@ -13,6 +13,7 @@ use hollowmere_protocol::{
 use hollowmere_rules::{self as rules, Hollowmere, Outcome, Page, Params, Record, Sight, Verb};
 use hollowmere_state::{Execute, Executor, Threads};
 use hollowmere_testing::{Deed, MemoryStorage, Mob, replica, rewritten, sights};
+use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
 use std::{collections::BTreeSet, sync::LazyLock};
 
@@ -168,7 +169,10 @@ fn motion(script: &mut Script, tick: u64) -> Deed {
     }
 }
 
-fn with_other_numbers(record: &FoundingRecord, script: &mut Script) -> Option<FoundingRecord> {
+pub fn with_other_numbers<T: Serialize + DeserializeOwned>(
+    record: &T,
+    script: &mut Script,
+) -> Option<T> {
     fn change(value: &mut Value, script: &mut Script) {
         match value {
             Value::Number(number) if script.byte() >= 128 => *number = script.number().into(),

@@ -6,21 +6,26 @@
 //! Each target asserts that nothing false is believed, beside not panicking.
 
 mod archive;
+mod batches;
 mod committee;
+mod followers;
 mod fragments;
 mod game;
 mod hashes;
 mod honest;
+mod links;
 mod named;
+mod pieces;
 mod players;
 mod script;
+mod seats;
 mod storage;
 
 use script::Script;
 
 type Target = fn(Script);
 
-const TARGETS: [(&str, Target); 16] = [
+const TARGETS: &[(&str, Target)] = &[
     ("values", game::values),
     ("ticks", game::ticks),
     ("founding", game::founding),
@@ -36,11 +41,19 @@ const TARGETS: [(&str, Target); 16] = [
     ("states", archive::states),
     ("peer", committee::peer),
     ("restart", committee::restart),
+    ("reopening", committee::reopening),
+    ("batches", batches::batches),
+    ("pieces", pieces::pieces),
+    ("links", links::links),
+    ("followers", followers::followers),
+    ("seats", seats::seats),
+    ("handovers", seats::handovers),
+    ("ballots", seats::ballots),
     ("lanes", hashes::lanes),
 ];
 
 pub fn names() -> impl Iterator<Item = &'static str> {
-    TARGETS.into_iter().map(|(name, _)| name)
+    TARGETS.iter().map(|&(name, _)| name)
 }
 
 /// Panics if the input is a finding, or if there is no such target.

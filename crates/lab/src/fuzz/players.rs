@@ -87,7 +87,7 @@ pub fn gateway(mut script: Script) {
     }
 }
 
-fn is_small_order(action: &Action) -> bool {
+pub fn is_small_order(action: &Action) -> bool {
     action.signature.0[32..] == [0; 32]
 }
 

@@ -98,10 +98,15 @@ impl Link {
 
     /// `None` for any failure, and for an answer longer than any honest one. The caller sets a time limit.
     pub async fn ask(&self, topic: &str, body: Bytes) -> Option<Bytes> {
+        let head = [&[u8::try_from(topic.len()).ok()?], topic.as_bytes()].concat();
+        self.ask_framed(&mut [head.into(), length_of(&body)?, body]).await
+    }
+
+    /// The same for the very bytes of a request.
+    pub async fn ask_framed(&self, request: &mut [Bytes]) -> Option<Bytes> {
         self.0.set_receive_window(ANSWERS_WINDOW_BYTES.into());
         let (mut send, mut receive) = self.0.open_bi().await.ok()?;
-        let head = [&[u8::try_from(topic.len()).ok()?], topic.as_bytes()].concat();
-        send.write_all_chunks(&mut [head.into(), length_of(&body)?, body]).await.ok()?;
+        send.write_all_chunks(request).await.ok()?;
         send.finish().ok()?;
         let length = read_length(&mut receive).await.filter(|&it| it <= Peers::BODY_BYTES_MAX)?;
         read_body(&mut receive, length).await
@@ -175,9 +180,14 @@ impl Request {
     }
 
     /// Ends once the other end has all of it. The caller sets a time limit.
-    pub async fn answer(mut self, body: Bytes) -> Option<()> {
+    pub async fn answer(self, body: Bytes) -> Option<()> {
         self.0.set_priority((body.len() <= SHORT_BYTES).into()).ok()?;
-        self.0.write_all_chunks(&mut [length_of(&body)?, body]).await.ok()?;
+        self.answer_framed(&mut [length_of(&body)?, body]).await
+    }
+
+    /// The same for the very bytes of an answer.
+    pub async fn answer_framed(mut self, answer: &mut [Bytes]) -> Option<()> {
+        self.0.write_all_chunks(answer).await.ok()?;
         self.0.finish().ok()?;
         self.0.stopped().await.ok().map(drop)
     }

@@ -219,6 +219,14 @@ impl Links {
         backlogs
     }
 
+    /// For the fuzzer: writes bytes, which need be no frame, on this stream of each link.
+    #[doc(hidden)]
+    pub fn write_unframed(&mut self, class: Class, bytes: Bytes) {
+        for handle in self.table.find(Link::is_welcomed) {
+            self.table[handle].push(class, [Bytes::new(), bytes.clone()]);
+        }
+    }
+
     /// `to` is the own address at which it arrived.
     pub fn handle_datagram(
         &mut self,
