@@ -152,10 +152,7 @@ class World:
         code, output = await self.command(node, "init", f"w{node}", "--follow", self.url(source))
         assert code == 0, output
         shutil.copy(self.home(source) / "founding.json", self.home(node))
-        for other in [*self.founders, *self.newcomers]:
-            for link in ((node, other), (other, node)):
-                self.links[link], self.relayed[link] = asyncio.Event(), set()
-                self.links[link].set()
+        self.add_links(node, [*self.founders, *self.newcomers])
         await self.list_founders(node)
         self.add_relay(NOMINATED_PORT, node)
         self.newcomers.append(node)
@@ -336,6 +333,12 @@ class World:
 
     def heal(self):
         self.cut_off()
+
+    def add_links(self, node: int, others: list[int]) -> None:
+        for other in others:
+            for link in ((node, other), (other, node)):
+                self.links[link], self.relayed[link] = asyncio.Event(), set()
+                self.links[link].set()
 
     def open_link(self, link):
         self.links[link].set()

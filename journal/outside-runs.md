@@ -3,6 +3,75 @@
 The newest reports, and those that a document cites, are in `audit/users/reports/`. Commit `85da0921` has all earlier ones.
 Each report is named by its time, plot and seed, and gives the program and a verdict for each promise that the run tried.
 
+## With lost packets: d66bea8a and after, 2027-01-08
+
+These runs led up to ceaecdf8, which has their reports and an entry for each fault that they found. "Now" means that commit.
+
+No plot showed a fork, a false fate, a stale answer or a lost tick. Two faults of the product were found: a state that was set aside in a halt, now fixed, and an exit on a flapping disk.
+
+All seeds are new. Each plot lost 1% of the datagrams between nodes and of the users' TCP packets, had round trips of 100 ms between nodes, and 100 actions a second beside the users'. `lost_fragments` 837148 and `sharing_ends` had 20 ms and 50 actions.
+Most runs shared three cores, so their times say little. *Vouches* means that P26, P76 and P77 broke only by a wait that the documents predict.
+
+| Plot | Seed | Commit | Result |
+| --- | --- | --- | --- |
+| `calm`, `named_entities` | 932451, 276621 | d66bea8a | kept. `--doctor` caught 32 of 32, and 35 of 35 |
+| `removal`, `growth`, `cold_rotation` | 606632, 841130, 508453 | d66bea8a | kept |
+| `archived_states`, `cut_off_follower`, `key_files`, `full_disks` | 753452, 835059, 414803, 225147 | d66bea8a | kept |
+| `faults_in_a_flood` | 218254 | d66bea8a | kept, on free cores. The slowest tick took 0.46 s |
+| `shared_storms`, one storm | 473756 | d66bea8a | kept. The slowest tick took 1.79 s |
+| `sentries`, `power_cuts`, `signers_restored_and_rebooted` | 106651, 327619, 977686 | d66bea8a | vouches |
+| `nemesis_seats` | 487018 | d66bea8a | vouches, once in 11 storms. **P11, P16:** one tick of 735 took 2.18 s, just after a halt and on full cores |
+| `lost_fragments` | 709204 | d66bea8a | ended unjudged: the plot took a node's number for its seat's, and missed fragments that were there |
+| `lost_fragments` | 837148 | d66bea8a | every seat and the follower lost their disks, and no tick was lost. Repair took up to 33 s. **P11, P16:** 44 ticks of 566 were late, up to 3.92 s, with 17 nodes on three cores. Its P8 is the judge's fault, see below |
+| `conversion` | 144018 | d66bea8a | nothing lost in 16 kills, but the plot was wrong: it gave the release 90 s for 10,000 overdue ticks, and two passes of 75 s only 150 s |
+| `conversion`, rewritten | 262528 | d66bea8a | kept: kills as the pack was written, before any removal, amid the removals and after them |
+| `full_gateways` | 695318 | d66bea8a | **P44**, by 2 ms: when its witness was killed, a TypeScript client gave the next witness's first tick just before `live` |
+| `far_and_full`, at 200 ms | 136445 | d66bea8a | **P11, P16:** ten late ticks, up to 10.9 s, see below |
+| `motions`, `disks_from_before_a_switch` | 49676, 661309 | 4688f767 | kept |
+| `removal_in_storms` | 964192 | 4688f767 | vouches |
+| `nemesis_machines` | 118635 | 4688f767 | **P70:** the exit on a flapping disk |
+| `sharing_ends` | 440374 | 4688f767 | **P11, P16:** two late ticks, up to 2.39 s, on full cores. Its P117 is the plot's fault: it looked only in archives for ticks that were in logs |
+| `sharing_ends`, which now replays each disk alone | 110604 | 4688f767 | every seat had all history again. **P11, P16:** 18 late ticks, up to 2.63 s, on full cores |
+| `calm`, `cut_off_witness`, `liars` | 619338, 646570, 950382 | 4688f767 | kept. These, and the runs just above and below, had the clients of a403d36e |
+| `named_entities`, one storm | 749372 | 4688f767 | vouches. `--doctor` missed one of 35, since it dropped the last ticks of a short life and so made no silence. It now drops 11 s of a spell of `live`, and all 35 are caught in the same record |
+| `cold_rotation` | 344637 | a403d36e | kept |
+| `removal` | 267266 | a403d36e | **P11, P16:** three of its first ticks took up to 3.64 s, while two runs started their users on three cores |
+| `calm`, with `--doctor` | 208548, 529160 | a403d36e | kept |
+
+**The late ticks of `far_and_full` are not explained.** As the flood began, the runner, which carries all links, stalled several times for up to 0.45 s. One witness fell behind and downloaded, and the world stood still for 9 s after the runner had recovered.
+Two controls at 4688f767, whose runners did not stall, had no late tick: the slowest took 0.78 s with 1% loss (976478), and 0.68 s without (322536). Nor had a lab trial of four witnesses with `--real-packets` on that network, at 32,000 actions a second: 1.13 s.
+They differ in the program too, so they do not undo that run.
+
+**Downloads starve on full cores.** Four wiped seats of 16 signed after 5 s on free cores, 11 s with the loss, and up to 45 s on full ones.
+
+**The old forks**, on four real witnesses of d66bea8a, without loss:
+
+| Story | Result |
+| --- | --- |
+| three move, and all reboot into their old folders | the world waits |
+| two move back within ten minutes, after `move-out` | waits |
+| the same without `move-out` | **forks**, as the known issues say |
+| one false vouch beside a restored log | waits |
+| all signers are restored, and one cannot read its later state or archive for 1 s, or list its log once | waits, in all three |
+| two false standing words, and one of the two cannot read its later archive for 8 s | waits |
+| the same with its state | **forked**. Waits at a403d36e |
+| after a fork by false words, a follower without its state starts before its sources answer | it stops with evidence |
+
+`replay --export` of 10,330 ticks was killed six times and went on. Its three tables equalled those of one whole export.
+
+**Changes to the judge.**
+
+- A quorum is now counted only among the keys of that tick's committee, and a halt is followed across faults until a quorum can have formed. That makes P5, P19 and P20 stricter. `--doctor` has a record for it.
+- `named_are_true` is new, with three doctored records.
+- `at_most_once` took a seat's first vote on sharing and its first pledge for one number. They are numbered apart, as fragment-format.md says, and are now counted apart.
+- With `--loss`, storms also have spells in which a node loses 5% to 60%. Such a node does not count towards a healthy quorum.
+
+**A second reading of 840c163a.** The Python test of a second witness stayed as strict: no assertion changed, and with both proxies it fails on a client that turns its record back.
+Its hang was not cured, and showed in two runs of five. The client was 16 ticks behind, so the real witness skipped the one tick that the proxy would pass on. Once the proxy forbade that skip, 21 runs of 21 passed.
+Neither form of the test notices if `client.py` loses its comparison of `record_tick`.
+
+**Not run:** the whole suite at once, a browser, 64 witnesses, and the plots that the table lacks. P96 to P100, P105, P107, P111, P112, P119 and P126 to P128 were not checked.
+
 ## The clients of 3dae2bfd, with program `59b8a7e2b23e8b5f`, 2027-01-08
 
 33 runs of 29 plots, with new seeds. The program was built shortly before that commit. Up to eight ran at once beside the audit on 8 cores, which was too many.
@@ -1000,3 +1069,8 @@ A first start of `upgrade` ended before its founding, since the guide's `init` n
 
 The judge now takes each tick's quorum from its committee. `--doctor` has not been run since. The judge still counts a running newcomer towards a possible quorum before its first tick, so P5 is checked loosely then.
 `cold_rotation` does not try the old key afterwards. Of P101 to P120, only P101, P110 and P114 were tried. There is no plot yet for a removal, for named entities, for a kill while an archive is converted, or for shared history, and `nemesis_seats` was not run.
+
+## The suite at fac1c649
+
+`audit/run suite`, with real loss and new seeds, on a machine with a load of about 80. Of 19 plots, 14 kept every promise, three needed the documented vouches, and `removal` (171260) and `lost_fragments` (516621) had late ticks. None showed a wrong answer or a lost tick.
+Five minutes of each of the 24 fuzzers found nothing. They shared that machine, and the slowest made only 539 runs.

@@ -10,6 +10,8 @@ import time
 from pathlib import Path
 from struct import pack
 
+import game
+import protocol
 from hollowmere import Key, Unreachable, World
 
 folder, name, world_id, *urls = sys.argv[1:]
@@ -28,6 +30,25 @@ def note(kind, **fields):
 
 def fate_fields(fate):
     return {"signed": fate.action.encode().hex(), "fate": fate.kind, "tick": fate.tick, "outcome": fate.outcome.hex()}
+
+
+def vault_coins(page: bytes | None) -> int:
+    r = protocol.Reader((page or bytes(2))[1:])
+    return {r.uint(1): r.uint(8) for _ in range(r.uint(1))}.get(game.COIN, 0)
+
+
+def named_fields(named: dict) -> dict:
+    return {"bags": [(key, value and game.bag(value).get(game.COIN, 0)) for key, value in named.items() if isinstance(key, int)],
+            "vaults": [(key[0], vault_coins(value)) for key, value in named.items() if isinstance(key, tuple)]} if "naming" in name else {}
+
+
+async def name_others(client) -> None:
+    named = []
+    while "naming" in name:
+        if (citizens := sorted(json.loads(path.read_text())["citizen"] for path in folder.glob("*.saved"))) != named:
+            client.name([*citizens, *((it, 0) for it in citizens)])
+            note("naming", citizens=(named := citizens))
+        await asyncio.sleep(2)
 
 
 async def act(client, fates, given=None):
@@ -50,7 +71,7 @@ async def show(client):
     async for tick in client.ticks():
         note("tick", tick=tick.number, hash=tick.header.state_hash.hex(), citizen=client.citizen, url=client.url,
              receipts=[r.action.hex() for r in tick.receipts], history=tick.view is None, has_record=bool(tick.record),
-             record=tick.record.hex() if tick.record and tick.record != record else None)
+             record=tick.record.hex() if tick.record and tick.record != record else None, **named_fields(tick.named))
         record = tick.record or record
     note("exception", error="the ticks ended")
 
@@ -110,7 +131,7 @@ async def main():
         line = asyncio.create_task(show_line(world))
         client = await enter(world)
         fates, waiting = [], set()
-        tasks = [line, asyncio.create_task(show(client)), asyncio.create_task(look(world, client, fates))]
+        tasks = [line, *map(asyncio.create_task, (show(client), look(world, client, fates), name_others(client)))]
         while not (folder / "stop").exists():
             for task in tasks:
                 if task.done():

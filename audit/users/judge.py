@@ -4,6 +4,7 @@ import json
 import re
 from bisect import bisect_right
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
@@ -15,6 +16,7 @@ from signatures import Chain
 from stage import named_in
 
 STALE_S = 2  # an answer is stale only if a later tick was shown this long before the question was sent
+PLEDGERS = range(2**24 - 1024, 2**24 - 768)
 CHECKS = []
 
 
@@ -102,6 +104,10 @@ class Facts:
         purse = self.purses[citizen]
         return purse[bisect_right(purse, tick, key=lambda it: it[0]) - 1][1]
 
+    def vault(self, citizen: int, tick: int) -> int:
+        """A bot's coins are all in its bag or in its vault."""
+        return 0 if (coins := self.coins(citizen, tick)) is None else game.GIFT[game.COIN] - coins
+
     def last_of_leaver(self, node):
         """The newest tick that it named since it last lost history to a wipe or a restore, if it ends as `retired` and a hand-over has given its seat to another."""
         if f"w{node}" in self.left_at and [event["phase"] for event in self.readiness[node][-1:]] == ["retired"]:
@@ -143,6 +149,8 @@ class Facts:
                 case "fail syncs" | "mend syncs": clocks["syncs", event["node"]] = event["fault"] == "fail syncs"
                 case "flip memory" | "mend memory": clocks["memory"] = event["fault"] == "flip memory"
                 case "set clock": clocks[event["node"]] = event["error_s"]
+        self.lossy = [(it["node"], it["at"], next((end["at"] for end in self.of["fault"] if end["fault"] == "mend packets" and end["node"] == it["node"] and end["at"] > it["at"]), self.end))
+                      for it in self.of["fault"] if it["fault"] == "lose packets"]
         self.readiness = defaultdict(list)
         for event in self.of["ready"]:
             self.readiness[event["node"]].append(event)
@@ -153,27 +161,37 @@ class Facts:
         return self.spells[first:bisect_right(self.spells, end, key=lambda it: it[0])]
 
     def is_healthy(self, tick):
-        """A quorum that said `signing` 3 s before, and that ran and reached each other from 5 s before until 2 s after. A leaver counts up to its last tick."""
+        """A quorum that said `signing` 3 s before, and that ran and reached each other from 5 s before until 2 s after. One that loses 5% of its packets or more does not count."""
         at = self.boundary(tick)
         spells = self.during(at - 5, at + 2)
         if not spells or not all(spell[4] for spell in spells):
             return False
-        shut, sides = set().union(*(spell[3] for spell in spells)), []
-        for node in (it for it in sorted(self.readiness) if self.left_at.get(f"w{it}", tick + 1) > tick):
+        shut, signers = set().union(*(spell[3] for spell in spells)), set()
+        lossy = {node for node, start, end in self.lossy if start < at + 2 and end > at - 5}
+        for node in self.members({*self.readiness} - lossy, tick):
             polls = self.readiness[node]
             last = polls[index - 1] if (index := bisect_right(polls, at - 3, key=lambda it: it["at"])) else None
             if all(node in spell[2] for spell in spells) and last and last["phase"] == "signing" and last["asked"] > at - 5 and last["tick"] >= self.due(last["asked"]) - 2:
-                sides = [*sides, [node], *(side + [node] for side in sides if not any((node, it) in shut or (it, node) in shut for it in side))]
-        return any(self.is_quorum(side, tick) for side in sides)
+                signers.add(node)
+        return self.has_connected_quorum(signers, shut, tick)
+
+    def has_connected_quorum(self, nodes: set[int], shut: set[tuple[int, int]], tick: int) -> bool:
+        cut = next((link for link in shut if {*link} <= nodes), None)
+        return self.is_quorum(nodes, tick) and (not cut or any(self.has_connected_quorum(nodes - {end}, shut, tick) for end in cut))
+
+    def members(self, nodes: Iterable[int], tick: int) -> list[int]:
+        """Those whose keys are in that tick's committee: no follower, no newcomer before its first tick, and no leaver after its last."""
+        names = {card["name"] for card in self.chain.committees[self.chain.epoch_of(tick)].cards}
+        return [node for node in nodes if f"w{self.originals.get(node, node)}" in names]
 
     def is_quorum(self, nodes, tick):
-        """By the size of that tick's committee. Twins count once."""
+        """Of that tick's committee. Twins count once."""
         seats = len(self.chain.committees[self.chain.epoch_of(tick)].cards)
-        return len({self.originals.get(node, node) for node in nodes}) >= seats - (seats - 1) // 3
+        return len({self.originals.get(node, node) for node in self.members(nodes, tick)}) >= seats - (seats - 1) // 3
 
     def is_struck(self, node, at):
         """In the last 2 s it did not run, or could not talk with a quorum."""
-        return any(node not in up or not self.is_quorum([it for it in up if it != self.count and not {(node, it), (it, node)} & shut], self.newest_seen(at) + 1) for _, _, up, shut, _ in self.during(at - STALE_S, at))
+        return any(node not in up or not self.is_quorum([it for it in up if not {(node, it), (it, node)} & shut], self.newest_seen(at) + 1) for _, _, up, shut, _ in self.during(at - STALE_S, at))
 
     def boundary(self, tick):
         return protocol.boundary(self.founding, tick)
@@ -243,16 +261,21 @@ def nothing_shown_changes(f):
 
 @check("P5")
 def halts_without_a_quorum(f):
-    """A tick that falls due while no quorum can talk is not shown in that time."""
-    for start, end, up, shut, clocks_are_right in f.spells:
-        sides, voters = [], [node for node in up if node != f.count]
-        for node in voters:
-            touching = [side for side in sides if any((node, it) not in shut or (it, node) not in shut for it in side)]
-            sides = [side for side in sides if side not in touching] + [[node, *sum(touching, [])]]
-        if clocks_are_right and not any(event["fault"] == "set clock" for event in f.of["fault"]):
-            for tick in range(max(1, f.due(start + 0.2) + 1), f.due(min(end, f.end)) + 1):
-                if not any(f.is_quorum(side, tick) for side in sides):
-                    yield None if f.first_seen(tick) >= min(end, f.end) else f"tick {tick} was certified without a quorum"
+    """A tick that falls due while no quorum of its own committee can talk is not shown until enough of them, and of their links, have been back."""
+    if any(event["fault"] == "set clock" for event in f.of["fault"]):
+        return
+    for tick in range(1, f.due(f.end) + 1):
+        voters, shut, halt_ends = set(), None, None
+        for _, end, up, cut, _ in f.during(f.boundary(tick) - 0.2, f.end):
+            voters, shut, sides = voters | {*f.members(up, tick)}, cut if shut is None else shut & cut, []
+            for node in voters:
+                touching = [side for side in sides if any((node, it) not in shut or (it, node) not in shut for it in side)]
+                sides = [side for side in sides if side not in touching] + [[node, *sum(touching, [])]]
+            if any(f.is_quorum(side, tick) for side in sides):
+                break
+            halt_ends = min(end, f.end)
+        if halt_ends:
+            yield None if f.first_seen(tick) >= halt_ends else f"tick {tick} was certified without a quorum"
 
 
 @check("P6 P13 P89")
@@ -340,8 +363,8 @@ def no_node_ends(f):
 
 @check("P8")
 def at_most_once(f):
-    """No action, number or saying has two receipts, and no two calls are given one receipt."""
-    numbers = Counter(action.number() for deeds in f.deeds.values() for _, action, _ in deeds)
+    """No action, number or saying has two receipts, and no two calls are given one receipt. A seat's votes on sharing and its pledges are numbered apart."""
+    numbers = Counter((*action.number(), action.citizen in PLEDGERS and action.verb[:10]) for deeds in f.deeds.values() for _, action, _ in deeds)
     yield from (None if count == 1 else f"citizen {number[0]} used number {number[2]} {count} times" for number, count in numbers.items())
     yield from (f"'{text}' was said in the ticks {ticks}" for text, ticks in f.said.items() if len(ticks) > 1 and "." in text)
     ids = [signed(event).id().hex() for event in f.of["fate"] if event["fate"] == "applied"]
@@ -485,6 +508,22 @@ def own_coins_are_true(f):
         if it["words"][:2] == ["look", "me"] and it["answer"] and it["answer"]["record"]:
             coins = it["answer"]["record"]["citizen"]["bag"].get("coin", 0)
             yield None if coins == f.coins(it["answer"]["id"], it["answer"]["tick"]) else f"{f.when(it)} printed false coins"
+
+
+@check("P118")
+def named_are_true(f):
+    """A named citizen's bag and vault are history's at that tick. From 10 s after a name was given, only a tick from history lacks it."""
+    for events in f.lives.values():
+        since = {}
+        for event in events:
+            if event["kind"] == "naming":
+                since = dict.fromkeys(event["citizens"], event["at"]) | since
+            elif event["kind"] == "tick" and "bags" in event:
+                for what, truth in (("bags", f.coins), ("vaults", f.vault)):
+                    for citizen, coins in event[what]:
+                        yield None if coins == truth(citizen, event["tick"]) else f"{f.when(event)} was shown {coins} coins among the {what} for citizen {citizen} in tick {event['tick']}, and history has {truth(citizen, event['tick'])}"
+                    if not event["history"] and (absent := {it for it, at in since.items() if at < f.boundary(event["tick"]) - 10} - dict(event[what]).keys()):
+                        yield f"{f.when(event)} was shown tick {event['tick']} without the {what} of {absent}"
 
 
 @check("P54")
@@ -676,6 +715,8 @@ def report(folder, copy=None):
              f"- The fullest tick held {max(sum(action.work() for action in inputs) for inputs in [[], *facts.inputs.values()])} of {facts.founding['tick_work']} units. "
              f"The slowest healthy tick took {max([facts.first_seen(tick) - facts.boundary(tick) for tick in facts.healthy] or [0]):.2f} s. Proxies told {len(facts.of['told a lie'])} lies.",
              f"- The runner itself stood still for {max(b - a for a, b in pairwise(pulses)):.2f} s at most, and its cores were all busy for {busy_s:.0f} s. The longest recovery took {max([it['took'] for it in facts.of['recovered']] or [0]):.1f} s."]
+    lines += [f"- Round trips of {it['round_trip_ms']:.0f} ms. {it['udp_lost']} of {it['udp']} datagrams and {it['tcp_lost']} of {it['tcp']} TCP packets were lost. History has {len(facts.applied)} receipts."
+              for it in facts.of["packets"]]
     if helps := Counter(it["step"] for wait in facts.of["wait"] for it in wait["helps"] for _ in it["nodes"]):
         lines.append(f"- Waits for operators: {sum(bool(wait['helps']) for wait in facts.of['wait'])}. Their commands: {dict(helps)}.")
     table, complaints, failed = ["| Check | Promises | Cases | Broken |\n| --- | --- | --- | --- |"], [], False

@@ -77,6 +77,12 @@ class Nemesis:
         await sleep(self.span(1, 45))
         self.stage.mend(cut)
 
+    async def lose_packets(self, _):
+        if not self.stage.heavy_losses.get(node := self.chance.choice(self.stage.nodes)):
+            self.stage.lose_packets(node, self.chance.choice([0.05, 0.15, 0.3, 0.6]))
+            await sleep(self.span(2, 45))
+            self.stage.lose_packets(node, 0)
+
     async def back_up(self, _):
         await self.stage.back_up(*(nodes := self.take(2)))
         self.busy.difference_update(nodes)
@@ -138,6 +144,8 @@ class Nemesis:
         faults = {self.restart: 4, self.kill_all: 0.7, self.pause: 3, self.partition: 3, self.back_up: 1.5, self.bad_disk: 4, self.harm_user: 8}
         if self.stage.own_clocks:
             faults |= {self.damage: 3, self.fail_writes: 4, self.fail_syncs: 3, self.step_clock: 3}
+        if self.stage.loss:
+            faults |= {self.lose_packets: 3}
         async with asyncio.TaskGroup() as tasks:
             end, leader = time.time() + seconds, await self.stage.leader()
             while time.time() < end:
@@ -180,18 +188,25 @@ async def nemesis_machines(stage, minutes):
     await storms(stage, minutes)
 
 
+async def storms_until(stage: Stage, nemesis: Nemesis, switch: int) -> bool:
+    """The last falls on the switch. Returns whether the world recovered from all."""
+    while stage.due() < switch + 32:
+        if (left := (switch - stage.due()) * 0.6) < 70:
+            await sleep(left - 15)
+        await nemesis.storm(30, gap=stage.chance.choice([1, 2, 4]), longest=25)
+        if not await nemesis.recover(f"a storm, {stage.due() - switch:+} ticks from a switch"):
+            return False
+    return True
+
+
 async def storms_at_switches(stage, count):
     nemesis = Nemesis(stage)
     await stage.back_up(*stage.nodes)
     for leaver in range(1, 1 + count):
         successor = await stage.hand_over(leaver, follow=0)
         await stage.back_up(successor)
-        while stage.due() < stage.first_ticks[successor] + 32:
-            if (left := (stage.first_ticks[successor] - stage.due()) * 0.6) < 70:
-                await sleep(left - 15)
-            await nemesis.storm(30, gap=stage.chance.choice([1, 2, 4]), longest=25)
-            if not await nemesis.recover(f"a storm, {stage.due() - stage.first_ticks[successor]:+} ticks from a switch"):
-                return
+        if not await storms_until(stage, nemesis, stage.first_ticks[successor]):
+            return
         await stage.see_off(leaver, successor)
         await sleep(5)
 

@@ -13,13 +13,17 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter, deque
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 import aiohttp
 import protocol
+import wire
 import world as audit
+from relays import Relay
 
 PEER_PORT, PUBLIC_PORT, ADMIN_PORT = audit.PEER_PORT, audit.PUBLIC_PORT, audit.ADMIN_PORT = 21600, 21601, 21602
 audit.FIRST_RELAY_PORT, audit.NOMINATED_PORT, FOLLOWED_PORT = 21700, 21604, 21603
@@ -54,6 +58,8 @@ def strace(fault, files=()):
 
 
 class Stage(audit.World):
+    founding_patience = 90
+
     def __init__(self, binary, folder, witness_count, seed):
         super().__init__(binary, folder, witness_count)
         (folder / "record").mkdir(parents=True)
@@ -62,13 +68,13 @@ class Stage(audit.World):
         self.cuts, self.users, self.helpers, self.tasks, self.own_clocks = {}, {}, [], [], False
         self.spare, self.liars, self.first_ticks, self.forgetful = (witness_count - 1) // 3, None, {}, set()
         self.sources, self.mounts, self.leavers, self.delay_s = None, [], {}, 0
+        self.flags, self.doors, self.removed_at = {}, None, {}  # for each start of a node; the nodes that users know; a removed node's first tick without a seat
+        self.loss, self.heavy_losses, self.datagrams, self.on_the_way = 0, {}, Counter(), deque()
         self.shared, self.memory = folder / "shared", Path(tempfile.mkdtemp(prefix="audit-", dir="/dev/shm"))
         self.shared.mkdir()
         (folder / "bin").mkdir()
         (folder / "bin/hollowmere").symlink_to(binary)
-        for witness in self.witnesses:
-            for link in ((self.follower, witness), (witness, self.follower)):
-                self.links[link], self.relayed[link] = asyncio.Event(), set()
+        self.add_links(self.follower, self.witnesses)
 
     def note(self, kind, **fields):
         self.out.write(json.dumps({"kind": kind, "at": time.time(), **fields}) + "\n")
@@ -77,16 +83,16 @@ class Stage(audit.World):
         return super().url(node, port)
 
     async def open(self, tick_work, newcomers, age_s):
-        self.session = aiohttp.ClientSession()
+        self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(local_addr=("127.250.0.2", 0) if self.loss else None))
         await self.found(tick_work, age_s)
         for witness in self.witnesses:
-            self.relays.append(await asyncio.start_server(partial(self.relay, self.follower, witness), self.host(witness), FOLLOWED_PORT))
+            await self.relay_public_port(self.follower, witness, has_udp=bool(self.loss))
         self.start(*self.nodes)
         self.helpers.append(subprocess.Popen([sys.executable, HERE / "probe.py", self.folder, self.id.hex(), *map(self.host, range(len(self.nodes) + (1 + newcomers if newcomers else 0)))]))
         self.tasks.append(asyncio.create_task(self.watch_processes()))
         if age_s > FIRST_START_S:
             await asyncio.gather(*map(self.vouch_for_a_late_start, self.witnesses))
-        await self.recover("the founding")
+        await self.recover("the founding", self.founding_patience)
 
     async def vouch_for_a_late_start(self, node: int) -> None:
         async with asyncio.timeout(60):
@@ -203,6 +209,7 @@ class Stage(audit.World):
             if self.first_ticks[successor] <= newest + 1:
                 seats[seats.index(leaver)] = successor
         seats += [node for node, first in self.first_ticks.items() if node not in self.leavers and first <= newest + 1]
+        seats = [node for node in seats if self.removed_at.get(node, newest + 2) > newest + 1]
         return {"looked": time.time(), "newest": newest, "seats": seats, "phases": [(node, it.get("phase")) for node, it in zip(self.nodes, answers)],
                 "statuses": [(node, words) for node, (_, words) in zip(nodes, statuses)]}
 
@@ -212,7 +219,7 @@ class Stage(audit.World):
         """SIGXFSZ is ignored for `limit_files`, which also needs the output to go through a pipe.
         Each has its own session, or the kernel would wake a paused node when the shell that began this run ends."""
         for node in nodes:
-            flags, settings = list(more), self.environment(node)
+            flags, settings = [*self.flags.get(node, []), *more], self.environment(node)
             if node == self.follower:
                 flags.append("--follow=" + ",".join(self.sources or [self.url(witness, FOLLOWED_PORT) for witness in self.founders]))
             self.note("fault", fault="start", node=node)
@@ -306,7 +313,33 @@ class Stage(audit.World):
             is_open.clear() if link in shut else self.open_link(link)
 
     def gate(self, a, b, let_pass):
-        super().gate(a, b, partial(asyncio.get_running_loop().call_later, self.delay_s, let_pass) if self.delay_s else let_pass)
+        is_lost = random.random() < max(self.loss, self.heavy_losses.get(a, 0), self.heavy_losses.get(b, 0))
+        self.datagrams[is_lost] += 1
+        if not is_lost:
+            super().gate(a, b, partial(self.delay, let_pass) if self.delay_s else let_pass)
+
+    def delay(self, let_pass: Callable[[], None]) -> None:
+        """In one queue, since a timer for each datagram takes too much of the runner's one core."""
+        self.on_the_way.append((time.monotonic() + self.delay_s, let_pass))
+        if len(self.on_the_way) == 1:
+            self.deliver()
+
+    def deliver(self) -> None:
+        now = time.monotonic()
+        while self.on_the_way and self.on_the_way[0][0] <= now:
+            self.on_the_way.popleft()[1]()
+        if self.on_the_way:
+            asyncio.get_running_loop().call_later(self.on_the_way[0][0] - now, self.deliver)
+
+    def lose_packets(self, node: int, share: float) -> None:
+        """Of the datagrams to and from it."""
+        self.heavy_losses[node] = share
+        self.note("fault", fault="lose packets" if share else "mend packets", node=node, share=share)
+
+    async def relay_public_port(self, a: int, b: int, has_udp: bool = True) -> None:
+        self.relays.append(await asyncio.start_server(partial(self.relay, a, b), self.host(b), FOLLOWED_PORT))
+        if has_udp:
+            self.relays.append(Relay((self.host(b), FOLLOWED_PORT), b, (self.host(b), PUBLIC_PORT), lambda _: a, self.gate))
 
     async def relay(self, a, b, from_a, to_a, port=PUBLIC_PORT):
         """Over TCP, as between the follower and a witness's public port."""
@@ -393,10 +426,13 @@ class Stage(audit.World):
 
     # Users
 
-    def add_users(self, count=3):
+    def add_users(self, count=3, suffix=""):
         names = [f"py{n}" for n in range(count)] + [f"ts{n}" for n in range(count)] + ["ts-every"]
-        for user in [*(Bot(self, name) for name in names), *(Shell(self, f"cli{n}") for n in range(count)), Watch(self, "watch")]:
+        for user in [*(Bot(self, name + suffix) for name in names), *(Shell(self, f"cli{n}") for n in range(count)), Watch(self, "watch")]:
             self.add(user)
+
+    def add_load(self, actions_per_s: int) -> None:
+        self.helpers.append(subprocess.Popen([sys.executable, HERE / "steady.py", self.folder, str(actions_per_s), *map(self.url, self.witnesses)]))
 
     def add(self, user):
         self.users[user.name] = user
@@ -412,6 +448,7 @@ class Stage(audit.World):
         if busy := [user.task for user in self.users.values() if not isinstance(user, Watch)]:
             await asyncio.wait(busy, timeout=patience)
         self.note("end")
+        self.note("packets", round_trip_ms=2000 * self.delay_s, udp=self.datagrams.total(), udp_lost=self.datagrams[True], tcp=wire.carried.value, tcp_lost=wire.lost.value)
         for task in self.tasks:
             task.cancel()
         for process in [*self.helpers, *(user.process for user in self.users.values())]:
@@ -424,7 +461,8 @@ class Stage(audit.World):
         last, end = max([(await self.get(node, "/v1/status")).get("newest") or 0 for node in self.nodes]), time.time() + patience
         chains = [await self.get(node, "/v1/handovers") for node in self.nodes]
         self.note("handovers", chain=max((it for it in chains if isinstance(it, list)), key=len, default=[]))
-        for node in self.nodes:
+
+        async def fetch(node):
             records = []
             while len(records) < last:
                 answer = await self.get(node, "/v1/peer/history", data=protocol.history_request(len(records) + 1))
@@ -433,6 +471,7 @@ class Stage(audit.World):
                     break
                 await asyncio.sleep(0 if more else 0.5)
             (self.folder / f"record/history-{node}").write_bytes(protocol.listed([protocol.sized(record) for record in records[:last]]))
+        await asyncio.gather(*map(fetch, self.nodes))
         code, output = await self.command(0, "replay", *(f"--from={self.url(node)}" for node in self.nodes), "--to", last, "--threads=3", "--work", self.folder / "replayed")
         self.note("replay", tick=last, code=code, output=output)
 
@@ -465,7 +504,8 @@ class User:
     def urls(self):
         if self.stage.liars:
             return self.chance.sample(self.stage.liars, min(30, len(self.stage.liars)))
-        return [self.stage.url(node) for node in self.nodes or self.chance.sample(self.stage.nodes, len(self.stage.nodes))]
+        doors = self.stage.doors or self.stage.nodes
+        return [self.stage.url(node) for node in self.nodes or self.chance.sample(doors, len(doors))]
 
 
 class Bot(User):
