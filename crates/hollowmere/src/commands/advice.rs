@@ -14,7 +14,12 @@ const HALT_TICKS: u64 = 8;
 pub fn next_step(report: &Report) -> Option<String> {
     let Report { reopening, quorum, .. } = report;
     let draft = reopening.draft.as_ref();
-    let own_flag = if reopening.waives { " (you with `--waive`)" } else { "" };
+    let waive = reopening.lacked.map_or("--waive".into(), |tick| format!("--waive {tick}"));
+    let own_flag = if reopening.waives { format!(" (you with `{waive}`)") } else { String::new() };
+    // An operator who is about to give up a folder must know what goes with it.
+    let then_waive = reopening.lacked.map_or(String::new(), |tick| {
+        format!("; unless another member has tick {tick}, that then takes `{waive}`, and can fork the world")
+    });
     let again = format!(
         "all run `hollowmere reopen stop` again{own_flag}, and then `hollowmere reopen draft"
     );
@@ -72,7 +77,7 @@ pub fn next_step(report: &Report) -> Option<String> {
             "{veto}: bring a witness that has that tick, or else run `hollowmere reopen stop --waive`"
         ),
         Step::Vetoed(veto @ Veto::Noted(tick)) => format!(
-            "{veto}: mount every disk and restart, or bring a witness or a follower's log that has it; only if every copy is destroyed, run `hollowmere reopen stop --waive`, which can fork the world for whoever saw tick {tick}"
+            "{veto}: mount every disk and restart, or bring a witness or a follower's log that has it; only if every copy is destroyed, run `hollowmere reopen stop --waive {tick}`, which can fork the world for whoever saw tick {tick}"
         ),
         Step::Vetoed(Veto::LacksBase(base))
             if draft?.base_holders.is_empty() && *base > reopening.certified =>
@@ -94,7 +99,7 @@ pub fn next_step(report: &Report) -> Option<String> {
             "you have said that the unread {source} is lost for good: run `hollowmere reopen stop --waive`"
         ),
         Step::Vetoed(Veto::Unread(_)) => format!(
-            "this witness has not been able to read the {}, which may have a later tick: wait for that, or make it readable; only if all that is lost for good, run `hollowmere reopen give-up-folders`",
+            "this witness has not been able to read the {}, which may have a later tick: wait for that, or make it readable by mounting or mending its disk; only if all that is lost for good, run `hollowmere reopen give-up-folders`{then_waive}",
             folder_names(&reopening.unread)
         ),
         Step::Vetoed(Veto::Missing(_)) => missing(&reopening.missing),

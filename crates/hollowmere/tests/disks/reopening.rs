@@ -93,12 +93,19 @@ pub fn approve(world: &World, name: &str, draft: &Draft) {
     }
 }
 
+/// Each operator names the tick that their witness lacks, if it lacks one.
+async fn waive_every_tick(world: &World) {
+    for id in WITNESSES {
+        let lacked =
+            until("a report", async || world.nodes[id].report().await).await.reopening.lacked;
+        step(world, id, "waive", &[("TICK", &lacked.unwrap_or_default().to_string())]).unwrap();
+    }
+}
+
 /// All four reopen the world from this base. They waive the later ticks, and accept whatever that risks.
 pub async fn reopen_from(world: &World, base: Tick) {
     stop_as_advised(world, WITNESSES).await;
-    for id in WITNESSES {
-        shell(world, id, "hollowmere reopen stop --waive", &[]).unwrap();
-    }
+    waive_every_tick(world).await;
     let hash = agreed(world, &[0, 1, 2, 3], |draft| draft.base == base).await.hash;
     let flags = "--risk-a-fork --even-without-cheats --give-up-ticks";
     for id in WITNESSES {
@@ -213,9 +220,7 @@ async fn a_world_with_one_state_and_no_record_left_resumes_from_that_state_with_
     stop_as_advised(&world, WITNESSES).await;
     is_advised(&world, 1, "cannot tell whether it has the state and the archive").await;
     // The ticks after that state were certified too. They are gone, and are certified anew.
-    for id in WITNESSES {
-        shell(&world, id, "hollowmere reopen stop --waive", &[]).unwrap();
-    }
+    waive_every_tick(&world).await;
 
     let draft = agreed(&world, &[0, 1, 2, 3], |draft| draft.base > Tick(0)).await;
     assert_eq!(draft.holes.last(), Some(&draft.base));

@@ -67,7 +67,7 @@ impl Operator {
                 note(Kind::Lost, start, Hash::EMPTY);
             }
 
-            // No simulated disk is only unmounted, so a folder that holds the witness up is lost for good.
+            // A folder that holds the witness up is given up, even if its disk is only unmounted.
             // Without harm to a disk none may be missing, and the halt must show.
             let is_held_up = match view.step {
                 Step::Running => status.is_unread,

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use commonware_macros::select;
 use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
 use hollowmere_history::History;
-use hollowmere_protocol::{Epoch, Founding, FoundingRecord, Tick, TickRecord, WitnessId};
+use hollowmere_protocol::{Epoch, Founding, FoundingRecord, Hash, Tick, TickRecord, WitnessId};
 use hollowmere_state::Threads;
 use tracing::Span;
 
@@ -67,6 +67,10 @@ pub struct Played {
     pub usage: Vec<Usage>,
     /// Read from the drives after the last blackout.
     pub history: Vec<Arc<TickRecord>>,
+    /// Every state that a witness has shown, by tick.
+    pub certified: Vec<(Tick, Hash)>,
+    /// Whether history reaches as far without the folders that stood in for others.
+    pub is_newest_in_place: bool,
     /// Whom most witnesses followed, from when on.
     pub leaders: Vec<(u64, WitnessId)>,
     pub length_ms: u64,
@@ -81,7 +85,7 @@ pub fn play(workload: &Workload, setup: Setup) -> Result<Played> {
 }
 
 pub fn play_against(workload: &Workload, setup: Setup, script: Option<Script>) -> Result<Played> {
-    let network = workload.network.with_cards(crate::faults::cards::Cards::in_memory()?);
+    let network = workload.network.with_cards();
     let workload = &Workload { network, ..workload.clone() };
     let first = Life::new(Arc::default(), setup.into(), 0, Span::none());
     let params = world::params(workload)?;
@@ -221,14 +225,23 @@ impl Director {
         }
         let has_survived = !self.stage.setup.ends_in_blackout || self.black_out(seen).await;
         self.gather_chain();
-        let Self { context, stage, machines, chain, schedule, leaders, usage, knocks, .. } = self;
-        let drives = machines.into_values().map(|machine| machine.into_drive(&stage)).collect();
+        let Self { context, stage, mut machines, chain, schedule, leaders, usage, knocks, .. } =
+            self;
+        let stand_ins = Vec::from_iter(machines.values_mut().flat_map(Machine::take_stand_ins));
+        let drives = Vec::from_iter(machines.into_values().map(|it| it.into_drive(&stage)));
         let is_honest = |machine| {
             !schedule.log().faults_of(machine).any(|it| matches!(it.harm, Harm::Byzantine { .. }))
         };
         let signed = stage.take_signed();
         let signed_against_held = stage.holdings.lock().breaches(&chain, &signed, is_honest);
-        let history = read_history(&context, &stage, &Arc::new(chain), drives).await;
+        let (chain, certified) = (Arc::new(chain), stage.holdings.lock().certified());
+        let all = (!stand_ins.is_empty())
+            .then(|| drives.iter().map(Drive::remount).chain(stand_ins).collect());
+        let mut history = read_history(&context, &stage, &chain, drives).await;
+        let in_place_count = history.len();
+        if let Some(all) = all {
+            history = read_history(&context, &stage, &chain, all).await;
+        }
         let excuses = stage.excuses.lock().clone();
         Played {
             bots,
@@ -239,7 +252,9 @@ impl Director {
             faults: schedule.log().clone(),
             signed,
             signed_against_held,
+            is_newest_in_place: in_place_count == history.len(),
             history,
+            certified,
             leaders,
             length_ms: now - FOUNDED_MS,
             scale: stage.setup.scale,
@@ -316,6 +331,9 @@ impl Director {
         while let Some(step) = self.schedule.step(now_ms, &observed) {
             tracing::info!("{step:?}");
             let started = if let Step::Started(fault) = &step { Some(fault) } else { None };
+            if let Step::Ended(fault) = &step {
+                self.machines.values_mut().for_each(|machine| machine.recover_from(fault));
+            }
             self.impose(started);
             if let Some(fault) = started {
                 self.bring_newcomer(fault);
