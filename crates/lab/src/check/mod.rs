@@ -16,6 +16,8 @@ mod packets;
 mod players;
 mod replay;
 mod report;
+#[cfg(test)]
+mod resized;
 mod succession;
 #[cfg(test)]
 mod tests;
