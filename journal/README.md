@@ -60,6 +60,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [market](market.md) | How do 400,000 trade, so that neither speed nor numbers count and every cost is bounded? |
 | [gift-and-land](gift-and-land.md) | What may a newcomer have and hold, when a swarm can be ten thousand newcomers? |
 | [game-interface](game-interface.md) | What is the engine's, and what may a game touch? |
+| [rules-interface](rules-interface.md) | How can rules that are not compiled in be played by the same executor? |
 | [state-tree](state-tree.md) | How is one state undone, read and saved all at once? |
 | [storage-layout](storage-layout.md) | How do 20 GB lie on a disk? |
 | [page-patches](page-patches.md) | How is a changed page saved without writing it? |
@@ -517,5 +518,6 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [starved gateways](bugs/starved-gateways.md) | gateways that all lack processor time serve late, and actions expire | open |
 | [unfinished state kept the disk full](bugs/unfinished-state-kept-the-disk-full.md) | an unfinished archived state kept the disk full | fixed |
 | [stranded members](bugs/members-stranded-by-their-disks.md) | disks that change just after a reopening leave a base that too few can reach | open |
+| [downloads-stalled-on-full-cores](bugs/downloads-stalled-on-full-cores.md) | Why did two downloads of the state stand still on full cores? |
 | [left by the last fixes](bugs/left-by-the-last-fixes.md) | what independent tests of the last fixes found | open |
 | [no seed founded a new world](bugs/no-seed-founded-a-new-world.md) | no random seed founded a world with the corrected counting | fixed |

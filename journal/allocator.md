@@ -18,7 +18,20 @@ Allocating and freeing took 13% of a tick with its chores, and about 0.16 of the
 We think that the depot is what the first try lacked: without it, all that the freeing thread gives back still goes through mimalloc's lists. Our first runs of the new design, on separate cores, showed gains of 2% and 9% and a loss of 7%.
 
 - **Fewer allocations** was the other way. An action's outcome, record and keys are vectors in public interfaces, and a scene's leaves must outlive their tick. [Taking four from each list of pages](tick-budget.md#what-each-step-gained) gained nothing that we could measure.
-- **jemalloc** keeps such arrays itself, and would be a library in place of our code. We did not try it: the [bounds on memory](memory.md) were all measured with mimalloc's way of giving memory back. It is the first thing to try if this code should go.
+- **jemalloc** keeps such arrays itself, and would be a library in place of our code. It was tried later: see below.
+
+## jemalloc
+
+The lab's benchmark of ticks, with `tikv_jemallocator::Jemalloc` as its global allocator, which is a change of one line that was not committed. Three runs in turn on 2 threads, at a load average of 80 to 120.
+
+| | Processor ms a tick, with chores | Peak memory, MB |
+| --- | --- | --- |
+| mimalloc | 125.2, 111.6, 104.4 | 1,422 to 1,430 |
+| jemalloc | 133.4, 117.4, 131.5 | 1,315 to 1,326 |
+| jemalloc with huge pages | 105.6, 102.7, 108.1 | 1,361 to 1,370 |
+
+Plain jemalloc was slower in all three. With huge pages it won twice and lost once, on a machine too noisy to decide. mimalloc stays, since the [bounds on memory](memory.md) were all measured with its way of giving memory back.
+The third row deserves a quiet machine and [the trial of one witness](one-witness.md), in which the allocator is 15% of execution.
 
 ## Bounds and safety
 

@@ -180,6 +180,33 @@ fn folders_are_replaced_once_the_world_moves_on_or_the_operator_gives_them_up() 
     }
 }
 
+#[test]
+fn folders_that_were_given_up_pass_no_more_once_the_world_has_moved_on_with_the_new_ones() {
+    deterministic::Runner::default().start(async |context| {
+        let (town, old) = (town(), Folders::empty());
+        old.take_part(&context, &town).await;
+        let disks = old.others().start(&context, &town).await;
+        disks.give_up([Source::State, Source::Archive].into());
+        write_notes(&context, &disks).await;
+        disks.settle(&context).await.unwrap();
+        write_notes(&context, &disks).await;
+        assert_eq!(missing(&old.start(&context, &town).await), [Source::State, Source::Archive]);
+    });
+}
+
+#[test]
+fn an_archive_that_is_away_for_one_start_is_not_missing_once_it_is_back() {
+    deterministic::Runner::default().start(async |context| {
+        let (town, own) = (town(), Folders::empty());
+        own.take_part(&context, &town).await;
+        let stand_in = Folders { archive: Archive::memory(), ..own.clone() };
+        let disks = stand_in.start(&context, &town).await;
+        write_notes(&context, &disks).await;
+        assert_eq!(missing(&disks), [Source::Archive]);
+        assert_eq!(missing(&own.start(&context, &town).await), []);
+    });
+}
+
 /// A lost witness follows one tick into its true archive, and then starts on all its true folders.
 fn is_true_log_old_after_a_start_on(wrong: fn(Folders) -> Folders) -> bool {
     deterministic::Runner::default().start(async |context| {
