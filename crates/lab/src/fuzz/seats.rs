@@ -9,16 +9,16 @@ use hollowmere_gateway::json;
 use hollowmere_governance::{
     amendment::{Amendment, voter_id},
     cold_keys::{self, Custody},
-    counting::{Counting, consent_sequence},
     election::Consent,
     last_sequence,
     motion::{Candidate, Motion, Subject, Vote},
     pledges::{Statement, pledger_id},
     succession::{self, nominator_id},
+    upgrades::Upgrades,
 };
 use hollowmere_protocol::{
     Card, ChangeKind, EntityId, Epoch, Founding, FoundingRecord, HANDOVER_ID, Hash, Resize, Tick,
-    WitnessId, WorldParams, decode, encode,
+    Upgrade, WitnessId, WorldParams, decode, encode,
     keys::{PublicKey, SecretKey, WitnessKey},
     pledge::{self, Chapters, Code, Head, Holding, Pledge, Terms},
     present::{self, SignedAnswer},
@@ -49,7 +49,7 @@ pub static CHAIN: LazyLock<TestCommittee> = LazyLock::new(|| {
 fn saying(
     script: &mut Script,
     seat: WitnessId,
-    counting: Counting,
+    upgrades: Upgrades,
     founding: &Founding,
 ) -> (EntityId, Vec<u8>) {
     let candidate = Candidate { card: NEWCOMER.hash(), address: "new:1".into(), url: "".into() };
@@ -59,7 +59,7 @@ fn saying(
         1 => {
             return (
                 HANDOVER_ID,
-                Consent::verb_under((&NEWCOMER_KEY, &NEWCOMER), cold_key, counting, founding),
+                Consent::verb_under((&NEWCOMER_KEY, &NEWCOMER), cold_key, upgrades, founding),
             );
         }
         2 => return (voter_id(seat), Amendment::NONE.verb()),
@@ -106,7 +106,7 @@ pub fn seats(mut script: Script) {
         let (sequence, choices) = (script.number().checked_sub(64), script);
         let deed = |seat: WitnessId| {
             script = choices;
-            let (citizen, verb) = saying(&mut script, seat, Counting::of(&world), founding);
+            let (citizen, verb) = saying(&mut script, seat, Upgrades::of(&world), founding);
             let card = if citizen == HANDOVER_ID {
                 &*NEWCOMER
             } else {
@@ -116,7 +116,7 @@ pub fn seats(mut script: Script) {
             let last = world.record(citizen).as_deref().and_then(last_sequence);
             let expiry = tick + 50;
             let sequence = sequence.unwrap_or(match citizen {
-                HANDOVER_ID => consent_sequence(expiry),
+                HANDOVER_ID => Upgrade::NEWEST.consent_sequence(expiry),
                 _ => last.map_or(0, |last| last.wrapping_add(1)),
             });
             Deed { citizen, key, sequence, expiry: expiry.0, verb: script.spoil(&verb) }
@@ -165,7 +165,7 @@ pub fn handovers(mut script: Script) {
 /// did not begin, and what is cast is what was read. Also the texts that operators send each other.
 pub fn ballots(mut script: Script) {
     let (key, is_honest) = (SecretKey::from_seed(&[9; 32]), script.is_over());
-    let (voter, verb) = saying(&mut script, 1, Counting::First, &CHAIN.founding);
+    let (voter, verb) = saying(&mut script, 1, Upgrades::default(), &CHAIN.founding);
     let mut handovers = json::Handover::chain(&CHAIN.founding.committees);
     handovers.truncate(script.below(5));
     let honest = BallotFile {
