@@ -59,7 +59,7 @@ pub fn write(part: Part, cores: usize, durations: &[Duration]) -> String {
         Part::Whole => "all()".into(),
     };
     // A test on a real clock mostly waits for ticks, but may be a world of several processes.
-    let real_at_once = if cores < CORES_FOR_BROWSERS { 2 } else { cores * 3 / 2 };
+    let real_at_once = if cores < CORES_FOR_BROWSERS { 2 } else { cores };
     let browser_takes = if cores < CORES_FOR_BROWSERS { real_at_once + cores } else { 1 };
     let mut config = format!(
         "experimental = ['wrapper-scripts']

@@ -37,12 +37,21 @@ pub fn test(part: Part, flags: &[String]) -> Result {
     fs::write(CONFIG, config).map_err(|error| format!("cannot write {CONFIG}: {error}"))?;
     fs::write(durations::MEASURED, "").map_err(|error| error.to_string())?;
     let root = env::current_dir().map_err(|error| error.to_string())?;
-    let status = Command::new(NEXTEST)
-        .args(["nextest", "run", "--release", "--locked", "--workspace", "--config-file", CONFIG])
-        .args(flags)
-        .env("SHARED_CORES", shared.join(","))
-        .env("DURATIONS_FILE", root.join(durations::MEASURED))
-        .status();
-    let status = status.map_err(|error| format!("cannot run {NEXTEST}: {error}"))?;
-    if status.success() { Ok(()) } else { Err("tests failed".into()) }
+    let nextest = |more: &[&str], failure: &str| {
+        let status = Command::new(NEXTEST)
+            .args(["nextest", "run", "--release", "--locked", "--workspace"])
+            .args(["--config-file", CONFIG])
+            .args(more)
+            .args(flags)
+            .env("SHARED_CORES", shared.join(","))
+            .env("DURATIONS_FILE", root.join(durations::MEASURED))
+            .status();
+        let status = status.map_err(|error| format!("cannot run {NEXTEST}: {error}"))?;
+        if status.success() { Ok(()) } else { Err(failure.to_owned()) }
+    };
+    nextest(&["--no-run"], "the tests do not build")?;
+    // Some tests sync their file system, and would wait for all that the build has written. This may
+    // report an old error of any file there, which is no test's failure.
+    let _ = Command::new("sync").arg("--file-system").arg(env::temp_dir()).status();
+    nextest(&[], "tests failed")
 }
