@@ -51,4 +51,4 @@ It now compares the time for one tick, and counts 8 µs an action for the downlo
 
 ## Reading ahead
 
-Replaying their own history, the quicker witnesses executed a tick in about 75 ms, but got through one only every 125 ms. One task read each record and then its pages. It now reads the pages of three ticks at once.
+Replaying their own history, the quicker witnesses executed a tick in about 75 ms, but got through one only every 125 ms. One task read each record and then its pages. It now reads the pages of three ticks at once. That gain has not been measured.
