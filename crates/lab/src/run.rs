@@ -27,6 +27,8 @@ pub const RETIRED: &str = "retired";
 pub const LOAD: &str = "load";
 /// A folder with the follower's log.
 pub const FOLLOWER: &str = "follower";
+/// A folder with the phantoms' log and their counts.
+pub const PHANTOMS: &str = "phantoms";
 /// With real packets, a [sample](crate::packets::Sample) of the links a line.
 pub const PACKETS: &str = "packets.jsonl";
 pub const ARCHIVE: &str = "archive";

@@ -12,6 +12,7 @@ mod observers;
 mod plan;
 pub mod record;
 mod sockets;
+mod throng;
 mod troupe;
 
 use std::{
@@ -34,6 +35,7 @@ pub use observers::Observers;
 pub use plan::{Plan, Share};
 use record::{Record, What, Writer};
 use sockets::Gateways;
+pub use throng::Throng;
 pub use troupe::Troupe;
 
 use crate::{

@@ -112,6 +112,7 @@ pub fn run(dir: &Path) -> Result<Report> {
         verdict,
         replayed,
     })?;
+    report.phantoms = crate::trial::phantoms::read_report(dir, &plan)?;
     let samples = crate::packets::read(dir)?;
     for (phase, at) in report.phases.iter_mut().zip(0..) {
         let during = samples.iter().filter(|(_, sample)| plan.phase_at(sample.at_ms) == Some(at));

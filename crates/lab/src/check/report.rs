@@ -54,6 +54,9 @@ pub struct Report {
     pub moves: Changes,
     pub comebacks: Vec<Comeback>,
     pub phases: Vec<PhaseReport>,
+    /// One for each phase, in a trial with phantoms.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub phantoms: Vec<crate::trial::phantoms::PhantomsReport>,
     pub recoveries: Vec<RecoveryReport>,
     #[serde(default)]
     pub successions: Vec<SuccessionReport>,
@@ -377,6 +380,9 @@ impl fmt::Display for Report {
                 figures([wait.p50, wait.p99, wait.p999]),
                 figures([tick.p50, tick.p99, tick.max]),
             )?;
+            if let Some(phantoms) = self.phantoms.get(number - 1) {
+                writeln!(f, "{phantoms}")?;
+            }
             for LineReport { line, in_time_percent, wait_ms: wait, .. } in &phase.lines {
                 let (number, wait) = (line + 1, figures([wait.p50, wait.p99, wait.p999]));
                 writeln!(f, "  on line {number}: {in_time_percent:.1}% in time, wait {wait} ms")?;

@@ -3,7 +3,8 @@
 use std::{
     fs::File,
     io::{self, Write},
-    os::fd::AsFd,
+    os::fd::{AsFd, AsRawFd},
+    path::{Path, PathBuf},
     process::{Command, Stdio},
     sync::Arc,
     thread,
@@ -30,7 +31,16 @@ pub struct Namespace(Arc<File>);
 
 impl Namespace {
     fn current() -> io::Result<Self> {
-        Ok(Self(Arc::new(File::open("/proc/thread-self/ns/net")?)))
+        Self::open(Path::new("/proc/thread-self/ns/net"))
+    }
+
+    pub fn open(path: &Path) -> io::Result<Self> {
+        Ok(Self(Arc::new(File::open(path)?)))
+    }
+
+    /// Where another process can [open](Self::open) it, while this one lives.
+    pub fn path(&self) -> PathBuf {
+        format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd()).into()
     }
 
     /// A new one for this party, and the device to which it routes every packet.
