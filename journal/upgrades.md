@@ -30,6 +30,18 @@ The gate itself needs no knowledge of an upgrade. So a build that lacks one stil
 
 **The record keeps every upgrade's first tick,** and not only the newest. Voters must begin a new rule 128 ticks after its upgrade, and two upgrades can follow each other within a few ticks.
 
+## Guards that were withdrawn
+
+Both guarded only against 93ed34e and d66bea8a, and went with their tests. Those builds speak only `hollowmere/1`, so they get no link to this one, and they refuse a folder on which it has started.
+They can still link with 6df7ebea, which is why the changelog has every witness come through that release first, outside a change of seats.
+
+| Guard | Against what | Its test |
+| --- | --- | --- |
+| The margin of 128 ticks before an epoch | Those builds voted in the next epoch sooner. | `a_seat_that_may_have_run_an_older_build_may_have_voted_128_ticks_sooner`. Three expected failures that the margin caused now pass. |
+| No pledge while a seat that had pledged was unlinked | That seat could return with one of those builds, and split the vote. | `the_counting_stays_while_a_seat_that_has_said_that_it_upgraded_cannot_show_it`. In its place, `a_folder_serves_one_process_one_world_one_key_and_one_purpose` shows that a start raises the format, and that a higher one is refused. |
+
+No test runs an older build, so only the trial below showed one refusing its folders.
+
 ## Tests
 
 `crates/lab/tests/upgrades.rs` restarts simulated witnesses under load into a build whose extra upgrade changes every tick's hash. This build then replays that history: it gets every hash up to the gate, and stops there.
