@@ -52,5 +52,6 @@ Without planted bugs, two of the first 720 seeds failed in the checker itself. I
 
 - The note beside the key can lack the last tick. If no member of an uncounted reopening has that tick in any form, it is certified anew.
 - A witness starts on an old copy of its log that lies beneath a bare mount point, and signs there once it has rejoined. Its archive fails meanwhile if it was on the same disk.
-- Nothing is known of the mounts before a node's first start on this build. An archive that is absent beneath a bare mount point is made as an empty folder, and never written to.
+- Nothing is known of the mounts before a node's first start on this build. We thought that an archive beneath a bare mount point would then stay empty. An independent test showed segments there.
+- The same test found [two more ways past the note of mounts](bugs/mounts-that-the-note-misses.md), and no fork.
 - The first seeds found [a halt](bugs/members-stranded-by-their-disks.md), which is no fork and no loss.
