@@ -71,12 +71,15 @@ fn assert_a_third_fork_nothing_and_one_more_does(
     faults: impl Fn(usize, usize) -> String,
 ) {
     for (third, count) in [(1, 1), (1, 2), (2, 2), (2, 3)] {
-        let (played, Judged { report, .. }) =
-            play_among(3 * third + 1, setup, 40, &faults(third, count));
+        let faults = faults(third, count);
+        let (played, Judged { report, .. }) = play_among(3 * third + 1, setup, 40, &faults);
         assert_eq!(played.signed_against_held, Vec::<String>::new());
         let case = format!("{count} are faulty, where a third is {third}\n{report}");
         assert_eq!(report.promises.one_hash, count == third, "{case}");
-        assert!(count > third || report.promises.saved && has_resumed(&played), "{case}");
+        // Beside a third that is gone, every quorum needs this cheat, and nothing promises that it helps.
+        let may_halt = faults.contains("'abet'");
+        let is_whole = report.promises.saved && (may_halt || has_resumed(&played));
+        assert!(count > third || is_whole, "{case}");
     }
 }
 
@@ -226,8 +229,12 @@ fn history_outlasts_the_loss_of_every_copy_but_the_last() {
 #[test]
 fn no_tick_is_certified_early_unless_a_quorums_clocks_are_ahead() {
     for count in [2, 3] {
-        let faults =
-            format!("{{ at_s = 0, do = 'clock_skew', offset_ms = 5_000, {} }}", who(0..count));
+        // A running witness ignores a jump that a peer contradicts, and follows it after a restart.
+        let who = who(0..count);
+        let faults = format!(
+            "{{ at_s = 0, do = 'clock_skew', offset_ms = 5_000, {who} }},
+            {{ at_s = 1, for_s = 1, do = 'kill', {who} }}"
+        );
         let (played, Judged { report, .. }) = play(Setup::default(), 20, &faults);
         let is_early = played.observers.iter().any(|record| {
             matches!(&record.what, What::Held(it) if record.at_ms < played.plan.founding.boundary_ms(it.header.tick))

@@ -200,7 +200,7 @@ fn bots_do_all_that_a_phase_asks_for() {
     assert!(fates[&(Kind::Rival, true)] > 10, "and their bots see that: {fates:?}");
     // The rest bear the names of bots that log off or stop reading.
     for kind in [Kind::Forged, Kind::Malformed, Kind::Expired, Kind::Spam] {
-        assert!(fates[&(kind, false)] > 80, "{fates:?}");
+        assert!(fates.get(&(kind, false)) > Some(&80), "{fates:?}");
     }
     assert!(count(|what| matches!(what, What::LoggedOn { .. })) > 100 + 24);
 
