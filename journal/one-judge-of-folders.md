@@ -55,3 +55,4 @@ Without planted bugs, two of the first 720 seeds failed in the checker itself. I
 - Nothing is known of the mounts before a node's first start on this build. We thought that an archive beneath a bare mount point would then stay empty. An independent test showed segments there.
 - The same test found [two more ways past the note of mounts](bugs/mounts-that-the-note-misses.md), and no fork.
 - The first seeds found [a halt](bugs/members-stranded-by-their-disks.md), which is no fork and no loss.
+- Given-up folders still pass after the world has moved on with their successors: `folders_that_were_given_up_pass_no_more_once_the_world_has_moved_on_with_the_new_ones` fails. By reading, `tag_for_all` draws no new tag once all folders share the old one.
