@@ -518,7 +518,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [starved gateways](bugs/starved-gateways.md) | gateways that all lack processor time serve late, and actions expire | open |
 | [unfinished state kept the disk full](bugs/unfinished-state-kept-the-disk-full.md) | an unfinished archived state kept the disk full | fixed |
 | [stranded members](bugs/members-stranded-by-their-disks.md) | disks that change just after a reopening leave a base that too few can reach | open |
-| [mounts that the note misses](bugs/mounts-that-the-note-misses.md) | a witness can still write beneath a mount point that it has not noted | open |
+| [mounts that the note misses](bugs/mounts-that-the-note-misses.md) | a witness wrote beneath mount points that it had not noted | fixed |
 | [stalled downloads](bugs/downloads-stalled-on-full-cores.md) | two downloads of the state stood still on full cores | open |
 | [left by the last fixes](bugs/left-by-the-last-fixes.md) | what independent tests of the last fixes found | open |
 | [no seed founded a new world](bugs/no-seed-founded-a-new-world.md) | no random seed founded a world with the corrected counting | fixed |

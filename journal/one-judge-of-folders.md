@@ -55,4 +55,7 @@ Without planted bugs, two of the first 720 seeds failed in the checker itself. I
 - Nothing is known of the mounts before a node's first start on this build. We thought that an archive beneath a bare mount point would then stay empty. An independent test showed segments there.
 - The same test found [two more ways past the note of mounts](bugs/mounts-that-the-note-misses.md), and no fork.
 - The first seeds found [a halt](bugs/members-stranded-by-their-disks.md), which is no fork and no loss.
-- Given-up folders still pass after the world has moved on with their successors: `folders_that_were_given_up_pass_no_more_once_the_world_has_moved_on_with_the_new_ones` fails. By reading, `tag_for_all` draws no new tag once all folders share the old one.
+
+## Given-up folders that passed later
+
+A folder that replaces one that was given up takes the key's tag, since the true disk may still return in the same halt. It was meant to get a new tag once the world moved on, and never did: by then all tags agreed. Remembering the doubt in memory would not outlast a restart. The folder now notes the tag that it borrowed, and a borrowed tag is replaced when the world moves on. Nothing needs removing afterwards, since the note names a tag that is no longer in use.

@@ -31,6 +31,8 @@ pub enum Reading<T> {
 pub struct Stamp {
     /// Folders that were used together share a random tag.
     pub tags: BTreeSet<u64>,
+    /// The tag that it took over from a folder that was given up, and that the other one still has.
+    pub borrowed: Option<u64>,
     /// Where the folder ended when a lost witness began to write to it. Its true log may only be
     /// unmounted, and must not seem old for the ticks that were followed without it.
     pub followed_after: Option<Tick>,
@@ -138,11 +140,12 @@ impl Evidence {
     /// pass no more. Until then nothing is signed on them, and a disk that was given up may still return.
     pub fn tag_for_all(&self, draw: impl FnOnce() -> u64) -> Option<u64> {
         let Verdict { missing, untagged, .. } = self.judge();
-        let (state, archive) =
-            (&self.state.stamp.as_ref()?.tags, &self.archive.stamp.as_ref()?.tags);
+        let stamps = [self.state.stamp.as_ref()?, self.archive.stamp.as_ref()?];
+        let [state, archive] = stamps.map(|it| &it.tags);
+        let is_spent = |tag| self.is_settled && stamps.iter().any(|it| it.borrowed == Some(tag));
         let of_key = if let Reading::Found(tag) = self.key_tag { Some(tag) } else { None };
         let fit = self.log_tags.is_subset(state) && state.is_subset(archive);
-        let shared = state.first().copied().filter(|_| fit);
+        let shared = state.first().copied().filter(|&tag| fit && !is_spent(tag));
         let has_all =
             |tag| of_key == Some(tag) && self.log_tags.iter().eq([&tag]) && *state == self.log_tags;
         if !missing.is_empty() || !untagged.is_empty() || shared.is_some_and(has_all) {

@@ -37,7 +37,7 @@ use crate::{node::config::Config, remote::Remotes};
 use metrics::Timings;
 pub use metrics::stage_durations;
 pub use orders::{Reopen, Vouch};
-pub use report::{PHASES, Report, WitnessRow, explain, stands_still};
+pub use report::{ALL_IS_WELL, PHASES, Report, WitnessRow, explain, stands_still};
 use reserve::Reserve;
 use turnout::Turnout;
 pub use turnout::{Tap, Tapped};

@@ -5,7 +5,11 @@ use hollowmere_witness::StandingWord;
 
 use crate::{
     files,
-    node::{config, folder::DataFolder, key_file, mark},
+    node::{
+        config,
+        folder::{DataFolder, Mounts},
+        key_file, mark,
+    },
 };
 
 pub fn run(args: config::Args) -> anyhow::Result<()> {
@@ -23,6 +27,7 @@ pub fn run(args: config::Args) -> anyhow::Result<()> {
     for beside in [path, &config.home.join(config::FILE_NAME)] {
         mark::move_out(&config.mark_folder, &config.seal_beside(beside), &founding, key)?;
     }
+    Mounts::forget_all(&config).context("cannot forget this machine's disks")?;
     println!(
         "This key may now run elsewhere. If it ever starts here again, it is unsure of this log: \
          do not vouch for it."

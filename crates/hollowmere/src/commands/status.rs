@@ -9,7 +9,7 @@ use hollowmere_witness::{Names, Work};
 
 use super::advice;
 use crate::{
-    admin::{Report, WitnessRow, explain, stage_durations, stands_still},
+    admin::{ALL_IS_WELL, Report, WitnessRow, explain, stage_durations, stands_still},
     node::config,
 };
 
@@ -58,11 +58,17 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
     let Report { status, witnesses, quorum, .. } = report;
     let mut out = String::new();
     let own_name = report.own_name.as_deref().unwrap_or("a follower");
-    let (phase, meaning) = explain(&status.phase);
+    let (phase, mut meaning) = explain(&status.phase);
+    if meaning == ALL_IS_WELL && report.archive_error.is_some() {
+        meaning = "its archive fails, so its log grows";
+    }
     writeln!(out, "world    {:?}, {:.16}", report.name, report.world)?;
     writeln!(out, "here     {own_name} is {phase}: {meaning}")?;
     if let Some(error) = status.disk_error() {
         writeln!(out, "disk     {error}")?;
+    }
+    if let Some(error) = &report.archive_error {
+        writeln!(out, "archive  {error}")?;
     }
     if report.is_retired() {
         return Ok(out);

@@ -121,11 +121,10 @@ impl DataFolder {
     }
 
     /// Refuses to begin a folder beneath a bare mount point. One that a node has used there is for the witness to judge.
-    pub fn lock_on(mounts: &mut Mounts, path: &Path) -> anyhow::Result<Self> {
+    pub fn lock_on(mounts: &Mounts, path: &Path) -> anyhow::Result<Self> {
         if !path.join(LABEL_FILE).exists() {
             mounts.check(path)?;
         }
-        mounts.add(path);
         Self::lock(path)
     }
 
@@ -135,6 +134,11 @@ impl DataFolder {
 
     pub fn label(&self) -> Option<Label> {
         Label::of(&self.path).ok()?
+    }
+
+    /// Whether it was last used by a build that noted no mounts.
+    pub fn predates_mounts(&self) -> bool {
+        self.label().is_some_and(|it| it.format < 2)
     }
 
     /// Labels the folder. A label that it has only gets this build's format, and one that cannot be read now stays.

@@ -1,9 +1,13 @@
 //! A witness starts without a disk that it had, or finds another folder in its archive's place.
 //! Each disk is a bind mount within one device.
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
-use hollowmere::node::folder::files_under;
+use hollowmere::node::folder::{NOT_MOUNTED, files_under};
+use hollowmere_protocol::Domain;
 use hollowmere_witness::reopening::Source;
 
 use crate::{
@@ -67,6 +71,54 @@ async fn a_witness_that_starts_without_its_archives_disk_signs_and_writes_nothin
         let _mounted = mount(&world, disk.path(), "data/archive");
         archives_tick_1(&world).await;
     }
+}
+
+/// Witness 0 starts without its archive's disk, once `hide` has hidden that.
+async fn waits_for_the_disk_after<T>(hide: impl FnOnce(&World) -> T) {
+    let disk = tempfile::tempdir().unwrap();
+    let Some(mut world) = world_without_the_archives_disk(disk.path(), false).await else { return };
+    let _hidden = hide(&world);
+    world.start(0);
+    signs_beside_a_failing_archive(&world).await;
+    assert_eq!(world.nodes[0].files("archive"), [] as [PathBuf; 0]);
+    let status = reopening::shell(&world, 0, "hollowmere status", &[]).unwrap_or_else(|it| it);
+    assert!(status.contains(NOT_MOUNTED) && !status.contains("all is well"), "{status}");
+    let _mounted = mount(&world, disk.path(), "data/archive");
+    archives_tick_1(&world).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bare_mount_point_that_a_container_binds_is_no_disk() {
+    let archive = |world: &World| world.nodes[0].folder.join("data/archive");
+    waits_for_the_disk_after(|world| mount(world, &archive(world), "data/archive")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_log_knows_the_archives_disk_if_the_keys_folder_took_no_note() {
+    waits_for_the_disk_after(|world| shell(world, 0, "rm .last-run.mounts")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_first_start_after_an_upgrade_takes_no_empty_folder_for_the_archive() {
+    waits_for_the_disk_after(|world| {
+        shell(world, 0, "rm .last-run.mounts data/log/.last-run.mounts");
+        let path = world.nodes[0].folder.join("data/log/label");
+        let label = fs::read_to_string(&path).unwrap();
+        let mut label: serde_json::Value = label.lines().next().unwrap().parse().unwrap();
+        label["format"] = 1.into();
+        let sum = Domain::named("hollowmere/folder-label").hash(label.to_string().as_bytes());
+        fs::write(path, format!("{label}\n{sum}\n")).unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_witness_that_has_moved_out_expects_none_of_that_machines_disks() {
+    let disk = tempfile::tempdir().unwrap();
+    let Some(mut world) = world_without_the_archives_disk(disk.path(), true).await else { return };
+    reopening::shell(&world, 0, "hollowmere move-out", &[]).unwrap();
+    world.start(0);
+    archives_tick_1(&world).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -22,7 +22,7 @@ use hollowmere_ordering::Elsewhere;
 use hollowmere_protocol::{Certified, Header, Tick};
 use hollowmere_state::Certificates;
 use parking_lot::Mutex;
-use stamps::{FOLLOWED, TAG};
+use stamps::{BORROWED, FOLLOWED, TAG};
 use std::{collections::BTreeSet, convert::Infallible, io, sync::Arc, time::Duration};
 use tokio::sync::Notify;
 
@@ -351,8 +351,12 @@ impl Disks {
 
         let evidence = self.evidence.lock().clone();
         let Some(tag) = evidence.tag_for_all(|| context.next_u64()) else { return Ok(()) };
-        self.stamp(context, (Source::Archive, TAG), Some(tag)).await?;
-        self.stamp(context, (Source::State, TAG), Some(tag)).await?;
+        for source in [Source::Archive, Source::State] {
+            if evidence.given_up.contains(&source) && evidence.key_tag == Reading::Found(tag) {
+                self.stamp(context, (source, BORROWED), Some(tag)).await?;
+            }
+            self.stamp(context, (source, TAG), Some(tag)).await?;
+        }
         notes::TAG.set(context, Some(tag)).await?;
         self.update(|it| it.log_tags = [tag].into());
         if let Some(note) = self.config.last_tag.clone()

@@ -49,7 +49,8 @@ impl Is {
 
     fn folder(self) -> Folder {
         let followed_after = (self == Followed).then_some(NEWEST);
-        let stamp = Stamp { tags: self.tag().into_iter().collect(), followed_after };
+        let stamp =
+            Stamp { tags: self.tag().into_iter().collect(), borrowed: None, followed_after };
         Folder {
             stamp: (self != Unreadable).then_some(stamp),
             newest: self.tick(),

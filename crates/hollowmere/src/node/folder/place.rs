@@ -2,10 +2,10 @@
 //!
 //! A path leads to the disk beneath once its own is unmounted. A file that is absent there may still exist, and
 //! one that is written there is hidden when the disk returns. Nothing there shows that, so a node notes
-//! the mount points above its folders beside its key, and creates nothing beneath one that is bare.
+//! what is mounted above its folders, and creates nothing where one of those disks is away.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
@@ -17,66 +17,84 @@ use hollowmere_client::durable::{self, Readers};
 use hollowmere_witness::{CheckPlace, FindArchive};
 use rustix::fs::{AtFlags, CWD, Statx, StatxAttributes, StatxFlags, statx};
 
-use super::DataFolder;
+use super::{DataFolder, LABEL_FILE};
 use crate::node::config::{Config, FILE_NAME};
 
 /// Is in each error that [`Mounts::check`] returns.
 pub const NOT_MOUNTED: &str = "has lost its disk";
 
-/// The mount points above a node's folders.
+const NOTE: &str = ".last-run.mounts";
+
+/// What is mounted at each point, as [`disk_at`] says it. `None` where only a folder is known to have had files.
+type Points = BTreeMap<PathBuf, Option<u128>>;
+
+/// The disks above a node's folders.
 #[derive(Clone)]
 pub struct Mounts {
-    note: PathBuf,
-    /// Those that only this process knows: the note lies on that disk itself, or cannot be written.
-    unnoted: BTreeSet<PathBuf>,
+    /// Beside the key, and in the log folder, since the key's may be read-only.
+    notes: [PathBuf; 2],
+    /// Those that only this process knows: each note lies on that disk itself, or cannot be written.
+    unnoted: Points,
 }
 
 impl Mounts {
     /// Those that earlier starts have noted.
     pub fn of(config: &Config) -> Self {
         let key = config.key.as_ref().map(|key| config.seal_beside(key));
-        Self::beside(&key.unwrap_or_else(|| config.home.join(FILE_NAME)))
-    }
-
-    fn beside(file: &Path) -> Self {
-        Self { note: file.with_file_name(".last-run.mounts"), unnoted: BTreeSet::new() }
+        let beside = key.unwrap_or_else(|| config.home.join(FILE_NAME));
+        let notes = [beside.with_file_name(NOTE), config.log_folder.join(NOTE)];
+        Self { notes, unnoted: Points::new() }
     }
 
     /// Adds those that are above this folder now.
     pub fn add(&mut self, folder: &Path) {
-        let (mut present, mut noted) = (above(folder), self.read().unwrap_or_default());
-        present.retain(|path| is_mount_point(path));
-        let new = &(&present - &above(&self.note)) - &noted;
-        noted.extend(new.iter().cloned());
-        if !new.is_empty()
-            && let Err(error) = self.write(&noted)
-        {
-            tracing::warn!(%error, "cannot note which disks must be mounted at the next start");
-            noted.clear();
-        }
-        self.unnoted.extend(&present - &noted);
+        let mounted = above(folder).into_iter().filter(|path| is_mount_point(path));
+        self.note(mounted.filter_map(|path| Some((path.clone(), Some(disk_at(&path)?)))).collect());
     }
 
-    fn read(&self) -> io::Result<BTreeSet<PathBuf>> {
-        match fs::read(&self.note) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeSet::new()),
-            bytes => Ok(serde_json::from_slice(&bytes?)?),
+    /// For a folder that has had files, on disks that nobody has noted. While it is empty, one of them is away.
+    pub fn expect_files_in(&mut self, folder: &Path) {
+        if !has_files(folder) {
+            self.note([(folder.to_owned(), None)].into());
         }
     }
 
-    fn write(&self, points: &BTreeSet<PathBuf>) -> io::Result<()> {
-        durable::replace(&self.note, &serde_json::to_vec(points)?, Readers::All)
+    fn note(&mut self, mut points: Points) {
+        let is_log_there = self.notes[1].with_file_name(LABEL_FILE).exists();
+        for note in self.notes.iter().take(1 + usize::from(is_log_there)) {
+            let (before, beneath) = (read(note).unwrap_or_default(), above(note));
+            let mut noted = points.clone();
+            noted.retain(|path, _| !beneath.contains(path));
+            let still_holds =
+                |(path, disk): &(PathBuf, Option<_>)| disk.is_some() || !has_files(path);
+            noted.extend(before.clone().into_iter().filter(still_holds));
+            if noted != before
+                && let Err(error) = write(note, &noted)
+            {
+                tracing::warn!(%error, note = %note.display(), "cannot note the disks here");
+            }
+        }
+        let noted = self.noted().unwrap_or_default();
+        points.retain(|path, _| !noted.contains_key(path) && !self.unnoted.contains_key(path));
+        self.unnoted.extend(points);
     }
 
-    /// Fails if the folder lies beneath a mount point that is bare, or if that cannot be known.
+    fn noted(&self) -> io::Result<Points> {
+        let [of_key, of_log] = &self.notes;
+        // A log folder that cannot be read has its own errors.
+        Ok(read(of_log).unwrap_or_default().into_iter().chain(read(of_key)?).collect())
+    }
+
+    /// Fails if the folder lies beneath a mount point that has lost its disk, or if that cannot be known.
     pub fn check(&self, folder: &Path) -> io::Result<()> {
-        let noted = self.read().map_err(|error| {
-            let note = self.note.display();
-            io::Error::other(format!("cannot read {note} ({error}); mend or delete it"))
-        })?;
-        let points = &above(folder) & &(&noted | &self.unnoted);
-        let Some(bare) = points.iter().find(|path| !is_mount_point(path)) else { return Ok(()) };
-        let way_out = match noted.contains(bare) {
+        // A log or a state that was copied to another disk is for the witness to judge.
+        let (noted, is_labelled) = (self.noted()?, folder.join(LABEL_FILE).exists());
+        let is_away = |path: &PathBuf| {
+            let disk = noted.get(path).or(self.unnoted.get(path));
+            disk.is_some_and(|&disk| !(is_there(path, disk) || is_labelled && is_mount_point(path)))
+        };
+        let Some(bare) = above(folder).into_iter().find(is_away) else { return Ok(()) };
+        let way_out = match noted.contains_key(&bare) {
             true => "run `hollowmere reopen give-up-folders`",
             false => "restart this node",
         };
@@ -87,20 +105,33 @@ impl Mounts {
         )))
     }
 
-    /// Forgets the bare mount points above the node's folders, and returns them.
+    /// Forgets the disks above the node's folders that are away, and returns where they were.
     pub fn give_up(config: &Config) -> io::Result<BTreeSet<PathBuf>> {
         let folders = [&config.log_folder, &config.state_folder, Path::new(&config.archive)];
-        let bare = folders.into_iter().flat_map(above).filter(|path| !is_mount_point(path));
-        let (bare, mut given_up) = (BTreeSet::from_iter(bare), BTreeSet::new());
+        let points = BTreeSet::from_iter(folders.into_iter().flat_map(above));
+        Self::forget(config, |path, disk| points.contains(path) && !is_there(path, disk))
+    }
+
+    /// For a node that moves to another machine.
+    pub fn forget_all(config: &Config) -> io::Result<()> {
+        Self::forget(config, |_, _| true).map(drop)
+    }
+
+    fn forget(
+        config: &Config,
+        is_gone: impl Fn(&Path, Option<u128>) -> bool,
+    ) -> io::Result<BTreeSet<PathBuf>> {
+        let mut all_gone = BTreeSet::new();
         // The service may be handed the key that a command reads from a file.
-        for mounts in [Self::of(config), Self::beside(&config.home.join(FILE_NAME))] {
-            let noted = mounts.read()?;
-            if !noted.is_disjoint(&bare) {
-                mounts.write(&(&noted - &bare))?;
-                given_up.extend(&noted & &bare);
+        for note in Self::of(config).notes.iter().chain([&config.home.join(NOTE)]) {
+            let (gone, kept): (Points, Points) =
+                read(note)?.into_iter().partition(|(path, disk)| is_gone(path, *disk));
+            if !gone.is_empty() {
+                write(note, &kept)?;
+                all_gone.extend(gone.into_keys());
             }
         }
-        Ok(given_up)
+        Ok(all_gone)
     }
 
     /// Only a path that is known to lead elsewhere fails. Any other error is for a read or a write to meet.
@@ -127,12 +158,7 @@ impl Mounts {
     /// `path` has no links. An archive that was deleted from a disk that is still there is made anew.
     pub fn watch_archive(&self, path: PathBuf) -> FindArchive {
         let last = Mutex::new((self.clone(), None));
-        let find = |path: &Path| {
-            let about = fs::metadata(path)?;
-            // A new folder often gets the inode of one that was just deleted.
-            let born = about.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-            io::Result::Ok(identity(&about) ^ born.unwrap_or_default().as_nanos())
-        };
+        let find = |path: &Path| fs::metadata(path).map(|it| identity(&it) ^ birth(&it));
         Arc::new(move || {
             let (found, (mounts, last)) =
                 (find(&path).ok(), &mut *last.lock().expect("no call panics"));
@@ -144,6 +170,40 @@ impl Mounts {
             Ok(last.expect("it was just found"))
         })
     }
+}
+
+fn read(note: &Path) -> io::Result<Points> {
+    let points = match fs::read(note) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Points::new()),
+        bytes => bytes.and_then(|it| Ok(serde_json::from_slice(&it)?)),
+    };
+    points.map_err(|error| {
+        io::Error::other(format!("cannot read {} ({error}); mend or delete it", note.display()))
+    })
+}
+
+fn write(note: &Path, points: &Points) -> io::Result<()> {
+    durable::replace(note, &serde_json::to_vec(points)?, Readers::All)
+}
+
+fn is_there(point: &Path, disk: Option<u128>) -> bool {
+    disk.map_or_else(|| has_files(point), |_| disk_at(point) == disk)
+}
+
+/// A container binds a bare mount point as readily as a disk, so a disk is known by its top folder.
+/// A device's number can change at a reboot.
+fn disk_at(point: &Path) -> Option<u128> {
+    fs::metadata(point).ok().map(|about| u128::from(about.ino()) << 64 ^ birth(&about))
+}
+
+/// A new folder often gets the inode of one that was just deleted.
+fn birth(about: &fs::Metadata) -> u128 {
+    let born = about.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    born.unwrap_or_default().as_nanos()
+}
+
+fn has_files(folder: &Path) -> bool {
+    fs::read_dir(folder).is_ok_and(|mut entries| entries.next().is_some())
 }
 
 fn identity(about: &fs::Metadata) -> u128 {

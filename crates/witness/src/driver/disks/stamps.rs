@@ -9,6 +9,7 @@ use hollowmere_state::Disk;
 use std::io;
 
 pub const TAG: &str = "tag";
+pub const BORROWED: &str = "borrowed";
 pub const FOLLOWED: &str = "followed";
 const ARCHIVE_FOLDER: &str = "witnesses";
 
@@ -41,7 +42,11 @@ async fn list(context: &impl Runtime, config: &Config, of: Source) -> Result<Vec
 pub async fn read(context: &impl Runtime, config: &Config, of: Source) -> Result<Stamp, Error> {
     let names = list(context, config, of).await?;
     let of_kind = |kind| values(&names, config, kind).into_iter().map(|it| it.1);
-    Ok(Stamp { tags: of_kind(TAG).collect(), followed_after: of_kind(FOLLOWED).max().map(Tick) })
+    Ok(Stamp {
+        tags: of_kind(TAG).collect(),
+        borrowed: of_kind(BORROWED).max(),
+        followed_after: of_kind(FOLLOWED).max().map(Tick),
+    })
 }
 
 /// Leaves this value as the only one of its kind. The archive keeps its earlier tags, since it gets a new one

@@ -182,16 +182,28 @@ fn folders_are_replaced_once_the_world_moves_on_or_the_operator_gives_them_up() 
 
 #[test]
 fn folders_that_were_given_up_pass_no_more_once_the_world_has_moved_on_with_the_new_ones() {
-    deterministic::Runner::default().start(async |context| {
-        let (town, old) = (town(), Folders::empty());
-        old.take_part(&context, &town).await;
-        let disks = old.others().start(&context, &town).await;
-        disks.give_up([Source::State, Source::Archive].into());
-        write_notes(&context, &disks).await;
-        disks.settle(&context).await.unwrap();
-        write_notes(&context, &disks).await;
-        assert_eq!(missing(&old.start(&context, &town).await), [Source::State, Source::Archive]);
-    });
+    for restarts in [false, true] {
+        deterministic::Runner::default().start(async |context| {
+            let (town, old) = (town(), Folders::empty());
+            let new = old.others();
+            old.take_part(&context, &town).await;
+            let mut disks = new.start(&context, &town).await;
+            disks.give_up([Source::State, Source::Archive].into());
+            write_notes(&context, &disks).await;
+            if restarts {
+                disks = new.start(&context, &town).await;
+            }
+            disks.settle(&context).await.unwrap();
+            write_notes(&context, &disks).await;
+            let tag = new.key.lock().tag;
+            new.take_part(&context, &town).await;
+            assert_eq!(new.key.lock().tag, tag, "a backup of the new ones would be missing");
+            assert_eq!(
+                missing(&old.start(&context, &town).await),
+                [Source::State, Source::Archive]
+            );
+        });
+    }
 }
 
 #[test]
