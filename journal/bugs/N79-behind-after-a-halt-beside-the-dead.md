@@ -1,6 +1,6 @@
 # N79: beside dead witnesses, a few players stay behind for over 10 s after a halt
 
-**Open.** No tick is late, and no answer is wrong. It was seen only in the simulator.
+**Open: no longer shown, and not proved fixed.** No tick is late, and no answer is wrong. It was seen only in the simulator.
 
 **How it showed.** In the seed 8205139 two witnesses of seven are dead, and losses of power, full disks and a pause halt the world for 15 s.
 Of 400 players, 20 were still about 30 ticks behind 12 s after the last fault, where 4 are allowed after 10 s, and waits were 3.7 s. Two of the next five seeds miss too, on the same workload.
@@ -13,4 +13,5 @@ That gateway stayed busy because the simulated one answers all that a player sen
 So the simulator makes the miss longer, and is not its only cause. It was left as it is.
 With [the new policy](../client-policy.md), streams skip the halt's backlog, and 2 seeds of 20 still fail, each for one second. In the one that we traced, a door had more than its share of the players, and refused them for 7 s.
 
-**Tests.** `players_are_back_within_ten_seconds_of_a_halt_beside_dead_witnesses` in `crates/lab/tests/known_issues.rs` is expected to fail.
+**Tests.** `players_are_back_within_ten_seconds_of_a_halt_beside_dead_witnesses` in `crates/lab/tests/known_issues.rs` was expected to fail. Since [four seals a tick](../slowest-waits.md) and [the change to a lane's room](T11-eased-tests.md), all of its ten seeds pass, and it now demands that.
+The second change fits the door that refused for 7 s, but nobody traced it. At the old rate of 2 in 20, ten seeds pass by luck one time in three.

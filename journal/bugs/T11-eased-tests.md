@@ -1,6 +1,6 @@
 # T11: some tests were eased after a failure, or pass only with their seed
 
-**Partly fixed.** The tests of a pause still miss a limit with 11 seeds of 300, and that of a slow leader excuses its first seconds.
+**Partly fixed.** The tests of a pause still miss their limit on connections with some seeds, and that of a slow leader excuses its first seconds.
 
 **How it showed.** By reading the history. The tests of a pause in `crates/lab/tests/players.rs` passed with the seed 2, and missed their limits with 3 and 7. The tests of slow machines excuse their whole overload.
 One player of `a_witness_that_slows_down_by_degrees_is_left_within_a_minute` got 45 s in place of 30. The seeds 3200238 and 2810939 were made to pass by changing the bots and the simulator's charges.
@@ -24,7 +24,7 @@ With the seed 20 one door is held to an even share for 7 s, while the other lane
 **The seed 13 misses again.** The new rules for restarts changed the witnesses' messages, and so every seed's course. With 13, a door now refuses three busy players 8 s after the pause, their rate falls below their own pace, and the slowest 1% wait 3.2 s where 1.5 are allowed.
 Of the seeds 1 to 72, `93ed34e` misses that limit with one (58), and the present program with two (13 and 15). A player opens a second connection with one and with five. Two changes to the door were tried, and neither lowered the rate:
 a full door that doubles its demand missed with 15 and 52, and one that keeps its demand for eight ticks with 13 and 58. The first would have passed the test by luck, so neither was kept. The cause is the clients' backoff.
-[A receipt now gives credit back](../client-policy.md), and `no_backoff_outlasts_a_pause` passes with the seed 13 and its original limits. But 6 seeds of 300 still miss the limit on the wait, so `nobody_still_waits_after_a_pause_with_any_seed` is expected to fail.
+[A receipt now gives credit back](../client-policy.md), and `no_backoff_outlasts_a_pause` passes with the seed 13 and its original limits. But 6 seeds of 300 still miss the limit on the wait, so `nobody_still_waits_after_a_pause_with_any_seed` was expected to fail.
 
 **And again,** with [four seals a tick](../slowest-waits.md). With 13, the busiest door refused players for 6 s after the pause, and two moved. The quiet lanes still demanded the peak of a backlog that was gone, which fades by an eighth in a tick.
 Now, while the lanes demand more than the cap, a lane that turns nothing away halves its peak in each tick, down to what it last needed. Over the seeds 1 to 30, in the phase of the pause:
@@ -38,6 +38,7 @@ Now, while the lanes demand more than the cap, a lane that turns nothing away ha
 | **It halves only in a lane that is not full, and not below its last tick** | none | 5,082 | 6,382 |
 
 Less headroom alone did not help the seed 13. Halving in every lane denied a newly busy lane its even share. Thirty seeds cannot show that misses have become rarer, but the slowest waits are shorter.
+A whole run of the tests then found no miss of the wait in the seeds 1 to 300, where there had been 6. `nobody_still_waits_after_a_pause_with_any_seed` now demands that. This bounds the rate at about one seed in 100, and does not prove that none misses.
 
 **Verdicts** of a second reader, who made none of these changes:
 

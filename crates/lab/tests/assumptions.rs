@@ -240,6 +240,7 @@ fn no_tick_is_certified_early_unless_a_quorums_clocks_are_ahead() {
             matches!(&record.what, What::Held(it) if record.at_ms < played.plan.founding.boundary_ms(it.header.tick))
         });
         assert_eq!(is_early, count == 3, "{count} clocks are ahead\n{report}");
+        assert!(has_resumed(&played), "a halted world has no early tick either\n{report}");
         assert!(report.promises.one_hash && report.promises.saved, "{report}");
     }
 }

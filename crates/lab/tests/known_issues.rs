@@ -322,9 +322,8 @@ fn a_newcomer_on_far_links_takes_its_seat() {
     });
 }
 
-/// Not every seed misses, so the next ones are tried too. Known issue N79.
+/// Not every seed missed, so the next ones are tried too. These no longer show the known issue N79.
 #[test]
-#[should_panic(expected = "players are not back in time")]
 fn players_are_back_within_ten_seconds_of_a_halt_beside_dead_witnesses() {
     let mut workload = read("players-end-a-halt-at-the-last-witness-back");
     for _ in 0..10 {

@@ -171,7 +171,8 @@ fn bots_do_all_that_a_phase_asks_for() {
         slow_reader_percent = 10
         hostile = { duplicate = 5, replay = 5, equivocate = 5, forged = 5, malformed = 5, expired = 5, spam = 8 }
         [[phase]]
-        for_s = 6
+        # Spam that was refused has a fate only when it expires, 50 ticks later.
+        for_s = 32
         online = 60
         slow_reader_percent = 0
         hostile = {}",
