@@ -1,4 +1,4 @@
-//! The bytes that a disk is given for each action, over hours of play in a fortieth of the brief's
+//! The bytes that a disk is given for each action, over hours of play in a fortieth of the peak's
 //! world. A disk writes whole blocks, so each block of 4 KiB counts once for each sync.
 //!
 //! `cargo run --release --example wear FOLDER SESSION_TICKS [PATCH_KB]`. After each session other

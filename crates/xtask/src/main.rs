@@ -3,6 +3,7 @@
 mod bugs;
 mod check;
 mod dist;
+mod links;
 mod planted;
 mod suite;
 

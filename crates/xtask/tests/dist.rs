@@ -17,6 +17,8 @@ const STORY: &str = r#"
     tar -xzf dist/*.tar.gz --directory unpacked --strip-components 1
     for folder in unpacked root/usr/share/doc/hollowmere; do
         ls $folder/LICENSE-{MIT,APACHE} $folder/docs/operating.md
+        grep -F '](founding.md)' $folder/docs/operating.md
+        test -z "$(grep -rF '](../journal/' $folder/docs)"
         for package in blst @noble/curves; do grep -m1 "^$package [0-9]" $folder/THIRD-PARTY-LICENSES; done
         grep -m1 'Paul Miller' $folder/THIRD-PARTY-LICENSES
     done

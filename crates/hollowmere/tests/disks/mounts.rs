@@ -101,7 +101,7 @@ async fn the_log_knows_the_archives_disk_if_the_keys_folder_took_no_note() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_first_start_after_an_upgrade_takes_no_empty_folder_for_the_archive() {
     waits_for_the_disk_after(|world| {
-        shell(world, 0, "rm .last-run.mounts data/log/.last-run.mounts");
+        shell(world, 0, "rm -f .last-run.mounts data/log/.last-run.mounts");
         let path = world.nodes[0].folder.join("data/log/label");
         let label = fs::read_to_string(&path).unwrap();
         let mut label: serde_json::Value = label.lines().next().unwrap().parse().unwrap();

@@ -9,7 +9,7 @@ use std::{
     process::Command,
 };
 
-use crate::{Result, output};
+use crate::{Result, links, output};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 
@@ -25,6 +25,11 @@ pub fn pack(program: &Path, out: &Path) -> Result {
     let documents = stage.join(&name);
     write(&documents.join("THIRD-PARTY-LICENSES"), notices::gather()?, 0o644)?;
     output(Command::new("cp").arg("-R").args(DOCUMENTS.split(' ')).arg(&documents))?;
+    for page in output(Command::new("find").arg(&documents).args(["-name", "*.md"]))?.lines() {
+        let text =
+            fs::read_to_string(page).map_err(|error| format!("cannot read {page}: {error}"))?;
+        write(page.as_ref(), links::without_dead(page.as_ref(), &text), 0o644)?;
+    }
     output(Command::new("chmod").args(["-R", "u=rwX,go=rX"]).arg(&documents))?;
 
     debian_package(program, &documents, &stage.join("debian"), &out)?;
