@@ -40,6 +40,13 @@ fn judge(workload: &Workload) -> Judged {
     sim::judge(&sim::play(workload, workload.simulator).unwrap()).unwrap()
 }
 
+/// Plays the workload with its own seed and the following ones, side by side.
+fn for_each_seed(name: &str, seed_count: u64, check: impl Fn(Judged) + Sync) {
+    let workload = read(name);
+    let seeds = (workload.seed..workload.seed + seed_count).into_par_iter();
+    seeds.for_each(|seed| check(judge(&Workload { seed, ..workload.clone() })));
+}
+
 #[test]
 fn a_world_that_was_reopened_early_in_a_notice_needs_no_second_reopening() {
     let Judged { report, failures, .. } = judged("a-reopening-early-in-a-notice");
@@ -275,49 +282,46 @@ fn seeds_draw_the_cheats_that_grind_and_prod() {
 
 #[test]
 fn lost_logs_beside_a_wait_for_vouches_are_readmitted_in_time_on_far_links() {
-    let mut workload = read("lost-logs-wait-for-vouches-on-far-links");
-    for _ in 0..10 {
-        let Judged { report, .. } = judge(&workload);
+    for_each_seed("lost-logs-wait-for-vouches-on-far-links", 10, |Judged { report, .. }| {
         let is_late = report.vouches > 0 && report.recoveries.iter().any(|it| it.overdue);
         assert!(!is_late, "a lost log is readmitted too late\n{report}");
-        workload.seed += 1;
-    }
+    });
 }
 
 /// The next term must also begin with a draw, so the next seeds are tried too.
 #[test]
 fn a_bare_quorum_on_far_links_signs_within_its_allowance_after_a_short_split() {
-    let mut workload = read("a-short-split-of-a-bare-quorum-on-far-links");
-    for _ in 0..30 {
-        let Judged { report, .. } = judge(&workload);
-        let mut overdue = report.recoveries.iter().filter(|it| it.overdue);
-        let is_late = overdue.any(|it| it.fault == "partition" && it.signing_again_s.is_some());
-        assert!(!is_late, "the quorum waits too long for lost votes\n{report}");
-        workload.seed += 1;
-    }
+    for_each_seed(
+        "a-short-split-of-a-bare-quorum-on-far-links",
+        30,
+        |Judged { report, .. }| {
+            let mut overdue = report.recoveries.iter().filter(|it| it.overdue);
+            let is_late = overdue.any(|it| it.fault == "partition" && it.signing_again_s.is_some());
+            assert!(!is_late, "the quorum waits too long for lost votes\n{report}");
+        },
+    );
 }
 
 /// A player must meet the dead in its search, so the next seeds are tried too.
 #[test]
 fn players_whom_a_leaver_sends_away_soon_after_a_halt_do_not_wait_long() {
-    let mut workload = read("a-leaver-sends-players-away-after-a-halt");
-    for _ in 0..5 {
-        let Judged { report, failures, .. } = judge(&workload);
-        // The leaver sends them away at 121 s.
-        let mut seconds = report.series.seconds.iter().filter(|it| it.at_s >= 120);
-        let is_late = seconds.any(|it| it.wait_p99_ms.is_none_or(|ms| ms > 2_600))
-            && failures.iter().any(|it| it.starts_with("Players"));
-        assert!(!is_late, "the leaver's players wait too long: {failures:?}\n{report}");
-        workload.seed += 1;
-    }
+    for_each_seed(
+        "a-leaver-sends-players-away-after-a-halt",
+        5,
+        |Judged { report, failures, .. }| {
+            // The leaver sends them away at 121 s.
+            let mut seconds = report.series.seconds.iter().filter(|it| it.at_s >= 120);
+            let is_late = seconds.any(|it| it.wait_p99_ms.is_none_or(|ms| ms > 2_600))
+                && failures.iter().any(|it| it.starts_with("Players"));
+            assert!(!is_late, "the leaver's players wait too long: {failures:?}\n{report}");
+        },
+    );
 }
 
 /// Not every seed missed, so the next ones are tried too.
 #[test]
 fn a_newcomer_on_far_links_takes_its_seat() {
-    let workload = read("a-newcomer-on-far-links");
-    (workload.seed..workload.seed + 30).into_par_iter().for_each(|seed| {
-        let Judged { report, .. } = judge(&Workload { seed, ..workload.clone() });
+    for_each_seed("a-newcomer-on-far-links", 30, |Judged { report, .. }| {
         assert!(!report.successions[0].overdue, "the newcomer does not take its seat\n{report}");
     });
 }
@@ -325,13 +329,14 @@ fn a_newcomer_on_far_links_takes_its_seat() {
 /// Not every seed missed, so the next ones are tried too. These no longer show the known issue N79.
 #[test]
 fn players_are_back_within_ten_seconds_of_a_halt_beside_dead_witnesses() {
-    let mut workload = read("players-end-a-halt-at-the-last-witness-back");
-    for _ in 0..10 {
-        let Judged { report, failures, .. } = judge(&workload);
-        let is_late = failures.iter().any(|it| it.starts_with("Players"));
-        assert!(!is_late, "players are not back in time: {failures:?}\n{report}");
-        workload.seed += 1;
-    }
+    for_each_seed(
+        "players-end-a-halt-at-the-last-witness-back",
+        10,
+        |Judged { report, failures, .. }| {
+            let is_late = failures.iter().any(|it| it.starts_with("Players"));
+            assert!(!is_late, "players are not back in time: {failures:?}\n{report}");
+        },
+    );
 }
 
 /// A schedule from a random seed may pass by luck when any timing changes, so the next seeds are tried

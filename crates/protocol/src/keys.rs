@@ -4,6 +4,7 @@
 //! A key signs `length of namespace (one byte) || namespace || message`. BLS is BLS12-381 with
 //! signatures in G1 and proofs of possession.
 
+mod verdicts;
 mod without_ifma;
 
 use crate::{Domain, Hash, encoding::hex_array};
@@ -12,6 +13,7 @@ use commonware_codec::DecodeExt;
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing;
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
+pub use verdicts::share_verdicts_on_this_thread;
 
 hex_array!(PublicKey, 32);
 hex_array!(Signature, 64);
@@ -194,14 +196,16 @@ impl PublicKey {
 
 /// A BLS key whose owner proved possession, so that it is safe to add to others.
 #[derive(Clone)]
-pub(crate) struct ProvenKey(min_sig::PublicKey);
+pub(crate) struct ProvenKey {
+    bytes: BlsPublicKey,
+    point: min_sig::PublicKey,
+}
 
 impl ProvenKey {
     pub(crate) fn new(key: &BlsPublicKey, possession: &BlsSignature) -> Option<Self> {
         let point = min_sig::PublicKey::key_validate(&key.0).ok()?;
-        let proof = min_sig::Signature::uncompress(&possession.0).ok()?;
-        let verdict = proof.verify(true, &key.0, BLS_POSSESSION_TAG, &[], &point, false);
-        (verdict == BLST_SUCCESS).then_some(Self(point))
+        let key = Self { bytes: *key, point };
+        possession.verify_tagged(&[&key], BLS_POSSESSION_TAG, &key.bytes.0).then_some(key)
     }
 }
 
@@ -220,10 +224,16 @@ impl BlsSignature {
         namespace: &Namespace,
         message: &[u8],
     ) -> bool {
-        let keys: Vec<_> = keys.iter().map(|key| &key.0).collect();
-        let signed = [&namespace.0, message].concat();
-        min_sig::Signature::uncompress(&self.0).is_ok_and(|sum| {
-            sum.fast_aggregate_verify(true, &signed, BLS_SIGNATURE_TAG, &keys) == BLST_SUCCESS
+        self.verify_tagged(keys, BLS_SIGNATURE_TAG, &[&namespace.0, message].concat())
+    }
+
+    fn verify_tagged(&self, keys: &[&ProvenKey], tag: &[u8], signed: &[u8]) -> bool {
+        let inputs = keys.iter().map(|key| &key.bytes.0[..]).chain([tag, signed, &self.0]);
+        verdicts::recall_or(inputs, || {
+            let points: Vec<_> = keys.iter().map(|key| &key.point).collect();
+            min_sig::Signature::uncompress(&self.0).is_ok_and(|sum| {
+                sum.fast_aggregate_verify(true, signed, tag, &points) == BLST_SUCCESS
+            })
         })
     }
 }

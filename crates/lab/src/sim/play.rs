@@ -85,6 +85,7 @@ pub fn play(workload: &Workload, setup: Setup) -> Result<Played> {
 }
 
 pub fn play_against(workload: &Workload, setup: Setup, script: Option<Script>) -> Result<Played> {
+    hollowmere_protocol::keys::share_verdicts_on_this_thread();
     let network = workload.network.with_cards();
     let workload = &Workload { network, ..workload.clone() };
     let first = Life::new(Arc::default(), setup.into(), 0, Span::none());
