@@ -88,7 +88,7 @@ impl Ways {
         self.sources[remote].answers && self.sources[remote].was_open
     }
 
-    pub fn is_any_up(&self) -> bool {
+    fn is_any_up(&self) -> bool {
         (0..self.sources.len()).any(|remote| self.is_up(remote))
     }
 
