@@ -1,10 +1,6 @@
 //! What the commands that vote share. A seat votes with its witness's key, or by a ballot for its cold key.
 
-use std::{
-    path::PathBuf,
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
@@ -76,18 +72,25 @@ impl Voter {
         };
         let ports = Ports::find(&config, founding).await?;
 
-        let committee = founding.committees.at(founding.tick_at(SystemTime::now()));
-        let named = committee.cards().iter().find(|card| Some(&card.name) == args.holder.as_ref());
-        let public = key.as_ref().map(SecretKey::public).or(named.map(|card| card.ed25519));
-        let seat = public.and_then(|public| committee.witness_with(&public));
-        let seat = seat.with_context(|| format!("{who} has no seat now"))?;
+        // A vote counts in the next tick at the earliest, so that tick's committee numbers the seats.
+        let seat_after = |tick: Tick| {
+            let committee = founding.committees.at(tick.next());
+            let named = committee.cards().iter().find(|it| Some(&it.name) == args.holder.as_ref());
+            let public = key.as_ref().map(SecretKey::public).or(named.map(|card| card.ed25519));
+            let seat = public.and_then(|public| committee.witness_with(&public));
+            seat.with_context(|| format!("{who} has no seat now"))
+        };
+        // Only a certified tick shows that no hand-over is missing from the chain.
+        let (mut earlier, _) = ports.present_record(COLD_KEYS_ID).await?;
+        let (seat, now, record) = loop {
+            let seat = seat_after(earlier)?;
+            let (now, record) = ports.record_from(id_of(seat), earlier).await?;
+            if seat_after(now)? == seat {
+                break (seat, now, record);
+            }
+            earlier = now;
+        };
         let (id, custody) = (id_of(seat), Custody::Hot);
-        let (now, record) = ports.present_record(id).await?;
-        let next = founding.committees.at(now.next());
-        ensure!(
-            public.and_then(|public| next.witness_with(&public)) == Some(seat),
-            "the seats are changing just now; run this again"
-        );
         let mut voter = Self { args: args.clone(), ports, key, id, seat, custody, now, record };
         if let Some(keys) = ColdKeys::from_record(Some(&voter.look_up(COLD_KEYS_ID).await?)) {
             voter.custody = keys.custody(seat);

@@ -81,6 +81,19 @@ async fn all_but_one_upgraded(home: &std::path::Path) -> Option<([Person; 3], Pe
     Some((early, eve))
 }
 
+/// The clock also lags for a moment at each switch: `status` shows the new seats before their first tick is due.
+#[tokio::test]
+async fn a_newcomer_votes_although_by_its_clock_it_has_no_seat_yet() {
+    let home = tempfile::tempdir().unwrap();
+    let Some(([ada, _bram, _cleo], mut eve)) = all_but_one_upgraded(home.path()).await else {
+        return;
+    };
+    let offset_s: i64 = eve.get("FAKETIME").parse().unwrap();
+    eve.set("FAKETIME", format!("{:+}", offset_s - 86_400));
+    eve.run("hollowmere nominate --citizen-slots 1000000").await;
+    says(&ada, "nominee  1 of 3 votes").await;
+}
+
 #[tokio::test]
 async fn a_released_world_gets_the_corrected_counting_once_its_last_seat_has_upgraded() {
     let home = tempfile::tempdir().unwrap();
