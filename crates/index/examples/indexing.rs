@@ -70,7 +70,7 @@ async fn main() {
         let before = processor_us();
         for nth in 0..LOOKUPS {
             let tick = Tick(1 + u64::from(nth) * 7 % ticks);
-            assert_eq!(index.places(id(tick, nth)).await.unwrap().items[0].tick, tick);
+            assert_eq!(index.places(id(tick, nth), tick).await.unwrap().items[0].tick, tick);
             index.ticks(41 * nth, tick).await.unwrap();
         }
         println!("{:.0} µs a lookup", (processor_us() - before) / f64::from(2 * LOOKUPS));

@@ -4,6 +4,8 @@
 //! - The index covers one run of ticks. New ticks extend it forwards, and in the time that is left it
 //!   grows backwards from history, until it spans the retention. A first start, a restart and a
 //!   rebuild are all that same procedure.
+//! - A list of ticks ends where that run does, so it skips none. "Nothing" is an answer only once the
+//!   run spans the retention.
 //! - The index reads from the node, and the node never waits for the index.
 //! - Everything in it can be recomputed. So nothing is synced, and the answer to any error or panic
 //!   of the database is to delete it and begin again.
@@ -23,7 +25,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -98,6 +100,8 @@ pub struct Index {
     /// `None` while it is opened or deleted.
     store: Mutex<Option<Arc<Store>>>,
     covered: watch::Sender<Range<Tick>>,
+    /// The oldest tick of the retention.
+    floor: AtomicU64,
     is_disk_full: AtomicBool,
     writer: Thread,
     /// One, which bounds what all lookups together can take.
@@ -109,7 +113,8 @@ impl Index {
     pub fn new(folder: PathBuf, keep_ticks: u64) -> Self {
         let (store, covered) = (Mutex::default(), watch::Sender::new(Range::default()));
         let (writer, reader) = (Thread::new(), Thread::new());
-        Self { folder, keep_ticks, store, covered, is_disk_full: false.into(), writer, reader }
+        let (floor, is_disk_full) = Default::default();
+        Self { folder, keep_ticks, store, covered, floor, is_disk_full, writer, reader }
     }
 
     /// Every tick in this range is indexed. Some before it may be too.
@@ -118,22 +123,32 @@ impl Index {
     }
 
     /// At most [`PLACES_MAX`]. Since only the start of an id is kept, some may be other actions'.
-    pub async fn places(&self, action: ActionId) -> Option<Found<Place>> {
-        self.look_up(move |store| store.places(action)).await
+    /// `None` if the index does not reach `through` soon, or cannot tell yet.
+    pub async fn places(&self, action: ActionId, through: Tick) -> Option<Found<Place>> {
+        self.unless_in_doubt(self.look_up(through, move |store| store.places(action)).await?)
     }
 
     /// The newest [`TICKS_MAX`] ticks up to `through` in which the citizen has receipts, newest first.
-    /// `None` if the index does not reach `through` soon.
+    /// `None` if the index does not reach `through` soon, or cannot tell yet.
     pub async fn ticks(&self, citizen: EntityId, through: Tick) -> Option<Found<Tick>> {
-        let mut covered = self.covered.subscribe();
-        timeout(WAIT_MAX, covered.wait_for(|it| it.end > through)).await.ok()?.ok()?;
-        self.look_up(move |store| store.ticks(citizen, through)).await
+        let mut found = self.look_up(through, move |store| store.ticks(citizen, through)).await?;
+        // An earlier process may have indexed older ticks, beyond a gap.
+        found.items.retain(|tick| found.searched.contains(tick));
+        self.unless_in_doubt(found)
+    }
+
+    fn unless_in_doubt<T>(&self, found: Found<T>) -> Option<Found<T>> {
+        let spans_retention = found.searched.start.0 <= self.floor.load(Relaxed);
+        (!found.items.is_empty() || spans_retention && !found.searched.is_empty()).then_some(found)
     }
 
     async fn look_up<T: Send + 'static>(
         &self,
+        through: Tick,
         read: impl FnOnce(&Store) -> fjall::Result<Vec<T>> + Send + 'static,
     ) -> Option<Found<T>> {
+        let mut covered = self.covered.subscribe();
+        timeout(WAIT_MAX, covered.wait_for(|it| it.end > through)).await.ok()?.ok()?;
         let (before, store) = (self.covered(), self.store.lock().clone()?);
         let is_damaged = store.is_damaged.clone();
         let found = self.reader.run(move || read(&store)).await;
@@ -176,6 +191,7 @@ impl Index {
             // A node that is opening its disk again has no newest tick for a moment.
             let end = source.newest().next().max(covered.end);
             let floor = end.saturating_sub(keep_ticks).max(Tick(1));
+            self.floor.store(floor.0, Relaxed);
             self.write(move |store| store.forget_before(floor)).await?;
             // New ticks come first. Those that have left memory are a gap, to be filled backwards.
             if end.since(covered.end) > Recent::TICKS_MAX as u64 {

@@ -60,7 +60,7 @@ async fn covers(index: &Index, first: u64, newest: u64) {
 
 async fn finds(index: &Index, tick: u64, citizen: EntityId) -> bool {
     let place = Place { tick: Tick(tick), citizen };
-    index.places(id(tick, citizen, 1)).await.map(|it| it.items) == Some(vec![place])
+    index.places(id(tick, citizen, 1), Tick(tick)).await.map(|it| it.items) == Some(vec![place])
 }
 
 fn files(folder: &Path) -> Vec<PathBuf> {
@@ -74,7 +74,7 @@ async fn it_finds_actions_and_pages_a_citizens_ticks_across_generations() {
     town.with_index(folder.path(), 80, async |index| {
         covers(index, 1, 60).await;
         assert!(finds(index, 1, 1).await && finds(index, 60, 5).await);
-        assert_eq!(index.places(id(7, 2, 0)).await.map(|it| it.items), Some(vec![]));
+        assert_eq!(index.places(id(7, 2, 0), Tick(60)).await.map(|it| it.items), Some(vec![]));
         let (mut all, mut through) = (Vec::new(), Tick(60));
         while let page @ [.., last] = &index.ticks(3, through).await.unwrap().items[..] {
             assert!(page.len() <= TICKS_MAX);
@@ -103,7 +103,7 @@ async fn it_forgets_what_is_beyond_the_retention() {
             covers(index, newest - 15, newest).await;
         }
         assert!(finds(index, 33, 1).await);
-        assert_eq!(index.places(id(31, 1, 1)).await.map(|it| it.items), Some(vec![]));
+        assert_eq!(index.places(id(31, 1, 1), Tick(48)).await.map(|it| it.items), Some(vec![]));
         // Nine generations, and the database's own keyspace.
         assert!(fs::read_dir(folder.path().join("index/keyspaces")).unwrap().count() <= 10);
     })
@@ -121,6 +121,28 @@ async fn a_hole_in_history_holds_up_no_new_tick_and_is_filled_later() {
         town.hole.store(0, Relaxed);
         covers(index, 1, 35).await;
         assert!(finds(index, 10, 1).await);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn while_it_lacks_ticks_it_skips_none_and_denies_no_action() {
+    let (town, folder) = (Town::new(3, 10), tempfile::tempdir().unwrap());
+    town.with_index(folder.path(), 1_000, async |index| covers(index, 1, 10).await).await;
+    town.newest.store(20, Relaxed);
+    town.hole.store(15, Relaxed);
+    town.with_index(folder.path(), 1_000, async |index| {
+        let ticks = async |through| Some(index.ticks(3, Tick(through)).await?.items);
+        covers(index, 16, 20).await;
+        assert_eq!(ticks(20).await, Some(vec![Tick(18)]));
+        assert_eq!(ticks(17).await, None);
+        assert!(index.places(id(15, 3, 0), Tick(20)).await.is_none());
+        assert!(finds(index, 9, 3).await);
+
+        town.hole.store(0, Relaxed);
+        covers(index, 1, 20).await;
+        assert_eq!(ticks(17).await, Some([15, 12, 9, 6, 3].map(Tick).into()));
+        assert_eq!(ticks(2).await, Some(vec![]));
     })
     .await;
 }

@@ -66,7 +66,8 @@ pub(super) async fn places(
     parts: Parts<ActionId>,
 ) -> Answer<json::Places> {
     let (id, index) = (parts?.0, gateway.index(&visitor).await?);
-    let found = index.places(id).await.ok_or(Reason::NotReady)?;
+    let newest = gateway.recent().newest().ok_or(Reason::NotReady)?.certified.tick();
+    let found = index.places(id, newest).await.ok_or(Reason::NotReady)?;
     let (covered, places) = (covered(found.searched), found.items.into_iter());
     let places = places.map(|it| json::Place { tick: it.tick.0, citizen: it.citizen }).collect();
     Ok(Json(json::Places { covered, places }))
