@@ -1,8 +1,9 @@
 //! The one next step for the operator of a witness in a halted world: wait, vouch, or a step of `reopen`.
 
+use hollowmere_protocol::Tick;
 use hollowmere_witness::{
     PhaseLabel, Standing,
-    reopening::{Accepted, Source, Step, Veto},
+    reopening::{Accepted, Draft, Source, Step, Veto},
 };
 
 use crate::admin::{Report, WitnessRow};
@@ -90,7 +91,11 @@ pub fn next_step(report: &Report) -> Option<String> {
         Step::Vetoed(veto @ Veto::LacksBase(_)) => format!(
             "wait, since {veto}; if it never comes from {}, {}",
             list(&draft?.base_holders),
-            without(&draft?.base_holders)
+            if takes_their_waiver(draft?, reopening.certified, *quorum) {
+                format!("ask them to add `--waive`, which leaves them uncounted, when {again}`")
+            } else {
+                without(&draft?.base_holders)
+            }
         ),
         Step::Vetoed(veto @ Veto::Certified(_)) => format!(
             "{veto}: wait until a member has reached that tick; if the draft is approved already, {again}`"
@@ -123,6 +128,11 @@ pub fn next_step(report: &Report) -> Option<String> {
             argument(names)
         ),
     })
+}
+
+/// Whether a base that only its holders can reach is uncertified, and there is no quorum without them.
+fn takes_their_waiver(draft: &Draft, certified: Tick, quorum: usize) -> bool {
+    draft.base > certified && draft.members.len() < quorum + draft.base_holders.len()
 }
 
 fn is_halted(report: &Report) -> bool {
@@ -251,4 +261,33 @@ fn argument(names: &[String]) -> String {
     let joined = names.join(",");
     let is_plain = joined.chars().all(|it| it.is_alphanumeric() || "-_.,".contains(it));
     if is_plain { joined } else { "NAMES".into() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hollowmere_protocol::Hash;
+    use hollowmere_witness::reopening::View;
+    use serde_json::json;
+
+    #[test]
+    fn members_who_cannot_reach_the_base_are_never_told_to_leave_out_part_of_the_quorum() {
+        let advice = |holders: &[&str]| {
+            let draft = json!({
+                "hash": Hash::EMPTY, "base": 11, "base_hash": Hash::EMPTY, "base_holders": holders,
+                "members": ["ada", "bram", "cleo", "dag"], "seats": [0, 1, 2, 3],
+                "counted": 4, "cheats_to_fork": 2, "holes": [], "needs": Accepted::ALL,
+            });
+            let reopening = View {
+                step: Step::Vetoed(Veto::LacksBase(Tick(11))),
+                certified: Tick(10),
+                draft: serde_json::from_value(draft).unwrap(),
+                ..View::default()
+            };
+            next_step(&Report { quorum: 3, reopening, ..Report::default() }).unwrap()
+        };
+        assert!(advice(&["ada"]).ends_with("draft --without ada`"));
+        let said = advice(&["ada", "bram"]);
+        assert!(said.contains("from ada, bram, ask them to add `--waive`"), "{said}");
+    }
 }

@@ -196,6 +196,21 @@ fn an_attested_tick_that_nobody_can_supply_must_be_waived_which_uncounts_the_mem
 }
 
 #[test]
+fn members_who_cannot_reach_an_uncertified_base_sign_once_its_holders_waive_it() {
+    let mut story = Story::new();
+    (0..2).for_each(|seat| story.attest(seat, 11));
+    (2..4).for_each(|seat| story.witnesses[seat].facts.executed.clear());
+    story.stop(0..4);
+    assert_eq!(story.view(3).step, Step::Vetoed(Veto::LacksBase(Tick(11))));
+    story.all(0..2, Command::Stop { waive: true });
+    story.stop(2..4);
+    story.talk(0..4);
+    assert_eq!((story.draft(3).base, story.draft(3).counted), (Tick(10), 2));
+    story.all(0..4, story.approval(3));
+    assert!((0..4).all(|seat| story.has_signed(seat)));
+}
+
+#[test]
 fn no_waiver_gives_up_a_certificate_that_a_client_has_shown_to_one_member() {
     let mut story = Story::new();
     story.all(0..3, Command::Stop { waive: true });
