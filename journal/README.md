@@ -494,7 +494,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [silent source called wrong](bugs/silent-source-called-wrong.md) | `replay` blamed the URL and the founding record for a slow witness | fixed |
 | [simulated gateway was not paced](bugs/simulated-gateway-was-not-paced.md) | the simulated gateway wrote to a shared link all at once | fixed |
 | [slack below sixteen seats](bugs/slack-below-sixteen-seats.md) | below 16 seats, shared history seemed to have too little slack | fixed |
-| [slow after two storms](bugs/slow-after-two-storms.md) | after two storms, the quorum was on the clock too late | open |
+| [slow after two storms](bugs/slow-after-two-storms.md) | after two storms, the quorum was on the clock too late | partly fixed |
 | [sockets after growth](bugs/sockets-after-growth.md) | a witness opened sockets for new seats only at its next start | fixed |
 | [status advised a refused cancel](bugs/status-advised-a-refused-cancel.md) | around a restarted member, `status` gave wrong advice | fixed |
 | [two alerts at the wrong time](bugs/two-alerts-at-the-wrong-time.md) | one alert ended too soon, and one came too early | fixed |

@@ -1,6 +1,6 @@
 # After two storms, the quorum was on the clock too late
 
-**Open.** Found by about 330 fresh storms at 53d05e0e.
+**Partly fixed.** The one way that could be repeated is gone. Found by about 330 fresh storms at 53d05e0e.
 
 **How it showed.** `hollowmere-lab sim --storms --seeds 270109015` and `270109083` were on the clock 10.03 and 13.7 s after the storm's end, where 10 are allowed. Neither forked or stayed halted.
 
@@ -10,10 +10,12 @@ Of 83 fresh storms none failed. In the slowest, 410000038 with 6.3 s, the quorum
 **A storm by hand** makes that case worse. A downloader's requests take 4.5 s, then all messages are lost for 6 s, and then one of its three sources dies.
 With each of five seeds the quorum is on the clock after 11.5 to 12.0 s. If no source dies it takes 1.2 s, but then the quorum does not need the downloader. Operators who reopen after 9 s make it 14.8 s.
 
-**Cause.** In the trace the download fetches nothing for over 9 s after the storm, and ends 11.4 s after it. The rest is by reading `crates/network/src/fetcher.rs`.
-Slow answers set the usual delay, and only useful answers change it. So each timeout takes its longest, 6 s, and frees one request. Two of them pass after the storm. [N76](N76-held-up-answers-slow-a-download.md) mended a like case.
-We did not establish why the request after the first timeout gains nothing.
+**A wrong guess.** From reading `crates/network/src/fetcher.rs` we blamed two timeouts of 6 s, and meant to ask again as soon as a silent peer is heard. That did not explain why the request after the first timeout gained nothing.
 
-**What was tried.** No fix. The fetcher could ask again as soon as a silent peer is heard.
+**Cause.** A peer's offer of snapshots never lapsed. The log shows the download staying with tick 19 until 11 s after the storm, and ending with tick 29 at once after that.
+By reading, only the dead source still offered tick 19, and the living had failed lately, through the storm, so their newer offers could not move the round.
 
-**Test.** `a_quorum_that_needs_a_download_is_on_the_clock_within_ten_seconds_of_a_storm` in `crates/lab/tests/known_issues.rs` is expected to fail.
+**Fix.** A round ignores the offer of a peer that has been silent for 5 s. Offers are asked for every 2 s, and any useful answer ends a silence too.
+With the five seeds the quorum is now on the clock after 0.9 to 1.2 s, where it took 11.5 to 11.8. Whether the two first storms had this cause is not known.
+
+**Test.** `a_quorum_that_needs_a_download_is_on_the_clock_within_ten_seconds_of_a_storm` in `crates/lab/tests/known_issues.rs` failed before.

@@ -448,9 +448,8 @@ fn a_flooded_world_does_not_stand_still_after_short_stalls_of_its_links() {
     assert!(after.len() > 20 && are_on_time, "{report}");
 }
 
-/// Known issue: see `journal/bugs/slow-after-two-storms.md`.
+/// The source that dies is the last one to offer the download's snapshot.
 #[test]
-#[should_panic(expected = "the quorum is on the clock too late")]
 fn a_quorum_that_needs_a_download_is_on_the_clock_within_ten_seconds_of_a_storm() {
     let Judged { report, failures, .. } = judged("a-download-meets-slow-and-then-lost-messages");
     assert_only_time_is_lost(&failures);
