@@ -17,6 +17,7 @@ use futures::{FutureExt, TryStreamExt};
 use hollowmere_history::Archive;
 use hollowmere_protocol::keys::WitnessKey;
 use hollowmere_witness::reopening::Source;
+use memchr::memmem;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, memory::InMemory};
 use parking_lot::Mutex;
 use rand::{Rng, RngExt};
@@ -181,16 +182,14 @@ impl Drive {
 
     /// Whether these bytes stand somewhere in this part of the log, and would survive a loss of power.
     pub fn has_synced(&self, partition: &str, wanted: &[u8]) -> bool {
-        self.log
-            .lock()
-            .get(partition)
-            .into_iter()
-            .flat_map(Folder::values)
-            .any(|file| file.lock().synced.bytes().windows(wanted.len()).any(|it| it == wanted))
+        let log = self.log.lock();
+        // What is sought was nearly always written last.
+        let mut files = log.get(partition).into_iter().flat_map(Folder::values).rev();
+        files.any(|file| memmem::find(&file.lock().synced.bytes(), wanted).is_some())
     }
 
     pub fn has_archived(&self, wanted: &[u8]) -> bool {
-        self.archived().any(|bytes| bytes.windows(wanted.len()).any(|it| it == wanted))
+        self.archived().any(|bytes| memmem::find(&bytes, wanted).is_some())
     }
 
     fn archived(&self) -> impl Iterator<Item = bytes::Bytes> {

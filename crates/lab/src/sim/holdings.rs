@@ -188,8 +188,7 @@ impl Branch {
 
 /// A certificate begins with the world's id, unless it is a whole file of JSON.
 fn certificates(file: &[u8], world: Hash) -> impl Iterator<Item = Certificate> {
-    let starts = (0..file.len())
-        .filter(move |&at| file[at] == world.0[0] && file[at..].starts_with(&world.0));
+    let starts = memchr::memmem::find_iter(file, &world.0).into_owned();
     let found = starts.filter_map(|at| decode_first::<Certificate>(&mut &file[at..]).ok());
     // Other things begin with that id too, and have random bytes in the place of the tick.
     let is_plausible = |it: &Certificate| (1..1 << 32).contains(&it.header.tick.0);
