@@ -104,10 +104,11 @@ fn a_world_of_64_keeps_every_promise_while_its_leader_and_20_more_die() {
     assert_eq!(report.recoveries.len(), 21, "{report}");
 }
 
-/// Only `cargo xtask soak` runs this.
+/// Only `cargo xtask soak` runs this. These worlds count votes as new ones do, unlike the twenty.
 #[test]
 fn two_hundred_seeds_keep_every_promise() {
-    lab(&["sim", "--seeds", "1..240", "--witnesses-max", "7"]);
+    let seeds = sim::FIRST_NEWLY_FOUNDED + 1..sim::FIRST_NEWLY_FOUNDED + 240;
+    lab(&["sim", "--seeds", &format!("{seeds:?}"), "--witnesses-max", "7"]);
 }
 
 #[test]
