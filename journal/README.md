@@ -126,7 +126,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [hostile-players](hostile-players.md) | What can one laptop with free keys do, and how do attacks keep up with the defences? |
 | [simulator](simulator.md), [simulator-bugs](simulator-bugs.md) | What do thousands of seeds show, what does work cost in them, and what did they find? |
 | [planted-bugs](planted-bugs.md) | Can those checks fail at all? |
-| [test-suite](test-suite.md) | How do 600 tests run in minutes, and how do their helpers stay out of what ships? |
+| [test-suite](test-suite.md) | How do 2,000 tests run in minutes, and how do their helpers stay out of what ships? |
 | [model-checks](model-checks.md) | What can one cheat of four do to the rules of ordering, if every move is tried? |
 | [determinism](determinism.md) | Does every machine compute the same bits? |
 | [audit](audit.md) | What did a checker find that was written from the documents alone? |

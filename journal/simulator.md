@@ -21,7 +21,7 @@ contract allows and more than trials do, where unsynced writes just vanish. A sy
 So three in four wait, at most 400 ms, and strike at the witness's *n*th next write or sync.
 
 **Real signatures.** BLS is about 60% of a small seed's time. Remembering verdicts across witnesses would about halve the cost, but would put a
-way around verification into the crate that ships. Cores were easier to find.
+way around verification into the crate that ships. Cores were easier to find, until CI ran out of them: [verdicts are now shared](test-suite.md#cheaper-simulations).
 
 **A seed is a workload file.** `sim --seeds N` prints it, so it can be edited, or run as a trial. The pace of disks, the fuses, twins, and
 each life's own pace of checkpoints and pruning are in its `[simulator]` table.

@@ -18,6 +18,31 @@ pub const NARROW: &[(&str, &str)] = &[
     ("client-trusts-receipts", "--with=lie_to_clients"),
 ];
 
+/// These seeds are tried first. If one no longer catches its bug, all are searched, which takes longer.
+pub const LAST_CAUGHT_BY: &[(&str, u64)] = &[
+    ("quorum-one-too-small", 3),
+    ("old-committee-signs-one-tick-too-many", 1015),
+    ("signs-before-finality", 9),
+    ("signs-without-comparing", 3),
+    ("signs-before-the-sync", 1),
+    ("votes-are-never-synced", 1),
+    ("history-is-never-synced", 1),
+    ("shows-before-the-sync", 1),
+    ("shows-a-download-at-once", 9),
+    ("votes-right-after-a-wipe", 53),
+    ("every-reboot-counts-as-vouched", 5006),
+    ("one-backer-too-few", 5111),
+    ("votes-before-the-boundary", 4),
+    ("timeouts-never-grow", 1691),
+    ("batches-are-not-checked", 67),
+    ("no-sequence-window", 2),
+    ("actions-never-expire", 2),
+    ("turns-in-hash-map-order", 5),
+    ("snapshot-is-not-checked", 5),
+    ("client-trusts-scenes", 226),
+    ("client-trusts-receipts", 348),
+];
+
 const ATTESTER: &str = "witness/src/attester/mod.rs";
 const SHOWN: &str = "witness/src/replica/shown.rs";
 const CLIENT: &str = "client/src/verify.rs";

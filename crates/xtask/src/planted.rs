@@ -5,6 +5,7 @@ use std::{
     collections::BTreeMap,
     env, fs,
     io::Read,
+    ops::Range,
     path::Path,
     process::{Command, Stdio},
     sync::Mutex,
@@ -14,7 +15,7 @@ use std::{
 
 use crate::{
     Result,
-    bugs::{BUGS, Bug, NARROW},
+    bugs::{BUGS, Bug, LAST_CAUGHT_BY, NARROW},
 };
 
 const COPY: &str = "target/planted";
@@ -45,14 +46,23 @@ fn build() -> Result {
     copy_with_bugs().map_err(|error| error.to_string())?;
     // The libraries are shared with the usual build, and only the finished program lands in the copy.
     let flags = "--release --offline --config build.build-dir='..' --target-dir target";
-    crate::run(COPY, &format!("cargo build {flags} --bin hollowmere-lab"))
+    // Simulations run next to nothing of the command line, which takes long to optimise.
+    let quickly = "--config profile.release.package.hollowmere.opt-level=0";
+    crate::run(COPY, &format!("cargo build {flags} {quickly} --bin hollowmere-lab"))
 }
 
 /// Needs [`build`] first.
 fn catch(names: &[String]) -> Result {
     let is_wanted = |bug: &&Bug| names.is_empty() || names.iter().any(|name| name == bug.name);
     let bugs: Vec<_> = BUGS.iter().filter(is_wanted).collect();
-    let caught = hunt(&bugs);
+    let known = LAST_CAUGHT_BY.iter().filter(|(name, _)| bugs.iter().any(|bug| bug.name == *name));
+    let mut caught = hunt(known.map(|&(name, seed)| (name, seed..seed + 1)));
+    let at_large = Vec::from_iter(bugs.iter().filter(|bug| !caught.contains_key(bug.name)));
+    let firsts = (1..=NARROW_SEEDS_MAX).step_by(SEEDS_AT_ONCE as usize);
+    caught.extend(hunt(firsts.flat_map(|first| {
+        let searched = at_large.iter().filter(move |bug| first <= seeds_max(bug.name));
+        searched.map(move |bug| (bug.name, first..first + SEEDS_AT_ONCE))
+    })));
     println!("\n| Bug | Caught by seed | As |\n| --- | ---: | --- |");
     for Bug { name, .. } in &bugs {
         match caught.get(name) {
@@ -133,24 +143,24 @@ fn seeds_max(bug: &str) -> u64 {
     if narrowing(bug).is_some() { NARROW_SEEDS_MAX } else { SEEDS_MAX }
 }
 
-/// For each bug, the lowest seed that fails with it and passes without, and how it fails.
-fn hunt(bugs: &[&'static Bug]) -> BTreeMap<&'static str, (u64, String)> {
-    let firsts = (1..=NARROW_SEEDS_MAX).step_by(SEEDS_AT_ONCE as usize);
-    let jobs = Mutex::new(firsts.flat_map(|first| bugs.iter().map(move |bug| (bug.name, first))));
+/// For each bug, the lowest of its jobs' seeds that fails with it and passes without, and how it fails.
+fn hunt(
+    jobs: impl Iterator<Item = (&'static str, Range<u64>)> + Send,
+) -> BTreeMap<&'static str, (u64, String)> {
+    let jobs = Mutex::new(jobs);
     let caught = Mutex::new(BTreeMap::<_, (u64, String)>::new());
     let work = || {
-        while let Some((name, first)) = { jobs.lock().expect("no holder panics").next() } {
+        while let Some((name, seeds)) = { jobs.lock().expect("no holder panics").next() } {
+            let first = seeds.start;
             let is_caught = || {
                 caught.lock().expect("no holder panics").get(name).is_some_and(|it| it.0 < first)
             };
-            if is_caught() || first > seeds_max(name) {
+            if is_caught() {
                 continue;
             }
             let is_the_bugs =
-                |(seed, _): &(u64, String)| failures("", *seed, 1, || false).is_empty();
-            if let Some(found) =
-                failures(name, first, SEEDS_AT_ONCE, is_caught).into_iter().find(is_the_bugs)
-            {
+                |(seed, _): &(u64, String)| failures("", *seed..seed + 1, || false).is_empty();
+            if let Some(found) = failures(name, seeds, is_caught).into_iter().find(is_the_bugs) {
                 eprintln!("{name}: seed {}: {:.150}", found.0, found.1);
                 let mut caught = caught.lock().expect("no holder panics");
                 let best = caught.entry(name).or_insert(found.clone());
@@ -163,17 +173,12 @@ fn hunt(bugs: &[&'static Bug]) -> BTreeMap<&'static str, (u64, String)> {
     caught.into_inner().expect("no holder panics")
 }
 
-/// Of the seeds from `first` on. Large committees are left out: they cost most and show no more.
+/// Large committees are left out: they cost most and show no more.
 /// A planted bug can make a seed run for ever, so the run is ended once its result `is_needless`.
-fn failures(
-    bug: &str,
-    first: u64,
-    count: u64,
-    is_needless: impl Fn() -> bool,
-) -> Vec<(u64, String)> {
+fn failures(bug: &str, seeds: Range<u64>, is_needless: impl Fn() -> bool) -> Vec<(u64, String)> {
     let lab =
         env::current_dir().unwrap_or_default().join(COPY).join("target/release/hollowmere-lab");
-    let seeds = format!("--seeds={first}..{}", first + count);
+    let seeds = format!("--seeds={seeds:?}");
     let mut sim = Command::new(lab);
     sim.env("PLANTED_BUG", bug).args(["sim", &seeds, "--threads=1", "--witnesses-max=10"]);
     sim.args(narrowing(bug)).stdout(Stdio::piped()).stderr(Stdio::null());
@@ -209,6 +214,7 @@ mod tests {
         if let Err(misfits) = plant(Path::new(crate::ROOT)) {
             panic!("move these along with their code, in crates/xtask/src/bugs.rs:\n{misfits}");
         }
-        assert!(NARROW.iter().all(|(name, _)| BUGS.iter().any(|bug| bug.name == *name)));
+        let mut names = NARROW.iter().map(|it| it.0).chain(LAST_CAUGHT_BY.iter().map(|it| it.0));
+        assert!(names.all(|name| BUGS.iter().any(|bug| bug.name == name)));
     }
 }

@@ -49,7 +49,10 @@ pub fn test(part: Part, flags: &[String]) -> Result {
         let status = status.map_err(|error| format!("cannot run {NEXTEST}: {error}"))?;
         if status.success() { Ok(()) } else { Err(failure.to_owned()) }
     };
-    nextest(&["--no-run", "--timings"], "the tests do not build")?;
+    if flags.iter().any(|flag| flag == "--no-run") {
+        return nextest(&["--timings"], "the tests do not build");
+    }
+    nextest(&["--no-run"], "the tests do not build")?;
     // Some tests sync their file system, and would wait for all that the build has written. This may
     // report an old error of any file there, which is no test's failure.
     let _ = Command::new("sync").arg("--file-system").arg(env::temp_dir()).status();
