@@ -52,6 +52,11 @@ In the second, the tests counted 377 core-minutes: simulations about 170, plante
 We suspected that each of the 92 test programs compiles the witness again. Those of the lab do not, and take seconds each. Of the time that the build's jobs ran, libraries took 42%, integration tests 27%, our own crates 13%, their unit tests 12%, and examples 4%.
 The witness is generic over its runtime, so it is compiled anew in `hollowmere`, the lab, their unit tests, and five more test programs. Merging `failures`, `chain` and `reach` of the witness's crate is the next gain. The build now goes on while Debian's packages are installed.
 
+## Judging a change
+
+`cargo xtask check` runs the lints, twenty seeds, and the brief unit tests and simulations of the crates that changed. It builds incrementally, and hardly optimises the two crates that compile the whole witness.
+On a busy machine, with the tests on five cores, a changed constant in the witness took 81 s. The first such run took 237 s, and one with every crate stale and fully optimised took 385 s.
+
 ## Planted bugs in CI
 
 One build already served all eighteen, but in a target folder of its own, so it built every library again. It now shares them through Cargo's

@@ -34,8 +34,17 @@ fn crates_of(changed: &str) -> BTreeSet<&str> {
 
 /// Builds in the whole workspace, since a few crates alone would need the libraries with other features.
 fn selection(crates: &BTreeSet<&str>) -> Vec<String> {
-    let mut flags = vec![INCREMENTAL.to_owned(), "--lib".into(), "--test=simulator".into()];
-    flags.push("--filterset=test(=twenty_seeds_keep_every_promise)".into());
+    let mut flags =
+        Vec::from([INCREMENTAL, "--lib", "--bins", "--test=simulator"].map(String::from));
+    // These two compile the whole witness, and optimising that would take most of the time.
+    for name in ["hollowmere", "hollowmere-lab"] {
+        flags.push(format!("--config=profile.release.package.{name}.opt-level=1"));
+    }
+    for test in
+        ["twenty_seeds_keep_every_promise", "tests::every_planted_bug_still_fits_its_source"]
+    {
+        flags.push(format!("--filterset=test(~{test})"));
+    }
     for name in crates {
         flags.push(format!("--filterset=package(/(^|-){name}$/)"));
         let tests = fs::read_dir(format!("crates/{name}/tests")).into_iter().flatten().flatten();

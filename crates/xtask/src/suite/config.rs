@@ -40,7 +40,7 @@ const BUILDS: &str = "binary(=scripts) & test(/^(soak::)?build::/)";
 const BROWSERS: &str = "binary(=scripts) & test(/^web::/)";
 /// With fewer cores, a browser needs the machine to itself.
 const CORES_FOR_BROWSERS: usize = 8;
-/// `cargo xtask check` leaves out the tests that take more processor time than this.
+/// `cargo xtask check` leaves out the tests that take longer than this.
 const BRIEF_S: u32 = 20;
 
 pub fn write(part: Part, cores: usize, durations: &[Duration]) -> String {
@@ -48,10 +48,11 @@ pub fn write(part: Part, cores: usize, durations: &[Duration]) -> String {
     let long = any(LONG.iter().map(|name| format!("test(~{name})")));
     let wanted = match part {
         Part::Brief => {
-            let slow = durations.iter().filter(|it| it.processor_s > BRIEF_S);
+            let costly = all_of(durations.iter().filter(|it| it.processor_s > BRIEF_S));
+            let waiting = all_of(durations.iter().filter(|it| it.wall_s > BRIEF_S));
+            let units = format!("(kind(lib) | kind(bin)) - {waiting}");
             format!(
-                "{simulated} - {long} - {} | test(=twenty_seeds_keep_every_promise)",
-                all_of(slow)
+                "({simulated} | {units}) - {long} - {costly} | test(=twenty_seeds_keep_every_promise)"
             )
         }
         Part::Quick => format!("not {long}"),

@@ -16,7 +16,7 @@ const CONFIG: &str = "target/nextest.toml";
 
 #[derive(Clone, Copy)]
 pub enum Part {
-    /// What `cargo xtask check` may run: the tests that take little time, and wait for no real clock.
+    /// What `cargo xtask check` may run: unit tests and simulations that take little time.
     Brief,
     Quick,
     Long,
