@@ -25,6 +25,7 @@ fn play_among(witnesses: usize, setup: Setup, for_s: u32, faults: &str) -> (Play
     let setup = Setup { ends_in_blackout: false, sharing_nothing: 1, ..setup };
     let workload = Workload { simulator: setup, ..workload.parse().unwrap() };
     let played = sim::play(&workload, setup).unwrap();
+    assert!(!played.reopens_after_an_empty_tick());
     let judged = sim::judge(&played).unwrap();
     (played, judged)
 }

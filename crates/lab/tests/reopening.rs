@@ -31,6 +31,7 @@ fn reopens(
     let Judged { failures, report, .. } = sim::judge(&played).unwrap();
     assert!(failures.is_empty(), "{faults:?}: {failures:?}\n{report}");
     assert!(reopenings.contains(&report.reopenings), "{faults:?}\n{report}");
+    assert!(!played.reopens_after_an_empty_tick());
     let last = played.plan.tick_at(played.plan.end_ms());
     assert!(played.history.len() as u64 >= last.0, "{faults:?}: the world never resumed");
     played

@@ -18,6 +18,7 @@ fn play(setup: &str, for_s: u32, faults: &str) -> (Played, Judged) {
     );
     let workload: hollowmere_lab::workload::Workload = workload.parse().unwrap();
     let played = sim::play(&workload, workload.simulator).unwrap();
+    assert!(!played.reopens_after_an_empty_tick());
     let judged = sim::judge(&played).unwrap();
     (played, judged)
 }

@@ -34,7 +34,7 @@ use crate::{
     schedule::{
         Conditions, FaultLog, Injected, Knowledge, Memento, Observed, Schedule, Step, mementos,
     },
-    tap::Signed,
+    tap::{Kind, Signed},
     trial::world,
     workload::{Cheat, Harm, Setup, Who, Workload},
 };
@@ -78,6 +78,21 @@ pub struct Played {
     pub scale: u32,
     /// A hash of every task's every turn. Equal fingerprints mean the very same run.
     pub fingerprint: String,
+}
+
+impl Played {
+    /// Whether operators reopened the world after a tick without actions. Such a tick gets the same hash if it is
+    /// certified anew, so the run could not show that fork.
+    pub fn reopens_after_an_empty_tick(&self) -> bool {
+        let approvals = self.signed.iter().filter(|it| it.kind == Kind::Approval);
+        let first_ms = approvals.map(|it| it.at_ms).min();
+        let stops =
+            self.signed.iter().filter(|it| it.kind == Kind::Stop && Some(it.at_ms) < first_ms);
+        let last = stops.map(|it| Tick(it.number)).max();
+        self.history
+            .iter()
+            .any(|it| Some(it.certificate.header.tick) == last && it.inputs.is_empty())
+    }
 }
 
 pub fn play(workload: &Workload, setup: Setup) -> Result<Played> {
