@@ -17,7 +17,21 @@ Making every archive without the tag wait for a command was dropped: a witness w
 
 - It holds the inode and birth time of each disk's top folder. A device's number changes at reboots, and so does XFS's `f_fsid`; NFS has none. The cost: an archive on a replaced disk, and an empty log on one, wait for `give-up-folders`.
 - The log folder has a copy, which serves when the key's folder is read-only.
-- A log of the first format beside a tagged key shows that the archive had files. If that is empty, the node notes that it expects files there.
+- A log with a tag and without that copy shows that the archive had files. If that is empty, the node notes that it expects files there.
+
+## A second independent test
+
+Fifteen plots ran on real processes, with 6df7ebea's own program for the upgrades.
+
+| Plot | Result |
+| --- | --- |
+| The archive's disk is away at a start: plainly, self-bound, with a read-only key folder, or on a follower | Nothing is written beneath, and the archive heals. |
+| The same at the first start after the upgrade | **Segments went beneath the mount point.** The first fix knew an old log by its format 1, but 6df7ebea labels the log of every newly founded world 2. Its test had edited a label by hand. A missing note is now the sign. |
+| That again with a read-only key folder, a marker file in the mount point, or a self-bound parent | The same, each for a further reason. The log's tag now counts in place of the key's, only files in subfolders count, and the archive's disks are noted only once it passes. |
+| That again on a follower | Segments go beneath the mount point, and still do. A follower has no tag, and a young one's archive is rightly empty. It fetched the ticks again at its next start. |
+| All start on old copies after a power cut, and give every word but the tick's number | No fork. |
+| A disk is copied to a new one, or a given-up disk returns over a self-bound stand-in | The archive fails until `give-up-folders`, and in a halt no vouch counts until then. That is safe, but the error only said to mount the disk. It now names this case. |
+| The archive is a link into the absent disk | The node does not start, and says only "File exists". |
 
 ## What nothing on the machine can show
 

@@ -136,9 +136,9 @@ impl DataFolder {
         Label::of(&self.path).ok()?
     }
 
-    /// Whether it was last used by a build that noted no mounts.
-    pub fn predates_mounts(&self) -> bool {
-        self.label().is_some_and(|it| it.format < 2)
+    /// Whether this log was last used by a build that noted no mounts, and got its tag, which the archive got first.
+    pub fn is_tagged_and_predates_mounts(&self) -> bool {
+        !self.path.join(place::NOTE).exists() && !files_under(&self.files().join("tag")).is_empty()
     }
 
     /// Labels the folder. A label that it has only gets this build's format, and one that cannot be read now stays.

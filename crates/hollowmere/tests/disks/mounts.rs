@@ -1,13 +1,9 @@
 //! A witness starts without a disk that it had, or finds another folder in its archive's place.
 //! Each disk is a bind mount within one device.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use hollowmere::node::folder::{NOT_MOUNTED, files_under};
-use hollowmere_protocol::Domain;
 use hollowmere_witness::reopening::Source;
 
 use crate::{
@@ -102,12 +98,15 @@ async fn the_log_knows_the_archives_disk_if_the_keys_folder_took_no_note() {
 async fn the_first_start_after_an_upgrade_takes_no_empty_folder_for_the_archive() {
     waits_for_the_disk_after(|world| {
         shell(world, 0, "rm -f .last-run.mounts data/log/.last-run.mounts");
-        let path = world.nodes[0].folder.join("data/log/label");
-        let label = fs::read_to_string(&path).unwrap();
-        let mut label: serde_json::Value = label.lines().next().unwrap().parse().unwrap();
-        label["format"] = 1.into();
-        let sum = Domain::named("hollowmere/folder-label").hash(label.to_string().as_bytes());
-        fs::write(path, format!("{label}\n{sum}\n")).unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_does_it_in_a_container_whose_keys_folder_took_no_tag() {
+    waits_for_the_disk_after(|world| {
+        shell(world, 0, "rm .last-run.mounts .last-run-*.tag data/log/.last-run.mounts");
+        mount(world, &world.nodes[0].folder.join("data/archive"), "data/archive")
     })
     .await;
 }

@@ -23,7 +23,7 @@ use crate::node::config::{Config, FILE_NAME};
 /// Is in each error that [`Mounts::check`] returns.
 pub const NOT_MOUNTED: &str = "has lost its disk";
 
-const NOTE: &str = ".last-run.mounts";
+pub(super) const NOTE: &str = ".last-run.mounts";
 
 /// What is mounted at each point, as [`disk_at`] says it. `None` where only a folder is known to have had files.
 type Points = BTreeMap<PathBuf, Option<u128>>;
@@ -68,7 +68,8 @@ impl Mounts {
             let still_holds =
                 |(path, disk): &(PathBuf, Option<_>)| disk.is_some() || !has_files(path);
             noted.extend(before.clone().into_iter().filter(still_holds));
-            if noted != before
+            // A log without a note is taken for that of an earlier build.
+            if (noted != before || *note == self.notes[1] && !note.exists())
                 && let Err(error) = write(note, &noted)
             {
                 tracing::warn!(%error, note = %note.display(), "cannot note the disks here");
@@ -98,8 +99,10 @@ impl Mounts {
             true => "run `hollowmere reopen give-up-folders`",
             false => "restart this node",
         };
+        let if_right =
+            if is_mount_point(&bare) { "if another has rightly taken its place, or " } else { "" };
         Err(io::Error::other(format!(
-            "the folder {} {NOT_MOUNTED}; mount that again at {}, or if it is lost for good, {way_out}",
+            "the folder {} {NOT_MOUNTED}; mount that again at {}, or {if_right}if it is lost for good, {way_out}",
             folder.display(),
             bare.display()
         )))
@@ -202,8 +205,10 @@ fn birth(about: &fs::Metadata) -> u128 {
     born.unwrap_or_default().as_nanos()
 }
 
+/// A node's files lie in subfolders. An operator may have left a marker in a bare mount point.
 fn has_files(folder: &Path) -> bool {
-    fs::read_dir(folder).is_ok_and(|mut entries| entries.next().is_some())
+    let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
+    entries(folder).any(|entry| entries(&entry.path()).next().is_some())
 }
 
 fn identity(about: &fs::Metadata) -> u128 {
