@@ -99,7 +99,7 @@ impl Schedule {
         Self { version_before: version, amendment, tick_work_before: tick_work }
     }
 
-    /// The cap that witnesses ask ordering for. No tick's result depends on it.
+    /// The cap that witnesses ask ordering for. Timers and fuel get shares of it.
     pub fn tick_work_at(&self, tick: Tick) -> u32 {
         let Amendment { first_tick, tick_work, .. } = self.amendment;
         if tick >= first_tick { tick_work } else { self.tick_work_before }

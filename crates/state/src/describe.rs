@@ -40,7 +40,7 @@ impl<'a> Describer<'a> {
     }
 
     /// By the rules that play a tick.
-    pub(crate) fn of(Play { rules, context }: Play<'a>) -> Self {
+    pub(crate) fn of(Play { rules, context, .. }: Play<'a>) -> Self {
         Self { rules: Some(rules), context }
     }
 

@@ -99,7 +99,11 @@ impl Store {
 fn first_play<'a>(rulebook: Rulebook<'a>, context: Context<'a>) -> io::Result<Play<'a>> {
     let missing =
         || io::Error::other(format!("version {} of the rules cannot be had", context.version));
-    Ok(Play { rules: rulebook.founding_rules(context.version).ok_or_else(missing)?, context })
+    Ok(Play {
+        rules: rulebook.founding_rules(context.version).ok_or_else(missing)?,
+        context,
+        tick_work: 0,
+    })
 }
 
 enum Keep<'a> {

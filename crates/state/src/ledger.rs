@@ -4,7 +4,7 @@
 //! A call that overspends or breaks a limit has failed, and whoever runs the rules must end it.
 
 use crate::{
-    CallLedger, Damaged, Fault, Note, Storage, Timer,
+    CallLedger, Damaged, Note, Storage, Timer,
     fault::{Cause, Occasion},
     overlay::Overlay,
     upkeep::{CREATED_ID, timer_count},
@@ -14,7 +14,7 @@ use hollowmere_game::{
     TIMERS_MAX, steps,
 };
 use hollowmere_governance::{tagged, untagged};
-use hollowmere_protocol::{EntityId, Tick, account::Account, keys::PublicKey};
+use hollowmere_protocol::{EntityId, account::Account, keys::PublicKey};
 use std::cell::{Cell, OnceCell};
 
 /// How many ids one call of `create` tries.
@@ -26,8 +26,12 @@ pub(crate) struct Terms<'a> {
     /// The citizen whose action this is, and its account as the action leaves it.
     pub actor: Option<(EntityId, &'a Account)>,
     pub key: Option<&'a PublicKey>,
+    /// In steps.
     pub budget: u32,
+    pub fuel: u64,
     pub is_strict: bool,
+    /// Whether running out of fuel is no fault yet.
+    pub has_second_try: bool,
 }
 
 pub(crate) struct Guarded<'a, S> {
@@ -49,8 +53,7 @@ impl<'a, S: Storage> Guarded<'a, S> {
     }
 
     pub fn fault(&self, cause: String) -> Note {
-        let (tick, call) = (Tick(self.context.tick), self.terms.occasion.to_string());
-        Note::Fault(Box::new(Fault { tick, entity: self.terms.occasion.entity(), call, cause }))
+        self.terms.occasion.fault(self.context.tick, cause)
     }
 
     pub fn check_outcome(&mut self, outcome: &mut Vec<u8>) {

@@ -4,8 +4,9 @@
 //! whose writes reach the storage once the call has ended well.
 
 use crate::{
-    Damaged, Ending, Entry, Native, Storage,
-    fault::Cause,
+    Damaged, Discipline, Ending, Entry, Native, Storage,
+    fault::{Cause, Occasion},
+    fuel::{self, Allowance, Reserve, Settlements},
     ledger::{Guarded, Terms},
     rules::InForce,
 };
@@ -22,6 +23,8 @@ use std::collections::BTreeMap;
 pub struct Play<'a> {
     pub(crate) rules: InForce<'a>,
     pub context: Context<'a>,
+    /// The world's cap, of which metered rules get their shares of [`fuel`].
+    pub(crate) tick_work: u32,
 }
 
 /// An action, as far as a game may know it.
@@ -29,8 +32,8 @@ pub fn call(action: &ActionBody) -> Call<'_> {
     Call { citizen: action.citizen, sequence: action.sequence, verb: &action.verb }
 }
 
-fn budget(call: &Call) -> u32 {
-    u32::from(call.price()) * steps::PER_UNIT
+fn price(action: &ActionBody) -> u32 {
+    call(action).price().into()
 }
 
 /// What came of one call of the rules.
@@ -38,12 +41,14 @@ pub(crate) struct Ran {
     /// `None` for a join that was refused. After an error, the call has left nothing but a note of its fault.
     pub result: Result<Option<Applied>, Cause>,
     pub steps: u32,
+    /// What it used, or all that it had if it failed.
+    pub fuel: u64,
     has_written_actor: bool,
 }
 
 impl<'a> Play<'a> {
     pub fn new(game: &'a dyn Game, context: Context<'a>) -> Self {
-        Self { rules: InForce::Native(Native(game)), context }
+        Self { rules: InForce::Native(Native(game)), context, tick_work: 0 }
     }
 
     /// With the dice of its tick, which has these inputs.
@@ -62,7 +67,8 @@ impl<'a> Play<'a> {
         });
         let actor = account.as_ref().map(|account| (id, account));
         let entry = &mut Entry::First(id);
-        let terms = Terms { actor, ..self.terms(entry, u32::MAX) };
+        let terms =
+            Terms { actor, ..self.terms(entry, Allowance { units: u32::MAX, fuel: fuel::FIRST }) };
         let ran = self.run(storage, &terms, entry);
         if let Err(cause) = ran.expect("no page is on disk yet").result {
             panic!("{} {cause}", terms.occasion);
@@ -93,20 +99,44 @@ impl<'a> Play<'a> {
             Some(name) => Entry::Join(call(action), name),
             None => Entry::Apply(call(action)),
         };
-        let ran = self.run(storage, &self.terms_of(entry, action, &account), entry)?;
-        let (applied, has_written_actor) = match ran.result {
-            Ok(Some(applied)) => (applied, ran.has_written_actor),
-            Err(cause) if newcomer.is_none() => {
-                (Applied { outcome: cause.outcome().encode(), ..Applied::default() }, false)
-            }
-            // Without an account to remember its number, a join with a receipt could get a second one.
-            Ok(None) | Err(_) => return Ok(None),
-        };
-        if !has_written_actor || (applied.has_earned && !account.has_earned) {
-            account.has_earned |= applied.has_earned;
-            set_account(storage, id, &account);
+        let terms = self.terms_of(entry, (action, &account), Allowance::of(price(action)));
+        let ran =
+            self.run(storage, &Terms { has_second_try: newcomer.is_none(), ..terms }, entry)?;
+        // Without an account to remember its number, a join with a receipt could get a second one.
+        if newcomer.is_some() && !matches!(ran.result, Ok(Some(_))) {
+            return Ok(None);
         }
-        Ok(Some(applied))
+        let settle = matches!(ran.result, Err(Cause::OutOfFuel(_))).then_some(id);
+        let applied = conclude(storage, (id, account), ran);
+        Ok(Some(Applied { settle: applied.settle.or(settle), ..applied }))
+    }
+
+    /// Whether the action ran out of its own fuel. It then waits as if for a settlement, so that it
+    /// reaches [`Self::settle`]. No metered game can give this outcome itself.
+    fn awaits_second_try(&self, applied: &Applied) -> bool {
+        applied.settle.is_some()
+            && AccountOutcome::decode(&applied.outcome) == Some(AccountOutcome::OverBudget)
+            && self.is_metered()
+    }
+
+    /// Runs an action again, whose account was charged in its turn. `None` if the reserve is too
+    /// low, or if a later action of that turn has revoked the key.
+    fn try_again(
+        &self,
+        storage: &mut impl Storage,
+        action: &ActionBody,
+        reserve: &mut Reserve,
+    ) -> Result<Option<Applied>, Damaged> {
+        let (id, price) = (action.citizen, price(action));
+        let Some(allowance) = reserve.offer(price) else { return Ok(None) };
+        let account = storage.record(id).and_then(Account::of_record);
+        let Some(account) = account.filter(|it| it.live_key(&action.key).is_some()) else {
+            return Ok(None);
+        };
+        let entry = &mut Entry::Apply(call(action));
+        let ran = self.run(storage, &self.terms_of(entry, (action, &account), allowance), entry)?;
+        reserve.charge(price, ran.fuel);
+        Ok(Some(conclude(storage, (id, account), ran)))
     }
 
     /// Whether this is a join that the engine would admit, and the game would not.
@@ -115,7 +145,8 @@ impl<'a> Play<'a> {
             return false;
         };
         let entry = &mut Entry::MayJoin(call(action), &name);
-        let ran = self.run(storage, &self.terms_of(entry, action, &account), entry);
+        let terms = self.terms_of(entry, (action, &account), Allowance::of(price(action)));
+        let ran = self.run(storage, &terms, entry);
         !matches!(ran, Ok(Ran { result: Ok(Some(_)), .. }))
     }
 
@@ -128,8 +159,9 @@ impl<'a> Play<'a> {
         (!is_taken).then_some(admitted)
     }
 
-    /// Settles each entity that some action waits for. `results` has what came of each action, and
-    /// `order` their places with the actions themselves, in the order in which they ran.
+    /// Gives actions that ran out of fuel their second try, and then settles each entity that some action
+    /// waits for. `results` has what came of each action, and `order` their places with the actions
+    /// themselves, in the order in which they ran.
     pub fn settle<'b>(
         &self,
         storage: &mut impl Storage,
@@ -137,7 +169,19 @@ impl<'a> Play<'a> {
         results: &mut [Option<Applied>],
     ) -> Result<(), Damaged> {
         let mut queues = BTreeMap::<EntityId, (Vec<usize>, Vec<Waiting>)>::new();
+        let (mut reserve, mut has_denied) = (Reserve::new(self.tick_work), false);
         for (place, action) in order {
+            if let Some(applied) = results[place].as_mut().filter(|it| self.awaits_second_try(it)) {
+                applied.settle = None;
+                if let Some(again) = self.try_again(storage, action, &mut reserve)? {
+                    *applied = again;
+                } else if !std::mem::replace(&mut has_denied, true) {
+                    // A flood would otherwise keep this one thread writing notes.
+                    let cause = Cause::OutOfFuel(fuel::of(price(action)));
+                    let cause = format!("{cause}, and was the tick's first to get no second try");
+                    storage.note(Occasion::Action(call(action)).fault(self.context.tick, cause));
+                }
+            }
             if let Some(Applied { outcome, settle: Some(id), .. }) = &mut results[place] {
                 let (places, waiting) = queues.entry(*id).or_default();
                 let outcome = std::mem::take(outcome);
@@ -145,10 +189,18 @@ impl<'a> Play<'a> {
                 places.push(place);
             }
         }
+        let prices = |all: &[Waiting]| all.iter().map(|it| u32::from(it.call.price())).sum::<u32>();
+        let settlements = match self.is_metered() {
+            true => {
+                let total = queues.values().map(|(_, waiting)| prices(waiting)).sum();
+                Settlements::new(self.tick_work, queues.len() as u32, total)
+            }
+            false => Settlements::PLAIN,
+        };
         for (id, (places, mut waiting)) in queues {
-            let budget = waiting.iter().map(|it| budget(&it.call)).fold(0, u32::saturating_add);
+            let allowance = settlements.allowance(prices(&waiting));
             let entry = &mut Entry::Settle(id, &mut waiting);
-            let ran = self.run(storage, &self.terms(entry, budget), entry)?;
+            let ran = self.run(storage, &self.terms(entry, allowance), entry)?;
             waiting.sort_by_key(|waiting| waiting.place);
             for (place, Waiting { outcome, .. }) in places.into_iter().zip(waiting) {
                 results[place].as_mut().expect("it was applied").outcome = match ran.result {
@@ -160,19 +212,30 @@ impl<'a> Play<'a> {
         Ok(())
     }
 
-    pub(crate) fn terms<'b>(&self, entry: &Entry<'b, '_>, budget: u32) -> Terms<'b> {
-        let is_strict = self.rules.is_strict(self.context.version);
-        Terms { occasion: entry.occasion(), actor: None, key: None, budget, is_strict }
+    fn is_metered(&self) -> bool {
+        self.rules.discipline(self.context.version) == Discipline::Metered
+    }
+
+    pub(crate) fn terms<'b>(&self, entry: &Entry<'b, '_>, allowance: Allowance) -> Terms<'b> {
+        Terms {
+            occasion: entry.occasion(),
+            actor: None,
+            key: None,
+            budget: allowance.units.saturating_mul(steps::PER_UNIT),
+            fuel: allowance.fuel,
+            is_strict: self.rules.discipline(self.context.version) != Discipline::Lenient,
+            has_second_try: false,
+        }
     }
 
     fn terms_of<'b>(
         &self,
         entry: &Entry<'b, '_>,
-        action: &'b ActionBody,
-        account: &'b Account,
+        (action, account): (&'b ActionBody, &'b Account),
+        allowance: Allowance,
     ) -> Terms<'b> {
         let (actor, key) = (Some((action.citizen, account)), Some(&action.key));
-        Terms { actor, key, ..self.terms(entry, budget(&call(action))) }
+        Terms { actor, key, ..self.terms(entry, allowance) }
     }
 
     /// Every call of the rules that has a ledger goes through here.
@@ -183,8 +246,8 @@ impl<'a> Play<'a> {
         terms: &Terms,
         entry: &mut Entry,
     ) -> Result<Ran, Damaged> {
-        let mut ledger = Guarded::new(storage, &self.context, terms);
-        let result = match self.rules.call(&self.context, entry, &mut ledger) {
+        let (mut ledger, mut left) = (Guarded::new(storage, &self.context, terms), terms.fuel);
+        let result = match self.rules.call(&self.context, entry, &mut ledger, &mut left) {
             Ending::Done(mut applied) => {
                 ledger.check_outcome(&mut applied.outcome);
                 if let Entry::Settle(_, waiting) = entry {
@@ -195,17 +258,38 @@ impl<'a> Play<'a> {
             Ending::Refused if matches!(entry, Entry::MayJoin(..) | Entry::Join(..)) => Ok(None),
             Ending::Refused => Err(Cause::Panic(": it refused what was no join".into())),
             Ending::Trapped(how) => Err(Cause::Panic(how)),
-            Ending::OutOfBudget { fuel } => Err(Cause::OutOfFuel(fuel)),
+            Ending::OutOfFuel => Err(Cause::OutOfFuel(terms.fuel)),
         };
         ledger.health?;
         let result = ledger.failure.take().map_or(result, Err);
         match &result {
             Ok(Some(_)) => ledger.storage.commit(),
             Ok(None) => {}
+            Err(Cause::OutOfFuel(_)) if terms.has_second_try => {}
             Err(cause) => ledger.storage.under.note(ledger.fault(cause.to_string())),
         }
-        Ok(Ran { result, steps: ledger.spent.get(), has_written_actor: ledger.has_written_actor })
+        let (steps, has_written_actor) = (ledger.spent.get(), ledger.has_written_actor);
+        let fuel = terms.fuel - if result.is_ok() { left } else { 0 };
+        Ok(Ran { result, steps, fuel, has_written_actor })
     }
+}
+
+/// What came of an action that gets a receipt. Its account is written, unless the call has done that.
+#[inline]
+fn conclude(
+    storage: &mut impl Storage,
+    (id, mut account): (EntityId, Account),
+    ran: Ran,
+) -> Applied {
+    let (applied, has_written_actor) = match ran.result {
+        Ok(applied) => (applied.expect("only a join is refused"), ran.has_written_actor),
+        Err(cause) => (Applied { outcome: cause.outcome().encode(), ..Applied::default() }, false),
+    };
+    if !has_written_actor || (applied.has_earned && !account.has_earned) {
+        account.has_earned |= applied.has_earned;
+        set_account(storage, id, &account);
+    }
+    applied
 }
 
 /// Keeps the entity as it is.

@@ -17,7 +17,14 @@ use std::{fmt::Debug, ops::Deref};
 /// returns becomes history.
 pub trait Rules: Debug + Sync {
     /// Every call that has a ledger. It must end as soon as [`CallLedger::has_failed`].
-    fn call(&self, context: &Context, entry: &mut Entry, ledger: &mut dyn CallLedger) -> Ending;
+    /// [Metered](Discipline::Metered) rules take what they use from `fuel`, and others ignore that.
+    fn call(
+        &self,
+        context: &Context,
+        entry: &mut Entry,
+        ledger: &mut dyn CallLedger,
+        fuel: &mut u64,
+    ) -> Ending;
 
     /// Improves the hint of each call, as far as the rules can. They come together, since entering
     /// the rules may cost more than a hint.
@@ -29,10 +36,20 @@ pub trait Rules: Debug + Sync {
     /// Says what is wrong with a world's parameters.
     fn check(&self, context: &Context) -> Result<(), String>;
 
-    /// Whether this version is [strict](Game::strict_since).
-    fn is_strict(&self, version: u32) -> bool;
+    fn discipline(&self, version: u32) -> Discipline;
 
     fn migrates(&self, version: u32) -> bool;
+}
+
+/// To which budgets a version of the rules is held.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Discipline {
+    /// A native version from before [`Game::strict_since`].
+    Lenient,
+    /// The ledger's steps and limits.
+    Strict,
+    /// Those, and [`crate::fuel`].
+    Metered,
 }
 
 /// What the rules are asked to do.
@@ -76,8 +93,8 @@ pub enum Ending {
     Refused,
     /// The text follows the word "panicked" in a [`crate::Fault`], and no hash covers it.
     Trapped(String),
-    /// The implementation's own meter ran out. The ledger counts its steps by itself.
-    OutOfBudget { fuel: u64 },
+    /// Only from metered rules. The ledger counts its steps by itself.
+    OutOfFuel,
 }
 
 /// The ledger of one call. It always returns, also once it has failed, and then none of its writes count.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fs, path::Path, process::Command};
 
 use crate::{
-    Result, all, output, run,
+    Result, all, modules, output, run,
     suite::{self, Part},
 };
 
@@ -22,6 +22,7 @@ pub fn run_since(base: &str) -> Result {
         run(".", &format!("{clippy} -- -D warnings")),
         if touches("web/") { run("web", "npm run check") } else { Ok(()) },
         if touches("python/") { run(".", "python/run check") } else { Ok(()) },
+        if touches("crates/sandbox/") { modules::build() } else { Ok(()) },
         suite::test(Part::Brief, &selection(&crates_of(&changed))),
     ])
 }

@@ -3,6 +3,7 @@
 mod bugs;
 mod check;
 mod dist;
+mod modules;
 mod planted;
 mod suite;
 
@@ -19,6 +20,7 @@ use suite::Part;
 const USAGE: &str = "\
 cargo xtask dev [FLAGS]   build the page and the program, and run a small world
 cargo xtask build         build the page and both programs
+cargo xtask modules       build the rules as WebAssembly, for the tests of the sandbox
 cargo xtask dist          make the files of a release in target/dist; nothing is published
     [--program FILE --out FOLDER]   pack a program that is built already
 cargo xtask check [BASE]  judge what has changed since the branch BASE, or main, in minutes
@@ -38,6 +40,7 @@ fn main() -> ExitCode {
     let done = match arguments.split_first() {
         Some((chore, flags)) if chore == "dev" => dev(flags),
         Some((chore, [])) if chore == "build" => build(),
+        Some((chore, [])) if chore == "modules" => modules::build(),
         Some((chore, [])) if chore == "dist" => dist(),
         Some((chore, [a, program, b, out])) if [chore, a, b] == ["dist", "--program", "--out"] => {
             dist::pack(Path::new(program), Path::new(out))
@@ -96,6 +99,7 @@ fn dev(flags: &[String]) -> Result {
 
 fn test(part: Part, flags: &[String]) -> Result {
     build_page()?;
+    modules::build()?;
     suite::test(part, flags)
 }
 

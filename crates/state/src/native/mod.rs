@@ -16,7 +16,7 @@ pub use instability::{Instability, UnstableAction, UnstableField, Writes};
 pub use panics::is_panic_of_rules;
 pub use running::RunningCall;
 
-use crate::{CallLedger, Ending, Entry, Hint, Rules, fault::Occasion};
+use crate::{CallLedger, Discipline, Ending, Entry, Hint, Rules, fault::Occasion};
 use hollowmere_game::{Applied, Call, Context, Game, Json, Subject};
 use ledger::Unwinding;
 use panics::in_rules;
@@ -56,7 +56,13 @@ impl Native<'_> {
 }
 
 impl Rules for Native<'_> {
-    fn call(&self, context: &Context, entry: &mut Entry, ledger: &mut dyn CallLedger) -> Ending {
+    fn call(
+        &self,
+        context: &Context,
+        entry: &mut Entry,
+        ledger: &mut dyn CallLedger,
+        _: &mut u64,
+    ) -> Ending {
         let _running = Running::begin(context.tick, &entry.occasion());
         in_rules(|| self.enter(context, entry, &mut Unwinding(ledger)))
             .unwrap_or_else(Ending::Trapped)
@@ -82,8 +88,11 @@ impl Rules for Native<'_> {
         Ok(checked.map_err(|how| format!("the game's check of the parameters panicked{how}"))??)
     }
 
-    fn is_strict(&self, version: u32) -> bool {
-        self.0.strict_since().is_some_and(|it| it <= version)
+    fn discipline(&self, version: u32) -> Discipline {
+        match self.0.strict_since() {
+            Some(since) if since <= version => Discipline::Strict,
+            _ => Discipline::Lenient,
+        }
     }
 
     fn migrates(&self, version: u32) -> bool {

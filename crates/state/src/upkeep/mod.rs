@@ -8,7 +8,12 @@ mod timers;
 pub use timers::Timer;
 pub(crate) use timers::{Timers, timer_count};
 
-use crate::{Damaged, Entry, Play, Storage, ledger::Terms, overlay::Overlay};
+use crate::{
+    Damaged, Entry, Play, Storage,
+    fuel::{self, Allowance},
+    ledger::Terms,
+    overlay::Overlay,
+};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_game::{IDS_MAX, WAKE_RETRY_TICKS, steps};
 use hollowmere_governance::{
@@ -66,7 +71,7 @@ impl Play<'_> {
                 let retry = Timer { tick: context.tick + WAKE_RETRY_TICKS, id };
                 timers.insert_all(storage, vec![retry])?;
             }
-            left = left.saturating_sub(units.unwrap_or(FAILURE_UNITS));
+            left = left.saturating_sub(units.unwrap_or(CALL_UNITS));
         }
 
         left = left.max(kept);
@@ -88,7 +93,7 @@ impl Play<'_> {
                 }
                 false => Some(1),
             };
-            left = left.saturating_sub(units.unwrap_or(FAILURE_UNITS));
+            left = left.saturating_sub(units.unwrap_or(CALL_UNITS));
         }
         timers.save(storage);
         Ok(())
@@ -109,15 +114,16 @@ impl Play<'_> {
         timers: &mut Timers,
         entry: &mut Entry,
     ) -> Result<Option<u32>, Damaged> {
-        let terms = Terms { is_strict: true, ..self.terms(entry, steps::PER_WAKE) };
+        let terms = Terms { is_strict: true, ..self.terms(entry, Allowance::of(CALL_UNITS)) };
         let mut overlay = Overlay::new(storage);
         let ran = self.run(&mut overlay, &terms, entry)?;
         let set = overlay.pending.timers();
         overlay.commit();
         timers.insert_all(storage, set)?;
-        Ok(ran.result.ok().map(|_| ran.steps.div_ceil(steps::PER_UNIT).max(1)))
+        let by_fuel = ran.fuel.div_ceil(fuel::PER_UNIT) as u32;
+        Ok(ran.result.ok().map(|_| ran.steps.div_ceil(steps::PER_UNIT).max(by_fuel).max(1)))
     }
 }
 
-/// A call that fails is charged its whole budget.
-const FAILURE_UNITS: u32 = steps::PER_WAKE / steps::PER_UNIT;
+/// The budget of one call. A call that fails is charged all of it.
+const CALL_UNITS: u32 = steps::PER_WAKE / steps::PER_UNIT;

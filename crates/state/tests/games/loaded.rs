@@ -7,8 +7,8 @@ use hollowmere_game::{
 use hollowmere_governance::amendment::{Amendment, voter_id};
 use hollowmere_protocol::{Inputs, Tick, account::AccountOutcome, keys::SecretKey};
 use hollowmere_state::{
-    CallLedger, Describer, Ending, Entry, Execute, ExecuteError, Executor, Hint, Loader, Native,
-    Rulebook, Rules, Threads, World,
+    CallLedger, Describer, Discipline, Ending, Entry, Execute, ExecuteError, Executor, Hint,
+    Loader, Native, Rulebook, Rules, Threads, World,
 };
 use hollowmere_testing::{Deed, replica};
 
@@ -44,7 +44,13 @@ impl Game for Compiled {
 struct Module;
 
 impl Rules for Module {
-    fn call(&self, _: &Context, entry: &mut Entry, ledger: &mut dyn CallLedger) -> Ending {
+    fn call(
+        &self,
+        _: &Context,
+        entry: &mut Entry,
+        ledger: &mut dyn CallLedger,
+        _: &mut u64,
+    ) -> Ending {
         let Entry::Apply(call) = entry else { return Ending::Done(Applied::default()) };
         ledger.set_entity(call.citizen, &Entity::unseen(b"written"));
         let done = |outcome: &[u8]| {
@@ -52,7 +58,7 @@ impl Rules for Module {
         };
         match call.verb[0] {
             TRAP => Ending::Trapped(": unreachable".into()),
-            BURN_FUEL => Ending::OutOfBudget { fuel: 500 },
+            BURN_FUEL => Ending::OutOfFuel,
             READ_FOR_EVER => {
                 while !ledger.has_failed() {
                     ledger.entity(call.citizen);
@@ -75,8 +81,8 @@ impl Rules for Module {
         Ok(())
     }
 
-    fn is_strict(&self, _: u32) -> bool {
-        true
+    fn discipline(&self, _: u32) -> Discipline {
+        Discipline::Metered
     }
 
     fn migrates(&self, _: u32) -> bool {
@@ -148,7 +154,7 @@ fn loaded_rules_take_over_at_their_tick_and_only_a_call_that_is_done_keeps_its_w
             assert_eq!(is_written, verb == WRITE, "verb {verb}");
         }
         assert_eq!(executed.faults[0].cause, "panicked: unreachable");
-        assert_eq!(executed.faults[1].cause, "used all its 500 units of fuel");
+        assert_eq!(executed.faults[1].cause, "used all its 1572864 units of fuel");
 
         let founding = &story.committee.founding;
         let describe =

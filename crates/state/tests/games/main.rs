@@ -2,6 +2,7 @@
 
 mod careless;
 mod destructors;
+mod fuel;
 mod loaded;
 mod workshop;
 

@@ -32,7 +32,7 @@ const SIMULATED: &[&str] = &[
     "lab::(succession|upgrades|work|wrong_folders)",
     "network::links",
     "(lab|ordering|protocol|state)",
-    "(governance|protocol|rules|state)::.*",
+    "(governance|protocol|rules|sandbox|state)::.*",
 ];
 
 /// The jobs of `tests/scripts.rs` that keep the compiler busy.

@@ -1,0 +1,176 @@
+//! One call of a compiled module, in an instance that is as good as new.
+
+use crate::{
+    cards::{Image, Marked},
+    costs,
+    imports::{self, Host},
+    rewrite,
+    validate::Valid,
+};
+use hollowmere_guest::abi::{Answer, Head, INLINE_BYTES_MAX};
+use std::cell::Cell;
+use thread_local::ThreadLocal;
+use wasmtime::{Config, Engine, InstancePre, Memory, Store, Trap, TypedFunc, error::Context};
+use zerocopy::IntoBytes;
+
+/// Twice what the largest frames that were found take for their weight, so our limit is met first.
+const NATIVE_STACK_BYTES: usize = 16 * costs::STACK_WEIGHT as usize;
+/// The ledger runs on top of the module's frames. A thread with less stack than this borrows one.
+const THREAD_STACK_BYTES: usize = NATIVE_STACK_BYTES + (256 << 10);
+
+/// How a call fails on every machine. Any other error is this machine's own.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Stop {
+    #[error("it ran out of fuel")]
+    OutOfFuel,
+    #[error("its stack was too deep")]
+    TooDeep,
+    #[error("{0}")]
+    Trap(Trap),
+    /// It called `fail` with this text.
+    #[error("{0:?}")]
+    Failed(String),
+    #[error("it gave the engine a bad address")]
+    BadAddress,
+    #[error("it has no ledger in this call")]
+    NoLedger,
+    /// The ledger knows why.
+    #[error("its ledger failed")]
+    LedgerFailed,
+}
+
+impl Stop {
+    /// Only what WebAssembly's specification calls a trap is the module's fault. The native stack is not.
+    #[cold]
+    fn of(error: wasmtime::Error) -> Self {
+        use Trap::*;
+        match (error.downcast_ref::<Self>(), error.downcast_ref::<Trap>()) {
+            (Some(stop), _) => stop.clone(),
+            (_, Some(&trap @ (MemoryOutOfBounds | TableOutOfBounds | IndirectCallToNull)))
+            | (_, Some(&trap @ (BadSignature | BadConversionToInteger)))
+            | (_, Some(&trap @ (IntegerOverflow | IntegerDivisionByZero))) => Self::Trap(trap),
+            _ => machine_failed(error),
+        }
+    }
+}
+
+/// Whatever a call returns becomes history.
+#[cold]
+fn machine_failed(error: wasmtime::Error) -> ! {
+    panic!("this machine failed to run the rules: {error:#}")
+}
+
+#[derive(Clone, Copy)]
+pub struct Request<'a> {
+    pub entry: u32,
+    /// Its lengths are filled in.
+    pub head: Head,
+    pub params: &'a str,
+    pub input: &'a [u8],
+}
+
+pub struct Compiled {
+    module: InstancePre<Host>,
+    image: Image,
+    inbox: u32,
+    /// Empty during a call, so that one which panics leaves no instance behind.
+    kept: ThreadLocal<Cell<Option<Box<Instance>>>>,
+}
+
+struct Instance {
+    store: Store<Host>,
+    enter: TypedFunc<(u32, i64), (u32, u64)>,
+    memory: Memory,
+    marks: Memory,
+}
+
+fn engine() -> wasmtime::Result<Engine> {
+    let mut config = Config::new();
+    config.cranelift_nan_canonicalization(true).max_wasm_stack(NATIVE_STACK_BYTES);
+    config.wasm_backtrace_max_frames(None).memory_may_move(false).table_lazy_init(false);
+    Engine::new(&config)
+}
+
+impl Compiled {
+    pub fn new(valid: &Valid) -> wasmtime::Result<Self> {
+        let (engine, wasm) = (engine()?, rewrite::rewrite(valid)?);
+        let module = wasmtime::Module::from_binary(&engine, &wasm)?;
+        let module = imports::linker(&engine)?.instantiate_pre(&module)?;
+        let Instance { store, memory, .. } = *Instance::new(&module)?;
+        let image = Image::new(memory.data(&store).to_vec());
+        Ok(Self { module, image, inbox: valid.inbox, kept: ThreadLocal::new() })
+    }
+
+    /// Leaves in `fuel` what the call has not used, or 0 if it fails. `read` gets the answer and its bytes.
+    #[inline]
+    pub fn call<T>(
+        &self,
+        request: Request,
+        fuel: &mut u64,
+        read: impl FnOnce(Answer, &[u8]) -> T,
+    ) -> Result<T, Stop> {
+        let kept = self.kept.get_or_default();
+        let new = || Instance::new(&self.module).unwrap_or_else(|error| machine_failed(error));
+        let mut instance = kept.take().unwrap_or_else(new);
+        instance.fill_inbox(self.inbox, request);
+        let answered = instance.run(request.entry, std::mem::take(fuel));
+        let result = answered.map(|(answer, bytes, left)| {
+            *fuel = left;
+            read(answer, bytes)
+        });
+        kept.set(instance.restore(&self.image).then_some(instance));
+        result
+    }
+}
+
+impl Instance {
+    #[cold]
+    fn new(module: &InstancePre<Host>) -> wasmtime::Result<Box<Self>> {
+        let mut store = Store::new(module.module().engine(), Host::default());
+        store.limiter(|host| host);
+        let instance = module.instantiate(&mut store)?;
+        let memory = instance.get_memory(&mut store, rewrite::MEMORY).context("no memory")?;
+        let marks = instance.get_memory(&mut store, rewrite::MARKS).context("no marks")?;
+        let enter = instance.get_typed_func(&mut store, rewrite::ENTER)?;
+        store.data_mut().memory = Some(memory);
+        Ok(Box::new(Self { store, enter, memory, marks }))
+    }
+
+    #[inline]
+    fn fill_inbox(&mut self, inbox: u32, Request { mut head, params, input, .. }: Request) {
+        let length = |bytes: usize| bytes.try_into().expect("a tick's actions are under 4 GiB");
+        (head.params_length, head.input_length) = (length(params.len()), length(input.len()));
+        let (memory, host) = self.memory.data_and_store_mut(&mut self.store);
+        let mut parts = [head.as_bytes(), params.as_bytes(), input];
+        if params.len() + input.len() > INLINE_BYTES_MAX {
+            host.pending = parts[1..].concat();
+            parts[1..].fill(&[]);
+        }
+        let room = host.room(memory, inbox, parts.iter().map(|part| part.len()).sum());
+        let mut room = room.expect("the inbox was validated");
+        for part in parts.into_iter().filter(|part| !part.is_empty()) {
+            room.split_off_mut(..part.len()).expect("it has room for all").copy_from_slice(part);
+        }
+    }
+
+    /// Also returns the fuel that is left.
+    fn run(&mut self, entry: u32, fuel: u64) -> Result<(Answer, &[u8], u64), Stop> {
+        let fuel = fuel.try_into().unwrap_or(i64::MAX);
+        let enter = || self.enter.call(&mut self.store, (entry, fuel));
+        let (at, left) =
+            stacker::maybe_grow(THREAD_STACK_BYTES, THREAD_STACK_BYTES, enter).map_err(Stop::of)?;
+        let memory = self.memory.data(&self.store);
+        let answer: Answer = imports::read(memory, at).ok_or(Stop::BadAddress)?;
+        Ok((answer, imports::bytes(memory, answer.bytes).ok_or(Stop::BadAddress)?, left))
+    }
+
+    /// Makes all but the globals new, which `enter` sets. Returns false if the memory has grown.
+    fn restore(&mut self, image: &Image) -> bool {
+        let marked = Marked::take(self.marks.data_mut(&mut self.store));
+        let (memory, host) = self.memory.data_and_store_mut(&mut self.store);
+        image.restore_marked(memory, marked);
+        host.written.drain(..).for_each(|range| image.restore(memory, range));
+        host.pending.clear();
+        memory.len() == image.bytes().len()
+    }
+}

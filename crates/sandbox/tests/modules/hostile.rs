@@ -1,0 +1,265 @@
+//! Bugs that would split or halt a world with native rules give one outcome everywhere, and halt nothing.
+
+#[path = "../../../guest/examples/hostile/verbs.rs"]
+mod verbs;
+
+use crate::{
+    random::apply,
+    story::{Observed, Story, built, handmade, load},
+    tape::{Taped, assert_v8_agrees},
+};
+use hollowmere_game::{Context, Entity, Subject, WorldParams};
+use hollowmere_governance::amendment::{Amendment, SCHEDULE_ID, Schedule};
+use hollowmere_protocol::{
+    Tick,
+    account::{AccountOutcome::*, AccountVerb},
+    keys::SecretKey,
+};
+use hollowmere_sandbox::Module;
+use hollowmere_state::{Ending, Executed, Rules, fuel::PER_UNIT};
+use hollowmere_testing::{Deed, replica};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        LazyLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+use verbs::*;
+
+static HOSTILE: LazyLock<&Module> = LazyLock::new(|| load(&built("hostile")));
+const BUG_COUNT: u32 = 20;
+const DEAREST: u8 = 0xc0;
+
+fn params(citizens: u32) -> WorldParams {
+    WorldParams::derive(1, citizens, citizens + 100, 0)
+}
+
+fn number(number: u32) -> Vec<u8> {
+    [&[0][..], &number.to_le_bytes()].concat()
+}
+
+/// A citizen's bug is its id modulo their number. Few have a costly one, so that each gets its second try.
+fn every_bug(rules: &'static dyn Rules, threads: usize, citizens: u32) -> Executed {
+    let mut story = Story::new(rules, Context::new(&params(citizens)), threads);
+    let costly =
+        [ENDLESS_LOOP, RECURSION, HUGE_ALLOCATION, GROWTH, ENDLESS_SETTLEMENT, GROWING_SETTLEMENT];
+    let verbs = (0..citizens).map(|id| (id, (id % BUG_COUNT) as u8));
+    let verbs = verbs.filter(|(id, bug)| *id < 3 * BUG_COUNT || !costly.contains(bug));
+    let verbs = Vec::from_iter(verbs.map(|(id, bug)| (id, [bug | DEAREST])));
+    (0..3).map(|_| story.tick(&story.inputs(verbs.clone()))).last().unwrap()
+}
+
+#[test]
+fn each_bug_has_one_outcome_for_every_citizen_and_number_of_threads() {
+    let [executed, others @ ..] = [1, 2, 4, 8].map(|threads| every_bug(*HOSTILE, threads, 2000));
+    for other in others {
+        assert_eq!((executed.header, &executed.faults), (other.header, &other.faults));
+    }
+    let outcome = |bug: u8| {
+        let own = executed.receipts.iter().filter(|it| it.0 % BUG_COUNT == u32::from(bug));
+        let mut outcomes = BTreeSet::from_iter(own.map(|it| it.1.outcome.to_vec()));
+        assert_eq!(outcomes.len(), 1, "bug {bug} gave {outcomes:?}");
+        outcomes.pop_first().unwrap()
+    };
+    for (bug, expected, is_written) in [
+        (STATIC_COUNTER, number(0), true),
+        (UNWRITTEN_MEMORY, number(0), true),
+        (NAN_BITS, number(0x7fc0_0000), true),
+        (ENDLESS_HINT, number(0), true),
+        (ENDLESS_TIMER, number(0), true),
+        (ENDLESS_LOOP, OverBudget.encode(), false),
+        (ENDLESS_READS, OverBudget.encode(), false),
+        (HUGE_ALLOCATION, OverBudget.encode(), false),
+        (RECURSION, RulesPanicked.encode(), false),
+        (PANICKING_DESTRUCTOR, RulesPanicked.encode(), false),
+        (ENDLESS_SETTLEMENT, SettlementFailed.encode(), true),
+    ] {
+        assert_eq!(outcome(bug), expected, "bug {bug}");
+        let record = executed.world.record(bug.into()).unwrap();
+        assert_eq!(Entity::of_record(&record).unwrap().body == b"written", is_written, "bug {bug}");
+    }
+    for bug in [LEAKED_ADDRESS, GROWTH, GROWING_SETTLEMENT, WHOLE_LEDGER] {
+        assert!(outcome(bug)[0] == 0 && outcome(bug) != number(0), "bug {bug}");
+    }
+    let cause =
+        |bug: u8| &executed.faults.iter().find(|it| it.entity == u32::from(bug)).unwrap().cause;
+    let panic = cause(PANICKING_DESTRUCTOR);
+    assert!(panic.contains("hostile.rs:") && panic.contains("index out of bounds"), "{panic}");
+}
+
+#[test]
+fn v8_gives_each_bug_the_same_ending() {
+    let (taped, rules) = Taped::new(built("hostile"));
+    every_bug(rules, 1, 2 * BUG_COUNT);
+    assert!(taped.endings().iter().all(|&count| count > 10), "{:?}", taped.endings());
+    assert_v8_agrees(&[taped]);
+}
+
+#[test]
+fn a_full_tick_of_loops_is_given_a_bounded_fuel_and_every_action_gets_a_receipt() {
+    static GIVEN: AtomicU64 = AtomicU64::new(0);
+    let rules = Observed::leak(*HOSTILE, |module, context, entry, ledger, fuel| {
+        GIVEN.fetch_add(if context.tick > 0 { *fuel } else { 0 }, Relaxed);
+        module.call(context, entry, ledger, fuel)
+    });
+    let mut story = Story::new(rules, Context::new(&params(26_000)), 1);
+    let cap = story.committee.founding.tick_work;
+    let bug = |at: u32| [ENDLESS_LOOP, ENDLESS_SETTLEMENT, ENDLESS_TIMER, 0][at as usize % 4];
+    for _ in 0..2 {
+        let executed = story.tick(&story.inputs((0..cap).map(|at| (at / 4, [bug(at)]))));
+        assert!(GIVEN.swap(0, Relaxed) / PER_UNIT <= u64::from(cap + 7 * cap / 16 + 32));
+        let outcomes = [OverBudget.encode(), SettlementFailed.encode(), number(0), number(0)];
+        assert!(
+            executed
+                .receipts
+                .iter()
+                .map(|it| it.1.outcome.to_vec())
+                .eq(outcomes.into_iter().cycle().take(cap as usize))
+        );
+    }
+}
+
+#[test]
+fn a_join_that_loops_is_refused_and_long_parameters_arrive_whole() {
+    let (world, text) = (params(4), "x".repeat(1001));
+    let mut story = Story::new(*HOSTILE, Context { params: &text, ..Context::new(&world) }, 1);
+    let joins = (4..).zip(["spin", "refused", "ada"]).map(|(citizen, name)| {
+        let (key, verb) = (
+            SecretKey::from_seed(&[citizen as u8; 32]).public(),
+            AccountVerb::Join { name: name.into() },
+        );
+        Deed { citizen, key, sequence: 0, expiry: 1, verb: verb.encode() }
+    });
+    let inputs = replica::inputs(joins);
+    let (rulebook, founding) =
+        (crate::story::succession(*HOSTILE, 0, *HOSTILE), &story.committee.founding);
+    assert!(
+        inputs
+            .iter()
+            .map(|join| story.world.refuses_join(rulebook, founding, join))
+            .eq([true, true, false])
+    );
+    let executed = story.tick(&inputs);
+    let receipts = Vec::from_iter(executed.receipts.iter().map(|it| (it.0, it.1.outcome.to_vec())));
+    assert_eq!(receipts, [(6, vec![0, (1001 * u32::from(b'x')) as u8])]);
+}
+
+#[test]
+fn a_migration_leaves_the_entities_at_which_it_loops_and_goes_on() {
+    let mut story = Story::new(*HOSTILE, Context::new(&params(40)), 1);
+    let steady = Schedule::from_record(None, &story.committee.founding);
+    let amendment = Amendment { version: 2, first_tick: Tick(1), ..steady.amendment };
+    let record = hollowmere_governance::tagged(&Schedule { amendment, ..steady });
+    story.world = story.world.with_record(SCHEDULE_ID, record);
+    (0..4).for_each(|_| drop(story.tick(&replica::inputs([]))));
+    for id in 0..40 {
+        let record = story.world.record(id).unwrap();
+        let expected: &[u8] = if id % 2 == 0 { &[2, 0, 0, 0] } else { &[] };
+        assert_eq!(Entity::of_record(&record).unwrap().body, expected);
+    }
+}
+
+#[test]
+fn a_loop_in_a_question_costs_only_its_answer() {
+    let world = &params(4);
+    let check = |params| HOSTILE.check(&Context { params, ..Context::new(world) });
+    assert_eq!(check("wrong"), Err("those are wrong".into()));
+    assert!(check("spin").unwrap_err().contains("ran out of fuel"));
+    assert_eq!(HOSTILE.describe(&Context::new(world), Subject::Verb(&[0])), None);
+    assert_eq!(check(""), Ok(()));
+}
+
+fn trap_of(module: &Module) -> String {
+    match apply(module, 0).0 {
+        Ending::Trapped(how) => how,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// A compiler keeps every product alive across the call, though there are few locals and a low operand stack.
+#[test]
+fn the_largest_frames_meet_the_limit_on_depth_before_the_native_stack_ends_on_any_thread() {
+    let mut items = Vec::new();
+    for (count, ty) in [0, 100, 2000].into_iter().flat_map(|count| [(count, "i64"), (count, "f64")])
+    {
+        let product =
+            |at| format!("(global.set $g ({ty}.mul (local.get 0) ({ty}.const {})))", 2 * at + 1001);
+        let products = String::from_iter((0..count).map(product));
+        let function =
+            format!("(func $f (param {ty}) {products} (call $f (global.get $g)) {products})");
+        items.push((
+            format!("(global $g (mut {ty}) ({ty}.const 0)) {function}"),
+            format!("(call $f ({ty}.const 3))"),
+        ));
+    }
+    let loads = "(f64.load (local.get 0))".repeat(5000);
+    items.push((
+        format!(
+            "(func $f (param i32) (result f64) {loads} (call $f (local.get 0)) {})",
+            "f64.copysign ".repeat(5000)
+        ),
+        "(drop (call $f (local.get $a)))".into(),
+    ));
+    let passed = String::from_iter((0..64).rev().map(|at| format!("(local.get {at})")));
+    items.push((
+        format!("(func $f (param {}) (call $f {passed}))", "f64 ".repeat(64)),
+        format!("(call $f {})", "(f64.const 1)".repeat(64)),
+    ));
+    for (items, body) in items {
+        let module = load(&handmade(&items, &body));
+        let small = std::thread::Builder::new().stack_size(64 << 10).spawn(|| trap_of(module));
+        assert_eq!(
+            [trap_of(module), small.unwrap().join().unwrap()],
+            [": its stack was too deep"; 2]
+        );
+    }
+}
+
+#[test]
+fn a_bad_address_for_the_engine_is_a_trap() {
+    let import = |name, ty| format!(r#"(import "hollowmere1" "{name}" (func $it {ty}))"#);
+    let (two, one) = ("(param i32 i32)", "(param i32) (result i32)");
+    for (items, body) in [
+        (
+            import("entity", "(param i32 i32) (result i32)"),
+            "(drop (call $it (i32.const 1) (i32.const 262100)))",
+        ),
+        (import("signer", one), "(drop (call $it (i32.const -1)))"),
+        (import("create", one), "(drop (call $it (i32.const 262100)))"),
+        (
+            import("set_entity", two),
+            "(i64.store (i32.const 264) (i64.const -1)) (call $it (i32.const 1) (i32.const 200))",
+        ),
+        (import("fail", two), "(call $it (i32.const 1) (i32.const -1))"),
+        (
+            String::new(),
+            "(call $set_page (i32.const 0) (i32.const 0) (i32.const 1) (i32.const -1))",
+        ),
+        (String::new(), "(i32.store (i32.const 36) (i32.const -1))"),
+    ] {
+        assert_eq!(
+            trap_of(load(&handmade(&items, body))),
+            ": it gave the engine a bad address",
+            "{body}"
+        );
+    }
+}
+
+#[test]
+fn memory_grows_to_256_mib_and_no_further() {
+    let body = "(i32.store (i32.const 48) (memory.grow (i32.const 4092)))
+        (i32.store (i32.const 52) (memory.grow (i32.const 1)))
+        (i64.store (i32.const 0xffffff8) (i64.const -1))
+        (memory.fill (i32.const 0x10000000) (i32.const 1) (i32.const 0))
+        (i32.store (i32.const 56) (memory.size))";
+    let (taped, module) = Taped::new(handmade("", body));
+    let rules = Observed::leak(*HOSTILE, |_, context, entry, ledger, _| {
+        module.call(context, entry, ledger, &mut (1 << 30))
+    });
+    for _ in 0..2 {
+        let Ending::Done(applied) = apply(rules, 0).0 else { panic!("it failed") };
+        assert_eq!(applied.outcome, [4, u32::MAX, 4096, 0].map(u32::to_le_bytes).concat());
+    }
+    assert_v8_agrees(&[taped]);
+}

@@ -1,0 +1,8 @@
+//! What `docs/modules.md` promises. Run `cargo xtask modules` first, which builds the two games.
+
+mod hollowmere;
+mod hostile;
+mod random;
+mod story;
+mod tape;
+mod validity;

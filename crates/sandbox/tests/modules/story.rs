@@ -1,0 +1,165 @@
+//! A world in memory under any rules, and modules to play it with.
+
+use hollowmere_game::{Call, Context, Json, Subject, WorldParams};
+use hollowmere_protocol::{FoundingRecord, Header, Inputs, account::Account};
+use hollowmere_sandbox::Module;
+use hollowmere_state::{
+    CallLedger, Discipline, Ending, Entry, Execute, Executed, Executor, Hint, Loader, Rulebook,
+    Rules, Threads, World,
+};
+use hollowmere_testing::{Deed, TestCommittee, replica};
+use std::{fmt, sync::Arc};
+
+/// One of the examples of `hollowmere-guest`.
+pub fn built(name: &str) -> Vec<u8> {
+    let folder = "../../target/modules/wasm32-unknown-unknown/module/examples";
+    let wasm = std::fs::read(format!("{}/{folder}/{name}.wasm", env!("CARGO_MANIFEST_DIR")));
+    wasm.expect("run `cargo xtask modules` first")
+}
+
+pub fn load(wasm: &[u8]) -> &'static Module {
+    Box::leak(Box::new(Module::load(wasm).unwrap()))
+}
+
+/// A module whose `apply` runs `body`, and answers with the 16 bytes at address 48. Its inbox is at 1,024.
+/// `wake` shows all of its first memory, as the pages of entity 0. Its other entries do nothing.
+pub fn handmade(items: &str, body: &str) -> Vec<u8> {
+    let text = format!(
+        r#"(module
+            (import "hollowmere1" "set_page" (func $set_page (param i32 i32 i32 i32)))
+            {items}
+            (memory 4)
+            (global (export "inbox") i32 (i32.const 1024))
+            (data (i32.const 0) "\10\00\00\00\02\00\00\00\01\00\00\00\00\00\00\00\01x")
+            (data (i32.const 32) "\30\00\00\00\10\00\00\00")
+            (func $apply (local $a i32) (local $b i32) (local $c i32) (local $d i32) {body})
+            (func (export "run") (param $entry i32) (result i32) (local $page i32)
+                (if (i32.eq (local.get $entry) (i32.const 5)) (then (call $apply)))
+                (if (i32.eq (local.get $entry) (i32.const 7)) (then (loop
+                    (call $set_page (i32.const 0) (local.get $page)
+                        (i32.shl (local.get $page) (i32.const 12)) (i32.const 4096))
+                    (local.tee $page (i32.add (local.get $page) (i32.const 1)))
+                    (br_if 0 (i32.lt_u (i32.shl (memory.size) (i32.const 4)))))))
+                (select (i32.const 32) (i32.const 0) (local.get $entry))))"#
+    );
+    wat::parse_str(text).unwrap_or_else(|error| panic!("{error}"))
+}
+
+/// A module whose calls with a ledger go through a function.
+pub struct Observed {
+    module: &'static Module,
+    call: Box<Observer>,
+}
+
+type Observer =
+    dyn Fn(&Module, &Context, &mut Entry, &mut dyn CallLedger, &mut u64) -> Ending + Sync;
+
+impl Observed {
+    pub fn leak(
+        module: &'static Module,
+        call: impl Fn(&Module, &Context, &mut Entry, &mut dyn CallLedger, &mut u64) -> Ending
+        + Sync
+        + 'static,
+    ) -> &'static Self {
+        Box::leak(Box::new(Self { module, call: Box::new(call) }))
+    }
+}
+
+impl fmt::Debug for Observed {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.module.fmt(f)
+    }
+}
+
+impl Rules for Observed {
+    fn call(
+        &self,
+        context: &Context,
+        entry: &mut Entry,
+        ledger: &mut dyn CallLedger,
+        fuel: &mut u64,
+    ) -> Ending {
+        (self.call)(self.module, context, entry, ledger, fuel)
+    }
+
+    fn hint(&self, context: &Context, calls: &[Call], hints: &mut [Hint]) {
+        self.module.hint(context, calls, hints);
+    }
+
+    fn describe(&self, context: &Context, subject: Subject) -> Option<Json> {
+        self.module.describe(context, subject)
+    }
+
+    fn check(&self, context: &Context) -> Result<(), String> {
+        self.module.check(context)
+    }
+
+    fn discipline(&self, version: u32) -> Discipline {
+        self.module.discipline(version)
+    }
+
+    fn migrates(&self, version: u32) -> bool {
+        self.module.migrates(version)
+    }
+}
+
+/// The first rules run the versions below this one, and the second the rest.
+#[derive(Debug)]
+struct Succession(&'static dyn Rules, u32, &'static dyn Rules);
+
+impl Loader for Succession {
+    fn rules(&self, version: u32, _: Option<&World>) -> Option<&dyn Rules> {
+        Some(if version < self.1 { self.0 } else { self.2 })
+    }
+}
+
+pub fn succession(
+    old: &'static dyn Rules,
+    from: u32,
+    new: &'static dyn Rules,
+) -> Rulebook<'static> {
+    Rulebook::Loader(Box::leak(Box::new(Succession(old, from, new))))
+}
+
+pub struct Story {
+    pub committee: TestCommittee,
+    pub executor: Executor,
+    pub world: World,
+    pub header: Header,
+}
+
+impl Story {
+    /// The world has the usual cap on work.
+    pub fn new(rules: &'static dyn Rules, context: Context, threads: usize) -> Self {
+        let (rulebook, threads) = (succession(rules, 0, rules), Threads::new(threads));
+        let world = World::first(rulebook, context, &threads);
+        let mut committee = TestCommittee::new(4, 0, *context.world, world.roots());
+        let mut record = FoundingRecord::clone(&committee.founding);
+        (record.rules_version, record.game_params) = (context.version, context.params.into());
+        committee.founding = Arc::new(record.check().unwrap());
+        let executor = Executor::new(committee.founding.clone(), rulebook, threads);
+        Self { header: committee.founding.first_header(), committee, executor, world }
+    }
+
+    pub fn params(&self) -> &WorldParams {
+        &self.committee.founding.world
+    }
+
+    /// For the next tick: each citizen's verb, as often as that citizen is named.
+    pub fn inputs(&self, verbs: impl IntoIterator<Item = (u32, impl Into<Vec<u8>>)>) -> Inputs {
+        let expiry = self.header.tick.0 + 1;
+        let mut counts = vec![0; self.params().citizens as usize];
+        replica::inputs(verbs.into_iter().map(|(citizen, verb)| {
+            let account = Account::of_record(&self.world.record(citizen).unwrap()).unwrap();
+            counts[citizen as usize] += 1;
+            let sequence = 16 * expiry + counts[citizen as usize];
+            Deed { citizen, key: account.keys[0].public, sequence, expiry, verb: verb.into() }
+        }))
+    }
+
+    pub fn tick(&mut self, inputs: &Inputs) -> Executed {
+        let executed = self.executor.execute(&self.world, &self.header, inputs).unwrap();
+        (self.world, self.header) = (executed.world.clone(), executed.header);
+        executed
+    }
+}
