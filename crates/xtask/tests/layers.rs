@@ -17,7 +17,7 @@ fn dependencies(name: &str) -> Vec<String> {
 
 #[test]
 fn the_engine_does_not_depend_on_the_rules() {
-    for name in ["protocol", "governance", "state", "witness", "gateway", "client"] {
+    for name in ["protocol", "governance", "state", "sandbox", "witness", "gateway", "client"] {
         let all = dependencies(&format!("hollowmere-{name}"));
         assert!(all.contains(&"hollowmere-game".into()), "{name} has {all:?}");
         assert!(!all.contains(&"hollowmere-rules".into()), "{name} depends on the rules");
@@ -29,6 +29,17 @@ fn the_rules_depend_on_nothing_of_the_engine_but_the_trait() {
     let mut ours = dependencies("hollowmere-rules");
     ours.retain(|name| name.starts_with("hollowmere"));
     assert_eq!(ours, ["hollowmere-rules", "hollowmere-game"]);
+}
+
+#[test]
+fn a_module_needs_nothing_of_the_engine_but_the_trait_and_only_the_sandbox_needs_wasmtime() {
+    let mut ours = dependencies("hollowmere-guest");
+    ours.retain(|name| name.starts_with("hollowmere"));
+    assert_eq!(ours, ["hollowmere-guest", "hollowmere-game"]);
+    // The state is also built for processors for which Wasmtime has no compiler.
+    for name in ["hollowmere-state", "hollowmere-testing"] {
+        assert!(!dependencies(name).contains(&"wasmtime".into()), "{name} depends on Wasmtime");
+    }
 }
 
 #[test]
