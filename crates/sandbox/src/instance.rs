@@ -13,9 +13,9 @@ use thread_local::ThreadLocal;
 use wasmtime::{Config, Engine, InstancePre, Memory, Store, Trap, TypedFunc, error::Context};
 use zerocopy::IntoBytes;
 
-/// Twice what the largest frames that were found take for their weight, so our limit is met first.
-const NATIVE_STACK_BYTES: usize = 16 * costs::STACK_WEIGHT as usize;
-/// The ledger runs on top of the module's frames. A thread with less stack than this borrows one.
+/// Our limit on depth must be met first. An instruction's result may take 16 bytes of a frame, and 8 more as an argument.
+const NATIVE_STACK_BYTES: usize = 32 * costs::STACK_WEIGHT as usize;
+/// The ledger runs on top of the module's frames. A thread with less stack than this maps one for each call.
 const THREAD_STACK_BYTES: usize = NATIVE_STACK_BYTES + (256 << 10);
 
 /// How a call fails on every machine. Any other error is this machine's own.

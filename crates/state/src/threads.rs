@@ -25,6 +25,8 @@ impl Threads {
     fn start(name: &'static str, count: usize, niceness: i32) -> Self {
         let builder = rayon::ThreadPoolBuilder::new()
             .thread_name(move |index| format!("{name}-{index}"))
+            // A call of sandboxed rules needs over 3 MiB, and is slow on a thread that has less.
+            .stack_size(8 << 20)
             .start_handler(move |_| {
                 // This crate does without `host`, whose runtime cannot be built for the 32-bit
                 // processor on which `.ci/other-builds` replays. Only Linux slows one thread alone.

@@ -53,7 +53,6 @@ fn the_committed_history_replays_with_the_module_from_the_start_or_from_its_amen
     }
 }
 
-/// Natively, these versions have no budgets. So this also shows that no settlement overspends its steps.
 #[test]
 fn a_mob_gets_the_same_hashes_hints_and_descriptions_from_both() {
     let params = WorldParams::derive(11, 800, 5000, 8);
@@ -115,6 +114,7 @@ fn trade(
     native.receipts.iter().map(|it| Outcome::decode(&it.1.outcome).unwrap()).collect()
 }
 
+/// Natively, these versions have no budgets. So equal hashes show that no settlement has overspent.
 #[test]
 fn one_trade_settles_a_book_of_fifty_prices_and_so_does_a_full_tick_of_trades() {
     let params = WorldParams::derive(11, 26_000, 27_000, 0);

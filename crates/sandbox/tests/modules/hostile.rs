@@ -206,6 +206,10 @@ fn the_largest_frames_meet_the_limit_on_depth_before_the_native_stack_ends_on_an
         format!("(func $f (param {}) (call $f {passed}))", "f64 ".repeat(64)),
         format!("(call $f {})", "(f64.const 1)".repeat(64)),
     ));
+    // Nearly every instruction leaves a result in the frame, which also has room for many arguments.
+    let (results, many) = ("(call $one)".repeat(64), "f64 ".repeat(64));
+    let helpers = format!("(func $one (result f64) (f64.const 1)) (func $all (param {many}))");
+    items.push((format!("{helpers} (func $f {results} (call $f) (call $all))"), "(call $f)".into()));
     for (items, body) in items {
         let module = load(&handmade(&items, &body));
         let small = std::thread::Builder::new().stack_size(64 << 10).spawn(|| trap_of(module));
@@ -213,6 +217,21 @@ fn the_largest_frames_meet_the_limit_on_depth_before_the_native_stack_ends_on_an
             [trap_of(module), small.unwrap().join().unwrap()],
             [": its stack was too deep"; 2]
         );
+    }
+}
+
+#[test]
+fn frames_may_weigh_98304_together_and_no_more() {
+    // `run` weighs 16 + 2 + 34, `$apply` 16 + 4 + 3 and its padding, and each `$f` 16 + 1 + 8.
+    let function = "(func $f (param i32)
+        (if (local.get 0) (then (call $f (i32.sub (local.get 0) (i32.const 1))))))";
+    let (frames, padding) = ((98_304 - 52 - 23) / 25, (98_304 - 52 - 23) % 25);
+    for (padding, endings) in [(padding, [1, 0, 0]), (padding + 1, [0, 1, 0])] {
+        let body = format!("{} (call $f (i32.const {}))", "(nop)".repeat(padding), frames - 1);
+        let (taped, rules) = Taped::new(handmade(function, &body));
+        apply(rules, 0);
+        assert_eq!(taped.endings(), endings);
+        assert_v8_agrees(&[taped]);
     }
 }
 
