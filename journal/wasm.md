@@ -3,7 +3,7 @@
 **Decision.** A module is validated by its bytes alone, rewritten to count its own fuel and depth, and run on Wasmtime in an instance that is restored after each call.
 Each action has fuel of its own that no flood can take, and one that needs more gets a second try from a reserve of the tick.
 **Reason.** A nondeterministic tick can be certified by chance, and a loop halts every witness. Only lints and luck stood against either.
-**Result.** Hollowmere gives the same hashes as a module. A tick in memory takes RATIO times the processor time. The worst flood found takes FLOOD.
+**Result.** Hollowmere gives the same hashes as a module. A tick in memory takes 1.26 to 1.43 times the processor time. The worst flood found takes 2.2 s of processor time, where the prototype's took 11 s.
 **No world can use a module yet:** [what is left](#what-is-left).
 
 [docs/modules.md](../docs/modules.md) is the specification. `crates/sandbox/examples/costs.rs` repeats every figure but the prototype's.
@@ -69,7 +69,25 @@ A large auction uses 6,500 to 7,500 fuel for each unit of price, and is promised
 
 A tick of 104,000 actions that all have one bug, on 3 threads. The prototype had 4 threads and 65,536 fuel a unit.
 
-FLOODS
+| Bug | Processor ms | Wall ms | The prototype's wall ms |
+| --- | --- | --- | --- |
+| None | 137 | 139 | 39 |
+| Endless loop | 1,188 | 658 | 843 |
+| Endless reads of the ledger | 384 | 137 | 1,974 |
+| Recursion | 528 | 282 | 792 |
+| Allocating 1 GiB | 178 | 112 | 681 |
+| Panicking destructor | 343 | 134 | 404 |
+| Endless settlements | 473 | 423 | 619 |
+| Endless timers | 149, and 37 in the next tick | 83 | |
+| Endless hints | 159 | 89 | 202 |
+| Subnormal products | 480 | 419 | 2,840 |
+| Chasing pointers | 2,175 | 888 | |
+| Divisions | 1,094 | 1,095 | |
+| Counting bits | 1,514 | 920 | |
+| Writing to every card | 616 | 360 | |
+| A load out of bounds | 693 | 361 | |
+
+The wall times show the machine's load: some ticks got one core of the three. The prototype's 11 s is its wall time on 4 threads, times 4.
 
 **Still open.** The bound is on the calls that count. A turn with wrong hints may run up to four times, and turns that all write one entity run on one thread, so a game whose actions use all their fuel on one entity would take the processor column as its wall time. The brake must then lower the cap.
 A settlement of half a million trades, at the highest cap, may not fit 256 MiB. That was not tried.
@@ -78,10 +96,25 @@ A settlement of half a million trades, at the highest cap, may not fit 256 MiB. 
 
 18,000 actions of the usual mix, in memory, natively and as a module in turn, with equal hashes. Each figure is the median of 30 ticks.
 
-TICKS
+| Threads | Native processor ms | Module | Median ratio |
+| --- | --- | --- | --- |
+| 1 | 73, 71, 69 | 100, 95, 92 | 1.38, 1.37, 1.39 |
+| 3 | 73, 67, 74 | 99, 93, 97 | 1.38, 1.43, 1.26 |
+| 3, only trades | 96 | 162 | 1.68 |
+
+The prototype had 1.33 to 1.40 here, and 1.16 to 1.24 for whole ticks with their disk and chores. So the aim of 1.1 for a whole witness is not shown, and is not likely without quicker code in the module.
 
 In one profile the module's own code took about twice the time of the native rules, and was most of the difference. Crossing the boundary, copying and restoring were the rest.
 
 ## What is left
 
-PLAN
+In this order. Each of the first three can be tested on the executor alone.
+
+1. **Votes.** Behind a new [upgrade](../docs/upgrades.md), a ballot may also name a module's hash and length, and the seat that uploads it. Once a quorum agrees, that seat sends the bytes as actions into the pages of one of two reserved entities, which alternate. The amendment is adopted when the pages match the hash, and the notice runs from then.
+2. **A `Loader`** that reads those pages, compiles in the background from the adoption on, and keeps the two newest modules. A damaged page must become `ExecuteError::Damaged`, which `Loader::rules` cannot yet say.
+3. **An invalid module.** At its first tick the executor asks the loader. If the module is `LoadError::Invalid`, or is of another game or lacks the version, the tick calls the amendment off and runs the old rules. `LoadError::Machine` must stop the witness.
+4. **The program:** the loader in the node, the follower and `replay`; a command that proposes and uploads; one that shows a voter the hash and tries recent ticks; a founding module. The witness's retries for unstable rules must go on serving flipped bits.
+5. **Reproducible builds.** `cargo xtask modules` removes paths, but takes whichever compiler has the target.
+6. The template, `dev --watch`, `TestWorld`, and version 4 of Hollowmere. Before that version, try its heaviest citizen against the unit.
+
+Nobody else has yet tried to make two witnesses differ, and nothing has run on ARM or on a second version of Wasmtime.

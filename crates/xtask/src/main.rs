@@ -3,6 +3,7 @@
 mod bugs;
 mod check;
 mod dist;
+mod links;
 mod modules;
 mod planted;
 mod suite;

@@ -209,7 +209,8 @@ fn the_largest_frames_meet_the_limit_on_depth_before_the_native_stack_ends_on_an
     // Nearly every instruction leaves a result in the frame, which also has room for many arguments.
     let (results, many) = ("(call $one)".repeat(64), "f64 ".repeat(64));
     let helpers = format!("(func $one (result f64) (f64.const 1)) (func $all (param {many}))");
-    items.push((format!("{helpers} (func $f {results} (call $f) (call $all))"), "(call $f)".into()));
+    items
+        .push((format!("{helpers} (func $f {results} (call $f) (call $all))"), "(call $f)".into()));
     for (items, body) in items {
         let module = load(&handmade(&items, &body));
         let small = std::thread::Builder::new().stack_size(64 << 10).spawn(|| trap_of(module));
