@@ -204,7 +204,7 @@ fn compiling() {
             (
                 "products kept",
                 each(count / 2, &product)
-                    + &branches[..branches.len() / 3].rsplit_once("(if").unwrap().0
+                    + branches[..branches.len() / 3].rsplit_once("(if").unwrap().0
                     + &each(count / 2, &product),
             ),
         ] {

@@ -54,7 +54,8 @@ fn a_module_at_each_limit_loads_and_one_beyond_it_is_refused() {
     let nested = |count| "loop ".repeat(count) + &"end ".repeat(count);
     // Each `if` ends two runs with three instructions.
     let branchy = format!("(func {})", "(if (i32.const 1) (then))".repeat(1000));
-    let cases: [(&dyn Fn(usize) -> String, usize, &str); 9] = [
+    type Items<'a> = &'a dyn Fn(usize) -> String;
+    let cases: [(Items, usize, &str); 9] = [
         (&|n| "(func)".repeat(n - 2), 4096, "functions"),
         (&|n| "(global i32 (i32.const 0))".repeat(n - 1), 64, "globals"),
         (&|n| format!("(table {n} funcref)"), 4096, "slots"),
