@@ -3,11 +3,11 @@
 **Decision.** A module is validated by its bytes alone, rewritten to count its own fuel and depth, and run on Wasmtime in an instance that is restored after each call.
 Each action has fuel of its own that no flood can take, and one that needs more gets a second try from a reserve of the tick.
 **Reason.** A nondeterministic tick can be certified by chance, and a loop halts every witness. Only lints and luck stood against either.
-**Result.** Hollowmere gives the same hashes as a module. A tick in memory takes 1.26 to 1.43 times the processor time. The worst flood found takes 2.2 s of processor time, where the prototype's took 11 s.
+**Result.** Hollowmere gives the same hashes as a module. A tick in memory takes 1.26 to 1.43 times the processor time. The worst flood found takes 2.2 s of processor time, and 0.9 to 1.1 s on three busy cores.
 **No world can use a module yet:** [what is left](#what-is-left).
 
 [docs/modules.md](../docs/modules.md) is the specification. `crates/sandbox/examples/costs.rs` repeats every figure but the prototype's.
-All are from 3 virtual EPYC cores of a machine with a load of 40 to 75, which has no instruction counters. So only ratios within one run mean much.
+All are from 3 virtual EPYC cores of a machine with a load of 40 to 160, which has no instruction counters. So only ratios within one run mean much.
 
 ## Isolation
 
@@ -65,32 +65,34 @@ An action that ran out of fuel waits as if for a settlement, so the parallel exe
 A unit is twice the 24,559 fuel of Hollowmere's heaviest action under a mob (the mean of a move is 9,729). A game that keeps to that is safe from floods, and one that does not has 32 times as much in ordinary ticks.
 
 Settlements cannot share that reserve, since a failed one loses what its actions staked, and a flood could then cause that. Their fuel follows from the waiting actions alone.
-A large auction uses 6,500 to 7,500 fuel for each unit of price, and is promised 12,288. One trade that sweeps a book overspent its 64 steps, so each settlement also has a base of up to 128 units. Native versions keep their budgets, since their history must replay.
+A large auction uses 6,500 to 7,500 fuel for each unit of price, and is promised 12,288. One of 524,288 trades, at the highest cap, used 6,800 and fitted the memory. One trade that sweeps a book overspent its 64 steps, so each settlement also has a base of up to 128 units. Native versions keep their budgets, since their history must replay.
 
 A tick of 104,000 actions that all have one bug, on 3 threads. The prototype had 4 threads and 65,536 fuel a unit.
 
-| Bug | Processor ms | Wall ms | The prototype's wall ms |
+| Bug | Processor ms, two runs | Wall ms | The prototype's wall ms |
 | --- | --- | --- | --- |
-| None | 137 | 139 | 39 |
-| Endless loop | 1,188 | 658 | 843 |
-| Endless reads of the ledger | 384 | 137 | 1,974 |
-| Recursion | 528 | 282 | 792 |
-| Allocating 1 GiB | 178 | 112 | 681 |
-| Panicking destructor | 343 | 134 | 404 |
-| Endless settlements | 473 | 423 | 619 |
-| Endless timers | 149, and 37 in the next tick | 83 | |
-| Endless hints | 159 | 89 | 202 |
-| Subnormal products | 480 | 419 | 2,840 |
-| Chasing pointers | 2,175 | 888 | |
-| Divisions | 1,094 | 1,095 | |
-| Counting bits | 1,514 | 920 | |
-| Writing to every card | 616 | 360 | |
-| A load out of bounds | 693 | 361 | |
+| None | 137, 171 | 139, 66 | 39 |
+| Endless loop | 1,188, 885 | 658, 390 | 843 |
+| Endless reads of the ledger | 384, 537 | 137, 192 | 1,974 |
+| Recursion | 528, 588 | 282, 244 | 792 |
+| Allocating 1 GiB | 178, 252 | 112, 173 | 681 |
+| Panicking destructor | 343, 265 | 134, 265 | 404 |
+| Endless settlements | 473, 469 | 423, 410 | 619 |
+| Endless timers, without the next tick's 30 to 37 | 149, 106 | 83, 110 | |
+| Endless hints | 159, 182 | 89, 172 | 202 |
+| Subnormal products | 480, 496 | 419, 306 | 2,840 |
+| Chasing pointers | 2,175, 2,012 | 888, 1,146 | |
+| Divisions | 1,094, 1,029 | 1,095, 661 | |
+| Counting bits | 1,514, 1,330 | 920, 564 | |
+| Writing to every card | 616, 629 | 360, 363 | |
+| A load out of bounds | 693, 719 | 361, 379 | |
+| Looping after a write to one entity | 564 | 315 | |
+| The same, but ending just within its fuel | 871 | 657 | |
 
-The wall times show the machine's load: some ticks got one core of the three. The prototype's 11 s is its wall time on 4 threads, times 4.
+The wall times show the machine's load: some ticks got one core of the three. The prototype was not run in turn with these.
 
 **Still open.** The bound is on the calls that count. A turn with wrong hints may run up to four times, and turns that all write one entity run on one thread, so a game whose actions use all their fuel on one entity would take the processor column as its wall time. The brake must then lower the cap.
-A settlement of half a million trades, at the highest cap, may not fit 256 MiB. That was not tried.
+And a player who can make an action heavy can make it run after everybody's turn, which some games may reward.
 
 ## What a tick costs
 
@@ -99,6 +101,7 @@ A settlement of half a million trades, at the highest cap, may not fit 256 MiB. 
 | Threads | Native processor ms | Module | Median ratio |
 | --- | --- | --- | --- |
 | 1 | 73, 71, 69 | 100, 95, 92 | 1.38, 1.37, 1.39 |
+| 1, later and busier | 73, 83, 65 | 101, 117, 92 | 1.39, 1.43, 1.43 |
 | 3 | 73, 67, 74 | 99, 93, 97 | 1.38, 1.43, 1.26 |
 | 3, only trades | 96 | 162 | 1.68 |
 
@@ -108,12 +111,13 @@ In one profile the module's own code took about twice the time of the native rul
 
 ## What is left
 
-In this order. Each of the first three can be tested on the executor alone.
+In this order. The first three can be tested on the executor alone.
 
-1. **Votes.** Behind a new [upgrade](../docs/upgrades.md), a ballot may also name a module's hash and length, and the seat that uploads it. Once a quorum agrees, that seat sends the bytes as actions into the pages of one of two reserved entities, which alternate. The amendment is adopted when the pages match the hash, and the notice runs from then.
-2. **A `Loader`** that reads those pages, compiles in the background from the adoption on, and keeps the two newest modules. A damaged page must become `ExecuteError::Damaged`, which `Loader::rules` cannot yet say.
-3. **An invalid module.** At its first tick the executor asks the loader. If the module is `LoadError::Invalid`, or is of another game or lacks the version, the tick calls the amendment off and runs the old rules. `LoadError::Machine` must stop the witness.
-4. **The program:** the loader in the node, the follower and `replay`; a command that proposes and uploads; one that shows a voter the hash and tries recent ticks; a founding module. The witness's retries for unstable rules must go on serving flipped bits.
+1. **Votes.** Behind a new [upgrade](../docs/upgrades.md), a ballot may also name a module's hash and length. Once a quorum agrees, any seat sends the bytes as actions. The hash is a chain through the chunks, so none can be wrong and no uploader need be named.
+   They go into records of under 16 KiB, on two shelves of reserved ids that alternate. Pages would need a way for a loader to report damage. The free ids then limit a module to 1 MiB. The notice runs from the last chunk.
+2. **A `Loader`** that reads those records. A build's native rules must never stand in for a module of the same version.
+3. **An invalid module.** At its first tick the executor asks the loader. If the module is `LoadError::Invalid`, or is of another game or lacks the version, the tick keeps the old rules. `LoadError::Machine` must stop the witness.
+4. **The program:** the loader in the node, the follower and `replay`, compiling in the background from the adoption on; `status` for the new ballots; a command that proposes and uploads; one that shows a voter the hash and tries recent ticks; a founding module. The witness's retries for unstable rules must go on serving flipped bits.
 5. **Reproducible builds.** `cargo xtask modules` removes paths, but takes whichever compiler has the target.
 6. The template, `dev --watch`, `TestWorld`, and version 4 of Hollowmere. Before that version, try its heaviest citizen against the unit.
 

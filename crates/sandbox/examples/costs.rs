@@ -170,6 +170,16 @@ fn floods(threads: usize) {
     ] {
         flood(name, load(&handmade("", &format!("(local $e i64) {body}"))), 0);
     }
+    // Without a hint, so these turns run more than once.
+    let import = r#"(import "hollowmere1" "set_entity" (func $set (param i32 i32)))"#;
+    for (name, rounds) in [("looping on one entity", -1), ("just in fuel, on one entity", 4700)] {
+        let next = "(local.tee $a (i32.add (local.get $a) (i32.const 1)))";
+        let body = format!(
+            "(call $set (i32.const 70000) (i32.const 200))
+            (loop (br_if 0 (i32.lt_u {next} (i32.const {rounds}))))"
+        );
+        flood(name, load(&handmade(import, &body)), 0);
+    }
 }
 
 fn compiling() {
