@@ -6,7 +6,7 @@ Each action has fuel of its own that no flood can take, and one that needs more 
 **Result.** Hollowmere gives the same hashes as a module. A tick in memory takes 1.26 to 1.43 times the processor time. The worst flood found takes 2.2 s of processor time, and 0.9 to 1.1 s on three busy cores.
 **No world can use a module yet:** [what is left](#what-is-left).
 
-[docs/modules.md](../docs/modules.md) is the specification. `crates/sandbox/examples/costs.rs` repeats every figure but the prototype's.
+[docs/modules.md](../docs/modules.md) is the specification. `crates/sandbox/examples/modules.rs` repeats every figure but the prototype's.
 All are from 3 virtual EPYC cores of a machine with a load of 40 to 160, which has no instruction counters. So only ratios within one run mean much.
 
 ## Isolation

@@ -1,9 +1,9 @@
 //! What modules cost, for `journal/wasm.md`. Run `cargo xtask modules` first.
 //!
-//! `costs ticks THREADS ACTIONS [trades]`: Hollowmere natively and as a module, tick by tick in turn.
-//! `costs fuel`: the fuel that its calls use under a mob.
-//! `costs floods THREADS`: ticks at the usual cap, in which every action has one bug.
-//! `costs compiling`: as many copies of a function that is slow to compile as a valid module can hold.
+//! `modules ticks THREADS ACTIONS [trades]`: Hollowmere natively and as a module, tick by tick in turn.
+//! `modules fuel`: the fuel that its calls use under a mob.
+//! `modules floods THREADS`: ticks at the usual cap, in which every action has one bug.
+//! `modules compiling`: as many copies of a function that is slow to compile as a valid module can hold.
 
 #[path = "../tests/modules/story.rs"]
 mod story;
@@ -35,7 +35,7 @@ fn main() {
         ["fuel"] => fuel(),
         ["floods", threads] => floods(number(threads)),
         ["compiling"] => compiling(),
-        _ => eprintln!("the head of examples/costs.rs lists the arguments"),
+        _ => eprintln!("the head of examples/modules.rs lists the arguments"),
     }
 }
 
