@@ -101,7 +101,7 @@ impl Frame {
     }
 
     pub fn is_certified(&self, founding: &Founding) -> bool {
-        decode_record(&self.record_bytes()).is_some_and(|it| it.verify(founding).is_ok())
+        decode_record_in_place(self.record_bytes()).is_some_and(|it| it.verify(founding).is_ok())
     }
 }
 
