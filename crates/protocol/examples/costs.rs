@@ -72,7 +72,8 @@ fn actions(count: usize, threads: &Threads) {
     time("id", count, || Vec::from_iter(actions.iter().map(Action::id)));
     time("ids", count, || Action::ids(&actions));
     time("Inputs::of", count, || Inputs::of(&actions));
-    time("Inputs::of_on", count, || Inputs::of_on(threads, &actions));
+    let lists = Vec::from_iter(actions.chunks(200));
+    time("Inputs::of_on", count, || Inputs::of_on(threads, &lists));
     let inputs = Inputs::of(&actions);
     time("root", count, || inputs.root());
     time("root_on", count, || inputs.root_on(threads));

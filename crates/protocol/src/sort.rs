@@ -11,6 +11,9 @@ use bytes::Bytes;
 
 /// Fewer actions are not worth waking a thread.
 const SHARE_MIN: usize = 2048;
+/// Several, so that a thread which has to wait for its core holds up little.
+const SHARES_PER_THREAD: usize = 4;
+const SAMPLES_PER_SHARE: usize = 32;
 /// So many actions share a buffer of verbs, and are still in the cache when they get their slices of it.
 const COPIED_AT_ONCE: usize = 512;
 
@@ -23,40 +26,49 @@ fn owner(action: &Action) -> u64 {
 }
 
 /// Each body once, with its lowest signature. The copies keep no batch's buffer alive.
-pub fn distinct<'a>(
-    threads: &impl Spread,
-    actions: impl IntoIterator<Item = &'a Action>,
-) -> Vec<Action> {
-    let mut keyed = Vec::new();
-    actions.into_iter().for_each(|action| keyed.push((owner(action), action.sequence, action)));
-    let shares = threads.map(share_out(keyed, threads.count()), |mut share| {
+pub fn distinct(threads: &impl Spread, lists: &[&[Action]]) -> Vec<Action> {
+    let bounds = bounds(lists, SHARES_PER_THREAD * threads.count());
+    let stretches = lists.chunks(lists.len().div_ceil(bounds.len() + 1).max(1));
+    let dealt = threads.map(stretches.collect(), |lists| deal(lists, &bounds));
+    let shares = threads.map((0..=bounds.len()).collect(), |at| {
+        let mut share = Vec::from_iter(dealt.iter().map(|shares| &shares[at][..])).concat();
         share.sort_unstable_by_key(|it| it.0);
         share.chunk_by_mut(|a, b| a.0 == b.0).for_each(<[_]>::sort_unstable);
         share.dedup_by(|b, a| (a.0, a.1) == (b.0, b.1) && a.2.body == b.2.body);
         share
     });
-    let mut sorted = Vec::new();
-    sorted.resize_with(shares.iter().map(Vec::len).sum(), blank);
+    // One thread would take as long to fill this memory as all take for the rest.
+    let count = shares.iter().map(Vec::len).sum();
+    let mut sorted = threads.map(vec![(); count], |()| blank());
     let mut rest = &mut sorted[..];
     let places = shares.iter().map(|it| rest.split_off_mut(..it.len()).expect("all have room"));
     threads.map(shares.iter().zip(places).collect(), |(share, place)| copy(share, place));
     sorted
 }
 
-/// Up to `count` shares of about equal size, each for a range of owners, by rising range.
-fn share_out(keyed: Vec<Keyed>, count: usize) -> Vec<Vec<Keyed>> {
-    let count = count.min(keyed.len() / SHARE_MIN);
-    if count < 2 {
-        return vec![keyed];
+fn count(lists: &[&[Action]]) -> usize {
+    lists.iter().map(|list| list.len()).sum()
+}
+
+/// The owners at which the second and each later share begins. The shares are of about equal size.
+fn bounds(lists: &[&[Action]], shares_max: usize) -> Vec<u64> {
+    let share_count = shares_max.min(count(lists) / SHARE_MIN);
+    if share_count < 2 {
+        return Vec::new();
     }
-    let mut sample =
-        Vec::from_iter(keyed.iter().step_by(keyed.len() / (128 * count)).map(|it| it.0));
+    let step = count(lists) / (SAMPLES_PER_SHARE * share_count);
+    let mut sample = Vec::from_iter(lists.iter().copied().flatten().step_by(step).map(owner));
     sample.sort_unstable();
-    let bounds = Vec::from_iter((1..count).map(|at| sample[at * sample.len() / count]));
-    let room = keyed.len() / count * 5 / 4;
-    let mut shares = Vec::from_iter((0..count).map(|_| Vec::with_capacity(room)));
-    for it in keyed {
-        shares[bounds.partition_point(|&bound| bound <= it.0)].push(it);
+    Vec::from_iter((1..share_count).map(|at| sample[at * sample.len() / share_count]))
+}
+
+/// These actions by share.
+fn deal<'a>(lists: &[&'a [Action]], bounds: &[u64]) -> Vec<Vec<Keyed<'a>>> {
+    let room = count(lists) / (bounds.len() + 1) * 3 / 2;
+    let mut shares = Vec::from_iter((0..=bounds.len()).map(|_| Vec::with_capacity(room)));
+    for action in lists.iter().copied().flatten() {
+        let owner = owner(action);
+        shares[bounds.partition_point(|&it| it <= owner)].push((owner, action.sequence, action));
     }
     shares
 }

@@ -50,15 +50,16 @@ pub struct Inputs {
 
 impl Inputs {
     pub fn new(actions: Vec<Action>) -> Self {
-        Self::of(&actions)
+        Self::of_on(&Serial, &[&actions])
     }
 
     pub fn of<'a>(actions: impl IntoIterator<Item = &'a Action>) -> Self {
-        Self::of_on(&Serial, actions)
+        Self::of_on(&Serial, &Vec::from_iter(actions.into_iter().map(std::slice::from_ref)))
     }
 
-    pub fn of_on<'a>(threads: &impl Spread, actions: impl IntoIterator<Item = &'a Action>) -> Self {
-        Self { actions: sort::distinct(threads, actions), seed: None }
+    /// Of the actions in all these lists.
+    pub fn of_on(threads: &impl Spread, lists: &[&[Action]]) -> Self {
+        Self { actions: sort::distinct(threads, lists), seed: None }
     }
 
     /// Decodes them off the front of `bytes`, as [`Action::take`] does.
@@ -286,7 +287,8 @@ mod tests {
         for citizens in [1, 40, 100_000] {
             let mut actions: Vec<_> = (0..20_000).map(action).collect();
             (0..).zip(&mut actions).for_each(|(at, it)| it.body.citizen = at * 7_919 % citizens);
-            let all = [1, 2, 7].map(|count| Inputs::of_on(&Split(count), &actions));
+            let lists = Vec::from_iter(actions.chunks(700).flat_map(|it| [it, &[]]));
+            let all = [1, 2, 7].map(|count| Inputs::of_on(&Split(count), &lists));
             actions.sort();
             actions.dedup_by(|later, earlier| later.body == earlier.body);
             assert!(all.iter().all(|inputs| **inputs == *actions));

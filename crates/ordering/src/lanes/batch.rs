@@ -101,6 +101,18 @@ impl Batch {
         fitting.count()
     }
 
+    /// The first actions, as many as have no more than this work together, and the others.
+    pub(crate) fn split_at_work(&self, mut work: usize) -> [&[Action]; 2] {
+        if self.work <= work {
+            return [&self.actions, &[]];
+        }
+        let fitting = self.actions.iter().map_while(|action| {
+            work = work.checked_sub(action.work())?;
+            Some(())
+        });
+        self.actions.split_at(fitting.count()).into()
+    }
+
     /// Whether it has a join for a slot of another lane. No honest witness votes for such a batch.
     pub(crate) fn trespasses(&self, founding: &EpochFounding) -> bool {
         self.joins > 0 && !self.actions.iter().all(|action| founding.may_carry(self.lane, action))
