@@ -120,9 +120,10 @@ impl Action {
         founding: &Founding,
         rng: &mut impl CryptoRng,
     ) -> bool {
-        let signed: Result<Vec<_>, _> =
-            actions.into_iter().map(|one| one.signed(founding)).collect();
-        signed.is_ok_and(|signed| keys::verify_all(&signed, rng))
+        let (actions, mut signed) = (Vec::from_iter(actions), Vec::new());
+        let encoded = encode(&actions);
+        Self::add_signatures(actions, &encoded, founding, &mut signed)
+            .is_ok_and(|()| keys::verify_all(&signed, rng))
     }
 
     /// [`Self::check`] for each, at the cost of [`Self::check_all`] if all pass.
@@ -138,16 +139,24 @@ impl Action {
         actions.into_iter().map(check).collect()
     }
 
-    /// Its signature, to be checked in a pool with others.
-    pub fn signed<'a>(&self, founding: &'a Founding) -> Result<Signed<'a>, ActionError> {
-        self.check_form(founding)?;
-        let message = encode(&self.body);
-        Ok(Signed {
-            namespace: &founding.actions,
-            message,
-            key: self.key,
-            signature: self.signature,
-        })
+    /// Adds their signatures to a pool that is checked together. `encoded` must end with the encoding
+    /// of just these actions, in which the signed bytes are left.
+    pub fn add_signatures<'a, 'b>(
+        actions: impl IntoIterator<Item = &'b Self, IntoIter: DoubleEndedIterator>,
+        mut encoded: &'a [u8],
+        founding: &'a Founding,
+        pool: &mut Vec<Signed<'a>>,
+    ) -> Result<(), ActionError> {
+        for action in actions.into_iter().rev() {
+            action.check_form(founding)?;
+            let own;
+            (encoded, own) = encoded.split_at(encoded.len() - action.encoded_len());
+            let (message, signature) = own.split_last_chunk().expect("an action is longer");
+            assert_eq!(*signature, action.signature.0, "these are the action's bytes");
+            let (key, signature) = (action.key, action.signature);
+            pool.push(Signed { namespace: &founding.actions, message, key, signature });
+        }
+        Ok(())
     }
 
     /// All of [`Self::check`] but the signature.

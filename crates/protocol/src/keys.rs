@@ -85,7 +85,7 @@ impl PublicKey {
 /// One signature among many to be checked together.
 pub struct Signed<'a> {
     pub namespace: &'a Namespace,
-    pub message: Vec<u8>,
+    pub message: &'a [u8],
     pub key: PublicKey,
     pub signature: Signature,
 }
@@ -93,7 +93,7 @@ pub struct Signed<'a> {
 /// True only if all are valid. `rng` must be unpredictable to the signers.
 pub fn verify_all(signed: &[Signed], rng: &mut impl CryptoRng) -> bool {
     let one_by_one =
-        || signed.iter().all(|it| it.key.verify(it.namespace, &it.message, &it.signature));
+        || signed.iter().all(|it| it.key.verify(it.namespace, it.message, &it.signature));
     if signed.len() < 3 {
         return one_by_one();
     }
@@ -127,7 +127,7 @@ fn verify_parsed<Key: BatchVerifier>(
         parsed,
         |_, (one, public_key, signature)| BatchEntry {
             namespace: &one.namespace.0,
-            message: &one.message,
+            message: one.message,
             public_key,
             signature,
         },

@@ -160,20 +160,15 @@ impl Batch {
 
     /// Adds the batch's own signature and those of its actions. Fails if an action is malformed.
     pub(crate) fn add_signatures<'a>(
-        &self,
+        &'a self,
         pool: &mut Vec<Signed<'a>>,
         namespace: &'a Namespace,
         founding: &'a EpochFounding,
         committee: &Committee,
     ) -> Result<(), ActionError> {
         let key = committee.cards()[usize::from(self.lane)].ed25519;
-        let own =
-            Signed { namespace, message: self.body_hash.0.into(), key, signature: self.signature };
-        for action in &self.actions {
-            pool.push(action.signed(founding)?);
-        }
-        pool.push(own);
-        Ok(())
+        pool.push(Signed { namespace, message: &self.body_hash.0, key, signature: self.signature });
+        Action::add_signatures(&self.actions, &self.bytes, founding, pool)
     }
 }
 

@@ -134,9 +134,9 @@ fn check(
     let mut all_valid = |arrivals: &[&Arrival]| {
         let mut signed =
             Vec::with_capacity(arrivals.iter().map(|one| one.batch.actions.len() + 1).sum());
-        let add =
-            |one: &&Arrival| one.batch.add_signatures(&mut signed, &namespace, founding, committee);
-        arrivals.iter().try_for_each(add).is_ok_and(|()| keys::verify_all(&signed, rng))
+        arrivals.iter().all(|one| {
+            one.batch.add_signatures(&mut signed, &namespace, founding, committee).is_ok()
+        }) && keys::verify_all(&signed, rng)
     };
     let trusted: Vec<_> = pool.iter().filter(|one| !one.suspect).collect();
     let is_clean = all_valid(&trusted);

@@ -38,8 +38,7 @@ fn verdict(key: PublicKey, namespace: &Namespace, message: &[u8], signature: Sig
         });
         let mut batch: Vec<_> = honest.collect();
         batch.insert(batch.len() / 2, (key, signature));
-        let signed =
-            |(key, signature)| Signed { namespace, message: message.into(), key, signature };
+        let signed = |(key, signature)| Signed { namespace, message, key, signature };
         let batch: Vec<_> = batch.into_iter().map(signed).collect();
         let mut rng = StdRng::seed_from_u64(size.into());
         for check in [verify_all, verify_batch, without_ifma::verify_all] {
@@ -74,7 +73,7 @@ fn all_196_cases_of_zip_215_are_accepted() {
         for r in small_order_encodings() {
             let signature = Signature(to_array(&[r, [0; 32]].concat()));
             assert!(verdict(key, &namespace, b"Zcash", signature), "{key} {signature}");
-            cases.push(Signed { namespace: &namespace, message: b"Zcash".into(), key, signature });
+            cases.push(Signed { namespace: &namespace, message: b"Zcash", key, signature });
         }
     }
     assert_eq!(cases.len(), 196);
