@@ -48,7 +48,7 @@ BY_THREAD = {
 STEPS = {
     "sort the inputs": r"inputs_on|protocol::sort",
     "hash the inputs": r"root_on",
-    "plan": r"turns::plan",
+    "plan": r"^<?hollowmere_state::turns::plan",
     "serial turns, settlement": r"turns::serial::(Serial|settle)",
     "turns in windows": r"turns::windows",
     "turns": r"turns::Turns::run",

@@ -16,6 +16,8 @@ use std::{
 /// A job runs several ticks only while they are this light, so that a busy tick's preview never waits.
 const JOB_ACTIONS_MAX: usize = 256;
 const JOB_TICKS_MAX: usize = 32;
+/// Less takes under 40 ms on one core, and ends in time beside anything else.
+const LARGE_WORK_MIN: usize = 8192;
 
 /// Where a tick's inputs come from.
 #[derive(Clone)]
@@ -61,6 +63,15 @@ pub struct Done {
 }
 
 impl Job {
+    /// Whether other work should keep off the cores meanwhile.
+    pub fn is_large(&self) -> bool {
+        let work = match &self.sources[0] {
+            Source::Cut(cut) => cut.work(),
+            Source::Record(inputs) => inputs.len(),
+        };
+        work >= LARGE_WORK_MIN
+    }
+
     /// `since_boundary` reads the clock, for the operator's timings alone.
     pub fn run(
         mut self,

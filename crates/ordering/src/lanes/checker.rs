@@ -18,17 +18,25 @@ const POOL_ACTIONS_MIN_AT_LEISURE: usize = 2048;
 /// send the leader a burst, keep every honest batch waiting behind it, and so make the leader resign.
 const TURN_WORK: usize = 1024;
 
-/// How long a batch may wait for others to share its check, while no vote waits for it. That also
-/// moves the checks out of the way of a tick's execution, and ends them before its last votes come.
+/// How long a batch may wait for others to share its check, while no vote waits for it.
 const GATHER: Duration = Duration::from_millis(100);
-/// The wait while there is a full pool for every thread. Such a tick takes longer to execute, and its
-/// checks would take every core. They run while the attestations are on their way.
+/// The longest that it waits for a tick's execution to give the cores back. Players wait for that tick now.
 const GATHER_BUSY: Duration = Duration::from_millis(335);
 /// Closing batches come just before the boundary, and are needed one hop after it.
 const GATHER_CLOSING: Duration = Duration::from_millis(25);
 /// So long before a boundary the middle batches have come. From then on a full pool waits for nothing,
 /// so it is checked in time to be claimed, and before the certificate and the round need the cores.
 const BEFORE_BOUNDARY: Duration = Duration::from_millis(200);
+
+/// What else goes on, and so how soon checks should begin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// A proposal, a vote or a final tick may depend on the next verdict.
+    Hurry,
+    Usual,
+    /// A tick's execution needs every core.
+    GiveWay,
+}
 
 pub struct Arrival {
     pub batch: Arc<Batch>,
@@ -83,11 +91,11 @@ impl<E: Runtime> Checker<E> {
     }
 
     /// Starts the checks that are due, and says when the next will be. `boundary` is the next tick's.
-    pub fn poll(&mut self, hurry: bool, boundary: Instant, now: Instant) -> Option<Instant> {
+    pub fn poll(&mut self, urgency: Urgency, boundary: Instant, now: Instant) -> Option<Instant> {
+        let hurry = urgency == Urgency::Hurry;
+        let gather = if urgency == Urgency::GiveWay { GATHER_BUSY } else { GATHER };
         while self.running.len() < self.threads {
             let waiting: usize = self.waiting.iter().map(|(_, one)| one.batch.actions.len()).sum();
-            let is_busy = waiting >= self.threads * POOL_ACTIONS_MAX;
-            let gather = if is_busy { GATHER_BUSY } else { GATHER };
             let mut due = self.waiting.iter().map(|(_, arrival)| arrival.due(gather)).min()?;
             if waiting >= POOL_ACTIONS_MIN_AT_LEISURE {
                 due = due.min(now + (boundary - now).saturating_sub(BEFORE_BOUNDARY));
@@ -149,7 +157,7 @@ fn check(
 mod tests {
     use super::*;
     use crate::{lanes::Head, testing::Scene};
-    use commonware_runtime::{Runner, deterministic};
+    use commonware_runtime::{Runner, Supervisor, deterministic};
 
     #[test]
     fn a_full_pool_of_middle_batches_does_not_wait_for_the_closing_ones() {
@@ -160,9 +168,30 @@ mod tests {
             let (batch, at) = (scene.batch(0, Head::default(), 700), ms(390));
             let due = [(); 3].map(|()| {
                 checker.push(Arrival { batch: batch.clone(), from: 0, at, suspect: false });
-                checker.poll(false, ms(600), at).unwrap()
+                checker.poll(Urgency::Usual, ms(600), at).unwrap()
             });
             assert!(due[1] > ms(400) && due[2] == ms(400), "{due:?}");
+        });
+    }
+
+    #[test]
+    fn early_batches_wait_just_as_long_as_a_large_tick_executes_unless_a_vote_needs_them() {
+        deterministic::Runner::default().start(|context| async move {
+            let (scene, ms) = (Scene::with_share(4, 4_096), Instant::from_ms);
+            let (founding, batch) = (&scene.founding, scene.batch(0, Head::default(), 700));
+            // With 3,500 actions that came at 50 ms: when the next check is due, and how many run.
+            let poll = |urgency, now_ms| {
+                let committee = founding.committees.newest().clone();
+                let mut checker = Checker::new(context.child("it"), founding.clone(), committee, 1);
+                for batch in std::iter::repeat_n(batch.clone(), 5) {
+                    checker.push(Arrival { batch, from: 0, at: ms(50), suspect: false });
+                }
+                (checker.poll(urgency, ms(600), ms(now_ms)), checker.running.len())
+            };
+            assert_eq!(poll(Urgency::GiveWay, 200), (Some(ms(385)), 0));
+            assert_eq!(poll(Urgency::Usual, 200), (None, 1));
+            assert_eq!(poll(Urgency::Hurry, 60), (None, 1));
+            assert_eq!(poll(Urgency::GiveWay, 385), (None, 1));
         });
     }
 
@@ -177,7 +206,7 @@ mod tests {
                 let (from, at) = (batch.lane, Instant::default());
                 checker.push(Arrival { batch, from, at, suspect: false });
             }
-            checker.poll(true, Instant::MAX, Instant::default());
+            checker.poll(Urgency::Hurry, Instant::MAX, Instant::default());
             assert!(checker.next().await.iter().any(|(arrival, _)| arrival.from == 1));
         });
     }

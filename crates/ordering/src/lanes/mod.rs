@@ -20,7 +20,7 @@ pub(crate) use all::Lanes;
 #[cfg(test)]
 pub(crate) use all::WASTED_BYTES_MAX;
 pub use batch::{Batch, BatchBody, Head, Link};
-pub(crate) use checker::{Arrival, Checker};
+pub(crate) use checker::{Arrival, Checker, Urgency};
 pub use claims::Claim;
 pub(crate) use claims::Claims;
 pub use door::{Busy, Door, LaneLoad, NextSeal};
