@@ -1,12 +1,12 @@
 //! Checks the signatures of arriving batches, pooled: one costs 15 µs alone, and 4 among thousands.
 
-use super::Batch;
+use super::{Batch, Head};
 use commonware_runtime::Handle;
 use futures::{StreamExt, stream::FuturesOrdered};
 use hollowmere_host::{Runtime, time::Instant};
 use hollowmere_protocol::{Committee, EpochFounding, WitnessId, keys};
 use rand::CryptoRng;
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 /// Larger pools gain little, and keep the first batch in them waiting.
 const POOL_ACTIONS_MAX: usize = 3072;
@@ -29,10 +29,11 @@ const GATHER_CLOSING: Duration = Duration::from_millis(25);
 const BEFORE_BOUNDARY: Duration = Duration::from_millis(200);
 
 /// What else goes on, and so how soon checks should begin.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
-    /// A proposal, a vote or a final tick may depend on the next verdict.
+    /// A proposal, a vote or a final tick may depend on any verdict.
     Hurry,
+    /// Votes wait for the batches up to these heads, by lane. Execution will follow at once.
+    Vote(Vec<Head>),
     Usual,
     /// A tick's execution needs every core.
     GiveWay,
@@ -59,7 +60,7 @@ pub struct Checker<E> {
     threads: usize,
     /// Bounded by each lane's allowance. By turn, and then by age. Each has its place in its lane's
     /// queue, in units of work.
-    waiting: VecDeque<(usize, Arrival)>,
+    waiting: Vec<(usize, Arrival)>,
     running: FuturesOrdered<Handle<Vec<(Arrival, bool)>>>,
 }
 
@@ -75,7 +76,7 @@ impl<E: Runtime> Checker<E> {
             founding,
             committee,
             threads,
-            waiting: VecDeque::new(),
+            waiting: Vec::new(),
             running: FuturesOrdered::new(),
         }
     }
@@ -84,7 +85,7 @@ impl<E: Runtime> Checker<E> {
         let turn = |place| place / TURN_WORK;
         let place = match self.waiting.iter().rfind(|(_, it)| it.batch.lane == arrival.batch.lane) {
             Some((place, last)) => place + last.batch.work.max(1),
-            None => self.waiting.front().map_or(0, |&(first, _)| turn(first) * TURN_WORK),
+            None => self.waiting.first().map_or(0, |&(first, _)| turn(first) * TURN_WORK),
         };
         let at = self.waiting.partition_point(|&(other, _)| turn(other) <= turn(place));
         self.waiting.insert(at, (place, arrival));
@@ -92,27 +93,32 @@ impl<E: Runtime> Checker<E> {
 
     /// Starts the checks that are due, and says when the next will be. `boundary` is the next tick's.
     pub fn poll(&mut self, urgency: Urgency, boundary: Instant, now: Instant) -> Option<Instant> {
-        let hurry = urgency == Urgency::Hurry;
-        let gather = if urgency == Urgency::GiveWay { GATHER_BUSY } else { GATHER };
+        let gather = if matches!(urgency, Urgency::Usual) { GATHER } else { GATHER_BUSY };
+        let is_needed = |batch: &Batch| match &urgency {
+            Urgency::Hurry => true,
+            Urgency::Vote(heads) => {
+                heads.get(usize::from(batch.lane)).is_some_and(|it| batch.head.height <= it.height)
+            }
+            Urgency::Usual | Urgency::GiveWay => false,
+        };
         while self.running.len() < self.threads {
-            let waiting: usize = self.waiting.iter().map(|(_, one)| one.batch.actions.len()).sum();
             let mut due = self.waiting.iter().map(|(_, arrival)| arrival.due(gather)).min()?;
-            if waiting >= POOL_ACTIONS_MIN_AT_LEISURE {
+            let has_pool_to_spare =
+                self.action_count(|it| !is_needed(it)) >= POOL_ACTIONS_MIN_AT_LEISURE;
+            if has_pool_to_spare {
                 due = due.min(now + (boundary - now).saturating_sub(BEFORE_BOUNDARY));
             }
-            if !hurry && now < due {
+            // A few actions of the next tick cost least in a vote's pool. Many would hold that vote up.
+            let is_hurried = |batch: &Batch| {
+                is_needed(batch) || matches!(urgency, Urgency::Vote(_)) && !has_pool_to_spare
+            };
+            let pool = if self.waiting.iter().any(|(_, it)| is_hurried(&it.batch)) {
+                self.take_pool(is_hurried, POOL_ACTIONS_MIN)
+            } else if now >= due {
+                self.take_pool(|_| true, POOL_ACTIONS_MIN_AT_LEISURE)
+            } else {
                 return Some(due);
-            }
-            let share = waiting.div_ceil(self.threads - self.running.len());
-            let least = if hurry { POOL_ACTIONS_MIN } else { POOL_ACTIONS_MIN_AT_LEISURE };
-            let pool_size = share.clamp(least, POOL_ACTIONS_MAX);
-            let mut action_count = 0;
-            let fitting = self.waiting.iter().take_while(|(_, arrival)| {
-                let fits = action_count <= pool_size;
-                action_count += arrival.batch.actions.len().max(1);
-                fits
-            });
-            let pool: Vec<_> = self.waiting.drain(..fitting.count()).map(|(_, it)| it).collect();
+            };
             let (founding, committee) = (self.founding.clone(), self.committee.clone());
             let job = self.context.child("check").shared(true);
             self.running.push_back(
@@ -120,6 +126,23 @@ impl<E: Runtime> Checker<E> {
             );
         }
         None
+    }
+
+    fn action_count(&self, is_meant: impl Fn(&Batch) -> bool) -> usize {
+        let meant = self.waiting.iter().filter(|(_, it)| is_meant(&it.batch));
+        meant.map(|(_, it)| it.batch.actions.len()).sum()
+    }
+
+    /// One free thread's share of the batches that are meant, from the first.
+    fn take_pool(&mut self, is_meant: impl Fn(&Batch) -> bool, least: usize) -> Vec<Arrival> {
+        let share = self.action_count(&is_meant).div_ceil(self.threads - self.running.len());
+        let (pool_size, mut action_count) = (share.clamp(least, POOL_ACTIONS_MAX), 0);
+        let pool = self.waiting.extract_if(.., |(_, Arrival { batch, .. })| {
+            let is_taken = action_count <= pool_size && is_meant(batch);
+            action_count += if is_taken { batch.actions.len().max(1) } else { 0 };
+            is_taken
+        });
+        pool.map(|(_, arrival)| arrival).collect()
     }
 
     /// The next verdicts. Loses nothing if dropped while it waits.
@@ -156,7 +179,7 @@ fn check(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{lanes::Head, testing::Scene};
+    use crate::testing::Scene;
     use commonware_runtime::{Runner, Supervisor, deterministic};
 
     #[test]
@@ -192,6 +215,25 @@ mod tests {
             assert_eq!(poll(Urgency::Usual, 200), (None, 1));
             assert_eq!(poll(Urgency::Hurry, 60), (None, 1));
             assert_eq!(poll(Urgency::GiveWay, 385), (None, 1));
+        });
+    }
+
+    #[test]
+    fn a_vote_shares_its_pool_with_a_few_actions_of_the_next_tick_and_does_not_wait_for_many() {
+        deterministic::Runner::default().start(|context| async move {
+            let (scene, ms) = (Scene::with_share(4, 4_096), Instant::from_ms);
+            let committee = scene.founding.committees.newest().clone();
+            let mut checker = Checker::new(context, scene.founding.clone(), committee, 2);
+            let [later, named] = [0, 1].map(|lane| scene.batch(lane, Head::default(), 200));
+            let heads = vec![Head::default(), named.head, Head::default(), Head::default()];
+            for (later_count, lanes, due) in [(1, vec![0, 1], None), (11, vec![1], Some(ms(385)))] {
+                for batch in std::iter::repeat_n(later.clone(), later_count).chain([named.clone()])
+                {
+                    checker.push(Arrival { from: batch.lane, batch, at: ms(50), suspect: false });
+                }
+                assert_eq!(checker.poll(Urgency::Vote(heads.clone()), ms(600), ms(100)), due);
+                assert!(checker.next().await.iter().map(|(arrival, _)| arrival.from).eq(lanes));
+            }
         });
     }
 
