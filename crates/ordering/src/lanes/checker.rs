@@ -29,6 +29,7 @@ const GATHER_CLOSING: Duration = Duration::from_millis(25);
 const BEFORE_BOUNDARY: Duration = Duration::from_millis(200);
 
 /// What else goes on, and so how soon checks should begin.
+#[derive(Debug, PartialEq, Eq)]
 pub enum Urgency {
     /// A proposal, a vote or a final tick may depend on any verdict.
     Hurry,
