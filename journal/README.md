@@ -316,6 +316,9 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [page's fields](bugs/page-fields-and-news.md) | a price edited from 100 to 200 became 2, and five answers about keys and gifts were wrong | fixed |
 | [two ways out](bugs/clients-two-ways-out.md) | a client's lookups and its stream used different proxies | fixed |
 | [one index](bugs/clients-one-index-hid-an-action.md) | one index could hide an action from a citizen's past | fixed |
+| [filling index](bugs/filling-index-denied-actions.md) | an honest index denied actions while it filled | fixed |
+| [buried sources](bugs/follower-buried-its-sources.md) | after a pause of its sources, a follower buried them in copies | fixed |
+| [no seat at the switch](bugs/newcomer-had-no-seat-at-the-switch.md) | a newcomer was told that it had no seat | fixed |
 | [following](bugs/clients-following-what-is-not-there.md) | clients waited for what no witness would stream, and joined games that they could not read | fixed |
 | [links](bugs/links-six-flaws.md) | six flaws of the first QUIC links | fixed |
 | [unreadable report](bugs/faultcheck-unreadable-report.md) | an unreadable report let unstable rules sign again | fixed |
@@ -518,7 +521,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [starved gateways](bugs/starved-gateways.md) | gateways that all lack processor time serve late, and actions expire | open |
 | [unfinished state kept the disk full](bugs/unfinished-state-kept-the-disk-full.md) | an unfinished archived state kept the disk full | fixed |
 | [stranded members](bugs/members-stranded-by-their-disks.md) | disks that change just after a reopening leave a base that too few can reach | open |
-| [mounts that the note misses](bugs/mounts-that-the-note-misses.md) | a witness can still write beneath a mount point that it has not noted | open |
+| [mounts that the note misses](bugs/mounts-that-the-note-misses.md) | a witness wrote beneath mount points that it had not noted | fixed |
 | [stalled downloads](bugs/downloads-stalled-on-full-cores.md) | two downloads of the state stood still on full cores | open |
 | [left by the last fixes](bugs/left-by-the-last-fixes.md) | what independent tests of the last fixes found | open |
 | [no seed founded a new world](bugs/no-seed-founded-a-new-world.md) | no random seed founded a world with the corrected counting | fixed |
