@@ -31,7 +31,7 @@ The lab's benchmark of ticks, with `tikv_jemallocator::Jemalloc` as its global a
 | jemalloc with huge pages | 105.6, 102.7, 108.1 | 1,361 to 1,370 |
 
 Plain jemalloc was slower in all three. With huge pages it won twice and lost once, on a machine too noisy to decide. mimalloc stays, since the [bounds on memory](memory.md) were all measured with its way of giving memory back.
-The third row deserves a quiet machine and [the trial of one witness](one-witness.md), in which the allocator is 15% of execution.
+The third row then lost [in a whole witness](record-load.md#runs) on a quiet machine, with 5.57 cores against 5.28.
 
 ## Bounds and safety
 

@@ -102,7 +102,7 @@ The serial turns were another. The one large serial part is the sort.
 
 ## What to fix, in order
 
-Nothing here was tried. The gains are bounds from the profile.
+The gains are bounds from the profile. [A later entry](record-load.md) has what came of the first three and the fifth.
 
 1. **Let execution have the cores.** Checks for the next tick, and history, should yield to it. Up to 60 ms of 160, and the feedback of run 4.
 2. **Check closing batches sooner.** They took 266 ms from arrival to verdict, so the vote left at 170 ms in place of 110, and the inputs were final at 418 ms in place of 300. This and the first compete for the same cores, so make signatures cheaper too.

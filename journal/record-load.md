@@ -1,0 +1,65 @@
+# 190,000 actions a second on one witness
+
+**Decision.** Signature checks give way to a large tick's execution and otherwise begin at once, and a vote's batches are checked before the next tick's. History no longer verifies the ticks that it has just written, and all threads sort the inputs. No hash and no format changed.
+**Result.** On 8 cores without IFMA the witness holds 190,000 a second at a p99 of 1.43 to 1.48 s, where it took 1.98 s at best. It executes 114,000 actions in 110 to 121 ms, and uses 5.3 cores, of which signatures take 3.2.
+**Missed.** Processor time fell by only 3%. Three cores with IFMA are an estimate (3.0), since no quiet machine had it. Execution still takes 2.7 times its floor.
+
+## The problem
+
+[The trial of one witness](one-witness.md) was late at this load, although a quarter of its cores' time was free. Execution's threads waited for a core for 489 ms of 1,280, and the vote left at 170 ms in place of 110.
+
+Checks had a rule for busy worlds: with a full pool for every thread, wait until 200 ms before the boundary, by when execution would be over. With IFMA a tick's checks take 65 ms on 8 cores, and fit there. Without it they take 240.
+So the cores idled after execution, and the checks then ran past the proposal. The rule guessed at execution from the length of a queue. Now the replica says when it executes.
+
+## Runs
+
+`box-record` with 24 measured seconds, on a rented machine with 32 virtual EPYC cores without IFMA, in this order. Times are p50/p99 in ms, or medians from the boundary. All runs kept every promise, and none had a late tick.
+"Stolen" is how long the virtual cores waited for the host's. "Four changes" are all below but the order of a vote's checks.
+
+| Build | Wait | In time | Proposal held | Execution | Saved | Cores | Stolen, s | |
+| --- | --- | ---: | ---: | --- | ---: | ---: | ---: | --- |
+| 6c431b9d | 2,400/13,115 | 35% | 329 | 416/594 | 989 | 6.71 | 111 | too much was stolen to compare |
+| Four changes | 1,143/1,476 | 100% | 190 | 121/220 | 546 | 5.40 | 1 | profiled |
+| With jemalloc | 1,245/1,999 | 99.0% | 204 | 141/428 | 602 | 6.02 | 22 | profiled |
+| 6c431b9d | 1,197/1,975 | 99.2% | 202 | 123/282 | 570 | 5.44 | 1 | applied only 188,400 a second |
+| Four changes | **1,119/1,428** | 100% | 175 | **110/153** | 531 | 5.28 | 3 | |
+| With jemalloc | 1,139/1,475 | 100% | 190 | 115/203 | 550 | 5.57 | 1 | |
+
+So the old build has one fair run, and was better in it than in any of [its earlier ones](one-witness.md#every-run-at-full-size). The gain is in the slowest ticks, and hardly in the median.
+
+## What each change gained
+
+CHANGES
+
+## The roofline
+
+Microseconds for an action. The first column is the profiled run above. The second is 6c431b9d on a machine with IFMA and twice as many runnable threads as cores, less the two savings that its profile names.
+That run was far too late, so its players reconnected, and its gateway's share is left out.
+
+| Stage | Without IFMA | With, estimated | Floor | What the floor is, and what lies above it |
+| --- | ---: | ---: | ---: | --- |
+| Signatures, with the door's | 16.9 | 4.6 | 13.7; 3.8 | Without IFMA: a square root (5.7), 48 additions of points (7.2) and SHA-512 (0.8). With it: the library's best, in a pool of 16,384. |
+| Execution | 5.9 | 4.9 | 2.2 | [A tick's budget](tick-budget.md). No function has over 0.2, apart from hashing (0.6). The allocator has 0.9 in all. |
+| Reading pages ahead | 0.6 | 0.6 | 0.4 | a ninth of a page |
+| History | 0.5 | 0.6 | 0.2 | To encode and pack once. Each pack is also unpacked twice, before it is written and before its log file goes. |
+| Checkpoints, dropping old ticks | 0.7 | 1.2 | | |
+| Ordering, unpacking, votes | 0.7 | 0.8 | | |
+| The logs, and the runtime | 0.7 | 0.8 | 0.3 | The kernel copies 285 bytes into fresh pages. |
+| Gateway and links | 2.1 | 2.1 | 0.75 | half of it the kernel's |
+| **All** | **28.1** | **15.6** | | At 190,000 a second, 5.3 and 3.0 cores. |
+
+Copying, packing and logging are the four rows from history on: 2.6 µs, where [the same profile](one-witness.md#processor-time) had 4.4 on another machine of this kind. The aim was 1.
+A trial of a minute sees neither the scrub, which begins after ten, nor the sharing of a chapter.
+
+## What was not taken
+
+- **jemalloc** with huge pages, and with freed memory kept for 30 s, used 5% more processor time in its one fair run, and as much memory. [mimalloc stays](allocator.md#jemalloc).
+- **Checks on threads of a lower priority.** A vote may come to need a pool that is running, and a thread cannot take its niceness back. Not built.
+- **Checks on execution's own threads.** A thread that waits at a barrier would take up a pool, and hold the tick up for 50 ms. Not built.
+- **Larger pools.** With IFMA a signature costs 4.41 µs among 2,048, 4.25 among 4,096 and 4.16 among 16,384, and the pools have 3,072.
+
+## What is next
+
+1. A record's checksum begins with its certificate, so 17 MB are hashed between the certificate and the round, which are 10 to 13 ms apart. All but the first chunk could be hashed ahead.
+2. The leader never gives way, so its own execution meets its checks.
+3. Execution needs the rewrites that [its budget](tick-budget.md) names, for 5 to 8% each.
