@@ -180,8 +180,16 @@ fn check(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::Scene;
+    use crate::{lanes::BatchBody, testing::Scene};
     use commonware_runtime::{Runner, Supervisor, deterministic};
+
+    /// One that is not a closing batch.
+    fn early_batch(scene: &Scene, lane: WitnessId, action_count: usize) -> Arc<Batch> {
+        let closing = scene.batch(lane, Head::default(), action_count);
+        let body = BatchBody { closing: false, ..BatchBody::clone(&closing) };
+        let namespace = Batch::namespace(scene.founding.committees.newest());
+        Arc::new(Batch::seal(&namespace, scene.keys[usize::from(lane)].ed25519(), body))
+    }
 
     #[test]
     fn a_full_pool_of_middle_batches_does_not_wait_for_the_closing_ones() {
@@ -202,7 +210,7 @@ mod tests {
     fn early_batches_wait_just_as_long_as_a_large_tick_executes_unless_a_vote_needs_them() {
         deterministic::Runner::default().start(|context| async move {
             let (scene, ms) = (Scene::with_share(4, 4_096), Instant::from_ms);
-            let (founding, batch) = (&scene.founding, scene.batch(0, Head::default(), 700));
+            let (founding, batch) = (&scene.founding, early_batch(&scene, 0, 700));
             // With 3,500 actions that came at 50 ms: when the next check is due, and how many run.
             let poll = |urgency, now_ms| {
                 let committee = founding.committees.newest().clone();
@@ -225,7 +233,7 @@ mod tests {
             let (scene, ms) = (Scene::with_share(4, 4_096), Instant::from_ms);
             let committee = scene.founding.committees.newest().clone();
             let mut checker = Checker::new(context, scene.founding.clone(), committee, 2);
-            let [later, named] = [0, 1].map(|lane| scene.batch(lane, Head::default(), 200));
+            let [later, named] = [0, 1].map(|lane| early_batch(&scene, lane, 200));
             let heads = vec![Head::default(), named.head, Head::default(), Head::default()];
             for (later_count, lanes, due) in [(1, vec![0, 1], None), (11, vec![1], Some(ms(385)))] {
                 for batch in std::iter::repeat_n(later.clone(), later_count).chain([named.clone()])
