@@ -101,6 +101,18 @@ impl Batch {
         fitting.count()
     }
 
+    /// The first actions, as many as have no more than this work together, and the others.
+    pub(crate) fn split_at_work(&self, mut work: usize) -> [&[Action]; 2] {
+        if self.work <= work {
+            return [&self.actions, &[]];
+        }
+        let fitting = self.actions.iter().map_while(|action| {
+            work = work.checked_sub(action.work())?;
+            Some(())
+        });
+        self.actions.split_at(fitting.count()).into()
+    }
+
     /// Whether it has a join for a slot of another lane. No honest witness votes for such a batch.
     pub(crate) fn trespasses(&self, founding: &EpochFounding) -> bool {
         self.joins > 0 && !self.actions.iter().all(|action| founding.may_carry(self.lane, action))
@@ -148,20 +160,15 @@ impl Batch {
 
     /// Adds the batch's own signature and those of its actions. Fails if an action is malformed.
     pub(crate) fn add_signatures<'a>(
-        &self,
+        &'a self,
         pool: &mut Vec<Signed<'a>>,
         namespace: &'a Namespace,
         founding: &'a EpochFounding,
         committee: &Committee,
     ) -> Result<(), ActionError> {
         let key = committee.cards()[usize::from(self.lane)].ed25519;
-        let own =
-            Signed { namespace, message: self.body_hash.0.into(), key, signature: self.signature };
-        for action in &self.actions {
-            pool.push(action.signed(founding)?);
-        }
-        pool.push(own);
-        Ok(())
+        pool.push(Signed { namespace, message: &self.body_hash.0, key, signature: self.signature });
+        Action::add_signatures(&self.actions, &self.bytes, founding, pool)
     }
 }
 
