@@ -3,18 +3,22 @@
 //! While there is room for all of them their order does not matter, and they wait in a plain queue.
 //! Once there is not, all move into a [`Fair`] one before any is served, so coming first wins nothing.
 //!
-//! An action waits for a tick and a half at most. Once one has had to be turned away, the door is
-//! **overloaded**, and holds no more than its lane takes in a tick. The rest is turned away at once,
-//! and does not add a standing queue to the wait of those that get in.
+//! A queue that empties now and then holds a burst, and an action may wait in it for a tick and a
+//! half. One that has not been empty for so long **stands**: more comes than the lane takes, and
+//! waiting would only make everybody late. It then keeps half a tick's work for half a tick at most,
+//! and turns the rest away, as in CoDel (Nichols and Jacobson, 2012).
 
 use crate::Fair;
 use hollowmere_host::time::Instant;
+use hollowmere_protocol::Action;
 use std::{collections::VecDeque, time::Duration};
 
 /// In units of work. This bounds the queue's memory.
 const WORK_MAX: u64 = 32_768;
 /// A lane that is shut may open at any moment, so the door always holds this much for it.
-const WORK_MIN: u64 = 1_024;
+const WORK_MIN: u64 = 4 * GRAIN;
+/// Senders are weighed no finer than this, or the dearest actions would always be the ones to go.
+const GRAIN: u64 = Action::WORK_MAX as u64;
 /// With more actions than this unserved, the door's own time is what is short.
 const PLAIN_MAX: usize = 8_192;
 
@@ -22,20 +26,24 @@ pub trait Waiting {
     /// Its sender in a [`Fair`] queue.
     fn path(&self) -> [u64; 4];
 
+    /// When its sender last had an action admitted. Of equals, whoever has gone without longest wins.
+    fn served_at(&self) -> Instant;
+
     fn work(&self) -> u64;
 
     fn turn_away(self);
 }
 
-/// One of the two queues is always empty. Each item comes with its deadline.
+/// One of the two queues is always empty. Each item comes with the time of its arrival.
 pub struct Backlog<T> {
     tick_length: Duration,
     plain: VecDeque<(Instant, T)>,
     plain_work: u64,
-    fair: Fair<(Instant, T)>,
-    /// When each item of the fair queue must have left, in that order.
-    deadlines: VecDeque<(Instant, [u64; 4])>,
-    overloaded_until: Instant,
+    fair: Fair<(Instant, T), GRAIN>,
+    /// When each item of the fair queue came, in that order.
+    arrivals: VecDeque<(Instant, [u64; 4])>,
+    /// When an item last found nothing waiting.
+    empty_at: Instant,
     /// The lane's largest room in this span of a tick, and in the one before.
     rooms: [u64; 2],
     span_ends_at: Instant,
@@ -48,8 +56,8 @@ impl<T: Waiting> Backlog<T> {
             plain: VecDeque::new(),
             plain_work: 0,
             fair: Fair::default(),
-            deadlines: VecDeque::new(),
-            overloaded_until: Instant::default(),
+            arrivals: VecDeque::new(),
+            empty_at: Instant::default(),
             rooms: [0; 2],
             span_ends_at: Instant::default(),
         }
@@ -60,17 +68,18 @@ impl<T: Waiting> Backlog<T> {
     }
 
     pub fn push(&mut self, item: T, now: Instant) {
-        // A lane gets new room in every tick. This leaves time to share that out.
-        let deadline = now + self.tick_length * 3 / 2;
+        if self.work() == 0 {
+            self.empty_at = now;
+        }
         self.plain_work += item.work();
-        self.plain.push_back((deadline, item));
+        self.plain.push_back((now, item));
         let work_max = self.work_max(now);
         if !self.fair.is_empty() || self.plain.len() > PLAIN_MAX || self.plain_work > work_max {
             self.make_fair();
         }
         while self.fair.weight(&[]) > work_max {
             let (_, item) = self.fair.pop_heaviest().expect("something has that weight");
-            self.turn_away(item, now);
+            item.turn_away();
         }
     }
 
@@ -84,10 +93,16 @@ impl<T: Waiting> Backlog<T> {
         if self.plain_work > room || self.plain.len() > count {
             self.make_fair();
         }
-        while let Some((_, path)) = self.deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
-            if let Some((_, item)) = self.fair.pop_if(&path, |(deadline, _)| *deadline <= now) {
-                self.turn_away(item, now);
+        // A lane gets new room three times a tick, so each action has had a chance at some.
+        let (stands, wait_max) = (self.stands(now), self.tick_length / 2);
+        let is_stale = |came_at: Instant| stands && came_at + wait_max <= now;
+        while let Some((_, path)) = self.arrivals.pop_front_if(|(came_at, _)| is_stale(*came_at)) {
+            if let Some((_, item)) = self.fair.pop_if(&path, |(came_at, _)| is_stale(*came_at)) {
+                item.turn_away();
             }
+        }
+        if self.fair.is_empty() {
+            self.arrivals.clear();
         }
         !self.fair.is_empty()
     }
@@ -102,22 +117,21 @@ impl<T: Waiting> Backlog<T> {
         self.fair.pop().map(|(_, item)| item)
     }
 
+    fn stands(&self, now: Instant) -> bool {
+        now >= self.empty_at + self.tick_length * 3 / 2
+    }
+
     fn work_max(&self, now: Instant) -> u64 {
         let next_room = self.rooms[0].max(self.rooms[1]);
-        if now < self.overloaded_until { next_room.clamp(WORK_MIN, WORK_MAX) } else { WORK_MAX }
+        if self.stands(now) { (next_room * 3 / 2).clamp(WORK_MIN, WORK_MAX) } else { WORK_MAX }
     }
 
     fn make_fair(&mut self) {
         self.plain_work = 0;
-        for (deadline, item) in self.plain.drain(..) {
-            let path = item.path();
-            self.deadlines.push_back((deadline, path));
-            self.fair.push(&path, item.work(), (deadline, item));
+        for (came_at, item) in self.plain.drain(..) {
+            let (path, rank) = (item.path(), item.served_at().as_ms());
+            self.arrivals.push_back((came_at, path));
+            self.fair.push_ranked(&path, rank, item.work(), (came_at, item));
         }
-    }
-
-    fn turn_away(&mut self, item: T, now: Instant) {
-        self.overloaded_until = now + 2 * self.tick_length;
-        item.turn_away();
     }
 }

@@ -75,7 +75,13 @@ type CallerId = (EntityId, Option<Box<PublicKey>>);
 pub struct Sender {
     pub origin: Origin,
     connection: u64,
-    forgeries: Arc<Mutex<Budget>>,
+    record: Arc<Mutex<Record>>,
+}
+
+struct Record {
+    forgeries: Budget,
+    /// When the last of its actions was admitted.
+    served_at: Instant,
 }
 
 /// Takes the refusal of an action that was queued. Its copy is dropped once the action is decided.
@@ -208,7 +214,7 @@ impl Door {
                     Ok(action) => state.admit(ticket, allowance, now, || submit(action)),
                     Err(error) => {
                         state.wary_until = now + WARINESS;
-                        ticket.sender.forgeries.lock().spend(1, now);
+                        ticket.sender.record.lock().forgeries.spend(1, now);
                         Err(flaw(error))
                     }
                 };
@@ -338,6 +344,7 @@ impl State {
         }
         self.allowances.entry(ticket.caller.clone()).or_insert(allowance).spend(1, now);
         self.admitted.insert(ticket.name(), now);
+        ticket.sender.record.lock().served_at = now;
         Ok(())
     }
 
@@ -355,6 +362,10 @@ impl Waiting for Unchecked {
     fn path(&self) -> [u64; 4] {
         let [network, address, connection] = self.ticket.sender.path();
         [network, address, connection, self.action.citizen.into()]
+    }
+
+    fn served_at(&self) -> Instant {
+        self.ticket.sender.record.lock().served_at
     }
 
     fn work(&self) -> u64 {
@@ -381,13 +392,14 @@ impl Ticket {
 impl Sender {
     /// No two open connections to one door may have the same number.
     pub fn new(origin: Origin, connection: u64) -> Self {
-        let forgeries = Arc::new(Budget::per_second(1, FORGERIES_MAX).into());
-        Self { origin, connection, forgeries }
+        let forgeries = Budget::per_second(1, FORGERIES_MAX);
+        let record = Record { forgeries, served_at: Instant::default() };
+        Self { origin, connection, record: Arc::new(record.into()) }
     }
 
     /// Whether to close the connection. Its address is not blamed, since that may be others' too.
     pub fn is_forger(&self, now: Instant) -> bool {
-        self.forgeries.lock().left(now) == 0
+        self.record.lock().forgeries.left(now) == 0
     }
 
     /// Its place in a [`Fair`] queue.

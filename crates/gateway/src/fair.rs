@@ -9,13 +9,14 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-pub struct Fair<T> {
-    root: Node<T>,
+/// Weights that round up to the same multiple of `GRAIN` count as equal when room must be made.
+pub struct Fair<T, const GRAIN: u64 = 1> {
+    root: Node<T, GRAIN>,
     arrivals: u64,
 }
 
 /// A node has either children, or items, or one lone item.
-struct Node<T> {
+struct Node<T, const GRAIN: u64> {
     /// The cost of all items in and below this node.
     weight: u64,
     /// How far this node has been served, on its parent's clock.
@@ -26,8 +27,8 @@ struct Node<T> {
     /// Of any item that has come through here.
     cost_max: u64,
     /// Breaks ties, which a key must not do, since a sender can choose it.
-    arrival: u64,
-    children: BTreeMap<u64, Box<Node<T>>>,
+    arrival: Arrival,
+    children: BTreeMap<u64, Box<Self>>,
     /// By how far each child will have been served after its next item.
     by_turn: BTreeSet<Rank<Service>>,
     by_weight: BTreeSet<Rank<u64>>,
@@ -42,7 +43,7 @@ struct Node<T> {
 struct Lone<T> {
     keys: [u64; PATH_MAX],
     key_count: usize,
-    arrival: u64,
+    arrival: Arrival,
     cost: u64,
     item: T,
 }
@@ -50,7 +51,10 @@ struct Lone<T> {
 const PATH_MAX: usize = 4;
 
 /// A figure, then the child's arrival and its key.
-type Rank<Figure> = (Figure, u64, u64);
+type Rank<Figure> = (Figure, Arrival, u64);
+
+/// An item's rank, and its number.
+type Arrival = (u64, u64);
 
 /// A cost in fixed point, so that the smallest can be split among many.
 type Service = u128;
@@ -60,17 +64,22 @@ fn service(cost: u64) -> Service {
     Service::from(cost) << FRACTION_BITS
 }
 
-impl<T> Default for Fair<T> {
+impl<T, const GRAIN: u64> Default for Fair<T, GRAIN> {
     fn default() -> Self {
-        Self { root: Node::new(0, 0), arrivals: 0 }
+        Self { root: Node::new(0, (0, 0)), arrivals: 0 }
     }
 }
 
-impl<T> Fair<T> {
+impl<T, const GRAIN: u64> Fair<T, GRAIN> {
     /// All paths in one queue must be equally long, and have four keys at most.
     pub fn push(&mut self, path: &[u64], cost: u64, item: T) {
+        self.push_ranked(path, 0, cost, item);
+    }
+
+    /// Among equal senders, the item counts as having come before all of a higher rank.
+    pub fn push_ranked(&mut self, path: &[u64], rank: u64, cost: u64, item: T) {
         self.arrivals += 1;
-        self.root.push(path, cost, item, self.arrivals);
+        self.root.push(path, cost, item, (rank, self.arrivals));
     }
 
     /// The cost of the item that [`Self::pop`] would return.
@@ -117,7 +126,7 @@ impl<T> Fair<T> {
 
     /// The most that any sender at the top level holds.
     pub fn weight_max(&self) -> u64 {
-        self.root.by_weight.last().map_or(self.root.weight, |&(weight, ..)| weight)
+        self.root.by_weight.last().map_or(self.root.weight, |(.., key)| self.root.children[key].weight)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -125,7 +134,7 @@ impl<T> Fair<T> {
     }
 
     /// The sender's node, or one above it that holds nothing else.
-    fn node(&self, mut path: &[u64]) -> Option<&Node<T>> {
+    fn node(&self, mut path: &[u64]) -> Option<&Node<T, GRAIN>> {
         let mut node = &self.root;
         while let Some((key, rest)) = path.split_first() {
             if let Some(lone) = &node.lone {
@@ -143,8 +152,8 @@ impl<T> Lone<T> {
     }
 }
 
-impl<T> Node<T> {
-    fn new(served: Service, arrival: u64) -> Self {
+impl<T, const GRAIN: u64> Node<T, GRAIN> {
+    fn new(served: Service, arrival: Arrival) -> Self {
         Self {
             weight: 0,
             served,
@@ -160,7 +169,7 @@ impl<T> Node<T> {
         }
     }
 
-    fn push(&mut self, path: &[u64], cost: u64, item: T, arrival: u64) {
+    fn push(&mut self, path: &[u64], cost: u64, item: T, arrival: Arrival) {
         if let Some(lone) = self.lone.take() {
             self.weight = 0;
             self.push_down(&lone.keys[..lone.key_count], lone.cost, lone.item, lone.arrival);
@@ -174,7 +183,7 @@ impl<T> Node<T> {
         self.push_down(path, cost, item, arrival);
     }
 
-    fn push_down(&mut self, path: &[u64], cost: u64, item: T, arrival: u64) {
+    fn push_down(&mut self, path: &[u64], cost: u64, item: T, arrival: Arrival) {
         let Some((&key, path)) = path.split_first() else {
             assert!(self.children.is_empty(), "all paths are equally long");
             self.weight += cost;
@@ -259,7 +268,7 @@ impl<T> Node<T> {
     /// `None` if the node is empty.
     fn ranks(&self, key: u64) -> Option<(Rank<Service>, Rank<u64>)> {
         let turn = self.served + service(self.next_cost()?);
-        Some(((turn, self.arrival, key), (self.weight, self.arrival, key)))
+        Some(((turn, self.arrival, key), (self.weight.div_ceil(GRAIN), self.arrival, key)))
     }
 }
 
@@ -275,7 +284,7 @@ mod tests {
 
     #[test]
     fn neither_coming_first_nor_splitting_up_nor_dear_items_win_a_larger_share() {
-        let mut fair = Fair::default();
+        let mut fair = Fair::<_>::default();
         (0..1_000).for_each(|address| fair.push(&[1, address], 1, 's'));
         (0..1_000).for_each(|_| fair.push(&[2, 0], 5, 'd'));
         (0..1_000).for_each(|_| fair.push(&[3, 0], 1, 'g'));
@@ -285,7 +294,7 @@ mod tests {
 
     #[test]
     fn a_sender_with_one_item_at_a_time_pays_for_its_size() {
-        let mut fair = Fair::default();
+        let mut fair = Fair::<_>::default();
         (0..1_000).for_each(|_| fair.push(&[1], 1, 's'));
         fair.push(&[2], 100, 'l');
         let next = |_| {
@@ -300,7 +309,7 @@ mod tests {
 
     #[test]
     fn a_small_item_passes_large_ones_that_came_before_it() {
-        let mut fair = Fair::default();
+        let mut fair = Fair::<_>::default();
         (0..72).for_each(|key| fair.push(&[key], 1_000, 'l'));
         for _ in 0..70 {
             assert_eq!(fair.pop(), Some('l'));
@@ -311,7 +320,7 @@ mod tests {
 
     #[test]
     fn cheap_newcomers_without_end_do_not_starve_a_dear_item() {
-        let mut fair = Fair::default();
+        let mut fair = Fair::<_>::default();
         fair.push(&[0], 8, 'd');
         (1..10).for_each(|key| fair.push(&[key], 1, 'c'));
         let next = |key| {
@@ -323,7 +332,7 @@ mod tests {
 
     #[test]
     fn whatever_is_done_in_whatever_order_each_item_comes_out_once_and_nothing_is_left() {
-        let (mut fair, mut inside) = (Fair::default(), BTreeMap::new());
+        let (mut fair, mut inside) = (Fair::<_>::default(), BTreeMap::new());
         let mut rng = StdRng::seed_from_u64(1);
         for item in 0..50_000 {
             let path = [(); 3].map(|()| rng.random_range(0..3));
@@ -353,7 +362,7 @@ mod tests {
 
     #[test]
     fn room_is_made_by_whoever_holds_the_most_and_of_equals_by_the_latest() {
-        let mut fair = Fair::default();
+        let mut fair = Fair::<_>::default();
         (0..50).for_each(|address| fair.push(&[1, address], 1, 's'));
         (0..20).for_each(|_| fair.push(&[2, 0], 1, 'h'));
         assert_eq!(count((0..30).map(|_| fair.pop_heaviest()), "sh"), [30, 0]);

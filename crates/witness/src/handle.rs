@@ -1,7 +1,7 @@
 //! All that the rest of the program sees of a running witness. It holds nothing uncertified.
 
 use crate::{
-    Lease, ahead,
+    Delivery, Lease, ahead,
     reopening::{Ceremony, Command, Refusal, View},
     rounds::Rounds,
     snapshot::Snapshots,
@@ -131,6 +131,7 @@ pub struct Handle {
     pub(crate) status: watch::Receiver<Status>,
     pub(crate) stores: watch::Receiver<Option<Stores>>,
     pub(crate) door: Door,
+    pub(crate) delivered: watch::Sender<Delivery>,
     pub(crate) hops: watch::Sender<Option<u8>>,
     pub(crate) word: watch::Sender<Word>,
     pub(crate) ceremony: Option<Arc<Mutex<Ceremony>>>,
@@ -233,6 +234,11 @@ impl Handle {
     /// Puts an action into this witness's lane. That is no promise: only a receipt is.
     pub fn submit(&self, action: CheckedAction) -> Result<(), Busy> {
         self.door.submit(action)
+    }
+
+    /// The witness asks for a cap that its gateway can deliver.
+    pub fn handle_delivery(&self, round: Delivery) {
+        self.delivered.send_replace(round);
     }
 
     /// How long an action can still wait, and be in the lane's next batch. `None` if no batch is due.

@@ -10,7 +10,7 @@
 //! - each share holds the largest batch, so no lane can be stuck behind one.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use hollowmere_protocol::{Action, EpochFounding};
+use hollowmere_protocol::{Action, EpochFounding, WitnessId};
 
 /// Both figures are units of work in a tick.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -28,12 +28,21 @@ impl Demand {
     }
 }
 
+/// Doors hold a tick down to this part of the founding cap at most.
+const HELD_BACK_PART_MIN: u32 = 64;
+/// Whatever the cap, a door has room for so much.
+pub const DOOR_WORK_MIN: usize = 2 * Action::WORK_MAX;
+
 /// The most that a quorum can bear, since a certificate waits for the slowest of a quorum.
-pub fn cap(founding: &EpochFounding, demands: &[Demand]) -> usize {
+fn borne(founding: &EpochFounding, demands: &[Demand]) -> u32 {
     let mut caps: Vec<_> = demands.iter().map(|demand| demand.cap).collect();
-    let (_, borne, _) = caps.select_nth_unstable(founding.faults_max());
+    *caps.select_nth_unstable(founding.faults_max()).1
+}
+
+/// What voters accept: the work that is borne, within the founding record's range.
+pub fn cap(founding: &EpochFounding, demands: &[Demand]) -> usize {
     let allowed = founding.tick_work_range();
-    (*borne).clamp(*allowed.start(), *allowed.end()) as usize
+    borne(founding, demands).clamp(*allowed.start(), *allowed.end()) as usize
 }
 
 /// What each lane is sure to get of this cap, if it demands so much.
@@ -43,9 +52,20 @@ pub fn even_share(founding: &EpochFounding, cap: u32) -> usize {
 
 /// By lane. Demands are met from the smallest up, and what nobody demands is spread evenly.
 pub fn shares(founding: &EpochFounding, demands: &[Demand]) -> Vec<usize> {
-    let least = founding.batch_work_max();
+    split(cap(founding, demands), demands, founding.batch_work_max())
+}
+
+/// What an honest door admits in a tick, if a quorum bears less than the least cap: its share as
+/// if the cap had fallen so far. All doors read the same cut, so a slow third holds none of them back.
+pub fn held_back(founding: &EpochFounding, demands: &[Demand], lane: WitnessId) -> Option<usize> {
+    let borne = borne(founding, demands).max(founding.tick_work / HELD_BACK_PART_MIN);
+    (borne < *founding.tick_work_range().start()).then(|| {
+        split(borne as usize, demands, DOOR_WORK_MIN)[usize::from(lane)].max(DOOR_WORK_MIN)
+    })
+}
+
+fn split(cap: usize, demands: &[Demand], least: usize) -> Vec<usize> {
     let mut shares: Vec<_> = demands.iter().map(|it| least.max(it.work as usize)).collect();
-    let cap = cap(founding, demands);
     let level = fair_level(shares.clone(), cap);
     for share in &mut shares {
         *share = level.min(*share);
@@ -74,26 +94,6 @@ pub fn fair_level(mut amounts: Vec<usize>, mut budget: usize) -> usize {
 /// applied to itself would only hand the honest lanes' work to the cheats.
 pub fn braked(cap: u32, uncertified_work: usize) -> u32 {
     (cap as usize * 5 / 2).saturating_sub(uncertified_work).min(cap as usize) as u32
-}
-
-/// What a door admits in a tick of an overload, if that is less than the least cap allows.
-///
-/// It aims at three fifths of what is `borne`. That figure times only execution, while checks need
-/// the same cores, and late ticks catch up only in the time that is left over. All doors hold back
-/// alike, as if the cap went down to a quarter of its least.
-///
-/// Stronger machines first wait for the cap to fall, since above the least cap cheats could take
-/// what honest doors give up. Weak ones would be seconds behind by then.
-pub fn below_least_cap(
-    founding: &EpochFounding,
-    demands: &[Demand],
-    borne: u32,
-    uncertified_work: usize,
-) -> Option<usize> {
-    let (aim, least) = (borne / 5 * 3, *founding.tick_work_range().start());
-    let wanted = braked(aim, uncertified_work);
-    (aim < least || wanted < least && cap(founding, demands) == least as usize)
-        .then(|| even_share(founding, wanted.max(least / 4)).max(2 * Action::WORK_MAX))
 }
 
 #[cfg(test)]
@@ -131,16 +131,19 @@ mod tests {
     }
 
     #[test]
-    fn only_a_weak_machines_door_holds_back_before_the_cap_has_fallen() {
+    fn doors_share_out_less_than_the_least_cap_only_if_more_than_a_third_ask_for_that() {
         let founding = TestCommittee::of(4).founding.in_first_epoch();
         let (usual, least) = (founding.tick_work, *founding.tick_work_range().start());
-        let admitted = |cap, borne, uncertified: u32| {
-            below_least_cap(&founding, &[Demand { work: 0, cap }; 4], borne, uncertified as usize)
+        let admitted = |caps: [u32; 4]| {
+            let works = [usual, usual, 20, 0].into_iter().zip(caps);
+            let demands = Vec::from_iter(works.map(|(work, cap)| Demand { work, cap }));
+            [0, 2].map(|lane| held_back(&founding, &demands, lane))
         };
-        assert_eq!(admitted(usual, least, 0), Some(least as usize / 5 * 3 / 4));
-        assert_eq!(admitted(usual, usual, 3 * usual), None);
-        assert_eq!(admitted(least, usual, 3 * usual), Some(least as usize / 16));
-        assert_eq!(admitted(least, usual, 0), None);
+        assert_eq!(admitted([0, usual, usual, usual]), [None; 2]);
+        assert_eq!(admitted([least; 4]), [None; 2]);
+        let half = least as usize / 2;
+        assert_eq!(admitted([0, least / 2, usual, usual]), [Some((half - 36) / 2), Some(20)]);
+        assert!(admitted([0; 4])[0] >= Some(usual as usize / 64 / 4));
     }
 
     #[test]

@@ -16,6 +16,8 @@ const MISS_MS: i64 = 15;
 const MARGIN_MS: i64 = 4;
 /// With fewer, the closing batch is sent and checked in no time anyway.
 const THIRD_ACTIONS_MIN: usize = 32;
+/// A shorter tick has only its closing seal.
+const EARLY_SEALS_TICK_MS_MIN: u32 = 300;
 
 /// For each of the last ticks, when the lane closed and how long its slowest closing batch took.
 #[derive(Clone, Default)]
@@ -63,6 +65,17 @@ impl Occasion {
             Self::Closing => 0,
         }
     }
+
+    /// How much of a tick's room is open after this seal. If it all opened at once, a full door would
+    /// have to keep actions for a whole tick to choose fairly among them. An action that finds
+    /// room only after a later seal is still in the same tick.
+    pub fn thirds_opened(self, founding: &EpochFounding) -> usize {
+        match self {
+            Self::Closing if founding.tick_ms >= EARLY_SEALS_TICK_MS_MIN => 1,
+            Self::First => 2,
+            _ => 3,
+        }
+    }
 }
 
 /// The next time to seal, later than `after`.
@@ -82,7 +95,7 @@ pub fn next_seal(
         (wall_ms + lead_ms).wrapping_sub(founding.founded_at_ms as i64).rem_euclid(tick);
     let early = [(10, Occasion::First), (20, Occasion::Second), (27, Occasion::Third)];
     let early = early.map(|(thirtieths, occasion)| (tick * thirtieths / 30, occasion));
-    let early = early.into_iter().find(|&(at, _)| at > into_tick && tick >= 300);
+    let early = early.into_iter().find(|&(at, _)| at > into_tick && founding.tick_ms >= EARLY_SEALS_TICK_MS_MIN);
     let (at, occasion) = early.unwrap_or((tick, Occasion::Closing));
     (after + Duration::from_millis((at - into_tick) as u64), occasion)
 }

@@ -10,12 +10,14 @@ use hollowmere_protocol::{
 use hollowmere_rules::{Tile, Verb};
 use hollowmere_state::{Execute, Executed};
 use hollowmere_testing::{Deed, Town, first_world, replica};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// Each citizen stands for so many.
 const SCALE: usize = 100;
 /// The brake acts only after so many ticks.
 const LAG_TICKS: usize = 3;
+/// Every tick executes in this time, so that only the records hold the cap down.
+const QUICK: Duration = Duration::from_millis(10);
 
 /// One tick, in which the first `count` citizens act. Also returns the bytes of all changed records.
 fn act(town: &mut Town, count: u32, verb: Vec<u8>) -> (Executed, usize) {
@@ -46,7 +48,7 @@ fn walk_after(key_count: u8, first: Option<Verb>, walkers_max: u32) -> (usize, u
     let params = Town::params(2000, 4);
     let mut town = Town::new(4, &params, first_world(&params));
     let founding = town.committee.founding.clone();
-    let execution =
+    let mut execution =
         Execution::new(founding.clone(), town.world.clone(), town.certified(), Instant::default());
     for n in 1..=key_count {
         let key = PublicKey([n; 32]);
@@ -73,9 +75,9 @@ fn walk_after(key_count: u8, first: Option<Verb>, walkers_max: u32) -> (usize, u
             certified: town.certified(),
             world: town.world.clone(),
             executed: Some(Arc::new(Executed { work, record_bytes, ..done })),
-            // A quick machine, so that only the records hold the cap down.
-            stages: Stages { executing: Some(0), executed: Some(10), ..Stages::default() },
+            stages: Stages::default(),
         }));
+        execution.brake.handle_executed(work, QUICK);
         caps.push(execution.cap_wanted(&recent.ticks));
         if walkers > 0 {
             cap_least = cap_least.min(caps[tick + LAG_TICKS]);
@@ -136,7 +138,7 @@ fn the_last_checkpoint_and_the_kept_ticks_together_keep_under_900_mb() {
     let params = Town::params(CITIZENS, 4);
     let mut town = Town::new(4, &params, first_world(&params));
     let founding = town.committee.founding.clone();
-    let execution =
+    let mut execution =
         Execution::new(founding.clone(), town.world.clone(), town.certified(), Instant::default());
     for n in 1..=15 {
         let key = PublicKey([n; 32]);
@@ -156,8 +158,9 @@ fn the_last_checkpoint_and_the_kept_ticks_together_keep_under_900_mb() {
             certified: town.certified(),
             world: town.world.clone(),
             executed: Some(Arc::new(Executed { work, record_bytes, ..done })),
-            stages: Stages { executing: Some(0), executed: Some(10), ..Stages::default() },
+            stages: Stages::default(),
         }));
+        execution.brake.handle_executed(work, QUICK);
         caps.push(execution.cap_wanted(&recent.ticks));
         let worlds = [&checkpoint].into_iter().chain(recent.ticks.iter().map(|it| &it.world));
         let replaced = worlds.clone().zip(worlds.skip(1)).flat_map(|(old, new)| {
