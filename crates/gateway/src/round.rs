@@ -10,9 +10,9 @@
 //! Rounds have threads of their own, which no rush of logins or flood of messages holds up. Each round tells
 //! [`crate::Places`] how many streams it served in what time.
 
-use crate::{Gateway, Pace, broadcast::Ticks, frame::Frame, seat::Seat};
+use crate::{Delivered, Gateway, Pace, broadcast::Ticks, frame::Frame, seat::Seat};
 use hollowmere_host::watch;
-use hollowmere_protocol::api::HEARTBEAT_MS;
+use hollowmere_protocol::{Tick, api::HEARTBEAT_MS};
 use parking_lot::Mutex;
 use std::{
     sync::{
@@ -36,6 +36,8 @@ const BYTES_AT_ONCE: u64 = 64 << 10;
 
 struct Round {
     began: Instant,
+    /// The new tick that it brings, until it has been reported.
+    tick: Mutex<Option<Tick>>,
     seats: Vec<Arc<Seat>>,
     /// The first seat that no task has taken.
     next: AtomicUsize,
@@ -56,6 +58,15 @@ struct Done {
 impl Round {
     fn take(&self) -> Option<&[Arc<Seat>]> {
         self.seats.get(self.next.fetch_add(SEATS_AT_ONCE, Relaxed)..)?.chunks(SEATS_AT_ONCE).next()
+    }
+
+    fn report(&self, gateway: &Gateway) {
+        let Some(tick) = self.tick.lock().take() else { return };
+        let (Done { pace, bytes, .. }, took) = (*self.done.lock(), self.began.elapsed());
+        let unreached = self.seats.len().saturating_sub(self.next.load(Relaxed)) as u64;
+        let (served, left_out) = (pace.streams, unreached + pace.trailing);
+        let is_link_full = pace.has_waited;
+        gateway.source.delivered(Delivered { tick, took, served, left_out, bytes, is_link_full });
     }
 
     /// Called as the next round begins. Returns whether the link is full. If not, that round takes over the seats
@@ -153,8 +164,12 @@ pub(crate) async fn announce(gateway: Arc<Gateway>) {
             let running = round.as_ref().filter(|_| !tasks.is_empty());
             begin_at = begin_at.min(running.map_or(now, |round| round.began + round_min));
         }
+        if let Some(round) = round.as_ref().filter(|_| tasks.is_empty() || now >= begin_at) {
+            round.report(&gateway);
+        }
         let proven = gateway.places.proven_streams();
         if now >= begin_at {
+            let tick = newest.filter(|_| newest > announced).into();
             if newest > announced {
                 gateway.places.handle_tick(crate::clock::now());
             }
@@ -174,7 +189,7 @@ pub(crate) async fn announce(gateway: Arc<Gateway>) {
             let threads = seats.len().div_ceil(SEATS_PER_THREAD_MIN).clamp(1, threads);
             let (next, done, is_link_full) = Default::default();
             let bytes_before = gateway.counters.bytes_sent.load(Relaxed);
-            let new = Arc::new(Round { began: now, seats, next, bytes_before, done, is_link_full });
+            let new = Arc::new(Round { began: now, tick, seats, next, bytes_before, done, is_link_full });
             for sender in senders.by_ref().take(threads) {
                 tasks.spawn(new.clone().deliver(gateway.clone(), sender));
             }
