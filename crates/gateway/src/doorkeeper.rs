@@ -6,7 +6,7 @@
 //! time that is left, again and again, so a late waking leaves out few actions. `journal/door-costs.md`
 //! and `journal/slowest-waits.md` have the measurements.
 
-use crate::{Door, Gateway, Recent, Refusals, Sender, clock::now};
+use crate::{Delivered, Door, Gateway, Recent, Refusals, Sender, clock::now, lag::Lag};
 use hollowmere_host::Budget;
 use hollowmere_protocol::{Action, api::Reason};
 use hollowmere_witness::NextSeal;
@@ -39,6 +39,7 @@ pub(crate) struct Doorkeeper {
     /// The thread sleeps until it is woken.
     is_idle: AtomicBool,
     is_closed: AtomicBool,
+    pub lag: Lag,
 }
 
 impl Doorkeeper {
@@ -48,6 +49,7 @@ impl Doorkeeper {
             thread: OnceLock::new(),
             is_idle: AtomicBool::new(true),
             is_closed: AtomicBool::new(false),
+            lag: Lag::default(),
         }
     }
 
@@ -100,6 +102,11 @@ impl Gateway {
             }
         }
         Ok(())
+    }
+
+    /// A player waits both for its update to be written and for its action to be read.
+    pub(crate) fn report(&self, round: Delivered) {
+        self.source.delivered(Delivered { took: round.took + self.doorkeeper.lag.take(), ..round });
     }
 
     /// The door's thread.

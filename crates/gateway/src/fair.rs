@@ -126,7 +126,10 @@ impl<T, const GRAIN: u64> Fair<T, GRAIN> {
 
     /// The most that any sender at the top level holds.
     pub fn weight_max(&self) -> u64 {
-        self.root.by_weight.last().map_or(self.root.weight, |(.., key)| self.root.children[key].weight)
+        self.root
+            .by_weight
+            .last()
+            .map_or(self.root.weight, |(.., key)| self.root.children[key].weight)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -22,6 +22,7 @@ mod fair;
 mod frame;
 mod http;
 mod joins;
+mod lag;
 mod limits;
 mod line;
 mod named;

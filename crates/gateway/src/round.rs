@@ -66,7 +66,7 @@ impl Round {
         let unreached = self.seats.len().saturating_sub(self.next.load(Relaxed)) as u64;
         let (served, left_out) = (pace.streams, unreached + pace.trailing);
         let is_link_full = pace.has_waited;
-        gateway.source.delivered(Delivered { tick, took, served, left_out, bytes, is_link_full });
+        gateway.report(Delivered { tick, took, served, left_out, bytes, is_link_full });
     }
 
     /// Called as the next round begins. Returns whether the link is full. If not, that round takes over the seats
@@ -189,7 +189,8 @@ pub(crate) async fn announce(gateway: Arc<Gateway>) {
             let threads = seats.len().div_ceil(SEATS_PER_THREAD_MIN).clamp(1, threads);
             let (next, done, is_link_full) = Default::default();
             let bytes_before = gateway.counters.bytes_sent.load(Relaxed);
-            let new = Arc::new(Round { began: now, tick, seats, next, bytes_before, done, is_link_full });
+            let new =
+                Arc::new(Round { began: now, tick, seats, next, bytes_before, done, is_link_full });
             for sender in senders.by_ref().take(threads) {
                 tasks.spawn(new.clone().deliver(gateway.clone(), sender));
             }

@@ -222,6 +222,8 @@ impl Gateway {
         let _entered = handle.enter();
         let listener = TcpListener::from_std(listener)?;
         handle.spawn(self.clone().accept(listener, serving.router.clone()));
+        let gateway = self.clone();
+        handle.spawn(async move { gateway.doorkeeper.lag.time_turns().await });
         rounds.spawn(certificates::collect(self.clone()));
         rounds.spawn(round::announce(self.clone()));
         let gateway = self.clone();

@@ -8,7 +8,7 @@ use hollowmere_protocol::{
     Action, ActionId, EntityId, Tick, account::AccountVerb, api::Reason, keys::SecretKey,
 };
 use stage::{Stage, say, sender};
-use std::ops::Range;
+use std::{collections::HashMap, ops::Range};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 struct Porch {
@@ -274,23 +274,73 @@ fn forgers_get_their_share_of_the_checks_and_keep_out_neither_neighbours_nor_vic
     assert!(porch.refused() == [Reason::Forged; 300]);
 }
 
-/// The lane takes 1,000 actions at the start of each tick, and 2,400 come in each.
-#[test]
-fn an_overloaded_door_fills_its_lane_and_turns_the_rest_away_at_once() {
-    let mut porch = Porch::new(2_400, Limits::default());
+/// Each of 300 players has a network of its own. The lane's room opens every 200 ms, for `room` units.
+/// `sends` gives a player's action of a millisecond. Returns each admitted action's citizen, time and wait,
+/// and each refusal's wait.
+fn rush(
+    room: usize,
+    sends: impl Fn(&Porch, u64) -> Vec<Action>,
+) -> (Vec<(EntityId, u64, u64)>, Vec<u64>) {
+    let mut porch = Porch::new(300, Limits::default());
     let from = |id: u32| sender(&format!("11.{}.{}.1", id / 256, id % 256), id.into());
-    for tick in 0..8 {
-        let (admitted, refused_late) = (porch.open(1_000, tick * 600).len(), porch.refused().len());
-        for citizen in 0..2_400 {
-            let now_ms = tick * 600 + u64::from(citizen) / 4;
-            porch.offer(porch.sign(citizen, tick), &from(citizen), now_ms);
+    let (senders, mut sent_ms) = (Vec::from_iter((0..300).map(from)), HashMap::new());
+    let (mut admitted, mut refused) = (Vec::new(), Vec::new());
+    for now_ms in 0..9_000 {
+        for action in sends(&porch, now_ms) {
+            sent_ms.insert(action.id(), now_ms);
+            porch.offer(action.clone(), &senders[action.citizen as usize], now_ms);
         }
-        let refused_at_once = porch.refused().len();
-        if tick >= 6 {
-            assert_eq!((admitted, refused_at_once, refused_late), (1_000, 1_400, 0));
+        let room = if now_ms % 200 == 0 { room } else { 0 };
+        porch.door.serve(room, Instant::from_ms(now_ms), &mut rand::rng(), |action| {
+            admitted.push((action.citizen, now_ms, now_ms - sent_ms[&action.id()]));
+            Ok(())
+        });
+        while let Ok((id, reason)) = porch.refusals.1.try_recv() {
+            assert_eq!(reason, Reason::Busy);
+            refused.push(now_ms - sent_ms[&id]);
         }
     }
-    assert_eq!([4_800, 5_000].map(|now_ms| porch.open(1_000, now_ms).len()), [1_000, 0]);
+    (admitted, refused)
+}
+
+/// Every player acts once a tick, always at the same moment of it. The first one's action is dear.
+fn in_turn(porch: &Porch, now_ms: u64) -> Vec<Action> {
+    let (citizen, text) = ((now_ms / 2 % 300) as EntityId, "long ".repeat(30));
+    let verb = say(if citizen == 0 { &text } else { "hi" });
+    let action = || porch.stage.sign(citizen, now_ms / 600, Tick(50), &verb);
+    Vec::from_iter(now_ms.is_multiple_of(2).then(action))
+}
+
+#[test]
+fn a_standing_queue_fills_the_lane_with_fresh_actions_and_refuses_the_rest_within_half_a_tick() {
+    let work = Porch::new(1, Limits::default()).sign(0, 0).work();
+    let (admitted, refused) = rush(25 * work, in_turn);
+    let later = Vec::from_iter(admitted.iter().filter(|(_, at_ms, _)| *at_ms >= 3_000));
+    assert!(later.len() >= 30 * 24, "{}", later.len());
+    assert!(later.iter().all(|(.., wait_ms)| *wait_ms <= 300));
+    assert!(refused.iter().all(|&ms| ms <= 900) && refused[300..].iter().all(|&ms| ms <= 300));
+}
+
+#[test]
+fn at_four_times_the_room_every_player_gets_its_turn_whenever_it_acts_and_at_whatever_price() {
+    let porch = Porch::new(1, Limits::default());
+    let work = porch.sign(0, 0).work();
+    assert!(in_turn(&porch, 0)[0].work() > work);
+    let (admitted, _) = rush(25 * work, in_turn);
+    for citizen in 0..300 {
+        let turns = admitted.iter().filter(|it| it.0 == citizen).count();
+        assert!(turns >= 2, "citizen {citizen} had {turns} turns in 15 ticks");
+    }
+}
+
+#[test]
+fn players_who_all_act_at_once_lose_nothing_while_the_lane_has_room_for_them_in_each_tick() {
+    let work = Porch::new(1, Limits::default()).sign(0, 0).work();
+    let (admitted, refused) = rush(100 * work, |porch, now_ms| {
+        let acting = if now_ms % 600 == 0 { 0..300 } else { 0..0 };
+        acting.map(|citizen| porch.sign(citizen, now_ms / 600)).collect()
+    });
+    assert_eq!((admitted.len(), refused.len()), (15 * 300, 0));
 }
 
 #[test]

@@ -95,7 +95,9 @@ pub fn next_seal(
         (wall_ms + lead_ms).wrapping_sub(founding.founded_at_ms as i64).rem_euclid(tick);
     let early = [(10, Occasion::First), (20, Occasion::Second), (27, Occasion::Third)];
     let early = early.map(|(thirtieths, occasion)| (tick * thirtieths / 30, occasion));
-    let early = early.into_iter().find(|&(at, _)| at > into_tick && founding.tick_ms >= EARLY_SEALS_TICK_MS_MIN);
+    let early = early
+        .into_iter()
+        .find(|&(at, _)| at > into_tick && founding.tick_ms >= EARLY_SEALS_TICK_MS_MIN);
     let (at, occasion) = early.unwrap_or((tick, Occasion::Closing));
     (after + Duration::from_millis((at - into_tick) as u64), occasion)
 }
