@@ -305,9 +305,12 @@ fn rush(
 
 /// Every player acts once a tick, always at the same moment of it. The first one's action is dear.
 fn in_turn(porch: &Porch, now_ms: u64) -> Vec<Action> {
-    let (citizen, text) = ((now_ms / 2 % 300) as EntityId, "long ".repeat(30));
-    let verb = say(if citizen == 0 { &text } else { "hi" });
-    let action = || porch.stage.sign(citizen, now_ms / 600, Tick(50), &verb);
+    let (citizen, sequence) = ((now_ms / 2 % 300) as EntityId, now_ms / 600);
+    let dear = AccountVerb::RevokeKey { key: hollowmere_protocol::keys::PublicKey([9; 32]) };
+    let action = || match citizen {
+        0 => porch.stage.sign(citizen, sequence, Tick(50), &dear),
+        _ => porch.sign(citizen, sequence),
+    };
     Vec::from_iter(now_ms.is_multiple_of(2).then(action))
 }
 
