@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 /// The monotonic clock, as the runtime has it.
 pub(crate) fn now() -> Instant {
-    Instant::from_ms(now_us() / 1000)
+    hollowmere_network::moment(tokio::time::Instant::now().into_std())
 }
 
 pub(crate) fn now_us() -> u64 {

@@ -38,7 +38,6 @@ mod socket;
 mod source;
 mod stream;
 mod turns;
-mod uplink;
 
 pub use bearing::Pace;
 pub use door::{Door, Refusals, Sender};

@@ -31,8 +31,6 @@ use tokio::{
 const SEATS_AT_ONCE: usize = 32;
 /// Waking another thread for fewer would cost more than it saves.
 const SEATS_PER_THREAD_MIN: usize = 256;
-/// About a millisecond of a link.
-const BYTES_AT_ONCE: u64 = 64 << 10;
 
 struct Round {
     began: Instant,
@@ -84,7 +82,7 @@ impl Round {
 
     /// A starved thread waits for the link too. But players are sure of a fifth of it, so with far less it is not what is short.
     fn has_used_the_link(&self, gateway: &Gateway, took: Duration) -> bool {
-        let link_per_s = u64::from(gateway.config.limits.link_mbit_s) * 125_000;
+        let link_per_s = gateway.config.uplink.bytes_per_s();
         let sure_per_s = gateway.bounds().player_bytes_per_s.min(link_per_s / 5);
         let bytes = gateway.counters.bytes_sent.load(Relaxed) - self.bytes_before;
         2 * bytes > sure_per_s * took.as_millis() as u64 / 1000
@@ -110,7 +108,8 @@ impl Round {
                 }
                 let mut pace = Pace { has_waited, ..Pace::default() };
                 let (ticks, mut updates) = (Ticks::new(&gateway), 0);
-                while owed_bytes < BYTES_AT_ONCE
+                let piece_bytes = gateway.config.uplink.piece_bytes();
+                while owed_bytes < piece_bytes
                     && let Some(seat) = few.next()
                 {
                     let (count, bytes) = seat.deliver(&gateway, &ticks, &mut frame, &mut pace);

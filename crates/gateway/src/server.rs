@@ -16,7 +16,6 @@ use crate::{
     shaper::Shaper,
     socket::UNSENT_BYTES_MAX,
     turns::Turns,
-    uplink::Uplink,
 };
 use axum::{Router, extract::Request};
 use hollowmere_history::SWEPT_TICKS;
@@ -64,8 +63,8 @@ pub struct Config {
     pub indexes: Vec<String>,
     /// For a follower that stands in public for a private witness.
     pub sentry: Option<Arc<crate::Sentry>>,
-    /// Counts all that this process sends to other witnesses. Players get what that leaves of the link.
-    pub link_bytes: Arc<AtomicU64>,
+    /// Players get what the witness's votes and batches leave of it.
+    pub uplink: hollowmere_network::Uplink,
 }
 
 /// For metrics. All but the first two only rise.
@@ -149,6 +148,7 @@ impl Gateway {
     pub fn new(source: Arc<dyn Source>, config: Config) -> Arc<Self> {
         let limits = config.limits;
         let bounds = limits.bounds(source.founding());
+        config.uplink.declare(limits.link_mbit_s);
         let per_address = u64::from(limits.player_mb_per_address_per_s) * MB;
         Arc::new(Self {
             places: Places::new(bounds, source.founding().tick_length()),
@@ -156,7 +156,7 @@ impl Gateway {
             broadcasts: Broadcasts::default(),
             messages: Shaper::new(bounds.messages_per_s, limits.messages_per_address_per_s.into()),
             player_bytes: Shaper::new(bounds.player_bytes_per_s, per_address)
-                .sharing(Uplink::new(limits.link_mbit_s, config.link_bytes.clone())),
+                .sharing(config.uplink.clone()),
             old_certificates: Shaper::new(bounds.old_ticks_per_s, OLD_TICKS_PER_ADDRESS_PER_S),
             old_ticks: Shaper::new(bounds.old_ticks_per_s, OLD_TICKS_PER_ADDRESS_PER_S),
             follower_bytes: Shaper::new(

@@ -8,9 +8,10 @@
 //! The usual updates of a round are paid for together, and are a third class, which has most of the rate while it lasts.
 //! Streams that are catching up have a fourth, in which none can ask for more than the ticks that it lacks.
 
-use crate::{Fair, clock::now, occupancy::Visitor, uplink::Uplink};
+use crate::{Fair, clock::now, occupancy::Visitor};
 use foldhash::HashMap;
 use hollowmere_host::{Budget, time::Instant};
+use hollowmere_network::Uplink;
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, time::Duration};
 use tokio::{
@@ -42,7 +43,7 @@ struct Schedule<T> {
 /// One rate, and those who wait for it.
 struct Line<T> {
     budget: Budget,
-    uplink: Option<Box<Uplink>>,
+    uplink: Option<Uplink>,
     waiting: Fair<Piece<T>>,
     round_back_by: Instant,
 }
@@ -183,7 +184,7 @@ impl Shaper {
 
     /// Holds the rate in all to what the link has to spare, too.
     pub fn sharing(mut self, uplink: Uplink) -> Self {
-        self.schedule.get_mut().all.uplink = Some(uplink.into());
+        self.schedule.get_mut().all.uplink = Some(uplink);
         self
     }
 
@@ -354,7 +355,7 @@ mod tests {
     #[test]
     fn long_answers_leave_a_round_most_of_the_link() {
         let mut schedule = Schedule::new(1 << 30, 1 << 30);
-        schedule.all.uplink = Some(Uplink::new(500, Default::default()).into());
+        schedule.all.uplink = Some(Uplink::new(500));
         for asker in 0..500 {
             schedule.push([REQUEST, asker, asker, asker], 1_000_000, REQUEST, Instant::default());
         }

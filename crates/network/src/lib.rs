@@ -13,6 +13,7 @@ pub mod links;
 mod peers;
 mod resolver;
 mod sockets;
+mod uplink;
 
 pub use address::{Address, AddressError, worth_dialling};
 pub use ask::{Asker, Peers, Topic};
@@ -21,6 +22,7 @@ pub use inbox::Inbox;
 pub use peers::{Offence, PeerTable, Pong};
 pub use resolver::Resolver;
 pub use sockets::{Network, Sockets, connect, probe};
+pub use uplink::{MARK_EVERY, Mark, Reading, Uplink, clock_start, moment};
 
 use bytes::Bytes;
 use hollowmere_protocol::{Epoch, WitnessId};

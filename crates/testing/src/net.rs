@@ -100,7 +100,7 @@ pub struct Net {
 impl Net {
     pub fn new(path: Path, seed: u64) -> Self {
         let (now, heard, bottlenecks, sent, machines, lines, flying) = Default::default();
-        let (meddle, began_at) = (Box::new(|_: &Packet| Fate::Arrives), Instant::now());
+        let (meddle, began_at) = (Box::new(|_: &Packet| Fate::Arrives), hollowmere_network::clock_start());
         let packet_count = 0;
         Self {
             now,
@@ -158,6 +158,11 @@ impl Net {
     pub fn upgrade(&mut self, machine: usize, upgrade: hollowmere_protocol::Upgrade) {
         let machine = self.machines.get_mut(&machine).expect("it runs");
         machine.links.handle_upgrade(upgrade, self.began_at + self.now);
+    }
+
+    /// The time, as an [`hollowmere_network::Uplink`] is told it.
+    pub fn moment(&self) -> hollowmere_protocol::time::Instant {
+        hollowmere_network::moment(self.began_at + self.now)
     }
 
     pub fn links(&self, machine: usize) -> &Links {

@@ -4,7 +4,7 @@
 //! Half of that is kept for networks that have not called for a second.
 //! When all places are taken, the network that holds the most gives up its oldest.
 
-use super::coarse;
+use crate::moment;
 use hollowmere_host::Budget;
 use quinn_proto::ConnectionHandle;
 use std::{
@@ -69,11 +69,11 @@ impl Callers {
     pub fn admits(&mut self, from: IpAddr, is_known: bool, now: Instant) -> bool {
         let is_quiet = self.networks.get(&network_of(from)).is_none_or(|it| it.is_quiet(now));
         let kept = if is_quiet { 0 } else { STRANGERS_PER_S / 2 };
-        let is_admitted = (is_known || self.strangers.left(coarse(now)) > kept)
-            && self.network(from).rate.try_spend(1, coarse(now));
+        let is_admitted = (is_known || self.strangers.left(moment(now)) > kept)
+            && self.network(from).rate.try_spend(1, moment(now));
         if is_admitted {
             self.network(from).admitted_at = Some(now);
-            self.strangers.spend((!is_known).into(), coarse(now));
+            self.strangers.spend((!is_known).into(), moment(now));
         }
         is_admitted
     }
@@ -95,7 +95,7 @@ impl Callers {
 
     pub fn forget_idle(&mut self, now: Instant) {
         self.networks.retain(|_, it| {
-            !it.places.is_empty() || !it.is_quiet(now) || !it.rate.is_full(coarse(now))
+            !it.places.is_empty() || !it.is_quiet(now) || !it.rate.is_full(moment(now))
         });
     }
 

@@ -209,7 +209,7 @@ impl Links {
         let link = &mut self.table[handle];
         let Some(key) = link.key.filter(|_| link.awaits_welcome()) else { return Ok(()) };
         let Some(peer) = self.roster.peers.get_mut(&key) else { return Ok(()) };
-        if !peer.contact.welcomes.try_spend(1, super::coarse(now)) {
+        if !peer.contact.welcomes.try_spend(1, crate::moment(now)) {
             return Err(End::Surplus);
         }
         link.welcome(self.hello.clone());

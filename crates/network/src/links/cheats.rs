@@ -197,7 +197,7 @@ fn a_seats_junk_panics_nowhere_and_is_never_anothers_word() {
     let (mut pair, mut heard_count) = (Pair::new(&world, &world.founding), 0);
     let beacons = Twins::new(&world.founding.id(), world.keys[3].ed25519().clone(), 1);
     for _ in 0..2_000 {
-        let (beacon, number) = (beacons.handle(None, coarse(pair.now)).0, rng.random_range(0..2));
+        let (beacon, number) = (beacons.handle(None, moment(pair.now)).0, rng.random_range(0..2));
         let number = [0, u64::MAX][number];
         let mut bytes = encode(&match rng.random_range(0..8) {
             0 => Control::Hello(Hello { process: number, build: "\x1b".into() }),

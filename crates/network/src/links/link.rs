@@ -5,6 +5,7 @@ use super::{
     loss::{Counts, Loss},
     parity::{ConnectionId, Protector, Restorer},
     quic::{DATAGRAM_BYTES, KEEP_ALIVE},
+    stamps::{Note, Stamper},
     streams::{
         self, Breach, Class, Frame, Reader, STRANGER_BYTES_MAX, STREAM_WINDOW_BYTES, WINDOW_BYTES,
         Writer,
@@ -31,6 +32,8 @@ pub const PARITY_ROUND_TRIP_MIN: Duration = Duration::from_millis(10);
 pub const PAYLOAD_BYTES_MIN: usize = DATAGRAM_BYTES - 64;
 /// In one call of the kernel, which takes up to 64 kB.
 pub const DATAGRAMS_AT_ONCE: usize = 48;
+/// Of IPv6 and UDP.
+const HEADER_BYTES: usize = 48;
 
 /// What links say to each other. One that cannot be decoded is skipped.
 #[derive(BorshSerialize, BorshDeserializeBounded)]
@@ -45,6 +48,7 @@ pub enum Control {
     /// "Another process shows your key", with the last beacon of that process.
     Twin(Option<Beacon>),
     Beacon(Beacon),
+    Note(Note),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
@@ -91,6 +95,9 @@ pub struct Link {
     pub loss: Loss,
     pub sent_bytes: u64,
     pub parity_bytes: u64,
+    /// In the last call of [`Self::transmit`], with the headers of IP and UDP.
+    transmitted_bytes: u64,
+    pub stamper: Stamper,
 }
 
 impl Link {
@@ -121,6 +128,8 @@ impl Link {
             loss: Loss::default(),
             sent_bytes: 0,
             parity_bytes: 0,
+            transmitted_bytes: 0,
+            stamper: Stamper::default(),
         }
     }
 
@@ -220,11 +229,16 @@ impl Link {
         self.streams[class as usize].1.poll(&mut self.connection, bytes_max, now)
     }
 
+    /// As QUIC sees them.
+    pub fn counts(&self) -> Counts {
+        let path = self.connection.stats().path;
+        Counts { sent: path.sent_packets, lost: path.lost_packets }
+    }
+
     /// Parity hides losses from QUIC, so each end tells the other how many it has hidden.
     pub fn sample_loss(&mut self) {
-        let path = self.connection.stats().path;
-        let lost = path.lost_packets.saturating_add(self.restored_by_peer);
-        self.loss.handle_sample(Counts { sent: path.sent_packets, lost });
+        let Counts { sent, lost } = self.counts();
+        self.loss.handle_sample(Counts { sent, lost: lost.saturating_add(self.restored_by_peer) });
         if self.restored_count_told < self.restorer.restored_count {
             self.restored_count_told = self.restorer.restored_count;
             self.tell(&Control::Restored(self.restored_count_told));
@@ -241,8 +255,8 @@ impl Link {
         Ok(())
     }
 
-    /// Sends all that is due, and notes when more will be.
-    pub fn transmit(&mut self, wire: &dyn Wire, buffer: &mut Vec<u8>, now: Instant) {
+    /// Sends all that is due, and notes when more will be. Returns the bytes that this took of the wire.
+    pub fn transmit(&mut self, wire: &dyn Wire, buffer: &mut Vec<u8>, now: Instant) -> u64 {
         let mut stats = self.connection.stats();
         self.count_lost(stats.path.lost_bytes);
         buffer.clear();
@@ -272,6 +286,7 @@ impl Link {
         let timers = [self.connection.poll_timeout(), self.protector.next_due(), greeting, overdue];
         let pauses = self.streams.iter().map(|(_, reader)| reader.paused_until);
         self.wake_at = Some(pauses.chain(timers).flatten().fold(now + KEEP_ALIVE, Instant::min));
+        std::mem::take(&mut self.transmitted_bytes)
     }
 
     /// What was lost is sent again, ahead of all that still waits.
@@ -328,6 +343,7 @@ impl Link {
     fn send_to(&mut self, to: SocketAddr, wire: &dyn Wire, bytes: &[u8], each_bytes: usize) {
         let from = self.connection.local_ip();
         self.sent_bytes += bytes.len() as u64;
+        self.transmitted_bytes += (bytes.len() + bytes.len().div_ceil(each_bytes) * HEADER_BYTES) as u64;
         wire.send(Datagrams { to, from, bytes, each_bytes });
     }
 }

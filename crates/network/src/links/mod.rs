@@ -16,6 +16,7 @@ mod parity;
 mod quic;
 mod report;
 mod roster;
+mod stamps;
 mod streams;
 mod talk;
 mod teachers;
@@ -36,7 +37,7 @@ pub mod redundancy {
     };
 }
 
-use crate::{Address, Backlog, Channel, Deliver, To, envelope};
+use crate::{Address, Backlog, Channel, Deliver, MARK_EVERY, To, Uplink, envelope, moment};
 use bytes::{Bytes, BytesMut};
 use callers::Callers;
 use hollowmere_host::time;
@@ -44,16 +45,17 @@ use hollowmere_protocol::{
     Epoch, Founding, Upgrade, WitnessId,
     keys::{PublicKey, SecretKey},
 };
-use link::{Hello, Link};
+use link::{Control, Hello, Link};
 use parity::ConnectionId;
 use quinn_proto::{ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, Transmit};
 use rand::{CryptoRng, RngExt};
 use roster::Roster;
+use stamps::Stamps;
 use std::{
     collections::BTreeMap,
     net::{IpAddr, SocketAddr},
     ops::{Index, IndexMut},
-    sync::{Arc, OnceLock},
+    sync::Arc,
     time::{Duration, Instant},
 };
 use teachers::Teachers;
@@ -93,13 +95,6 @@ pub struct Datagrams<'a> {
 pub trait Wire: Send + Sync + 'static {
     /// Never waits, and may lose them.
     fn send(&self, datagrams: Datagrams);
-}
-
-/// A moment as a [`hollowmere_host::Budget`] counts it.
-fn coarse(now: Instant) -> time::Instant {
-    static FIRST: OnceLock<Instant> = OnceLock::new();
-    let first = *FIRST.get_or_init(|| now);
-    time::Instant::from_ms(now.saturating_duration_since(first).as_millis() as u64)
 }
 
 /// Every connection, in whatever stage.
@@ -149,6 +144,13 @@ pub struct Links {
     /// The favored peer's link, if it has a new message to send.
     first: Option<ConnectionHandle>,
     buffer: Vec<u8>,
+    pub uplink: Uplink,
+    stamps: Stamps,
+    noted_at: time::Instant,
+    /// All links are about to send, so a stamp would cost no packet.
+    has_broadcast: bool,
+    /// In this turn, with their headers.
+    sent_bytes: u64,
 }
 
 impl Links {
@@ -174,6 +176,11 @@ impl Links {
             chore_count: 0,
             first: None,
             buffer: Vec::new(),
+            uplink: Uplink::measured(),
+            stamps: Stamps::default(),
+ noted_at: time::Instant::default(),
+            has_broadcast: false,
+            sent_bytes: 0,
             setup,
         }
     }
@@ -197,6 +204,7 @@ impl Links {
             self.follow_committees(now);
         }
         let frame = streams::frame(channel as u8, message);
+        self.has_broadcast |= to == To::All;
         for peer in self.roster.peers.values() {
             if let Some(&seat) = peer.seats.get(&epoch)
                 && (to == To::All || to == To::One(seat))
@@ -291,6 +299,7 @@ impl Links {
         if now >= self.chores_at {
             self.do_chores(now);
         }
+        let stamp_count = self.put_notes(moment(now));
         let mut due = self.table.find(|link| link.wake_at.is_none_or(|at| at <= now));
         if let Some(first) = self.first.take()
             && let Some(at) = due.iter().position(|&handle| handle == first)
@@ -305,8 +314,46 @@ impl Links {
                 self.end(handle, &why, now);
             }
         }
+        self.tell_uplink(stamp_count, moment(now));
         let wakes = self.table.0.values().map(|link| link.wake_at.unwrap_or(now));
-        wakes.fold(self.chores_at, Instant::min)
+        let mark_at = self.mark_at().map(|at| now + (at - moment(now)));
+        wakes.chain(mark_at).fold(self.chores_at, Instant::min)
+    }
+
+    /// Gives each peer's link the stamp and the answers that are due. Returns on how many there is a stamp.
+    fn put_notes(&mut self, now: time::Instant) -> Option<usize> {
+        let rides_along = std::mem::take(&mut self.has_broadcast) && now >= self.noted_at + MARK_EVERY;
+        let is_wanted = self.mark_at().is_some_and(|at| at <= now);
+        if !rides_along && !is_wanted {
+            return None;
+        }
+        let stamp = (is_wanted || self.uplink.has_players(now)).then_some(self.stamps.number);
+        let mut stamp_count = 0;
+        for (handle, _) in self.roster.peers.values().filter_map(|peer| peer.contact.chosen) {
+            let link = &mut self.table[handle];
+            let counts = link.counts();
+            if let Some(note) = link.stamper.note(stamp, counts, now) {
+                stamp_count += usize::from(note.stamp.is_some());
+                link.tell(&Control::Note(note));
+            }
+        }
+        self.noted_at = now;
+        stamp.map(|_| stamp_count)
+    }
+
+    fn mark_at(&self) -> Option<time::Instant> {
+        self.uplink.wants_mark_at(self.noted_at + MARK_EVERY)
+    }
+
+    fn tell_uplink(&mut self, stamp_count: Option<usize>, now: time::Instant) {
+        let bytes = std::mem::take(&mut self.sent_bytes);
+        match stamp_count {
+            Some(count) => self.stamps.handle_sent(self.uplink.mark_amid(bytes, now), count),
+            None => self.uplink.count_peers(bytes, now),
+        }
+        while let Some(reading) = self.stamps.poll(self.seat_count() - 1, now) {
+            self.uplink.handle_reading(reading, now);
+        }
     }
 
     fn do_chores(&mut self, now: Instant) {

@@ -8,7 +8,8 @@
 //!
 //! A tag is a datagram's last four bytes, and its shard is `length (u16) || datagram || zeros`.
 
-use super::{coarse, link::DATAGRAMS_AT_ONCE, loss::parity_count, quic::CONNECTION_ID_BYTES};
+use crate::moment;
+use super::{link::DATAGRAMS_AT_ONCE, loss::parity_count, quic::CONNECTION_ID_BYTES};
 use bytes::{Buf, Bytes};
 use hollowmere_host::Budget;
 use std::{
@@ -208,7 +209,7 @@ impl Restorer {
         let newest = &self.shards[0];
         let of_group = self.shards.iter().filter(|parity| parity.tags == newest.tags);
         let shards = BTreeMap::from_iter(of_group.map(|parity| (parity.index, &parity.shard)));
-        if shards.len() < missing_count || !self.decodes.try_spend(1, coarse(now)) {
+        if shards.len() < missing_count || !self.decodes.try_spend(1, moment(now)) {
             return None;
         }
         let held = (0..).zip(&members).filter_map(|(index, held)| {

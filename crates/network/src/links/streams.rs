@@ -1,7 +1,7 @@
 //! Messages on a link's three streams. A frame is `kind (u8) || length (u32) || message`, where the
 //! kind is a [`Channel`], or 255 for what links say to each other. Other kinds are skipped.
 
-use super::coarse;
+use crate::moment;
 use crate::{Channel, MESSAGE_BYTES_MAX, URGENT_BYTES_MAX, envelope};
 use bytes::Bytes;
 use hollowmere_host::Budget;
@@ -157,7 +157,7 @@ impl Reader {
         let _ = chunks.finalize();
         self.is_drained = matches!(frame, Ok(None));
         if let Ok(Some((kind, _))) = frame {
-            let debt = self.quotas[Channel::ALL.len().min(kind.into())].charge(1, coarse(now));
+            let debt = self.quotas[Channel::ALL.len().min(kind.into())].charge(1, moment(now));
             self.paused_until = (!debt.is_zero()).then(|| now + debt);
         }
         frame

@@ -6,11 +6,10 @@
 use super::{
     Links,
     calls::End,
-    coarse,
     link::Control,
     streams::{CONTROL, Class},
 };
-use crate::{Channel, envelope};
+use crate::{Channel, envelope, moment};
 use bytes::Bytes;
 use hollowmere_protocol::{Epoch, Handover, decode};
 use quinn_proto::{ConnectionHandle, Event, StreamEvent};
@@ -58,7 +57,7 @@ impl Links {
         }
         let link = &mut self.table[handle];
         link.flush()?;
-        link.transmit(&*self.wire, &mut self.buffer, now);
+        self.sent_bytes += link.transmit(&*self.wire, &mut self.buffer, now);
         Ok(())
     }
 
@@ -93,8 +92,11 @@ impl Links {
             _ if link.process().is_none() => return Err(End::Breach),
             Control::Restored(count) => link.restored_by_peer = count,
             Control::Beacon(beacon) => link.beacon = Some(beacon),
+            Control::Note(note) => {
+ let counts = link.counts();
+ self.stamps.handle_note(&mut link.stamper, note, counts, moment(now)); }
             Control::Twin(handed) => {
-                let (answer, is_proof) = self.twins.handle(handed, coarse(now));
+                let (answer, is_proof) = self.twins.handle(handed, moment(now));
                 link.tell(&Control::Beacon(answer));
                 // The own seat may have another number in each epoch.
                 let own = self.setup.key.public();
@@ -130,13 +132,13 @@ impl Links {
         now: Instant,
     ) -> Result<(), End> {
         let Self { setup, teachers, .. } = self;
-        if !setup.inbox.is_chain_loaded() || !teachers.may_teach(from, coarse(now)) {
+        if !setup.inbox.is_chain_loaded() || !teachers.may_teach(from, moment(now)) {
             return Err(End::NoSeat);
         }
         let is_news =
             handover.certificate.header.epoch >= setup.founding.committees.newest().epoch();
         if is_news && !setup.founding.learn(handover).is_ok_and(|is_new| is_new) {
-            teachers.handle_lie(from, coarse(now));
+            teachers.handle_lie(from, moment(now));
             return Err(End::NoSeat);
         }
         Ok(())

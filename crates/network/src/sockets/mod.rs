@@ -7,7 +7,7 @@ pub use probe::probe;
 pub use udp::Sockets;
 
 use crate::{
-    Backlog, Channel, Outbox, To,
+    Backlog, Channel, Outbox, To, Uplink,
     links::{LinkReport, Links, Setup, Wire},
 };
 use bytes::Bytes;
@@ -21,7 +21,6 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc, Weak,
-        atomic::AtomicU64,
         mpsc::{self, Receiver, SyncSender},
     },
     thread,
@@ -51,13 +50,13 @@ pub struct Network {
     upgrade: Mutex<Upgrade>,
     reports: Mutex<Vec<LinkReport>>,
     backlogs: Mutex<Vec<(Epoch, WitnessId, Backlog)>>,
-    sent_bytes: Arc<AtomicU64>,
+    uplink: Uplink,
 }
 
 impl Network {
-    /// Counts every datagram as it leaves, with its headers.
-    pub fn sent_bytes(&self) -> Arc<AtomicU64> {
-        self.sent_bytes.clone()
+    /// For whoever else sends on this machine's link.
+    pub fn uplink(&self) -> Uplink {
+        self.uplink.clone()
     }
 
     /// The names of the peers whose keys two processes use.
@@ -103,10 +102,10 @@ pub fn connect(
     let (messages, handed) = mpsc::sync_channel(HANDED_MAX);
     let waker = Waker::new(poll.registry(), WAKER)?;
     let (favored, upgrade, reports, backlogs) = Default::default();
-    let sent_bytes = sockets.sent_bytes.clone();
-    let network =
-        Arc::new(Network { messages, waker, favored, upgrade, reports, backlogs, sent_bytes });
     let links = Links::new(setup, wire, &mut rand::rng(), Instant::now());
+    let uplink = links.uplink.clone();
+    let network =
+        Arc::new(Network { messages, waker, favored, upgrade, reports, backlogs, uplink });
     let seat_count = links.seat_count();
     let driver =
         Driver { links, sockets, seat_count, poll, handed, network: Arc::downgrade(&network) };

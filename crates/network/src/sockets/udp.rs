@@ -19,7 +19,6 @@ use std::{
     os::fd::AsRawFd,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -28,8 +27,6 @@ const BUFFER_BYTES: usize = 1 << 20;
 /// The kernel joins a peer's datagrams up to this length.
 const JOINED_BYTES_MAX: usize = 64 << 10;
 const SHARING_MAX: usize = 32;
-/// Of IPv6 and UDP.
-const HEADER_BYTES: usize = 48;
 
 struct Socket {
     inner: socket2::Socket,
@@ -61,7 +58,6 @@ pub struct Sockets {
     outgoing: Mutex<[Option<Arc<Socket>>; 2]>,
     registry: OnceLock<Registry>,
     spread: RandomState,
-    pub(super) sent_bytes: Arc<AtomicU64>,
 }
 
 pub struct Buffers(Vec<u8>);
@@ -79,8 +75,8 @@ impl Sockets {
         first.inner.set_reuse_port(true)?;
         let address = first.inner.local_addr()?.as_socket().expect("it is an internet socket");
         let listening = vec![Arc::new(first)].into();
-        let (outgoing, registry, spread, sent_bytes) = Default::default();
-        let sockets = Self { address, listening, outgoing, registry, spread, sent_bytes };
+        let (outgoing, registry, spread) = Default::default();
+        let sockets = Self { address, listening, outgoing, registry, spread };
         sockets.grow_to(witness_count)?;
         Ok(Arc::new(sockets))
     }
@@ -167,8 +163,6 @@ impl Wire for Sockets {
             let Ok(socket) = self.outgoing(to.ip()) else { return };
             socket
         };
-        let header_bytes = bytes.len().div_ceil(each_bytes) * HEADER_BYTES;
-        self.sent_bytes.fetch_add((header_bytes + bytes.len()) as u64, Relaxed);
         for contents in bytes.chunks(each_bytes * socket.state.max_gso_segments()) {
             let segment_size = (contents.len() > each_bytes).then_some(each_bytes);
             let transmit =

@@ -63,7 +63,7 @@ fn a_download_fills_a_narrow_link_but_not_its_queue() {
 }
 
 /// A flow that halves its window at a loss, and else adds a packet in each round trip.
-struct Reno {
+pub struct Reno {
     window: f64,
     /// When each packet's fate is known, and whether it arrived.
     flying: VecDeque<(Duration, bool)>,
@@ -71,8 +71,14 @@ struct Reno {
     arrived_count: u32,
 }
 
+impl Default for Reno {
+    fn default() -> Self {
+        Self { window: 10.0, flying: [].into(), halved_at: ms(0), arrived_count: 0 }
+    }
+}
+
 impl Reno {
-    fn step(&mut self, net: &mut Net) {
+    pub fn step(&mut self, net: &mut Net) {
         while let Some((_, has_arrived)) = self.flying.pop_front_if(|(at, _)| *at <= net.now) {
             if has_arrived {
                 self.window += 1.0 / self.window;
@@ -93,7 +99,7 @@ fn a_tcp_flow_beside_a_download_keeps_a_share_and_starves_no_vote() {
     for queue_ms in [10, 40, 150] {
         let (mut net, _) = pair(hops_of(20), 1);
         net.bottlenecks.insert(0, Bottleneck::new(20.0, ms(queue_ms)));
-        let mut tcp = Reno { window: 10.0, flying: [].into(), halved_at: ms(0), arrived_count: 0 };
+        let mut tcp = Reno::default();
         let (mbit_s, votes) = beside_a_download(&mut net, |net| tcp.step(net));
         let tcp_mbit_s = f64::from(tcp.arrived_count) * 1500.0 * 8e-6 / (2.0 * SECONDS);
         println!("{queue_ms}: {mbit_s:.1} and TCP {tcp_mbit_s:.1} Mbit/s, votes {votes:?}");

@@ -3,6 +3,7 @@
 mod calls;
 mod congestion;
 mod loss;
+mod players;
 mod strangers;
 mod successors;
 

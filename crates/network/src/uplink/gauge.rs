@@ -1,0 +1,209 @@
+//! Measures the link's rate from how long marked bytes waited in its queue.
+//!
+//! A wait, together with what was sent before it, gives the rate itself ([`Ledger::fastest_run`]). So the gauge need
+//! not feel its way down: it *cuts* the pace to just below that figure, and pauses the players until the queue is empty.
+//! While marks meet no queue the pace grows, slowly near a known rate, and never beyond twice what the link has carried.
+//!
+//! A queue that has *overflowed* tells no rate, since nobody knows what it dropped. The pace then falls to a quarter,
+//! and grows quickly until marks meet a queue again.
+//!
+//! Not every wait is our doing, and yielding to the others would starve the players for nothing:
+//!
+//! - Lost packets alone are no sign, and one late mark may be a stall, so a cut takes two.
+//! - A wait counts only behind players' bytes that passed about as fast as any have lately.
+//! - What the first mark after the pause still meets is another program's queue. It counts as part of the path.
+//! - Another program's TCP takes whatever we give up, so that the link seems ever slower. The pace therefore stays
+//!   near the best rate that was measured, unless the queue overflows or grows deep.
+
+use super::{
+    Reading,
+    ledger::{Ledger, Run},
+};
+use hollowmere_host::time::Instant;
+use std::{collections::VecDeque, time::Duration};
+
+/// A shorter wait may be the scheduler's, or the peers' batches meeting at a receiver.
+const QUEUE_MAX: Duration = Duration::from_millis(25);
+/// A shorter one may be an error of measurement.
+const QUEUE_MIN: Duration = Duration::from_millis(10);
+/// More than TCP keeps in a provider's usual queue.
+const QUEUE_DEEP: Duration = Duration::from_millis(200);
+/// Of the best pace that a cut has set.
+const YIELD_SHARE_MIN: f64 = 0.75;
+/// Of the measured rate.
+const PACE_SHARE: f64 = 0.95;
+/// Of the pace. Jitter alone makes a long run seem a little slower than it was sent.
+const NEAR_SHARE: f64 = 0.85;
+/// Two ticks, since players' bytes come once in each.
+const MEMORY: Duration = Duration::from_millis(1_300);
+/// Of the best recent rate. A slower run had left the link long before its mark was held up.
+const CAUSE_SHARE_MIN: f64 = 0.8;
+/// Fewer players' bytes than these, or than a fifth of a run, are not worth pacing.
+const PLAYER_BYTES_MIN: u64 = 16 << 10;
+/// About as long as the news of a mark takes.
+const GROW_EVERY: Duration = Duration::from_millis(300);
+/// Of the pace. A step is a seventh larger than the last, and half as large after a short queue.
+const STEP_MIN: f64 = 0.003;
+const STEP_MAX: f64 = 0.5;
+const STEP_FACTOR: f64 = 1.15;
+/// 1 Mbit/s.
+const FLOOR_PER_S: f64 = 125e3;
+/// 10 Mbit/s.
+const FIRST_PER_S: f64 = 1.25e6;
+const PAUSE_MAX: Duration = Duration::from_secs(1);
+/// Without readings, as when the other witnesses are gone, the pace is the declared one.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
+const FIRST_SILENCE_MAX: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Gauge {
+    ceiling_per_s: f64,
+    /// `None` while no readings come.
+    per_s: Option<f64>,
+    /// The highest pace that a cut has set, since the queue last overflowed or was deep.
+    best_per_s: f64,
+    step: f64,
+    grows_at: Instant,
+    has_read: bool,
+    /// When the first mark was sent after the last reading.
+    unread_since: Option<Instant>,
+    /// The end of the last pause. Earlier marks tell of an earlier pace.
+    drained_at: Instant,
+    /// The last cut, until a later mark has been heard of.
+    unchecked: Option<Cut>,
+    /// The part of the queue that outlasted a pause.
+    foreign: Duration,
+    /// What recent marks that met no queue have shown the link to carry.
+    proven: VecDeque<(Instant, f64)>,
+    /// When the last mark was sent that met a queue.
+    queued_at: Instant,
+    /// A mark that would have caused a cut, had it been the second, and the pace that it called for.
+    warning: Option<(Instant, f64)>,
+}
+
+/// How things stood before.
+struct Cut {
+    per_s: f64,
+    step: f64,
+    queue: Duration,
+}
+
+impl Gauge {
+    pub fn new(ceiling_per_s: u64) -> Self {
+        Self { ceiling_per_s: ceiling_per_s as f64, step: STEP_MAX, ..Self::default() }
+    }
+
+    pub fn set_ceiling(&mut self, per_s: u64) {
+        self.ceiling_per_s = per_s as f64;
+    }
+
+    pub fn bytes_per_s(&self) -> u64 {
+        self.pace_per_s() as u64
+    }
+
+    pub fn is_below_ceiling(&self) -> bool {
+        self.pace_per_s() < self.ceiling_per_s
+    }
+
+    pub fn paused_until(&self) -> Instant {
+        self.drained_at
+    }
+
+    /// The end of the pause after a cut, until a mark from then has been heard of.
+    pub fn checks_at(&self) -> Option<Instant> {
+        self.unchecked.as_ref().map(|_| self.drained_at)
+    }
+
+    pub fn start(&mut self) {
+        self.per_s.get_or_insert(FIRST_PER_S);
+    }
+
+    pub fn handle_mark(&mut self, now: Instant) {
+        let silence_max = if self.has_read { SILENCE_MAX } else { FIRST_SILENCE_MAX };
+        if now >= *self.unread_since.get_or_insert(now) + silence_max {
+            *self = Self::new(self.ceiling_per_s as u64);
+        }
+    }
+
+    pub fn handle_reading(&mut self, ledger: &Ledger, reading: Reading, now: Instant) {
+        let Reading { mark, queue, is_lossy } = reading;
+        if std::env::var_os("HM_LOG").is_some() { let r = ledger.fastest_run(Instant::default(), mark, queue.max(QUEUE_MIN)); eprintln!("GAUGE at {} lag {} q {} {} run {:.2} kb {} rate {:.2} step {:.3} foreign {:?} {}", mark.at.as_ms(), (now - mark.at).as_millis(), queue.as_millis(), if is_lossy {"LOSS"} else {""}, r.per_s / 125e3, r.bytes.all / 1000, self.bytes_per_s() as f64 / 125e3, self.step, self.foreign, if mark.at < self.drained_at {"old"} else {""}); }
+        self.start();
+        (self.has_read, self.unread_since) = (true, None);
+        if mark.at < self.drained_at {
+            return;
+        }
+        while self.proven.pop_front_if(|(at, _)| mark.at > *at + MEMORY).is_some() {}
+        self.warning.take_if(|(at, _)| mark.at > *at + MEMORY);
+        if let Some(cut) = self.unchecked.take().filter(|_| !is_lossy) {
+            self.foreign = queue;
+            if queue >= QUEUE_MAX.max(cut.queue / 2) {
+                (self.per_s, self.step) = (Some(cut.per_s), cut.step);
+            }
+        }
+        self.foreign = self.foreign.min(queue);
+        let own = queue - self.foreign;
+        let run = ledger.fastest_run(self.drained_at, mark, own.max(QUEUE_MIN));
+        if own < QUEUE_MAX {
+            if own >= QUEUE_MIN && self.pace_called_for(run).is_some_and(|it| it < NEAR_SHARE * self.pace_per_s()) {
+                self.step = (self.step / 2.0).max(STEP_MIN);
+            }
+            // A run that began before the last queue may have been dropped in part.
+            let since = self.queued_at.max(self.drained_at);
+            self.proven.push_back((mark.at, ledger.fastest_run(since, mark, own + QUEUE_MIN).per_s));
+            return self.grow(now);
+        }
+        self.queued_at = mark.at;
+        if is_lossy || own >= QUEUE_DEEP {
+            self.best_per_s = 0.0;
+        }
+        if is_lossy && run.is_of_players() {
+            let per_s = self.pace_per_s() / 4.0;
+            self.cut(per_s, STEP_MAX, ledger.queue(per_s, now).min(queue), queue, now);
+            self.unchecked = None;
+        } else if let Some(per_s) = self.pace_called_for(run)
+            && let Some((_, first_per_s)) = self.warning.replace((mark.at, per_s))
+        {
+            let per_s = f64::midpoint(first_per_s, per_s);
+            self.best_per_s = self.best_per_s.max(per_s);
+            self.cut(per_s, STEP_MIN, ledger.queue(per_s / PACE_SHARE, now), queue, now);
+        }
+    }
+
+    fn pace_per_s(&self) -> f64 {
+        self.per_s.map_or(self.ceiling_per_s, |per_s| per_s.min(self.ceiling_per_s))
+    }
+
+    fn proven_per_s(&self) -> f64 {
+        self.proven.iter().map(|&(_, per_s)| per_s).fold(0.0, f64::max)
+    }
+
+    /// If a mark has waited behind this run because the pace is too high, the right pace.
+    fn pace_called_for(&self, run: Run) -> Option<f64> {
+        let is_cause = run.is_of_players() && run.per_s >= CAUSE_SHARE_MIN * self.proven_per_s();
+        let per_s = PACE_SHARE * run.per_s.max(self.proven_per_s());
+        let per_s = per_s.max(YIELD_SHARE_MIN * self.best_per_s);
+        (is_cause && per_s < self.pace_per_s()).then_some(per_s)
+    }
+
+    fn grow(&mut self, now: Instant) {
+        let (pace_per_s, most_per_s) = (self.pace_per_s(), 2.0 * self.proven_per_s());
+        if now >= self.grows_at && self.warning.is_none() && pace_per_s < most_per_s {
+            self.per_s = Some((pace_per_s * (1.0 + self.step)).min(most_per_s));
+            (self.step, self.grows_at) = ((self.step * STEP_FACTOR).min(STEP_MAX), now + GROW_EVERY);
+        }
+    }
+
+    fn cut(&mut self, per_s: f64, step: f64, pause: Duration, queue: Duration, now: Instant) {
+        self.unchecked = Some(Cut { per_s: self.pace_per_s(), step: self.step, queue });
+        (self.per_s, self.step) = (Some(per_s.max(FLOOR_PER_S)), step);
+        (self.drained_at, self.warning) = (now + pause.min(PAUSE_MAX), None);
+        self.proven.clear();
+    }
+}
+
+impl Run {
+    fn is_of_players(self) -> bool {
+        self.bytes.players >= PLAYER_BYTES_MIN.max(self.bytes.all / 5)
+    }
+}
