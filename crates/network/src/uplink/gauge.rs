@@ -32,20 +32,22 @@ const QUEUE_DEEP: Duration = Duration::from_millis(200);
 const YIELD_SHARE_MIN: f64 = 0.75;
 /// Of the measured rate.
 const PACE_SHARE: f64 = 0.95;
-/// Of the pace. Jitter alone makes a long run seem a little slower than it was sent.
-const NEAR_SHARE: f64 = 0.85;
 /// Two ticks, since players' bytes come once in each.
 const MEMORY: Duration = Duration::from_millis(1_300);
 /// Of the best recent rate. A slower run had left the link long before its mark was held up.
 const CAUSE_SHARE_MIN: f64 = 0.8;
 /// Fewer players' bytes than these, or than a fifth of a run, are not worth pacing.
 const PLAYER_BYTES_MIN: u64 = 16 << 10;
-/// About as long as the news of a mark takes.
-const GROW_EVERY: Duration = Duration::from_millis(300);
-/// Of the pace. A step is a seventh larger than the last, and half as large after a short queue.
-const STEP_MIN: f64 = 0.003;
+/// The pace grows again only once a mark has followed so much time at the last one.
+const TRIAL_TIME: Duration = Duration::from_millis(100);
+/// The first step up from a measured rate, and from half of a pace that overflowed the queue, as shares of the pace.
+const STEP_MEASURED: f64 = 0.003;
+const STEP_GUESSED: f64 = 0.05;
 const STEP_MAX: f64 = 0.5;
-const STEP_FACTOR: f64 = 1.15;
+/// From one step to the next.
+const STEP_FACTOR: f64 = 1.2;
+/// Briefer losses may be an outage, a batch that a short queue cannot hold, or the echo of an earlier overflow.
+const OVERFLOW_TIME: Duration = Duration::from_millis(600);
 /// 1 Mbit/s.
 const FLOOR_PER_S: f64 = 125e3;
 /// 10 Mbit/s.
@@ -63,11 +65,15 @@ pub(super) struct Gauge {
     /// The highest pace that a cut has set, since the queue last overflowed or was deep.
     best_per_s: f64,
     step: f64,
-    grows_at: Instant,
+    /// Up to here, the pace grows by the largest steps.
+    safe_per_s: f64,
+    grown_at: Instant,
     has_read: bool,
     /// When the first mark was sent after the last reading.
     unread_since: Option<Instant>,
-    /// The end of the last pause. Earlier marks tell of an earlier pace.
+    cut_at: Instant,
+    pause: Duration,
+    /// The end of that pause. Earlier marks tell of an earlier pace.
     drained_at: Instant,
     /// The last cut, until a later mark has been heard of.
     unchecked: Option<Cut>,
@@ -118,6 +124,15 @@ impl Gauge {
         self.per_s.get_or_insert(FIRST_PER_S);
     }
 
+    /// Votes and batches go on in a pause, and so make it longer.
+    pub fn handle_peer_bytes(&mut self, bytes: u64, now: Instant) {
+        if now < self.drained_at {
+            let time = Duration::from_secs_f64(bytes as f64 / self.pace_per_s());
+            self.pause = (self.pause + time).min(PAUSE_MAX);
+            self.drained_at = self.cut_at + self.pause;
+        }
+    }
+
     pub fn handle_mark(&mut self, now: Instant) {
         let silence_max = if self.has_read { SILENCE_MAX } else { FIRST_SILENCE_MAX };
         if now >= *self.unread_since.get_or_insert(now) + silence_max {
@@ -143,30 +158,35 @@ impl Gauge {
         }
         self.foreign = self.foreign.min(queue);
         let own = queue - self.foreign;
-        let run = ledger.fastest_run(self.drained_at, mark, own.max(QUEUE_MIN));
         if own < QUEUE_MAX {
-            if own >= QUEUE_MIN && self.pace_called_for(run).is_some_and(|it| it < NEAR_SHARE * self.pace_per_s()) {
-                self.step = (self.step / 2.0).max(STEP_MIN);
-            }
             // A run that began before the last queue may have been dropped in part.
             let since = self.queued_at.max(self.drained_at);
             self.proven.push_back((mark.at, ledger.fastest_run(since, mark, own + QUEUE_MIN).per_s));
-            return self.grow(now);
+            let is_calm = own < QUEUE_MIN && !is_lossy && self.warning.is_none();
+ if is_calm && mark.at >= self.grown_at + TRIAL_TIME {
+                self.grow(now);
+            }
+            return;
         }
         self.queued_at = mark.at;
         if is_lossy || own >= QUEUE_DEEP {
             self.best_per_s = 0.0;
         }
-        if is_lossy && run.is_of_players() {
-            let per_s = self.pace_per_s() / 4.0;
-            self.cut(per_s, STEP_MAX, ledger.queue(per_s, now).min(queue), queue, now);
-            self.unchecked = None;
+        let (run, pace_per_s) = (ledger.fastest_run(self.drained_at, mark, own), self.pace_per_s());
+        if is_lossy {
+            let calm_at = self.proven.back().map_or(self.drained_at, |&(at, _)| at);
+            if run.is_of_players() && mark.at >= calm_at + OVERFLOW_TIME {
+                self.cut(pace_per_s / 4.0, ledger.queue(pace_per_s / 4.0, now).min(queue), now);
+                (self.step, self.safe_per_s) = (STEP_GUESSED, pace_per_s / 2.0);
+            }
         } else if let Some(per_s) = self.pace_called_for(run)
             && let Some((_, first_per_s)) = self.warning.replace((mark.at, per_s))
         {
             let per_s = f64::midpoint(first_per_s, per_s);
+            self.unchecked = Some(Cut { per_s: pace_per_s, step: self.step, queue });
+            self.cut(per_s, ledger.queue(per_s / PACE_SHARE, now), now);
+            (self.step, self.safe_per_s) = (STEP_MEASURED, 0.0);
             self.best_per_s = self.best_per_s.max(per_s);
-            self.cut(per_s, STEP_MIN, ledger.queue(per_s / PACE_SHARE, now), queue, now);
         }
     }
 
@@ -188,16 +208,17 @@ impl Gauge {
 
     fn grow(&mut self, now: Instant) {
         let (pace_per_s, most_per_s) = (self.pace_per_s(), 2.0 * self.proven_per_s());
-        if now >= self.grows_at && self.warning.is_none() && pace_per_s < most_per_s {
-            self.per_s = Some((pace_per_s * (1.0 + self.step)).min(most_per_s));
-            (self.step, self.grows_at) = ((self.step * STEP_FACTOR).min(STEP_MAX), now + GROW_EVERY);
+        if pace_per_s < most_per_s {
+            let safe_per_s = self.safe_per_s.min(pace_per_s * (1.0 + STEP_MAX));
+            self.per_s = Some((pace_per_s * (1.0 + self.step)).max(safe_per_s).min(most_per_s));
+            (self.step, self.grown_at) = ((self.step * STEP_FACTOR).min(STEP_MAX), now);
         }
     }
 
-    fn cut(&mut self, per_s: f64, step: f64, pause: Duration, queue: Duration, now: Instant) {
-        self.unchecked = Some(Cut { per_s: self.pace_per_s(), step: self.step, queue });
-        (self.per_s, self.step) = (Some(per_s.max(FLOOR_PER_S)), step);
-        (self.drained_at, self.warning) = (now + pause.min(PAUSE_MAX), None);
+    fn cut(&mut self, per_s: f64, pause: Duration, now: Instant) {
+        (self.per_s, self.warning) = (Some(per_s.max(FLOOR_PER_S)), None);
+        (self.cut_at, self.pause) = (now, pause.min(PAUSE_MAX));
+        self.drained_at = now + self.pause;
         self.proven.clear();
     }
 }

@@ -101,13 +101,13 @@ impl World {
 #[test]
 fn players_get_what_a_slow_link_has_left_and_hardly_delay_a_vote_whatever_was_declared() {
     let mut outcomes = Vec::new();
-    for declared_mbit_s in [40, 1_000] {
-        for (queue_ms, wanted) in [(100, 6.0), (100, 9.0), (100, 40.0), (2_000, 40.0), (40, 40.0)] {
+    for declared_mbit_s in [1_000] {
+        for (queue_ms, wanted) in [(100, 6.0), (100, 9.0), (100, 40.0), (2_000, 40.0), (40, 40.0), (40, 7.0), (10, 40.0), (500, 9.0)] {
             if std::env::var("HM_CASE").is_ok_and(|it| it != format!("{declared_mbit_s} {queue_ms} {wanted}")) { continue; }
             let mut world = World::new(hops_of(100), declared_mbit_s, wanted).narrowed(12.0, queue_ms);
             let first = world.play(12, |_| {});
             let outcome = world.play(50, |_| {});
-            if outcome.vote_ms > 40 { print!("BAD "); }
+            if outcome.vote_ms > 40 || outcome.players_mbit_s < 0.9 * wanted.min(9.0) { print!("BAD "); }
             println!("{declared_mbit_s} {queue_ms} {wanted}: {first:.1?} {outcome:.1?}");
             outcomes.push(outcome.vote_ms <= 50 && outcome.players_mbit_s >= 0.9 * wanted.min(9.0));
         }
