@@ -47,7 +47,7 @@ const STEP_MAX: f64 = 0.5;
 /// From one step to the next.
 const STEP_FACTOR: f64 = 1.2;
 /// Briefer losses may be an outage, a batch that a short queue cannot hold, or the echo of an earlier overflow.
-const OVERFLOW_TIME: Duration = Duration::from_millis(600);
+const OVERFLOW_TIME: Duration = Duration::from_millis(900);
 /// 1 Mbit/s.
 const FLOOR_PER_S: f64 = 125e3;
 /// 10 Mbit/s.
@@ -175,7 +175,7 @@ impl Gauge {
         let (run, pace_per_s) = (ledger.fastest_run(self.drained_at, mark, own), self.pace_per_s());
         if is_lossy {
             let calm_at = self.proven.back().map_or(self.drained_at, |&(at, _)| at);
-            if run.is_of_players() && mark.at >= calm_at + OVERFLOW_TIME {
+            if run.is_of_players() && mark.at + queue >= calm_at + OVERFLOW_TIME {
                 self.cut(pace_per_s / 4.0, ledger.queue(pace_per_s / 4.0, now).min(queue), now);
                 (self.step, self.safe_per_s) = (STEP_GUESSED, pace_per_s / 2.0);
             }
