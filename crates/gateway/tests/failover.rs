@@ -306,6 +306,46 @@ fn an_overload_is_not_multiplied_by_those_whom_it_refuses() {
 }
 
 #[test]
+fn doors_that_share_an_overload_get_fresh_actions_and_hardly_a_connection() {
+    for act_every_ms in [150, 300, 500] {
+        let mut town = Town::new(7, 21, 1);
+        town.run(9500);
+        town.moods.fill(Mood::Rationing);
+        (town.act_every_ms, town.connects) = (act_every_ms, 0);
+        town.run(23_000);
+        assert_eq!(town.connects, 0, "every {act_every_ms} ms");
+        assert!(town.people.iter().all(|person| person.client.is_busy()));
+        town.people.iter_mut().for_each(|person| person.waits.clear());
+        town.run(120_000);
+        let waits = town.people.iter().flat_map(|person| &person.waits);
+        let in_time = waits.filter(|&&wait| wait <= 2000).count();
+        println!("every {act_every_ms} ms: {in_time} in time, {} connections", town.connects);
+        assert!(in_time >= 21 * 200 * 8 / 10 && town.connects <= 21 * 3, "every {act_every_ms} ms");
+        // The town checks that each has its one true fate.
+        town.finish();
+    }
+}
+
+#[test]
+fn a_cheat_that_rations_its_players_keeps_none_for_a_minute() {
+    let mut town = Town::new(4, 40, 1);
+    town.run(3500);
+    (town.moods[0], town.act_every_ms) = (Mood::Rationing, 300);
+    town.run(50_000);
+    assert!(town.people.iter().all(|person| person.client.gateway() != Some(0)));
+}
+
+#[test]
+fn rivals_that_are_told_to_wait_are_paid_from_the_budget() {
+    let mut town = Town::new(13, 1, 1);
+    town.run(3500);
+    town.moods.fill(Mood::Full(7));
+    (town.moods[0], town.connects) = (Mood::Busy, 0);
+    town.run(60_000);
+    assert!(town.connects <= 7, "{} connections", town.connects);
+}
+
+#[test]
 fn a_revocation_waits_behind_no_routine_action_and_overtakes_no_change_of_keys() {
     let mut town = Town::new(4, 1, 1);
     town.persist();

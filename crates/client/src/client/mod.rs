@@ -200,6 +200,12 @@ impl Client {
         self.earlier = Some(earlier);
     }
 
+    /// Whether the witness has lately said that the world is too busy for an action. While that lasts, the client sends
+    /// only the newest actions, and older ones may expire unsent. Each still gets its fate.
+    pub fn is_busy(&self) -> bool {
+        self.policy.is_busy(small(self.now.instant.as_ms()))
+    }
+
     /// How many actions have no fate yet.
     pub fn waiting(&self) -> usize {
         self.pending.len()

@@ -4,6 +4,7 @@
 //! whole numbers, so the TypeScript and Python clients repeat the traces in `vectors/policy.jsonl` exactly.
 
 mod backoff;
+mod busy;
 mod choice;
 mod line;
 mod links;
@@ -27,6 +28,8 @@ pub const NEVER: Ms = 1 << 50;
 const LONG_AGO: Ms = -NEVER;
 /// A tick that is younger than this when it comes is *timely*.
 const TIMELY_MS: Ms = 1300;
+/// A refusal or a late action is forgotten after this many ticks.
+const MEMORY_TICKS: i64 = 10;
 
 #[derive(Clone, Debug)]
 #[cfg_attr(test, derive(serde::Serialize))]
@@ -172,7 +175,7 @@ impl Policy {
                         links.set_blame(blame);
                     }
                     if age_ms < TIMELY_MS {
-                        links.handle_timely(sender.is_calm(), sender.is_ignored());
+                        links.handle_timely(sender.is_content(now), sender.is_ignored());
                     }
                 }
                 links.handle_tick(link, tick, (is_news, is_bare), sender, now);
@@ -181,8 +184,10 @@ impl Policy {
                 links.handle_heard(link, now);
                 if links.own().is_some_and(|own| own.id == link) {
                     sender.handle_refusal(action, reason, now);
-                    if reason == Reason::JoinElsewhere {
-                        links.set_blame(Some(Blame::Blocking));
+                    match reason {
+                        Reason::Busy => links.handle_busy(now),
+                        Reason::JoinElsewhere => links.set_blame(Some(Blame::Blocking)),
+                        _ => {}
                     }
                 }
             }
@@ -237,6 +242,11 @@ impl Policy {
 
     pub fn is_silent(&self, now: Ms) -> bool {
         self.links.is_silent(now)
+    }
+
+    /// Whether the own door has lately said `busy`, so that actions may be held back.
+    pub fn is_busy(&self, now: Ms) -> bool {
+        self.sender.busy.is_recent(now)
     }
 
     /// Whether as many other witnesses as a halt calls for have had their turn since the newest tick.

@@ -18,8 +18,8 @@ const DRY_TICKS_MAX: i64 = 6;
 /// Nor are so many with a late action. The backlog of a short halt is gone sooner.
 const LATE_TICKS_MAX: i64 = 32;
 
-/// What the own witness does to actions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What the own witness does to actions, from the least to the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Blame {
     /// Some get through, as at an honest witness in an overload.
     Slow,
@@ -50,11 +50,6 @@ struct Standing {
 impl Patience {
     pub fn new() -> Self {
         Self { slack: SLACK_FIRST, own: Standing::default() }
-    }
-
-    /// Whether nothing has been late for a while.
-    pub fn is_calm(&self) -> bool {
-        self.slack == MISS
     }
 
     /// Takes all the misses that the action has now.

@@ -5,15 +5,19 @@
 //! A new action may overdraw, and one that was held back may not: old actions get only what new ones leave. Nothing is
 //! sent after its life, so no backlog outlasts its cause by more than that.
 //!
+//! While the door says `busy`, only the newest actions are sent. One that was refused or held back, and has a newer one
+//! behind it, waits until [`Busy`] shows room or another witness is the own one, and otherwise expires.
+//!
 //! Neither that thrift nor patience may use an action's life up, so in its second half the action has its *last call*.
 //! If it is *stuck*, it gets credit whatever the rate, and its witness gets no slack. If the door has stopped refusing,
 //! it gets the credit too. An expiry ends all that, as the sign of a true overload.
 //!
 //! Each action counts its misses at the own witness, and [`Patience`] judges them. No refusal and no other action's
-//! receipt takes a miss back, or a witness could keep out just the one action that it dislikes.
+//! receipt takes a miss back, or a witness could keep out just the one action that it dislikes. `busy` is no miss.
 
 use super::{
-    ActionNumber, LONG_AGO, Ms, NEVER,
+    ActionNumber, LONG_AGO, MEMORY_TICKS, Ms, NEVER,
+    busy::Busy,
     patience::{Blame, Patience},
 };
 use hollowmere_protocol::{
@@ -32,15 +36,13 @@ const OVERDRAFT: i64 = 4 * COPY;
 /// With a quorum no tick takes longer than `LATE_MS`, so a gap that is `STALL_MS` longer than usual was a stall.
 const LATE_MS: Ms = 2000;
 const STALL_MS: Ms = 1600;
-/// A refusal is forgotten after this many ticks.
-const MEMORY_TICKS: i64 = 10;
 /// For a last call, so many ticks show that a door has stopped refusing, or stopped delivering.
 const LULL_TICKS: i64 = 3;
-/// After a stall, a door may refuse all for so many ticks.
-const CLEARING_TICKS: i64 = 12;
+/// A door that refuses one action so often, and no other, has singled it out.
+const PICKY_REFUSALS: i64 = 3;
 /// After so many ticks with neither a receipt nor a refusal, actions count as ignored.
 const IGNORED_TICKS: i64 = 6;
-/// What a refusal adds to an action's misses. The time for which the client then holds the action back adds none.
+/// What a refusal other than `busy` adds to an action's misses. The time for which the client then holds the action back adds none.
 const REFUSAL_MISSES: i64 = 2;
 /// For so long after it has admitted an action, a door turns copies away.
 const DUPLICATE_MS: Ms = 1000;
@@ -49,6 +51,8 @@ pub struct Sender {
     tick_ms: Ms,
     /// The urgent ones first, and otherwise by age.
     waiting: Vec<Waiting>,
+    /// The action that was signed last.
+    newest: ActionNumber,
     rate: i64,
     quiet_ticks: i64,
     credit: i64,
@@ -59,6 +63,8 @@ pub struct Sender {
     /// A door has said `busy` since the last tick, so nothing is sent before the next.
     is_paused: bool,
     refused_at: Ms,
+    /// When an action last had more than one miss.
+    late_at: Ms,
     stalled_at: Ms,
     /// The ticks that have brought credit since the last receipt.
     barren_ticks: i64,
@@ -67,22 +73,25 @@ pub struct Sender {
     /// Of the citizen's allowance, as its receipts show.
     spent: i64,
     /// An action has expired since the backlog was last empty. Not all can be sent in time, so the newest go
-    /// first, and while doors refuse, none in the second half of its life: an overload then leaves little behind.
+    /// first, and while doors refuse, each is given up half way through its life: an overload then leaves little behind.
     is_shedding: bool,
     patience: Patience,
+    pub busy: Busy,
 }
 
 struct Waiting {
     action: ActionNumber,
     is_urgent: bool,
     first_tick: i64,
+    /// Until then it counts among the newest. A refusal ends that.
+    fresh_until: Ms,
     last_call_at: Ms,
     give_up_at: Ms,
     /// `None` while it is held back.
     sent_at: Option<Ms>,
     /// At the own witness.
     misses: i64,
-    /// Whether a tick that was itself a tick late found it waiting. That is no miss, but its receipt is then a late one.
+    /// Whether it was refused, or found waiting by a tick that was itself a tick late. That is no miss, but its receipt is then a late one.
     is_delayed: bool,
     /// Whether another witness has had it too. Its receipt may then be the work of any witness.
     is_shared: bool,
@@ -99,6 +108,7 @@ impl Sender {
         Self {
             tick_ms,
             waiting: Vec::new(),
+            newest: 0,
             rate: RATE_MAX,
             quiet_ticks: 0,
             credit: 3 * RATE_MAX,
@@ -106,12 +116,14 @@ impl Sender {
             halved_at: LONG_AGO,
             is_paused: false,
             refused_at: LONG_AGO,
+            late_at: LONG_AGO,
             stalled_at: LONG_AGO,
             barren_ticks: 0,
             ignored_ticks: 0,
             spent: 0,
             is_shedding: false,
             patience: Patience::new(),
+            busy: Busy::new(tick_ms),
         }
     }
 
@@ -120,8 +132,9 @@ impl Sender {
         self.barren_ticks == 0
     }
 
-    pub fn is_calm(&self) -> bool {
-        self.patience.is_calm()
+    /// Whether no action has been refused or late for a while.
+    pub fn is_content(&self, now: Ms) -> bool {
+        now >= self.refused_at.max(self.late_at) + MEMORY_TICKS * self.tick_ms
     }
 
     pub fn is_ignored(&self) -> bool {
@@ -142,10 +155,12 @@ impl Sender {
         let is_blocked = self.waiting[..urgent].iter().any(|waiting| waiting.is_held(now));
         let is_sent = may_send && !is_blocked && !self.is_paused && self.credit >= COPY - OVERDRAFT;
         self.credit -= COPY * i64::from(is_sent);
+        self.newest = action;
         let waiting = Waiting {
             action,
             is_urgent,
             first_tick,
+            fresh_until: now + self.tick_ms * 3 / 2,
             last_call_at: now + life_ms / 2,
             give_up_at: now + life_ms,
             sent_at: is_sent.then_some(now),
@@ -162,13 +177,16 @@ impl Sender {
 
     /// The held actions that the credit allows, and that a door which holds the tick `newest` would take.
     pub fn release(&mut self, newest: i64, now: Ms) -> Vec<ActionNumber> {
-        let is_refused = self.is_refused(now);
-        let mut held: Vec<_> = self.waiting.iter_mut().filter(|it| it.is_held(now)).collect();
-        self.is_shedding &= !held.is_empty();
+        self.is_shedding &= self.waiting.iter().any(|it| it.is_held(now));
+        if self.is_shedding && self.is_refused(now) {
+            let old = self.waiting.iter_mut().filter(|it| !it.is_urgent && now >= it.last_call_at);
+            old.filter(|it| it.is_held(now)).for_each(|it| it.give_up_at = now);
+        }
+        let may_go = self.may_go(now);
+        let mut held = Vec::from_iter(self.waiting.iter_mut().filter(|it| may_go(it)));
         if self.is_shedding {
             let urgent = held.partition_point(|waiting| waiting.is_urgent);
             held[urgent..].reverse();
-            held.retain(|waiting| !is_refused || waiting.is_urgent || now < waiting.last_call_at);
         }
         let mut released = Vec::new();
         for waiting in held.into_iter().filter(|waiting| waiting.first_tick <= newest + 1) {
@@ -181,6 +199,18 @@ impl Sender {
             released.push(waiting.action);
         }
         released
+    }
+
+    /// Tells the held actions that may be sent now from those that must wait for room.
+    fn may_go(&self, now: Ms) -> impl Fn(&Waiting) -> bool + use<> {
+        let stale = self.waiting.iter().filter(|it| it.is_held(now) && now >= it.fresh_until);
+        // The backlog of a stall is no overload: it is gone once it has been sent.
+        let has_room = self.is_clearing(now) || self.busy.has_room(stale.count() as i64, now);
+        let newest = self.newest;
+        move |it| {
+            it.is_held(now)
+                && (has_room || it.is_urgent || it.action == newest || now < it.fresh_until)
+        }
     }
 
     pub fn has_redirected(&self) -> bool {
@@ -209,6 +239,7 @@ impl Sender {
         self.credit = self.credit.max(self.rate);
         self.is_paused = false;
         self.patience.handle_move();
+        self.busy.handle_move();
         self.waiting.iter_mut().for_each(Waiting::take_back);
     }
 
@@ -218,10 +249,9 @@ impl Sender {
         let is_copy = matches!(reason, Reason::Duplicate | Reason::NumberUsed);
         let Some(waiting) = waiting.filter(|_| !is_copy) else { return };
         let Some(sent_at) = waiting.sent_at.take() else { return };
-        waiting.misses += REFUSAL_MISSES;
         waiting.refusals += 1;
+        (waiting.fresh_until, waiting.is_delayed) = (now, true);
         waiting.is_redirected |= reason == Reason::JoinElsewhere;
-        self.patience.handle_miss(waiting.misses);
         self.refused_at = now;
         if matches!(reason, Reason::Busy | Reason::OverAllowance) {
             self.credit = self.credit.min(0);
@@ -234,6 +264,10 @@ impl Sender {
                 self.halved_at = now;
             }
             self.quiet_ticks = 0;
+            self.busy.handle_refusal(now);
+        } else {
+            waiting.misses += REFUSAL_MISSES;
+            self.patience.handle_miss(waiting.misses);
         }
     }
 
@@ -245,6 +279,7 @@ impl Sender {
         } else {
             let misses = waiting.misses.max(waiting.is_delayed.into());
             self.patience.handle_receipt((!waiting.is_shared).then_some(misses));
+            self.busy.handle_receipt(waiting.sent_at.unwrap_or(LONG_AGO));
             (self.barren_ticks, self.ignored_ticks) = (0, 0);
             self.credit += REFUND;
         }
@@ -261,6 +296,7 @@ impl Sender {
         let is_stall = since_last_ms > self.tick_ms + STALL_MS;
         if is_stall {
             self.patience.handle_stall();
+            self.busy.handle_stall();
             (self.stalled_at, self.ignored_ticks) = (now, 0);
         }
         // The ticks that fell due in a stall say nothing about a witness. They are old, and come in quick succession.
@@ -275,6 +311,7 @@ impl Sender {
             if counts && waiting.sent_at.is_some_and(|sent_at| sent_at <= missed_before) {
                 waiting.misses += 1;
                 self.patience.handle_miss(waiting.misses);
+                self.late_at = if waiting.misses > 1 { now } else { self.late_at };
                 if now >= waiting.dropped_at + DUPLICATE_MS {
                     waiting.sent_at = None;
                 }
@@ -283,8 +320,7 @@ impl Sender {
                 waiting.dropped_at = waiting.dropped_at.min(now);
             }
         }
-        // After a stall every door has a backlog, and no other would do better.
-        let is_clearing = now < self.stalled_at + 2 * MEMORY_TICKS * self.tick_ms;
+        let is_clearing = self.is_clearing(now);
         if now >= self.credited_at + self.tick_ms / 2 {
             self.add_credit(now);
             let is_waiting = self.waiting.iter().any(|waiting| now < waiting.give_up_at);
@@ -292,20 +328,25 @@ impl Sender {
             self.ignored_ticks = if is_ignored { self.ignored_ticks + 1 } else { 0 };
         }
 
+        let alive = || self.waiting.iter().filter(|it| now < it.give_up_at);
+        let may_deliver = alive().any(|it| it.sent_at.is_some());
+        let refusals = Vec::from_iter(alive().map(|it| it.refusals).filter(|&count| count > 0));
+        let is_picky = matches!(refusals[..], [count] if count >= PICKY_REFUSALS);
+        let for_refusals = self.busy.handle_tick(may_deliver, is_picky, is_clearing, now);
+        let for_misses =
+            counts.then(|| self.judge_misses(since_last_ms < self.tick_ms / 2, now)).flatten();
+        for_refusals.max(for_misses)
+    }
+
+    fn judge_misses(&mut self, is_rush: bool, now: Ms) -> Option<Blame> {
+        let is_clearing = self.is_clearing(now);
         let is_failing =
             !is_clearing && self.last_calls(now).any(|it| it.misses > 1 && self.is_stuck(it));
-        let blame = counts.then(|| self.patience.handle_tick(since_last_ms < self.tick_ms / 2))?;
-        let blame = blame.or(is_failing.then_some(Blame::Slow))?;
+        let blame = self.patience.handle_tick(is_rush).or(is_failing.then_some(Blame::Slow))?;
         // These are sent again, even if the client cannot move.
         self.waiting.iter_mut().filter(|it| it.misses > 1).for_each(Waiting::take_back);
         match blame {
             Blame::Swallowing if !self.is_refused(now) => Some(blame),
-            _ if is_clearing
-                && self.is_refused(now)
-                && (LULL_TICKS..=CLEARING_TICKS).contains(&self.barren_ticks) =>
-            {
-                None
-            }
             _ if self.barren_ticks >= LULL_TICKS => Some(Blame::Blocking),
             _ => Some(Blame::Slow),
         }
@@ -321,6 +362,11 @@ impl Sender {
         self.barren_ticks > LULL_TICKS || waiting.refusals > 1
     }
 
+    /// After a stall every door has a backlog, and no other would do better.
+    fn is_clearing(&self, now: Ms) -> bool {
+        now < self.stalled_at + 2 * MEMORY_TICKS * self.tick_ms
+    }
+
     fn is_refused(&self, now: Ms) -> bool {
         now < self.refused_at + MEMORY_TICKS * self.tick_ms
     }
@@ -333,9 +379,10 @@ impl Sender {
             self.rate = (self.rate + 2 * self.quiet_ticks * self.quiet_ticks).min(RATE_MAX);
         }
         self.credit = (self.credit + self.rate).min((3 * self.rate).max(RATE_MAX));
-        let has_room = now >= self.refused_at + LULL_TICKS * self.tick_ms;
-        let held = self.last_calls(now).filter(|waiting| waiting.is_held(now));
-        let count = held.filter(|waiting| has_room || self.is_stuck(waiting)).count() as i64;
+        let is_lull = now >= self.refused_at + LULL_TICKS * self.tick_ms;
+        let may_go = self.may_go(now);
+        let held = self.last_calls(now).filter(|waiting| may_go(waiting));
+        let count = held.filter(|waiting| is_lull || self.is_stuck(waiting)).count() as i64;
         if count > 0 {
             self.credit = self.credit.max(RATE_MAX.min(count * COPY));
         }

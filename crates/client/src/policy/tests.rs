@@ -33,9 +33,30 @@ fn a_full_door_halves_the_rate_once_however_many_it_refuses() {
     let mut sender = Sender::new(TICK_MS);
     assert!((0..10).all(|action| act(&mut sender, action, 0)));
     (0..10).for_each(|action| sender.handle_refusal(action, Reason::Busy, 0));
-    assert!(!act(&mut sender, 10, 0));
+    assert!((10..14).all(|action| !act(&mut sender, action, 0)));
     tick(&mut sender, 1);
-    assert_eq!(sender.release(1, TICK_MS), [0, 1]);
+    assert_eq!(sender.release(1, TICK_MS), [10, 11]);
+}
+
+#[test]
+fn a_refused_action_is_sent_behind_a_newer_one_only_once_ticks_show_room() {
+    for (refusing_ticks, resent_in) in [(0, Some(2)), (20, None)] {
+        let mut sender = Sender::new(TICK_MS);
+        act(&mut sender, 0, 0);
+        sender.handle_refusal(0, Reason::Busy, 0);
+        let first = (1..20).find(|&number| {
+            let (now, newer) = (number * TICK_MS, 2 * number as u64);
+            act(&mut sender, newer, now - 500);
+            act(&mut sender, newer + 1, now - 400);
+            if number <= refusing_ticks && number % 2 == 0 {
+                sender.handle_refusal(newer + 1, Reason::Busy, now - 300);
+            }
+            sender.settle(newer, false);
+            tick(&mut sender, number);
+            sender.release(number, now).contains(&0)
+        });
+        assert_eq!(first, resent_in);
+    }
 }
 
 #[test]
@@ -111,9 +132,8 @@ fn a_late_receipt_counts_as_a_late_tick() {
 fn a_late_receipt_excuses_one_more_miss() {
     let blamed = [0, 1].map(|receipt_misses| {
         let mut patience = Patience::new();
-        while !patience.is_calm() {
-            patience.handle_tick(false);
-        }
+        // The first slack fades.
+        (0..20).for_each(|_| _ = patience.handle_tick(false));
         patience.handle_receipt(Some(receipt_misses));
         patience.handle_tick(false);
         (0..20).find(|&misses| {

@@ -37,6 +37,8 @@ pub enum Mood {
     /// What it admits takes this much longer to reach a tick.
     Tardy(Millis),
     Busy,
+    /// It lets one action of each citizen into a tick, and says "busy" to the others, as a fair door in an overload does.
+    Rationing,
     /// It refuses whoever says [`FORBIDDEN`], after this long, and lets all else through.
     Picky(Millis, Reason),
     CatchingUp,
@@ -211,9 +213,11 @@ impl Town {
         boundary.max(self.halted_until.saturating_sub(400))
     }
 
-    fn unsealed(&self) -> usize {
+    fn unsealed(&self) -> impl Iterator<Item = &Action> {
         let is_sealed = self.now + 100 > self.closed_at();
-        self.lanes.iter().filter(|(at, _)| !is_sealed || at + 100 > self.closed_at()).count()
+        let open =
+            self.lanes.iter().filter(move |(at, _)| !is_sealed || at + 100 > self.closed_at());
+        open.map(|(_, action)| action)
     }
 
     /// After a halt, overdue ticks come one a step, and waiting actions fill the first.
@@ -289,7 +293,11 @@ impl Town {
             }
             replies.extend(session.handle_frame(&frame, true, recent, |action| {
                 self.knocks += 1;
-                let is_busy = matches!(mood, Mood::Busy) || self.unsealed() >= self.capacity;
+                let is_busy = match mood {
+                    Mood::Busy => true,
+                    Mood::Rationing => self.unsealed().any(|it| it.citizen == action.citizen),
+                    _ => self.unsealed().count() >= self.capacity,
+                };
                 if is_busy && recent.current {
                     return Err(Reason::Busy);
                 }

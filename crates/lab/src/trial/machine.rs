@@ -22,7 +22,12 @@ const PORTS: std::ops::Range<u16> = 20_000..32_000;
 /// Another run of this program, which dies with the thread that spawns it.
 pub fn this_program(subcommand: &str) -> Command {
     // Not the program's path, where a build may put another one in the middle of a trial.
-    let mut command = Command::new("/proc/self/exe");
+    lab_program(Path::new("/proc/self/exe"), subcommand)
+}
+
+/// As [`this_program`], for any build of the lab.
+pub fn lab_program(program: &Path, subcommand: &str) -> Command {
+    let mut command = Command::new(program);
     command.arg0("hollowmere-lab").arg(subcommand).env(PARENT, std::process::id().to_string());
     command.stdin(Stdio::null());
     command

@@ -321,7 +321,8 @@ impl Play {
         thread::sleep(Duration::from_millis(log_on_ms.saturating_sub(unix_ms())));
         let start = |shard| {
             let (dir, shards) = (common.records(), own * machines);
-            let mut bots = super::bots(&dir, shard, shards, common.start_ms, &common.addresses);
+            let mut bots =
+                super::bots(None, &dir, shard, shards, common.start_ms, &common.addresses);
             bots.args((!add_distance).then_some("--real-network"));
             bots.arg("--judge").arg(format!("--threads={threads}")).spawn().map(Owned)
         };

@@ -74,6 +74,9 @@ pub struct Args {
     /// Use real packets, whatever the workload says. That needs root.
     #[arg(long)]
     pub real_packets: bool,
+    /// Another build of the lab, which plays half of the bots: those of the odd troupes. It may have an earlier client.
+    #[arg(long, value_name = "PROGRAM")]
+    pub half_played_by: Option<PathBuf>,
 }
 
 /// Returns whether every promise was kept.
@@ -81,6 +84,14 @@ pub fn run(args: &Args) -> Result<bool> {
     let mut workload = Workload::read_for_a_trial(&args.workload)?;
     workload.world.tick_work = args.tick_work.or(workload.world.tick_work);
     workload.network.real_packets |= args.real_packets;
+    if let Some(program) = &args.half_played_by {
+        let said = machine::lab_program(program, "bots").arg("--help").output();
+        ensure!(
+            said.is_ok_and(|it| it.status.success()),
+            "{} is no build of the lab",
+            program.display()
+        );
+    }
     let World { witnesses: count, shared_cores, .. } = workload.world;
     let (cores, machines) = (machine::cores(), format!("1 x {}", machine::describe()));
     let witness_cores =
@@ -146,8 +157,10 @@ pub fn run(args: &Args) -> Result<bool> {
         Run { place: "one-machine".into(), machines, network: layout.network, commit, start_ms };
     run::write_json(&args.out.join(run::RUN), &run)?;
     let shards = workload.most_online().div_ceil(BOTS_PER_PROCESS).max(1);
+    let shards = shards.next_multiple_of(1 + u32::from(args.half_played_by.is_some()));
     let bots = |shard| {
-        let mut bots = bots(&args.out, shard, shards, start_ms, &gateways);
+        let program = args.half_played_by.as_deref().filter(|_| shard % 2 == 1);
+        let mut bots = bots(program, &args.out, shard, shards, start_ms, &gateways);
         bots.args(packets.is_some().then_some("--real-packets")).spawn().map(Owned)
     };
     let mut bots = (0..shards).map(bots).collect::<Result<Vec<_>, _>>()?;
@@ -255,8 +268,16 @@ fn await_witnesses(site: &Site, workload: &Workload, founding: &Founding) -> Res
     }
 }
 
-fn bots(dir: &Path, shard: u32, shards: u32, start_ms: u64, gateways: &[String]) -> Command {
-    let mut command = machine::this_program("bots");
+fn bots(
+    program: Option<&Path>,
+    dir: &Path,
+    shard: u32,
+    shards: u32,
+    start_ms: u64,
+    gateways: &[String],
+) -> Command {
+    let mut command = program
+        .map_or_else(|| machine::this_program("bots"), |it| machine::lab_program(it, "bots"));
     command.arg("--dir").arg(dir).args([
         format!("--shard={shard}"),
         format!("--shards={shards}"),

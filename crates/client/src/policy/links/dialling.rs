@@ -1,5 +1,8 @@
-//! When a connection is opened. Every one waits for a [`Backoff`](crate::policy::backoff::Backoff) or has a bound,
-//! so trouble that no other witness cures brings ever fewer of them.
+//! When a connection is opened.
+//!
+//! While the own witness talks, all reasons share one budget: a few free tries, and then a pause of 24 to 48 s, which
+//! doubles once. The less a trouble looks like an overload, the more tries are free for it. So an overload brings few
+//! connections, and cannot use up those that a run of censors needs.
 
 use super::*;
 
@@ -20,9 +23,12 @@ impl Links {
         let role = if now >= self.next_scout_at() {
             (self.scouts_due, self.scout_at) = (self.scouts_due - 1, now + TRIAL_MS_MAX);
             Role::Scout
-        } else if self.couriers_due > 0 && self.has_room() && now >= self.couriers.ready_at() {
+        } else if self.couriers_due > 0
+            && self.has_room()
+            && now >= self.budget.ready_at(self.couriers_free())
+        {
             self.couriers_due -= 1;
-            self.couriers.spend(now);
+            self.budget.spend(self.couriers_free(), now);
             // A join for one door's own slot has put that door first.
             if let Some(first) = self.first_door.take_if(|_| sender.has_redirected()) {
                 self.choice.bring_forward(first);
@@ -33,6 +39,22 @@ impl Links {
         };
         let gateway = self.choice.next(self.own().map(|own| own.gateway));
         self.dial(gateway, role, self.trial_ms(), now);
+    }
+
+    /// A witness that lets nothing through is no honest one in an overload, and a third of the others may be like it.
+    fn free_for(&self, blame: Option<Blame>) -> i64 {
+        let escapes = (self.choice.count() / 3 + 1).clamp(4, FREE_TRIES_MAX);
+        DOUBTS_FREE + if blame > Some(Blame::Slow) { escapes } else { 0 }
+    }
+
+    /// A courier costs a gateway no stream, so it may go on where rivals have stopped, past every possible cheat.
+    fn couriers_free(&self) -> i64 {
+        DOUBTS_FREE + (self.choice.count() / 3 + 1).max(4) + 2
+    }
+
+    /// Leavers' addresses stay among those to try, so each newcomer brings one more free try.
+    fn redials_free(&self) -> i64 {
+        self.choice.count().clamp(4, FREE_TRIES_MAX)
     }
 
     fn has_room(&self) -> bool {
@@ -60,7 +82,8 @@ impl Links {
             (None, _) => self.unanswered_at(),
             (Some(own), _) => self.doubt_at(own).min(self.blame_at()),
         };
-        let redial_at = if self.is_redial() { self.redials.ready_at() } else { LONG_AGO };
+        let redial_at =
+            if self.is_redial() { self.redials.ready_at(self.redials_free()) } else { LONG_AGO };
         wanted_at.max(held_until).max(redial_at)
     }
 
@@ -78,10 +101,11 @@ impl Links {
         let spread_ms = self.luck >> (self.late_ticks / 2).min(10);
         let overdue_at = (self.due_at + TIMELY_MS + spread_ms).max(self.grace_until);
         let rested_at = match self.tries {
-            0 => self.doubts.ready_at().min(self.due_at + self.late_ms_least + SLIDE_MS),
+            0 => self.budget.ready_at(DOUBTS_FREE).min(self.due_at + self.late_ms_least + SLIDE_MS),
             _ => LONG_AGO,
         };
-        let silent_at = (own.heard_at + SILENCE_MS).max(rested_at.min(self.silences.ready_at()));
+        let silent_at =
+            (own.heard_at + SILENCE_MS).max(rested_at.min(self.silences.ready_at(SILENCES_FREE)));
         overdue_at.max(rested_at).min(silent_at)
     }
 
@@ -89,8 +113,7 @@ impl Links {
         match self.blame {
             None => NEVER,
             Some(_) if self.tries > 0 => LONG_AGO,
-            Some(Blame::Slow) => self.complaints.ready_at(),
-            Some(_) => self.escapes.ready_at(),
+            blame => self.budget.ready_at(self.free_for(blame)),
         }
     }
 
@@ -99,7 +122,8 @@ impl Links {
     fn held_until(&self, rival: &Link) -> Ms {
         let is_mute = self.own().is_none_or(|own| own.heard_at >= rival.heard_at + SILENCE_MS);
         let quick_tries = if self.own().is_some() { 3 } else { 1 };
-        let doublings = (self.tries + self.doubts.level().max(0) - quick_tries).clamp(0, 4);
+        let doublings =
+            (self.tries + self.budget.level(DOUBTS_FREE).max(0) - quick_tries).clamp(0, 4);
         let hold_ms = (TRIAL_MS << doublings).min(if is_mute { TRIAL_MS_MAX } else { HOLD_MS_MAX });
         rival.verdict_at().max(rival.trial_at + hold_ms)
     }
@@ -113,22 +137,26 @@ impl Links {
     fn open(&mut self, now: Ms) {
         let is_first_rival = self.tries == 0 && self.own().is_some();
         if is_first_rival {
-            match self.blame.filter(|_| now >= self.blame_at()) {
-                Some(Blame::Slow) => self.complaints.spend(now),
-                Some(_) => self.escapes.spend(now),
-                None => self.doubts.spend(now),
+            let blame = self.blame.filter(|_| now >= self.blame_at());
+            self.budget.spend(self.free_for(blame), now);
+            // If the next witness is slow too, the world is.
+            if blame == Some(Blame::Slow) {
+                self.budget.rest(DOUBTS_FREE, now);
             }
-            self.late_ms_least = now - self.due_at;
+            // A blamed witness loses to any rival, so that rival tells nothing about how late the world is.
+            if self.blame.is_none() {
+                self.late_ms_least = now - self.due_at;
+            }
         }
         if self.is_redial() {
-            self.redials.spend(now);
+            self.redials.spend(self.redials_free(), now);
         }
         self.has_lost_one = false;
         self.tries += i64::from(self.tries == 0 || self.rival().is_some());
         // An overdue tick can open the rival just before the silence would.
         let follows_silence = is_first_rival && self.is_silent(now + SILENCE_MS / 2);
         if follows_silence {
-            self.silences.spend(now);
+            self.silences.spend(SILENCES_FREE, now);
         }
         let trial_ms = if follows_silence { TRIAL_MS_MAX } else { self.trial_ms() };
         self.close_second();
@@ -152,13 +180,14 @@ impl Links {
         let Some(own) = &mut self.own else { return };
         let is_free = self.second.is_none() && self.choice.count() > 1;
         if own.crowded_tries > 0 {
-            if is_free && now >= self.favours.ready_at() {
-                self.favours.spend(now);
+            if is_free && now >= self.budget.ready_at(DOUBTS_FREE) {
+                self.budget.spend(DOUBTS_FREE, now);
                 let gateway = self.choice.next(Some(own.gateway));
                 self.choice.round_trips_ms.insert(gateway, NEVER);
                 self.dial(gateway, Role::Probe, TRIAL_MS_MAX, now);
             }
         } else if seeks_near
+            && self.budget.level(DOUBTS_FREE) < 0
             && own.round_trip_ms > NEAR_MS
             && let Some(gateway) = self.choice.worth_probing(own.gateway, own.round_trip_ms)
         {

@@ -35,6 +35,9 @@ const SPARE_TICKS: u64 = 24;
 const SCOUTS: i64 = 2;
 /// How many other witnesses are tried when the own one says that it is crowded.
 const CROWDED_TRIES: i64 = 3;
+/// The budget's free tries for a witness that is late, slow or crowded, as an honest one is in an overload.
+const DOUBTS_FREE: i64 = 3;
+const SILENCES_FREE: i64 = 1;
 
 /// What a link was opened for. The own link keeps the role that it had.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -123,15 +126,11 @@ pub struct Links {
     /// The gateways that have said since then that they have no newer tick, or are not ready.
     stalled: BTreeSet<Gateway>,
 
-    /// For a connection after a lost one, for a silence, for a late tick, for a witness that delivers nothing, for one
-    /// that delivers badly, for a courier, and for a witness that is crowded.
+    /// For every connection that is opened while the own witness talks.
+    budget: Backoff,
+    /// For a connection after a lost one, and for a silence. Neither waits for the budget.
     redials: Backoff,
     silences: Backoff,
-    doubts: Backoff,
-    escapes: Backoff,
-    complaints: Backoff,
-    couriers: Backoff,
-    favours: Backoff,
     has_lost_one: bool,
     /// The links that were opened in turn for the same trouble, with no tick and no verdict between them.
     tries: i64,
@@ -152,7 +151,7 @@ pub struct Links {
 impl Links {
     pub fn new(settings: Settings, now: Ms) -> Self {
         let Settings { tick_ms, gateways, finds_nearest, luck, after } = settings;
-        let (count, share) = (gateways.len() as i64, |ms: Ms| ms - ms * luck / 4000);
+        let share = |ms: Ms| ms - ms * luck / 4000;
         Self {
             outputs: VecDeque::new(),
             has_joined: false,
@@ -174,13 +173,9 @@ impl Links {
             age_ms_least: NEVER,
             opinions: 0,
             stalled: BTreeSet::new(),
-            redials: Backoff::new(count.clamp(4, 8), share(2200), 0, 3),
-            silences: Backoff::new(1, share(6500), 3, 30),
-            doubts: Backoff::new(3, share(6500), 3, 30),
-            escapes: Backoff::new((count / 3 + 1).clamp(4, 8), 12_000, 2, 10),
-            complaints: Backoff::new(1, share(12_000), 2, 30),
-            couriers: Backoff::new((count / 3).max(2), 60_000, 0, 10),
-            favours: Backoff::new(CROWDED_TRIES, share(12_000), 3, 50),
+            budget: Backoff::new(24_000 + 24 * luck, 1, 10),
+            redials: Backoff::new(share(2200), 0, 3),
+            silences: Backoff::new(share(6500), 3, 30),
             has_lost_one: false,
             tries: 0,
             grace_until: now,
@@ -192,11 +187,9 @@ impl Links {
         }
     }
 
-    /// Leavers' addresses stay among those to try, so each newcomer brings one more free try.
     pub fn add(&mut self, gateway: Gateway) {
         self.choice.add(gateway, self.luck);
         self.line.handle_new(gateway);
-        self.redials.free = self.choice.count().clamp(self.redials.free, FREE_TRIES_MAX);
     }
 
     /// The own link, once it has answered.
@@ -369,7 +362,7 @@ impl Links {
             let has_waited = self.own().is_some_and(|own| now >= own.trial_at + HALT_MS);
             self.scouts_due = if has_waited { SCOUTS } else { 0 };
             self.scout_at = now + 2 * TRIAL_MS - self.luck;
-            self.silences.rest(now);
+            self.silences.rest(SILENCES_FREE, now);
             self.rest(now);
         }
         // Whoever logs in just after a stall can tell only by a slow greeting and an old first tick.
@@ -382,19 +375,23 @@ impl Links {
         self.due_at = self.due_at.min(now - age_ms + self.tick_ms);
     }
 
-    /// A new tick was timely. `is_calm` says that no action has been late for a while, and `is_ignored` that
+    /// A new tick was timely. `is_content` says that no action was lately refused or late, and `is_ignored` that
     /// actions have long had neither a receipt nor a refusal, which no honest witness does in a timely world.
-    pub fn handle_timely(&mut self, is_calm: bool, is_ignored: bool) {
+    pub fn handle_timely(&mut self, is_content: bool, is_ignored: bool) {
         self.redials.handle_good_tick();
         self.silences.handle_good_tick();
-        self.doubts.handle_good_tick();
-        self.favours.handle_good_tick();
-        if is_calm {
-            self.escapes.handle_good_tick();
-            self.complaints.handle_good_tick();
-            self.couriers.handle_good_tick();
+        if is_content && self.own().is_none_or(|own| own.crowded_tries <= 0) {
+            self.budget.handle_good_tick();
         }
         self.couriers_due = if is_ignored { 2 } else { 0 };
+    }
+
+    /// In an overload every witness is late and slow. A pause that runs already is not put off, or a cheat could do
+    /// that for ever.
+    pub fn handle_busy(&mut self, now: Ms) {
+        if self.budget.level(DOUBTS_FREE) < 0 {
+            self.budget.rest(DOUBTS_FREE, now);
+        }
     }
 
     pub fn handle_tick(
@@ -461,7 +458,11 @@ impl Links {
             // Only a gateway that is ready names a place.
             self.stalled.clear();
             self.line.handle_wait(gateway, ahead, return_ms, now);
-        } else if sender.has_redirected() {
+            return;
+        }
+        // A full gateway has answered, so the next rival is no mere replacement, and waits for the budget.
+        self.tries = 0;
+        if sender.has_redirected() {
             // A join needs no place.
             self.couriers_due = 1;
         }
@@ -544,7 +545,7 @@ impl Links {
 
     /// The world or the player's line is slow, and a second stream would make it slower.
     fn rest(&mut self, now: Ms) {
-        self.doubts.rest(now);
+        self.budget.rest(DOUBTS_FREE, now);
         self.late_ms_least = now - self.due_at;
     }
 

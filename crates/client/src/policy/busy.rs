@@ -1,0 +1,107 @@
+//! What the own door's `busy` means.
+//!
+//! The word itself proves nothing, so the client reads the citizen's certified receipts. An honest door that is full
+//! still gives each citizen a share, and no other door would give more. A door that refuses and lets nothing through is
+//! *shut*, and is left. Ticks that pass without a refusal show *room* for the actions that were held back.
+
+use super::{LONG_AGO, MEMORY_TICKS, Ms, NEVER, patience::Blame};
+
+/// A door that has shared, or may yet deliver, counts as shut after so many ticks without a receipt.
+const SHUT_TICKS: i64 = 6;
+/// After a stall, every door may refuse all for so many ticks.
+const CLEARING_TICKS: i64 = 12;
+/// A cheat can share too. So after this many ticks of refusals, another door is worth a try once the budget allows it.
+const SHARING_TICKS_MAX: i64 = 32;
+
+pub struct Busy {
+    tick_ms: Ms,
+    /// The first and the last of a spell of refusals.
+    began_at: Ms,
+    said_at: Ms,
+    /// Whether there was one since the last tick.
+    is_news: bool,
+    /// Whether an action that was sent in this spell has applied.
+    has_shared: bool,
+    /// Since the last receipt: the first refusal, and the ticks that had one.
+    shut_at: Ms,
+    refusing_ticks: i64,
+    /// The door before this one was shut, and nothing has applied since.
+    follows_shut: bool,
+}
+
+impl Busy {
+    pub fn new(tick_ms: Ms) -> Self {
+        Self {
+            tick_ms,
+            began_at: NEVER,
+            said_at: LONG_AGO,
+            is_news: false,
+            has_shared: false,
+            shut_at: NEVER,
+            refusing_ticks: 0,
+            follows_shut: false,
+        }
+    }
+
+    pub fn is_recent(&self, now: Ms) -> bool {
+        now < self.said_at + MEMORY_TICKS * self.tick_ms
+    }
+
+    /// The more actions are held back, the longer the lull that shows room for them.
+    pub fn has_room(&self, held: i64, now: Ms) -> bool {
+        now >= self.said_at + (held + 1).min(MEMORY_TICKS) * self.tick_ms
+    }
+
+    pub fn handle_refusal(&mut self, now: Ms) {
+        if !self.is_recent(now) {
+            (self.began_at, self.has_shared) = (NEVER, false);
+        }
+        self.began_at = self.began_at.min(now);
+        self.refusing_ticks += i64::from(!self.is_news);
+        (self.said_at, self.is_news, self.shut_at) = (now, true, self.shut_at.min(now));
+    }
+
+    pub fn handle_receipt(&mut self, sent_at: Ms) {
+        self.has_shared |= sent_at >= self.began_at;
+        // The refusals were another door's, and this one has room.
+        if self.began_at == NEVER {
+            self.said_at = LONG_AGO;
+        }
+        (self.shut_at, self.refusing_ticks, self.follows_shut) = (NEVER, 0, false);
+    }
+
+    /// A new door is offered all that was held back, unless two in a row were shut: then the world may well be full.
+    pub fn handle_move(&mut self) {
+        let said_at = if self.follows_shut { self.said_at } else { LONG_AGO };
+        let follows_shut = self.refusing_ticks > 0;
+        *self = Self { said_at, follows_shut, ..Self::new(self.tick_ms) };
+    }
+
+    /// Refusals in a stall say nothing about a door.
+    pub fn handle_stall(&mut self) {
+        *self = Self { said_at: self.said_at, ..Self::new(self.tick_ms) };
+    }
+
+    /// `may_deliver` says that an action is on its way, and `is_picky` that one alone is refused time and again.
+    pub fn handle_tick(
+        &mut self,
+        may_deliver: bool,
+        is_picky: bool,
+        is_clearing: bool,
+        now: Ms,
+    ) -> Option<Blame> {
+        let is_news = std::mem::take(&mut self.is_news);
+        let has_lasted =
+            |ticks| self.refusing_ticks > 2 && now >= self.shut_at + ticks * self.tick_ms;
+        let is_shut = if is_clearing {
+            has_lasted(CLEARING_TICKS)
+        } else if self.has_shared || may_deliver {
+            has_lasted(SHUT_TICKS) || (is_news && is_picky)
+        } else {
+            // After a shut door the next gets one chance, or a run of cheats would outlast an action's life.
+            self.refusing_ticks + i64::from(self.follows_shut) > 1
+        };
+        let is_lasting = is_news && now >= self.began_at + SHARING_TICKS_MAX * self.tick_ms;
+        if is_shut { Some(Blame::Blocking) } else { is_lasting.then_some(Blame::Slow) }
+    }
+}
