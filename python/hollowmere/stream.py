@@ -71,6 +71,10 @@ class Stream:
         return self._links.get(self._policy.own or 0)
 
     @property
+    def is_busy(self) -> bool:
+        return self._policy.is_busy(_now_ms())
+
+    @property
     def place_in_line(self) -> Wait | None:
         return None if self._policy.best_line is None else self._places[self._policy.best_line]
 

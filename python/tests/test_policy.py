@@ -16,7 +16,8 @@ def test_the_policy_repeats_every_recorded_trace() -> None:
             policy = Policy(Settings(**step["settings"]), step["at"])
             continue
         # This client reports no health, and so no halt.
-        now, event, outputs, *state, _is_line_halted = step
+        now, event, outputs, *state, _is_line_halted, is_busy = step
         assert policy.handle(Input(**event), now) == [Output(**it) for it in outputs], f"line {number}"
         assert [policy.wake_at(now), policy.has_asked_around, policy.best_line] == state, f"line {number}"
+        assert policy.is_busy(now) == is_busy, f"line {number}"
     assert len(lines) > 1000

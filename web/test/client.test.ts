@@ -1209,8 +1209,7 @@ test.fails("a far client keeps its honest witness while it searches a long gap",
   expect(reasons).toEqual([]);
 });
 
-// journal/bugs/paused-client-verifies-its-backlog.md
-test.fails("a client that wakes skips the old ticks that wait in its socket", async () => {
+test("a client that wakes skips the old ticks that wait in its socket", async () => {
   await play();
   vi.setSystemTime(Date.now() + 60 * 600);
   // The gateway wrote each as it came, and so saw no reason to skip.

@@ -17,10 +17,8 @@ test("the policy repeats every recorded trace", () => {
     const [[now, input], outputs] = [step, [] as unknown[]];
     policy.handle(input, now);
     for (let output; (output = policy.pollOutput());) outputs.push(output);
-    expect(
-      [now, input, outputs, policy.wakeAt(now), policy.hasAskedAround, policy.bestLine, policy.isLineHalted],
-      `line ${index + 1}`,
-    ).toEqual(step);
+    const state = [policy.wakeAt(now), policy.hasAskedAround, policy.bestLine, policy.isLineHalted, policy.isBusy(now)];
+    expect([now, input, outputs, ...state], `line ${index + 1}`).toEqual(step);
   }
   expect(lines.length).toBeGreaterThan(1_000);
 });

@@ -42,6 +42,10 @@ class Policy:
         """When the next timeout is due, if the last input was at `now`."""
         return min(self._links.wake_at(now), NEVER)
 
+    def is_busy(self, now: int) -> bool:
+        """Whether the own door has lately said `busy`, so that actions may be held back."""
+        return self._sender.busy.is_recent(now)
+
     @property
     def own(self) -> int | None:
         """The own link, once it has answered."""
@@ -69,7 +73,7 @@ class Policy:
             if blame or (has_receipt and not links.is_moving(now)):
                 links.set_blame(blame)
             if event.age_ms < TIMELY_MS:
-                links.handle_timely()
+                links.handle_timely(now)
         links.handle(event, is_news, now)
         links.steer(now)
         has_joined, links.has_joined = links.has_joined, False

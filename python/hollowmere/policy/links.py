@@ -29,6 +29,9 @@ SLIDE_MS = 5400
 HOLD_MS_MAX = 12_000
 # A busy moment delays one answer, so the own link gets this many pings before it counts as far.
 PINGS_MIN = 2
+# The budget's free tries for a witness that is late, slow or crowded, as an honest one is in an overload.
+DOUBTS_FREE = 3
+SILENCES_FREE = 1
 
 # A probe times a ping, and becomes a candidate by its hello, as a scout becomes a rival. A courier brings actions.
 Role = Literal["rival", "probe", "candidate", "scout", "courier"]
@@ -98,14 +101,11 @@ class Links:
         def share(ms: int) -> int:
             return ms - ms * settings.luck // 4000
 
-        count = len(settings.gateways)
-        self._redials = Backoff(clamp(count, 4, 8), share(2200), 0, 3)
-        self._silences = Backoff(1, share(6500), 3, 30)
-        self._doubts = Backoff(3, share(6500), 3, 30)
-        self._escapes = Backoff(clamp(count // 3 + 1, 4, 8), 12_000, 2, 10)
-        self._complaints = Backoff(1, share(12_000), 2, 30)
-        self._couriers = Backoff(max(count // 3, 2), 60_000, 0, 10)
-        self._favours = Backoff(CROWDED_TRIES, share(12_000), 3, 50)
+        # For every connection that is opened while the own witness talks.
+        self._budget = Backoff(24_000 + 24 * settings.luck, 1, 10)
+        # For a connection after a lost one, and for a silence. Neither waits for the budget.
+        self._redials = Backoff(share(2200), 0, 3)
+        self._silences = Backoff(share(6500), 3, 30)
         self._has_lost_one = False
         # The links that were opened in turn for the same trouble, with no tick and no verdict between them.
         self._tries = 0
@@ -120,10 +120,8 @@ class Links:
         self._stalled = set[int]()
 
     def add(self, gateway: int) -> None:
-        """Leavers' addresses stay among those to try, so each newcomer brings one more free try."""
         self.choice.add(gateway, self._settings.luck)
         self.line.handle_new(gateway)
-        self._redials.free = clamp(len(self.choice.order), self._redials.free, FREE_TRIES_MAX)
 
     @property
     def own(self) -> Link | None:
@@ -179,9 +177,12 @@ class Links:
                     # Only a gateway that is ready names a place.
                     self._stalled.clear()
                     self.line.handle_wait(link.gateway, event.ahead, event.return_ms, now)
-                elif event.type == "wait" and self._sender.has_redirected:
-                    # A join needs no place.
-                    self._couriers_due = 1
+                elif event.type == "wait":
+                    # A full gateway has answered, so the next rival is no mere replacement, and waits for the budget.
+                    self._tries = 0
+                    if self._sender.has_redirected:
+                        # A join needs no place.
+                        self._couriers_due = 1
             case "status" if link.has_stream:
                 self._handle_status(link, event.newest, now)
             case "pong":
@@ -192,6 +193,10 @@ class Links:
                 self._sender.handle_refusal(event.action, event.reason, now)
                 if event.reason == "join_elsewhere":
                     self.set_blame("blocking")
+                # In an overload every witness is late and slow. A pause that runs is not put off, or a cheat could do
+                # that for ever.
+                if event.reason == "busy" and self._budget.level(DOUBTS_FREE) < 0:
+                    self._budget.rest(DOUBTS_FREE, now)
             case "crowded" if link is self._own or link.role == "rival":
                 link.crowded_tries = CROWDED_TRIES
             case "crowded":
@@ -269,7 +274,7 @@ class Links:
             # Only those who waited the halt out at one witness were gathered there.
             self._scouts_due = SCOUTS if self.own and now >= self.own.trial_at + HALT_MS else 0
             self._scout_at = now + 2 * TRIAL_MS - self._settings.luck
-            self._silences.rest(now)
+            self._silences.rest(SILENCES_FREE, now)
             self._rest(now)
         # Whoever logs in just after a stall can tell only by a slow greeting and an old first tick.
         greeting_ms = (self.own.greeting_ms or 0) if self.own else 0
@@ -279,10 +284,11 @@ class Links:
         """The wall clock may bring the next tick forward, since the monotonic one stands still in a sleep."""
         self._due_at = min(self._due_at, now - age_ms + self._settings.tick_ms)
 
-    def handle_timely(self) -> None:
-        for_actions = [self._escapes, self._complaints, self._couriers] if self._sender.patience.is_calm else []
-        for it in (self._redials, self._silences, self._doubts, self._favours, *for_actions):
-            it.handle_good_tick()
+    def handle_timely(self, now: int) -> None:
+        self._redials.handle_good_tick()
+        self._silences.handle_good_tick()
+        if self._sender.is_content(now) and not (self.own and self.own.crowded_tries > 0):
+            self._budget.handle_good_tick()
         self._couriers_due = 2 if self._sender.is_ignored else 0
 
     def _handle_tick(self, link: Link, event: Input, is_news: bool, now: int) -> None:
@@ -363,7 +369,7 @@ class Links:
 
     def _rest(self, now: int) -> None:
         """The world or the player's line is slow, and a second stream would make it slower."""
-        self._doubts.rest(now)
+        self._budget.rest(DOUBTS_FREE, now)
         self._late_ms_least = now - self._due_at
 
     def _leave_slow(self, now: int) -> None:
@@ -412,9 +418,11 @@ class Links:
         elif self.own and now >= self._next_scout_at():
             self._scouts_due, self._scout_at = self._scouts_due - 1, now + TRIAL_MS_MAX
             self._dial(self.choice.next(self.own.gateway), "scout", self._trial_ms(), now)
-        elif self._couriers_due and self.own and self._has_room() and now >= self._couriers.ready_at:
+        elif (
+            self._couriers_due and self.own and self._has_room() and now >= self._budget.ready_at(self._couriers_free())
+        ):
             self._couriers_due -= 1
-            self._couriers.spend(now)
+            self._budget.spend(self._couriers_free(), now)
             # A join for one door's own slot has put that door first.
             if self._first_door and self._sender.has_redirected:
                 self.choice.bring_forward(self._first_door.pop())
@@ -426,6 +434,19 @@ class Links:
 
     def _next_scout_at(self) -> int:
         return self._scout_at if self._scouts_due and self.own and self._has_room() else NEVER
+
+    def _free_for(self, blame: Blame | None) -> int:
+        """A witness that lets nothing through is no honest one in an overload, and a third of the others may be so."""
+        escapes = clamp(len(self.choice.order) // 3 + 1, 4, FREE_TRIES_MAX)
+        return DOUBTS_FREE + (0 if blame in (None, "slow") else escapes)
+
+    def _couriers_free(self) -> int:
+        """A courier costs a gateway no stream, so it may go on where rivals have stopped, past every possible cheat."""
+        return DOUBTS_FREE + max(len(self.choice.order) // 3 + 1, 4) + 2
+
+    def _redials_free(self) -> int:
+        """Leavers' addresses stay among those to try, so each newcomer brings one more free try."""
+        return clamp(len(self.choice.order), 4, FREE_TRIES_MAX)
 
     def _has_room(self) -> bool:
         return not self._second and len(self.choice.order) > 1
@@ -439,7 +460,9 @@ class Links:
         if (due_at := self.line.due_at) is not None:
             return min(max(due_at, held_until, unanswered_at), self.line.urgent_at)
         wanted_at = min(self._doubt_at(self.own), self._blame_at()) if self.own else unanswered_at
-        return max(wanted_at, held_until, self._redials.ready_at if self._is_redial() else LONG_AGO)
+        return max(
+            wanted_at, held_until, self._redials.ready_at(self._redials_free()) if self._is_redial() else LONG_AGO
+        )
 
     def _is_redial(self) -> bool:
         """A connection that goes unanswered counts as lost, though it is kept: it may lie in a gateway's queue."""
@@ -450,20 +473,19 @@ class Links:
         spread_ms = self._settings.luck >> min(self._late_ticks // 2, 10)
         overdue_at = max(self._due_at + TIMELY_MS + spread_ms, self._grace_until)
         slid_at = self._due_at + self._late_ms_least + SLIDE_MS
-        rested_at = LONG_AGO if self._tries else min(self._doubts.ready_at, slid_at)
-        silent_at = max(own.heard_at + SILENCE_MS, min(rested_at, self._silences.ready_at))
+        rested_at = LONG_AGO if self._tries else min(self._budget.ready_at(DOUBTS_FREE), slid_at)
+        silent_at = max(own.heard_at + SILENCE_MS, min(rested_at, self._silences.ready_at(SILENCES_FREE)))
         return min(max(overdue_at, rested_at), silent_at)
 
     def _blame_at(self) -> int:
-        return NEVER if not self._blame else LONG_AGO if self._tries else self._blame_backoff().ready_at
-
-    def _blame_backoff(self) -> Backoff:
-        return self._complaints if self._blame == "slow" else self._escapes
+        if not self._blame:
+            return NEVER
+        return LONG_AGO if self._tries else self._budget.ready_at(self._free_for(self._blame))
 
     def _held_until(self, rival: Link) -> int:
         """A witness that does not even answer is soon replaced, unless the own link has fallen silent too."""
         is_mute = not self.own or self.own.heard_at >= rival.heard_at + SILENCE_MS
-        doublings = clamp(self._tries + max(self._doubts.level, 0) - (3 if self.own else 1), 0, 4)
+        doublings = clamp(self._tries + max(self._budget.level(DOUBTS_FREE), 0) - (3 if self.own else 1), 0, 4)
         hold_ms = min(TRIAL_MS << doublings, TRIAL_MS_MAX if is_mute else HOLD_MS_MAX)
         return max(rival.verdict_at, rival.trial_at + hold_ms)
 
@@ -473,15 +495,21 @@ class Links:
 
     def _open(self, now: int) -> None:
         if is_first_rival := not self._tries and self.own is not None:
-            (self._blame_backoff() if now >= self._blame_at() else self._doubts).spend(now)
-            self._late_ms_least = now - self._due_at
+            blame = self._blame if now >= self._blame_at() else None
+            self._budget.spend(self._free_for(blame), now)
+            # If the next witness is slow too, the world is.
+            if blame == "slow":
+                self._budget.rest(DOUBTS_FREE, now)
+            # A blamed witness loses to any rival, so that rival tells nothing about how late the world is.
+            if not self._blame:
+                self._late_ms_least = now - self._due_at
         if self._is_redial():
-            self._redials.spend(now)
+            self._redials.spend(self._redials_free(), now)
         self._has_lost_one = False
         self._tries += not self._tries or self._rival is not None
         # An overdue tick can open the rival just before the silence would.
         if follows_silence := is_first_rival and self._is_silent(now + SILENCE_MS // 2):
-            self._silences.spend(now)
+            self._silences.spend(SILENCES_FREE, now)
         trial_ms = TRIAL_MS_MAX if follows_silence else self._trial_ms()
         self._close_second()
         gateway = None if self.line.due_at is None else self.line.take_turn(now)
@@ -499,12 +527,12 @@ class Links:
         """Seeks a witness that is nearer, or not crowded. One step for each timely tick, so a slow world is spared."""
         seeks_near = self._settings.finds_nearest and self.choice.handle_timely_tick()
         if own.crowded_tries > 0:
-            if self._has_room() and now >= self._favours.ready_at:
-                self._favours.spend(now)
+            if self._has_room() and now >= self._budget.ready_at(DOUBTS_FREE):
+                self._budget.spend(DOUBTS_FREE, now)
                 other = self.choice.next(own.gateway)
                 self.choice.round_trips_ms[other] = NEVER
                 self._dial(other, "probe", TRIAL_MS_MAX, now)
-        elif seeks_near and own.round_trip_ms > NEAR_MS:
+        elif seeks_near and self._budget.level(DOUBTS_FREE) < 0 and own.round_trip_ms > NEAR_MS:
             if (gateway := self.choice.worth_probing(own.gateway, own.round_trip_ms)) is None:
                 return
             self.outputs.append(own.ping(now))

@@ -8,6 +8,8 @@ NEVER = 2**50
 LONG_AGO = -NEVER
 # A tick that is younger than this when it comes is timely.
 TIMELY_MS = 1300
+# A refusal or a late action is forgotten after this many ticks.
+MEMORY_TICKS = 10
 
 Why = Literal["lost", "silent", "stale", "far", "crowded", "swallowing"]
 # fmt: off

@@ -29,10 +29,6 @@ class Patience:
         # The slack describes the world, and so outlasts a move.
         self._slack, self._own = SLACK_FIRST, Standing()
 
-    @property
-    def is_calm(self) -> bool:
-        return self._slack == MISS
-
     def handle_miss(self, misses: int) -> None:
         self._own.missed = max(self._own.missed, misses)
 

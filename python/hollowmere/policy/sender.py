@@ -2,7 +2,8 @@
 
 from dataclasses import dataclass
 
-from .messages import LONG_AGO, NEVER, Input, clamp
+from .busy import Busy
+from .messages import LONG_AGO, MEMORY_TICKS, NEVER, Input, clamp
 from .patience import Blame, Patience
 
 # The credit that one copy of an action costs.
@@ -15,14 +16,13 @@ REFUND = 3 * COPY // 4
 OVERDRAFT = 4 * COPY
 # With a quorum no tick takes longer than LATE_MS, so a gap that is STALL_MS longer than usual was a stall.
 LATE_MS, STALL_MS = 2000, 1600
-# A refusal is forgotten after this many ticks.
-MEMORY_TICKS = 10
 # For a last call, so many ticks show that a door has stopped refusing, or stopped delivering.
 LULL_TICKS = 3
-# After a stall, a door may refuse all for so many ticks.
-CLEARING_TICKS = 12
+# A door that refuses one action so often, and no other, has singled it out.
+PICKY_REFUSALS = 3
 # After so many ticks with neither a receipt nor a refusal, actions count as ignored.
 IGNORED_TICKS = 6
+# What a refusal other than `busy` adds to an action's misses.
 REFUSAL_MISSES = 2
 # For so long after it has admitted an action, a door turns copies away.
 DUPLICATE_MS = 1000
@@ -33,13 +33,15 @@ class Waiting:
     action: int
     is_urgent: bool
     first_tick: int
+    # Until then it counts among the newest. A refusal ends that.
+    fresh_until: int
     last_call_at: int
     give_up_at: int
     # None while it is held back.
     sent_at: int | None = None
     # At the own witness.
     misses: int = 0
-    # Whether a tick that was itself a tick late found it waiting.
+    # Whether it was refused, or found waiting by a tick that was itself a tick late.
     is_delayed: bool = False
     # Whether another witness has had it too.
     is_shared: bool = False
@@ -64,9 +66,11 @@ class Waiting:
 
 class Sender:
     def __init__(self, tick_ms: int) -> None:
-        self._tick_ms, self.patience = tick_ms, Patience()
+        self._tick_ms, self.patience, self.busy = tick_ms, Patience(), Busy(tick_ms)
         # The urgent ones first, and otherwise by age.
         self._waiting: list[Waiting] = []
+        # The action that was signed last, and when one last had more than one miss.
+        self._newest, self._late_at = 0, LONG_AGO
         self._rate, self._credit, self._quiet_ticks = RATE_MAX, 3 * RATE_MAX, 0
         self._credited_at = self._halved_at = self._refused_at = self._stalled_at = LONG_AGO
         # A door has said `busy` since the last tick.
@@ -83,6 +87,10 @@ class Sender:
         """Whether an action has applied since the last tick."""
         return self._barren_ticks == 0
 
+    def is_content(self, now: int) -> bool:
+        """Whether no action has been refused or late for a while."""
+        return now >= max(self._refused_at, self._late_at) + MEMORY_TICKS * self._tick_ms
+
     @property
     def is_ignored(self) -> bool:
         return self._ignored_ticks >= IGNORED_TICKS
@@ -90,7 +98,9 @@ class Sender:
     def add(self, act: Input, may_send: bool, now: int) -> bool:
         """Returns whether to send it now. `may_send` is false if no witness could take it."""
         urgent = [it for it in self._waiting if it.is_urgent]
-        waiting = Waiting(act.action, act.is_urgent, act.first_tick, now + act.life_ms // 2, now + act.life_ms)
+        fresh_until, last_call_at = now + self._tick_ms * 3 // 2, now + act.life_ms // 2
+        waiting = Waiting(act.action, act.is_urgent, act.first_tick, fresh_until, last_call_at, now + act.life_ms)
+        self._newest = act.action
         self._waiting.insert(len(urgent if act.is_urgent else self._waiting), waiting)
         # Nothing overtakes an urgent action, or a revocation could come before the key that it names.
         if not may_send or any(it.is_held(now) for it in urgent):
@@ -102,11 +112,14 @@ class Sender:
 
     def release(self, newest: int, now: int) -> list[int]:
         """The held actions that the credit allows, and that a door which holds the tick `newest` would take."""
-        held = [it for it in self._waiting if it.is_held(now)]
-        self._is_shedding &= bool(held)
+        self._is_shedding &= any(it.is_held(now) for it in self._waiting)
+        if self._is_shedding and self._is_refused(now):
+            for it in self._waiting:
+                if not it.is_urgent and now >= it.last_call_at and it.is_held(now):
+                    it.give_up_at = now
+        held = self._may_go(now)
         if self._is_shedding:
-            others = [it for it in held if not it.is_urgent and (not self._is_refused(now) or now < it.last_call_at)]
-            held = [it for it in held if it.is_urgent] + others[::-1]
+            held = [it for it in held if it.is_urgent] + [it for it in reversed(held) if not it.is_urgent]
         released = []
         for it in (it for it in held if it.first_tick <= newest + 1):
             if self._is_paused or self._credit < COPY - OVERDRAFT * it.is_urgent:
@@ -135,6 +148,7 @@ class Sender:
         self._rate = min(2 * self._rate, RATE_MAX)
         self._credit, self._is_paused = max(self._credit, self._rate), False
         self.patience.handle_move()
+        self.busy.handle_move()
         for it in self._waiting:
             it.take_back()
 
@@ -144,9 +158,8 @@ class Sender:
         if not it or it.sent_at is None or reason in ("duplicate", "number_used"):
             return
         sent_at, it.sent_at, self._refused_at = it.sent_at, None, now
-        it.misses, it.refusals = it.misses + REFUSAL_MISSES, it.refusals + 1
+        it.refusals, it.fresh_until, it.is_delayed = it.refusals + 1, now, True
         it.is_redirected |= reason == "join_elsewhere"
-        self.patience.handle_miss(it.misses)
         if reason in ("busy", "over_allowance"):
             self._credit, self._is_paused = min(self._credit, 0), True
         # A spent allowance says nothing of the door, and comes back at the highest rate.
@@ -154,6 +167,10 @@ class Sender:
             if sent_at > self._halved_at:
                 self._rate, self._halved_at = max(self._rate // 2, RATE_MIN), now
             self._quiet_ticks = 0
+            self.busy.handle_refusal(now)
+        else:
+            it.misses += REFUSAL_MISSES
+            self.patience.handle_miss(it.misses)
 
     def withdraw(self, action: int) -> bool:
         """Returns whether a copy is on its way."""
@@ -169,6 +186,7 @@ class Sender:
             self._is_shedding |= not it.is_withdrawn
         else:
             self.patience.handle_receipt(-1 if it.is_shared else max(it.misses, it.is_delayed))
+            self.busy.handle_receipt(LONG_AGO if it.sent_at is None else it.sent_at)
             self._barren_ticks = self._ignored_ticks = 0
             self._credit += REFUND
 
@@ -176,6 +194,7 @@ class Sender:
         """Adds credit, and judges the own witness. `receipts` counts the citizen's in this tick."""
         if is_stall := since_last_ms > self._tick_ms + STALL_MS:
             self.patience.handle_stall()
+            self.busy.handle_stall()
             self._stalled_at, self._ignored_ticks = now, 0
         # The ticks that fell due in a stall say nothing about a witness. They are old, and come in quick succession.
         counts = age_ms < LATE_MS or (since_last_ms >= self._tick_ms and not is_stall)
@@ -188,21 +207,29 @@ class Sender:
             if counts and it.sent_at is not None and it.sent_at <= missed_before:
                 it.misses += 1
                 self.patience.handle_miss(it.misses)
+                if it.misses > 1:
+                    self._late_at = now
                 if now >= it.dropped_at + DUPLICATE_MS:
                     it.sent_at = None
             if self._spent == ALLOWANCE_BURST:
                 it.dropped_at = min(it.dropped_at, now)
-        # After a stall every door has a backlog, and no other would do better.
-        is_clearing = now < self._stalled_at + 2 * MEMORY_TICKS * self._tick_ms
+        is_clearing = self._is_clearing(now)
         if now >= self._credited_at + self._tick_ms // 2:
             self._add_credit(now)
             is_ignored = alive and not is_clearing and not self._is_refused(now)
             self._ignored_ticks = self._ignored_ticks + 1 if is_ignored else 0
 
-        if not counts:
-            return None
-        is_failing = not is_clearing and any(it.misses > 1 and self._is_stuck(it) for it in self._last_calls(now))
-        blame = self.patience.handle_tick(since_last_ms < self._tick_ms // 2)
+        may_deliver = any(it.sent_at is not None for it in alive)
+        refusals = [it.refusals for it in alive if it.refusals]
+        is_picky = len(refusals) == 1 and refusals[0] >= PICKY_REFUSALS
+        for_refusals = self.busy.handle_tick(may_deliver, is_picky, is_clearing, now)
+        for_misses = self._judge_misses(since_last_ms < self._tick_ms // 2, now) if counts else None
+        return (for_refusals or for_misses) if for_misses in (None, "slow") else for_misses
+
+    def _judge_misses(self, is_rush: bool, now: int) -> Blame | None:
+        last_calls = [] if self._is_clearing(now) else self._last_calls(now)
+        is_failing = any(it.misses > 1 and self._is_stuck(it) for it in last_calls)
+        blame = self.patience.handle_tick(is_rush)
         if not blame and not is_failing:
             return None
         # These are sent again, even if the client cannot move.
@@ -211,9 +238,15 @@ class Sender:
                 it.take_back()
         if blame == "swallowing" and not self._is_refused(now):
             return blame
-        if self._barren_ticks < LULL_TICKS:
-            return "slow"
-        return None if is_clearing and self._is_refused(now) and self._barren_ticks <= CLEARING_TICKS else "blocking"
+        return "slow" if self._barren_ticks < LULL_TICKS else "blocking"
+
+    def _may_go(self, now: int) -> list[Waiting]:
+        """The held actions that need not wait for room. While the door says `busy`, those are only the newest."""
+        held = [it for it in self._waiting if it.is_held(now)]
+        # The backlog of a stall is no overload: it is gone once it has been sent.
+        if self._is_clearing(now) or self.busy.has_room(sum(now >= it.fresh_until for it in held), now):
+            return held
+        return [it for it in held if it.is_urgent or it.action == self._newest or now < it.fresh_until]
 
     def _find(self, action: int) -> Waiting | None:
         return next((it for it in self._waiting if it.action == action), None)
@@ -225,6 +258,10 @@ class Sender:
         """A door that is merely full still delivers, and seldom refuses one action twice."""
         return self._barren_ticks > LULL_TICKS or waiting.refusals > 1
 
+    def _is_clearing(self, now: int) -> bool:
+        """After a stall every door has a backlog, and no other would do better."""
+        return now < self._stalled_at + 2 * MEMORY_TICKS * self._tick_ms
+
     def _is_refused(self, now: int) -> bool:
         return now < self._refused_at + MEMORY_TICKS * self._tick_ms
 
@@ -234,6 +271,6 @@ class Sender:
             self._quiet_ticks += 1
             self._rate = min(self._rate + 2 * self._quiet_ticks**2, RATE_MAX)
         self._is_paused, self._credit = False, min(self._credit + self._rate, max(3 * self._rate, RATE_MAX))
-        has_room = now >= self._refused_at + LULL_TICKS * self._tick_ms
-        if count := sum(it.is_held(now) and (has_room or self._is_stuck(it)) for it in self._last_calls(now)):
+        is_lull, may_go = now >= self._refused_at + LULL_TICKS * self._tick_ms, {it.action for it in self._may_go(now)}
+        if count := sum(it.action in may_go and (is_lull or self._is_stuck(it)) for it in self._last_calls(now)):
             self._credit = max(self._credit, min(RATE_MAX, count * COPY))

@@ -230,6 +230,14 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     return this.#stream.placeInLine;
   }
 
+  /**
+   * Whether the witness has lately said that the world is too busy for an action. While that lasts, only the newest
+   * actions are sent, and older ones may expire unsent. Each still gets its fate.
+   */
+  get isBusy(): boolean {
+    return this.#stream.isBusy;
+  }
+
   /** The witness in use, if one has answered. */
   get url(): string | undefined {
     return this.#stream.url;

@@ -1,4 +1,5 @@
-// Exponential backoff, which good ticks undo. Each reason for a connection has its own, so none uses up another's.
+// Exponential backoff, which good ticks undo. Each call says how many tries are `free` of any pause, so that one count
+// can serve reasons of different weight.
 
 import { LONG_AGO } from "./types.ts";
 
@@ -8,29 +9,30 @@ export class Backoff {
   #triedAt = LONG_AGO;
 
   constructor(
-    public free: number,
     readonly firstPauseMs: number,
     readonly doublings: number,
     readonly ticksPerTry: number,
   ) {}
 
   /** How often the pause has doubled. Negative while tries are free. */
-  get level(): number {
-    return Math.ceil(this.#owedTicks / this.ticksPerTry) - this.free;
+  level(free: number): number {
+    return Math.min(Math.ceil(this.#owedTicks / this.ticksPerTry) - free, this.doublings);
   }
 
-  get readyAt(): number {
-    return this.level < 0 ? LONG_AGO : this.#triedAt + (this.firstPauseMs << this.level);
+  readyAt(free: number): number {
+    return this.level(free) < 0 ? LONG_AGO : this.#triedAt + (this.firstPauseMs << this.level(free));
   }
 
-  spend(now: number): void {
-    this.#owedTicks = Math.min(this.#owedTicks + this.ticksPerTry, (this.free + this.doublings) * this.ticksPerTry);
+  /** The count stops at the longest pause, so a light reason leaves a weightier one its free tries. */
+  spend(free: number, now: number): void {
+    const most = (free + this.doublings) * this.ticksPerTry;
+    this.#owedTicks = Math.max(this.#owedTicks, Math.min(this.#owedTicks + this.ticksPerTry, most));
     this.#triedAt = now;
   }
 
   /** Gives up the free tries, and begins the pause anew. */
-  rest(now: number): void {
-    this.#owedTicks = Math.max(this.#owedTicks, this.free * this.ticksPerTry);
+  rest(free: number, now: number): void {
+    this.#owedTicks = Math.max(this.#owedTicks, free * this.ticksPerTry);
     this.#triedAt = now;
   }
 

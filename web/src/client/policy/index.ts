@@ -37,7 +37,7 @@ export class Policy {
       const sinceLastMs = links.handleNews(input.tick, input.age_ms, input.is_bare, now);
       const blame = sender.handleTick(sinceLastMs, input.age_ms, input.receipts, now);
       if (blame || (hasReceipt && !links.isMoving(now))) links.setBlame(blame);
-      if (input.age_ms < TIMELY_MS) links.handleTimely();
+      if (input.age_ms < TIMELY_MS) links.handleTimely(now);
     }
     if ("link" in input) links.handle(input, isNews, now);
     links.steer(now);
@@ -64,6 +64,11 @@ export class Policy {
 
   isSilent(now: number): boolean {
     return this.#links.isSilent(now);
+  }
+
+  /** Whether the own door has lately said `busy`, so that actions may be held back. */
+  isBusy(now: number): boolean {
+    return this.#sender.busy.isRecent(now);
   }
 
   /** Whether as many other witnesses as a halt calls for have had their turn since the newest tick. */

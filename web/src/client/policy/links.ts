@@ -19,6 +19,9 @@ const HALT_MS = 6_000;
 const SPARE_TICKS = 24;
 const SCOUTS = 2;
 const CROWDED_TRIES = 3;
+/** The budget's free tries for a witness that is late, slow or crowded, as an honest one is in an overload. */
+const DOUBTS_FREE = 3;
+const SILENCES_FREE = 1;
 /** If we fall this much further behind we ask another witness, however long we were to rest. */
 const SLIDE_MS = 5_400;
 const HOLD_MS_MAX = 12_000;
@@ -97,13 +100,11 @@ export class Links {
   /** The gateways that have said since then that they have no newer tick, or are not ready. */
   readonly #stalled = new Set<number>();
 
+  /** For every connection that is opened while the own witness talks. */
+  readonly #budget: Backoff;
+  /** For a connection after a lost one, and for a silence. Neither waits for the budget. */
   readonly #redials: Backoff;
   readonly #silences: Backoff;
-  readonly #doubts: Backoff;
-  readonly #escapes: Backoff;
-  readonly #complaints: Backoff;
-  readonly #couriers: Backoff;
-  readonly #favours: Backoff;
   #hasLostOne = false;
   /** The links that were opened in turn for the same trouble, with no tick and no verdict between them. */
   #tries = 0;
@@ -124,26 +125,19 @@ export class Links {
     readonly sender: Sender,
     now: number,
   ) {
-    const [{ length }, share] = [settings.gateways, (ms: number) => ms - Math.floor((ms * settings.luck) / 4_000)];
-    const third = Math.floor(length / 3);
+    const share = (ms: number) => ms - Math.floor((ms * settings.luck) / 4_000);
     this.choice = new Choice(settings.gateways);
     this.#firstDoor = settings.gateways[0];
     this.newest = settings.after;
     this.#dueAt = this.#graceUntil = now;
-    this.#redials = new Backoff(clamp(length, 4, 8), share(2_200), 0, 3);
-    this.#silences = new Backoff(1, share(6_500), 3, 30);
-    this.#doubts = new Backoff(3, share(6_500), 3, 30);
-    this.#escapes = new Backoff(clamp(third + 1, 4, 8), 12_000, 2, 10);
-    this.#complaints = new Backoff(1, share(12_000), 2, 30);
-    this.#couriers = new Backoff(Math.max(third, 2), 60_000, 0, 10);
-    this.#favours = new Backoff(CROWDED_TRIES, share(12_000), 3, 50);
+    this.#budget = new Backoff(24_000 + 24 * settings.luck, 1, 10);
+    this.#redials = new Backoff(share(2_200), 0, 3);
+    this.#silences = new Backoff(share(6_500), 3, 30);
   }
 
-  /** Leavers' addresses stay among those to try, so each newcomer brings one more free try. */
   add(gateway: number): void {
     this.choice.add(gateway, this.settings.luck);
     this.line.handleNew(gateway);
-    this.#redials.free = clamp(this.choice.count, this.#redials.free, FREE_TRIES_MAX);
   }
 
   /** One gateway that is not ready may only be starting. */
@@ -204,7 +198,8 @@ export class Links {
       this.#handleLost(link, false, now);
       // A join needs no place.
       if (this.own && this.sender.hasRedirected) this.#couriersDue = 1;
-      if (this.own) return;
+      // A full gateway has answered, so the next rival is no mere replacement, and waits for the budget.
+      if (this.own) return void (this.#tries = 0);
       // Only a gateway that is ready names a place.
       this.#stalled.clear();
       return this.line.handleWait(link.gateway, input.ahead, input.return_ms, now);
@@ -216,6 +211,8 @@ export class Links {
     else if (input.type === "refused" && link === this.own) {
       this.sender.handleRefusal(input.action, input.reason, now);
       if (input.reason === "join_elsewhere") this.setBlame("blocking");
+      // In an overload every witness is late and slow. A pause that runs is not put off, or a cheat could do that for ever.
+      if (input.reason === "busy" && this.#budget.level(DOUBTS_FREE) < 0) this.#budget.rest(DOUBTS_FREE, now);
     } else if (input.type === "crowded") {
       if (link === this.#own || link.role === "rival") link.crowdedTries = CROWDED_TRIES;
       else this.#closeSecond();
@@ -297,7 +294,7 @@ export class Links {
       // Only those who waited the halt out at one witness were gathered there.
       this.#scoutsDue = this.own && now >= this.own.trialAt + HALT_MS ? SCOUTS : 0;
       this.#scoutAt = now + 2 * TRIAL_MS - luck;
-      this.#silences.rest(now);
+      this.#silences.rest(SILENCES_FREE, now);
       this.#rest(now);
     }
     // Whoever logs in just after a stall can tell only by a slow greeting and an old first tick.
@@ -309,10 +306,10 @@ export class Links {
     this.#dueAt = Math.min(this.#dueAt, now - ageMs + this.settings.tick_ms);
   }
 
-  handleTimely(): void {
-    for (const it of [this.#redials, this.#silences, this.#doubts, this.#favours]) it.handleGoodTick();
-    if (this.sender.patience.isCalm)
-      for (const it of [this.#escapes, this.#complaints, this.#couriers]) it.handleGoodTick();
+  handleTimely(now: number): void {
+    this.#redials.handleGoodTick();
+    this.#silences.handleGoodTick();
+    if (this.sender.isContent(now) && (this.own?.crowdedTries ?? 0) <= 0) this.#budget.handleGoodTick();
     this.#couriersDue = this.sender.isIgnored ? 2 : 0;
   }
 
@@ -382,7 +379,7 @@ export class Links {
 
   /** The world or our own line is slow, and a second stream would make it slower. */
   #rest(now: number): void {
-    this.#doubts.rest(now);
+    this.#budget.rest(DOUBTS_FREE, now);
     this.#lateMsLeast = now - this.#dueAt;
   }
 
@@ -430,9 +427,9 @@ export class Links {
     if (now >= this.#dialAt()) return this.#open(now);
     const isScout = now >= this.#nextScoutAt;
     if (isScout) [this.#scoutsDue, this.#scoutAt] = [this.#scoutsDue - 1, now + TRIAL_MS_MAX];
-    else if (this.#couriersDue > 0 && this.#hasRoom && now >= this.#couriers.readyAt) {
+    else if (this.#couriersDue > 0 && this.#hasRoom && now >= this.#budget.readyAt(this.#couriersFree)) {
       this.#couriersDue--;
-      this.#couriers.spend(now);
+      this.#budget.spend(this.#couriersFree, now);
       // A join for one door's own slot has put that door first.
       if (this.#firstDoor !== undefined && this.sender.hasRedirected) {
         this.choice.bringForward(this.#firstDoor);
@@ -440,6 +437,22 @@ export class Links {
       }
     } else return;
     this.#dial(this.choice.next(this.own!.gateway), isScout ? "scout" : "courier", this.#trialMs(), now);
+  }
+
+  /** A witness that lets nothing through is no honest one in an overload, and a third of the others may be like it. */
+  #freeFor(blame: Blame | null): number {
+    const escapes = clamp(Math.floor(this.choice.count / 3) + 1, 4, FREE_TRIES_MAX);
+    return DOUBTS_FREE + (blame && blame !== "slow" ? escapes : 0);
+  }
+
+  /** A courier costs a gateway no stream, so it may go on where rivals have stopped, past every possible cheat. */
+  get #couriersFree(): number {
+    return DOUBTS_FREE + Math.max(Math.floor(this.choice.count / 3) + 1, 4) + 2;
+  }
+
+  /** Leavers' addresses stay among those to try, so each newcomer brings one more free try. */
+  get #redialsFree(): number {
+    return clamp(this.choice.count, 4, FREE_TRIES_MAX);
   }
 
   get #hasRoom(): boolean {
@@ -462,7 +475,7 @@ export class Links {
     const [{ dueAt }, unansweredAt] = [this.line, this.#own ? this.#own.heardAt + SILENCE_MS : LONG_AGO];
     if (dueAt !== null) return Math.min(Math.max(dueAt, heldUntil, unansweredAt), this.line.urgentAt);
     const wantedAt = this.own ? Math.min(this.#doubtAt(this.own), this.#blameAt()) : unansweredAt;
-    return Math.max(wantedAt, heldUntil, this.#isRedial ? this.#redials.readyAt : LONG_AGO);
+    return Math.max(wantedAt, heldUntil, this.#isRedial ? this.#redials.readyAt(this.#redialsFree) : LONG_AGO);
   }
 
   /** A connection that goes unanswered counts as lost, though it is kept: it may lie in a busy gateway's queue. */
@@ -475,24 +488,20 @@ export class Links {
     const spreadMs = this.settings.luck >> Math.min(this.#lateTicks >> 1, 10);
     const overdueAt = Math.max(this.#dueAt + TIMELY_MS + spreadMs, this.#graceUntil);
     const slidAt = this.#dueAt + this.#lateMsLeast + SLIDE_MS;
-    const restedAt = this.#tries === 0 ? Math.min(this.#doubts.readyAt, slidAt) : LONG_AGO;
-    const silentAt = Math.max(own.heardAt + SILENCE_MS, Math.min(restedAt, this.#silences.readyAt));
+    const restedAt = this.#tries === 0 ? Math.min(this.#budget.readyAt(DOUBTS_FREE), slidAt) : LONG_AGO;
+    const silentAt = Math.max(own.heardAt + SILENCE_MS, Math.min(restedAt, this.#silences.readyAt(SILENCES_FREE)));
     return Math.min(Math.max(overdueAt, restedAt), silentAt);
   }
 
   #blameAt(): number {
     if (!this.#blame) return NEVER;
-    return this.#tries > 0 ? LONG_AGO : this.#blameBackoff.readyAt;
-  }
-
-  get #blameBackoff(): Backoff {
-    return this.#blame === "slow" ? this.#complaints : this.#escapes;
+    return this.#tries > 0 ? LONG_AGO : this.#budget.readyAt(this.#freeFor(this.#blame));
   }
 
   /** A witness that does not even answer is soon replaced, unless the own link has fallen silent too. */
   #heldUntil(rival: Link): number {
     const isMute = !this.own || this.own.heardAt >= rival.heardAt + SILENCE_MS;
-    const doublings = clamp(this.#tries + Math.max(this.#doubts.level, 0) - (this.own ? 3 : 1), 0, 4);
+    const doublings = clamp(this.#tries + Math.max(this.#budget.level(DOUBTS_FREE), 0) - (this.own ? 3 : 1), 0, 4);
     return Math.max(
       rival.verdictAt,
       rival.trialAt + Math.min(TRIAL_MS << doublings, isMute ? TRIAL_MS_MAX : HOLD_MS_MAX),
@@ -507,15 +516,19 @@ export class Links {
   #open(now: number): void {
     const isFirstRival = this.#tries === 0 && this.own !== null;
     if (isFirstRival) {
-      (now >= this.#blameAt() ? this.#blameBackoff : this.#doubts).spend(now);
-      this.#lateMsLeast = now - this.#dueAt;
+      const blame = now >= this.#blameAt() ? this.#blame : null;
+      this.#budget.spend(this.#freeFor(blame), now);
+      // If the next witness is slow too, the world is.
+      if (blame === "slow") this.#budget.rest(DOUBTS_FREE, now);
+      // A blamed witness loses to any rival, so that rival tells nothing about how late the world is.
+      if (!this.#blame) this.#lateMsLeast = now - this.#dueAt;
     }
-    if (this.#isRedial) this.#redials.spend(now);
+    if (this.#isRedial) this.#redials.spend(this.#redialsFree, now);
     this.#hasLostOne = false;
     if (this.#tries === 0 || this.#rival) this.#tries++;
     // An overdue tick can open the rival just before the silence would.
     const followsSilence = isFirstRival && this.isSilent(now + SILENCE_MS / 2);
-    if (followsSilence) this.#silences.spend(now);
+    if (followsSilence) this.#silences.spend(SILENCES_FREE, now);
     const trialMs = followsSilence ? TRIAL_MS_MAX : this.#trialMs();
     this.#closeSecond();
     const place = this.line.dueAt === null ? null : this.line.takeTurn(now);
@@ -534,13 +547,13 @@ export class Links {
   #search(own: Link, now: number): void {
     const seeksNear = this.settings.finds_nearest && this.choice.handleTimelyTick();
     if (own.crowdedTries > 0) {
-      if (!this.#hasRoom || now < this.#favours.readyAt) return;
-      this.#favours.spend(now);
+      if (!this.#hasRoom || now < this.#budget.readyAt(DOUBTS_FREE)) return;
+      this.#budget.spend(DOUBTS_FREE, now);
       const gateway = this.choice.next(own.gateway);
       this.choice.roundTripsMs.set(gateway, NEVER);
       return this.#dial(gateway, "probe", TRIAL_MS_MAX, now);
     }
-    if (!seeksNear || own.roundTripMs <= NEAR_MS) return;
+    if (!seeksNear || this.#budget.level(DOUBTS_FREE) >= 0 || own.roundTripMs <= NEAR_MS) return;
     const gateway = this.choice.worthProbing(own.gateway, own.roundTripMs);
     if (gateway === undefined) return;
     this.outputs.push(own.ping(now));

@@ -18,10 +18,6 @@ export class Patience {
   #slack = SLACK_FIRST;
   #own = { ...NEW_STANDING };
 
-  get isCalm(): boolean {
-    return this.#slack === MISS;
-  }
-
   handleMiss(misses: number): void {
     this.#own.missed = Math.max(this.#own.missed, misses);
   }

@@ -1,8 +1,9 @@
 // Actions that have no fate yet, and when to send each. Every copy spends credit, which ticks and receipts bring.
 
 import type { Reason } from "../protocol/layouts.ts";
+import { Busy } from "./busy.ts";
 import { Patience, type Blame } from "./patience.ts";
-import { clamp, LONG_AGO, NEVER } from "./types.ts";
+import { clamp, LONG_AGO, MEMORY_TICKS, NEVER } from "./types.ts";
 
 /** The credit that one copy of an action costs. */
 const COPY = 100;
@@ -14,14 +15,13 @@ const REFUND = (3 * COPY) / 4;
 const OVERDRAFT = 4 * COPY;
 /** With a quorum no tick takes longer than `LATE_MS`, so a gap that is `STALL_MS` longer than usual was a stall. */
 const [LATE_MS, STALL_MS] = [2_000, 1_600];
-/** A refusal is forgotten after this many ticks. */
-const MEMORY_TICKS = 10;
 /** For a last call, so many ticks show that a door has stopped refusing, or stopped delivering. */
 const LULL_TICKS = 3;
-/** After a stall, a door may refuse all for so many ticks. */
-const CLEARING_TICKS = 12;
+/** A door that refuses one action so often, and no other, has singled it out. */
+const PICKY_REFUSALS = 3;
 /** After so many ticks with neither a receipt nor a refusal, actions count as ignored. */
 const IGNORED_TICKS = 6;
+/** What a refusal other than `busy` adds to an action's misses. */
 const REFUSAL_MISSES = 2;
 /** For so long after it has admitted an action, a door turns copies away. */
 const DUPLICATE_MS = 1_000;
@@ -31,7 +31,7 @@ class Waiting {
   sentAt: number | null = null;
   /** At the own witness. */
   misses = 0;
-  /** Whether a tick that was itself a tick late found it waiting. */
+  /** Whether it was refused, or found waiting by a tick that was itself a tick late. */
   isDelayed = false;
   /** Whether another witness has had it too. */
   isShared = false;
@@ -45,8 +45,10 @@ class Waiting {
     readonly action: number,
     readonly isUrgent: boolean,
     readonly firstTick: number,
+    /** Until then it counts among the newest. A refusal ends that. */
+    public freshUntil: number,
     readonly lastCallAt: number,
-    readonly giveUpAt: number,
+    public giveUpAt: number,
   ) {}
 
   takeBack(): void {
@@ -61,8 +63,11 @@ class Waiting {
 
 export class Sender {
   readonly patience = new Patience();
+  readonly busy: Busy;
   /** The urgent ones first, and otherwise by age. */
   readonly #waiting: Waiting[] = [];
+  /** The action that was signed last. */
+  #newest = 0;
   #rate = RATE_MAX;
   #quietTicks = 0;
   #credit = 3 * RATE_MAX;
@@ -72,6 +77,8 @@ export class Sender {
   /** A door has said `busy` since the last tick. */
   #isPaused = false;
   #refusedAt = LONG_AGO;
+  /** When an action last had more than one miss. */
+  #lateAt = LONG_AGO;
   #stalledAt = LONG_AGO;
   /** The ticks that have brought credit since the last receipt. */
   #barrenTicks = 0;
@@ -82,11 +89,18 @@ export class Sender {
   /** An action has expired since the backlog was last empty, so the newest go first. */
   #isShedding = false;
 
-  constructor(readonly tickMs: number) {}
+  constructor(readonly tickMs: number) {
+    this.busy = new Busy(tickMs);
+  }
 
   /** Whether an action has applied since the last tick. */
   get hasReceipt(): boolean {
     return this.#barrenTicks === 0;
+  }
+
+  /** Whether no action has been refused or late for a while. */
+  isContent(now: number): boolean {
+    return now >= Math.max(this.#refusedAt, this.#lateAt) + MEMORY_TICKS * this.tickMs;
   }
 
   get isIgnored(): boolean {
@@ -96,7 +110,9 @@ export class Sender {
   /** Returns whether to send it now. `maySend` is false if no witness could take it. */
   add(action: number, isUrgent: boolean, lifeMs: number, firstTick: number, maySend: boolean, now: number): boolean {
     const urgent = this.#waiting.filter((it) => it.isUrgent);
-    const waiting = new Waiting(action, isUrgent, firstTick, now + Math.floor(lifeMs / 2), now + lifeMs);
+    const [freshUntil, lastCallAt] = [now + Math.floor((this.tickMs * 3) / 2), now + Math.floor(lifeMs / 2)];
+    const waiting = new Waiting(action, isUrgent, firstTick, freshUntil, lastCallAt, now + lifeMs);
+    this.#newest = action;
     this.#waiting.splice(isUrgent ? urgent.length : Infinity, 0, waiting);
     // Nothing overtakes an urgent action, or a revocation could come before the key that it names.
     if (!maySend || urgent.some((it) => it.isHeld(now))) return false;
@@ -107,12 +123,11 @@ export class Sender {
 
   /** The held actions that the credit allows, and that a door which holds the tick `newest` would take. */
   release(newest: number, now: number): number[] {
-    let held = this.#waiting.filter((it) => it.isHeld(now));
-    this.#isShedding &&= held.length > 0;
-    if (this.#isShedding) {
-      const others = held.filter((it) => !it.isUrgent && (!this.#isRefused(now) || now < it.lastCallAt));
-      held = [...held.filter((it) => it.isUrgent), ...others.reverse()];
-    }
+    this.#isShedding &&= this.#waiting.some((it) => it.isHeld(now));
+    if (this.#isShedding && this.#isRefused(now))
+      for (const it of this.#waiting) if (!it.isUrgent && now >= it.lastCallAt && it.isHeld(now)) it.giveUpAt = now;
+    let held = this.#mayGo(now);
+    if (this.#isShedding) held = [...held.filter((it) => it.isUrgent), ...held.filter((it) => !it.isUrgent).reverse()];
     const released = [];
     for (const it of held.filter(({ firstTick }) => firstTick <= newest + 1)) {
       if (this.#isPaused || this.#credit < COPY - (it.isUrgent ? OVERDRAFT : 0)) break;
@@ -120,6 +135,14 @@ export class Sender {
       released.push(it.action);
     }
     return released;
+  }
+
+  /** The held actions that need not wait for room. While the door says `busy`, those are only the newest. */
+  #mayGo(now: number): Waiting[] {
+    const held = this.#waiting.filter((it) => it.isHeld(now));
+    // The backlog of a stall is no overload: it is gone once it has been sent.
+    if (this.#isClearing(now) || this.busy.hasRoom(held.filter((it) => now >= it.freshUntil).length, now)) return held;
+    return held.filter((it) => it.isUrgent || it.action === this.#newest || now < it.freshUntil);
   }
 
   /** Second copies of the actions that are on their way or were redirected, as far as the credit goes. */
@@ -143,6 +166,7 @@ export class Sender {
     this.#rate = Math.min(2 * this.#rate, RATE_MAX);
     [this.#credit, this.#isPaused] = [Math.max(this.#credit, this.#rate), false];
     this.patience.handleMove();
+    this.busy.handleMove();
     for (const it of this.#waiting) it.takeBack();
   }
 
@@ -151,16 +175,16 @@ export class Sender {
     // With these two, another copy is ahead of this one.
     if (!it || it.sentAt === null || reason === "duplicate" || reason === "number_used") return;
     const { sentAt } = it;
-    [it.sentAt, it.misses, it.refusals] = [null, it.misses + REFUSAL_MISSES, it.refusals + 1];
+    [it.sentAt, it.refusals, it.freshUntil, it.isDelayed] = [null, it.refusals + 1, now, true];
     it.isRedirected ||= reason === "join_elsewhere";
-    this.patience.handleMiss(it.misses);
     this.#refusedAt = now;
     if (reason === "busy" || reason === "over_allowance")
       [this.#credit, this.#isPaused] = [Math.min(this.#credit, 0), true];
     // A spent allowance says nothing of the door, and comes back at the highest rate.
-    if (reason !== "busy") return;
+    if (reason !== "busy") return this.patience.handleMiss((it.misses += REFUSAL_MISSES));
     if (sentAt > this.#halvedAt) [this.#rate, this.#halvedAt] = [Math.max(this.#rate >> 1, RATE_MIN), now];
     this.#quietTicks = 0;
+    this.busy.handleRefusal(now);
   }
 
   settle(action: number, isExpired: boolean): void {
@@ -169,6 +193,7 @@ export class Sender {
     this.#waiting.splice(this.#waiting.indexOf(it), 1);
     if (isExpired) return void (this.#isShedding = true);
     this.patience.handleReceipt(it.isShared ? -1 : Math.max(it.misses, Number(it.isDelayed)));
+    this.busy.handleReceipt(it.sentAt ?? LONG_AGO);
     this.#barrenTicks = this.#ignoredTicks = 0;
     this.#credit += REFUND;
   }
@@ -179,6 +204,7 @@ export class Sender {
     const isStall = sinceLastMs > tickMs + STALL_MS;
     if (isStall) {
       this.patience.handleStall();
+      this.busy.handleStall();
       [this.#stalledAt, this.#ignoredTicks] = [now, 0];
     }
     // The ticks that fell due in a stall say nothing about a witness. They are old, and come in quick succession.
@@ -191,27 +217,34 @@ export class Sender {
       it.isDelayed ||= ageMs >= 2 * tickMs;
       if (counts && it.sentAt !== null && it.sentAt <= missedBefore) {
         this.patience.handleMiss(++it.misses);
+        if (it.misses > 1) this.#lateAt = now;
         if (now >= it.droppedAt + DUPLICATE_MS) it.sentAt = null;
       }
       if (this.#spent === ALLOWANCE_BURST) it.droppedAt = Math.min(it.droppedAt, now);
     }
-    // After a stall every door has a backlog, and no other would do better.
-    const isClearing = now < this.#stalledAt + 2 * MEMORY_TICKS * tickMs;
+    const isClearing = this.#isClearing(now);
     if (now >= this.#creditedAt + (tickMs >> 1)) {
       this.#addCredit(now);
       const isIgnored = alive.length > 0 && !isClearing && !this.#isRefused(now);
       this.#ignoredTicks = isIgnored ? this.#ignoredTicks + 1 : 0;
     }
 
-    if (!counts) return null;
-    const isFailing = !isClearing && this.#lastCalls(now).some((it) => it.misses > 1 && this.#isStuck(it));
-    const blame = this.patience.handleTick(sinceLastMs < tickMs >> 1);
+    const mayDeliver = alive.some((it) => it.sentAt !== null);
+    const refused = alive.filter((it) => it.refusals > 0);
+    const isPicky = refused.length === 1 && refused[0]!.refusals >= PICKY_REFUSALS;
+    const forRefusals = this.busy.handleTick(mayDeliver, isPicky, isClearing, now);
+    const forMisses = counts ? this.#judgeMisses(sinceLastMs < tickMs >> 1, now) : null;
+    return forMisses === null || forMisses === "slow" ? (forRefusals ?? forMisses) : forMisses;
+  }
+
+  #judgeMisses(isRush: boolean, now: number): Blame | null {
+    const isFailing = !this.#isClearing(now) && this.#lastCalls(now).some((it) => it.misses > 1 && this.#isStuck(it));
+    const blame = this.patience.handleTick(isRush);
     if (!blame && !isFailing) return null;
     // These are sent again, even if we cannot move.
     for (const it of this.#waiting) if (it.misses > 1) it.takeBack();
     if (blame === "swallowing" && !this.#isRefused(now)) return blame;
-    if (this.#barrenTicks < LULL_TICKS) return "slow";
-    return isClearing && this.#isRefused(now) && this.#barrenTicks <= CLEARING_TICKS ? null : "blocking";
+    return this.#barrenTicks < LULL_TICKS ? "slow" : "blocking";
   }
 
   #lastCalls(now: number): Waiting[] {
@@ -221,6 +254,11 @@ export class Sender {
   /** A door that is merely full still delivers, and seldom refuses one action twice. */
   #isStuck({ refusals }: Waiting): boolean {
     return this.#barrenTicks > LULL_TICKS || refusals > 1;
+  }
+
+  /** After a stall every door has a backlog, and no other would do better. */
+  #isClearing(now: number): boolean {
+    return now < this.#stalledAt + 2 * MEMORY_TICKS * this.tickMs;
   }
 
   #isRefused(now: number): boolean {
@@ -233,8 +271,8 @@ export class Sender {
       this.#rate = Math.min(this.#rate + 2 * (++this.#quietTicks) ** 2, RATE_MAX);
     this.#isPaused = false;
     this.#credit = Math.min(this.#credit + this.#rate, Math.max(3 * this.#rate, RATE_MAX));
-    const hasRoom = now >= this.#refusedAt + LULL_TICKS * this.tickMs;
-    const { length } = this.#lastCalls(now).filter((it) => it.isHeld(now) && (hasRoom || this.#isStuck(it)));
+    const [isLull, mayGo] = [now >= this.#refusedAt + LULL_TICKS * this.tickMs, new Set(this.#mayGo(now))];
+    const { length } = this.#lastCalls(now).filter((it) => mayGo.has(it) && (isLull || this.#isStuck(it)));
     if (length > 0) this.#credit = Math.max(this.#credit, Math.min(RATE_MAX, length * COPY));
   }
 }

@@ -6,6 +6,8 @@ export const NEVER = 2 ** 50;
 export const LONG_AGO = -NEVER;
 /** A tick that is younger than this when it comes is timely. */
 export const TIMELY_MS = 1_300;
+/** A refusal or a late action is forgotten after this many ticks. */
+export const MEMORY_TICKS = 10;
 
 export const clamp = (value: number, least: number, most: number) => Math.min(most, Math.max(least, value));
 

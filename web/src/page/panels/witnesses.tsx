@@ -126,6 +126,12 @@ export function Alerts({ game }: Props) {
           <b>Catching up.</b> These ticks are certified, but old. If this lasts, check this device's clock.
         </p>
       )}
+      {game.isBusy && game.health === "live" && (
+        <p class="alert mild">
+          <b>The world is busy.</b> What you asked for last goes first. An earlier action may expire, and you will be
+          told if it does.
+        </p>
+      )}
       {lie && (
         <p class="alert">
           <b>{game.witnessName(lie.url)} was caught lying, and dropped:</b> {lie.lie}. None of it was shown to you.

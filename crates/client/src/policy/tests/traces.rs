@@ -136,8 +136,8 @@ impl World {
         self.wake_at = self.policy.wake_at(self.now);
         assert!(self.wake_at > self.now || !matches!(input, Input::Timeout { .. }), "a busy loop");
         let (asked, line) = (self.policy.has_asked_around(), self.policy.best_line());
-        let halted = self.policy.is_line_halted();
-        let step = json!([self.now, input, outputs, self.wake_at, asked, line, halted]);
+        let (halted, busy) = (self.policy.is_line_halted(), self.policy.is_busy(self.now));
+        let step = json!([self.now, input, outputs, self.wake_at, asked, line, halted, busy]);
         self.lines.push(step.to_string());
         for output in outputs {
             let link = match output {
