@@ -142,7 +142,6 @@ impl Gauge {
 
     pub fn handle_reading(&mut self, ledger: &Ledger, reading: Reading, now: Instant) {
         let Reading { mark, queue, is_lossy } = reading;
-        if std::env::var_os("HM_LOG").is_some() { let r = ledger.fastest_run(Instant::default(), mark, queue.max(QUEUE_MIN)); eprintln!("GAUGE at {} lag {} q {} {} run {:.2} kb {} rate {:.2} step {:.3} foreign {:?} {}", mark.at.as_ms(), (now - mark.at).as_millis(), queue.as_millis(), if is_lossy {"LOSS"} else {""}, r.per_s / 125e3, r.bytes.all / 1000, self.bytes_per_s() as f64 / 125e3, self.step, self.foreign, if mark.at < self.drained_at {"old"} else {""}); }
         self.start();
         (self.has_read, self.unread_since) = (true, None);
         if mark.at < self.drained_at {
@@ -161,9 +160,10 @@ impl Gauge {
         if own < QUEUE_MAX {
             // A run that began before the last queue may have been dropped in part.
             let since = self.queued_at.max(self.drained_at);
-            self.proven.push_back((mark.at, ledger.fastest_run(since, mark, own + QUEUE_MIN).per_s));
+            self.proven
+                .push_back((mark.at, ledger.fastest_run(since, mark, own + QUEUE_MIN).per_s));
             let is_calm = own < QUEUE_MIN && !is_lossy && self.warning.is_none();
- if is_calm && mark.at >= self.grown_at + TRIAL_TIME {
+            if is_calm && mark.at >= self.grown_at + TRIAL_TIME {
                 self.grow(now);
             }
             return;

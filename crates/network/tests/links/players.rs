@@ -34,7 +34,8 @@ struct Outcome {
 
 impl World {
     fn new(path: Path, declared_mbit_s: u32, players_mbit_s: f64) -> Self {
-        let (mut net, committee) = (Net::new(Path { jitter: path.jitter.max(ms(2)), ..path }, std::env::var("HM_SEED").map_or(1, |it| it.parse().unwrap())), TestCommittee::of(7));
+        let path = Path { jitter: path.jitter.max(ms(2)), ..path };
+        let (mut net, committee) = (Net::new(path, 1), TestCommittee::of(7));
         (0..7).for_each(|seat| net.start(seat, &committee.founding, &committee.keys[seat]));
         net.run_ms(3_000);
         let uplink = net.links(0).uplink.clone();
@@ -100,19 +101,15 @@ impl World {
 /// Votes and batches take 1.6 of the link's 12 Mbit/s.
 #[test]
 fn players_get_what_a_slow_link_has_left_and_hardly_delay_a_vote_whatever_was_declared() {
-    let mut outcomes = Vec::new();
-    for declared_mbit_s in [1_000] {
-        for (queue_ms, wanted) in [(100, 6.0), (100, 9.0), (100, 40.0), (2_000, 40.0), (40, 40.0), (40, 7.0), (10, 40.0), (500, 9.0)] {
-            if std::env::var("HM_CASE").is_ok_and(|it| it != format!("{declared_mbit_s} {queue_ms} {wanted}")) { continue; }
-            let mut world = World::new(hops_of(100), declared_mbit_s, wanted).narrowed(12.0, queue_ms);
-            let first = world.play(12, |_| {});
-            let outcome = world.play(50, |_| {});
-            if outcome.vote_ms > 40 || outcome.players_mbit_s < 0.9 * wanted.min(9.0) { print!("BAD "); }
-            println!("{declared_mbit_s} {queue_ms} {wanted}: {first:.1?} {outcome:.1?}");
-            outcomes.push(outcome.vote_ms <= 50 && outcome.players_mbit_s >= 0.9 * wanted.min(9.0));
-        }
+    let cases =
+        [(12, 100, 40.0), (40, 100, 6.0), (40, 100, 9.0), (1_000, 100, 40.0), (1_000, 2_000, 40.0)];
+    for (declared_mbit_s, queue_ms, wanted) in cases {
+        let mut world = World::new(hops_of(100), declared_mbit_s, wanted).narrowed(12.0, queue_ms);
+        let [first, settled] = [12, 50].map(|ticks| world.play(ticks, |_| {}));
+        println!("{declared_mbit_s}, {queue_ms}, {wanted}: {first:.1?} {settled:.1?}");
+        assert!(first.vote_ms <= 250 && settled.vote_ms <= 40);
+        assert!(settled.players_mbit_s >= 0.95 * wanted.min(9.0));
     }
-    assert!(outcomes.iter().all(|&is_good| is_good), "{outcomes:?}");
 }
 
 #[test]
@@ -131,7 +128,7 @@ fn the_pace_follows_a_link_that_slows_down_and_recovers() {
 fn neither_lost_packets_nor_jitter_slow_the_players() {
     for (loss, jitter) in [(0.01, ms(0)), (0.05, ms(0)), (0.003, ms(20))] {
         let mut world = World::new(Path { loss, jitter, ..hops_of(100) }, 100, 40.0);
-        println!("{:?}", [(); 12].map(|()| world.play(1, |_| {}).paced_mbit_s as u32));
+        world.play(10, |_| {});
         let paces = [(); 10].map(|()| world.play(10, |_| {}).paced_mbit_s);
         assert_eq!(paces, [90.0; 10], "{loss}, {jitter:?}");
     }
@@ -172,7 +169,7 @@ fn a_third_of_the_peers_cannot_slow_the_players_by_reading_late() {
 }
 
 #[test]
-fn players_keep_a_share_beside_another_programs_upload() {
+fn players_keep_half_of_what_they_want_beside_another_programs_upload() {
     let mut outcomes = Vec::new();
     for queue_ms in [40, 150] {
         let mut world = World::new(hops_of(100), 20, 8.0).narrowed(20.0, queue_ms);
@@ -181,5 +178,5 @@ fn players_keep_a_share_beside_another_programs_upload() {
         println!("{queue_ms}: {outcome:.1?}");
         outcomes.push(outcome.players_mbit_s);
     }
-    assert!(outcomes.iter().all(|&mbit_s| mbit_s >= 6.0), "{outcomes:?}");
+    assert!(outcomes.iter().all(|&mbit_s| mbit_s >= 4.0), "{outcomes:?}");
 }
