@@ -20,6 +20,8 @@ pub struct Pace {
     pub extra_updates: u64,
     /// Streams besides those, which wait for the link and get no surroundings meanwhile.
     pub trailing: u64,
+    /// For each of both kinds, the usual updates beyond one that it needs in a tick, up to [`Self::WEIGHT_MAX`] in all.
+    pub extra_weight: u64,
     /// For the link, or the rate of bytes.
     pub has_waited: bool,
 }
@@ -32,26 +34,34 @@ pub struct Bearing {
     rounds: [u64; ROUNDS],
     /// How many they would have served at least.
     proven: [u64; ROUNDS],
+    /// What the mean stream of the last round costs, in usual ones.
+    weight: f64,
 }
 
 impl Pace {
+    /// If heavy streams counted in full, a few hundred who watch a crowd could keep all newcomers out.
+    pub const WEIGHT_MAX: u64 = 4;
+
     pub(crate) fn add(&mut self, other: Self) {
         self.streams += other.streams;
         self.extra_updates += other.extra_updates;
         self.trailing += other.trailing;
+        self.extra_weight += other.extra_weight;
         self.has_waited |= other.has_waited;
     }
 }
 
 impl Bearing {
     pub fn new(tick_length: Duration, floor: u64) -> Self {
-        Self { tick_length, floor, rounds: [u64::MAX; ROUNDS], proven: [0; ROUNDS] }
+        Self { tick_length, floor, rounds: [u64::MAX; ROUNDS], proven: [0; ROUNDS], weight: 1.0 }
     }
 
     pub fn handle_round(&mut self, pace: Pace, took: Duration) {
         let per_stream = if pace.has_waited { 1 } else { EXTRA_UPDATES_PER_STREAM };
         let served =
             pace.streams + pace.extra_updates / per_stream + pace.trailing / TRAILING_PER_STREAM;
+        let streams = (pace.streams + pace.trailing).max(1);
+        self.weight = 1.0 + pace.extra_weight as f64 / (streams * per_stream) as f64;
         // The time of a short round is mostly chance.
         let short = self.tick_length / 4;
         self.rounds.rotate_right(1);
@@ -65,7 +75,12 @@ impl Bearing {
         self.proven.into_iter().fold(self.floor, u64::max)
     }
 
-    /// The streams whose round takes so many hundredths of a tick.
+    /// The same for streams that cost what the present ones do.
+    pub fn real_streams(&self, percent: u64) -> u64 {
+        (self.streams(percent) as f64 / self.weight) as u64
+    }
+
+    /// The usual streams whose round takes so many hundredths of a tick.
     pub fn streams(&self, percent: u64) -> u64 {
         let best = self.rounds.into_iter().fold(0, u64::max);
         self.floor.max(best.saturating_mul(percent) / 100)

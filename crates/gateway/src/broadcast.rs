@@ -1,6 +1,6 @@
 //! What the usual updates of one tick have in common.
 
-use crate::{Gateway, Recent};
+use crate::Recent;
 use bytes::Bytes;
 use foldhash::HashMap;
 use hollowmere_protocol::{
@@ -31,13 +31,15 @@ pub(crate) struct Broadcast {
     crowds: Mutex<HashMap<u32, Arc<OnceLock<Bytes>>>>,
 }
 
-#[derive(Default)]
-pub(crate) struct Broadcasts([Mutex<Option<Arc<Broadcast>>>; SLOTS]);
+pub(crate) struct Broadcasts {
+    world: WorldParams,
+    slots: [Mutex<Option<Arc<Broadcast>>>; SLOTS],
+}
 
 /// One thread's view of the ticks in memory. Do not hold it while waiting, since it keeps their worlds alive.
 pub(crate) struct Ticks<'a> {
     pub recent: Arc<Recent>,
-    gateway: &'a Gateway,
+    shared: &'a Broadcasts,
     broadcasts: [OnceCell<Arc<Broadcast>>; SLOTS],
 }
 
@@ -46,29 +48,30 @@ fn slot(executed: &Executed) -> usize {
 }
 
 impl<'a> Ticks<'a> {
-    pub fn new(gateway: &'a Gateway) -> Self {
-        Self { recent: gateway.recent(), gateway, broadcasts: Default::default() }
+    pub fn new(recent: Arc<Recent>, shared: &'a Broadcasts) -> Self {
+        Self { recent, shared, broadcasts: Default::default() }
     }
 
     /// Of one of these ticks.
     pub fn broadcast(&self, executed: &Executed) -> &Broadcast {
-        self.broadcasts[slot(executed)].get_or_init(|| self.gateway.broadcast(executed))
-    }
-}
-
-impl Gateway {
-    pub(crate) fn broadcast(&self, executed: &Executed) -> Arc<Broadcast> {
-        let mut slot = self.broadcasts.0[slot(executed)].lock();
-        slot.take_if(|known| known.header != executed.header);
-        let new = || Broadcast::new(executed, &self.source.founding().world).into();
-        slot.get_or_insert_with(new).clone()
+        self.broadcasts[slot(executed)].get_or_init(|| self.shared.of(executed))
     }
 }
 
 impl Broadcasts {
+    pub fn new(world: WorldParams) -> Self {
+        Self { world, slots: Default::default() }
+    }
+
+    pub fn of(&self, executed: &Executed) -> Arc<Broadcast> {
+        let mut slot = self.slots[slot(executed)].lock();
+        slot.take_if(|known| known.header != executed.header);
+        slot.get_or_insert_with(|| Broadcast::new(executed, &self.world).into()).clone()
+    }
+
     /// Called with each round, so that no more is kept than one round has sent.
     pub fn forget_crowds(&self) {
-        for broadcast in self.0.iter().filter_map(|slot| slot.lock().clone()) {
+        for broadcast in self.slots.iter().filter_map(|slot| slot.lock().clone()) {
             broadcast.crowds.lock().clear();
         }
     }

@@ -1,14 +1,27 @@
 //! The gateway's own clock, for rates and timeouts.
 
+use crate::Clock;
+use futures::future::BoxFuture;
 use hollowmere_host::time::Instant;
-use std::sync::LazyLock;
+use std::time::Duration;
 
 /// The monotonic clock, as the runtime has it.
 pub(crate) fn now() -> Instant {
-    Instant::from_ms(now_us() / 1000)
+    hollowmere_network::moment(tokio::time::Instant::now().into_std())
 }
 
-pub(crate) fn now_us() -> u64 {
-    static START: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
-    tokio::time::Instant::now().into_std().saturating_duration_since(*START).as_micros() as u64
+pub(crate) struct MachineClock;
+
+impl Clock for MachineClock {
+    fn now(&self) -> Instant {
+        now()
+    }
+
+    fn sleep(&self, span: Duration) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::time::sleep(span))
+    }
+
+    fn rest(&self, is_long: bool) -> Option<BoxFuture<'static, ()>> {
+        is_long.then(|| Box::pin(tokio::task::yield_now()) as _)
+    }
 }

@@ -3,7 +3,10 @@
 use crate::occupancy::{Held, Visitor};
 use bytes::Bytes;
 use hollowmere_protocol::api::Reply;
-use std::io::{self, IoSlice, Write};
+use std::{
+    io::{self, Cursor, IoSlice, Write},
+    ops::Range,
+};
 use tokio_tungstenite::tungstenite::protocol::frame::{
     FrameHeader,
     coding::{Data, OpCode},
@@ -18,7 +21,7 @@ const HEADER_BYTES_USUAL: usize = 4;
 
 /// Replies as they go on the wire, each a WebSocket message. Their longer scenes stay in buffers that players share.
 #[derive(Clone, Default)]
-pub(crate) struct Frame {
+pub struct Frame {
     own: Vec<u8>,
     shared: Vec<Bytes>,
     /// Where in `own` each shared part belongs.
@@ -32,14 +35,26 @@ impl Frame {
         frame
     }
 
+    /// Whole WebSocket frames that somebody else has made.
+    pub(crate) fn raw(own: Vec<u8>) -> Self {
+        Self { own, ..Self::default() }
+    }
+
+    /// Leaves `other` empty.
+    pub(crate) fn append(&mut self, other: &mut Self) {
+        self.gaps.extend(other.gaps.drain(..).map(|gap| self.own.len() + gap));
+        self.shared.append(&mut other.shared);
+        self.own.append(&mut other.own);
+    }
+
     /// Keeps its own memory for the next replies.
-    pub fn clear(&mut self) {
+    pub(crate) fn clear(&mut self) {
         self.own.clear();
         self.shared.clear();
         self.gaps.clear();
     }
 
-    pub fn push_reply(&mut self, reply: &Reply) {
+    pub(crate) fn push_reply(&mut self, reply: &Reply) {
         self.push_message(|frame| {
             let mut length = borsh::object_length(reply).expect("a reply can be encoded");
             if let Reply::Update(update) = reply {
@@ -58,7 +73,7 @@ impl Frame {
     }
 
     /// A [`Reply::Packed`] of what `write` appends, followed by the shared bytes that it returns.
-    pub fn push_packed(&mut self, write: impl FnOnce(&mut Vec<u8>) -> Option<Bytes>) {
+    pub(crate) fn push_packed(&mut self, write: impl FnOnce(&mut Vec<u8>) -> Option<Bytes>) {
         self.push_message(|frame| {
             frame.own.extend([PACKED_TAG, 0, 0, 0, 0]);
             let (start, before) = (frame.own.len(), frame.len());
@@ -90,25 +105,49 @@ impl Frame {
         self.own.len() + self.shared.iter().map(Bytes::len).sum::<usize>()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.own.is_empty()
+    }
+
     /// Counts this frame's memory against the visitor.
-    pub fn hold(&self, visitor: &Visitor) -> Held {
+    pub(crate) fn hold(&self, visitor: &Visitor) -> Held {
         visitor.hold(self.own.capacity() as u64, &self.shared)
     }
 
-    /// All of it, if nothing is shared.
-    pub fn as_one_slice(&self) -> Option<&[u8]> {
-        self.shared.is_empty().then_some(&self.own)
+    /// These bytes of it, if nothing is shared.
+    pub(crate) fn as_one_slice(&self, bytes: Range<usize>) -> Option<&[u8]> {
+        self.shared.is_empty().then(|| &self.own[bytes])
     }
 
-    pub fn slices(&self) -> Vec<IoSlice<'_>> {
-        let mut slices = Vec::with_capacity(2 * self.gaps.len() + 1);
-        let mut from = 0;
+    /// These bytes of it.
+    pub(crate) fn slices(&self, bytes: Range<usize>) -> Vec<IoSlice<'_>> {
+        let (mut slices, mut from, mut at) = (Vec::with_capacity(2 * self.gaps.len() + 1), 0, 0);
+        let mut push = |part| {
+            let part: &[u8] = part;
+            let [start, end] = [bytes.start, bytes.end].map(|it| it.clamp(at, at + part.len()) - at);
+            slices.extend((start < end).then(|| IoSlice::new(&part[start..end])));
+            at += part.len();
+        };
         for (&gap, part) in self.gaps.iter().zip(&self.shared) {
-            slices.extend([IoSlice::new(&self.own[from..gap]), IoSlice::new(part)]);
+            push(&self.own[from..gap]);
+            push(part);
             from = gap;
         }
-        slices.push(IoSlice::new(&self.own[from..]));
+        push(&self.own[from..]);
         slices
+    }
+
+    /// The encoded replies, for a wire that is no WebSocket.
+    pub fn replies(&self) -> Vec<Bytes> {
+        let slices = self.slices(0..self.len());
+        let mut rest = Bytes::from(Vec::from_iter(slices.iter().map(|it| &**it)).concat());
+        let next = || {
+            let mut cursor = Cursor::new(&rest[..]);
+            let (_, length) = FrameHeader::parse(&mut cursor).expect("we made the header")?;
+            let header_bytes = cursor.position() as usize;
+            Some(rest.split_to(header_bytes + length as usize).split_off(header_bytes))
+        };
+        std::iter::from_fn(next).collect()
     }
 }
 

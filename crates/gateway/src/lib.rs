@@ -1,21 +1,29 @@
 //! A witness's public port. `docs/protocol.md` specifies what it says.
 //!
-//! The gateway shows certified ticks only. Every update is made from a [`SavedTick`],
-//! whose certificate is synced. [`Session`] and [`Door`] are its
-//! logic, without I/O; [`Gateway`] serves them over WebSockets and HTTP, on threads of its own so that
-//! players cannot hold up a vote.
+//! The gateway shows certified ticks only. Every update is made from a [`SavedTick`], whose certificate is synced.
+//!
+//! Its logic has no I/O, and the simulator runs all of it:
+//!
+//! - [`converse`] listens to one player.
+//! - [`Door`] admits actions, and [`Places`] admits streams.
+//! - [`Delivery`] decides whose bytes go next, and alone writes them. Each stream's [`Session`] makes its updates.
+//!
+//! [`Gateway`] serves that over WebSockets and HTTP, on threads of its own so that players cannot hold up a vote.
 //!
 //! Whatever players can use up has a bound in [`Limits`], and is shared out by one structure, [`Fair`]:
-//! the lane's room and signature checks in `door`, rates in `shaper`, connections and memory in `occupancy`,
-//! and the right to a stream in `places`.
+//! the lane's room and signature checks in `door`, bytes in `delivery`, other rates in `shaper`, connections and memory
+//! in `occupancy`, and the right to a stream in `places`.
 
-mod audience;
 mod backlog;
 mod bearing;
 mod broadcast;
 mod certificates;
 mod clock;
+mod connection;
+mod conversation;
+mod counters;
 mod crowding;
+mod delivery;
 mod door;
 mod doorkeeper;
 mod fair;
@@ -29,24 +37,24 @@ mod nap;
 mod occupancy;
 mod origin;
 mod places;
-mod round;
-mod seat;
 mod server;
 mod session;
 mod shaper;
 mod socket;
 mod source;
-mod stream;
 mod turns;
-mod uplink;
 
 pub use bearing::Pace;
+pub use conversation::{Connection, Ended, Message, converse};
+pub use counters::Counters;
+pub use delivery::{Clock, Delivery, Wire};
 pub use door::{Door, Refusals, Sender};
 pub use fair::Fair;
+pub use frame::Frame;
 pub use http::{FORWARDED_ACTIONS_MAX, LinkServer, Sentry, json, refuse_query};
 pub use limits::{Bounds, Limits};
 pub use origin::Origin;
 pub use places::{Attendance, Place, Places};
-pub use server::{Config, Counters, Gateway, Load, Serving};
-pub use session::{Next, Session};
+pub use server::{Config, Gateway, Load, Serving};
+pub use session::{Next, OwnPast, Session};
 pub use source::*;

@@ -10,7 +10,7 @@ use crate::{
 use bytes::Bytes;
 use hollowmere_protocol::{
     EntityId, Hash, Tick,
-    api::{Goodbye, Reply},
+    api::Goodbye,
     named::{Name, NamedEntity, NamedState, Siblings, ids_of},
 };
 use parking_lot::Mutex;
@@ -71,11 +71,11 @@ fn share<K: std::hash::Hash + Eq, V: Default>(table: &mut HashMap<K, Weak<V>>, k
     slot
 }
 
-/// What one stream names, and what its player holds of that.
+/// What one stream names, and what was last proved of that.
 #[derive(Default)]
 pub(crate) struct Naming {
     names: Vec<Name>,
-    sent: NamedState,
+    last: Arc<NamedState>,
     /// These keep the shared slots alive for the streams that come later in the tick.
     entity_slots: Vec<Arc<OnceLock<Proved>>>,
     page_slots: Vec<Arc<OnceCell<Bytes>>>,
@@ -90,19 +90,18 @@ impl Naming {
         Some(naming).filter(|naming| !naming.names.is_empty())
     }
 
-    /// The reply to send before this tick's update. `None` for a tick that only history has.
-    pub async fn reply(
+    /// `None` for a tick that only history has.
+    pub async fn prove_and_pay(
         &mut self,
         gateway: &Gateway,
         visitor: &Visitor,
         tick: Tick,
-    ) -> Option<Reply> {
-        let saved = gateway.recent().get(tick)?.clone();
-        let Some(state) = self.prove(gateway, saved).await else {
-            return Some(Reply::Goodbye(Goodbye::NotReady));
-        };
-        let (named, bytes) = (state.changes_since(&self.sent), memory_bytes(&state));
-        self.sent = state;
+    ) -> Result<Option<Arc<NamedState>>, Goodbye> {
+        let Some(saved) = gateway.recent().get(tick).cloned() else { return Ok(None) };
+        let state = self.prove(gateway, saved).await.ok_or(Goodbye::NotReady)?;
+        let new_pages = state.pages.keys().filter(|it| !self.last.pages.contains_key(it)).count();
+        let bytes = memory_bytes(&state);
+        self.last = state.into();
         if self.memory.as_ref().is_none_or(|&(held, _)| held != bytes.next_power_of_two()) {
             self.memory = None;
             let held = bytes.next_power_of_two();
@@ -110,9 +109,9 @@ impl Naming {
         }
         let messages = self.names.len().div_ceil(NAMES_PER_MESSAGE)
             + bytes / BYTES_PER_MESSAGE
-            + named.pages.len() * MESSAGES_PER_PAGE;
+            + new_pages * MESSAGES_PER_PAGE;
         gateway.messages.pay_for_stream(visitor, messages as u64).await;
-        Some(Reply::Named(named))
+        Ok(Some(self.last.clone()))
     }
 
     /// `None` if a page is damaged.
@@ -139,7 +138,7 @@ impl Naming {
         for &Name { entity: id, page } in &self.names {
             let Some(number) = page else { continue };
             let Some(hash) = entities[&id].page_hash(number) else { continue };
-            if let Some(page) = self.sent.pages.get(&hash) {
+            if let Some(page) = self.last.pages.get(&hash) {
                 pages.insert(hash, page.clone());
                 continue;
             }

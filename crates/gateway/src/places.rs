@@ -7,7 +7,8 @@
 //! beyond the newcomer's. That keeps a few networks from holding all places, and leaves alone the phones
 //! that share a carrier's address.
 //!
-//! Both numbers shrink to what the gateway [bears](Bearing). If it has more streams than that, the newest must leave.
+//! Both numbers shrink to what the gateway [bears](Bearing): the first by what its streams really cost, and the second as
+//! if they were usual ones. If it has more streams than the second, the newest must leave.
 
 use crate::{
     Bounds, Fair, Pace, Sender,
@@ -138,12 +139,7 @@ impl Places {
         let knows_line = hello.version >= VERSION_WITH_LINE;
         if !has_room {
             if inside.weight_max() <= neighbours + network_places {
-                let wait = line.wait(waiter, goes_first, free, now);
-                return Err(if knows_line {
-                    Reply::Wait(wait)
-                } else {
-                    Reply::Goodbye(Goodbye::Busy)
-                });
+                return Err(told(hello, line.wait(waiter, goes_first, free, now)));
             }
             inside.pop_heaviest().expect("a network has that weight").notify_one();
         }
@@ -156,6 +152,15 @@ impl Places {
         let is_crowded = can_move && (free <= 0 || crowding.excess(count + 1) > 0);
         let advice = is_crowded.then(|| place.ask_to_move(now));
         Ok((place, advice))
+    }
+
+    /// For a newcomer who may have a place, but not the bytes of a login yet. Returns the connection's last message.
+    pub fn put_off(&self, sender: &Sender, hello: &Hello, now: Instant) -> Reply {
+        let State { bounds, inside, bearing, line, .. } = &mut *self.state.lock();
+        let free = borne(*bounds, bearing).players as i64 - inside.weight(&[]) as i64;
+        line.hear(self.gap_max(), now);
+        line.sweep(free, now);
+        told(hello, line.wait(waiter_of(sender, hello), false, free, now))
     }
 
     /// For a hello that the gateway was not ready for. Its waiter has come back all the same.
@@ -225,9 +230,17 @@ fn waiter_of(sender: &Sender, hello: &Hello) -> Waiter {
     (sender.origin, if let Follow::Citizen(id) = hello.follow { Some(id) } else { None })
 }
 
+fn told(hello: &Hello, wait: Wait) -> Reply {
+    let knows_line = hello.version >= VERSION_WITH_LINE;
+    if knows_line { Reply::Wait(wait) } else { Reply::Goodbye(Goodbye::Busy) }
+}
+
 fn borne(bounds: Bounds, bearing: &Bearing) -> Bounds {
-    let borne = bearing.streams(ROUND_PERCENT_OPEN);
-    Bounds { players: bounds.players.min(borne), streams: bounds.streams.min(borne), ..bounds }
+    Bounds {
+        players: bounds.players.min(bearing.real_streams(ROUND_PERCENT_OPEN)),
+        streams: bounds.streams.min(bearing.streams(ROUND_PERCENT_OPEN)),
+        ..bounds
+    }
 }
 
 impl Place {

@@ -1,41 +1,33 @@
 //! The listening socket, and what all connections share.
 
 use crate::{
-    Attendance, Bounds, Door, Limits, Origin, Places, Recent, Source, TickReceipts,
-    audience::Audience,
-    broadcast::Broadcasts,
+    Attendance, Bounds, Counters, Delivery, Door, Limits, Origin, Recent, Source, TickReceipts,
     certificates::{self, Certificates},
-    clock::now,
+    clock::{MachineClock, now},
     doorkeeper::Doorkeeper,
     http,
-    limits::{MB, OLD_TICKS_PER_ADDRESS_PER_S, PATIENCE},
+    limits::{OLD_TICKS_PER_ADDRESS_PER_S, PATIENCE},
     named::SharedProofs,
     nap::Naps,
     occupancy::{Occupancy, Visitor},
-    round,
     shaper::Shaper,
     socket::UNSENT_BYTES_MAX,
     turns::Turns,
-    uplink::Uplink,
 };
 use axum::{Router, extract::Request};
 use hollowmere_history::SWEPT_TICKS;
-use hollowmere_host::{time::Instant, watch};
-use hollowmere_protocol::{
-    Tick,
-    api::{Goodbye, Reason},
-};
+use hollowmere_host::time::Instant;
+use hollowmere_protocol::Tick;
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use socket2::{Domain, SockRef, Socket, Type};
 use std::{
-    collections::BTreeMap,
     io,
     net::SocketAddr,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::Ordering::Relaxed,
     },
     thread,
     time::{Duration, UNIX_EPOCH},
@@ -64,37 +56,8 @@ pub struct Config {
     pub indexes: Vec<String>,
     /// For a follower that stands in public for a private witness.
     pub sentry: Option<Arc<crate::Sentry>>,
-    /// Counts all that this process sends to other witnesses. Players get what that leaves of the link.
-    pub link_bytes: Arc<AtomicU64>,
-}
-
-/// For metrics. All but the first two only rise.
-#[derive(Debug, Default)]
-pub struct Counters {
-    /// Streams that said hello.
-    pub players: AtomicU64,
-    /// From being given the tick before the newest, until its last update was written.
-    pub delivery_us: AtomicU64,
-    pub updates: AtomicU64,
-    /// Proofs that were made of entities that streams name.
-    pub named_proofs: AtomicU64,
-    pub bytes_sent: AtomicU64,
-    pub admitted: AtomicU64,
-    pub refused: Mutex<BTreeMap<Reason, u64>>,
-    pub goodbyes: Mutex<BTreeMap<Goodbye, u64>>,
-    /// HTTP connections and requests that were refused or displaced, for the [`Limits`].
-    pub turned_away: AtomicU64,
-    /// Hellos that found no place, and players who were asked to move to another witness.
-    pub told_to_wait: AtomicU64,
-    pub asked_to_move: AtomicU64,
-    /// Streams that were ended since rounds took longer than a tick.
-    pub sent_away: AtomicU64,
-    /// Updates that went late and without surroundings, since the link was full.
-    pub trailing_updates: AtomicU64,
-    /// Streams that were cut off for not reading.
-    pub slow_readers: AtomicU64,
-    /// Requests that counted as the proxy's own, since their `X-Forwarded-For` could not be read.
-    pub bad_forwarded_for: AtomicU64,
+    /// Players get what the witness's votes and batches leave of it.
+    pub uplink: hollowmere_network::Uplink,
 }
 
 /// What is held and what waits, at one moment.
@@ -114,11 +77,8 @@ pub struct Load {
 pub struct Gateway {
     pub(crate) source: Arc<dyn Source>,
     pub(crate) config: Config,
-    pub(crate) places: Arc<Places>,
-    pub(crate) audience: Audience,
-    pub(crate) broadcasts: Broadcasts,
+    pub(crate) delivery: Delivery,
     pub(crate) messages: Shaper,
-    pub(crate) player_bytes: Shaper,
     pub(crate) follower_bytes: Shaper,
     pub(crate) old_ticks: Shaper,
     pub(crate) old_certificates: Shaper,
@@ -128,9 +88,8 @@ pub struct Gateway {
     /// Followers' requests in progress. Each answer may take megabytes.
     pub(crate) asks: http::Asks,
     pub(crate) written_scenes: http::WrittenScenes,
-    pub counters: Counters,
+    pub counters: Arc<Counters>,
     pub(crate) occupancy: Arc<Occupancy>,
-    recent: watch::Receiver<Arc<Recent>>,
     pub(crate) door: Door,
     /// A Unix time in milliseconds that had passed by this instant.
     passed: Mutex<Option<(u64, Instant)>>,
@@ -149,14 +108,11 @@ impl Gateway {
     pub fn new(source: Arc<dyn Source>, config: Config) -> Arc<Self> {
         let limits = config.limits;
         let bounds = limits.bounds(source.founding());
-        let per_address = u64::from(limits.player_mb_per_address_per_s) * MB;
+        config.uplink.declare(limits.link_mbit_s);
+        let delivery =
+            Delivery::new(source.clone(), &limits, config.uplink.clone(), Box::new(MachineClock));
         Arc::new(Self {
-            places: Places::new(bounds, source.founding().tick_length()),
-            audience: Audience::default(),
-            broadcasts: Broadcasts::default(),
             messages: Shaper::new(bounds.messages_per_s, limits.messages_per_address_per_s.into()),
-            player_bytes: Shaper::new(bounds.player_bytes_per_s, per_address)
-                .sharing(Uplink::new(limits.link_mbit_s, config.link_bytes.clone())),
             old_certificates: Shaper::new(bounds.old_ticks_per_s, OLD_TICKS_PER_ADDRESS_PER_S),
             old_ticks: Shaper::new(bounds.old_ticks_per_s, OLD_TICKS_PER_ADDRESS_PER_S),
             follower_bytes: Shaper::new(
@@ -168,9 +124,9 @@ impl Gateway {
             turns: Turns::default(),
             asks: Arc::default(),
             written_scenes: http::WrittenScenes::default(),
-            counters: Counters::default(),
+            counters: delivery.counters.clone(),
+            delivery,
             occupancy: Occupancy::new(limits, bounds.memory_bytes),
-            recent: source.watch(),
             door: Door::new(source.founding().clone(), &limits),
             passed: Mutex::default(),
             doorkeeper: Doorkeeper::new(),
@@ -223,7 +179,17 @@ impl Gateway {
         let listener = TcpListener::from_std(listener)?;
         handle.spawn(self.clone().accept(listener, serving.router.clone()));
         rounds.spawn(certificates::collect(self.clone()));
-        rounds.spawn(round::announce(self.clone()));
+        let (gateway, workers) = (self.clone(), rounds.metrics().num_workers());
+        rounds.spawn(async move {
+            let keep_house = || {
+                let gateway = gateway.clone();
+                tokio::spawn(async move { gateway.keep_house() });
+            };
+            gateway.delivery.announce(workers, keep_house).await
+        });
+        for gateway in std::iter::repeat_n(self.clone(), workers) {
+            rounds.spawn(async move { gateway.delivery.work().await });
+        }
         let gateway = self.clone();
         rounds.spawn(
             async move { futures::future::join_all(gateway.shapers().map(Shaper::run)).await },
@@ -232,7 +198,7 @@ impl Gateway {
     }
 
     pub fn bounds(&self) -> Bounds {
-        self.places.bounds()
+        self.delivery.places.bounds()
     }
 
     /// The bounds follow from the number of seats, which a hand-over may have changed.
@@ -244,12 +210,12 @@ impl Gateway {
             self.messages.set_rate(bounds.messages_per_s);
             self.old_ticks.set_rate(bounds.old_ticks_per_s);
             self.old_certificates.set_rate(bounds.old_ticks_per_s);
-            self.places.set_bounds(bounds);
+            self.delivery.places.set_bounds(bounds);
         }
     }
 
     pub(crate) fn recent(&self) -> Arc<Recent> {
-        self.recent.borrow().clone()
+        self.delivery.recent()
     }
 
     /// The wall clock may be ahead, so this goes no further than certified ticks and the monotonic clock show.
@@ -263,10 +229,10 @@ impl Gateway {
     }
 
     pub fn load(&self) -> Load {
-        let [waiting_messages, waiting_bytes, ..] = self.shapers().map(Shaper::backlog);
+        let (waiting_messages, waiting_bytes) = (self.messages.backlog(), self.delivery.waiting_bytes());
         let (connections, waiting_work) = (self.occupancy.connections(), self.door.backlog());
         let delivery = Duration::from_micros(self.counters.delivery_us.load(Relaxed));
-        let attendance = self.places.attendance(now());
+        let attendance = self.delivery.places.attendance(now());
         let is_busy = waiting_messages + waiting_bytes > 0
             || self.counters.players.load(Relaxed) >= attendance.places
             || waiting_work > self.source.room() as u64
@@ -284,10 +250,9 @@ impl Gateway {
         }
     }
 
-    pub(crate) fn shapers(&self) -> [&Shaper; 5] {
+    pub(crate) fn shapers(&self) -> [&Shaper; 4] {
         [
             &self.messages,
-            &self.player_bytes,
             &self.follower_bytes,
             &self.old_ticks,
             &self.old_certificates,
@@ -321,10 +286,6 @@ impl Gateway {
         let is_old = newest.since(tick) > SWEPT_TICKS;
         let _turn = if is_old { Some(self.turns.take(origin).await) } else { None };
         self.source.past(tick).await
-    }
-
-    pub(crate) fn count_refusal(&self, reason: Reason) {
-        *self.counters.refused.lock().entry(reason).or_default() += 1;
     }
 
     async fn accept(self: Arc<Self>, listener: TcpListener, router: Router) {

@@ -3,16 +3,14 @@
 //! Nobody is refused. A piece waits for either rate in a [`Fair`] queue, in which a small piece
 //! passes the large ones. [`Schedule`] is the logic, and [`Shaper`] gives it a clock.
 //!
-//! Each rate is first split between running streams and all else. Anybody can ask for a crowd and
-//! hang up, at no cost, but to take from the streams' half it has to stay and read.
-//! The usual updates of a round are paid for together, and are a third class, which has most of the rate while it lasts.
-//! Streams that are catching up have a fourth, in which none can ask for more than the ticks that it lacks.
+//! Each rate is first split between running streams and requests. Anybody can make a request and
+//! hang up, at no cost, but to take from the streams' half it has to stay.
 
-use crate::{Fair, clock::now, occupancy::Visitor, uplink::Uplink};
+use crate::{Fair, clock::now, occupancy::Visitor};
 use foldhash::HashMap;
 use hollowmere_host::{Budget, time::Instant};
 use parking_lot::Mutex;
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 use tokio::{
     sync::{Notify, oneshot},
     time::timeout,
@@ -23,13 +21,6 @@ type Path = [u64; 4];
 
 const STREAM: u64 = 0;
 const REQUEST: u64 = 1;
-const ROUND: u64 = 2;
-const CATCH_UP: u64 = 3;
-/// So a rush of logins makes a round a quarter longer at most.
-const ROUND_SHARES: u64 = 8;
-/// A round has nothing in the queue while it writes. Its turn is kept for this long, or a long piece could get between
-/// any two of its short ones.
-const ROUND_RETURN: Duration = Duration::from_millis(2);
 
 struct Schedule<T> {
     per_address_per_s: u64,
@@ -42,9 +33,7 @@ struct Schedule<T> {
 /// One rate, and those who wait for it.
 struct Line<T> {
     budget: Budget,
-    uplink: Option<Box<Uplink>>,
     waiting: Fair<Piece<T>>,
-    round_back_by: Instant,
 }
 
 struct Piece<T> {
@@ -70,7 +59,7 @@ impl<T> Schedule<T> {
         }
         let is_free = self.address(path[2]).try_pay(cost, now);
         if is_free {
-            self.all.spend(cost, now);
+            self.all.budget.spend(cost, now);
         }
         is_free
     }
@@ -112,59 +101,35 @@ impl<T> Schedule<T> {
 }
 
 impl<T> Line<T> {
-    /// A second's worth may go at once, as when a tick is delivered.
+    /// A second's worth may go at once.
     fn new(per_s: u64) -> Self {
-        Self {
-            budget: Budget::per_second(per_s, per_s),
-            uplink: None,
-            waiting: Fair::default(),
-            round_back_by: Instant::default(),
-        }
+        Self { budget: Budget::per_second(per_s, per_s), waiting: Fair::default() }
     }
 
-    fn debt(&mut self, now: Instant) -> Duration {
-        let of_the_link = self.uplink.as_mut().map(|uplink| uplink.debt(now));
-        self.budget.debt(now).max(of_the_link.unwrap_or_default())
-    }
-
-    fn spend(&mut self, cost: u64, now: Instant) {
-        self.budget.spend(cost, now);
-        if let Some(uplink) = &mut self.uplink {
-            uplink.spend(cost, now);
-        }
-    }
-
-    fn is_free(&mut self, now: Instant) -> bool {
-        self.waiting.is_empty() && self.debt(now).is_zero()
+    fn is_free(&self, now: Instant) -> bool {
+        self.waiting.is_empty() && self.budget.debt(now).is_zero()
     }
 
     fn try_pay(&mut self, cost: u64, now: Instant) -> bool {
         let is_free = self.is_free(now);
         if is_free {
-            self.spend(cost, now);
+            self.budget.spend(cost, now);
         }
         is_free
     }
 
     fn push(&mut self, piece: Piece<T>) {
         let Piece { path, cost, .. } = piece;
-        let shares = if matches!(path[0], ROUND | CATCH_UP) { ROUND_SHARES } else { 1 };
-        self.waiting.push(&path, cost.div_ceil(shares), piece);
+        self.waiting.push(&path, cost, piece);
     }
 
     fn pop(&mut self, now: Instant) -> Option<Piece<T>> {
         self.due(now).filter(|&due| due <= now)?;
-        let piece = self.waiting.pop()?;
-        self.spend(piece.cost, now);
-        if piece.path[0] == ROUND {
-            self.round_back_by = now + ROUND_RETURN;
-        }
-        Some(piece)
+        self.waiting.pop().inspect(|piece| self.budget.spend(piece.cost, now))
     }
 
-    fn due(&mut self, now: Instant) -> Option<Instant> {
-        let kept_until = if self.waiting.weight(&[ROUND]) == 0 { self.round_back_by } else { now };
-        (!self.waiting.is_empty()).then(|| kept_until.max(now + self.debt(now)))
+    fn due(&self, now: Instant) -> Option<Instant> {
+        (!self.waiting.is_empty()).then(|| now + self.budget.debt(now))
     }
 }
 
@@ -181,30 +146,7 @@ impl Shaper {
         Self { schedule: Schedule::new(per_s, per_address_per_s).into(), pushed: Notify::new() }
     }
 
-    /// Holds the rate in all to what the link has to spare, too.
-    pub fn sharing(mut self, uplink: Uplink) -> Self {
-        self.schedule.get_mut().all.uplink = Some(uplink.into());
-        self
-    }
-
-    /// For an update of a round, which then pays the rate in all with [`Self::pay_for_round`].
-    pub fn try_pay_at_address(&self, address: u64, cost: u64) -> bool {
-        self.schedule.lock().address(address).try_pay(cost, now())
-    }
-
-    /// Each `sender` pays one sum at a time. Returns whether it had to wait.
-    pub async fn pay_for_round(&self, sender: u64, cost: u64) -> bool {
-        let path = [ROUND, 0, 0, sender];
-        let must_wait = !self.schedule.lock().all.try_pay(cost, now());
-        if must_wait {
-            let (item, paid) = oneshot::channel();
-            self.schedule.lock().all.push(Piece { path, cost: cost.max(1), item });
-            self.wait(path, paid).await;
-        }
-        must_wait
-    }
-
-    /// Returns once a request, its answer or a whole scene is paid for. [`Self::run`] must be running.
+    /// Returns once a request or its answer is paid for. [`Self::run`] must be running.
     pub async fn pay(&self, visitor: &Visitor, cost: u64) {
         self.pay_at(visitor.sender.path(), cost).await;
     }
@@ -219,11 +161,6 @@ impl Shaper {
         self.pay_as(STREAM, visitor.sender.path(), cost).await;
     }
 
-    /// The same for a stream that trails while it waits in [`Self::pay`], and for what that sum fell short by.
-    pub async fn pay_for_catch_up(&self, visitor: &Visitor, cost: u64) {
-        self.pay_as(CATCH_UP, visitor.sender.path(), cost).await;
-    }
-
     async fn pay_as(&self, class: u64, [network, address, connection]: [u64; 3], cost: u64) {
         let (path, now) = ([class, network, address, connection], now());
         if self.schedule.lock().try_pay(path, cost, now) {
@@ -231,10 +168,6 @@ impl Shaper {
         }
         let (call, paid) = oneshot::channel();
         self.schedule.lock().push(path, cost, call, now);
-        self.wait(path, paid).await;
-    }
-
-    async fn wait(&self, path: Path, paid: oneshot::Receiver<()>) {
         let queued = Queued(self, path);
         self.pushed.notify_one();
         let _ = paid.await;
@@ -256,10 +189,9 @@ impl Shaper {
         }
     }
 
-    /// The cost of all that waits for the rate in all. A round always waits for the link, and does not count.
+    /// The cost of all that waits for the rate in all.
     pub fn backlog(&self) -> u64 {
-        let waiting = &self.schedule.lock().all.waiting;
-        waiting.weight(&[]) - waiting.weight(&[ROUND])
+        self.schedule.lock().all.waiting.weight(&[])
     }
 
     /// Changes the rate in all.
@@ -349,32 +281,6 @@ mod tests {
             schedule.poll(Instant::from_ms(ms), |class| delivered += u64::from(class == STREAM));
         }
         assert_eq!(delivered, 200);
-    }
-
-    #[test]
-    fn long_answers_leave_a_round_most_of_the_link() {
-        let mut schedule = Schedule::new(1 << 30, 1 << 30);
-        schedule.all.uplink = Some(Uplink::new(500, Default::default()).into());
-        for asker in 0..500 {
-            schedule.push([REQUEST, asker, asker, asker], 1_000_000, REQUEST, Instant::default());
-        }
-        let (mut paid, mut is_round_queued) = ([0; 3], false);
-        // The timer is late, so the link has room for more than the round's piece.
-        for now in (0..1_000).step_by(2).map(Instant::from_ms) {
-            for _ in 0..4 {
-                if !std::mem::replace(&mut is_round_queued, true) {
-                    schedule.all.push(Piece { path: [ROUND, 0, 0, 0], cost: 64_000, item: ROUND });
-                }
-                schedule.poll(now, |class| {
-                    paid[class as usize] += 1;
-                    is_round_queued &= class != ROUND;
-                });
-            }
-        }
-        assert!(
-            paid[ROUND as usize] * 64_000 > 45_000_000 && paid[REQUEST as usize] > 0,
-            "{paid:?}"
-        );
     }
 
     #[test]

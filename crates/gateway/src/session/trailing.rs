@@ -4,7 +4,7 @@
 //! kilobyte, however large the crowd, so the player misses no tick and learns every fate. `journal/trailing.md` has the reasons.
 
 use super::Session;
-use crate::{Recent, SavedTick, frame::Frame};
+use crate::{Recent, SavedTick};
 use hollowmere_protocol::{
     Area, Tick,
     api::{self, Follow, Reply, Update},
@@ -18,20 +18,22 @@ const PACKED_PERCENT: usize = 55;
 const DELTA_BYTES_MAX: usize = 150_000;
 
 impl Session {
-    /// The first and the last tick that the player lacks, if the next thing to send is a tick from memory with
-    /// surroundings or names.
-    pub(crate) fn lacking(&self, recent: &Recent) -> Option<(Tick, Tick)> {
-        let newest = recent.newest_if_current()?.certified.tick();
+    /// The next tick to send and the newest, if the next is in memory.
+    pub(crate) fn in_memory(&self, recent: &Recent) -> Option<(Tick, Tick)> {
+        let newest = self.follow.and(recent.newest_if_current())?.certified.tick();
         let skips = self.next <= newest && api::may_skip(self.next, self.skip_from, newest);
         let first = if skips { newest } else { self.next };
-        let can_be_heavy = self.follow? != Follow::Ticks || self.named_bytes > 0;
-        let is_next = can_be_heavy && self.committee.next().is_none();
-        recent.get(first).filter(|_| is_next).map(|_| (first, newest))
+        recent.get(first).map(|_| (first, newest))
+    }
+
+    /// Whether its updates have surroundings or names.
+    pub(crate) fn can_be_heavy(&self) -> bool {
+        self.follow != Some(Follow::Ticks) || self.named_bytes > 0
     }
 
     /// About how long the updates of those ticks are. Copies nothing.
     pub(crate) fn lacking_bytes(&self, recent: &Recent) -> usize {
-        let Some((first, _)) = self.lacking(recent) else { return 0 };
+        let Some((first, _)) = self.in_memory(recent) else { return 0 };
         let (mut held, mut bytes) = (self.centre.filter(|_| first == self.next), 0);
         for saved in recent.ticks.iter().filter(|saved| saved.certified.tick() >= first) {
             let centre = match self.follow {
@@ -68,8 +70,8 @@ impl Session {
     }
 
     /// The next tick as history would give it, if it is still in memory and a player takes it in that form.
-    pub(crate) fn poll_trailing(&mut self, recent: &Recent) -> Option<Frame> {
-        let (first, newest) = self.lacking(recent)?;
+    pub(crate) fn poll_trailing(&mut self, recent: &Recent) -> Option<Reply> {
+        let (first, newest) = self.in_memory(recent).filter(|_| !self.lacks_handover())?;
         // One tick more than a player asks for, since its clock may be slow.
         let is_old = first == self.next && newest.since(first) > api::YOUNG_TICKS;
         let saved = recent.get(first).filter(|_| is_old)?;
@@ -79,6 +81,6 @@ impl Session {
         let asked = self.citizen().filter(|_| std::mem::take(&mut self.wants_record));
         let record = asked.map(|citizen| saved.world.prove_entity(citizen));
         let update = Update { record, ..self.bare_update(&saved.certified, receipts) };
-        Some(Frame::new(&self.pack(Reply::Update(update))))
+        Some(self.pack(Reply::Update(update)))
     }
 }

@@ -1,9 +1,7 @@
-//! Updates that need neither history nor a payment beforehand, so that a round can write them.
-//!
-//! The *usual* one is that of a citizen who stays in its area, outside a thinned crowd. Its packed bytes are copied
+//! The *usual* update is that of a citizen who stays in its area, outside a thinned crowd. Its packed bytes are copied
 //! straight from the tick's trees, by the tables of a [`Broadcast`], and cost the same for every tick in memory.
 
-use super::{Next, Session, UNHERALDED_BYTES_MAX};
+use super::Session;
 use crate::{
     Recent, SavedTick,
     broadcast::{Broadcast, Ticks},
@@ -20,26 +18,11 @@ impl Session {
         due.and_then(|due| self.write_usual(frame, due, ticks.broadcast(due.1))).is_some()
     }
 
-    /// The same for any update of the next tick that has no long whole scenes.
-    pub(crate) fn push_light(&mut self, frame: &mut Frame, ticks: &Ticks) -> bool {
-        let recent = &*ticks.recent;
-        if self.push_usual(frame, ticks) {
-            return true;
-        }
-        if self.due(recent).is_none() || self.new_scenes_length(recent) > Some(UNHERALDED_BYTES_MAX)
-        {
-            return false;
-        }
-        let Next::Send(reply) = self.poll(recent) else { return false };
-        frame.push_reply(&self.pack(reply));
-        true
-    }
-
     /// The next tick, if it is in memory and nothing has to be said before it.
     fn due<'a>(&self, recent: &'a Recent) -> Option<(&'a SavedTick, &'a Executed)> {
         let (saved, newest) = (recent.get(self.next)?, recent.newest_if_current()?);
         let is_next = self.follow.is_some()
-            && self.committee.next().is_none()
+            && !self.lacks_handover()
             && !api::may_skip(self.next, self.skip_from, newest.certified.tick());
         Some((&**saved, saved.executed.as_deref().filter(|_| is_next)?))
     }

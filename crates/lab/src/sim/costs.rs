@@ -27,9 +27,10 @@ const FRAME_OUT: Duration = Duration::from_micros(12);
 const FRAME_OUT_CORKED: Duration = Duration::from_micros(6);
 const CONNECTION: Duration = Duration::from_micros(100);
 /// The link to the players has 1 Gbit/s.
-const BYTE_OUT: Duration = Duration::from_nanos(8);
-/// The gateway that ships writes at most this share of a shared link's rate. Its bursts are left out.
-const PACE: f64 = 0.9;
+const LINK_MBIT_S: u32 = 1_000;
+const BYTE_OUT: Duration = Duration::from_nanos(8_000 / LINK_MBIT_S as u64);
+/// The kernel takes no more while the link has so much to send.
+const LINK_QUEUE: Duration = Duration::from_millis(20);
 /// Rebuilding an old tick's receipts, on the half core that history gives to it.
 const REBUILD_PER_RECEIPT: Duration = Duration::from_nanos(2_200);
 /// Shorter waits are only added to their queue, since a sleep takes a turn of the runtime.
@@ -77,12 +78,24 @@ impl Costs {
         self.wait_until(self.book(&self.gateway, FRAME_IN, 1)).await;
     }
 
-    pub async fn send(&self, bytes: usize, is_corked: bool) {
-        let each = if is_corked { FRAME_OUT_CORKED } else { FRAME_OUT };
-        self.wait_until(self.book(&self.gateway, each, 1)).await;
-        let paced_s = self.shared_mbit_s.map_or(0.0, |it| bytes as f64 * 8e-6 / (PACE * it));
-        let time = (BYTE_OUT * self.scale * bytes as u32).max(Duration::from_secs_f64(paced_s));
-        self.wait_until(self.link.book(self.process.current(), time)).await;
+    /// What the gateway may take the players' link to carry.
+    pub fn link_mbit_s(&self) -> u32 {
+        let own = LINK_MBIT_S.div_ceil(self.scale.max(1));
+        self.shared_mbit_s.map_or(own, |shared| own.min(shared.ceil() as u32))
+    }
+
+    /// One write, which completes so many replies. Returns when its last byte has left.
+    pub fn write(&self, bytes: usize, replies: usize) -> SystemTime {
+        self.book(&self.gateway, FRAME_OUT_CORKED, replies.saturating_sub(1));
+        let written_at = self.book(&self.gateway, FRAME_OUT, 1);
+        self.link.book(written_at, BYTE_OUT * self.scale * bytes as u32)
+    }
+
+    /// When the gateway has done all that was asked of it, if that is worth a sleep.
+    pub fn busy_until(&self) -> Option<SystemTime> {
+        let free_at = self.gateway.book(self.process.current(), Duration::ZERO);
+        let free_at = free_at.max(self.link.book(self.process.current(), Duration::ZERO) - LINK_QUEUE);
+        Some(free_at).filter(|&at| at >= self.process.current() + SLEEP_MIN)
     }
 
     /// What history gave from its cache is free, once whoever asked first has paid for it.
@@ -102,7 +115,7 @@ impl Costs {
         queue.book(self.process.current(), each * self.scale * count as u32)
     }
 
-    async fn wait_until(&self, done_at: SystemTime) {
+    pub async fn wait_until(&self, done_at: SystemTime) {
         if done_at >= self.process.current() + SLEEP_MIN {
             self.process.sleep_until(done_at).await;
         }

@@ -1,0 +1,344 @@
+//! Listens to one player, and runs the errands of its stream. It writes nothing: [`Delivery`] does.
+
+use crate::{
+    Delivery, Frame, OwnPast, Place, Recent, Refusals, Sender, Session, Wire,
+    delivery::{Errand, News, Stream},
+    limits::PATIENCE,
+    session::{answer_to_action, read_request},
+    source::{Doubted, Reading},
+};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use hollowmere_protocol::{
+    Action, ActionId, EntityId, Tick,
+    api::{Goodbye, Hello, Reason, Refusal, Reply, Request, Wait},
+    named::{Name, NamedState},
+};
+use std::{
+    convert::Infallible,
+    future::pending,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+use tokio::sync::{Notify, mpsc};
+
+/// What a conversation needs of the machine: a WebSocket with the gateway's limits on it, or the simulator's.
+pub trait Connection: Send {
+    fn sender(&self) -> &Sender;
+
+    /// Whoever notifies this ends the connection with [`Goodbye::Busy`].
+    fn call_to_leave(&self) -> Arc<Notify>;
+
+    /// Loses nothing if dropped while it waits.
+    fn receive(&mut self) -> impl Future<Output = Result<Message, Ended>> + Send;
+
+    /// Returns once the last message may be handled.
+    fn pay_for_message(&mut self) -> impl Future<Output = Result<(), Ended>> + Send;
+
+    /// Resolves when the [`Wire`] has room again.
+    fn writable(&self) -> BoxFuture<'static, Result<(), Ended>>;
+
+    /// As [`crate::Door::offer`].
+    fn offer(&self, action: Action, refusals: &Refusals, recent: &Recent) -> Result<(), Reason>;
+
+    /// The stream has got a place.
+    fn leave_lobby(&self) {}
+
+    fn read_past(&self, tick: Tick, citizen: Option<EntityId>)
+    -> BoxFuture<'static, Option<OwnPast>>;
+
+    /// A Unix time in milliseconds that has surely passed.
+    fn least_unix_ms(&self) -> u64;
+
+    fn rename(&mut self, names: Vec<Name>);
+
+    /// `None` if the tick has left memory.
+    fn prove_names(
+        &mut self,
+        tick: Tick,
+    ) -> impl Future<Output = Result<Option<Arc<NamedState>>, Ended>> + Send;
+}
+
+pub enum Message {
+    Request(Bytes),
+    /// A ping or a pong of the WebSocket protocol, and the bytes that answer it.
+    Control(Vec<u8>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Ended {
+    Closed,
+    /// The player stopped reading, and our patience or the kernel's ran out.
+    TimedOut,
+    With(Goodbye),
+    InLine(Wait),
+}
+
+impl Ended {
+    pub fn last_reply(self) -> Option<Reply> {
+        match self {
+            Self::With(goodbye) => Some(Reply::Goodbye(goodbye)),
+            Self::InLine(wait) => Some(Reply::Wait(wait)),
+            Self::Closed | Self::TimedOut => None,
+        }
+    }
+}
+
+struct Conversation<'a, C> {
+    delivery: &'a Delivery,
+    connection: &'a mut C,
+    stream: Arc<Stream>,
+    /// Its place, and its key in the audience. `None` before the hello.
+    place: Option<Place>,
+    key: Option<usize>,
+    /// Of actions that waited at the door. Nothing is read while one is here, so they stay few.
+    refusals: (Refusals, mpsc::UnboundedReceiver<(ActionId, Reason)>),
+    doubted: Doubted,
+    reading: Reading<'static, Option<OwnPast>>,
+    /// Whether the source knows which tick is the newest, for a newcomer.
+    confirming: Option<BoxFuture<'static, bool>>,
+    draining: Option<BoxFuture<'static, Result<(), Ended>>>,
+    is_stuffed: bool,
+}
+
+#[allow(clippy::large_enum_variant, reason = "it is matched at once")]
+enum Event {
+    News,
+    Refused(ActionId, Reason),
+    Doubted(Vec<u8>, bool),
+    Confirmed(bool),
+    Drained,
+    Past(Tick, Option<OwnPast>),
+    Message(Message),
+}
+
+/// Serves a connection to its end. Returns why it ended, and whether the wire is between two replies, so that the
+/// [last](Ended::last_reply) can follow.
+pub async fn converse(
+    delivery: &Delivery,
+    connection: &mut impl Connection,
+    wire: Box<dyn Wire>,
+) -> (Ended, bool) {
+    let (session, leave) =
+        (Session::new(delivery.source.founding().clone()), connection.call_to_leave());
+    let mut conversation = Conversation {
+        stream: Stream::new(connection.sender().path(), session, wire),
+        delivery,
+        connection,
+        place: None,
+        key: None,
+        refusals: mpsc::unbounded_channel(),
+        doubted: Doubted::default(),
+        reading: Reading::default(),
+        confirming: None,
+        draining: None,
+        is_stuffed: false,
+    };
+    let ended = tokio::select! {
+        biased;
+        () = leave.notified() => Ended::With(Goodbye::Busy),
+        Err(ended) = conversation.run() => ended,
+    };
+    let counters = &delivery.counters;
+    counters.slow_readers.fetch_add((ended == Ended::TimedOut).into(), Relaxed);
+    if let Ended::With(goodbye) = ended {
+        *counters.goodbyes.lock().entry(goodbye).or_default() += 1;
+    }
+    (ended, delivery.leave(&conversation.stream, conversation.key.take()))
+}
+
+impl<C: Connection> Conversation<'_, C> {
+    async fn run(&mut self) -> Result<Infallible, Ended> {
+        loop {
+            match self.next_event().await? {
+                Event::News => Box::pin(self.handle_news()).await?,
+                Event::Refused(id, reason) => self.refuse(id, reason)?,
+                Event::Doubted(frame, is_current) => {
+                    if let Ok(Request::Submit(action)) = read_request(&frame) {
+                        self.submit(action, is_current).map_or(Ok(()), |it| self.say(it))?;
+                    }
+                }
+                Event::Confirmed(is_current) => self.begin_at_the_newest(is_current)?,
+                Event::Drained => {
+                    self.draining = None;
+                    self.delivery.request(&self.stream);
+                }
+                Event::Past(tick, past) => {
+                    let unix_ms = self.connection.least_unix_ms();
+                    self.stream.state.lock().handle_past(tick, past, unix_ms);
+                    self.delivery.request(&self.stream);
+                }
+                Event::Message(message) => {
+                    self.connection.pay_for_message().await?;
+                    self.handle_message(message)?;
+                }
+            }
+        }
+    }
+
+    async fn next_event(&mut self) -> Result<Event, Ended> {
+        let mut impatience = self.key.is_none().then(|| self.delivery.clock.sleep(PATIENCE));
+        let listens = self.doubted.has_room() && self.confirming.is_none() && !self.is_stuffed;
+        Ok(tokio::select! {
+            biased;
+            () = self.stream.wake.notified() => Event::News,
+            Some((id, reason)) = self.refusals.1.recv() => Event::Refused(id, reason),
+            (frame, is_current) = self.doubted.next() => Event::Doubted(frame, is_current),
+            is_current = if_any(&mut self.confirming) => Event::Confirmed(is_current),
+            drained = if_any(&mut self.draining) => drained.map(|()| Event::Drained)?,
+            // A busy player would never catch up if its messages came first. They get a turn during each read.
+            (tick, past) = self.reading.done() => Event::Past(tick, past),
+            message = self.connection.receive(), if listens => Event::Message(message?),
+            () = if_any(&mut impatience) => return Err(Ended::With(Goodbye::BadHello)),
+        })
+    }
+
+    async fn handle_news(&mut self) -> Result<(), Ended> {
+        let News { errand, is_blocked, is_stuffed } = self.stream.take_news()?;
+        self.is_stuffed = is_stuffed;
+        if is_blocked {
+            self.draining.get_or_insert_with(|| self.connection.writable());
+        }
+        match errand {
+            Some(Errand::ReadPast(tick)) => {
+                let citizen = self.stream.state.lock().session.citizen();
+                self.reading.want(tick, || self.connection.read_past(tick, citizen));
+            }
+            Some(Errand::ProveNames(tick)) => {
+                if let Some(proved) = self.connection.prove_names(tick).await? {
+                    self.stream.state.lock().handle_names(tick, proved);
+                }
+                self.delivery.request(&self.stream);
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn handle_message(&mut self, message: Message) -> Result<(), Ended> {
+        // These are for earlier frames, so they go first.
+        while let Ok((id, reason)) = self.refusals.1.try_recv() {
+            self.refuse(id, reason)?;
+        }
+        match message {
+            Message::Request(frame) => self.handle_frame(&frame)?,
+            Message::Control(answer) if answer.is_empty() => {}
+            Message::Control(answer) => self.delivery.say_control(&self.stream, Frame::raw(answer)),
+        }
+        let (load, now) = (|| self.delivery.source.lane_load(), self.delivery.clock.now());
+        let advice = self.place.as_mut().and_then(|place| place.poll(load, now));
+        self.advise(advice)
+    }
+
+    fn handle_frame(&mut self, frame: &[u8]) -> Result<(), Ended> {
+        let reply = match read_request(frame) {
+            Err(refusal) => Some(Reply::Refusal(refusal)),
+            Ok(Request::Submit(action)) => {
+                let (reply, source) = (self.submit(action, true), &*self.delivery.source);
+                reply.and_then(|reply| self.doubted.sift(frame, reply, source))
+            }
+            Ok(Request::Hello(hello)) => return self.handle_hello(hello),
+            Ok(request) => {
+                let is_recall = matches!(request, Request::Recall { .. });
+                let mut state = self.stream.state.lock();
+                let reply = state.session.handle_request(request, true, &self.delivery.recent());
+                if let Some(names) = state.session.take_names() {
+                    state.rename(!names.is_empty());
+                    self.connection.rename(names);
+                }
+                drop(state);
+                if is_recall && reply.is_none() {
+                    self.delivery.request(&self.stream);
+                }
+                reply
+            }
+        };
+        reply.map_or(Ok(()), |reply| self.say(reply))
+    }
+
+    /// Takes no lock that a round needs.
+    fn submit(&self, action: Action, is_current: bool) -> Option<Reply> {
+        let offer = |action| self.connection.offer(action, &self.refusals.0, &self.delivery.recent());
+        answer_to_action(action, is_current, offer)
+    }
+
+    fn handle_hello(&mut self, hello: Hello) -> Result<(), Ended> {
+        let (delivery, is_new) = (self.delivery, hello.resume.is_none());
+        let (places, sender, now) = (&delivery.places, self.connection.sender(), delivery.clock.now());
+        let is_current = !is_new || delivery.source.has_lease();
+        let status =
+            self.stream.state.lock().session.handle_hello(hello, is_current, &delivery.recent());
+        if status == Err(Goodbye::NotReady) {
+            places.keep_turn(sender, &hello, now);
+        }
+        let status = status.map_err(Ended::With)?;
+        let entered = match delivery.admit(&self.stream, &hello) {
+            true => places.enter(sender, &hello, self.connection.call_to_leave(), now),
+            false => Err(places.put_off(sender, &hello, now)),
+        };
+        let (place, advice) = entered.map_err(|last| {
+            delivery.counters.told_to_wait.fetch_add(1, Relaxed);
+            if let Reply::Wait(wait) = last { Ended::InLine(wait) } else { Ended::With(Goodbye::Busy) }
+        })?;
+        self.place = Some(place);
+        self.connection.leave_lobby();
+        self.advise(advice)?;
+        self.say(Reply::Status(status))?;
+        self.stream.state.lock().is_confirming = is_new;
+        self.key = Some(delivery.join(&self.stream, &hello));
+        if is_new {
+            self.confirming = Some(delivery.source.confirm());
+        } else {
+            delivery.request(&self.stream);
+        }
+        Ok(())
+    }
+
+    fn begin_at_the_newest(&mut self, is_current: bool) -> Result<(), Ended> {
+        self.confirming = None;
+        let mut state = self.stream.state.lock();
+        if let Err(goodbye) = state.session.begin_at_the_newest(is_current, &self.delivery.recent()) {
+            self.place.take().into_iter().for_each(|it| it.give_back(self.delivery.clock.now()));
+            return Err(Ended::With(goodbye));
+        }
+        state.is_confirming = false;
+        drop(state);
+        self.delivery.request(&self.stream);
+        Ok(())
+    }
+
+    fn advise(&self, advice: Option<Reply>) -> Result<(), Ended> {
+        let Some(advice) = advice else { return Ok(()) };
+        self.delivery.counters.asked_to_move.fetch_add(1, Relaxed);
+        self.say(advice)
+    }
+
+    fn refuse(&self, id: ActionId, reason: Reason) -> Result<(), Ended> {
+        self.say(Reply::Refusal(Refusal::new(Some(id), reason)))?;
+        let is_forger = self.connection.sender().is_forger(self.delivery.clock.now());
+        if is_forger { Err(Ended::With(Goodbye::Forged)) } else { Ok(()) }
+    }
+
+    fn say(&self, reply: Reply) -> Result<(), Ended> {
+        match reply {
+            Reply::Goodbye(goodbye) => return Err(Ended::With(goodbye)),
+            Reply::Refusal(refusal) => self.delivery.counters.count_refusal(refusal.reason),
+            _ => {}
+        }
+        self.delivery.say(&self.stream, reply);
+        Ok(())
+    }
+}
+
+/// For a conversation that is dropped while it runs.
+impl<C> Drop for Conversation<'_, C> {
+    fn drop(&mut self) {
+        self.delivery.leave(&self.stream, self.key.take());
+    }
+}
+
+async fn if_any<T>(future: &mut Option<BoxFuture<'static, T>>) -> T {
+    match future {
+        Some(future) => future.await,
+        None => pending().await,
+    }
+}

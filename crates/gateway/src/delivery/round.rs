@@ -1,0 +1,90 @@
+//! A *round* takes a tick to all streams, one after the other, and is the measure of how loaded a gateway is.
+
+use crate::{Delivered, Pace};
+use hollowmere_host::time::Instant;
+use hollowmere_protocol::Tick;
+use std::{collections::VecDeque, time::Duration};
+
+/// Under half a millisecond's work.
+const STREAMS_AT_ONCE: usize = 32;
+
+pub(super) struct Round<S> {
+    pub began: Instant,
+    /// `None` for a round of heartbeats.
+    tick: Option<Tick>,
+    /// Those whom it has not reached.
+    order: VecDeque<S>,
+    /// How many threads are serving some of the others.
+    visitors: usize,
+    done: Visited,
+    /// Players inside who were waiting for a turn as it began.
+    waiting: u64,
+    /// For how long it was told to wait for the link, and until when. A thread that is starved waits longer than that.
+    held: Duration,
+    held_until: Instant,
+}
+
+/// What one thread has done for a few streams.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Visited {
+    pub pace: Pace,
+    pub bytes: u64,
+}
+
+pub(super) struct Outcome<S> {
+    /// `None` for a round of heartbeats.
+    pub delivered: Option<Delivered>,
+    pub pace: Pace,
+    pub took: Duration,
+    pub is_link_full: bool,
+    pub unreached: VecDeque<S>,
+}
+
+impl<S> Round<S> {
+    pub fn new(tick: Option<Tick>, order: VecDeque<S>, waiting: u64, now: Instant) -> Self {
+        let (visitors, done, held) = Default::default();
+        Self { began: now, tick, order, visitors, done, waiting, held, held_until: now }
+    }
+
+    pub fn has_streams_left(&self) -> bool {
+        !self.order.is_empty()
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.order.is_empty() && self.visitors == 0
+    }
+
+    /// The next few. [`Self::handle_visited`] must follow.
+    pub fn take(&mut self) -> Vec<S> {
+        self.visitors += 1;
+        self.order.drain(..STREAMS_AT_ONCE.min(self.order.len())).collect()
+    }
+
+    /// `rest` were taken, and not reached.
+    pub fn handle_visited(&mut self, visited: Visited, rest: impl DoubleEndedIterator<Item = S>) {
+        self.visitors -= 1;
+        self.done.pace.add(visited.pace);
+        self.done.bytes += visited.bytes;
+        rest.rev().for_each(|stream| self.order.push_front(stream));
+    }
+
+    pub fn hold(&mut self, debt: Duration, now: Instant) {
+        self.held += (now + debt) - self.held_until.max(now);
+        self.held_until = self.held_until.max(now + debt);
+    }
+
+    /// `bytes_per_s` is the rate that the operator allows players.
+    pub fn end(self, tick_length: Duration, bytes_per_s: u64, now: Instant) -> Outcome<S> {
+        let Visited { mut pace, bytes } = self.done;
+        // It may have been quick only by what that rate had saved up.
+        let at_the_rate = Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1) as f64);
+        let took = (now - self.began).max(at_the_rate);
+        pace.has_waited = self.held.max(at_the_rate) > took / 2;
+        // A rush of ticks ends a round sooner, and says nothing of the link.
+        let is_link_full = pace.has_waited && took > tick_length * 3 / 4;
+        let (served, left_out) = (pace.streams, self.waiting + self.order.len() as u64);
+        let delivered =
+            self.tick.map(|tick| Delivered { tick, took, served, left_out, bytes, is_link_full });
+        Outcome { delivered, pace, took, is_link_full, unreached: self.order }
+    }
+}

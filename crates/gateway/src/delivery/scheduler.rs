@@ -1,0 +1,235 @@
+//! Decides whose bytes go next, and when. It knows nothing of what they are.
+//!
+//! Nothing goes while the link has a queue. Then the order is: a write that has begun, the [`Round`], and the tickets of
+//! each [`Class`] in turn. Within a class, networks share [fairly](Fair), and a cheap ticket passes the dear ones.
+//! Only a class that was starved for a whole round goes ahead of that order, for a 16th of the bytes.
+
+use super::{addresses::Addresses, round::Round};
+use crate::Fair;
+use hollowmere_host::{Budget, time::Instant};
+use hollowmere_network::Uplink;
+use std::{collections::VecDeque, time::Duration};
+
+/// Newcomers' first updates take at most a fifth of what the link has for players.
+const NEW_DIVISOR: u64 = 5;
+const STARVED_DIVISOR: u64 = 16;
+
+/// What a ticket waits for. The first is served first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Class {
+    /// The rest of what a running stream lacks.
+    Finishing,
+    /// All that a player inside lacks, if that has long whole scenes or named entities, or if a round passed it over.
+    /// The same for one who resumes.
+    Returning,
+    /// A newcomer's first update.
+    New,
+    /// A tick from history, or an answer over HTTP.
+    History,
+}
+
+const CLASSES: [Class; 4] = [Class::Finishing, Class::Returning, Class::New, Class::History];
+
+pub(super) struct Ticket<T> {
+    pub class: Class,
+    /// Network, address and connection.
+    pub path: [u64; 3],
+    /// About how many bytes it is for.
+    pub price: u64,
+    pub holder: T,
+}
+
+pub(super) enum Job<S, T> {
+    /// Write another piece of what this stream has begun.
+    Flush(S),
+    /// Serve these streams of the round that began then.
+    Visit(Instant, Vec<S>),
+    /// Serve the ticket, and call [`Scheduler::note_turn`].
+    Turn(Turn, T),
+    /// Ask again after so long, or when there is more to do.
+    Wait(Option<Duration>),
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Turn {
+    pub class: Class,
+    is_early: bool,
+}
+
+pub(super) struct Scheduler<S, T> {
+    uplink: Uplink,
+    bytes_per_s: u64,
+    /// The operator's rate saves up a second's worth. Tickets may use only the `spare` part of that, so the next round
+    /// can still go at the pace of the link.
+    rate: Budget,
+    spare: Budget,
+    newcomers: Budget,
+    pub addresses: Addresses<T>,
+    pub begun: VecDeque<S>,
+    pub round: Option<Round<S>>,
+    queues: [Queue<T>; CLASSES.len()],
+    /// Since the last round began.
+    spent: u64,
+}
+
+struct Queue<T> {
+    tickets: Fair<Ticket<T>>,
+    count: u64,
+    /// The bytes that it got in its usual place since the last round began, and those for which it may go first.
+    served: u64,
+    owed: i64,
+}
+
+impl<S, T> Scheduler<S, T> {
+    pub fn new(uplink: Uplink, bytes_per_s: u64, bytes_per_address_per_s: u64) -> Self {
+        let queue = |_| Queue { tickets: Fair::default(), count: 0, served: 0, owed: 0 };
+        let mut scheduler = Self {
+            uplink,
+            bytes_per_s,
+            rate: Budget::per_second(bytes_per_s, bytes_per_s),
+            spare: Budget::per_second(bytes_per_s, bytes_per_s * 2 / 5),
+            newcomers: Budget::per_second(1, 0),
+            addresses: Addresses::new(bytes_per_address_per_s),
+            begun: VecDeque::new(),
+            round: None,
+            queues: CLASSES.map(queue),
+            spent: 0,
+        };
+        scheduler.follow_the_link();
+        scheduler
+    }
+
+    pub fn newcomer_bytes_per_s(&self) -> u64 {
+        (self.uplink.player_bytes_per_s() / NEW_DIVISOR).min(self.bytes_per_s)
+    }
+
+    fn follow_the_link(&mut self) {
+        let per_s = self.newcomer_bytes_per_s();
+        self.newcomers.change_to(Budget::per_second(per_s, per_s / 2));
+    }
+
+    pub fn begin_round(&mut self, round: Round<S>, now: Instant) {
+        let share = std::mem::take(&mut self.spent) / STARVED_DIVISOR;
+        for queue in &mut self.queues {
+            let lacked = share.saturating_sub(std::mem::take(&mut queue.served));
+            let owed_max = if queue.count > 0 { share } else { 0 };
+            queue.owed = (queue.owed + lacked as i64).min(owed_max as i64);
+        }
+        self.follow_the_link();
+        self.addresses.forget_idle(now);
+        self.round = Some(round);
+    }
+
+    pub fn push(&mut self, ticket: Ticket<T>, now: Instant) {
+        if self.addresses.is_free(ticket.path[1], now) {
+            self.queues[ticket.class as usize].push(ticket);
+        } else {
+            self.addresses.park(ticket);
+        }
+    }
+
+    /// Drops all tickets of this connection.
+    pub fn cancel(&mut self, path: [u64; 3]) {
+        self.addresses.cancel(path);
+        for queue in &mut self.queues {
+            queue.count -= queue.tickets.remove(&path).len() as u64;
+        }
+    }
+
+    /// The tickets that wait for the link, and not for their own address.
+    pub fn waiting(&self, class: Class) -> u64 {
+        self.queues[class as usize].count
+    }
+
+    pub fn waiting_bytes(&self) -> u64 {
+        self.queues.iter().map(|queue| queue.tickets.weight(&[])).sum()
+    }
+
+    pub fn is_idle(&self, now: Instant) -> bool {
+        !self.has_work_before(Class::History, now)
+            && self.waiting(Class::New) == 0
+            && self.addresses.wait(now).is_none()
+    }
+
+    /// Whether a new ticket of this class would have to wait for others.
+    pub fn has_work_before(&self, class: Class, now: Instant) -> bool {
+        let is_ahead = |&other: &Class| other == class || other < class && self.may_go(other, now);
+        !self.begun.is_empty()
+            || self.round.as_ref().is_some_and(Round::has_streams_left)
+            || CLASSES.into_iter().filter(is_ahead).any(|class| self.waiting(class) > 0)
+    }
+
+    fn may_go(&self, class: Class, now: Instant) -> bool {
+        self.waiting(class) > 0 && (class != Class::New || self.newcomers.debt(now).is_zero())
+    }
+
+    pub fn next(&mut self, now: Instant) -> Job<S, T> {
+        loop {
+            for ticket in self.addresses.unpark(now) {
+                self.queues[ticket.class as usize].push(ticket);
+            }
+            let mut ready = CLASSES.into_iter().filter(|&class| self.may_go(class, now));
+            let starved = ready.clone().find(|&class| self.queues[class as usize].owed > 0);
+            let (first, is_visiting) =
+                (ready.next(), self.round.as_ref().is_some_and(Round::has_streams_left));
+            if first.is_none() && !is_visiting && self.begun.is_empty() {
+                let newcomers = (self.waiting(Class::New) > 0).then(|| self.newcomers.debt(now));
+                return Job::Wait(newcomers.into_iter().chain(self.addresses.wait(now)).min());
+            }
+            let debt = self.uplink.debt(now).max(self.rate.debt(now));
+            if !debt.is_zero() {
+                self.round.iter_mut().for_each(|round| round.hold(debt, now));
+                return Job::Wait(Some(debt));
+            }
+            if let Some(stream) = self.begun.pop_front() {
+                return Job::Flush(stream);
+            }
+            let turn = match (starved, self.round.as_mut().filter(|_| is_visiting)) {
+                (Some(class), _) => Turn { class, is_early: true },
+                (None, Some(round)) => return Job::Visit(round.began, round.take()),
+                _ if !self.spare.debt(now).is_zero() => {
+                    return Job::Wait(Some(self.spare.debt(now)));
+                }
+                _ => Turn { class: first.expect("there is something to do"), is_early: false },
+            };
+            let queue = &mut self.queues[turn.class as usize];
+            let ticket = queue.tickets.pop().expect("it was counted");
+            queue.count -= 1;
+            if self.addresses.debt(ticket.path[1], now).is_zero() {
+                return Job::Turn(turn, ticket.holder);
+            }
+            self.addresses.park(ticket);
+        }
+    }
+
+    /// The turn has made so many bytes, which are written now or in the next jobs.
+    pub fn note_turn(&mut self, turn: Turn, bytes: u64, now: Instant) {
+        let queue = &mut self.queues[turn.class as usize];
+        if turn.is_early {
+            queue.owed -= bytes as i64;
+        } else {
+            queue.served += bytes;
+        }
+        if turn.class == Class::New {
+            self.newcomers.spend(bytes, now);
+        }
+    }
+
+    /// For every byte that is written, whether or not it had to wait.
+    pub fn spend(&mut self, bytes: u64, now: Instant) {
+        self.uplink.spend(bytes, now);
+        self.rate.spend(bytes, now);
+        self.spare.spend(bytes, now);
+        self.spent += bytes;
+    }
+}
+
+impl<T> Queue<T> {
+    fn push(&mut self, ticket: Ticket<T>) {
+        self.count += 1;
+        self.tickets.push(&{ ticket.path }, ticket.price.max(1), ticket);
+    }
+}
+
+#[cfg(test)]
+mod tests;
