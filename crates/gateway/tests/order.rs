@@ -6,7 +6,7 @@ use futures::{SinkExt, StreamExt};
 use hollowmere_gateway::Limits;
 use hollowmere_protocol::{
     Tick,
-    api::{Follow, Reply, Request},
+    api::{Follow, Hello, Reply, Request},
     decode, encode,
 };
 use hollowmere_rules::{Area, Verb};
@@ -22,9 +22,9 @@ use std::{
 use tokio::time::sleep;
 use tokio_tungstenite::tungstenite::Message;
 
-/// Resumes after tick 0. The pings are in the hello's packet, so they wait from the start.
-async fn resume_with_pings(backstage: &Backstage, stream: &mut Raw, count: u64) {
-    let hello = Request::Hello(backstage.hello(Follow::Ticks, Some(Tick(0))));
+/// The pings are in the hello's packet, so they wait from the start.
+async fn resume_with_pings(hello: Hello, stream: &mut Raw, count: u64) {
+    let hello = Request::Hello(hello);
     for request in [hello].into_iter().chain((0..count).map(Request::Ping)) {
         stream.0.feed(Message::binary(encode(&request))).await.unwrap();
     }
@@ -52,19 +52,27 @@ async fn a_tick_from_history_does_not_wait_until_its_player_has_no_more_messages
     (0..30).for_each(|_| stage.advance(Vec::new()));
     let (backstage, serving) = Backstage::serve(stage, limits, 1);
     let mut stream = Raw::open(&serving).await;
-    resume_with_pings(&backstage, &mut stream, 60).await;
+    resume_with_pings(backstage.hello(Follow::Ticks, Some(Tick(0))), &mut stream, 60).await;
     let order = order(&mut stream, 60).await;
     assert!(order.contains('U'), "{order}");
     assert_eq!(backstage.wanted.lock().first(), Some(&Tick(1)));
 }
 
-#[tokio::test]
-async fn a_stream_that_is_behind_reads_four_messages_after_each_update() {
-    let (backstage, serving) = Backstage::serve(Stage::new(4, 4, 0), Limits::default(), 1);
-    (0..4).for_each(|_| backstage.advance());
+#[tokio::test(start_paused = true)]
+async fn messages_wait_for_one_update_at_most_of_a_long_catch_up() {
+    let mut stage = Stage::new(4, 800, 0);
+    for sequence in 0..14 {
+        let travel = Verb::Travel { area: Area { x: 0, y: 0 } };
+        let verb = if sequence == 0 { travel } else { say(&(sequence % 10).to_string().repeat(100)) };
+        stage.advance((0..800).map(|it| stage.sign(it, sequence, Tick(50), &verb)).collect());
+    }
+    let limits = Limits { link_mbit_s: 8, ..Limits::default() };
+    let (backstage, serving) = Backstage::serve_paused(stage, limits);
     let mut stream = Raw::open(&serving).await;
-    resume_with_pings(&backstage, &mut stream, 10).await;
-    assert_eq!(order(&mut stream, 14).await, "UppppUppppUppU");
+    let hello = backstage.hello(Follow::Citizen(0), Some(Tick(8)));
+    resume_with_pings(hello, &mut stream, 10).await;
+    let order = order(&mut stream, 16).await;
+    assert!(order.trim_start_matches('U').starts_with("pppppppppp") && order.ends_with("UUUUU"), "{order}");
 }
 
 #[tokio::test]
