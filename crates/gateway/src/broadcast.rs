@@ -1,13 +1,12 @@
 //! What the usual updates of one tick have in common.
 
-use crate::Recent;
+use crate::{Changes, Recent, Ticks};
 use bytes::Bytes;
 use foldhash::HashMap;
 use hollowmere_protocol::{
     Area, ENTITY_DEPTH, EntityId, Header, SCENE_DEPTH, WorldParams,
-    packed::{self, Changes},
+    packed,
 };
-use hollowmere_state::Executed;
 use parking_lot::Mutex;
 use std::{
     cell::OnceCell,
@@ -23,8 +22,8 @@ const SLOTS: usize = Recent::TICKS_MAX + 1;
 pub(crate) struct Broadcast {
     header: Header,
     citizen_slots: u32,
-    pub entities: Changes,
-    pub scenes: Changes,
+    pub entities: packed::Changes,
+    pub scenes: packed::Changes,
     /// For each leaf of a changed area, the place of its delta among the tick's.
     delta_places: Vec<u16>,
     /// The packed deltas around each busy centre.
@@ -37,24 +36,24 @@ pub(crate) struct Broadcasts {
 }
 
 /// One thread's view of the ticks in memory. Do not hold it while waiting, since it keeps their worlds alive.
-pub(crate) struct Ticks<'a> {
-    pub recent: Arc<Recent>,
+pub(crate) struct Snapshot<'a> {
+    pub recent: Arc<dyn Ticks>,
     shared: &'a Broadcasts,
     broadcasts: [OnceCell<Arc<Broadcast>>; SLOTS],
 }
 
-fn slot(executed: &Executed) -> usize {
-    (executed.header.tick.0 % SLOTS as u64) as usize
+fn slot(changes: &dyn Changes) -> usize {
+    (changes.header().tick.0 % SLOTS as u64) as usize
 }
 
-impl<'a> Ticks<'a> {
-    pub fn new(recent: Arc<Recent>, shared: &'a Broadcasts) -> Self {
+impl<'a> Snapshot<'a> {
+    pub fn new(recent: Arc<dyn Ticks>, shared: &'a Broadcasts) -> Self {
         Self { recent, shared, broadcasts: Default::default() }
     }
 
     /// Of one of these ticks.
-    pub fn broadcast(&self, executed: &Executed) -> &Broadcast {
-        self.broadcasts[slot(executed)].get_or_init(|| self.shared.of(executed))
+    pub fn broadcast(&self, changes: &dyn Changes) -> &Broadcast {
+        self.broadcasts[slot(changes)].get_or_init(|| self.shared.of(changes))
     }
 }
 
@@ -63,10 +62,10 @@ impl Broadcasts {
         Self { world, slots: Default::default() }
     }
 
-    pub fn of(&self, executed: &Executed) -> Arc<Broadcast> {
-        let mut slot = self.slots[slot(executed)].lock();
-        slot.take_if(|known| known.header != executed.header);
-        slot.get_or_insert_with(|| Broadcast::new(executed, &self.world).into()).clone()
+    pub fn of(&self, changes: &dyn Changes) -> Arc<Broadcast> {
+        let mut slot = self.slots[slot(changes)].lock();
+        slot.take_if(|known| known.header != *changes.header());
+        slot.get_or_insert_with(|| Broadcast::new(changes, &self.world).into()).clone()
     }
 
     /// Called with each round, so that no more is kept than one round has sent.
@@ -78,19 +77,19 @@ impl Broadcasts {
 }
 
 impl Broadcast {
-    fn new(executed: &Executed, world: &WorldParams) -> Self {
-        let leaves = || executed.deltas.leaves().iter().copied();
+    fn new(changes: &dyn Changes, world: &WorldParams) -> Self {
+        let leaves = || changes.leaves().iter().copied();
         let leaf_count = world.areas_per_side.next_power_of_two().pow(2);
         let mut delta_places = vec![0; leaf_count as usize];
         for (place, leaf) in (0..=u16::MAX).zip(leaves().take_while(|&leaf| leaf < leaf_count)) {
             delta_places[leaf as usize] = place;
         }
-        let changed = executed.changed.iter().copied();
+        let changed = changes.entities().iter().copied();
         Self {
-            header: executed.header,
+            header: *changes.header(),
             citizen_slots: world.citizen_slots,
-            entities: Changes::new(ENTITY_DEPTH, world.citizen_slots, changed),
-            scenes: Changes::new(SCENE_DEPTH, leaf_count, leaves()),
+            entities: packed::Changes::new(ENTITY_DEPTH, world.citizen_slots, changed),
+            scenes: packed::Changes::new(SCENE_DEPTH, leaf_count, leaves()),
             delta_places,
             crowds: Mutex::default(),
         }

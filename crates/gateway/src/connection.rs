@@ -1,7 +1,7 @@
 //! A real player's connection: a WebSocket, and the gateway's limits on what is asked through it.
 
 use crate::{
-    Connection, Ended, Gateway, Message, OwnPast, Recent, Refusals, Sender,
+    Connection, Ended, Gateway, Message, OwnPast, Refusals, Sender,
     clock::now,
     converse,
     limits::PATIENCE,
@@ -96,8 +96,8 @@ impl Connection for Player {
         self.socket.writable()
     }
 
-    fn offer(&self, action: Action, refusals: &Refusals, recent: &Recent) -> Result<(), Reason> {
-        self.gateway.offer(action, &self.visitor.sender, refusals, recent)
+    fn offer(&self, action: Action, refusals: &Refusals) -> Result<(), Reason> {
+        self.gateway.offer(action, &self.visitor.sender, refusals, &self.gateway.recent())
     }
 
     fn leave_lobby(&self) {

@@ -1,13 +1,15 @@
 //! Listens to one player, and runs the errands of its stream. It writes nothing: [`Delivery`] does.
 
+mod waits;
+
 use crate::{
-    Delivery, Frame, OwnPast, Place, Recent, Refusals, Sender, Session, Wire,
+    Delivery, Frame, OwnPast, Place, Refusals, Sender, Session, Wire,
     delivery::{Errand, News, Stream},
     limits::PATIENCE,
     session::{answer_to_action, read_request},
-    source::{Doubted, Reading},
 };
 use bytes::Bytes;
+use waits::{Doubted, Reading};
 use futures::future::BoxFuture;
 use hollowmere_protocol::{
     Action, ActionId, EntityId, Tick,
@@ -38,7 +40,7 @@ pub trait Connection: Send {
     fn writable(&self) -> BoxFuture<'static, Result<(), Ended>>;
 
     /// As [`crate::Door::offer`].
-    fn offer(&self, action: Action, refusals: &Refusals, recent: &Recent) -> Result<(), Reason>;
+    fn offer(&self, action: Action, refusals: &Refusals) -> Result<(), Reason>;
 
     /// The stream has got a place.
     fn leave_lobby(&self) {}
@@ -94,7 +96,7 @@ struct Conversation<'a, C> {
     refusals: (Refusals, mpsc::UnboundedReceiver<(ActionId, Reason)>),
     doubted: Doubted,
     reading: Reading<'static, Option<OwnPast>>,
-    /// Whether the source knows which tick is the newest, for a newcomer.
+    /// Whether the feed knows which tick is the newest, for a newcomer.
     confirming: Option<BoxFuture<'static, bool>>,
     draining: Option<BoxFuture<'static, Result<(), Ended>>>,
     is_stuffed: bool,
@@ -119,7 +121,7 @@ pub async fn converse(
     wire: Box<dyn Wire>,
 ) -> (Ended, bool) {
     let (session, leave) =
-        (Session::new(delivery.source.founding().clone()), connection.call_to_leave());
+        (Session::new(delivery.feed.founding().clone()), connection.call_to_leave());
     let mut conversation = Conversation {
         stream: Stream::new(connection.sender().path(), session, wire),
         delivery,
@@ -224,7 +226,7 @@ impl<C: Connection> Conversation<'_, C> {
             Message::Control(answer) if answer.is_empty() => {}
             Message::Control(answer) => self.delivery.say_control(&self.stream, Frame::raw(answer)),
         }
-        let (load, now) = (|| self.delivery.source.lane_load(), self.delivery.clock.now());
+        let (load, now) = (|| self.delivery.feed.lane_load(), self.delivery.clock.now());
         let advice = self.place.as_mut().and_then(|place| place.poll(load, now));
         self.advise(advice)
     }
@@ -233,14 +235,14 @@ impl<C: Connection> Conversation<'_, C> {
         let reply = match read_request(frame) {
             Err(refusal) => Some(Reply::Refusal(refusal)),
             Ok(Request::Submit(action)) => {
-                let (reply, source) = (self.submit(action, true), &*self.delivery.source);
-                reply.and_then(|reply| self.doubted.sift(frame, reply, source))
+                let (reply, feed) = (self.submit(action, true), &*self.delivery.feed);
+                reply.and_then(|reply| self.doubted.sift(frame, reply, feed))
             }
             Ok(Request::Hello(hello)) => return self.handle_hello(hello),
             Ok(request) => {
                 let is_recall = matches!(request, Request::Recall { .. });
                 let mut state = self.stream.state.lock();
-                let reply = state.session.handle_request(request, true, &self.delivery.recent());
+                let reply = state.session.handle_request(request, true, &*self.delivery.feed.ticks());
                 if let Some(names) = state.session.take_names() {
                     state.rename(!names.is_empty());
                     self.connection.rename(names);
@@ -257,16 +259,16 @@ impl<C: Connection> Conversation<'_, C> {
 
     /// Takes no lock that a round needs.
     fn submit(&self, action: Action, is_current: bool) -> Option<Reply> {
-        let offer = |action| self.connection.offer(action, &self.refusals.0, &self.delivery.recent());
+        let offer = |action| self.connection.offer(action, &self.refusals.0);
         answer_to_action(action, is_current, offer)
     }
 
     fn handle_hello(&mut self, hello: Hello) -> Result<(), Ended> {
         let (delivery, is_new) = (self.delivery, hello.resume.is_none());
         let (places, sender, now) = (&delivery.places, self.connection.sender(), delivery.clock.now());
-        let is_current = !is_new || delivery.source.has_lease();
+        let is_current = !is_new || delivery.feed.has_lease();
         let status =
-            self.stream.state.lock().session.handle_hello(hello, is_current, &delivery.recent());
+            self.stream.state.lock().session.handle_hello(hello, is_current, &*delivery.feed.ticks());
         if status == Err(Goodbye::NotReady) {
             places.keep_turn(sender, &hello, now);
         }
@@ -286,7 +288,7 @@ impl<C: Connection> Conversation<'_, C> {
         self.stream.state.lock().is_confirming = is_new;
         self.key = Some(delivery.join(&self.stream, &hello));
         if is_new {
-            self.confirming = Some(delivery.source.confirm());
+            self.confirming = Some(delivery.feed.confirm());
         } else {
             delivery.request(&self.stream);
         }
@@ -296,7 +298,7 @@ impl<C: Connection> Conversation<'_, C> {
     fn begin_at_the_newest(&mut self, is_current: bool) -> Result<(), Ended> {
         self.confirming = None;
         let mut state = self.stream.state.lock();
-        if let Err(goodbye) = state.session.begin_at_the_newest(is_current, &self.delivery.recent()) {
+        if let Err(goodbye) = state.session.begin_at_the_newest(is_current, &*self.delivery.feed.ticks()) {
             self.place.take().into_iter().for_each(|it| it.give_back(self.delivery.clock.now()));
             return Err(Ended::With(goodbye));
         }

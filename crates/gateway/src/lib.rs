@@ -1,6 +1,6 @@
 //! A witness's public port. `docs/protocol.md` specifies what it says.
 //!
-//! The gateway shows certified ticks only. Every update is made from a [`SavedTick`], whose certificate is synced.
+//! The gateway shows certified ticks only. Every update is made from a tick of its [`Feed`], whose certificate is synced.
 //!
 //! Its logic has no I/O, and the simulator runs all of it:
 //!
@@ -27,6 +27,7 @@ mod delivery;
 mod door;
 mod doorkeeper;
 mod fair;
+mod feed;
 mod frame;
 mod http;
 mod joins;
@@ -50,6 +51,7 @@ pub use counters::Counters;
 pub use delivery::{Clock, Delivery, Wire};
 pub use door::{Door, Refusals, Sender};
 pub use fair::Fair;
+pub use feed::{Changes, Feed, Proofs, StateFeed, Ticks, View};
 pub use frame::Frame;
 pub use http::{FORWARDED_ACTIONS_MAX, LinkServer, Sentry, json, refuse_query};
 pub use limits::{Bounds, Limits};

@@ -1,7 +1,7 @@
 //! The listening socket, and what all connections share.
 
 use crate::{
-    Attendance, Bounds, Counters, Delivery, Door, Limits, Origin, Recent, Source, TickReceipts,
+    Attendance, Bounds, Counters, Delivery, Door, Limits, Origin, Recent, Source, StateFeed, TickReceipts,
     certificates::{self, Certificates},
     clock::{MachineClock, now},
     doorkeeper::Doorkeeper,
@@ -16,7 +16,7 @@ use crate::{
 };
 use axum::{Router, extract::Request};
 use hollowmere_history::SWEPT_TICKS;
-use hollowmere_host::time::Instant;
+use hollowmere_host::{time::Instant, watch};
 use hollowmere_protocol::Tick;
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -90,6 +90,7 @@ pub struct Gateway {
     pub(crate) written_scenes: http::WrittenScenes,
     pub counters: Arc<Counters>,
     pub(crate) occupancy: Arc<Occupancy>,
+    recent: watch::Receiver<Arc<Recent>>,
     pub(crate) door: Door,
     /// A Unix time in milliseconds that had passed by this instant.
     passed: Mutex<Option<(u64, Instant)>>,
@@ -109,8 +110,8 @@ impl Gateway {
         let limits = config.limits;
         let bounds = limits.bounds(source.founding());
         config.uplink.declare(limits.link_mbit_s);
-        let delivery =
-            Delivery::new(source.clone(), &limits, config.uplink.clone(), Box::new(MachineClock));
+        let feed = Box::new(StateFeed::new(source.clone()));
+        let delivery = Delivery::new(feed, &limits, config.uplink.clone(), Box::new(MachineClock));
         Arc::new(Self {
             messages: Shaper::new(bounds.messages_per_s, limits.messages_per_address_per_s.into()),
             old_certificates: Shaper::new(bounds.old_ticks_per_s, OLD_TICKS_PER_ADDRESS_PER_S),
@@ -127,6 +128,7 @@ impl Gateway {
             counters: delivery.counters.clone(),
             delivery,
             occupancy: Occupancy::new(limits, bounds.memory_bytes),
+            recent: source.watch(),
             door: Door::new(source.founding().clone(), &limits),
             passed: Mutex::default(),
             doorkeeper: Doorkeeper::new(),
@@ -215,7 +217,7 @@ impl Gateway {
     }
 
     pub(crate) fn recent(&self) -> Arc<Recent> {
-        self.delivery.recent()
+        self.recent.borrow().clone()
     }
 
     /// The wall clock may be ahead, so this goes no further than certified ticks and the monotonic clock show.

@@ -41,7 +41,7 @@ impl Scene {
         let hello =
             Request::Hello(Hello { version, ..backstage.hello(Follow::Citizen(CITIZEN), None) });
         let mut reference = Session::new(backstage.founding.clone());
-        reference.handle_frame(&encode(&hello), true, &backstage.recent.borrow(), |_| Ok(()));
+        reference.handle_frame(&encode(&hello), true, &**backstage.recent.borrow(), |_| Ok(()));
         let mut player = Raw::open(&serving).await;
         player.send(hello).await;
         let mut scene =
@@ -70,7 +70,7 @@ impl Scene {
     }
 
     async fn expect_the_certified_update(&mut self) {
-        let next = self.reference.poll(&self.backstage.recent.borrow());
+        let next = self.reference.poll(&**self.backstage.recent.borrow());
         let Next::Send(expected) = next else { panic!("a tick was certified") };
         let expected = self.unpacking.unpack(self.reference.pack(expected)).unwrap();
         assert_eq!(self.player.reply().await, Some(expected));
@@ -162,7 +162,7 @@ async fn an_update_that_the_socket_took_in_part_is_finished_before_anything_else
         match scene.player.reply().await {
             Some(Reply::Pong(number)) => pongs.push(number),
             Some(Reply::Update(update)) => {
-                let next = scene.reference.poll(&scene.backstage.recent.borrow());
+                let next = scene.reference.poll(&**scene.backstage.recent.borrow());
                 ticks.push(update.certificate.header.tick.0);
                 assert!(matches!(next, Next::Send(Reply::Update(expected)) if expected == update));
             }

@@ -122,7 +122,7 @@ fn a_released_client_is_told_that_it_is_too_old_once_the_size_changes_and_no_soo
         let reply = session.handle_frame(
             &encode(&api::Request::Hello(hello)),
             true,
-            &Default::default(),
+            &hollowmere_gateway::Recent::default(),
             |_| Ok(()),
         );
         reply == Some(api::Reply::Goodbye(api::Goodbye::Version))

@@ -26,12 +26,12 @@ pub(crate) use stream::{Errand, News, Stream};
 pub use tasks::Clock;
 
 use crate::{
-    Counters, Ended, Frame, Limits, Pace, Places, Recent, Source,
-    broadcast::{Broadcasts, Ticks},
+    Counters, Ended, Feed, Frame, Limits, Pace, Places, Proofs, Ticks,
+    broadcast::{Broadcasts, Snapshot},
     limits::{MB, UPDATE_BYTES},
 };
 use audience::Audience;
-use hollowmere_host::{time::Instant, watch};
+use hollowmere_host::time::Instant;
 use hollowmere_network::Uplink;
 use hollowmere_protocol::{
     Tick,
@@ -59,11 +59,10 @@ const POSTPONED_MAX: usize = 16;
 const SHORT_ANSWER_BYTES: u64 = 1 << 10;
 
 pub struct Delivery {
-    pub(crate) source: Arc<dyn Source>,
+    pub(crate) feed: Box<dyn Feed>,
     pub(crate) clock: Box<dyn Clock>,
     pub places: Arc<Places>,
     pub counters: Arc<Counters>,
-    recent: watch::Receiver<Arc<Recent>>,
     uplink: Uplink,
     credit_bytes: u64,
     broadcasts: Broadcasts,
@@ -85,7 +84,7 @@ enum Holder {
 
 /// What one step may write, and has written.
 struct Pen<'a> {
-    ticks: Ticks<'a>,
+    ticks: Snapshot<'a>,
     frame: Frame,
     limit: usize,
     written: u64,
@@ -95,17 +94,16 @@ struct Pen<'a> {
 impl Delivery {
     /// [`Self::announce`] and at least one [`Self::work`] must be running.
     pub fn new(
-        source: Arc<dyn Source>,
+        feed: Box<dyn Feed>,
         limits: &Limits,
         uplink: Uplink,
         clock: Box<dyn Clock>,
     ) -> Self {
-        let (founding, bounds) = (source.founding(), limits.bounds(source.founding()));
+        let (founding, bounds) = (feed.founding(), limits.bounds(feed.founding()));
         let per_address = u64::from(limits.player_mb_per_address_per_s) * MB;
         Self {
             places: Places::new(bounds, founding.tick_length()),
             counters: Arc::default(),
-            recent: source.watch(),
             credit_bytes: limits.stream_credit_bytes(),
             broadcasts: Broadcasts::new(founding.world),
             audience: Audience::default(),
@@ -114,14 +112,10 @@ impl Delivery {
             is_link_full: false.into(),
             has_work: Notify::new(),
             round_ended: Notify::new(),
-            source,
+            feed,
             clock,
             uplink,
         }
-    }
-
-    pub fn recent(&self) -> Arc<Recent> {
-        self.recent.borrow().clone()
     }
 
     /// About how many bytes wait for the link, apart from the round.
@@ -135,7 +129,7 @@ impl Delivery {
             return true;
         }
         let mut state = stream.state.lock();
-        let price = state.session.lacking_bytes(&self.recent()) as u64;
+        let price = state.session.lacking_bytes(&*self.feed.ticks()) as u64;
         let bytes_per_s = self.scheduler.lock().newcomer_bytes_per_s();
         let mut logins = self.logins.lock();
         state.login = logins.has_room(price, bytes_per_s).then_some(price);
@@ -205,14 +199,14 @@ impl Delivery {
 
     /// Has the stream sent what it lacks, in its turn. Call it when the stream begins, and after each of its [`News`].
     pub(crate) fn request(&self, stream: &Arc<Stream>) {
-        let (mut state, recent) = (stream.state.lock(), self.recent());
+        let (mut state, recent) = (stream.state.lock(), self.feed.ticks());
         state.outbox.unblock();
-        let unproved = state.session.in_memory(&recent).filter(|it| state.lacks_names(it.0));
+        let unproved = state.session.in_memory(&*recent).filter(|it| state.lacks_names(it.0));
         let stop = match unproved.filter(|_| state.outbox.is_empty()) {
             Some((tick, _)) => Stop::Errand(Errand::ProveNames(tick)),
             None => Stop::Ticket,
         };
-        let is_first = self.follow_up(stream, &mut state, stop, &recent);
+        let is_first = self.follow_up(stream, &mut state, stop, &*recent);
         drop((state, recent));
         if is_first {
             self.step_in();
@@ -267,7 +261,7 @@ impl Delivery {
         let now = self.clock.now();
         let job = self.scheduler.lock().next(now);
         let mut pen = Pen {
-            ticks: Ticks::new(self.recent(), &self.broadcasts),
+            ticks: Snapshot::new(self.feed.ticks(), &self.broadcasts),
             frame: Frame::default(),
             limit: (PIECES_AT_ONCE * self.uplink.piece_bytes()) as usize,
             written: 0,
@@ -321,7 +315,7 @@ impl Delivery {
             return 0;
         }
         state.push_postponed(&mut pen.frame);
-        let (before, half_tick) = (pen.frame.len(), self.source.founding().tick_length() / 2);
+        let (before, half_tick) = (pen.frame.len(), self.feed.founding().tick_length() / 2);
         let has_waited = state.ticket.is_some_and(|(_, since)| since + half_tick <= pen.now);
         let trails = has_waited && !stream.is_running();
         let trailing = if trails { self.trail(state, &mut pen.frame, recent) } else { 0 };
@@ -345,7 +339,7 @@ impl Delivery {
         count
     }
 
-    fn trail(&self, state: &mut State, frame: &mut Frame, recent: &Recent) -> u64 {
+    fn trail(&self, state: &mut State, frame: &mut Frame, recent: &dyn Ticks) -> u64 {
         let mut count = 0;
         while let Some(update) = state.session.poll_trailing(recent) {
             frame.push_reply(&update);
@@ -363,7 +357,7 @@ impl Delivery {
         }
         let bytes = if state.outbox.is_empty() {
             if matches!(turn.class, Class::Returning | Class::New) {
-                stream.begin_turn(state, &pen.ticks.recent);
+                stream.begin_turn(state, &*pen.ticks.recent);
                 self.end_login(stream, state);
             }
             state.push_postponed(&mut pen.frame);
@@ -384,7 +378,7 @@ impl Delivery {
             self.charge_address(stream, state, length, pen.now);
             pen.written += state.outbox.send(&mut pen.frame, pen.limit) as u64;
         }
-        self.go_on(stream, state, stop, &pen.ticks.recent);
+        self.go_on(stream, state, stop, &*pen.ticks.recent);
         length
     }
 
@@ -393,14 +387,14 @@ impl Delivery {
             stream.wake.notify_one();
         }
         pen.written += state.outbox.flush(pen.limit) as u64;
-        let recent = &pen.ticks.recent;
+        let recent = &*pen.ticks.recent;
         let is_due = state.session.lacks_ticks(recent) || state.session.is_recalling();
         let stop = if is_due { Stop::Ticket } else { Stop::Done };
         self.go_on(stream, state, stop, recent);
     }
 
     /// Sees to it that somebody takes the stream's next step after a write.
-    fn go_on(&self, stream: &Arc<Stream>, state: &mut State, stop: Stop, recent: &Recent) {
+    fn go_on(&self, stream: &Arc<Stream>, state: &mut State, stop: Stop, recent: &dyn Ticks) {
         if state.outbox.is_blocked() || state.outbox.ended().is_some() {
             stream.wake.notify_one();
         } else if !state.outbox.is_empty() {
@@ -411,7 +405,7 @@ impl Delivery {
     }
 
     /// Returns whether the stream took a ticket, and nothing is ahead of that.
-    fn follow_up(&self, stream: &Arc<Stream>, state: &mut State, stop: Stop, recent: &Recent) -> bool {
+    fn follow_up(&self, stream: &Arc<Stream>, state: &mut State, stop: Stop, recent: &dyn Ticks) -> bool {
         match stop {
             Stop::Done => false,
             Stop::Errand(errand) => {
@@ -443,11 +437,11 @@ impl Delivery {
     }
 
     /// Cuts the last round short, if it is not over. `tick` is `None` for heartbeats. Returns the number of streams.
-    fn begin_round(&self, tick: Option<Tick>, recent: &Recent) -> usize {
+    fn begin_round(&self, tick: Option<Tick>, recent: &dyn Ticks) -> usize {
         let last = self.scheduler.lock().round.take();
         last.into_iter().for_each(|round| self.end_round(round));
-        let executed = recent.newest().and_then(|newest| newest.executed.as_deref());
-        let broadcast = executed.map(|executed| self.broadcasts.of(executed));
+        let newest = recent.newest_tick().and_then(|newest| recent.get(newest));
+        let broadcast = newest.and_then(Proofs::changes).map(|changes| self.broadcasts.of(changes));
         let now = self.clock.now();
         let mut order = self.audience.order(broadcast.as_deref(), self.places.proven_streams());
         if self.is_link_full.load(Relaxed) {
@@ -464,7 +458,7 @@ impl Delivery {
     }
 
     fn end_round(&self, round: Round<Arc<Stream>>) {
-        let tick_length = self.source.founding().tick_length();
+        let tick_length = self.feed.founding().tick_length();
         let Outcome { delivered, pace, took, is_link_full, unreached } =
             round.end(tick_length, self.places.bounds().player_bytes_per_s, self.clock.now());
         // If the processor is what is short, two ticks in the next round's one write cost less than trailing would.
@@ -472,8 +466,9 @@ impl Delivery {
         self.is_link_full.store(is_link_full, Relaxed);
         self.counters.sent_away.fetch_add(self.places.handle_round(pace, took), Relaxed);
         if let Some(delivered) = delivered {
+            self.scheduler.lock().note_round(delivered.bytes, tick_length);
             self.counters.delivery_us.store(took.as_micros() as u64, Relaxed);
-            self.source.delivered(delivered);
+            self.feed.delivered(delivered);
         }
         self.round_ended.notify_one();
     }

@@ -10,7 +10,7 @@ use hollowmere_host::{Budget, time::Instant};
 use hollowmere_network::Uplink;
 use std::{collections::VecDeque, time::Duration};
 
-/// Newcomers' first updates take at most a fifth of what the link has for players.
+/// In a busy gateway, newcomers' first updates take at most a fifth of what the link has for players.
 const NEW_DIVISOR: u64 = 5;
 const STARVED_DIVISOR: u64 = 16;
 
@@ -64,6 +64,8 @@ pub(super) struct Scheduler<S, T> {
     rate: Budget,
     spare: Budget,
     newcomers: Budget,
+    /// What the last tick's round took.
+    round_bytes_per_s: u64,
     pub addresses: Addresses<T>,
     pub begun: VecDeque<S>,
     pub round: Option<Round<S>>,
@@ -89,6 +91,7 @@ impl<S, T> Scheduler<S, T> {
             rate: Budget::per_second(bytes_per_s, bytes_per_s),
             spare: Budget::per_second(bytes_per_s, bytes_per_s * 2 / 5),
             newcomers: Budget::per_second(1, 0),
+            round_bytes_per_s: 0,
             addresses: Addresses::new(bytes_per_address_per_s),
             begun: VecDeque::new(),
             round: None,
@@ -99,8 +102,16 @@ impl<S, T> Scheduler<S, T> {
         scheduler
     }
 
+    /// With few players inside there is little to protect, so newcomers may have what rounds twice as long would leave.
     pub fn newcomer_bytes_per_s(&self) -> u64 {
-        (self.uplink.player_bytes_per_s() / NEW_DIVISOR).min(self.bytes_per_s)
+        let per_s = self.uplink.player_bytes_per_s();
+        let unused = per_s.saturating_sub(2 * self.round_bytes_per_s);
+        unused.max(per_s / NEW_DIVISOR).min(self.bytes_per_s)
+    }
+
+    pub fn note_round(&mut self, bytes: u64, tick_length: Duration) {
+        self.round_bytes_per_s = (bytes as f64 / tick_length.as_secs_f64()) as u64;
+        self.follow_the_link();
     }
 
     fn follow_the_link(&mut self) {
@@ -115,7 +126,6 @@ impl<S, T> Scheduler<S, T> {
             let owed_max = if queue.count > 0 { share } else { 0 };
             queue.owed = (queue.owed + lacked as i64).min(owed_max as i64);
         }
-        self.follow_the_link();
         self.addresses.forget_idle(now);
         self.round = Some(round);
     }

@@ -8,8 +8,8 @@ use super::{
     scheduler::Class,
 };
 use crate::{
-    Ended, Frame, Next, Recent, Session,
-    broadcast::Ticks,
+    Ended, Frame, Next, Session, Ticks,
+    broadcast::Snapshot,
     session::{LIGHT_SCENE_BYTES_MAX, OwnPast},
 };
 use hollowmere_host::time::Instant;
@@ -131,7 +131,7 @@ impl Stream {
         outbox.ended().map_or(Ok(News { errand: errand.take(), is_blocked, is_stuffed }), Err)
     }
 
-    pub(super) fn begin_turn(&self, state: &mut State, recent: &Recent) {
+    pub(super) fn begin_turn(&self, state: &mut State, recent: &dyn Ticks) {
         let ticks = state.session.in_memory(recent);
         state.turn_through = ticks.map(|(_, newest)| newest);
         // One that is still in history needs another turn when it has left that.
@@ -143,7 +143,7 @@ impl Stream {
         &self,
         state: &mut State,
         frame: &mut Frame,
-        ticks: &Ticks,
+        ticks: &Snapshot,
         has_ticket: bool,
     ) -> (u64, Stop) {
         let (recent, mut count) = (&*ticks.recent, 0);
@@ -196,7 +196,7 @@ impl Stream {
     }
 
     /// Of the ticket that the stream needs.
-    pub(super) fn class(&self, state: &State, recent: &Recent) -> Class {
+    pub(super) fn class(&self, state: &State, recent: &dyn Ticks) -> Class {
         if !state.outbox.is_empty() {
             Class::Finishing
         } else if state.past.is_some() && state.session.in_memory(recent).is_none() {
@@ -212,7 +212,7 @@ impl Stream {
 }
 
 impl State {
-    pub(super) fn price(&self, recent: &Recent) -> u64 {
+    pub(super) fn price(&self, recent: &dyn Ticks) -> u64 {
         PRICE_MIN.max(self.session.lacking_bytes(recent) as u64)
     }
 

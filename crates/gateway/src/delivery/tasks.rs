@@ -1,10 +1,10 @@
 //! The two tasks that keep delivery going, on whatever runtime its [`Clock`] belongs to.
 
 use super::Delivery;
-use futures::future::BoxFuture;
-use hollowmere_host::{time::Instant, watch};
+use futures::{StreamExt, future::BoxFuture};
+use hollowmere_host::time::Instant;
 use hollowmere_protocol::api::HEARTBEAT_MS;
-use std::{future::pending, time::Duration};
+use std::time::Duration;
 
 /// Waking another worker for fewer would cost more than it saves.
 const STREAMS_PER_WORKER_MIN: usize = 256;
@@ -22,22 +22,21 @@ pub trait Clock: Send + Sync {
 impl Delivery {
     /// Begins a round with each new tick, and whenever a heartbeat is due. Calls `each_round` then. Never returns.
     pub async fn announce(&self, workers: usize, each_round: impl Fn()) {
-        let (mut recents, mut upcomings) = (self.source.watch(), self.source.watch_upcoming());
+        let mut news = self.feed.news();
         let heartbeat = Duration::from_millis(HEARTBEAT_MS);
         // A new tick ends a round, or the last in the order would hold up the first. But not sooner than this, or ticks that
         // come in a rush would reach only the first, and each in a write of its own.
-        let round_min = self.source.founding().tick_length() / 2;
+        let round_min = self.feed.founding().tick_length() / 2;
         let (mut begin_at, mut announced, mut planned) = (self.clock.now() + heartbeat, None, None);
         loop {
             tokio::select! {
                 biased;
-                () = changed(&mut recents) => {}
-                () = changed(&mut upcomings) => {}
+                _ = news.next() => {}
                 () = self.round_ended.notified() => {}
                 () = self.clock.sleep(begin_at - self.clock.now()) => {}
             }
-            let (recent, now) = (recents.borrow_and_update().clone(), self.clock.now());
-            let newest = recent.newest_if_current().map(|newest| newest.certified.tick());
+            let (recent, now) = (self.feed.ticks(), self.clock.now());
+            let newest = recent.current_tick();
             let new_tick = newest.filter(|_| newest != announced);
             if new_tick.is_some() {
                 let began = self.scheduler.lock().round.as_ref().map(|round| round.began);
@@ -48,20 +47,19 @@ impl Delivery {
                     self.places.handle_tick(now);
                 }
                 (announced, begin_at, planned) = (newest, now + heartbeat, None);
-                let streams = self.begin_round(new_tick, &recent);
+                let streams = self.begin_round(new_tick, &*recent);
                 for _ in 0..streams.div_ceil(STREAMS_PER_WORKER_MIN).min(workers) {
                     self.has_work.notify_one();
                 }
                 each_round();
             }
             // At most once between two rounds, however often the tick is executed anew.
-            let upcoming = upcomings.borrow_and_update().clone();
-            if let Some(upcoming) = upcoming
-                && newest.is_some_and(|tick| tick + 1 == upcoming.executed.header.tick)
+            if let Some(upcoming) = self.feed.upcoming()
+                && newest.is_some_and(|tick| tick + 1 == upcoming.header().tick)
                 && newest == announced
                 && std::mem::replace(&mut planned, newest) != newest
             {
-                let broadcast = self.broadcasts.of(&upcoming.executed);
+                let broadcast = self.broadcasts.of(&*upcoming);
                 self.audience.plan(&broadcast, self.places.proven_streams());
             }
         }
@@ -88,12 +86,5 @@ impl Delivery {
                 },
             }
         }
-    }
-}
-
-/// A source that has ended changes no more, but its players still get heartbeats.
-async fn changed<T>(watch: &mut watch::Receiver<T>) {
-    if watch.changed().await.is_err() {
-        pending().await
     }
 }

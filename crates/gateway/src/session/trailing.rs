@@ -4,7 +4,7 @@
 //! kilobyte, however large the crowd, so the player misses no tick and learns every fate. `journal/trailing.md` has the reasons.
 
 use super::Session;
-use crate::{Recent, SavedTick};
+use crate::{Proofs, Ticks};
 use hollowmere_protocol::{
     Area, Tick,
     api::{self, Follow, Reply, Update},
@@ -19,8 +19,8 @@ const DELTA_BYTES_MAX: usize = 150_000;
 
 impl Session {
     /// The next tick to send and the newest, if the next is in memory.
-    pub(crate) fn in_memory(&self, recent: &Recent) -> Option<(Tick, Tick)> {
-        let newest = self.follow.and(recent.newest_if_current())?.certified.tick();
+    pub(crate) fn in_memory(&self, recent: &dyn Ticks) -> Option<(Tick, Tick)> {
+        let newest = self.follow.and(recent.current_tick())?;
         let skips = self.next <= newest && api::may_skip(self.next, self.skip_from, newest);
         let first = if skips { newest } else { self.next };
         recent.get(first).map(|_| (first, newest))
@@ -32,15 +32,15 @@ impl Session {
     }
 
     /// About how long the updates of those ticks are. Copies nothing.
-    pub(crate) fn lacking_bytes(&self, recent: &Recent) -> usize {
-        let Some((first, _)) = self.in_memory(recent) else { return 0 };
+    pub(crate) fn lacking_bytes(&self, recent: &dyn Ticks) -> usize {
+        let Some((first, newest)) = self.in_memory(recent) else { return 0 };
         let (mut held, mut bytes) = (self.centre.filter(|_| first == self.next), 0);
-        for saved in recent.ticks.iter().filter(|saved| saved.certified.tick() >= first) {
+        for proofs in first.through(newest).filter_map(|tick| recent.get(tick)) {
             let centre = match self.follow {
                 Some(Follow::Area(area)) => Some(area),
-                _ => self.citizen().and_then(|citizen| saved.world.area_of(citizen)),
+                _ => self.citizen().and_then(|citizen| proofs.area_of(citizen)),
             };
-            bytes += UPDATE_BYTES_LEAST + centre.map_or(0, |it| self.scene_bytes(saved, it, held));
+            bytes += UPDATE_BYTES_LEAST + centre.map_or(0, |it| self.scene_bytes(proofs, it, held));
             bytes += self.named_bytes;
             held = centre;
         }
@@ -52,35 +52,27 @@ impl Session {
         self.named_bytes = bytes;
     }
 
-    fn scene_bytes(&self, saved: &SavedTick, centre: Area, held: Option<Area>) -> usize {
-        let side = self.founding.world.areas_per_side;
-        let viewer = self.follow.map_or(0, Follow::viewer);
-        match saved.executed.as_deref() {
-            Some(executed) if held == Some(centre) => {
-                let areas = centre.surroundings(side);
-                let deltas = areas.iter().filter_map(|&area| executed.deltas.get(area));
-                let length: usize = deltas.map(|delta| delta.0.len()).sum();
-                length.min(DELTA_BYTES_MAX) * PACKED_PERCENT / 100
-            }
-            executed => {
-                let held = held.filter(|_| executed.is_some());
-                saved.world.new_scenes_length((centre, side), viewer, held, &self.meter)
-            }
-        }
+    fn scene_bytes(&self, proofs: &dyn Proofs, centre: Area, held: Option<Area>) -> usize {
+        let Some(changes) = proofs.changes().filter(|_| held == Some(centre)) else {
+            return proofs.new_scenes_length(self.view(centre, held), &self.meter);
+        };
+        let areas = centre.surroundings(self.founding.world.areas_per_side);
+        let length: usize = areas.iter().map(|&area| changes.delta_of(area).len()).sum();
+        length.min(DELTA_BYTES_MAX) * PACKED_PERCENT / 100
     }
 
     /// The next tick as history would give it, if it is still in memory and a player takes it in that form.
-    pub(crate) fn poll_trailing(&mut self, recent: &Recent) -> Option<Reply> {
+    pub(crate) fn poll_trailing(&mut self, recent: &dyn Ticks) -> Option<Reply> {
         let (first, newest) = self.in_memory(recent).filter(|_| !self.lacks_handover())?;
         // One tick more than a player asks for, since its clock may be slow.
         let is_old = first == self.next && newest.since(first) > api::YOUNG_TICKS;
-        let saved = recent.get(first).filter(|_| is_old)?;
-        let receipts = self.prove(&saved.executed.as_ref()?.receipts);
+        let proofs = recent.get(first).filter(|_| is_old)?;
+        let receipts = self.prove(proofs.changes()?);
         self.restore_proofs(recent);
         // Only on request, since older clients refuse a record without what they name.
         let asked = self.citizen().filter(|_| std::mem::take(&mut self.wants_record));
-        let record = asked.map(|citizen| saved.world.prove_entity(citizen));
-        let update = Update { record, ..self.bare_update(&saved.certified, receipts) };
+        let record = asked.map(|citizen| proofs.prove_entity(citizen));
+        let update = Update { record, ..self.bare_update(proofs.certified(), receipts) };
         Some(self.pack(Reply::Update(update)))
     }
 }

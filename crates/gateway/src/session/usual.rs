@@ -3,41 +3,36 @@
 
 use super::Session;
 use crate::{
-    Recent, SavedTick,
-    broadcast::{Broadcast, Ticks},
+    Changes, Proofs, Ticks,
+    broadcast::{Broadcast, Snapshot},
     frame::Frame,
 };
-use bytes::Bytes;
-use hollowmere_protocol::{CrowdSize, Scene, api, area_of, packed};
-use hollowmere_state::Executed;
+use hollowmere_protocol::{CrowdSize, Scene, area_of, packed};
 
 impl Session {
     /// Stands in for [`Self::poll`] and [`Self::pack`], if the next update is the usual one.
-    pub(crate) fn push_usual(&mut self, frame: &mut Frame, ticks: &Ticks) -> bool {
-        let due = self.due(&ticks.recent).filter(|_| self.packing.base.is_some());
+    pub(crate) fn push_usual(&mut self, frame: &mut Frame, ticks: &Snapshot) -> bool {
+        let due = self.due(&*ticks.recent).filter(|_| self.packing.base.is_some());
         due.and_then(|due| self.write_usual(frame, due, ticks.broadcast(due.1))).is_some()
     }
 
     /// The next tick, if it is in memory and nothing has to be said before it.
-    fn due<'a>(&self, recent: &'a Recent) -> Option<(&'a SavedTick, &'a Executed)> {
-        let (saved, newest) = (recent.get(self.next)?, recent.newest_if_current()?);
-        let is_next = self.follow.is_some()
-            && !self.lacks_handover()
-            && !api::may_skip(self.next, self.skip_from, newest.certified.tick());
-        Some((&**saved, saved.executed.as_deref().filter(|_| is_next)?))
+    fn due<'a>(&self, recent: &'a dyn Ticks) -> Option<(&'a dyn Proofs, &'a dyn Changes)> {
+        let (first, _) = self.in_memory(recent)?;
+        let proofs = recent.get(first).filter(|_| first == self.next && !self.lacks_handover())?;
+        Some((proofs, proofs.changes()?))
     }
 
     fn write_usual(
         &mut self,
         frame: &mut Frame,
-        (saved, executed): (&SavedTick, &Executed),
+        (proofs, changes): (&dyn Proofs, &dyn Changes),
         broadcast: &Broadcast,
     ) -> Option<()> {
-        let (SavedTick { certified, world, .. }, params) = (saved, &self.founding.world);
+        let (certified, params) = (proofs.certified(), &self.founding.world);
         let citizen = self.citizen().filter(|&citizen| citizen < params.citizen_slots)?;
         let (centre, base) = (self.centre?, self.packing.base.as_mut()?);
-        let copy = |record: &[u8], pages| (pages, Bytes::copy_from_slice(record));
-        let row = broadcast.entities.has(citizen).then(|| world.read_entity(citizen, copy));
+        let row = broadcast.entities.has(citizen).then(|| proofs.row(citizen));
         let record = row.as_ref().map(|(_, record)| record);
         if !self.meter.is_calm(self.next)
             || !base.leads_to(&certified.header, record.unwrap_or(&base.record.record))
@@ -51,22 +46,22 @@ impl Session {
         for (at, &area) in areas.iter().enumerate() {
             leaves[at] = area.leaf();
             if let Some(place) = broadcast.delta_place(area) {
-                deltas[at] = &executed.deltas.at(place).0;
+                deltas[at] = changes.delta(place);
             }
         }
         let delta_bytes = deltas.iter().map(|delta| delta.len()).sum();
-        let count_room = || Scene::room_bytes(areas.iter().map(|&area| world.scene(area)));
+        let count_room = || Scene::room_bytes(areas.iter().map(|&area| proofs.scene(area)));
         self.room_bytes = self.room_bytes.checked_sub(delta_bytes).or_else(count_room)?;
 
         let has_receipts = record.is_some_and(|record| *record != base.record.record);
-        let receipts = has_receipts.then(|| executed.receipts.prove_borrowed(citizen));
-        let path = world.entity_path(citizen, broadcast.entities.lowest_level(citizen));
+        let receipts = has_receipts.then(|| changes.receipts(citizen));
+        let path = proofs.entity_path(citizen, broadcast.entities.lowest_level(citizen));
         frame.push_packed(|out| {
             packed::write_certificate(out, certified);
             base.write_own(out, receipts, row.as_ref().map(|(pages, record)| (pages, &record[..])));
             broadcast.entities.write_proof(out, &[citizen], |level, _| path[usize::from(level)]);
             borsh::to_writer(&mut *out, &centre).expect("writing to memory cannot fail");
-            let family = |level, parent| world.scene_family(level, parent);
+            let family = |level, parent| proofs.scene_family(level, parent);
             broadcast.scenes.write_proof(out, &leaves[..areas.len()], family);
             broadcast.write_deltas(out, centre, &deltas[..areas.len()])
         });
@@ -82,13 +77,13 @@ impl Session {
     }
 
     /// Usual updates keep no proofs, but any other is packed against them. If their tick has left memory, it goes unpacked.
-    pub(super) fn restore_proofs(&mut self, recent: &Recent) {
+    pub(super) fn restore_proofs(&mut self, recent: &dyn Ticks) {
         if std::mem::take(&mut self.lacks_proofs) {
             self.packing.base = self.packing.base.take().and_then(|mut base| {
-                let world = &recent.get(base.header.tick)?.world;
+                let proofs = recent.get(base.header.tick)?;
                 let areas = self.centre?.surroundings(self.founding.world.areas_per_side);
-                base.record = world.prove_entity(self.citizen()?);
-                base.scenes_proof = world.prove_scenes(&areas);
+                base.record = proofs.prove_entity(self.citizen()?);
+                base.scenes_proof = proofs.prove_scenes(&areas);
                 Some(base)
             });
         }

@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner, Supervisor};
-use hollowmere_gateway::{Delivery, Door, Limits, Sender, Source};
+use hollowmere_gateway::{Delivery, Door, Limits, Sender, Source, StateFeed};
 use hollowmere_host::time::instant;
 use hollowmere_network::Uplink;
 use rand::{SeedableRng, rngs::StdRng};
@@ -49,8 +49,9 @@ impl Gateway {
         let (founding, limits) = (source.founding(), Limits { players, ..Limits::default() });
         let door = Arc::new(Door::new(founding.clone(), &limits));
         let timer = Timer { process: process.child("timer"), costs: costs.clone() };
+        let feed = Box::new(StateFeed::new(source.clone()));
         let uplink = Uplink::new(costs.link_mbit_s());
-        let delivery = Delivery::new(source.clone(), &limits, uplink, Box::new(timer));
+        let delivery = Delivery::new(feed, &limits, uplink, Box::new(timer));
         let (card, parcels) = unbounded_channel();
         let (knocker, connections) = Default::default();
         let port = Arc::new(Port { source, delivery, door, knocker, costs, card, connections });

@@ -20,6 +20,7 @@ fn run(streams: usize, greedy: &[Class]) -> Run {
         let now = Instant::from_ms(ms);
         if ms % TICK_MS == 0 {
             scheduler.begin_round(Round::new(None, vec![(); streams].into(), 0, now), now);
+            scheduler.note_round(streams as u64 * UPDATE_BYTES, Duration::from_millis(TICK_MS));
         }
         for &class in greedy {
             while scheduler.waiting(class) < 50 {
@@ -55,9 +56,14 @@ fn percent(bytes: u64) -> u64 {
 
 #[test]
 fn a_rush_of_logins_takes_a_fifth_of_the_link_and_delays_a_round_by_one_login_at_most() {
-    let (alone, rush) = (run(200, &[]), run(200, &[Class::New]));
+    let (alone, rush) = (run(250, &[]), run(250, &[Class::New]));
     assert!(rush.round_ms <= alone.round_ms + 12, "{} ms, not {}", rush.round_ms, alone.round_ms);
     assert!((19..=22).contains(&percent(rush.bytes[Class::New as usize])), "{:?}", rush.bytes);
+}
+
+#[test]
+fn logins_may_fill_the_link_of_an_empty_gateway() {
+    assert!(percent(run(0, &[Class::New]).bytes[Class::New as usize]) >= 99);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, Supervisor, reschedule};
 use futures::future::BoxFuture;
 use hollowmere_gateway::{
-    Connection, Delivery, Door, Ended, Frame, Message, OwnPast, Recent, Refusals, Sender, Source,
+    Connection, Delivery, Door, Ended, Frame, Message, OwnPast, Refusals, Sender, Source,
     Wire, converse,
 };
 use hollowmere_host::time::{Instant, instant};
@@ -193,8 +193,9 @@ impl Connection for Caller {
         })
     }
 
-    fn offer(&self, action: Action, refusals: &Refusals, recent: &Recent) -> Result<(), Reason> {
-        self.port.door.offer(action, &self.sender, refusals, recent, instant(&self.process))?;
+    fn offer(&self, action: Action, refusals: &Refusals) -> Result<(), Reason> {
+        let recent = self.port.source.watch().borrow().clone();
+        self.port.door.offer(action, &self.sender, refusals, &recent, instant(&self.process))?;
         self.port.knocker.notify_one();
         Ok(())
     }
