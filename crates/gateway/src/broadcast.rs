@@ -3,10 +3,7 @@
 use crate::{Changes, Recent, Ticks};
 use bytes::Bytes;
 use foldhash::HashMap;
-use hollowmere_protocol::{
-    Area, ENTITY_DEPTH, EntityId, Header, SCENE_DEPTH, WorldParams,
-    packed,
-};
+use hollowmere_protocol::{Area, ENTITY_DEPTH, EntityId, Header, SCENE_DEPTH, WorldParams, packed};
 use parking_lot::Mutex;
 use std::{
     cell::OnceCell,

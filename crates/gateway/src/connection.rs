@@ -1,13 +1,8 @@
 //! A real player's connection: a WebSocket, and the gateway's limits on what is asked through it.
 
 use crate::{
-    Connection, Ended, Gateway, Message, OwnPast, Refusals, Sender,
-    clock::now,
-    converse,
-    limits::PATIENCE,
-    named::Naming,
-    occupancy::Visitor,
-    socket::Socket,
+    Connection, Ended, Gateway, Message, OwnPast, Refusals, Sender, clock::now, converse,
+    limits::PATIENCE, named::Naming, occupancy::Visitor, socket::Socket,
 };
 use futures::future::BoxFuture;
 use hollowmere_host::Budget;
@@ -46,8 +41,15 @@ pub async fn serve(gateway: Arc<Gateway>, socket: Socket, visitor: Visitor) {
     use Goodbye::{Busy, Forged, Malformed, Oversized, TooFast};
     let (wire, frames) = (socket.wire(visitor.clone()), gateway.config.limits.frames());
     let (frame_count, unpaid_messages, naming) = Default::default();
-    let mut player =
-        Player { gateway: gateway.clone(), socket, visitor, frames, frame_count, unpaid_messages, naming };
+    let mut player = Player {
+        gateway: gateway.clone(),
+        socket,
+        visitor,
+        frames,
+        frame_count,
+        unpaid_messages,
+        naming,
+    };
     let (ended, is_whole) = converse(&gateway.delivery, &mut player, wire).await;
     let Player { socket, visitor, .. } = &mut player;
     // The place of one who was displaced is already another's.

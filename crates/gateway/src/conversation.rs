@@ -9,7 +9,6 @@ use crate::{
     session::{answer_to_action, read_request},
 };
 use bytes::Bytes;
-use waits::{Doubted, Reading};
 use futures::future::BoxFuture;
 use hollowmere_protocol::{
     Action, ActionId, EntityId, Tick,
@@ -22,6 +21,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 use tokio::sync::{Notify, mpsc};
+use waits::{Doubted, Reading};
 
 /// What a conversation needs of the machine: a WebSocket with the gateway's limits on it, or the simulator's.
 pub trait Connection: Send {
@@ -45,8 +45,11 @@ pub trait Connection: Send {
     /// The stream has got a place.
     fn leave_lobby(&self) {}
 
-    fn read_past(&self, tick: Tick, citizen: Option<EntityId>)
-    -> BoxFuture<'static, Option<OwnPast>>;
+    fn read_past(
+        &self,
+        tick: Tick,
+        citizen: Option<EntityId>,
+    ) -> BoxFuture<'static, Option<OwnPast>>;
 
     /// A Unix time in milliseconds that has surely passed.
     fn least_unix_ms(&self) -> u64;
@@ -242,7 +245,8 @@ impl<C: Connection> Conversation<'_, C> {
             Ok(request) => {
                 let is_recall = matches!(request, Request::Recall { .. });
                 let mut state = self.stream.state.lock();
-                let reply = state.session.handle_request(request, true, &*self.delivery.feed.ticks());
+                let reply =
+                    state.session.handle_request(request, true, &*self.delivery.feed.ticks());
                 if let Some(names) = state.session.take_names() {
                     state.rename(!names.is_empty());
                     self.connection.rename(names);
@@ -265,10 +269,14 @@ impl<C: Connection> Conversation<'_, C> {
 
     fn handle_hello(&mut self, hello: Hello) -> Result<(), Ended> {
         let (delivery, is_new) = (self.delivery, hello.resume.is_none());
-        let (places, sender, now) = (&delivery.places, self.connection.sender(), delivery.clock.now());
+        let (places, sender, now) =
+            (&delivery.places, self.connection.sender(), delivery.clock.now());
         let is_current = !is_new || delivery.feed.has_lease();
-        let status =
-            self.stream.state.lock().session.handle_hello(hello, is_current, &*delivery.feed.ticks());
+        let status = self.stream.state.lock().session.handle_hello(
+            hello,
+            is_current,
+            &*delivery.feed.ticks(),
+        );
         if status == Err(Goodbye::NotReady) {
             places.keep_turn(sender, &hello, now);
         }
@@ -279,7 +287,11 @@ impl<C: Connection> Conversation<'_, C> {
         };
         let (place, advice) = entered.map_err(|last| {
             delivery.counters.told_to_wait.fetch_add(1, Relaxed);
-            if let Reply::Wait(wait) = last { Ended::InLine(wait) } else { Ended::With(Goodbye::Busy) }
+            if let Reply::Wait(wait) = last {
+                Ended::InLine(wait)
+            } else {
+                Ended::With(Goodbye::Busy)
+            }
         })?;
         self.place = Some(place);
         self.connection.leave_lobby();
@@ -298,7 +310,9 @@ impl<C: Connection> Conversation<'_, C> {
     fn begin_at_the_newest(&mut self, is_current: bool) -> Result<(), Ended> {
         self.confirming = None;
         let mut state = self.stream.state.lock();
-        if let Err(goodbye) = state.session.begin_at_the_newest(is_current, &*self.delivery.feed.ticks()) {
+        if let Err(goodbye) =
+            state.session.begin_at_the_newest(is_current, &*self.delivery.feed.ticks())
+        {
             self.place.take().into_iter().for_each(|it| it.give_back(self.delivery.clock.now()));
             return Err(Ended::With(goodbye));
         }

@@ -124,7 +124,8 @@ impl Frame {
         let (mut slices, mut from, mut at) = (Vec::with_capacity(2 * self.gaps.len() + 1), 0, 0);
         let mut push = |part| {
             let part: &[u8] = part;
-            let [start, end] = [bytes.start, bytes.end].map(|it| it.clamp(at, at + part.len()) - at);
+            let [start, end] =
+                [bytes.start, bytes.end].map(|it| it.clamp(at, at + part.len()) - at);
             slices.extend((start < end).then(|| IoSlice::new(&part[start..end])));
             at += part.len();
         };

@@ -1,7 +1,8 @@
 //! The listening socket, and what all connections share.
 
 use crate::{
-    Attendance, Bounds, Counters, Delivery, Door, Limits, Origin, Recent, Source, StateFeed, TickReceipts,
+    Attendance, Bounds, Counters, Delivery, Door, Limits, Origin, Recent, Source, StateFeed,
+    TickReceipts,
     certificates::{self, Certificates},
     clock::{MachineClock, now},
     doorkeeper::Doorkeeper,
@@ -25,10 +26,7 @@ use socket2::{Domain, SockRef, Socket, Type};
 use std::{
     io,
     net::SocketAddr,
-    sync::{
-        Arc,
-        atomic::Ordering::Relaxed,
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     thread,
     time::{Duration, UNIX_EPOCH},
 };
@@ -231,7 +229,8 @@ impl Gateway {
     }
 
     pub fn load(&self) -> Load {
-        let (waiting_messages, waiting_bytes) = (self.messages.backlog(), self.delivery.waiting_bytes());
+        let (waiting_messages, waiting_bytes) =
+            (self.messages.backlog(), self.delivery.waiting_bytes());
         let (connections, waiting_work) = (self.occupancy.connections(), self.door.backlog());
         let delivery = Duration::from_micros(self.counters.delivery_us.load(Relaxed));
         let attendance = self.delivery.places.attendance(now());
@@ -253,12 +252,7 @@ impl Gateway {
     }
 
     pub(crate) fn shapers(&self) -> [&Shaper; 4] {
-        [
-            &self.messages,
-            &self.follower_bytes,
-            &self.old_ticks,
-            &self.old_certificates,
-        ]
+        [&self.messages, &self.follower_bytes, &self.old_ticks, &self.old_certificates]
     }
 
     /// Called with each round.

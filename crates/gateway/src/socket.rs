@@ -10,9 +10,7 @@ use crate::{
 };
 use bytes::Bytes;
 use futures::{FutureExt, SinkExt, StreamExt, future::BoxFuture};
-use hollowmere_protocol::{
-    api::{self, Goodbye},
-};
+use hollowmere_protocol::api::{self, Goodbye};
 use socket2::SockRef;
 use std::{
     io::{self, IoSlice},
@@ -100,7 +98,9 @@ impl Socket {
             Ok(tungstenite::Message::Text(_)) => Ok(Message::Request(Bytes::new())),
             Ok(tungstenite::Message::Close(_)) => Err(Ended::Closed),
             Ok(_) => Ok(Message::Control(self.take_answer())),
-            Err(_) if self.last_wire_bytes == WIRE_BYTES_MAX => Err(Ended::With(Goodbye::Oversized)),
+            Err(_) if self.last_wire_bytes == WIRE_BYTES_MAX => {
+                Err(Ended::With(Goodbye::Oversized))
+            }
             Err(error) => Err(error.into()),
         }
     }
@@ -125,7 +125,11 @@ impl Socket {
     pub async fn close(&mut self, ended: Ended, is_whole: bool, patience: Duration) {
         let (last, writer) = (ended.last_reply(), self.writer.clone());
         let mut frame = last.as_ref().map(Frame::new).unwrap_or_default();
-        frame.append(&mut Frame::raw(if last.is_some() { CLOSE.into() } else { self.take_answer() }));
+        frame.append(&mut Frame::raw(if last.is_some() {
+            CLOSE.into()
+        } else {
+            self.take_answer()
+        }));
         let socket = SockRef::from((*writer).as_ref());
         let is_said = || send((*writer).as_ref(), &frame, 0..frame.len()).ok() == Some(frame.len());
         if !(is_whole && (frame.is_empty() || is_said())) {

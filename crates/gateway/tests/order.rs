@@ -63,7 +63,8 @@ async fn messages_wait_for_one_update_at_most_of_a_long_catch_up() {
     let mut stage = Stage::new(4, 800, 0);
     for sequence in 0..14 {
         let travel = Verb::Travel { area: Area { x: 0, y: 0 } };
-        let verb = if sequence == 0 { travel } else { say(&(sequence % 10).to_string().repeat(100)) };
+        let verb =
+            if sequence == 0 { travel } else { say(&(sequence % 10).to_string().repeat(100)) };
         stage.advance((0..800).map(|it| stage.sign(it, sequence, Tick(50), &verb)).collect());
     }
     let limits = Limits { link_mbit_s: 8, ..Limits::default() };
@@ -72,7 +73,10 @@ async fn messages_wait_for_one_update_at_most_of_a_long_catch_up() {
     let hello = backstage.hello(Follow::Citizen(0), Some(Tick(8)));
     resume_with_pings(hello, &mut stream, 10).await;
     let order = order(&mut stream, 16).await;
-    assert!(order.trim_start_matches('U').starts_with("pppppppppp") && order.ends_with("UUUUU"), "{order}");
+    assert!(
+        order.trim_start_matches('U').starts_with("pppppppppp") && order.ends_with("UUUUU"),
+        "{order}"
+    );
 }
 
 #[tokio::test]

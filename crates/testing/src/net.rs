@@ -100,7 +100,8 @@ pub struct Net {
 impl Net {
     pub fn new(path: Path, seed: u64) -> Self {
         let (now, heard, bottlenecks, sent, machines, lines, flying) = Default::default();
-        let (meddle, began_at) = (Box::new(|_: &Packet| Fate::Arrives), hollowmere_network::clock_start());
+        let (meddle, began_at) =
+            (Box::new(|_: &Packet| Fate::Arrives), hollowmere_network::clock_start());
         let packet_count = 0;
         Self {
             now,

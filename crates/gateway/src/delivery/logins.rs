@@ -23,6 +23,10 @@ impl Logins {
         ahead as f64 <= bytes_per_s as f64 * WAIT_MAX.as_secs_f64()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.networks.is_empty()
+    }
+
     pub fn add(&mut self, network: u64, price: u64) {
         self.bytes += price;
         *self.networks.entry(network).or_default() += 1;

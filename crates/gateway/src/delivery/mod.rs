@@ -108,7 +108,8 @@ impl Delivery {
             broadcasts: Broadcasts::new(founding.world),
             audience: Audience::default(),
             logins: Mutex::default(),
-            scheduler: Scheduler::new(uplink.clone(), bounds.player_bytes_per_s, per_address).into(),
+            scheduler: Scheduler::new(uplink.clone(), bounds.player_bytes_per_s, per_address)
+                .into(),
             is_link_full: false.into(),
             has_work: Notify::new(),
             round_ended: Notify::new(),
@@ -405,7 +406,13 @@ impl Delivery {
     }
 
     /// Returns whether the stream took a ticket, and nothing is ahead of that.
-    fn follow_up(&self, stream: &Arc<Stream>, state: &mut State, stop: Stop, recent: &dyn Ticks) -> bool {
+    fn follow_up(
+        &self,
+        stream: &Arc<Stream>,
+        state: &mut State,
+        stop: Stop,
+        recent: &dyn Ticks,
+    ) -> bool {
         match stop {
             Stop::Done => false,
             Stop::Errand(errand) => {
@@ -413,7 +420,9 @@ impl Delivery {
                 stream.wake.notify_one();
                 false
             }
-            Stop::Ticket if state.ticket.is_some_and(|it| it.0 <= stream.class(state, recent)) => false,
+            Stop::Ticket if state.ticket.is_some_and(|it| it.0 <= stream.class(state, recent)) => {
+                false
+            }
             Stop::Ticket => {
                 let (class, price) = (stream.class(state, recent), state.price(recent));
                 if state.ticket.replace((class, self.clock.now())).is_some() {
@@ -446,6 +455,9 @@ impl Delivery {
         let mut order = self.audience.order(broadcast.as_deref(), self.places.proven_streams());
         if self.is_link_full.load(Relaxed) {
             order.sort_by_cached_key(|stream| stream.weight_class());
+        } else if !self.logins.lock().is_empty() {
+            // Newcomers get only heartbeats from it.
+            order.sort_by_cached_key(|stream| !stream.is_running());
         }
         self.broadcasts.forget_crowds();
         let (count, mut scheduler) = (order.len(), self.scheduler.lock());

@@ -161,13 +161,13 @@ impl Stream {
                 }
                 let is_plain = state.names.is_none();
                 let has_turn = self.is_running() && Some(tick) <= state.turn_through;
-                let may_be_light =
-                    is_plain && (self.is_running() || !state.session.can_be_heavy());
+                let may_be_light = is_plain && (self.is_running() || !state.session.can_be_heavy());
                 if may_be_light && state.session.push_usual(frame, ticks) {
                     count += 1;
                     continue;
                 }
-                let is_light = || state.session.new_scenes_length(recent) <= Some(LIGHT_SCENE_BYTES_MAX);
+                let is_light =
+                    || state.session.new_scenes_length(recent) <= Some(LIGHT_SCENE_BYTES_MAX);
                 if !(has_turn || may_be_light && is_light()) {
                     self.stop_running();
                     return (count, Stop::Ticket);

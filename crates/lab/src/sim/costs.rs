@@ -94,7 +94,8 @@ impl Costs {
     /// When the gateway has done all that was asked of it, if that is worth a sleep.
     pub fn busy_until(&self) -> Option<SystemTime> {
         let free_at = self.gateway.book(self.process.current(), Duration::ZERO);
-        let free_at = free_at.max(self.link.book(self.process.current(), Duration::ZERO) - LINK_QUEUE);
+        let free_at =
+            free_at.max(self.link.book(self.process.current(), Duration::ZERO) - LINK_QUEUE);
         Some(free_at).filter(|&at| at >= self.process.current() + SLEEP_MIN)
     }
 

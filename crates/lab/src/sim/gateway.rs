@@ -156,8 +156,7 @@ impl<P: Players> Seats<P> {
                 Order::Connect { link, witness, url, address, .. } => {
                     let ((sender, frames), unread) = (unbounded_channel(), Arc::default());
                     self.wires.insert(link, (sender, Arc::clone(&unread)));
-                    let socket =
-                        Socket { link, address, events: self.events.0.clone(), unread };
+                    let socket = Socket { link, address, events: self.events.0.clone(), unread };
                     if let Some(gateway) =
                         url.map_or(Some(witness), |url| machine_at(&url)).and_then(&gateway)
                     {

@@ -343,7 +343,8 @@ impl Link {
     fn send_to(&mut self, to: SocketAddr, wire: &dyn Wire, bytes: &[u8], each_bytes: usize) {
         let from = self.connection.local_ip();
         self.sent_bytes += bytes.len() as u64;
-        self.transmitted_bytes += (bytes.len() + bytes.len().div_ceil(each_bytes) * HEADER_BYTES) as u64;
+        self.transmitted_bytes +=
+            (bytes.len() + bytes.len().div_ceil(each_bytes) * HEADER_BYTES) as u64;
         wire.send(Datagrams { to, from, bytes, each_bytes });
     }
 }

@@ -178,7 +178,7 @@ impl Links {
             buffer: Vec::new(),
             uplink: Uplink::measured(),
             stamps: Stamps::default(),
- noted_at: time::Instant::default(),
+            noted_at: time::Instant::default(),
             has_broadcast: false,
             sent_bytes: 0,
             setup,
@@ -322,7 +322,8 @@ impl Links {
 
     /// Gives each peer's link the stamp and the answers that are due. Returns on how many there is a stamp.
     fn put_notes(&mut self, now: time::Instant) -> Option<usize> {
-        let rides_along = std::mem::take(&mut self.has_broadcast) && now >= self.noted_at + MARK_EVERY;
+        let rides_along =
+            std::mem::take(&mut self.has_broadcast) && now >= self.noted_at + MARK_EVERY;
         let is_wanted = self.mark_at().is_some_and(|at| at <= now);
         if !rides_along && !is_wanted {
             return None;

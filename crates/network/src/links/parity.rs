@@ -8,8 +8,8 @@
 //!
 //! A tag is a datagram's last four bytes, and its shard is `length (u16) || datagram || zeros`.
 
-use crate::moment;
 use super::{link::DATAGRAMS_AT_ONCE, loss::parity_count, quic::CONNECTION_ID_BYTES};
+use crate::moment;
 use bytes::{Buf, Bytes};
 use hollowmere_host::Budget;
 use std::{

@@ -66,7 +66,8 @@ impl Stamper {
     fn queue(&mut self, difference_ms: i32, now: Instant) -> Duration {
         if self.least_ms[0].is_none() || now >= self.least_since + PATH_MEMORY {
             let is_recent = now < self.least_since + 2 * PATH_MEMORY;
-            (self.least_ms, self.least_since) = ([None, self.least_ms[0].filter(|_| is_recent)], now);
+            (self.least_ms, self.least_since) =
+                ([None, self.least_ms[0].filter(|_| is_recent)], now);
         }
         let least = |ms: Option<i32>| ms.map_or(difference_ms, |ms| ms.min(difference_ms));
         self.least_ms[0] = Some(least(self.least_ms[0]));

@@ -93,8 +93,9 @@ impl Links {
             Control::Restored(count) => link.restored_by_peer = count,
             Control::Beacon(beacon) => link.beacon = Some(beacon),
             Control::Note(note) => {
- let counts = link.counts();
- self.stamps.handle_note(&mut link.stamper, note, counts, moment(now)); }
+                let counts = link.counts();
+                self.stamps.handle_note(&mut link.stamper, note, counts, moment(now));
+            }
             Control::Twin(handed) => {
                 let (answer, is_proof) = self.twins.handle(handed, moment(now));
                 link.tell(&Control::Beacon(answer));

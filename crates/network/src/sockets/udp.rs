@@ -17,9 +17,7 @@ use std::{
     io::{self, IoSliceMut},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     os::fd::AsRawFd,
-    sync::{
-        Arc, OnceLock,
-    },
+    sync::{Arc, OnceLock},
 };
 
 /// Asked for each socket, each way. The kernel gives what its settings allow.

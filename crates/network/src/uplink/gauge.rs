@@ -127,7 +127,22 @@ impl Gauge {
 
     pub fn handle_reading(&mut self, ledger: &Ledger, reading: Reading, now: Instant) {
         let Reading { mark, queue, is_lossy } = reading;
-        if std::env::var_os("HM_LOG").is_some() { let r = ledger.fastest_run(Instant::default(), mark, queue.max(QUEUE_MIN)); eprintln!("GAUGE at {} lag {} q {} {} run {:.2} kb {} rate {:.2} step {:.3} foreign {:?} {}", mark.at.as_ms(), (now - mark.at).as_millis(), queue.as_millis(), if is_lossy {"LOSS"} else {""}, r.per_s / 125e3, r.bytes.all / 1000, self.bytes_per_s() as f64 / 125e3, self.step, self.foreign, if mark.at < self.drained_at {"old"} else {""}); }
+        if std::env::var_os("HM_LOG").is_some() {
+            let r = ledger.fastest_run(Instant::default(), mark, queue.max(QUEUE_MIN));
+            eprintln!(
+                "GAUGE at {} lag {} q {} {} run {:.2} kb {} rate {:.2} step {:.3} foreign {:?} {}",
+                mark.at.as_ms(),
+                (now - mark.at).as_millis(),
+                queue.as_millis(),
+                if is_lossy { "LOSS" } else { "" },
+                r.per_s / 125e3,
+                r.bytes.all / 1000,
+                self.bytes_per_s() as f64 / 125e3,
+                self.step,
+                self.foreign,
+                if mark.at < self.drained_at { "old" } else { "" }
+            );
+        }
         self.start();
         (self.has_read, self.unread_since) = (true, None);
         if mark.at < self.drained_at {
@@ -145,12 +160,15 @@ impl Gauge {
         let own = queue - self.foreign;
         let run = ledger.fastest_run(self.drained_at, mark, own.max(QUEUE_MIN));
         if own < QUEUE_MAX {
-            if own >= QUEUE_MIN && self.pace_called_for(run).is_some_and(|it| it < NEAR_SHARE * self.pace_per_s()) {
+            if own >= QUEUE_MIN
+                && self.pace_called_for(run).is_some_and(|it| it < NEAR_SHARE * self.pace_per_s())
+            {
                 self.step = (self.step / 2.0).max(STEP_MIN);
             }
             // A run that began before the last queue may have been dropped in part.
             let since = self.queued_at.max(self.drained_at);
-            self.proven.push_back((mark.at, ledger.fastest_run(since, mark, own + QUEUE_MIN).per_s));
+            self.proven
+                .push_back((mark.at, ledger.fastest_run(since, mark, own + QUEUE_MIN).per_s));
             return self.grow(now);
         }
         self.queued_at = mark.at;
@@ -190,7 +208,8 @@ impl Gauge {
         let (pace_per_s, most_per_s) = (self.pace_per_s(), 2.0 * self.proven_per_s());
         if now >= self.grows_at && self.warning.is_none() && pace_per_s < most_per_s {
             self.per_s = Some((pace_per_s * (1.0 + self.step)).min(most_per_s));
-            (self.step, self.grows_at) = ((self.step * STEP_FACTOR).min(STEP_MAX), now + GROW_EVERY);
+            (self.step, self.grows_at) =
+                ((self.step * STEP_FACTOR).min(STEP_MAX), now + GROW_EVERY);
         }
     }
 

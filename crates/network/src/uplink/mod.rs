@@ -79,7 +79,8 @@ impl Default for Uplink {
 impl Uplink {
     /// Keeps to the declared rate, until it is given a [`Reading`].
     pub fn new(declared_mbit_s: u32) -> Self {
-        let (gauge, budget) = (Gauge::new(counted_per_s(declared_mbit_s)), Budget::per_second(1, 0));
+        let (gauge, budget) =
+            (Gauge::new(counted_per_s(declared_mbit_s)), Budget::per_second(1, 0));
         let (ledger, last_mark) = Default::default();
         let mut state = State { ledger, last_mark, gauge, link: budget, peers: budget };
         state.follow_gauge();

@@ -34,7 +34,13 @@ struct Outcome {
 
 impl World {
     fn new(path: Path, declared_mbit_s: u32, players_mbit_s: f64) -> Self {
-        let (mut net, committee) = (Net::new(Path { jitter: path.jitter.max(ms(2)), ..path }, std::env::var("HM_SEED").map_or(1, |it| it.parse().unwrap())), TestCommittee::of(7));
+        let (mut net, committee) = (
+            Net::new(
+                Path { jitter: path.jitter.max(ms(2)), ..path },
+                std::env::var("HM_SEED").map_or(1, |it| it.parse().unwrap()),
+            ),
+            TestCommittee::of(7),
+        );
         (0..7).for_each(|seat| net.start(seat, &committee.founding, &committee.keys[seat]));
         net.run_ms(3_000);
         let uplink = net.links(0).uplink.clone();
@@ -103,11 +109,18 @@ fn players_get_what_a_slow_link_has_left_and_hardly_delay_a_vote_whatever_was_de
     let mut outcomes = Vec::new();
     for declared_mbit_s in [40, 1_000] {
         for (queue_ms, wanted) in [(100, 6.0), (100, 9.0), (100, 40.0), (2_000, 40.0), (40, 40.0)] {
-            if std::env::var("HM_CASE").is_ok_and(|it| it != format!("{declared_mbit_s} {queue_ms} {wanted}")) { continue; }
-            let mut world = World::new(hops_of(100), declared_mbit_s, wanted).narrowed(12.0, queue_ms);
+            if std::env::var("HM_CASE")
+                .is_ok_and(|it| it != format!("{declared_mbit_s} {queue_ms} {wanted}"))
+            {
+                continue;
+            }
+            let mut world =
+                World::new(hops_of(100), declared_mbit_s, wanted).narrowed(12.0, queue_ms);
             let first = world.play(12, |_| {});
             let outcome = world.play(50, |_| {});
-            if outcome.vote_ms > 40 { print!("BAD "); }
+            if outcome.vote_ms > 40 {
+                print!("BAD ");
+            }
             println!("{declared_mbit_s} {queue_ms} {wanted}: {first:.1?} {outcome:.1?}");
             outcomes.push(outcome.vote_ms <= 50 && outcome.players_mbit_s >= 0.9 * wanted.min(9.0));
         }

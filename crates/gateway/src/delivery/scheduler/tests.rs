@@ -101,5 +101,8 @@ fn an_address_is_held_to_its_rate_and_delays_neither_another_nor_its_own_small_t
         }
     }
     assert_eq!(served_at.len(), 2 + 40);
-    assert!(served_at.contains(&(101, 1_050)) && served_at.contains(&(100, 1_100)), "{served_at:?}");
+    assert!(
+        served_at.contains(&(101, 1_050)) && served_at.contains(&(100, 1_100)),
+        "{served_at:?}"
+    );
 }

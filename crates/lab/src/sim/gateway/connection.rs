@@ -14,8 +14,8 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, Supervisor, reschedule};
 use futures::future::BoxFuture;
 use hollowmere_gateway::{
-    Connection, Delivery, Door, Ended, Frame, Message, OwnPast, Refusals, Sender, Source,
-    Wire, converse,
+    Connection, Delivery, Door, Ended, Frame, Message, OwnPast, Refusals, Sender, Source, Wire,
+    converse,
 };
 use hollowmere_host::time::{Instant, instant};
 use hollowmere_protocol::{
@@ -140,7 +140,8 @@ impl Caller {
         socket: Socket,
         frames: UnboundedReceiver<Bytes>,
     ) -> Self {
-        let line = Line { socket: socket.into(), costs: port.costs.clone(), card: port.card.clone() };
+        let line =
+            Line { socket: socket.into(), costs: port.costs.clone(), card: port.card.clone() };
         port.connections.fetch_add(1, Relaxed);
         Self { process, port, sender, line, frames, leave: Arc::default() }
     }
