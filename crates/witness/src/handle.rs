@@ -1,7 +1,7 @@
 //! All that the rest of the program sees of a running witness. It holds nothing uncertified.
 
 use crate::{
-    Delivery, Lease, ahead,
+    Lease, RoundTime, ahead,
     reopening::{Ceremony, Command, Refusal, View},
     rounds::Rounds,
     snapshot::Snapshots,
@@ -131,7 +131,7 @@ pub struct Handle {
     pub(crate) status: watch::Receiver<Status>,
     pub(crate) stores: watch::Receiver<Option<Stores>>,
     pub(crate) door: Door,
-    pub(crate) delivered: watch::Sender<Delivery>,
+    pub(crate) delivered: watch::Sender<RoundTime>,
     pub(crate) hops: watch::Sender<Option<u8>>,
     pub(crate) word: watch::Sender<Word>,
     pub(crate) ceremony: Option<Arc<Mutex<Ceremony>>>,
@@ -237,7 +237,7 @@ impl Handle {
     }
 
     /// The witness asks for a cap that its gateway can deliver.
-    pub fn handle_delivery(&self, round: Delivery) {
+    pub fn handle_round(&self, round: RoundTime) {
         self.delivered.send_replace(round);
     }
 
