@@ -13,11 +13,12 @@
 //! forgery costs its sender a turn, and an unchecked action spends nothing that is a citizen's.
 
 use crate::{
-    Limits, Origin, Recent,
+    Limits, Origin, Recent, Source,
     backlog::{Backlog, Waiting},
     joins::{Join, Joins},
 };
 use foldhash::HashMap;
+use hollowmere_game::Game;
 use hollowmere_governance::{amendment, cold_keys};
 use hollowmere_host::{Budget, time::Instant};
 use hollowmere_protocol::{
@@ -45,7 +46,28 @@ const FORGERIES_MAX: u64 = 16;
 
 pub struct Door {
     founding: Arc<Founding>,
+    game: Option<&'static dyn Game>,
     state: Mutex<State>,
+}
+
+/// What a door knows of the world as an action comes.
+#[derive(Clone, Copy)]
+pub struct Present<'a> {
+    recent: &'a Recent,
+    /// Nothing that is admitted now would reach a tick.
+    is_lane_shut: bool,
+}
+
+impl<'a> Present<'a> {
+    pub fn at(source: &dyn Source, recent: &'a Recent) -> Self {
+        Self { recent, is_lane_shut: !source.takes_actions() && source.room() == 0 }
+    }
+}
+
+impl<'a> From<&'a Recent> for Present<'a> {
+    fn from(recent: &'a Recent) -> Self {
+        Self { recent, is_lane_shut: false }
+    }
 }
 
 struct State {
@@ -134,7 +156,12 @@ impl Door {
             joins: Joins::new(&founding.in_first_epoch(), limits.joins_per_site),
             promised: BTreeMap::new(),
         };
-        Self { founding, state: state.into() }
+        Self { founding, game: None, state: state.into() }
+    }
+
+    /// The game then turns away the joins that it would refuse.
+    pub fn with_game(self, game: Option<&'static dyn Game>) -> Self {
+        Self { game, ..self }
     }
 
     pub(crate) fn set_checks_per_s(&self, checks: u64) {
@@ -142,16 +169,25 @@ impl Door {
     }
 
     /// Refuses the action, or queues it for [`Self::serve`], which may still refuse it.
-    pub fn offer(
+    pub fn offer<'a>(
         &self,
         action: Action,
         sender: &Sender,
         refusals: &Refusals,
-        recent: &Recent,
+        present: impl Into<Present<'a>>,
         now: Instant,
     ) -> Result<(), Reason> {
         action.check_form(&self.founding).map_err(flaw)?;
-        let newest = recent.newest_if_current().ok_or(Reason::NotReady)?;
+        let Present { recent, is_lane_shut } = present.into();
+        let newest =
+            recent.newest_if_current().filter(|_| !is_lane_shut).ok_or(Reason::NotReady)?;
+        if action.is_join()
+            && self
+                .game
+                .is_some_and(|game| newest.world.refuses_join(game, &self.founding, &action))
+        {
+            return Err(Reason::Unauthorised);
+        }
         let record = newest.world.record(action.citizen);
         let record = record.as_deref();
         let tick = newest.certified.tick() + 1;

@@ -6,7 +6,7 @@
 //! time that is left, again and again, so a late waking leaves out few actions. `journal/door-costs.md`
 //! and `journal/slowest-waits.md` have the measurements.
 
-use crate::{Door, Gateway, Recent, Refusals, Sender, clock::now};
+use crate::{Door, Gateway, Present, Recent, Refusals, Sender, clock::now};
 use hollowmere_host::Budget;
 use hollowmere_protocol::{Action, api::Reason};
 use hollowmere_witness::NextSeal;
@@ -78,20 +78,7 @@ impl Gateway {
             return Ok(());
         }
         let (keeper, now) = (&self.doorkeeper, now());
-        if action.is_join()
-            && let (Some(game), Some(newest)) = (self.config.game, recent.newest_if_current())
-            && newest.world.refuses_join(game, self.source.founding(), &action)
-        {
-            return Err(Reason::Unauthorised);
-        }
-        // Or it would wait for a lane that is shut, and then be refused as busy.
-        if !self.source.takes_actions()
-            && self.source.room() == 0
-            && action.check_form(self.source.founding()).is_ok()
-        {
-            return Err(Reason::NotReady);
-        }
-        self.door.offer(action, sender, refusals, recent, now)?;
+        self.door.offer(action, sender, refusals, Present::at(&*self.source, recent), now)?;
         if keeper.is_idle.load(SeqCst) {
             let serving = keeper.inline_checks.try_lock();
             let is_served = serving.is_some_and(|mut it| it.try_spend(1, now) && self.serve_door());

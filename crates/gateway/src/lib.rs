@@ -49,7 +49,7 @@ pub use bearing::Pace;
 pub use conversation::{Connection, Ended, Message, converse};
 pub use counters::Counters;
 pub use delivery::{Clock, Delivery, Wire};
-pub use door::{Door, Refusals, Sender};
+pub use door::{Door, Present, Refusals, Sender};
 pub use fair::Fair;
 pub use feed::{Changes, Feed, Proofs, StateFeed, Ticks, View};
 pub use frame::Frame;

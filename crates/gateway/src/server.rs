@@ -127,7 +127,7 @@ impl Gateway {
             delivery,
             occupancy: Occupancy::new(limits, bounds.memory_bytes),
             recent: source.watch(),
-            door: Door::new(source.founding().clone(), &limits),
+            door: Door::new(source.founding().clone(), &limits).with_game(config.game),
             passed: Mutex::default(),
             doorkeeper: Doorkeeper::new(),
             source,

@@ -57,8 +57,17 @@ pub fn shares(founding: &EpochFounding, demands: &[Demand]) -> Vec<usize> {
 
 /// What an honest door admits in a tick, if a quorum bears less than the least cap: its share as
 /// if the cap had fallen so far. All doors read the same cut, so a slow third holds none of them back.
-pub fn held_back(founding: &EpochFounding, demands: &[Demand], lane: WitnessId) -> Option<usize> {
-    let borne = borne(founding, demands).max(founding.tick_work / HELD_BACK_PART_MIN);
+///
+/// A third of liars beside one slow witness can make a quorum bear nothing. So a door goes no lower
+/// than half of `own_cap`, which is what its own machine bears.
+pub fn held_back(
+    founding: &EpochFounding,
+    demands: &[Demand],
+    lane: WitnessId,
+    own_cap: u32,
+) -> Option<usize> {
+    let borne =
+        borne(founding, demands).max(own_cap / 2).max(founding.tick_work / HELD_BACK_PART_MIN);
     (borne < *founding.tick_work_range().start()).then(|| {
         split(borne as usize, demands, DOOR_WORK_MIN)[usize::from(lane)].max(DOOR_WORK_MIN)
     })
@@ -137,12 +146,13 @@ mod tests {
         let admitted = |caps: [u32; 4]| {
             let works = [usual, usual, 20, 0].into_iter().zip(caps);
             let demands = Vec::from_iter(works.map(|(work, cap)| Demand { work, cap }));
-            [0, 2].map(|lane| held_back(&founding, &demands, lane))
+            [0, 2].map(|lane| held_back(&founding, &demands, lane, caps[2]))
         };
         assert_eq!(admitted([0, usual, usual, usual]), [None; 2]);
         assert_eq!(admitted([least; 4]), [None; 2]);
+        assert_eq!(admitted([0, 0, usual / 2, usual]), [None; 2], "a liar and a slow machine");
         let half = least as usize / 2;
-        assert_eq!(admitted([0, least / 2, usual, usual]), [Some((half - 36) / 2), Some(20)]);
+        assert_eq!(admitted([0, least / 2, least, usual]), [Some((half - 36) / 2), Some(20)]);
         assert!(admitted([0; 4])[0] >= Some(usual as usize / 64 / 4));
     }
 

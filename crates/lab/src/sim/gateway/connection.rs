@@ -196,7 +196,8 @@ impl Connection for Caller {
 
     fn offer(&self, action: Action, refusals: &Refusals) -> Result<(), Reason> {
         let recent = self.port.source.watch().borrow().clone();
-        self.port.door.offer(action, &self.sender, refusals, &recent, instant(&self.process))?;
+        let present = hollowmere_gateway::Present::at(&*self.port.source, &recent);
+        self.port.door.offer(action, &self.sender, refusals, present, instant(&self.process))?;
         self.port.knocker.notify_one();
         Ok(())
     }
