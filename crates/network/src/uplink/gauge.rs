@@ -4,8 +4,8 @@
 //! not feel its way down: it *cuts* the pace to just below that figure, and pauses the players until the queue is empty.
 //! While marks meet no queue the pace grows, slowly near a known rate, and never beyond twice what the link has carried.
 //!
-//! A queue that has *overflowed* tells no rate, since nobody knows what it dropped. The pace then falls to a quarter,
-//! and grows quickly until marks meet a queue again.
+//! A queue that has *overflowed* tells no rate, since nobody knows what it dropped. The pace then falls to an eighth,
+//! stays there until the queue is empty, and then grows quickly.
 //!
 //! Not every wait is our doing, and yielding to the others would starve the players for nothing:
 //!
@@ -17,7 +17,7 @@
 
 use super::{
     Reading,
-    ledger::{Ledger, Run},
+    ledger::{Ledger, Mark, Run},
 };
 use hollowmere_host::time::Instant;
 use std::{collections::VecDeque, time::Duration};
@@ -30,6 +30,8 @@ const QUEUE_MIN: Duration = Duration::from_millis(10);
 const QUEUE_DEEP: Duration = Duration::from_millis(200);
 /// Of the best pace that a cut has set.
 const YIELD_SHARE_MIN: f64 = 0.75;
+/// By this factor at most, a cut that did not help is undone.
+const UNDO_MAX: f64 = 1.3;
 /// Of the measured rate.
 const PACE_SHARE: f64 = 0.95;
 /// Two ticks, since players' bytes come once in each.
@@ -48,19 +50,26 @@ const STEP_MAX: f64 = 0.5;
 const STEP_FACTOR: f64 = 1.2;
 /// Briefer losses may be an outage, a batch that a short queue cannot hold, or the echo of an earlier overflow.
 const OVERFLOW_TIME: Duration = Duration::from_millis(900);
+/// After the last lossy mark has arrived.
+const LOSS_MEMORY: Duration = Duration::from_millis(300);
+/// Of the pace at which the queue overflowed. The players' kernel sends again what was dropped, at no pace of ours.
+const OVERFLOW_SHARE: f64 = 1.0 / 8.0;
 /// 1 Mbit/s.
 const FLOOR_PER_S: f64 = 125e3;
 /// 10 Mbit/s.
 const FIRST_PER_S: f64 = 1.25e6;
-const PAUSE_MAX: Duration = Duration::from_secs(1);
-/// Without readings, as when the other witnesses are gone, the pace is the declared one.
-const SILENCE_MAX: Duration = Duration::from_secs(10);
-const FIRST_SILENCE_MAX: Duration = Duration::from_secs(2);
+const PAUSE_MAX: Duration = Duration::from_secs(3);
+/// If no mark is heard of for so long while players fill the link, it has overflowed. If none has ever been heard of,
+/// the other witnesses are away or do not answer marks, and the pace is the declared one.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// The same, after there were readings.
+const DEAF_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Gauge {
     ceiling_per_s: f64,
-    /// `None` while no readings come.
+    expects_readings: bool,
+    /// `None` until the first.
     per_s: Option<f64>,
     /// The highest pace that a cut has set, since the queue last overflowed or was deep.
     best_per_s: f64,
@@ -68,9 +77,8 @@ pub(super) struct Gauge {
     /// Up to here, the pace grows by the largest steps.
     safe_per_s: f64,
     grown_at: Instant,
-    has_read: bool,
-    /// When the first mark was sent after the last reading.
-    unread_since: Option<Instant>,
+    /// The first mark that was sent after the last reading.
+    unread_since: Option<Mark>,
     cut_at: Instant,
     pause: Duration,
     /// The end of that pause. Earlier marks tell of an earlier pace.
@@ -83,6 +91,9 @@ pub(super) struct Gauge {
     proven: VecDeque<(Instant, f64)>,
     /// When the last mark was sent that met a queue.
     queued_at: Instant,
+    lossy_at: Option<Instant>,
+    /// The queue has overflowed, and no mark has found it empty since.
+    is_draining: bool,
     /// A mark that would have caused a cut, had it been the second, and the pace that it called for.
     warning: Option<(Instant, f64)>,
 }
@@ -120,8 +131,8 @@ impl Gauge {
         self.unchecked.as_ref().map(|_| self.drained_at)
     }
 
-    pub fn start(&mut self) {
-        self.per_s.get_or_insert(FIRST_PER_S);
+    pub fn expect_readings(&mut self) {
+        self.expects_readings = true;
     }
 
     /// Votes and batches go on in a pause, and so make it longer.
@@ -133,57 +144,111 @@ impl Gauge {
         }
     }
 
-    pub fn handle_mark(&mut self, now: Instant) {
-        let silence_max = if self.has_read { SILENCE_MAX } else { FIRST_SILENCE_MAX };
-        if now >= *self.unread_since.get_or_insert(now) + silence_max {
+    pub fn handle_mark(&mut self, ledger: &Ledger, mark: Mark) {
+        let first = *self.unread_since.get_or_insert(mark);
+        let silence = mark.at - first.at;
+        let is_busy = ledger.player_bytes_since(first) as f64
+            >= self.pace_per_s() * silence.as_secs_f64() / 4.0;
+        if silence >= if self.per_s.is_some() { DEAF_AFTER } else { SILENCE_MAX } {
             *self = Self::new(self.ceiling_per_s as u64);
+        } else if is_busy
+            && self.per_s.is_some()
+            && mark.at >= first.at.max(self.drained_at) + SILENCE_MAX
+        {
+            self.drain(mark.at);
         }
     }
 
     pub fn handle_reading(&mut self, ledger: &Ledger, reading: Reading, now: Instant) {
         let Reading { mark, queue, is_lossy } = reading;
-        self.start();
-        (self.has_read, self.unread_since) = (true, None);
+        (self.per_s, self.unread_since) = (Some(self.pace_per_s()), None);
         if mark.at < self.drained_at {
             return;
         }
         while self.proven.pop_front_if(|(at, _)| mark.at > *at + MEMORY).is_some() {}
         self.warning.take_if(|(at, _)| mark.at > *at + MEMORY);
-        if let Some(cut) = self.unchecked.take().filter(|_| !is_lossy) {
+        if is_lossy {
+            self.lossy_at = Some(mark.at + queue);
+        }
+        // A mark that was sent again, or that waited behind one, tells nothing of the queue.
+        let is_lossy = self.lossy_at.is_some_and(|at| mark.at <= at + LOSS_MEMORY);
+        if let Some(cut) = self.unchecked.take().filter(|_| !is_lossy && self.pause < PAUSE_MAX) {
             self.foreign = queue;
             if queue >= QUEUE_MAX.max(cut.queue / 2) {
-                (self.per_s, self.step) = (Some(cut.per_s), cut.step);
+                // Only so far, since a large cut may have left the players' own resends behind.
+                (self.per_s, self.step) =
+                    (Some(cut.per_s.min(self.pace_per_s() * UNDO_MAX)), cut.step);
             }
         }
         self.foreign = self.foreign.min(queue);
-        let own = queue - self.foreign;
-        if own < QUEUE_MAX {
-            // A run that began before the last queue may have been dropped in part.
-            let since = self.queued_at.max(self.drained_at);
-            self.proven
-                .push_back((mark.at, ledger.fastest_run(since, mark, own + QUEUE_MIN).per_s));
-            let is_calm = own < QUEUE_MIN && !is_lossy && self.warning.is_none();
-            if is_calm && mark.at >= self.grown_at + TRIAL_TIME {
-                self.grow(now);
-            }
+        match queue - self.foreign {
+            own if own < QUEUE_MAX => self.handle_calm(ledger, mark, own, now),
+            own if is_lossy || self.is_draining => self.handle_overflow(ledger, mark, own, now),
+            own => self.handle_queue(ledger, mark, own, now),
+        }
+    }
+
+    fn handle_calm(&mut self, ledger: &Ledger, mark: Mark, queue: Duration, now: Instant) {
+        // A run that began before the last queue may have been dropped in part.
+        let run = ledger.fastest_run(self.queued_at.max(self.drained_at), mark, queue + QUEUE_MIN);
+        self.proven.push_back((mark.at, run.per_s));
+        if queue >= QUEUE_MIN {
             return;
         }
+        self.is_draining = false;
+        let (pace_per_s, most_per_s) = (self.pace_per_s(), 2.0 * self.proven_per_s());
+        if pace_per_s < most_per_s
+            && mark.at >= self.grown_at + TRIAL_TIME
+            && self.warning.is_none()
+        {
+            let safe_per_s = self.safe_per_s.min(pace_per_s * (1.0 + STEP_MAX));
+            let stepped_per_s = pace_per_s * (1.0 + self.step);
+            self.per_s = Some(stepped_per_s.max(safe_per_s).min(most_per_s));
+            if stepped_per_s >= safe_per_s {
+                self.step = (self.step * STEP_FACTOR).min(STEP_MAX);
+            }
+            self.grown_at = now;
+        }
+    }
+
+    fn handle_overflow(&mut self, ledger: &Ledger, mark: Mark, queue: Duration, now: Instant) {
+        let calm_at = self.proven.back().map_or(self.drained_at, |&(at, _)| at);
+        let run = ledger.fastest_run(self.drained_at, mark, queue);
+        // If little was sent, it was an outage.
+        let is_ours = run.is_of_players() && run.per_s >= OVERFLOW_SHARE * self.pace_per_s();
         self.queued_at = mark.at;
-        if is_lossy || own >= QUEUE_DEEP {
+        if is_ours && mark.at + queue >= calm_at + OVERFLOW_TIME {
+            self.drain(now);
+        }
+    }
+
+    fn drain(&mut self, now: Instant) {
+        if !std::mem::replace(&mut self.is_draining, true) {
+            self.safe_per_s = self.pace_per_s() / 2.0;
+        }
+        self.cut(self.pace_per_s() * OVERFLOW_SHARE, Duration::ZERO, now);
+        (self.step, self.best_per_s, self.unchecked) = (STEP_GUESSED, 0.0, None);
+    }
+
+    fn handle_queue(&mut self, ledger: &Ledger, mark: Mark, queue: Duration, now: Instant) {
+        self.queued_at = mark.at;
+        if queue >= QUEUE_DEEP {
             self.best_per_s = 0.0;
         }
-        let (run, pace_per_s) = (ledger.fastest_run(self.drained_at, mark, own), self.pace_per_s());
-        if is_lossy {
-            let calm_at = self.proven.back().map_or(self.drained_at, |&(at, _)| at);
-            if run.is_of_players() && mark.at + queue >= calm_at + OVERFLOW_TIME {
-                self.cut(pace_per_s / 4.0, ledger.queue(pace_per_s / 4.0, now).min(queue), now);
-                (self.step, self.safe_per_s) = (STEP_GUESSED, pace_per_s / 2.0);
-            }
-        } else if let Some(per_s) = self.pace_called_for(run)
-            && let Some((_, first_per_s)) = self.warning.replace((mark.at, per_s))
-        {
+        let Some(per_s) = self.pace_called_for(ledger.fastest_run(self.drained_at, mark, queue))
+        else {
+            // A link that has just become slower fits nothing that was proven.
+            return if queue >= QUEUE_DEEP {
+                self.handle_overflow(ledger, mark, queue, now)
+            };
+        };
+        if let Some((_, first_per_s)) = self.warning.replace((mark.at, per_s)) {
             let per_s = f64::midpoint(first_per_s, per_s);
-            self.unchecked = Some(Cut { per_s: pace_per_s, step: self.step, queue });
+            self.unchecked = Some(Cut {
+                per_s: self.pace_per_s(),
+                step: self.step,
+                queue: queue + self.foreign,
+            });
             self.cut(per_s, ledger.queue(per_s / PACE_SHARE, now), now);
             (self.step, self.safe_per_s) = (STEP_MEASURED, 0.0);
             self.best_per_s = self.best_per_s.max(per_s);
@@ -191,7 +256,8 @@ impl Gauge {
     }
 
     fn pace_per_s(&self) -> f64 {
-        self.per_s.map_or(self.ceiling_per_s, |per_s| per_s.min(self.ceiling_per_s))
+        let per_s = self.per_s.or(self.expects_readings.then_some(FIRST_PER_S));
+        per_s.map_or(self.ceiling_per_s, |per_s| per_s.min(self.ceiling_per_s))
     }
 
     fn proven_per_s(&self) -> f64 {
@@ -204,15 +270,6 @@ impl Gauge {
         let per_s = PACE_SHARE * run.per_s.max(self.proven_per_s());
         let per_s = per_s.max(YIELD_SHARE_MIN * self.best_per_s);
         (is_cause && per_s < self.pace_per_s()).then_some(per_s)
-    }
-
-    fn grow(&mut self, now: Instant) {
-        let (pace_per_s, most_per_s) = (self.pace_per_s(), 2.0 * self.proven_per_s());
-        if pace_per_s < most_per_s {
-            let safe_per_s = self.safe_per_s.min(pace_per_s * (1.0 + STEP_MAX));
-            self.per_s = Some((pace_per_s * (1.0 + self.step)).max(safe_per_s).min(most_per_s));
-            (self.step, self.grown_at) = ((self.step * STEP_FACTOR).min(STEP_MAX), now);
-        }
     }
 
     fn cut(&mut self, per_s: f64, pause: Duration, now: Instant) {

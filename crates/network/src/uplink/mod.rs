@@ -90,7 +90,7 @@ impl Uplink {
     /// For one that will be given readings. It starts slowly, and trusts no rate before them.
     pub fn measured() -> Self {
         let uplink = Self::default();
-        uplink.0.lock().gauge.start();
+        uplink.0.lock().gauge.expect_readings();
         uplink.0.lock().follow_gauge();
         uplink
     }
@@ -146,12 +146,13 @@ impl Uplink {
     /// The same for bytes among which each peer's copy of a mark has left. The median copy is in their middle.
     pub fn mark_amid(&self, bytes: u64, now: Instant) -> Mark {
         self.count_peers(bytes / 2, now);
-        let mut state = self.0.lock();
+        let mut guard = self.0.lock();
+        let state = &mut *guard;
         let mark = state.ledger.mark(now);
         state.last_mark = mark;
-        state.gauge.handle_mark(now);
+        state.gauge.handle_mark(&state.ledger, mark);
         state.follow_gauge();
-        drop(state);
+        drop(guard);
         self.count_peers(bytes - bytes / 2, now);
         mark
     }

@@ -70,7 +70,9 @@ impl World {
         let mut delays = Vec::from_iter(votes.map(|it| it.at - sent_at(&it.message)));
         delays.sort_unstable();
         Outcome {
-            vote_ms: (delays[delays.len() * 19 / 20] - delays[0]).as_millis(),
+            vote_ms: delays
+                .get(delays.len() * 19 / 20)
+                .map_or(u128::MAX, |it| (*it - delays[0]).as_millis()),
             players_mbit_s: passed_bytes as f64 / 125e3 / (0.6 * ticks as f64),
             paced_mbit_s: self.uplink.bytes_per_s() as f64 / 125e3,
         }
@@ -101,27 +103,53 @@ impl World {
 /// Votes and batches take 1.6 of the link's 12 Mbit/s.
 #[test]
 fn players_get_what_a_slow_link_has_left_and_hardly_delay_a_vote_whatever_was_declared() {
-    let cases =
-        [(12, 100, 40.0), (40, 100, 6.0), (40, 100, 9.0), (1_000, 100, 40.0), (1_000, 2_000, 40.0)];
+    let cases = [
+        (12, 100, 40.0),
+        (40, 100, 6.0),
+        (40, 100, 9.0),
+        (1_000, 100, 40.0),
+        (1_000, 2_000, 40.0),
+        (40, 40, 40.0),
+    ];
     for (declared_mbit_s, queue_ms, wanted) in cases {
         let mut world = World::new(hops_of(100), declared_mbit_s, wanted).narrowed(12.0, queue_ms);
-        let [first, settled] = [12, 50].map(|ticks| world.play(ticks, |_| {}));
+        let [first, settled] = [25, 50].map(|ticks| world.play(ticks, |_| {}));
         println!("{declared_mbit_s}, {queue_ms}, {wanted}: {first:.1?} {settled:.1?}");
-        assert!(first.vote_ms <= 250 && settled.vote_ms <= 40);
+        assert!(first.vote_ms <= 400 && settled.vote_ms <= 40);
         assert!(settled.players_mbit_s >= 0.95 * wanted.min(9.0));
     }
 }
 
 #[test]
 fn the_pace_follows_a_link_that_slows_down_and_recovers() {
-    let mut world = World::new(hops_of(100), 100, 40.0).narrowed(100.0, 100);
-    assert_eq!(world.play(12, |_| {}).paced_mbit_s, 90.0);
-    let mut world = world.narrowed(12.0, 100);
-    let slowed = world.play(12, |_| {});
-    let mut world = world.narrowed(100.0, 100);
-    let recovered = world.play(35, |_| {});
-    println!("{slowed:.1?} {recovered:.1?}");
-    assert!(slowed.paced_mbit_s < 14.0 && recovered.paced_mbit_s == 90.0);
+    for (slow_mbit_s, queue_ms) in [(30.0, 100), (12.0, 100), (12.0, 2_000)] {
+        let mut world = World::new(hops_of(100), 100, 40.0).narrowed(100.0, queue_ms);
+        assert_eq!(world.play(12, |_| {}).paced_mbit_s, 90.0);
+        let mut world = world.narrowed(slow_mbit_s, queue_ms);
+        let [first, second, slowed] = [12, 12, 25].map(|ticks| world.play(ticks, |_| {}));
+        let mut world = world.narrowed(100.0, queue_ms);
+        let recovered = world.play(35, |_| {});
+        println!(
+            "{slow_mbit_s}, {queue_ms}: {first:.1?} {second:.1?} {slowed:.1?} {recovered:.1?}"
+        );
+        assert!(slowed.vote_ms <= 80 && slowed.paced_mbit_s < 1.1 * slow_mbit_s);
+        assert!(slowed.players_mbit_s >= slow_mbit_s / 3.0 && recovered.paced_mbit_s == 90.0);
+    }
+}
+
+#[test]
+fn an_outage_leaves_the_pace_alone() {
+    for ticks in [2, 6] {
+        let mut world = World::new(hops_of(100), 100, 10.0);
+        world.play(12, |_| {});
+        // Without ticks there are only heartbeats.
+        let round_bytes = std::mem::replace(&mut world.round_bytes, 20_000);
+        world.net.meddle =
+            Box::new(|packet| if packet.from == 0 { Fate::Lost } else { Fate::Arrives });
+        world.play(ticks, |_| {});
+        (world.round_bytes, world.net.meddle) = (round_bytes, Box::new(|_| Fate::Arrives));
+        assert_eq!([(); 10].map(|()| world.play(1, |_| {}).paced_mbit_s), [90.0; 10], "{ticks}");
+    }
 }
 
 #[test]
