@@ -147,7 +147,8 @@ fn an_outage_leaves_the_pace_alone() {
         world.net.meddle =
             Box::new(|packet| if packet.from == 0 { Fate::Lost } else { Fate::Arrives });
         world.play(ticks, |_| {});
-        (world.round_bytes, world.net.meddle) = (round_bytes, Box::new(|_| Fate::Arrives));
+        world.round_bytes = round_bytes;
+        world.net.meddle = Box::new(|_| Fate::Arrives);
         assert_eq!([(); 10].map(|()| world.play(1, |_| {}).paced_mbit_s), [90.0; 10], "{ticks}");
     }
 }
