@@ -13,7 +13,8 @@ use std::{
 use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::{Clock, Spawner};
-use hollowmere_network::{Backlog, Channel, Deliver, Outbox, To, envelope, links::Class};
+use hollowmere_host::time::instant;
+use hollowmere_network::{Backlog, Channel, Deliver, Outbox, To, Uplink, envelope, links::Class};
 use hollowmere_protocol::{Epoch, WitnessId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -21,6 +22,7 @@ use tokio::sync::Notify;
 use super::{
     Faults,
     cards::Way,
+    marks::Marks,
     wire::{Cap, Distance},
 };
 use crate::workload::Network;
@@ -133,6 +135,7 @@ pub struct FaultyOutbox<C> {
     inner: Arc<dyn Outbox>,
     faults: Faults,
     shared: Arc<Mutex<(Line, Cap)>>,
+    marks: Option<Mutex<Marks>>,
 }
 
 impl<C: Clock + Spawner> FaultyOutbox<C> {
@@ -146,7 +149,13 @@ impl<C: Clock + Spawner> FaultyOutbox<C> {
         release(&context, shared.clone(), move |peer, channel, message| {
             outbox.send(To::One(peer), channel, message);
         });
-        Self { clock: context, inner, faults, shared }
+        Self { clock: context, inner, faults, shared, marks: None }
+    }
+
+    /// Measures the modelled link for the gateway that shares it.
+    pub fn telling(self, uplink: Option<Uplink>, network: &Network) -> Self {
+        let round_trip = Duration::from_secs_f64(network.round_trip_ms / 1e3);
+        Self { marks: uplink.map(|uplink| Marks::new(uplink, round_trip).into()), ..self }
     }
 }
 
@@ -155,6 +164,9 @@ impl<C: Clock> Outbox for FaultyOutbox<C> {
         let (now, own) = (self.clock.current(), usize::from(self.faults.witness()));
         let peers = (0..).zip(self.faults.seatings().of(epoch)).filter(|(_, it)| **it != own);
         let (line, cap) = &*self.shared.lock();
+        if let Some(marks) = &self.marks {
+            marks.lock().handle_sent(0, false, cap.shared_queue(now), instant(&self.clock));
+        }
         let peer_count = peers.clone().count();
         let capped =
             |peer| Some((peer, cap.backlog(now, line.stream(peer, Channel::Batches), peer_count)?));
@@ -175,6 +187,7 @@ impl<C: Clock> Outbox for FaultyOutbox<C> {
         let (now, conditions) = (self.clock.current(), self.faults.conditions());
         let (line, cap) = &mut *self.shared.lock();
         let mut at_once = Vec::with_capacity(peers.len());
+        let queue_before = cap.shared_queue(now);
         for &(peer, witness) in &peers {
             let stream = line.stream(peer, channel);
             if conditions.cut_off_from.contains(witness) || line.is_full(stream) {
@@ -187,6 +200,10 @@ impl<C: Clock> Outbox for FaultyOutbox<C> {
             } else {
                 line.push(due, peer, channel, message.clone());
             }
+        }
+        if let Some(marks) = &self.marks {
+            let (bytes, queue) = (peers.len() * message.len(), (queue_before + cap.shared_queue(now)) / 2);
+            marks.lock().handle_sent(bytes, to == To::All, queue, instant(&self.clock));
         }
         if at_once.len() == peers.len() {
             return self.inner.send(to, channel, message);

@@ -11,6 +11,7 @@ mod context;
 mod disk;
 mod executor;
 mod links;
+mod marks;
 mod operator;
 mod reopener;
 mod rig;

@@ -21,6 +21,8 @@ pub struct Rig {
     pub network: Network,
     /// The part of that which is modelled for whole messages.
     pub modelled: Network,
+    /// Of a gateway that shares a modelled link.
+    pub uplink: Option<hollowmere_network::Uplink>,
     /// Is told of each vote, preview and attestation before it leaves.
     pub tap: Box<dyn Fn(Signed) + Send + Sync>,
     pub proposals: Option<Proposals>,
@@ -47,6 +49,7 @@ impl Rig {
             faults,
             network,
             modelled,
+            uplink,
             tap,
             proposals,
             wait,
@@ -63,7 +66,7 @@ impl Rig {
         }
         if let Role::Witness { outbox, .. } = &mut config.role {
             let links =
-                FaultyOutbox::new(context.child("out"), outbox.clone(), &modelled, faults.clone());
+                FaultyOutbox::new(context.child("out"), outbox.clone(), &modelled, faults.clone()).telling(uplink, &modelled);
             let tap = Tap::new(context.child("tap"), Arc::new(links), faults.clone(), tap);
             *outbox = Arc::new(tap.with_proposals(proposals));
         }

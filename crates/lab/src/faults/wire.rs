@@ -42,6 +42,12 @@ impl Cap {
         Some(Backlog { bytes, bytes_per_s: bytes_per_s as usize, is_choked: false })
     }
 
+    /// Of the card that players share, if they do.
+    pub fn shared_queue(&self, now: SystemTime) -> Duration {
+        let empty_at = self.queue.as_ref().map_or(now, |queue| queue.pass(now, 0));
+        empty_at.duration_since(now).unwrap_or_default()
+    }
+
     /// When the last byte has passed.
     pub fn pass(&mut self, now: SystemTime, link: usize, bytes: usize) -> SystemTime {
         if let Some(queue) = &self.queue {

@@ -11,11 +11,13 @@ use std::{
 
 use commonware_runtime::Clock;
 use hollowmere_gateway::TickReceipts;
+use hollowmere_network::Uplink;
 use hollowmere_protocol::{Action, Header, Inputs, Tick};
 use hollowmere_state::{Execute, ExecuteError, Executed, World};
 use parking_lot::Mutex;
 
 use super::process::Process;
+use crate::workload::Network;
 
 /// Of the clock, with all cores at work.
 const EXECUTION_PER_UNIT: Duration = Duration::from_nanos(3_500);
@@ -57,17 +59,20 @@ pub struct Costs {
     cores: Queue,
     gateway: Queue,
     link: Queue,
-    /// Of a link that players share with the other witnesses.
-    shared_mbit_s: Option<f64>,
+    pub uplink: Uplink,
     history: Queue,
     /// The old ticks that history still holds, and when each was ready.
     rebuilt: Mutex<BTreeMap<Tick, (Weak<TickReceipts>, SystemTime)>>,
 }
 
 impl Costs {
-    pub fn new(process: Process, scale: u32, shared_mbit_s: Option<f64>) -> Arc<Self> {
+    pub fn new(process: Process, scale: u32, network: &Network) -> Arc<Self> {
+        // Only a link that players share with the other witnesses can be measured.
+        let told_mbit_s = network.link_mbit_s.and(network.told_mbit_s());
+        let uplink = told_mbit_s.map_or_else(Uplink::default, |_| Uplink::measured());
+        uplink.declare(LINK_MBIT_S.div_ceil(scale.max(1)).min(told_mbit_s.unwrap_or(u32::MAX)));
         let (cores, gateway, link, history, rebuilt) = Default::default();
-        Arc::new(Self { process, scale, cores, gateway, link, shared_mbit_s, history, rebuilt })
+        Arc::new(Self { process, scale, cores, gateway, link, uplink, history, rebuilt })
     }
 
     pub async fn accept(&self) {
@@ -76,12 +81,6 @@ impl Costs {
 
     pub async fn receive(&self) {
         self.wait_until(self.book(&self.gateway, FRAME_IN, 1)).await;
-    }
-
-    /// What the gateway may take the players' link to carry.
-    pub fn link_mbit_s(&self) -> u32 {
-        let own = LINK_MBIT_S.div_ceil(self.scale.max(1));
-        self.shared_mbit_s.map_or(own, |shared| own.min(shared.ceil() as u32))
     }
 
     /// One write, which completes so many replies. Returns when its last byte has left.

@@ -15,7 +15,6 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner, Supervisor};
 use hollowmere_gateway::{Delivery, Door, Limits, Sender, Source, StateFeed};
 use hollowmere_host::time::instant;
-use hollowmere_network::Uplink;
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::sync::{
     Notify,
@@ -50,8 +49,7 @@ impl Gateway {
         let door = Arc::new(Door::new(founding.clone(), &limits));
         let timer = Timer { process: process.child("timer"), costs: costs.clone() };
         let feed = Box::new(StateFeed::new(source.clone()));
-        let uplink = Uplink::new(costs.link_mbit_s());
-        let delivery = Delivery::new(feed, &limits, uplink, Box::new(timer));
+        let delivery = Delivery::new(feed, &limits, costs.uplink.clone(), Box::new(timer));
         let (card, parcels) = unbounded_channel();
         let (knocker, connections) = Default::default();
         let port = Arc::new(Port { source, delivery, door, knocker, costs, card, connections });

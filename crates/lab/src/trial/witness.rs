@@ -185,6 +185,7 @@ pub fn run(args: Args) -> Result<()> {
             faults,
             network: workload.network.clone(),
             modelled: network,
+            uplink: None,
             tap,
             wait: thread::sleep,
             proposals: None,
