@@ -127,6 +127,10 @@ impl Admin {
         let report = self.report();
         let (status, rows) = (&report.status, &report.witnesses);
         super::links::register(&report.links, &mut scrape.0);
+        if let Some(network) = &self.ties.network {
+            let help = "The rate to which all that this witness sends is paced, as measured";
+            scrape.gauge("uplink_bytes_per_second", help, network.uplink().bytes_per_s());
+        }
         super::seats::register(&report, &mut scrape.0);
         for (name, remotes) in
             [("sources_unlinked", &report.sources), ("sentries_down", &report.sentries)]

@@ -202,7 +202,8 @@ impl<C: Clock> Outbox for FaultyOutbox<C> {
             }
         }
         if let Some(marks) = &self.marks {
-            let (bytes, queue) = (peers.len() * message.len(), (queue_before + cap.shared_queue(now)) / 2);
+            let (bytes, queue) =
+                (peers.len() * message.len(), (queue_before + cap.shared_queue(now)) / 2);
             marks.lock().handle_sent(bytes, to == To::All, queue, instant(&self.clock));
         }
         if at_once.len() == peers.len() {

@@ -66,7 +66,8 @@ impl Rig {
         }
         if let Role::Witness { outbox, .. } = &mut config.role {
             let links =
-                FaultyOutbox::new(context.child("out"), outbox.clone(), &modelled, faults.clone()).telling(uplink, &modelled);
+                FaultyOutbox::new(context.child("out"), outbox.clone(), &modelled, faults.clone())
+                    .telling(uplink, &modelled);
             let tap = Tap::new(context.child("tap"), Arc::new(links), faults.clone(), tap);
             *outbox = Arc::new(tap.with_proposals(proposals));
         }

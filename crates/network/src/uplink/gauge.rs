@@ -202,6 +202,8 @@ impl Gauge {
             && self.warning.is_none()
         {
             let safe_per_s = self.safe_per_s.min(pace_per_s * (1.0 + STEP_MAX));
+            // Batches are not paced, and may prove far more than the pace.
+            let safe_per_s = safe_per_s.max(self.proven_per_s() / 2.0);
             let stepped_per_s = pace_per_s * (1.0 + self.step);
             self.per_s = Some(stepped_per_s.max(safe_per_s).min(most_per_s));
             if stepped_per_s >= safe_per_s {
@@ -235,14 +237,13 @@ impl Gauge {
         if queue >= QUEUE_DEEP {
             self.best_per_s = 0.0;
         }
-        let Some(per_s) = self.pace_called_for(ledger.fastest_run(self.drained_at, mark, queue))
-        else {
+        let called_for = self.pace_called_for(ledger.fastest_run(self.drained_at, mark, queue));
+        if called_for.is_none() && queue >= QUEUE_DEEP {
             // A link that has just become slower fits nothing that was proven.
-            return if queue >= QUEUE_DEEP {
-                self.handle_overflow(ledger, mark, queue, now)
-            };
-        };
-        if let Some((_, first_per_s)) = self.warning.replace((mark.at, per_s)) {
+            self.handle_overflow(ledger, mark, queue, now);
+        } else if let Some(per_s) = called_for
+            && let Some((_, first_per_s)) = self.warning.replace((mark.at, per_s))
+        {
             let per_s = f64::midpoint(first_per_s, per_s);
             self.unchecked = Some(Cut {
                 per_s: self.pace_per_s(),

@@ -137,8 +137,8 @@ impl Uplink {
     pub fn count_peers(&self, bytes: u64, now: Instant) {
         let state = &mut *self.0.lock();
         state.ledger.add(Bytes { all: bytes, players: 0 }, now);
-        state.gauge.handle_peer_bytes(bytes, now);
         let ahead_of_players = bytes.min(state.peers.left(now));
+        state.gauge.handle_peer_bytes(ahead_of_players, now);
         state.peers.spend(ahead_of_players, now);
         state.link.spend(ahead_of_players, now);
     }

@@ -10,7 +10,7 @@ const TICKS: u32 = 100;
 const SECONDS: f64 = TICKS as f64 * 0.6;
 
 /// Keeps answers from witness 0 to witness 1 waiting. `counts` are those sent and arrived, in MB.
-fn download(net: &mut Net, counts: &mut (usize, usize)) {
+pub fn download(net: &mut Net, counts: &mut (usize, usize)) {
     counts.1 += net.heard.extract_if(.., |it| it.channel == Channel::Asks).count();
     if counts.0 < counts.1 + 8 {
         counts.0 += 1;

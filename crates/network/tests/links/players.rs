@@ -1,6 +1,9 @@
 //! Players' updates beside votes and batches, in one plain queue whose rate was declared wrongly.
 
-use crate::{congestion::Reno, *};
+use crate::{
+    congestion::{Reno, download},
+    *,
+};
 use hollowmere_network::Uplink;
 use hollowmere_testing::{
     net::{Fate, tick_of_traffic},
@@ -135,6 +138,15 @@ fn the_pace_follows_a_link_that_slows_down_and_recovers() {
         assert!(slowed.vote_ms <= 80 && slowed.paced_mbit_s < 1.1 * slow_mbit_s);
         assert!(slowed.players_mbit_s >= slow_mbit_s / 3.0 && recovered.paced_mbit_s == 90.0);
     }
+}
+
+#[test]
+fn players_are_served_in_every_tick_beside_a_download() {
+    let mut world = World::new(hops_of(100), 1_000, 9.0).narrowed(20.0, 100);
+    let mut counts = (0, 0);
+    let outcomes = [(); 60].map(|()| world.play(1, |net| download(net, &mut counts)));
+    let least = outcomes[12..].iter().map(|it| it.players_mbit_s).fold(f64::MAX, f64::min);
+    assert!(least >= 1.5 && counts.1 >= 20, "{counts:?}, {outcomes:.1?}");
 }
 
 #[test]
