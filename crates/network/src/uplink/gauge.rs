@@ -91,8 +91,6 @@ pub(super) struct Gauge {
     proven: VecDeque<(Instant, f64)>,
     /// When the last mark was sent that met a queue.
     queued_at: Instant,
-    confirmed: Mark,
-    window: Option<f64>,
     lossy_at: Option<Instant>,
     /// The queue has overflowed, and no mark has found it empty since.
     is_draining: bool,
@@ -121,7 +119,7 @@ impl Gauge {
     }
 
     pub fn is_below_ceiling(&self) -> bool {
-        self.pace_per_s() < self.ceiling_per_s || design() == "window"
+        self.pace_per_s() < self.ceiling_per_s
     }
 
     pub fn paused_until(&self) -> Instant {
@@ -154,7 +152,6 @@ impl Gauge {
         if silence >= if self.per_s.is_some() { DEAF_AFTER } else { SILENCE_MAX } {
             *self = Self::new(self.ceiling_per_s as u64);
         } else if is_busy
-            && design() == "rate"
             && self.per_s.is_some()
             && mark.at >= first.at.max(self.drained_at) + SILENCE_MAX
         {
@@ -164,26 +161,7 @@ impl Gauge {
 
     pub fn handle_reading(&mut self, ledger: &Ledger, reading: Reading, now: Instant) {
         let Reading { mark, queue, is_lossy } = reading;
-        if std::env::var_os("HM_LOG").is_some() {
-            let r = ledger.fastest_run(Instant::default(), mark, queue.max(QUEUE_MIN));
-            eprintln!(
-                "GAUGE at {} lag {} q {} {} run {:.2} kb {} rate {:.2} step {:.3} foreign {:?} {}",
-                mark.at.as_ms(),
-                (now - mark.at).as_millis(),
-                queue.as_millis(),
-                if is_lossy { "LOSS" } else { "" },
-                r.per_s / 125e3,
-                r.bytes.all / 1000,
-                self.bytes_per_s() as f64 / 125e3,
-                self.step,
-                self.foreign,
-                if mark.at < self.drained_at { "old" } else { "" }
-            );
-        }
         (self.per_s, self.unread_since) = (Some(self.pace_per_s()), None);
-        if design() != "rate" {
-            return self.handle_by_delay(mark, queue, now);
-        }
         if mark.at < self.drained_at {
             return;
         }
@@ -208,32 +186,6 @@ impl Gauge {
             own if is_lossy || self.is_draining => self.handle_overflow(ledger, mark, own, now),
             own => self.handle_queue(ledger, mark, own, now),
         }
-    }
-
-    /// The other designs look only at the delay: a fifth down for each round trip with a queue, and else a little up.
-    fn handle_by_delay(&mut self, mark: Mark, queue: Duration, now: Instant) {
-        self.confirmed = mark;
-        self.foreign = now - mark.at;
-        if mark.at < self.cut_at {
-            return;
-        }
-        let factor = if queue >= QUEUE_MAX {
-            (self.cut_at, self.step) = (now, 0.02);
-            0.8
-        } else if mark.at >= self.grown_at + TRIAL_TIME {
-            self.grown_at = now;
-            1.0 + self.step
-        } else {
-            1.0
-        };
-        self.per_s = self.per_s.map(|it| (it * factor).max(FLOOR_PER_S));
-        self.window = Some((self.window.unwrap_or(400e3) * factor).clamp(20e3, 1e9));
-    }
-
-    /// The design `window`: players write at the declared rate, while few enough bytes are unconfirmed.
-    pub fn is_window_full(&self, ledger: &Ledger) -> bool {
-        design() == "window"
-            && ledger.player_bytes_since(self.confirmed) as f64 > self.window.unwrap_or(400e3)
     }
 
     fn handle_calm(&mut self, ledger: &Ledger, mark: Mark, queue: Duration, now: Instant) {
@@ -305,9 +257,6 @@ impl Gauge {
     }
 
     fn pace_per_s(&self) -> f64 {
-        if matches!(design(), "window" | "declared") {
-            return self.ceiling_per_s;
-        }
         let per_s = self.per_s.or(self.expects_readings.then_some(FIRST_PER_S));
         per_s.map_or(self.ceiling_per_s, |per_s| per_s.min(self.ceiling_per_s))
     }
@@ -330,13 +279,6 @@ impl Gauge {
         self.drained_at = now + self.pause;
         self.proven.clear();
     }
-}
-
-/// `rate`, `delay`, `window` or `declared`.
-fn design() -> &'static str {
-    static DESIGN: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("HM_DESIGN").unwrap_or("rate".into()));
-    &DESIGN
 }
 
 impl Run {

@@ -105,9 +105,6 @@ impl Uplink {
     /// How long players' bytes have to wait.
     pub fn debt(&self, now: Instant) -> Duration {
         let state = self.0.lock();
-        if state.gauge.is_window_full(&state.ledger) {
-            return Duration::from_millis(5);
-        }
         let check = state.gauge.checks_at().map(|at| at + CHECK_TIME);
         state.link.debt(now).max(check.unwrap_or(state.gauge.paused_until()) - now)
     }
