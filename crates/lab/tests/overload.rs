@@ -62,7 +62,6 @@ fn players_delay_no_tick_on_a_link_that_they_fill_and_that_was_declared_wrongly(
     let link = "link_mbit_s = 3, declared_mbit_s = 1000,";
     let Judged { report, .. } = rush(1, 9_600, link, "", 600, 600);
     let mut later = report.series.ticks.iter().filter(|it| it.at_s >= 8.0);
-    println!("{report}\n{:?}", Vec::from_iter(report.series.ticks.iter().map(|it| it.tick_ms)));
     assert!(later.all(|it| it.tick_ms.is_some_and(|ms| ms <= 1_000)), "{report}");
 }
 
