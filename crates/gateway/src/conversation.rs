@@ -103,6 +103,8 @@ struct Conversation<'a, C> {
     confirming: Option<BoxFuture<'static, bool>>,
     draining: Option<BoxFuture<'static, Result<(), Ended>>>,
     is_stuffed: bool,
+    /// For short replies in a flood. Nothing more is read until that is paid.
+    owed_bytes: u64,
 }
 
 #[allow(clippy::large_enum_variant, reason = "it is matched at once")]
@@ -137,6 +139,7 @@ pub async fn converse(
         confirming: None,
         draining: None,
         is_stuffed: false,
+        owed_bytes: 0,
     };
     let ended = tokio::select! {
         biased;
@@ -175,6 +178,9 @@ impl<C: Connection> Conversation<'_, C> {
                 Event::Message(message) => {
                     self.connection.pay_for_message().await?;
                     self.handle_message(message)?;
+                    if let owed @ 1.. = std::mem::take(&mut self.owed_bytes) {
+                        Box::pin(self.delivery.pay(self.connection.sender().path(), owed)).await;
+                    }
                 }
             }
         }
@@ -227,7 +233,9 @@ impl<C: Connection> Conversation<'_, C> {
         match message {
             Message::Request(frame) => self.handle_frame(&frame)?,
             Message::Control(answer) if answer.is_empty() => {}
-            Message::Control(answer) => self.delivery.say_control(&self.stream, Frame::raw(answer)),
+            Message::Control(answer) => {
+                self.owed_bytes += self.delivery.say_control(&self.stream, Frame::raw(answer));
+            }
         }
         let (load, now) = (|| self.delivery.feed.lane_load(), self.delivery.clock.now());
         let advice = self.place.as_mut().and_then(|place| place.poll(load, now));
@@ -322,25 +330,25 @@ impl<C: Connection> Conversation<'_, C> {
         Ok(())
     }
 
-    fn advise(&self, advice: Option<Reply>) -> Result<(), Ended> {
+    fn advise(&mut self, advice: Option<Reply>) -> Result<(), Ended> {
         let Some(advice) = advice else { return Ok(()) };
         self.delivery.counters.asked_to_move.fetch_add(1, Relaxed);
         self.say(advice)
     }
 
-    fn refuse(&self, id: ActionId, reason: Reason) -> Result<(), Ended> {
+    fn refuse(&mut self, id: ActionId, reason: Reason) -> Result<(), Ended> {
         self.say(Reply::Refusal(Refusal::new(Some(id), reason)))?;
         let is_forger = self.connection.sender().is_forger(self.delivery.clock.now());
         if is_forger { Err(Ended::With(Goodbye::Forged)) } else { Ok(()) }
     }
 
-    fn say(&self, reply: Reply) -> Result<(), Ended> {
+    fn say(&mut self, reply: Reply) -> Result<(), Ended> {
         match reply {
             Reply::Goodbye(goodbye) => return Err(Ended::With(goodbye)),
             Reply::Refusal(refusal) => self.delivery.counters.count_refusal(refusal.reason),
             _ => {}
         }
-        self.delivery.say(&self.stream, reply);
+        self.owed_bytes += self.delivery.say(&self.stream, reply);
         Ok(())
     }
 }

@@ -339,6 +339,19 @@ fn at_twice_what_it_bears_a_gateway_serves_nine_tenths_of_that_on_time_and_tells
     }
 }
 
+#[test]
+fn heavy_streams_leave_fewer_places_for_newcomers_and_cost_no_player_inside_its_own() {
+    let house = House::of(4_000);
+    let guests = house.fill(1_000);
+    // Each takes three usual updates, and together they fill the link.
+    let (extra_updates, extra_weight) = (2_000, 2_000);
+    let pace = Pace { streams: 1_000, extra_updates, extra_weight, has_waited: true, trailing: 0 };
+    (0..3).for_each(|_| _ = house.places.handle_round(pace, Duration::from_millis(TICK_MS)));
+    assert_eq!(house.places.attendance(Instant::default()).places, 920);
+    assert!(house.log_in(1_000, 0).is_err() && house.ask(1_001, resume(1_001), 0).is_ok());
+    assert_eq!(count_displaced(&guests), 0);
+}
+
 /// Known issue: see `journal/bugs/starved-gateways.md`.
 #[test]
 #[should_panic(expected = "a player who was kept is behind")]

@@ -14,6 +14,7 @@
 
 mod addresses;
 mod audience;
+mod jobs;
 mod logins;
 mod outbox;
 mod round;
@@ -26,36 +27,25 @@ pub(crate) use stream::{Errand, News, Stream};
 pub use tasks::Clock;
 
 use crate::{
-    Counters, Ended, Feed, Frame, Limits, Pace, Places, Proofs, Ticks,
-    broadcast::{Broadcasts, Snapshot},
-    limits::{MB, UPDATE_BYTES},
+    Counters, Ended, Feed, Frame, Limits, Places, Ticks, broadcast::Broadcasts, limits::MB,
 };
 use audience::Audience;
 use hollowmere_host::time::Instant;
 use hollowmere_network::Uplink;
-use hollowmere_protocol::{
-    Tick,
-    api::{Hello, Reason, Reply},
-};
+use hollowmere_protocol::api::{Hello, Reason, Reply};
 use logins::Logins;
 use parking_lot::Mutex;
-use round::{Outcome, Round, Visited};
-use scheduler::{Class, Job, Scheduler, Ticket, Turn};
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
+use scheduler::{Class, Scheduler, Ticket};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
 };
 use stream::{State, Stop};
 use tokio::sync::{Notify, oneshot};
 
-/// A frame is cut if it is longer than so many of the link's pieces.
-const PIECES_AT_ONCE: u64 = 3;
 /// More refusals than these do not wait for the next round.
 const POSTPONED_MAX: usize = 16;
-/// So short an answer goes at once, like a pong.
+/// So short an answer over HTTP may go at once, like a pong.
 const SHORT_ANSWER_BYTES: u64 = 1 << 10;
 
 pub struct Delivery {
@@ -78,17 +68,12 @@ pub struct Delivery {
 
 enum Holder {
     Stream(Arc<Stream>),
-    /// Somebody else writes so many bytes to this address, once told.
-    Answer(u64, u64, oneshot::Sender<()>),
-}
-
-/// What one step may write, and has written.
-struct Pen<'a> {
-    ticks: Snapshot<'a>,
-    frame: Frame,
-    limit: usize,
-    written: u64,
-    now: Instant,
+    /// Somebody else writes so many bytes, once called. They count against a player's address, or are a follower's.
+    Answer {
+        bytes: u64,
+        address: Option<u64>,
+        call: oneshot::Sender<()>,
+    },
 }
 
 impl Delivery {
@@ -131,10 +116,10 @@ impl Delivery {
         }
         let mut state = stream.state.lock();
         let price = state.session.lacking_bytes(&*self.feed.ticks()) as u64;
-        let bytes_per_s = self.scheduler.lock().newcomer_bytes_per_s();
-        let mut logins = self.logins.lock();
-        state.login = logins.has_room(price, bytes_per_s).then_some(price);
-        state.login.inspect(|_| logins.add(stream.path[0], price)).is_some()
+        let (bytes_per_s, now) = (self.scheduler.lock().newcomer_bytes_per_s(), self.clock.now());
+        let is_admitted = self.logins.lock().admit(stream.path[0], price, bytes_per_s, now);
+        state.login = is_admitted.then_some(price);
+        is_admitted
     }
 
     /// Rounds visit the stream from now on. Returns the key to leave with.
@@ -164,38 +149,38 @@ impl Delivery {
         }
     }
 
-    /// For a short reply. It waits for nothing, but `busy` goes with the next round if the stream is in them: in an
-    /// overload, a write for each would cost as much as the rounds do.
-    pub(crate) fn say(&self, stream: &Arc<Stream>, reply: Reply) {
+    /// For a short reply, which goes at once. But `busy` goes with the next round if the stream is in them: in an
+    /// overload, a write for each would cost as much as the rounds do. Returns what is [owed](Self::pay) for it.
+    pub(crate) fn say(&self, stream: &Stream, reply: Reply) -> u64 {
         let state = &mut *stream.state.lock();
-        match reply {
-            Reply::Refusal(refusal)
-                if refusal.reason == Reason::Busy
-                    && state.session.follow().is_some()
-                    && state.postponed.len() < POSTPONED_MAX =>
-            {
-                state.postponed.push(refusal)
-            }
-            reply => self.send_short(stream, state, &mut Frame::new(&reply)),
+        if let Reply::Refusal(refusal) = reply
+            && refusal.reason == Reason::Busy
+            && state.session.follow().is_some()
+            && state.postponed.len() < POSTPONED_MAX
+        {
+            state.postponed.push(refusal);
+            return 0;
         }
+        self.send_short(stream, state, Frame::new(&reply))
     }
 
     /// The same for a pong of the WebSocket protocol.
-    pub(crate) fn say_control(&self, stream: &Arc<Stream>, mut frame: Frame) {
-        self.send_short(stream, &mut stream.state.lock(), &mut frame);
+    pub(crate) fn say_control(&self, stream: &Stream, frame: Frame) -> u64 {
+        self.send_short(stream, &mut stream.state.lock(), frame)
     }
 
-    fn send_short(&self, stream: &Stream, state: &mut State, last: &mut Frame) {
+    fn send_short(&self, stream: &Stream, state: &mut State, mut last: Frame) -> u64 {
         let mut frame = Frame::default();
         state.push_postponed(&mut frame);
-        frame.append(last);
-        let now = self.clock.now();
-        self.charge_address(stream, state, frame.len() as u64, now);
-        let written = state.outbox.send(&mut frame, usize::MAX);
-        self.spend(written as u64, now);
+        frame.append(&mut last);
+        let written = state.outbox.send(&mut frame, usize::MAX) as u64;
         if state.outbox.is_blocked() || state.outbox.is_stuffed() {
             stream.wake.notify_one();
         }
+        self.counters.bytes_sent.fetch_add(written, Relaxed);
+        let is_paid =
+            self.scheduler.lock().try_spend_short(stream.path[1], written, self.clock.now());
+        if is_paid { 0 } else { written }
     }
 
     /// Has the stream sent what it lacks, in its turn. Call it when the stream begins, and after each of its [`News`].
@@ -214,31 +199,35 @@ impl Delivery {
         }
     }
 
-    /// Returns once an answer over HTTP may be written.
-    pub async fn pay(&self, path: [u64; 3], bytes: u64) {
+    /// Returns once an answer over HTTP may be written, or once the short replies that were not covered are paid for.
+    pub(crate) async fn pay(&self, path: [u64; 3], bytes: u64) {
+        let is_paid = bytes <= SHORT_ANSWER_BYTES
+            && self.scheduler.lock().try_spend_short(path[1], bytes, self.clock.now());
+        if !is_paid {
+            self.await_turn(path, bytes, Some(path[1])).await;
+        }
+    }
+
+    /// The same for history that a follower reads, which has rates of its own.
+    pub(crate) async fn pay_for_follower(&self, path: [u64; 3], bytes: u64) {
+        self.await_turn(path, bytes, None).await;
+    }
+
+    async fn await_turn(&self, path: [u64; 3], bytes: u64, address: Option<u64>) {
         struct Cancel<'a>(&'a Delivery, [u64; 3]);
         impl Drop for Cancel<'_> {
             fn drop(&mut self) {
                 self.0.scheduler.lock().cancel(self.1);
             }
         }
-        if bytes <= SHORT_ANSWER_BYTES {
-            return self.spend_on_answer(path[1], bytes, self.clock.now());
-        }
         let (call, paid) = oneshot::channel();
-        let holder = Holder::Answer(path[1], bytes, call);
+        let holder = Holder::Answer { bytes, address, call };
         let cancel = Cancel(self, path);
         if self.push(Ticket { class: Class::History, path, price: bytes, holder }) {
             self.step_in();
         }
         let _ = paid.await;
         std::mem::forget(cancel);
-    }
-
-    fn spend_on_answer(&self, address: u64, bytes: u64, now: Instant) {
-        let mut scheduler = self.scheduler.lock();
-        scheduler.addresses.spend(address, bytes, now);
-        scheduler.spend(bytes, now);
     }
 
     /// Returns whether nothing is ahead of the ticket. If something is, a worker will come to both.
@@ -255,154 +244,6 @@ impl Delivery {
             return;
         }
         self.has_work.notify_one();
-    }
-
-    /// Does the next job, and returns how many streams that served. Else says how long there will be none.
-    fn step(&self) -> Result<usize, Option<Duration>> {
-        let now = self.clock.now();
-        let job = self.scheduler.lock().next(now);
-        let mut pen = Pen {
-            ticks: Snapshot::new(self.feed.ticks(), &self.broadcasts),
-            frame: Frame::default(),
-            limit: (PIECES_AT_ONCE * self.uplink.piece_bytes()) as usize,
-            written: 0,
-            now,
-        };
-        match job {
-            Job::Wait(wait) => return Err(wait),
-            Job::Visit(began, streams) => return Ok(self.visit_some(began, streams, &mut pen)),
-            Job::Flush(stream) => self.flush(&stream, &mut stream.state.lock(), &mut pen),
-            Job::Turn(turn, Holder::Stream(stream)) => self.take_turn(turn, &stream, &mut pen),
-            Job::Turn(turn, Holder::Answer(address, bytes, call)) => {
-                self.spend_on_answer(address, bytes, now);
-                self.scheduler.lock().note_turn(turn, bytes, now);
-                let _ = call.send(());
-            }
-        }
-        self.spend(pen.written, now);
-        Ok(1)
-    }
-
-    fn spend(&self, bytes: u64, now: Instant) {
-        self.counters.bytes_sent.fetch_add(bytes, Relaxed);
-        self.scheduler.lock().spend(bytes, now);
-    }
-
-    /// Visits streams until a piece of the link is written, and gives the others back to their round.
-    fn visit_some(&self, began: Instant, streams: Vec<Arc<Stream>>, pen: &mut Pen) -> usize {
-        let (mut visited, mut updates) = (Visited::default(), 0);
-        let (count, mut streams) = (streams.len(), streams.into_iter());
-        while pen.written < pen.limit as u64 / PIECES_AT_ONCE
-            && let Some(stream) = streams.next()
-        {
-            updates += self.visit(&stream, &mut visited, pen);
-        }
-        self.counters.updates.fetch_add(updates, Relaxed);
-        self.spend(pen.written, pen.now);
-        let (count, mut scheduler) = (count - streams.len(), self.scheduler.lock());
-        if let Some(round) = scheduler.round.as_mut().filter(|round| round.began == began) {
-            round.handle_visited(visited, streams);
-        }
-        let over = scheduler.round.take_if(|round| round.is_over());
-        drop(scheduler);
-        over.into_iter().for_each(|round| self.end_round(round));
-        count
-    }
-
-    /// Returns how many updates the stream was given.
-    fn visit(&self, stream: &Arc<Stream>, visited: &mut Visited, pen: &mut Pen) -> u64 {
-        let (state, recent) = (&mut *stream.state.lock(), &*pen.ticks.recent);
-        if state.outbox.ended().is_some() || !state.outbox.is_empty() {
-            return 0;
-        }
-        state.push_postponed(&mut pen.frame);
-        let (before, half_tick) = (pen.frame.len(), self.feed.founding().tick_length() / 2);
-        let has_waited = state.ticket.is_some_and(|(_, since)| since + half_tick <= pen.now);
-        let trails = has_waited && !stream.is_running();
-        let trailing = if trails { self.trail(state, &mut pen.frame, recent) } else { 0 };
-        let is_over_its_rate = state.credit_bytes == 0
-            && state.session.lacks_ticks(recent)
-            && !state.is_confirming
-            && !self.scheduler.lock().addresses.is_free(stream.path[1], pen.now);
-        let (light, stop) = if is_over_its_rate {
-            stream.stop_running();
-            (0, Stop::Ticket)
-        } else {
-            stream.fill(state, &mut pen.frame, &pen.ticks, false)
-        };
-        visited.note(stream, light, (pen.frame.len() - before) as u64);
-        let count = trailing + light;
-        if count == 0 {
-            let heartbeat = state.session.heartbeat(recent);
-            state.push(&mut pen.frame, heartbeat);
-        }
-        self.send(stream, state, stop, pen);
-        count
-    }
-
-    fn trail(&self, state: &mut State, frame: &mut Frame, recent: &dyn Ticks) -> u64 {
-        let mut count = 0;
-        while let Some(update) = state.session.poll_trailing(recent) {
-            frame.push_reply(&update);
-            count += 1;
-        }
-        self.counters.trailing_updates.fetch_add(count, Relaxed);
-        count
-    }
-
-    fn take_turn(&self, turn: Turn, stream: &Arc<Stream>, pen: &mut Pen) {
-        let state = &mut *stream.state.lock();
-        state.ticket = None;
-        if state.outbox.ended().is_some() {
-            return;
-        }
-        let bytes = if state.outbox.is_empty() {
-            if matches!(turn.class, Class::Returning | Class::New) {
-                stream.begin_turn(state, &*pen.ticks.recent);
-                self.end_login(stream, state);
-            }
-            state.push_postponed(&mut pen.frame);
-            let (count, stop) = stream.fill(state, &mut pen.frame, &pen.ticks, true);
-            self.counters.updates.fetch_add(count, Relaxed);
-            self.send(stream, state, stop, pen)
-        } else {
-            self.flush(stream, state, pen);
-            pen.written
-        };
-        self.scheduler.lock().note_turn(turn, bytes, pen.now);
-    }
-
-    /// Begins to write the pen's frame, and returns its length.
-    fn send(&self, stream: &Arc<Stream>, state: &mut State, stop: Stop, pen: &mut Pen) -> u64 {
-        let length = pen.frame.len() as u64;
-        if length > 0 {
-            self.charge_address(stream, state, length, pen.now);
-            pen.written += state.outbox.send(&mut pen.frame, pen.limit) as u64;
-        }
-        self.go_on(stream, state, stop, &*pen.ticks.recent);
-        length
-    }
-
-    fn flush(&self, stream: &Arc<Stream>, state: &mut State, pen: &mut Pen) {
-        if state.outbox.is_stuffed() {
-            stream.wake.notify_one();
-        }
-        pen.written += state.outbox.flush(pen.limit) as u64;
-        let recent = &*pen.ticks.recent;
-        let is_due = state.session.lacks_ticks(recent) || state.session.is_recalling();
-        let stop = if is_due { Stop::Ticket } else { Stop::Done };
-        self.go_on(stream, state, stop, recent);
-    }
-
-    /// Sees to it that somebody takes the stream's next step after a write.
-    fn go_on(&self, stream: &Arc<Stream>, state: &mut State, stop: Stop, recent: &dyn Ticks) {
-        if state.outbox.is_blocked() || state.outbox.ended().is_some() {
-            stream.wake.notify_one();
-        } else if !state.outbox.is_empty() {
-            self.scheduler.lock().begun.push_back(stream.clone());
-        } else {
-            self.follow_up(stream, state, stop, recent);
-        }
     }
 
     /// Returns whether the stream took a ticket, and nothing is ahead of that.
@@ -434,6 +275,11 @@ impl Delivery {
         }
     }
 
+    fn spend(&self, bytes: u64, now: Instant) {
+        self.counters.bytes_sent.fetch_add(bytes, Relaxed);
+        self.scheduler.lock().spend(bytes, now);
+    }
+
     fn charge_address(&self, stream: &Stream, state: &mut State, bytes: u64, now: Instant) {
         if let Some(left) = state.credit_bytes.checked_sub(bytes) {
             state.credit_bytes = left;
@@ -443,64 +289,5 @@ impl Delivery {
         addresses.spend(address, bytes - state.credit_bytes, now);
         state.credit_bytes = if addresses.is_free(address, now) { self.credit_bytes } else { 0 };
         addresses.spend(address, state.credit_bytes, now);
-    }
-
-    /// Cuts the last round short, if it is not over. `tick` is `None` for heartbeats. Returns the number of streams.
-    fn begin_round(&self, tick: Option<Tick>, recent: &dyn Ticks) -> usize {
-        let last = self.scheduler.lock().round.take();
-        last.into_iter().for_each(|round| self.end_round(round));
-        let newest = recent.newest_tick().and_then(|newest| recent.get(newest));
-        let broadcast = newest.and_then(Proofs::changes).map(|changes| self.broadcasts.of(changes));
-        let now = self.clock.now();
-        let mut order = self.audience.order(broadcast.as_deref(), self.places.proven_streams());
-        if self.is_link_full.load(Relaxed) {
-            order.sort_by_cached_key(|stream| stream.weight_class());
-        } else if !self.logins.lock().is_empty() {
-            // Newcomers get only heartbeats from it.
-            order.sort_by_cached_key(|stream| !stream.is_running());
-        }
-        self.broadcasts.forget_crowds();
-        let (count, mut scheduler) = (order.len(), self.scheduler.lock());
-        let round = Round::new(tick, order.into(), scheduler.waiting(Class::Returning), now);
-        scheduler.begin_round(round, now);
-        let empty = scheduler.round.take_if(|round| round.is_over());
-        drop(scheduler);
-        empty.into_iter().for_each(|round| self.end_round(round));
-        count
-    }
-
-    fn end_round(&self, round: Round<Arc<Stream>>) {
-        let tick_length = self.feed.founding().tick_length();
-        let Outcome { delivered, pace, took, is_link_full, unreached } =
-            round.end(tick_length, self.places.bounds().player_bytes_per_s, self.clock.now());
-        // If the processor is what is short, two ticks in the next round's one write cost less than trailing would.
-        unreached.iter().filter(|_| is_link_full).for_each(|stream| stream.stop_running());
-        self.is_link_full.store(is_link_full, Relaxed);
-        self.counters.sent_away.fetch_add(self.places.handle_round(pace, took), Relaxed);
-        if let Some(delivered) = delivered {
-            self.scheduler.lock().note_round(delivered.bytes, tick_length);
-            self.counters.delivery_us.store(took.as_micros() as u64, Relaxed);
-            self.feed.delivered(delivered);
-        }
-        self.round_ended.notify_one();
-    }
-}
-
-impl Visited {
-    /// The stream was given so many light updates, and so many bytes in all.
-    fn note(&mut self, stream: &Stream, updates: u64, bytes: u64) {
-        let usual_updates = ((bytes + UPDATE_BYTES / 2) / UPDATE_BYTES).max(updates);
-        if let Some(weight) = usual_updates.checked_div(updates) {
-            stream.weight.store(weight, Relaxed);
-        }
-        let is_running = updates > 0 || stream.is_running();
-        self.bytes += bytes;
-        self.pace.add(Pace {
-            streams: is_running.into(),
-            extra_updates: if updates > 0 { usual_updates - 1 } else { 0 },
-            trailing: (!is_running).into(),
-            extra_weight: stream.weight.load(Relaxed).min(Pace::WEIGHT_MAX) - 1,
-            has_waited: false,
-        });
     }
 }

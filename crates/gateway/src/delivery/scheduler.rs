@@ -12,7 +12,8 @@ use std::{collections::VecDeque, time::Duration};
 
 /// In a busy gateway, newcomers' first updates take at most a fifth of what the link has for players.
 const NEW_DIVISOR: u64 = 5;
-const STARVED_DIVISOR: u64 = 16;
+/// The share of a class that would starve, and also that of short replies, which take no ticket.
+const SMALL_DIVISOR: u64 = 16;
 
 /// What a ticket waits for. The first is served first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,6 +65,7 @@ pub(super) struct Scheduler<S, T> {
     rate: Budget,
     spare: Budget,
     newcomers: Budget,
+    short: Budget,
     /// What the last tick's round took.
     round_bytes_per_s: u64,
     pub addresses: Addresses<T>,
@@ -91,6 +93,7 @@ impl<S, T> Scheduler<S, T> {
             rate: Budget::per_second(bytes_per_s, bytes_per_s),
             spare: Budget::per_second(bytes_per_s, bytes_per_s * 2 / 5),
             newcomers: Budget::per_second(1, 0),
+            short: Budget::per_second(1, 0),
             round_bytes_per_s: 0,
             addresses: Addresses::new(bytes_per_address_per_s),
             begun: VecDeque::new(),
@@ -117,10 +120,12 @@ impl<S, T> Scheduler<S, T> {
     fn follow_the_link(&mut self) {
         let per_s = self.newcomer_bytes_per_s();
         self.newcomers.change_to(Budget::per_second(per_s, per_s / 2));
+        let per_s = self.uplink.player_bytes_per_s().min(self.bytes_per_s) / SMALL_DIVISOR;
+        self.short.change_to(Budget::per_second(per_s, per_s));
     }
 
     pub fn begin_round(&mut self, round: Round<S>, now: Instant) {
-        let share = std::mem::take(&mut self.spent) / STARVED_DIVISOR;
+        let share = std::mem::take(&mut self.spent) / SMALL_DIVISOR;
         for queue in &mut self.queues {
             let lacked = share.saturating_sub(std::mem::take(&mut queue.served));
             let owed_max = if queue.count > 0 { share } else { 0 };
@@ -223,6 +228,20 @@ impl<S, T> Scheduler<S, T> {
         if turn.class == Class::New {
             self.newcomers.spend(bytes, now);
         }
+    }
+
+    /// For bytes that pass all others. Fails in a flood of such.
+    pub fn try_spend_short(&mut self, address: u64, bytes: u64, now: Instant) -> bool {
+        let is_covered = self.short.try_spend(bytes, now);
+        if is_covered {
+            self.spend_at(address, bytes, now);
+        }
+        is_covered
+    }
+
+    pub fn spend_at(&mut self, address: u64, bytes: u64, now: Instant) {
+        self.addresses.spend(address, bytes, now);
+        self.spend(bytes, now);
     }
 
     /// For every byte that is written, whether or not it had to wait.

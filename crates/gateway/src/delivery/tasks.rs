@@ -1,10 +1,18 @@
-//! The two tasks that keep delivery going, on whatever runtime its [`Clock`] belongs to.
+//! Begins and ends the rounds, in the two tasks that keep delivery going, on whatever runtime its [`Clock`] belongs to.
 
-use super::Delivery;
+use super::{
+    Delivery, Stream,
+    round::{Outcome, Round},
+    scheduler::Class,
+};
+use crate::{Proofs, Ticks};
 use futures::{StreamExt, future::BoxFuture};
 use hollowmere_host::time::Instant;
-use hollowmere_protocol::api::HEARTBEAT_MS;
-use std::time::Duration;
+use hollowmere_protocol::{Tick, api::HEARTBEAT_MS};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 /// Waking another worker for fewer would cost more than it saves.
 const STREAMS_PER_WORKER_MIN: usize = 256;
@@ -63,6 +71,46 @@ impl Delivery {
                 self.audience.plan(&broadcast, self.places.proven_streams());
             }
         }
+    }
+
+    /// Cuts the last round short, if it is not over. `tick` is `None` for heartbeats. Returns the number of streams.
+    fn begin_round(&self, tick: Option<Tick>, recent: &dyn Ticks) -> usize {
+        let last = self.scheduler.lock().round.take();
+        last.into_iter().for_each(|round| self.end_round(round));
+        let newest = recent.newest_tick().and_then(|newest| recent.get(newest));
+        let broadcast = newest.and_then(Proofs::changes).map(|changes| self.broadcasts.of(changes));
+        let now = self.clock.now();
+        let mut order = self.audience.order(broadcast.as_deref(), self.places.proven_streams());
+        if self.is_link_full.load(Relaxed) {
+            order.sort_by_cached_key(|stream| stream.weight_class());
+        } else if !self.logins.lock().is_empty() {
+            // Newcomers get only heartbeats from it.
+            order.sort_by_cached_key(|stream| !stream.is_running());
+        }
+        self.broadcasts.forget_crowds();
+        let (count, mut scheduler) = (order.len(), self.scheduler.lock());
+        let round = Round::new(tick, order.into(), scheduler.waiting(Class::Returning), now);
+        scheduler.begin_round(round, now);
+        let empty = scheduler.round.take_if(|round| round.is_over());
+        drop(scheduler);
+        empty.into_iter().for_each(|round| self.end_round(round));
+        count
+    }
+
+    pub(super) fn end_round(&self, round: Round<Arc<Stream>>) {
+        let tick_length = self.feed.founding().tick_length();
+        let Outcome { delivered, pace, took, is_link_full, unreached } =
+            round.end(tick_length, self.places.bounds().player_bytes_per_s, self.clock.now());
+        // If the processor is what is short, two ticks in the next round's one write cost less than trailing would.
+        unreached.iter().filter(|_| is_link_full).for_each(|stream| stream.stop_running());
+        self.is_link_full.store(is_link_full, Relaxed);
+        self.counters.sent_away.fetch_add(self.places.handle_round(pace, took), Relaxed);
+        if let Some(delivered) = delivered {
+            self.scheduler.lock().note_round(delivered.bytes, tick_length);
+            self.counters.delivery_us.store(took.as_micros() as u64, Relaxed);
+            self.feed.delivered(delivered);
+        }
+        self.round_ended.notify_one();
     }
 
     /// Does whatever the scheduler has next. Run one for each thread. Never returns.

@@ -1,7 +1,7 @@
 //! What witnesses do over their links, for followers, who have none.
 
 use super::{Paid, Problem, hold};
-use crate::{Fair, Gateway, Sender, occupancy::Visitor};
+use crate::{Fair, Gateway, Sender, clock::now, occupancy::Visitor};
 use axum::{
     Extension,
     extract::{Path, State},
@@ -92,9 +92,19 @@ pub(super) async fn answer(
         let cost = answer.len().max(read_bytes / READ_BYTES_PER_BYTE).max(cost_min) as u64;
         let (answer, payer, path) =
             (hold(answer, &visitor), gateway.clone(), visitor.sender.path());
+        let bytes = answer.len() as u64;
         // The work is done, so the place stays taken until it is paid for, even if the connection goes.
         let paying = tokio::spawn(async move {
-            ask.unless_displaced(payer.follower_bytes.pay_at(path, cost)).await
+            let pay = async {
+                payer.follower_bytes.pay_at(path, cost).await;
+                // The newest tick is for a follower's own running streams.
+                if matches!(topic, Topic::Inputs | Topic::Certificate) {
+                    payer.config.uplink.spend(bytes, now());
+                } else {
+                    payer.delivery.pay_for_follower(path, bytes).await;
+                }
+            };
+            ask.unless_displaced(pay).await
         });
         if let Ok(Some(())) = paying.await {
             return Ok((Extension(Paid), answer).into_response());

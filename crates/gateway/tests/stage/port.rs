@@ -5,7 +5,7 @@ use bytes::Bytes;
 use futures::{SinkExt, StreamExt, future::BoxFuture};
 use hollowmere_client::Socket;
 use hollowmere_gateway::{
-    Config, Gateway, Limits, Recent, Serving, Source, Status, TickReceipts, Upcoming,
+    Config, Delivered, Gateway, Limits, Recent, Serving, Source, Status, TickReceipts, Upcoming,
 };
 use hollowmere_host::watch;
 use hollowmere_network::Topic;
@@ -43,6 +43,7 @@ pub struct Backstage {
     pub read_bytes: Mutex<usize>,
     /// Each admitted action's sequence number, and when that was.
     pub admissions: Mutex<Vec<(u64, SystemTime)>>,
+    pub rounds: Mutex<Vec<Delivered>>,
 }
 
 impl Backstage {
@@ -79,6 +80,7 @@ impl Backstage {
             wanted: Mutex::default(),
             read_bytes: Mutex::default(),
             admissions: Mutex::default(),
+            rounds: Mutex::default(),
         });
         let gateway = Gateway::new(backstage.clone(), Config { limits, ..Config::default() });
         (backstage, gateway)
@@ -137,6 +139,10 @@ impl Source for Backstage {
     fn submit(&self, action: CheckedAction) -> Result<(), Reason> {
         self.admissions.lock().push((action.sequence, SystemTime::now()));
         self.lane.lock().as_mut().ok_or(Reason::Busy).map(|lane| lane.push(action.into_action()))
+    }
+
+    fn delivered(&self, round: Delivered) {
+        self.rounds.lock().push(round);
     }
 
     fn past(&self, tick: Tick) -> BoxFuture<'_, Option<Arc<TickReceipts>>> {
