@@ -178,6 +178,8 @@ impl Gateway {
         let _entered = handle.enter();
         let listener = TcpListener::from_std(listener)?;
         handle.spawn(self.clone().accept(listener, serving.router.clone()));
+        let gateway = self.clone();
+        handle.spawn(async move { gateway.delivery.time_readers().await });
         rounds.spawn(certificates::collect(self.clone()));
         let (gateway, workers) = (self.clone(), rounds.metrics().num_workers());
         rounds.spawn(async move {

@@ -15,6 +15,7 @@
 mod addresses;
 mod audience;
 mod jobs;
+mod lag;
 mod logins;
 mod outbox;
 mod round;
@@ -58,6 +59,7 @@ pub struct Delivery {
     broadcasts: Broadcasts,
     audience: Audience<Arc<Stream>>,
     logins: Mutex<Logins>,
+    lag: Mutex<lag::Lag>,
     /// Whoever holds a stream's lock may take this one, but not the other way round.
     scheduler: Mutex<Scheduler<Arc<Stream>, Holder>>,
     /// By the last round that has ended.
@@ -93,6 +95,7 @@ impl Delivery {
             broadcasts: Broadcasts::new(founding.world),
             audience: Audience::default(),
             logins: Mutex::default(),
+            lag: Mutex::default(),
             scheduler: Scheduler::new(uplink.clone(), bounds.player_bytes_per_s, per_address)
                 .into(),
             is_link_full: false.into(),

@@ -105,9 +105,10 @@ impl Delivery {
         unreached.iter().filter(|_| is_link_full).for_each(|stream| stream.stop_running());
         self.is_link_full.store(is_link_full, Relaxed);
         self.counters.sent_away.fetch_add(self.places.handle_round(pace, took), Relaxed);
-        if let Some(delivered) = delivered {
+        if let Some(mut delivered) = delivered {
             self.scheduler.lock().note_round(delivered.bytes, tick_length);
             self.counters.delivery_us.store(took.as_micros() as u64, Relaxed);
+            delivered.took += self.lag.lock().take(self.clock.now());
             self.feed.delivered(delivered);
         }
         self.round_ended.notify_one();
