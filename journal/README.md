@@ -33,6 +33,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [delivery](delivery.md) | What is left to do for a player when the certificate comes? |
 | [packed-updates](packed-updates.md) | What can an update leave out, if every proof stays? |
 | [rounds](rounds.md) | Who writes the updates, and at what pace? |
+| [one-scheduler](one-scheduler.md) | Whose bytes go first, and what does a gateway give up when it cannot serve all? |
 | [showing](showing.md) | What must be on the disk before a player sees a tick? |
 | [receipts](receipts.md) | How is it proved that an action never applied? |
 | [the-present](the-present.md) | How does a client know that a tick is current? |

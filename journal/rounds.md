@@ -1,5 +1,7 @@
 # A round writes the updates itself, at the pace of the link
 
+[One scheduler](one-scheduler.md) has since replaced the seats. The rounds and their order remain.
+
 **Decision.** A stream that waits lends its session and its socket to a seat. A few tasks go through the seats in each tick and write the usual updates, without waking the streams.
 They write only while the link's queue, counted together with the bytes for other witnesses, is under 4 ms. Within a network, all who have a receipt come before any idle player.
 **Reason.** A gateway spent 46 µs on each player in each tick, and its burst of updates lay in front of the next votes on the link.

@@ -13,4 +13,4 @@ Without the pacing, the seeds 1 to 36 had a late tick three times at 53d05e0e (u
 
 **The test is weaker,** by a second reader's verdict. A real round writes about 64 KiB before it pays, and the simulated one nothing. The pacing also spreads the updates by itself, so the test no longer shows that they share the card with the votes. A shared simulated card reports no backlog.
 
-Bursts were not tried in the simulator. No test is expected to fail, since this is a gap in a test and no known miss of the product.
+That gap is closed: the simulator now runs [the scheduler that ships](../one-scheduler.md), with its bursts.
