@@ -103,6 +103,7 @@ struct Conversation<'a, C> {
     confirming: Option<BoxFuture<'static, bool>>,
     draining: Option<BoxFuture<'static, Result<(), Ended>>>,
     is_stuffed: bool,
+    has_acted: bool,
     /// For short replies in a flood. Nothing more is read until that is paid.
     owed_bytes: u64,
 }
@@ -139,6 +140,7 @@ pub async fn converse(
         confirming: None,
         draining: None,
         is_stuffed: false,
+        has_acted: false,
         owed_bytes: 0,
     };
     let ended = tokio::select! {
@@ -246,6 +248,9 @@ impl<C: Connection> Conversation<'_, C> {
         let reply = match read_request(frame) {
             Err(refusal) => Some(Reply::Refusal(refusal)),
             Ok(Request::Submit(action)) => {
+                if !std::mem::replace(&mut self.has_acted, true) {
+                    self.stream.state.lock().session.may_begin_later = false;
+                }
                 let (reply, feed) = (self.submit(action, true), &*self.delivery.feed);
                 reply.and_then(|reply| self.doubted.sift(frame, reply, feed))
             }
@@ -324,7 +329,7 @@ impl<C: Connection> Conversation<'_, C> {
             self.place.take().into_iter().for_each(|it| it.give_back(self.delivery.clock.now()));
             return Err(Ended::With(goodbye));
         }
-        state.is_confirming = false;
+        (state.is_confirming, state.session.may_begin_later) = (false, !self.has_acted);
         drop(state);
         self.delivery.request(&self.stream);
         Ok(())

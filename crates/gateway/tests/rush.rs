@@ -73,6 +73,10 @@ async fn ten_times_as_many_logins_as_players_delay_no_tick_and_most_are_told_to_
         sleep(Duration::from_millis(10) * (citizen - INSIDE)).await;
         let mut stream = log_in(&backstage, &serving, citizen).await;
         let first = stream.reply().await;
+        if let Some(Reply::Update(update)) = &first {
+            let age = backstage.stage.lock().newest().since(update.certificate.header.tick);
+            assert!(age <= 1 && update.surroundings.is_some(), "a login is {age} ticks behind");
+        }
         tokio::spawn(async move { while stream.0.next().await.is_some() {} });
         first
     };

@@ -83,6 +83,7 @@ impl Delivery {
         if state.outbox.ended().is_some() || !state.outbox.is_empty() {
             return 0;
         }
+        state.session.keep_up(recent);
         state.push_postponed(&mut pen.frame);
         let (before, half_tick) = (pen.frame.len(), self.feed.founding().tick_length() / 2);
         let has_waited = state.ticket.is_some_and(|(_, since)| since + half_tick <= pen.now);

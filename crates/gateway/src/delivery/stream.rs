@@ -132,6 +132,7 @@ impl Stream {
     }
 
     pub(super) fn begin_turn(&self, state: &mut State, recent: &dyn Ticks) {
+        state.session.keep_up(recent);
         let ticks = state.session.in_memory(recent);
         state.turn_through = ticks.map(|(_, newest)| newest);
         // One that is still in history needs another turn when it has left that.

@@ -56,6 +56,8 @@ pub struct Costs {
     scale: u32,
     cores: Queue,
     gateway: Queue,
+    /// Connections are read on other threads than rounds run on, so a round waits for one of them at most.
+    reader: tokio::sync::Mutex<()>,
     link: Queue,
     /// Of a link that players share with the other witnesses.
     shared_mbit_s: Option<f64>,
@@ -66,15 +68,27 @@ pub struct Costs {
 
 impl Costs {
     pub fn new(process: Process, scale: u32, shared_mbit_s: Option<f64>) -> Arc<Self> {
-        let (cores, gateway, link, history, rebuilt) = Default::default();
-        Arc::new(Self { process, scale, cores, gateway, link, shared_mbit_s, history, rebuilt })
+        let (cores, gateway, reader, link, history, rebuilt) = Default::default();
+        Arc::new(Self {
+            process,
+            scale,
+            cores,
+            gateway,
+            reader,
+            link,
+            shared_mbit_s,
+            history,
+            rebuilt,
+        })
     }
 
     pub async fn accept(&self) {
+        let _turn = self.reader.lock().await;
         self.wait_until(self.book(&self.gateway, CONNECTION, 1)).await;
     }
 
     pub async fn receive(&self) {
+        let _turn = self.reader.lock().await;
         self.wait_until(self.book(&self.gateway, FRAME_IN, 1)).await;
     }
 
