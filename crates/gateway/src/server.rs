@@ -179,7 +179,7 @@ impl Gateway {
         let listener = TcpListener::from_std(listener)?;
         handle.spawn(self.clone().accept(listener, serving.router.clone()));
         let gateway = self.clone();
-        handle.spawn(async move { gateway.delivery.time_readers().await });
+        handle.spawn(async move { gateway.delivery.time_readers(tokio::task::yield_now).await });
         rounds.spawn(certificates::collect(self.clone()));
         let (gateway, workers) = (self.clone(), rounds.metrics().num_workers());
         rounds.spawn(async move {

@@ -27,14 +27,14 @@ impl Lag {
 }
 
 impl Delivery {
-    /// To be run on the threads that read. Never returns.
-    pub(crate) async fn time_readers(&self) {
+    /// To be run on the threads that read. `take_turn` goes to the back of their queue. Never returns.
+    pub async fn time_readers<F: Future>(&self, take_turn: impl Fn() -> F) {
         loop {
             let due_at = self.clock.now() + PAUSE;
             self.lag.lock().due_at = Some(due_at);
             self.clock.sleep(PAUSE).await;
             // A task that a timer wakes may pass the queue.
-            tokio::task::yield_now().await;
+            take_turn().await;
             let mut lag = self.lag.lock();
             lag.waited += self.clock.now() - due_at;
             lag.count += 1;

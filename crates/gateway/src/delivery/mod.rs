@@ -152,12 +152,13 @@ impl Delivery {
         }
     }
 
-    /// For a short reply, which goes at once. But `busy` goes with the next round if the stream is in them: in an
-    /// overload, a write for each would cost as much as the rounds do. Returns what is [owed](Self::pay) for it.
+    /// For a short reply, which goes at once. But the refusals that an overload breeds go with the next round, if the
+    /// stream is in them: a write for each would cost more than reading the action did. Returns what is [owed](Self::pay) for it.
     pub(crate) fn say(&self, stream: &Stream, reply: Reply) -> u64 {
+        use Reason::{Busy, Duplicate, Expired, NumberUsed};
         let state = &mut *stream.state.lock();
         if let Reply::Refusal(refusal) = reply
-            && refusal.reason == Reason::Busy
+            && matches!(refusal.reason, Busy | Expired | Duplicate | NumberUsed)
             && state.session.follow().is_some()
             && state.postponed.len() < POSTPONED_MAX
         {

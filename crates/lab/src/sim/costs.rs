@@ -87,9 +87,14 @@ impl Costs {
         self.wait_until(self.book(&self.gateway, FRAME_IN, 1)).await;
     }
 
-    /// One write, which completes so many replies. Returns when its last byte has left.
-    pub fn write(&self, bytes: usize, replies: usize) -> SystemTime {
-        self.book(&self.gateway, FRAME_OUT_CORKED, replies.saturating_sub(1));
+    /// A turn among the readers, in which nothing is done.
+    pub async fn pass_readers(&self) {
+        drop(self.reader.lock().await);
+    }
+
+    /// One write, which completes so many updates. Returns when its last byte has left.
+    pub fn write(&self, bytes: usize, updates: usize) -> SystemTime {
+        self.book(&self.gateway, FRAME_OUT_CORKED, updates.saturating_sub(1));
         let written_at = self.book(&self.gateway, FRAME_OUT, 1);
         self.link.book(written_at, BYTE_OUT * self.scale * bytes as u32)
     }

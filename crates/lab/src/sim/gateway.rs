@@ -60,7 +60,8 @@ impl Gateway {
         let own = port.clone();
         process.child("delivery").spawn(move |_| async move {
             let (delivery, card) = (&own.delivery, Parcel::carry(parcels, &own.costs));
-            futures::future::join3(delivery.announce(1, || ()), delivery.work(), card).await;
+            let lag = delivery.time_readers(|| own.costs.pass_readers());
+            futures::future::join4(delivery.announce(1, || ()), delivery.work(), card, lag).await;
         });
         Self { process, port, accepted: AtomicU64::new(0) }
     }

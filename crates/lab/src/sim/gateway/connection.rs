@@ -38,6 +38,8 @@ use crate::{
 const UNREAD_MAX: usize = 24;
 /// How often the gateway looks whether it has room again: after 5 ms, 10 ms and so on, for 10 s in all.
 const LOOKS: u32 = 11;
+/// Any shorter reply, such as a refusal, takes no time to make.
+const UPDATE_BYTES_MIN: usize = 100;
 
 /// What the connections of one gateway share.
 pub struct Port {
@@ -97,7 +99,8 @@ impl Wire for Line {
         }
         let replies = if bytes.end == frame.len() { frame.replies() } else { Vec::new() };
         self.socket.unread.fetch_add(replies.len(), Relaxed);
-        let leaves_at = self.costs.write(bytes.len(), replies.len());
+        let updates = replies.iter().filter(|reply| reply.len() >= UPDATE_BYTES_MIN).count();
+        let leaves_at = self.costs.write(bytes.len(), updates);
         let parcel = Parcel { leaves_at, socket: self.socket.clone(), replies };
         self.card.send(parcel).map_or(Err(Ended::Closed), |()| Ok(bytes.len()))
     }
