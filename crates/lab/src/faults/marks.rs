@@ -22,14 +22,14 @@ impl Marks {
     pub fn handle_sent(&mut self, bytes: usize, is_broadcast: bool, queue: Duration, now: Instant) {
         let usually_from = self.marked_at + MARK_EVERY;
         let rides_along = is_broadcast && now >= usually_from && self.uplink.has_players(now);
+        self.uplink.count_peers(bytes as u64 / 2, now);
         if rides_along || self.uplink.wants_mark_at(usually_from).is_some_and(|at| at <= now) {
-            let mark = self.uplink.mark_amid(bytes as u64, now);
+            let mark = self.uplink.mark(now);
             let reading = Reading { mark, queue, is_lossy: false };
             self.readings.push_back((now + queue + self.round_trip, reading));
             self.marked_at = now;
-        } else {
-            self.uplink.count_peers(bytes as u64, now);
         }
+        self.uplink.count_peers(bytes.div_ceil(2) as u64, now);
         while let Some((_, reading)) = self.readings.pop_front_if(|(at, _)| *at <= now) {
             self.uplink.handle_reading(reading, now);
         }

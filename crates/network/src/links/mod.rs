@@ -149,8 +149,8 @@ pub struct Links {
     noted_at: time::Instant,
     /// All links are about to send, so a stamp would cost no packet.
     has_broadcast: bool,
-    /// In this turn, with their headers.
-    sent_bytes: u64,
+    /// By each link that was served in this turn.
+    sent_bytes: Vec<u64>,
 }
 
 impl Links {
@@ -180,7 +180,7 @@ impl Links {
             stamps: Stamps::default(),
             noted_at: time::Instant::default(),
             has_broadcast: false,
-            sent_bytes: 0,
+            sent_bytes: Vec::new(),
             setup,
         }
     }
@@ -347,11 +347,14 @@ impl Links {
     }
 
     fn tell_uplink(&mut self, stamp_count: Option<usize>, now: time::Instant) {
-        let bytes = std::mem::take(&mut self.sent_bytes);
-        match stamp_count {
-            Some(count) => self.stamps.handle_sent(self.uplink.mark_amid(bytes, now), count),
-            None => self.uplink.count_peers(bytes, now),
+        // The median peer's stamp left behind the first half of the links.
+        let (first, rest) = self.sent_bytes.split_at(self.sent_bytes.len() / 2);
+        self.uplink.count_peers(first.iter().sum(), now);
+        if let Some(count) = stamp_count {
+            self.stamps.handle_sent(self.uplink.mark(now), count);
         }
+        self.uplink.count_peers(rest.iter().sum(), now);
+        self.sent_bytes.clear();
         while let Some(reading) = self.stamps.poll(self.seat_count() - 1, now) {
             self.uplink.handle_reading(reading, now);
         }

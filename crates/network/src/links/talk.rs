@@ -57,7 +57,7 @@ impl Links {
         }
         let link = &mut self.table[handle];
         link.flush()?;
-        self.sent_bytes += link.transmit(&*self.wire, &mut self.buffer, now);
+        self.sent_bytes.push(link.transmit(&*self.wire, &mut self.buffer, now));
         Ok(())
     }
 

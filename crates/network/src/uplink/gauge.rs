@@ -11,9 +11,9 @@
 //!
 //! - Lost packets alone are no sign, and one late mark may be a stall, so a cut takes two.
 //! - A wait counts only behind players' bytes that passed about as fast as any have lately.
-//! - What the first mark after the pause still meets is another program's queue. It counts as part of the path.
+//! - A queue that the pause has hardly shortened is another program's. It counts as part of the path.
 //! - Another program's TCP takes whatever we give up, so that the link seems ever slower. The pace therefore stays
-//!   near the best rate that was measured, unless the queue overflows or grows deep.
+//!   near the best rate that the link has carried, unless the queue overflows or grows deep.
 
 use super::{
     Reading,
@@ -28,7 +28,7 @@ const QUEUE_MAX: Duration = Duration::from_millis(25);
 const QUEUE_MIN: Duration = Duration::from_millis(10);
 /// More than TCP keeps in a provider's usual queue.
 const QUEUE_DEEP: Duration = Duration::from_millis(200);
-/// Of the best pace that a cut has set.
+/// Of the best rate that the link has carried.
 const YIELD_SHARE_MIN: f64 = 0.75;
 /// By this factor at most, a cut that did not help is undone.
 const UNDO_MAX: f64 = 1.3;
@@ -71,7 +71,7 @@ pub(super) struct Gauge {
     expects_readings: bool,
     /// `None` until the first.
     per_s: Option<f64>,
-    /// The highest pace that a cut has set, since the queue last overflowed or was deep.
+    /// The best rate of a long run that met no queue, since the queue last overflowed or was deep.
     best_per_s: f64,
     step: f64,
     /// Up to here, the pace grows by the largest steps.
@@ -98,7 +98,7 @@ pub(super) struct Gauge {
     warning: Option<(Instant, f64)>,
 }
 
-/// How things stood before.
+/// The pace and the step before, and the longest queue until the pause ended.
 struct Cut {
     per_s: f64,
     step: f64,
@@ -161,8 +161,15 @@ impl Gauge {
 
     pub fn handle_reading(&mut self, ledger: &Ledger, reading: Reading, now: Instant) {
         let Reading { mark, queue, is_lossy } = reading;
-        (self.per_s, self.unread_since) = (Some(self.pace_per_s()), None);
+        if self.per_s.is_none() && !self.expects_readings {
+            // The pace has been the declared one, which nobody has measured.
+            let run = ledger.fastest_run(Instant::default(), mark, queue + QUEUE_MIN);
+            self.per_s = Some(FIRST_PER_S.max(2.0 * run.per_s));
+        }
+        self.per_s.get_or_insert(FIRST_PER_S);
+        self.unread_since = None;
         if mark.at < self.drained_at {
+            self.unchecked.iter_mut().for_each(|cut| cut.queue = cut.queue.max(queue));
             return;
         }
         while self.proven.pop_front_if(|(at, _)| mark.at > *at + MEMORY).is_some() {}
@@ -172,13 +179,14 @@ impl Gauge {
         }
         // A mark that was sent again, or that waited behind one, tells nothing of the queue.
         let is_lossy = self.lossy_at.is_some_and(|at| mark.at <= at + LOSS_MEMORY);
-        if let Some(cut) = self.unchecked.take().filter(|_| !is_lossy && self.pause < PAUSE_MAX) {
-            self.foreign = queue;
-            if queue >= QUEUE_MAX.max(cut.queue / 2) {
-                // Only so far, since a large cut may have left the players' own resends behind.
-                (self.per_s, self.step) =
-                    (Some(cut.per_s.min(self.pace_per_s() * UNDO_MAX)), cut.step);
-            }
+        if let Some(cut) = self.unchecked.take()
+            && queue >= QUEUE_MAX.max(cut.queue * 2 / 3)
+            && !is_lossy
+            && self.pause < PAUSE_MAX
+        {
+            // Only so far, since a large cut may have left the players' own resends behind.
+            self.per_s = Some(cut.per_s.min(self.pace_per_s() * UNDO_MAX));
+            (self.step, self.foreign) = (cut.step, queue);
         }
         self.foreign = self.foreign.min(queue);
         match queue - self.foreign {
@@ -192,7 +200,14 @@ impl Gauge {
         // A run that began before the last queue may have been dropped in part.
         let run = ledger.fastest_run(self.queued_at.max(self.drained_at), mark, queue + QUEUE_MIN);
         self.proven.push_back((mark.at, run.per_s));
+        if run.bytes.all as f64 >= run.per_s * TRIAL_TIME.as_secs_f64() {
+            self.best_per_s = self.best_per_s.max(run.per_s);
+        }
         if queue >= QUEUE_MIN {
+            // Near a measured rate, a short queue is the first sign of having reached it.
+            if self.step < STEP_GUESSED {
+                self.step = (self.step / STEP_FACTOR).max(STEP_MEASURED);
+            }
             return;
         }
         self.is_draining = false;
@@ -252,7 +267,6 @@ impl Gauge {
             });
             self.cut(per_s, ledger.queue(per_s / PACE_SHARE, now), now);
             (self.step, self.safe_per_s) = (STEP_MEASURED, 0.0);
-            self.best_per_s = self.best_per_s.max(per_s);
         }
     }
 

@@ -143,18 +143,13 @@ impl Uplink {
         state.link.spend(ahead_of_players, now);
     }
 
-    /// The same for bytes among which each peer's copy of a mark has left. The median copy is in their middle.
-    pub fn mark_amid(&self, bytes: u64, now: Instant) -> Mark {
-        self.count_peers(bytes / 2, now);
-        let mut guard = self.0.lock();
-        let state = &mut *guard;
-        let mark = state.ledger.mark(now);
-        state.last_mark = mark;
-        state.gauge.handle_mark(&state.ledger, mark);
+    /// For a mark that leaves behind all that has been counted.
+    pub fn mark(&self, now: Instant) -> Mark {
+        let state = &mut *self.0.lock();
+        state.last_mark = state.ledger.mark(now);
+        state.gauge.handle_mark(&state.ledger, state.last_mark);
         state.follow_gauge();
-        drop(guard);
-        self.count_peers(bytes - bytes / 2, now);
-        mark
+        state.last_mark
     }
 
     /// Only then are marks worth their bytes.
