@@ -40,6 +40,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [scenes](scenes.md) | How does a scene cost only what changed in it, and what is shown of 215,000 in one place? |
 | [failover](failover.md) | When should a client leave its witness? |
 | [client-policy](client-policy.md) | How do three clients retry and change witness alike, without feeding an overload? |
+| [one-budget](one-budget.md) | How does a client tell a full door from a cheat, and stay put in an overload? |
 | [recovery](recovery.md) | How are players back as soon as the world is? |
 | [control-loop](control-loop.md) | What bounds the connections and copies that players add to any trouble? |
 | [patience](patience.md) | How late may an action be, when a late world and a censor look alike? |
@@ -512,7 +513,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [known delays could hide worse](bugs/known-delays-could-hide-worse.md) | three checks of the lab could hide a failure | fixed |
 | [long reports held the thread](bugs/long-reports-held-the-thread.md) | long reports that cheats sent together held the ordering thread | fixed |
 | [long terms carried no actions](bugs/long-terms-carried-no-actions.md) | in a far world, a cheat that claimed nothing kept the long term's cut empty | fixed |
-| [paused client verifies its backlog](bugs/paused-client-verifies-its-backlog.md) | a paused TypeScript client verifies its whole backlog | open |
+| [paused client verifies its backlog](bugs/paused-client-verifies-its-backlog.md) | a paused TypeScript client verifies its whole backlog | fixed |
 | [restores that spared the key](bugs/restores-that-spared-the-key.md) | a log that went back passed for the true one, although the key's folder had not gone back | fixed |
 | [slow disks and far links](bugs/slow-disks-and-far-links.md) | slow disks and far links make ticks late | open |
 | [starved gateways](bugs/starved-gateways.md) | gateways that all lack processor time serve late, and actions expire | open |

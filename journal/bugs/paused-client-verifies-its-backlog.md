@@ -1,6 +1,6 @@
 # A paused TypeScript client verifies its whole backlog
 
-**Open.** No answer is wrong.
+**Fixed.** A client that finds a backlog in its own socket drops the connection and resumes, so that a gateway skips. No answer was wrong.
 
 **Who found it.** Two independent tests, on real processes: one of the clients, after a pause, and one that checked a record of clients' requests against the promises, after a long halt.
 
@@ -21,6 +21,8 @@ Taking away the condition on `everyTick` is not enough. By reading, the commit a
 - With a clock that is ahead, every current tick would wait 30 ms for a run.
 - A listener that throws loses the rest of a run, and the witness then seems to have left ticks out. That may happen with `everyTick` today.
 
-Not tried: a client that wakes far behind could drop its connection and resume, so that the gateway skips.
+**The fix** needs none of that. If 16 ticks in a row each lay ready when the last had been verified, and the next is over 40 ticks old, the stream gives the connection up. Its next hello spares no tick.
+Age alone would not do: a clock that is ahead makes every tick look old, and an honest witness sends up to 40 old ticks to spare a client a skip. A hello that spares none brings under 16, so the rule cannot loop on one backlog.
+It costs one connection, and the client goes on at another witness. `everyTick` is as it was. The Rust and Python clients verify a tick in about a millisecond, and are unchanged.
 
-**Test.** "a client that wakes skips the old ticks that wait in its socket" in `web/test/client.test.ts` is expected to fail.
+**Test.** "a client that wakes skips the old ticks that wait in its socket" in `web/test/client.test.ts` failed before, and passes now.

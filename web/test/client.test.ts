@@ -90,9 +90,12 @@ test("when every door is busy we knock seldom, and catch up afterwards", async (
   const actions = Array.from({ length: 10 }, () => act(96));
   await pass(40);
   expect(script.knocks).toBeLessThan(10 + 40);
+  // A refusal is no fate.
+  expect([client.isBusy, actions.some(({ fate }) => fate)]).toEqual([true, false]);
   for (const witness of script.witnesses) witness.is = "honest";
   await pass(50);
   expect(actions.map(({ fate }) => fate?.type)).toEqual(Array(10).fill("applied"));
+  expect(client.isBusy).toBe(false);
 });
 
 test("a revocation waits behind no routine action, and overtakes no change of keys", async () => {
@@ -1219,4 +1222,7 @@ test("a client that wakes skips the old ticks that wait in its socket", async ()
   }
   await pass(3);
   expect(ticks.length).toBeLessThan(45);
+  const action = act();
+  await pass(3);
+  expect([client.health, action.fate?.type]).toEqual(["live", "applied"]);
 });
