@@ -380,7 +380,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [newcomer stopped in the notice](bugs/newcomer-stopped-in-the-notice.md) | a newcomer that was stopped before its seat began stayed stopped, and the world halted at the switch | fixed |
 | [newcomers sentry drops actions](bugs/newcomers-sentry-drops-actions.md) | during the notice, a newcomer's sentry takes actions and drops them | fixed |
 | [no way after an expired move](bugs/no-way-after-an-expired-move.md) | TypeScript's `walkTo` said that there was no way when a move had expired | fixed |
-| [old libraries wait for a record](bugs/old-libraries-wait-for-a-record.md) | on a full link, `act` of d66bea8a's libraries returns late | open |
+| [old libraries wait for a record](bugs/old-libraries-wait-for-a-record.md) | on a full link, `act` of d66bea8a's libraries returns late | fixed |
 | [old newcomers seated after the switch](bugs/old-newcomers-seated-after-the-switch.md) | newcomers with an old build were seated under the corrected counting | fixed |
 | [old reopening ends a stop](bugs/old-reopening-ends-a-stop.md) | a reopening of an earlier epoch, shown late, ends a signer's stop | fixed |
 | [outside late after stalled links](bugs/outside-late-after-stalled-links.md) | in one flood, the world stood still for 9 s after short stalls of its links | not reproduced |

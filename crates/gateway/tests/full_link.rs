@@ -92,18 +92,19 @@ async fn players_who_wait_for_the_link_get_the_record_for_which_act_waits() {
     let (backstage, serving) = serve(1);
     let asks = |citizen| citizen % 2 == 0;
     let (_, all) = trail(&backstage, &serving, 24, asks).await;
-    let mut answered = 0;
+    let mut answered = [0, 0];
     for (citizen, updates) in (1..).zip(all) {
         let trailing = updates.iter().filter(|it| it.surroundings.is_none());
         for (place, update) in trailing.enumerate() {
-            assert_eq!(update.record.is_some(), asks(citizen) && place == 0);
+            // Each tick has a receipt, so the record comes unasked with every seventh.
+            assert_eq!(update.record.is_some(), place % 7 == if asks(citizen) { 0 } else { 6 });
             if let Some(record) = &update.record {
                 record.verify(citizen, &update.certificate.header).unwrap();
-                answered += 1;
+                answered[usize::from(asks(citizen))] += 1;
             }
         }
     }
-    assert!(answered > 0);
+    assert!(!answered.contains(&0), "{answered:?}");
 }
 
 #[tokio::test(start_paused = true)]

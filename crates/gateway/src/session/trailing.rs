@@ -16,6 +16,8 @@ const UPDATE_BYTES_LEAST: usize = 400;
 const PACKED_PERCENT: usize = 55;
 /// The rule for crowds thins longer deltas.
 const DELTA_BYTES_MAX: usize = 150_000;
+/// A player who has acted and does not ask for its record gets it after so many updates. A record doubles one.
+const UNRECORDED_MAX: u32 = 6;
 
 impl Session {
     /// The next tick to send and the newest, if the next is in memory.
@@ -69,9 +71,13 @@ impl Session {
         let proofs = recent.get(first).filter(|_| is_old)?;
         let receipts = self.prove(proofs.changes()?);
         self.restore_proofs(recent);
-        // Only on request, since older clients refuse a record without what they name.
-        let asked = self.citizen().filter(|_| std::mem::take(&mut self.wants_record));
-        let record = asked.map(|citizen| proofs.prove_entity(citizen));
+        let has_acted = receipts.as_ref().is_some_and(|proof| !proof.receipts.is_empty());
+        // Older clients refuse a record without what they name.
+        let is_overdue = self.named_bytes == 0 && self.unrecorded == UNRECORDED_MAX;
+        let is_due = std::mem::take(&mut self.wants_record) || is_overdue;
+        let is_owed = !is_due && (has_acted || self.unrecorded > 0);
+        self.unrecorded = if is_owed { UNRECORDED_MAX.min(self.unrecorded + 1) } else { 0 };
+        let record = self.citizen().filter(|_| is_due).map(|citizen| proofs.prove_entity(citizen));
         let update = Update { record, ..self.bare_update(proofs.certified(), receipts) };
         Some(self.pack(Reply::Update(update)))
     }
