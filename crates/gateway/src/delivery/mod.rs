@@ -14,6 +14,7 @@
 
 mod addresses;
 mod audience;
+mod lag;
 mod logins;
 mod outbox;
 mod round;
@@ -68,6 +69,7 @@ pub struct Delivery {
     broadcasts: Broadcasts,
     audience: Audience<Arc<Stream>>,
     logins: Mutex<Logins>,
+    lag: Mutex<lag::Lag>,
     /// Whoever holds a stream's lock may take this one, but not the other way round.
     scheduler: Mutex<Scheduler<Arc<Stream>, Holder>>,
     /// By the last round that has ended.
@@ -108,6 +110,7 @@ impl Delivery {
             broadcasts: Broadcasts::new(founding.world),
             audience: Audience::default(),
             logins: Mutex::default(),
+            lag: Mutex::default(),
             scheduler: Scheduler::new(uplink.clone(), bounds.player_bytes_per_s, per_address)
                 .into(),
             is_link_full: false.into(),
@@ -477,9 +480,10 @@ impl Delivery {
         unreached.iter().filter(|_| is_link_full).for_each(|stream| stream.stop_running());
         self.is_link_full.store(is_link_full, Relaxed);
         self.counters.sent_away.fetch_add(self.places.handle_round(pace, took), Relaxed);
-        if let Some(delivered) = delivered {
+        if let Some(mut delivered) = delivered {
             self.scheduler.lock().note_round(delivered.bytes, tick_length);
             self.counters.delivery_us.store(took.as_micros() as u64, Relaxed);
+            delivered.took += self.lag.lock().take(self.clock.now());
             self.feed.delivered(delivered);
         }
         self.round_ended.notify_one();
