@@ -41,6 +41,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [scenes](scenes.md) | How does a scene cost only what changed in it, and what is shown of 215,000 in one place? |
 | [failover](failover.md) | When should a client leave its witness? |
 | [client-policy](client-policy.md) | How do three clients retry and change witness alike, without feeding an overload? |
+| [one-budget](one-budget.md) | How does a client tell a full door from a cheat, and stay put in an overload? |
 | [recovery](recovery.md) | How are players back as soon as the world is? |
 | [control-loop](control-loop.md) | What bounds the connections and copies that players add to any trouble? |
 | [patience](patience.md) | How late may an action be, when a late world and a censor look alike? |
@@ -317,6 +318,9 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [page's fields](bugs/page-fields-and-news.md) | a price edited from 100 to 200 became 2, and five answers about keys and gifts were wrong | fixed |
 | [two ways out](bugs/clients-two-ways-out.md) | a client's lookups and its stream used different proxies | fixed |
 | [one index](bugs/clients-one-index-hid-an-action.md) | one index could hide an action from a citizen's past | fixed |
+| [filling index](bugs/filling-index-denied-actions.md) | an honest index denied actions while it filled | fixed |
+| [buried sources](bugs/follower-buried-its-sources.md) | after a pause of its sources, a follower buried them in copies | fixed |
+| [no seat at the switch](bugs/newcomer-had-no-seat-at-the-switch.md) | a newcomer was told that it had no seat | fixed |
 | [following](bugs/clients-following-what-is-not-there.md) | clients waited for what no witness would stream, and joined games that they could not read | fixed |
 | [links](bugs/links-six-flaws.md) | six flaws of the first QUIC links | fixed |
 | [unreadable report](bugs/faultcheck-unreadable-report.md) | an unreadable report let unstable rules sign again | fixed |
@@ -377,7 +381,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [newcomer stopped in the notice](bugs/newcomer-stopped-in-the-notice.md) | a newcomer that was stopped before its seat began stayed stopped, and the world halted at the switch | fixed |
 | [newcomers sentry drops actions](bugs/newcomers-sentry-drops-actions.md) | during the notice, a newcomer's sentry takes actions and drops them | fixed |
 | [no way after an expired move](bugs/no-way-after-an-expired-move.md) | TypeScript's `walkTo` said that there was no way when a move had expired | fixed |
-| [old libraries wait for a record](bugs/old-libraries-wait-for-a-record.md) | on a full link, `act` of d66bea8a's libraries returns late | open |
+| [old libraries wait for a record](bugs/old-libraries-wait-for-a-record.md) | on a full link, `act` of d66bea8a's libraries returns late | fixed |
 | [old newcomers seated after the switch](bugs/old-newcomers-seated-after-the-switch.md) | newcomers with an old build were seated under the corrected counting | fixed |
 | [old reopening ends a stop](bugs/old-reopening-ends-a-stop.md) | a reopening of an earlier epoch, shown late, ends a signer's stop | fixed |
 | [outside late after stalled links](bugs/outside-late-after-stalled-links.md) | in one flood, the world stood still for 9 s after short stalls of its links | not reproduced |
@@ -513,7 +517,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [known delays could hide worse](bugs/known-delays-could-hide-worse.md) | three checks of the lab could hide a failure | fixed |
 | [long reports held the thread](bugs/long-reports-held-the-thread.md) | long reports that cheats sent together held the ordering thread | fixed |
 | [long terms carried no actions](bugs/long-terms-carried-no-actions.md) | in a far world, a cheat that claimed nothing kept the long term's cut empty | fixed |
-| [paused client verifies its backlog](bugs/paused-client-verifies-its-backlog.md) | a paused TypeScript client verifies its whole backlog | open |
+| [paused client verifies its backlog](bugs/paused-client-verifies-its-backlog.md) | a paused TypeScript client verifies its whole backlog | fixed |
 | [restores that spared the key](bugs/restores-that-spared-the-key.md) | a log that went back passed for the true one, although the key's folder had not gone back | fixed |
 | [slow disks and far links](bugs/slow-disks-and-far-links.md) | slow disks and far links make ticks late | open |
 | [starved gateways](bugs/starved-gateways.md) | gateways that all lack processor time serve late, and actions expire | open |
