@@ -306,18 +306,15 @@ fn rush(
 /// Every player acts once a tick, always at the same moment of it. The first one's action is dear.
 fn in_turn(porch: &Porch, now_ms: u64) -> Vec<Action> {
     let (citizen, sequence) = ((now_ms / 2 % 300) as EntityId, now_ms / 600);
-    let dear = AccountVerb::RevokeKey { key: hollowmere_protocol::keys::PublicKey([9; 32]) };
-    let action = || match citizen {
-        0 => porch.stage.sign(citizen, sequence, Tick(50), &dear),
-        _ => porch.sign(citizen, sequence),
-    };
+    let walk = hollowmere_rules::Verb::Move { to: hollowmere_rules::Tile { x: 0, y: 0 } };
+    let verb = if citizen == 0 { say("hi") } else { walk };
+    let action = || porch.stage.sign(citizen, sequence, Tick(50), &verb);
     Vec::from_iter(now_ms.is_multiple_of(2).then(action))
 }
 
 #[test]
 fn a_standing_queue_fills_the_lane_with_fresh_actions_and_refuses_the_rest_within_half_a_tick() {
-    let work = Porch::new(1, Limits::default()).sign(0, 0).work();
-    let (admitted, refused) = rush(25 * work, in_turn);
+    let (admitted, refused) = rush(25, in_turn);
     let later = Vec::from_iter(admitted.iter().filter(|(_, at_ms, _)| *at_ms >= 3_000));
     assert!(later.len() >= 30 * 24, "{}", later.len());
     assert!(later.iter().all(|(.., wait_ms)| *wait_ms <= 300));
@@ -326,10 +323,9 @@ fn a_standing_queue_fills_the_lane_with_fresh_actions_and_refuses_the_rest_withi
 
 #[test]
 fn at_four_times_the_room_every_player_gets_its_turn_whenever_it_acts_and_at_whatever_price() {
-    let porch = Porch::new(1, Limits::default());
-    let work = porch.sign(0, 0).work();
-    assert!(in_turn(&porch, 0)[0].work() > work);
-    let (admitted, _) = rush(25 * work, in_turn);
+    let porch = Porch::new(2, Limits::default());
+    assert!(in_turn(&porch, 0)[0].work() > in_turn(&porch, 2)[0].work());
+    let (admitted, _) = rush(25, in_turn);
     for citizen in 0..300 {
         let turns = admitted.iter().filter(|it| it.0 == citizen).count();
         assert!(turns >= 2, "citizen {citizen} had {turns} turns in 15 ticks");
