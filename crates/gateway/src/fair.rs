@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// Weights that round up to the same multiple of `GRAIN` count as equal when room must be made.
+/// Costs and weights that round up to the same multiple of `GRAIN` tie, and the earlier arrival wins.
 pub struct Fair<T, const GRAIN: u64 = 1> {
     root: Node<T, GRAIN>,
     arrivals: u64,
@@ -192,16 +192,14 @@ impl<T, const GRAIN: u64> Node<T, GRAIN> {
             self.weight += cost;
             return self.items.push_back((cost, item));
         };
-        self.cost_max = self.cost_max.max(cost);
+        self.cost_max = self.cost_max.max(cost.next_multiple_of(GRAIN));
         self.children.entry(key).or_insert_with(|| Box::new(Self::new(self.clock, arrival)));
         self.change(key, |child| child.push(path, cost, item, arrival));
     }
 
     fn next_cost(&self) -> Option<u64> {
         match self.by_turn.first() {
-            Some(&(turn, _, key)) => {
-                Some(((turn - self.children[&key].served) >> FRACTION_BITS) as u64)
-            }
+            Some((.., key)) => self.children[key].next_cost(),
             None if self.lone.is_some() => Some(self.weight),
             None => self.items.front().map(|&(cost, _)| cost),
         }
@@ -210,7 +208,7 @@ impl<T, const GRAIN: u64> Node<T, GRAIN> {
     fn pop(&mut self) -> Option<(u64, T)> {
         let popped = match self.by_turn.first() {
             Some(&(turn, _, key)) => {
-                let split = (turn - self.children[&key].served) / self.children.len() as Service;
+                let split = service(self.next_cost()?) / self.children.len() as Service;
                 // Children that leave unserved would let the clock fall behind without bound.
                 self.clock = (self.clock + split).max(turn.saturating_sub(service(self.cost_max)));
                 self.change(key, Self::pop)?
@@ -270,7 +268,7 @@ impl<T, const GRAIN: u64> Node<T, GRAIN> {
 
     /// `None` if the node is empty.
     fn ranks(&self, key: u64) -> Option<(Rank<Service>, Rank<u64>)> {
-        let turn = self.served + service(self.next_cost()?);
+        let turn = self.served + service(self.next_cost()?.next_multiple_of(GRAIN));
         Some(((turn, self.arrival, key), (self.weight.div_ceil(GRAIN), self.arrival, key)))
     }
 }
