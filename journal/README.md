@@ -11,6 +11,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [slowest-waits](slowest-waits.md) | When does a lane seal, so that few actions miss their cut? |
 | [packed-batches](packed-batches.md) | How few bytes does an action need between witnesses? |
 | [transport](transport.md) | How do witnesses talk, so that lost packets cost no time? |
+| [uplink](uplink.md) | How do votes go before players in a plain queue, when nobody knows the link's rate? |
 | [ordering-engine](ordering-engine.md) | Whose consensus, and what had to be built around it? |
 | [leaders](leaders.md) | Who leads, so that failed leaders do not add up? |
 | [censorship](censorship.md) | When may a voter blame a leader for what its cut leaves out? |
@@ -34,6 +35,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [delivery](delivery.md) | What is left to do for a player when the certificate comes? |
 | [packed-updates](packed-updates.md) | What can an update leave out, if every proof stays? |
 | [rounds](rounds.md) | Who writes the updates, and at what pace? |
+| [one-scheduler](one-scheduler.md) | Whose bytes go first, and what does a gateway give up when it cannot serve all? |
 | [showing](showing.md) | What must be on the disk before a player sees a tick? |
 | [receipts](receipts.md) | How is it proved that an action never applied? |
 | [the-present](the-present.md) | How does a client know that a tick is current? |
@@ -41,6 +43,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [scenes](scenes.md) | How does a scene cost only what changed in it, and what is shown of 215,000 in one place? |
 | [failover](failover.md) | When should a client leave its witness? |
 | [client-policy](client-policy.md) | How do three clients retry and change witness alike, without feeding an overload? |
+| [one-budget](one-budget.md) | How does a client tell a full door from a cheat, and stay put in an overload? |
 | [recovery](recovery.md) | How are players back as soon as the world is? |
 | [control-loop](control-loop.md) | What bounds the connections and copies that players add to any trouble? |
 | [patience](patience.md) | How late may an action be, when a late world and a censor look alike? |
@@ -381,7 +384,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [newcomer stopped in the notice](bugs/newcomer-stopped-in-the-notice.md) | a newcomer that was stopped before its seat began stayed stopped, and the world halted at the switch | fixed |
 | [newcomers sentry drops actions](bugs/newcomers-sentry-drops-actions.md) | during the notice, a newcomer's sentry takes actions and drops them | fixed |
 | [no way after an expired move](bugs/no-way-after-an-expired-move.md) | TypeScript's `walkTo` said that there was no way when a move had expired | fixed |
-| [old libraries wait for a record](bugs/old-libraries-wait-for-a-record.md) | on a full link, `act` of d66bea8a's libraries returns late | open |
+| [old libraries wait for a record](bugs/old-libraries-wait-for-a-record.md) | on a full link, `act` of d66bea8a's libraries returns late | fixed |
 | [old newcomers seated after the switch](bugs/old-newcomers-seated-after-the-switch.md) | newcomers with an old build were seated under the corrected counting | fixed |
 | [old reopening ends a stop](bugs/old-reopening-ends-a-stop.md) | a reopening of an earlier epoch, shown late, ends a signer's stop | fixed |
 | [outside late after stalled links](bugs/outside-late-after-stalled-links.md) | in one flood, the world stood still for 9 s after short stalls of its links | not reproduced |
@@ -517,7 +520,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [known delays could hide worse](bugs/known-delays-could-hide-worse.md) | three checks of the lab could hide a failure | fixed |
 | [long reports held the thread](bugs/long-reports-held-the-thread.md) | long reports that cheats sent together held the ordering thread | fixed |
 | [long terms carried no actions](bugs/long-terms-carried-no-actions.md) | in a far world, a cheat that claimed nothing kept the long term's cut empty | fixed |
-| [paused client verifies its backlog](bugs/paused-client-verifies-its-backlog.md) | a paused TypeScript client verifies its whole backlog | open |
+| [paused client verifies its backlog](bugs/paused-client-verifies-its-backlog.md) | a paused TypeScript client verifies its whole backlog | fixed |
 | [restores that spared the key](bugs/restores-that-spared-the-key.md) | a log that went back passed for the true one, although the key's folder had not gone back | fixed |
 | [slow disks and far links](bugs/slow-disks-and-far-links.md) | slow disks and far links make ticks late | open |
 | [starved gateways](bugs/starved-gateways.md) | gateways that all lack processor time serve late, and actions expire | open |

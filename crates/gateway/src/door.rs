@@ -13,11 +13,12 @@
 //! forgery costs its sender a turn, and an unchecked action spends nothing that is a citizen's.
 
 use crate::{
-    Limits, Origin, Recent,
+    Limits, Origin, Recent, Source,
     backlog::{Backlog, Waiting},
     joins::{Join, Joins},
 };
 use foldhash::HashMap;
+use hollowmere_game::Game;
 use hollowmere_governance::{amendment, cold_keys};
 use hollowmere_host::{Budget, time::Instant};
 use hollowmere_protocol::{
@@ -45,7 +46,28 @@ const FORGERIES_MAX: u64 = 16;
 
 pub struct Door {
     founding: Arc<Founding>,
+    game: Option<&'static dyn Game>,
     state: Mutex<State>,
+}
+
+/// What a door knows of the world as an action comes.
+#[derive(Clone, Copy)]
+pub struct Present<'a> {
+    recent: &'a Recent,
+    /// Nothing that is admitted now would reach a tick.
+    is_lane_shut: bool,
+}
+
+impl<'a> Present<'a> {
+    pub fn at(source: &dyn Source, recent: &'a Recent) -> Self {
+        Self { recent, is_lane_shut: !source.takes_actions() && source.room() == 0 }
+    }
+}
+
+impl<'a> From<&'a Recent> for Present<'a> {
+    fn from(recent: &'a Recent) -> Self {
+        Self { recent, is_lane_shut: false }
+    }
 }
 
 struct State {
@@ -75,7 +97,13 @@ type CallerId = (EntityId, Option<Box<PublicKey>>);
 pub struct Sender {
     pub origin: Origin,
     connection: u64,
-    forgeries: Arc<Mutex<Budget>>,
+    record: Arc<Mutex<Record>>,
+}
+
+struct Record {
+    forgeries: Budget,
+    /// When the last of its actions was admitted.
+    served_at: Instant,
 }
 
 /// Takes the refusal of an action that was queued. Its copy is dropped once the action is decided.
@@ -128,7 +156,12 @@ impl Door {
             joins: Joins::new(&founding.in_first_epoch(), limits.joins_per_site),
             promised: BTreeMap::new(),
         };
-        Self { founding, state: state.into() }
+        Self { founding, game: None, state: state.into() }
+    }
+
+    /// The game then turns away the joins that it would refuse.
+    pub fn with_game(self, game: Option<&'static dyn Game>) -> Self {
+        Self { game, ..self }
     }
 
     pub(crate) fn set_checks_per_s(&self, checks: u64) {
@@ -136,16 +169,25 @@ impl Door {
     }
 
     /// Refuses the action, or queues it for [`Self::serve`], which may still refuse it.
-    pub fn offer(
+    pub fn offer<'a>(
         &self,
         action: Action,
         sender: &Sender,
         refusals: &Refusals,
-        recent: &Recent,
+        present: impl Into<Present<'a>>,
         now: Instant,
     ) -> Result<(), Reason> {
         action.check_form(&self.founding).map_err(flaw)?;
-        let newest = recent.newest_if_current().ok_or(Reason::NotReady)?;
+        let Present { recent, is_lane_shut } = present.into();
+        let newest =
+            recent.newest_if_current().filter(|_| !is_lane_shut).ok_or(Reason::NotReady)?;
+        if action.is_join()
+            && self
+                .game
+                .is_some_and(|game| newest.world.refuses_join(game, &self.founding, &action))
+        {
+            return Err(Reason::Unauthorised);
+        }
         let record = newest.world.record(action.citizen);
         let record = record.as_deref();
         let tick = newest.certified.tick() + 1;
@@ -208,7 +250,7 @@ impl Door {
                     Ok(action) => state.admit(ticket, allowance, now, || submit(action)),
                     Err(error) => {
                         state.wary_until = now + WARINESS;
-                        ticket.sender.forgeries.lock().spend(1, now);
+                        ticket.sender.record.lock().forgeries.spend(1, now);
                         Err(flaw(error))
                     }
                 };
@@ -338,6 +380,7 @@ impl State {
         }
         self.allowances.entry(ticket.caller.clone()).or_insert(allowance).spend(1, now);
         self.admitted.insert(ticket.name(), now);
+        ticket.sender.record.lock().served_at = now;
         Ok(())
     }
 
@@ -355,6 +398,10 @@ impl Waiting for Unchecked {
     fn path(&self) -> [u64; 4] {
         let [network, address, connection] = self.ticket.sender.path();
         [network, address, connection, self.action.citizen.into()]
+    }
+
+    fn served_at(&self) -> Instant {
+        self.ticket.sender.record.lock().served_at
     }
 
     fn work(&self) -> u64 {
@@ -381,13 +428,14 @@ impl Ticket {
 impl Sender {
     /// No two open connections to one door may have the same number.
     pub fn new(origin: Origin, connection: u64) -> Self {
-        let forgeries = Arc::new(Budget::per_second(1, FORGERIES_MAX).into());
-        Self { origin, connection, forgeries }
+        let forgeries = Budget::per_second(1, FORGERIES_MAX);
+        let record = Record { forgeries, served_at: Instant::default() };
+        Self { origin, connection, record: Arc::new(record.into()) }
     }
 
     /// Whether to close the connection. Its address is not blamed, since that may be others' too.
     pub fn is_forger(&self, now: Instant) -> bool {
-        self.forgeries.lock().left(now) == 0
+        self.record.lock().forgeries.left(now) == 0
     }
 
     /// Its place in a [`Fair`] queue.

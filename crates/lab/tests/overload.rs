@@ -48,13 +48,19 @@ fn on_such_machines_ticks_are_on_time_while_the_rush_lasts() {
     });
 }
 
-/// A known issue: see `journal/bugs/two-tests-depend-on-their-seed.md`.
 #[test]
-#[should_panic(expected = "players are still behind")]
 fn on_such_machines_players_have_caught_up_ten_seconds_after_the_rush() {
     let Judged { report, .. } = rush(3, 960, "", "scale = 650,", 200, 600);
     let last = report.series.seconds.iter().find(|it| it.at_s == 24).unwrap();
     assert!(last.wait_p50_ms.is_some_and(|ms| ms <= 2_600), "players are still behind");
+}
+
+#[test]
+fn players_delay_no_tick_on_a_link_that_they_fill_and_that_was_declared_wrongly() {
+    let link = "link_mbit_s = 3, declared_mbit_s = 1000,";
+    let Judged { report, .. } = rush(1, 9_600, link, "", 600, 600);
+    let mut later = report.series.ticks.iter().filter(|it| it.at_s >= 8.0);
+    assert!(later.all(|it| it.tick_ms.is_some_and(|ms| ms <= 1_000)), "{report}");
 }
 
 #[test]

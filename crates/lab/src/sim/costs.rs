@@ -11,11 +11,13 @@ use std::{
 
 use commonware_runtime::Clock;
 use hollowmere_gateway::TickReceipts;
+use hollowmere_network::Uplink;
 use hollowmere_protocol::{Action, Header, Inputs, Tick};
 use hollowmere_state::{Execute, ExecuteError, Executed, World};
 use parking_lot::Mutex;
 
 use super::process::Process;
+use crate::workload::Network;
 
 /// Of the clock, with all cores at work.
 const EXECUTION_PER_UNIT: Duration = Duration::from_nanos(3_500);
@@ -27,9 +29,10 @@ const FRAME_OUT: Duration = Duration::from_micros(12);
 const FRAME_OUT_CORKED: Duration = Duration::from_micros(6);
 const CONNECTION: Duration = Duration::from_micros(100);
 /// The link to the players has 1 Gbit/s.
-const BYTE_OUT: Duration = Duration::from_nanos(8);
-/// The gateway that ships writes at most this share of a shared link's rate. Its bursts are left out.
-const PACE: f64 = 0.9;
+const LINK_MBIT_S: u32 = 1_000;
+const BYTE_OUT: Duration = Duration::from_nanos(8_000 / LINK_MBIT_S as u64);
+/// The kernel takes no more while the link has so much to send.
+const LINK_QUEUE: Duration = Duration::from_millis(20);
 /// Rebuilding an old tick's receipts, on the half core that history gives to it.
 const REBUILD_PER_RECEIPT: Duration = Duration::from_nanos(2_200);
 /// Shorter waits are only added to their queue, since a sleep takes a turn of the runtime.
@@ -55,34 +58,53 @@ pub struct Costs {
     scale: u32,
     cores: Queue,
     gateway: Queue,
+    /// Connections are read on other threads than rounds run on, so a round waits for one of them at most.
+    reader: tokio::sync::Mutex<()>,
     link: Queue,
-    /// Of a link that players share with the other witnesses.
-    shared_mbit_s: Option<f64>,
+    pub uplink: Uplink,
     history: Queue,
     /// The old ticks that history still holds, and when each was ready.
     rebuilt: Mutex<BTreeMap<Tick, (Weak<TickReceipts>, SystemTime)>>,
 }
 
 impl Costs {
-    pub fn new(process: Process, scale: u32, shared_mbit_s: Option<f64>) -> Arc<Self> {
-        let (cores, gateway, link, history, rebuilt) = Default::default();
-        Arc::new(Self { process, scale, cores, gateway, link, shared_mbit_s, history, rebuilt })
+    pub fn new(process: Process, scale: u32, network: &Network) -> Arc<Self> {
+        // Only a link that players share with the other witnesses can be measured.
+        let told_mbit_s = network.link_mbit_s.and(network.told_mbit_s());
+        let uplink = told_mbit_s.map_or_else(Uplink::default, |_| Uplink::measured());
+        uplink.declare(LINK_MBIT_S.div_ceil(scale.max(1)).min(told_mbit_s.unwrap_or(u32::MAX)));
+        let (cores, gateway, reader, link, history, rebuilt) = Default::default();
+        Arc::new(Self { process, scale, cores, gateway, reader, link, uplink, history, rebuilt })
     }
 
     pub async fn accept(&self) {
+        let _turn = self.reader.lock().await;
         self.wait_until(self.book(&self.gateway, CONNECTION, 1)).await;
     }
 
     pub async fn receive(&self) {
+        let _turn = self.reader.lock().await;
         self.wait_until(self.book(&self.gateway, FRAME_IN, 1)).await;
     }
 
-    pub async fn send(&self, bytes: usize, is_corked: bool) {
-        let each = if is_corked { FRAME_OUT_CORKED } else { FRAME_OUT };
-        self.wait_until(self.book(&self.gateway, each, 1)).await;
-        let paced_s = self.shared_mbit_s.map_or(0.0, |it| bytes as f64 * 8e-6 / (PACE * it));
-        let time = (BYTE_OUT * self.scale * bytes as u32).max(Duration::from_secs_f64(paced_s));
-        self.wait_until(self.link.book(self.process.current(), time)).await;
+    /// A turn among the readers, in which nothing is done.
+    pub async fn pass_readers(&self) {
+        drop(self.reader.lock().await);
+    }
+
+    /// One write, which completes so many updates. Returns when its last byte has left.
+    pub fn write(&self, bytes: usize, updates: usize) -> SystemTime {
+        self.book(&self.gateway, FRAME_OUT_CORKED, updates.saturating_sub(1));
+        let written_at = self.book(&self.gateway, FRAME_OUT, 1);
+        self.link.book(written_at, BYTE_OUT * self.scale * bytes as u32)
+    }
+
+    /// When the gateway has done all that was asked of it, if that is worth a sleep.
+    pub fn busy_until(&self) -> Option<SystemTime> {
+        let free_at = self.gateway.book(self.process.current(), Duration::ZERO);
+        let free_at =
+            free_at.max(self.link.book(self.process.current(), Duration::ZERO) - LINK_QUEUE);
+        Some(free_at).filter(|&at| at >= self.process.current() + SLEEP_MIN)
     }
 
     /// What history gave from its cache is free, once whoever asked first has paid for it.
@@ -102,7 +124,7 @@ impl Costs {
         queue.book(self.process.current(), each * self.scale * count as u32)
     }
 
-    async fn wait_until(&self, done_at: SystemTime) {
+    pub async fn wait_until(&self, done_at: SystemTime) {
         if done_at >= self.process.current() + SLEEP_MIN {
             self.process.sleep_until(done_at).await;
         }
