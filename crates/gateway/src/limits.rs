@@ -59,7 +59,7 @@ pub struct Limits {
     pub signature_checks_per_s: Option<u32>,
     /// The most newcomers from one IPv4 address or IPv6 /48 at once. Its weekly share follows from it.
     pub joins_per_site: u32,
-    /// Sent to players.
+    /// Sent to players. They never get more than the witness's votes and batches leave of the link.
     pub player_mb_per_s: Option<u32>,
     pub player_mb_per_address_per_s: u32,
     /// History and snapshots, for followers and replays. Following the peak takes 8 MB a second.
@@ -131,11 +131,11 @@ impl Limits {
         let per_s = |per_tick: u64| per_tick * 1000 / u64::from(founding.tick_ms);
         let set = |limit: Option<u32>, unit: u64| limit.map(|limit| u64::from(limit) * unit);
 
-        let player_bytes_per_s = set(self.player_mb_per_s, MB).unwrap_or(link / 2);
+        let player_bytes_per_s = set(self.player_mb_per_s, MB).unwrap_or(link);
         let copies = if self.is_follower { 1 } else { witnesses - 1 };
-        // A quarter of the link is left for votes, packets' headers and followers.
+        // A quarter of the link is left for votes, packets' headers and followers, and usual updates take at most half.
         let borne = (link * 3 / 4 / per_s(UPDATE_BYTES + ACTION_BYTES * copies))
-            .min(player_bytes_per_s / per_s(UPDATE_BYTES))
+            .min(set(self.player_mb_per_s, MB).unwrap_or(link / 2) / per_s(UPDATE_BYTES))
             .min(STREAMS_PER_CORE * cores);
         // A bare quorum must have room for everybody. If files are what is short, most go to newcomers.
         let survivors = if self.is_follower { witnesses } else { quorum };

@@ -91,7 +91,7 @@ async fn ten_times_as_many_logins_as_players_delay_no_tick_and_most_are_told_to_
 #[tokio::test(start_paused = true)]
 async fn a_flood_of_requests_that_are_answered_at_once_leaves_the_link_to_the_rounds() {
     let (backstage, serving, mut inside) = serve().await;
-    // Their pongs would take twice what players may have.
+    // Their pongs would take the whole link.
     for flooder in 0..100 {
         let stream = Raw::open_from(&serving, &format!("10.9.{flooder}.1")).await.unwrap();
         let (mut sink, stream) = stream.0.split();
