@@ -9,10 +9,16 @@ from dataclasses import dataclass
 from .messages import LONG_AGO, MEMORY_TICKS, NEVER
 from .patience import Blame
 
+# A door that has delivered nothing counts as shut once so many ticks have brought a refusal.
+REFUSING_TICKS = 3
 # A door that has shared, or may yet deliver, counts as shut after so many ticks without a receipt.
 SHUT_TICKS = 6
 # After a stall, every door may refuse all for so many ticks.
 CLEARING_TICKS = 12
+# A door has singled an action out only if so many others have applied meanwhile.
+PICKY_RECEIPTS = 6
+# One refused action may be chance, and so short a lull shows room for it.
+CHANCE_TICKS = 2
 # A cheat can share too. So after this many ticks of refusals, another door is worth a try once the budget allows it.
 SHARING_TICKS_MAX = 32
 
@@ -25,13 +31,14 @@ class Door:
     began_at: int = NEVER
     # Whether there was one since the last tick.
     is_news: bool = False
-    # Whether an action that was sent in this spell has applied.
-    has_shared: bool = False
+    # How many actions of this spell were refused, and how many were sent in it and have applied.
+    refused: int = 0
+    shared: int = 0
     # Since the last receipt: the first refusal, and the ticks that had one.
     shut_at: int = NEVER
     refusing_ticks: int = 0
-    # The door before this one was shut, and nothing has applied since.
-    follows_shut: bool = False
+    # How many doors before this one have refused since the last receipt.
+    shut_doors: int = 0
 
 
 class Busy:
@@ -41,31 +48,33 @@ class Busy:
     def is_recent(self, now: int) -> bool:
         return now < self._said_at + MEMORY_TICKS * self._tick_ms
 
-    def has_room(self, held: int, now: int) -> bool:
-        """The more actions are held back, the longer the lull that shows room for them."""
-        return now >= self._said_at + min(held + 1, MEMORY_TICKS) * self._tick_ms
+    def has_room(self, now: int) -> bool:
+        """A client that has slowed down is seldom refused, so a short lull shows no room after an overload."""
+        return now >= self._said_at + (CHANCE_TICKS if self._door.refused == 1 else MEMORY_TICKS) * self._tick_ms
 
-    def handle_refusal(self, now: int) -> None:
+    def handle_refusal(self, is_first: bool, now: int) -> None:
+        """`is_first` says that no door has refused this action before."""
         door = self._door
         if not self.is_recent(now):
-            door.began_at, door.has_shared = NEVER, False
+            door.began_at, door.refused, door.shared = NEVER, 0, 0
+        door.refused = max(door.refused + is_first, 1)
         door.refusing_ticks += not door.is_news
         door.began_at, door.shut_at = min(door.began_at, now), min(door.shut_at, now)
         self._said_at, door.is_news = now, True
 
     def handle_receipt(self, sent_at: int) -> None:
         door = self._door
-        door.has_shared |= sent_at >= door.began_at
+        door.shared += sent_at >= door.began_at
         # The refusals were another door's, and this one has room.
         if door.began_at == NEVER:
             self._said_at = LONG_AGO
-        door.shut_at, door.refusing_ticks, door.follows_shut = NEVER, 0, False
+        door.shut_at, door.refusing_ticks, door.shut_doors = NEVER, 0, 0
 
     def handle_move(self) -> None:
         """A new door is offered all that was held back, unless two in a row were shut: then the world may be full."""
-        if not self._door.follows_shut:
+        if not self._door.shut_doors:
             self._said_at = LONG_AGO
-        self._door = Door(follows_shut=self._door.refusing_ticks > 0)
+        self._door = Door(shut_doors=self._door.shut_doors + 1 if self._door.refusing_ticks else 0)
 
     def handle_stall(self) -> None:
         """Refusals in a stall say nothing about a door."""
@@ -77,15 +86,15 @@ class Busy:
         is_news, door.is_news = door.is_news, False
 
         def has_lasted(ticks: int) -> bool:
-            return door.refusing_ticks > 2 and now >= door.shut_at + ticks * self._tick_ms
+            return door.refusing_ticks >= REFUSING_TICKS and now >= door.shut_at + ticks * self._tick_ms
 
         if is_clearing:
             is_shut = has_lasted(CLEARING_TICKS)
-        elif door.has_shared or may_deliver:
-            is_shut = has_lasted(SHUT_TICKS) or (is_news and is_picky)
+        elif door.shared or may_deliver:
+            is_shut = has_lasted(SHUT_TICKS) or (is_news and is_picky and door.shared >= PICKY_RECEIPTS)
         else:
-            # After a shut door the next gets one chance, or a run of cheats would outlast an action's life.
-            is_shut = door.refusing_ticks + door.follows_shut > 1
+            # Each shut door leaves the next a tick less, or a run of cheats would outlast an action's life.
+            is_shut = door.refusing_ticks >= max(REFUSING_TICKS - door.shut_doors, 1)
         if is_shut:
             return "blocking"
         return "slow" if is_news and now >= door.began_at + SHARING_TICKS_MAX * self._tick_ms else None

@@ -98,7 +98,7 @@ class Sender:
     def add(self, act: Input, may_send: bool, now: int) -> bool:
         """Returns whether to send it now. `may_send` is false if no witness could take it."""
         urgent = [it for it in self._waiting if it.is_urgent]
-        fresh_until, last_call_at = now + self._tick_ms * 3 // 2, now + act.life_ms // 2
+        fresh_until, last_call_at = now + self._tick_ms // 2, now + act.life_ms // 2
         waiting = Waiting(act.action, act.is_urgent, act.first_tick, fresh_until, last_call_at, now + act.life_ms)
         self._newest = act.action
         self._waiting.insert(len(urgent if act.is_urgent else self._waiting), waiting)
@@ -146,7 +146,7 @@ class Sender:
     def handle_move(self) -> None:
         """The new witness has seen none of the actions, and the refusals may have been the last one's alone."""
         self._rate = min(2 * self._rate, RATE_MAX)
-        self._credit, self._is_paused = max(self._credit, self._rate), False
+        self._credit, self._is_paused = max(self._credit, self._rate, COPY), False
         self.patience.handle_move()
         self.busy.handle_move()
         for it in self._waiting:
@@ -167,7 +167,7 @@ class Sender:
             if sent_at > self._halved_at:
                 self._rate, self._halved_at = max(self._rate // 2, RATE_MIN), now
             self._quiet_ticks = 0
-            self.busy.handle_refusal(now)
+            self.busy.handle_refusal(it.refusals == 1, now)
         else:
             it.misses += REFUSAL_MISSES
             self.patience.handle_miss(it.misses)
@@ -244,7 +244,7 @@ class Sender:
         """The held actions that need not wait for room. While the door says `busy`, those are only the newest."""
         held = [it for it in self._waiting if it.is_held(now)]
         # The backlog of a stall is no overload: it is gone once it has been sent.
-        if self._is_clearing(now) or self.busy.has_room(sum(now >= it.fresh_until for it in held), now):
+        if self._is_clearing(now) or self.busy.has_room(now):
             return held
         return [it for it in held if it.is_urgent or it.action == self._newest or now < it.fresh_until]
 

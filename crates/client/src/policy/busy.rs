@@ -6,10 +6,16 @@
 
 use super::{LONG_AGO, MEMORY_TICKS, Ms, NEVER, patience::Blame};
 
+/// A door that has delivered nothing counts as shut once so many ticks have brought a refusal.
+const REFUSING_TICKS: i64 = 3;
 /// A door that has shared, or may yet deliver, counts as shut after so many ticks without a receipt.
 const SHUT_TICKS: i64 = 6;
 /// After a stall, every door may refuse all for so many ticks.
 const CLEARING_TICKS: i64 = 12;
+/// A door has singled an action out only if so many others have applied meanwhile.
+const PICKY_RECEIPTS: i64 = 6;
+/// One refused action may be chance, and so short a lull shows room for it.
+const CHANCE_TICKS: i64 = 2;
 /// A cheat can share too. So after this many ticks of refusals, another door is worth a try once the budget allows it.
 const SHARING_TICKS_MAX: i64 = 32;
 
@@ -20,13 +26,14 @@ pub struct Busy {
     said_at: Ms,
     /// Whether there was one since the last tick.
     is_news: bool,
-    /// Whether an action that was sent in this spell has applied.
-    has_shared: bool,
+    /// How many actions of this spell were refused, and how many were sent in it and have applied.
+    refused: i64,
+    shared: i64,
     /// Since the last receipt: the first refusal, and the ticks that had one.
     shut_at: Ms,
     refusing_ticks: i64,
-    /// The door before this one was shut, and nothing has applied since.
-    follows_shut: bool,
+    /// How many doors before this one have refused since the last receipt.
+    shut_doors: i64,
 }
 
 impl Busy {
@@ -36,10 +43,11 @@ impl Busy {
             began_at: NEVER,
             said_at: LONG_AGO,
             is_news: false,
-            has_shared: false,
+            refused: 0,
+            shared: 0,
             shut_at: NEVER,
             refusing_ticks: 0,
-            follows_shut: false,
+            shut_doors: 0,
         }
     }
 
@@ -47,34 +55,37 @@ impl Busy {
         now < self.said_at + MEMORY_TICKS * self.tick_ms
     }
 
-    /// The more actions are held back, the longer the lull that shows room for them.
-    pub fn has_room(&self, held: i64, now: Ms) -> bool {
-        now >= self.said_at + (held + 1).min(MEMORY_TICKS) * self.tick_ms
+    /// A client that has slowed down is refused only now and then, so a short lull shows no room after an overload.
+    pub fn has_room(&self, now: Ms) -> bool {
+        let lull_ticks = if self.refused == 1 { CHANCE_TICKS } else { MEMORY_TICKS };
+        now >= self.said_at + lull_ticks * self.tick_ms
     }
 
-    pub fn handle_refusal(&mut self, now: Ms) {
+    /// `is_first` says that no door has refused this action before.
+    pub fn handle_refusal(&mut self, is_first: bool, now: Ms) {
         if !self.is_recent(now) {
-            (self.began_at, self.has_shared) = (NEVER, false);
+            (self.began_at, self.refused, self.shared) = (NEVER, 0, 0);
         }
+        self.refused = (self.refused + i64::from(is_first)).max(1);
         self.began_at = self.began_at.min(now);
         self.refusing_ticks += i64::from(!self.is_news);
         (self.said_at, self.is_news, self.shut_at) = (now, true, self.shut_at.min(now));
     }
 
     pub fn handle_receipt(&mut self, sent_at: Ms) {
-        self.has_shared |= sent_at >= self.began_at;
+        self.shared += i64::from(sent_at >= self.began_at);
         // The refusals were another door's, and this one has room.
         if self.began_at == NEVER {
             self.said_at = LONG_AGO;
         }
-        (self.shut_at, self.refusing_ticks, self.follows_shut) = (NEVER, 0, false);
+        (self.shut_at, self.refusing_ticks, self.shut_doors) = (NEVER, 0, 0);
     }
 
     /// A new door is offered all that was held back, unless two in a row were shut: then the world may well be full.
     pub fn handle_move(&mut self) {
-        let said_at = if self.follows_shut { self.said_at } else { LONG_AGO };
-        let follows_shut = self.refusing_ticks > 0;
-        *self = Self { said_at, follows_shut, ..Self::new(self.tick_ms) };
+        let said_at = if self.shut_doors > 0 { self.said_at } else { LONG_AGO };
+        let shut_doors = if self.refusing_ticks > 0 { self.shut_doors + 1 } else { 0 };
+        *self = Self { said_at, shut_doors, ..Self::new(self.tick_ms) };
     }
 
     /// Refusals in a stall say nothing about a door.
@@ -91,15 +102,16 @@ impl Busy {
         now: Ms,
     ) -> Option<Blame> {
         let is_news = std::mem::take(&mut self.is_news);
-        let has_lasted =
-            |ticks| self.refusing_ticks > 2 && now >= self.shut_at + ticks * self.tick_ms;
+        let has_lasted = |ticks| {
+            self.refusing_ticks >= REFUSING_TICKS && now >= self.shut_at + ticks * self.tick_ms
+        };
         let is_shut = if is_clearing {
             has_lasted(CLEARING_TICKS)
-        } else if self.has_shared || may_deliver {
-            has_lasted(SHUT_TICKS) || (is_news && is_picky)
+        } else if self.shared > 0 || may_deliver {
+            has_lasted(SHUT_TICKS) || (is_news && is_picky && self.shared >= PICKY_RECEIPTS)
         } else {
-            // After a shut door the next gets one chance, or a run of cheats would outlast an action's life.
-            self.refusing_ticks + i64::from(self.follows_shut) > 1
+            // Each shut door leaves the next a tick less, or a run of cheats would outlast an action's life.
+            self.refusing_ticks >= (REFUSING_TICKS - self.shut_doors).max(1)
         };
         let is_lasting = is_news && now >= self.began_at + SHARING_TICKS_MAX * self.tick_ms;
         if is_shut { Some(Blame::Blocking) } else { is_lasting.then_some(Blame::Slow) }

@@ -160,7 +160,7 @@ impl Sender {
             action,
             is_urgent,
             first_tick,
-            fresh_until: now + self.tick_ms * 3 / 2,
+            fresh_until: now + self.tick_ms / 2,
             last_call_at: now + life_ms / 2,
             give_up_at: now + life_ms,
             sent_at: is_sent.then_some(now),
@@ -203,9 +203,8 @@ impl Sender {
 
     /// Tells the held actions that may be sent now from those that must wait for room.
     fn may_go(&self, now: Ms) -> impl Fn(&Waiting) -> bool + use<> {
-        let stale = self.waiting.iter().filter(|it| it.is_held(now) && now >= it.fresh_until);
         // The backlog of a stall is no overload: it is gone once it has been sent.
-        let has_room = self.is_clearing(now) || self.busy.has_room(stale.count() as i64, now);
+        let has_room = self.is_clearing(now) || self.busy.has_room(now);
         let newest = self.newest;
         move |it| {
             it.is_held(now)
@@ -236,7 +235,7 @@ impl Sender {
     pub fn handle_move(&mut self) {
         // The refusals may have been that one witness's alone.
         self.rate = (2 * self.rate).min(RATE_MAX);
-        self.credit = self.credit.max(self.rate);
+        self.credit = self.credit.max(self.rate).max(COPY);
         self.is_paused = false;
         self.patience.handle_move();
         self.busy.handle_move();
@@ -264,7 +263,7 @@ impl Sender {
                 self.halved_at = now;
             }
             self.quiet_ticks = 0;
-            self.busy.handle_refusal(now);
+            self.busy.handle_refusal(waiting.refusals == 1, now);
         } else {
             waiting.misses += REFUSAL_MISSES;
             self.patience.handle_miss(waiting.misses);

@@ -33,7 +33,7 @@ fn a_full_door_halves_the_rate_once_however_many_it_refuses() {
     let mut sender = Sender::new(TICK_MS);
     assert!((0..10).all(|action| act(&mut sender, action, 0)));
     (0..10).for_each(|action| sender.handle_refusal(action, Reason::Busy, 0));
-    assert!((10..14).all(|action| !act(&mut sender, action, 0)));
+    assert!((10..14).all(|action| !act(&mut sender, action, TICK_MS - 100)));
     tick(&mut sender, 1);
     assert_eq!(sender.release(1, TICK_MS), [10, 11]);
 }

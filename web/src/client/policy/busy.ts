@@ -4,10 +4,16 @@
 import type { Blame } from "./patience.ts";
 import { LONG_AGO, MEMORY_TICKS, NEVER } from "./types.ts";
 
+/** A door that has delivered nothing counts as shut once so many ticks have brought a refusal. */
+const REFUSING_TICKS = 3;
 /** A door that has shared, or may yet deliver, counts as shut after so many ticks without a receipt. */
 const SHUT_TICKS = 6;
 /** After a stall, every door may refuse all for so many ticks. */
 const CLEARING_TICKS = 12;
+/** A door has singled an action out only if so many others have applied meanwhile. */
+const PICKY_RECEIPTS = 6;
+/** One refused action may be chance, and so short a lull shows room for it. */
+const CHANCE_TICKS = 2;
 /** A cheat can share too. So after this many ticks of refusals, another door is worth a try once the budget allows it. */
 const SHARING_TICKS_MAX = 32;
 
@@ -17,13 +23,14 @@ const NEW_DOOR = {
   beganAt: NEVER,
   /** Whether there was one since the last tick. */
   isNews: false,
-  /** Whether an action that was sent in this spell has applied. */
-  hasShared: false,
+  /** How many actions of this spell were refused, and how many were sent in it and have applied. */
+  refused: 0,
+  shared: 0,
   /** Since the last receipt: the first refusal, and the ticks that had one. */
   shutAt: NEVER,
   refusingTicks: 0,
-  /** The door before this one was shut, and nothing has applied since. */
-  followsShut: false,
+  /** How many doors before this one have refused since the last receipt. */
+  shutDoors: 0,
 };
 
 export class Busy {
@@ -36,14 +43,16 @@ export class Busy {
     return now < this.#saidAt + MEMORY_TICKS * this.tickMs;
   }
 
-  /** The more actions are held back, the longer the lull that shows room for them. */
-  hasRoom(held: number, now: number): boolean {
-    return now >= this.#saidAt + Math.min(held + 1, MEMORY_TICKS) * this.tickMs;
+  /** A client that has slowed down is refused only now and then, so a short lull shows no room after an overload. */
+  hasRoom(now: number): boolean {
+    return now >= this.#saidAt + (this.#door.refused === 1 ? CHANCE_TICKS : MEMORY_TICKS) * this.tickMs;
   }
 
-  handleRefusal(now: number): void {
+  /** `isFirst` says that no door has refused this action before. */
+  handleRefusal(isFirst: boolean, now: number): void {
     const door = this.#door;
-    if (!this.isRecent(now)) [door.beganAt, door.hasShared] = [NEVER, false];
+    if (!this.isRecent(now)) [door.beganAt, door.refused, door.shared] = [NEVER, 0, 0];
+    door.refused = Math.max(door.refused + Number(isFirst), 1);
     if (!door.isNews) door.refusingTicks++;
     [door.beganAt, door.shutAt] = [Math.min(door.beganAt, now), Math.min(door.shutAt, now)];
     [this.#saidAt, door.isNews] = [now, true];
@@ -51,16 +60,17 @@ export class Busy {
 
   handleReceipt(sentAt: number): void {
     const door = this.#door;
-    door.hasShared ||= sentAt >= door.beganAt;
+    if (sentAt >= door.beganAt) door.shared++;
     // The refusals were another door's, and this one has room.
     if (door.beganAt === NEVER) this.#saidAt = LONG_AGO;
-    [door.shutAt, door.refusingTicks, door.followsShut] = [NEVER, 0, false];
+    [door.shutAt, door.refusingTicks, door.shutDoors] = [NEVER, 0, 0];
   }
 
   /** A new door is offered all that was held back, unless two in a row were shut: then the world may well be full. */
   handleMove(): void {
-    if (!this.#door.followsShut) this.#saidAt = LONG_AGO;
-    this.#door = { ...NEW_DOOR, followsShut: this.#door.refusingTicks > 0 };
+    const { shutDoors, refusingTicks } = this.#door;
+    if (shutDoors === 0) this.#saidAt = LONG_AGO;
+    this.#door = { ...NEW_DOOR, shutDoors: refusingTicks > 0 ? shutDoors + 1 : 0 };
   }
 
   /** Refusals in a stall say nothing about a door. */
@@ -70,14 +80,15 @@ export class Busy {
 
   /** `mayDeliver` says that an action is on its way, and `isPicky` that one alone is refused time and again. */
   handleTick(mayDeliver: boolean, isPicky: boolean, isClearing: boolean, now: number): Blame | null {
-    const { beganAt, isNews, hasShared, shutAt, refusingTicks, followsShut } = this.#door;
+    const { beganAt, isNews, shared, shutAt, refusingTicks, shutDoors } = this.#door;
     this.#door.isNews = false;
-    const hasLasted = (ticks: number) => refusingTicks > 2 && now >= shutAt + ticks * this.tickMs;
+    const hasLasted = (ticks: number) => refusingTicks >= REFUSING_TICKS && now >= shutAt + ticks * this.tickMs;
     let isShut: boolean;
     if (isClearing) isShut = hasLasted(CLEARING_TICKS);
-    else if (hasShared || mayDeliver) isShut = hasLasted(SHUT_TICKS) || (isNews && isPicky);
-    // After a shut door the next gets one chance, or a run of cheats would outlast an action's life.
-    else isShut = refusingTicks + Number(followsShut) > 1;
+    else if (shared > 0 || mayDeliver)
+      isShut = hasLasted(SHUT_TICKS) || (isNews && isPicky && shared >= PICKY_RECEIPTS);
+    // Each shut door leaves the next a tick less, or a run of cheats would outlast an action's life.
+    else isShut = refusingTicks >= Math.max(REFUSING_TICKS - shutDoors, 1);
     if (isShut) return "blocking";
     return isNews && now >= beganAt + SHARING_TICKS_MAX * this.tickMs ? "slow" : null;
   }

@@ -110,7 +110,7 @@ export class Sender {
   /** Returns whether to send it now. `maySend` is false if no witness could take it. */
   add(action: number, isUrgent: boolean, lifeMs: number, firstTick: number, maySend: boolean, now: number): boolean {
     const urgent = this.#waiting.filter((it) => it.isUrgent);
-    const [freshUntil, lastCallAt] = [now + Math.floor((this.tickMs * 3) / 2), now + Math.floor(lifeMs / 2)];
+    const [freshUntil, lastCallAt] = [now + (this.tickMs >> 1), now + Math.floor(lifeMs / 2)];
     const waiting = new Waiting(action, isUrgent, firstTick, freshUntil, lastCallAt, now + lifeMs);
     this.#newest = action;
     this.#waiting.splice(isUrgent ? urgent.length : Infinity, 0, waiting);
@@ -141,7 +141,7 @@ export class Sender {
   #mayGo(now: number): Waiting[] {
     const held = this.#waiting.filter((it) => it.isHeld(now));
     // The backlog of a stall is no overload: it is gone once it has been sent.
-    if (this.#isClearing(now) || this.busy.hasRoom(held.filter((it) => now >= it.freshUntil).length, now)) return held;
+    if (this.#isClearing(now) || this.busy.hasRoom(now)) return held;
     return held.filter((it) => it.isUrgent || it.action === this.#newest || now < it.freshUntil);
   }
 
@@ -164,7 +164,7 @@ export class Sender {
   /** The new witness has seen none of the actions, and the refusals may have been the last one's alone. */
   handleMove(): void {
     this.#rate = Math.min(2 * this.#rate, RATE_MAX);
-    [this.#credit, this.#isPaused] = [Math.max(this.#credit, this.#rate), false];
+    [this.#credit, this.#isPaused] = [Math.max(this.#credit, this.#rate, COPY), false];
     this.patience.handleMove();
     this.busy.handleMove();
     for (const it of this.#waiting) it.takeBack();
@@ -184,7 +184,7 @@ export class Sender {
     if (reason !== "busy") return this.patience.handleMiss((it.misses += REFUSAL_MISSES));
     if (sentAt > this.#halvedAt) [this.#rate, this.#halvedAt] = [Math.max(this.#rate >> 1, RATE_MIN), now];
     this.#quietTicks = 0;
-    this.busy.handleRefusal(now);
+    this.busy.handleRefusal(it.refusals === 1, now);
   }
 
   settle(action: number, isExpired: boolean): void {
