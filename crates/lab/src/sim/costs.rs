@@ -58,6 +58,8 @@ pub struct Costs {
     scale: u32,
     cores: Queue,
     gateway: Queue,
+    /// Connections are read on other threads than rounds run on, so a round waits for one of them at most.
+    reader: tokio::sync::Mutex<()>,
     link: Queue,
     pub uplink: Uplink,
     history: Queue,
@@ -71,21 +73,28 @@ impl Costs {
         let told_mbit_s = network.link_mbit_s.and(network.told_mbit_s());
         let uplink = told_mbit_s.map_or_else(Uplink::default, |_| Uplink::measured());
         uplink.declare(LINK_MBIT_S.div_ceil(scale.max(1)).min(told_mbit_s.unwrap_or(u32::MAX)));
-        let (cores, gateway, link, history, rebuilt) = Default::default();
-        Arc::new(Self { process, scale, cores, gateway, link, uplink, history, rebuilt })
+        let (cores, gateway, reader, link, history, rebuilt) = Default::default();
+        Arc::new(Self { process, scale, cores, gateway, reader, link, uplink, history, rebuilt })
     }
 
     pub async fn accept(&self) {
+        let _turn = self.reader.lock().await;
         self.wait_until(self.book(&self.gateway, CONNECTION, 1)).await;
     }
 
     pub async fn receive(&self) {
+        let _turn = self.reader.lock().await;
         self.wait_until(self.book(&self.gateway, FRAME_IN, 1)).await;
     }
 
-    /// One write, which completes so many replies. Returns when its last byte has left.
-    pub fn write(&self, bytes: usize, replies: usize) -> SystemTime {
-        self.book(&self.gateway, FRAME_OUT_CORKED, replies.saturating_sub(1));
+    /// A turn among the readers, in which nothing is done.
+    pub async fn pass_readers(&self) {
+        drop(self.reader.lock().await);
+    }
+
+    /// One write, which completes so many updates. Returns when its last byte has left.
+    pub fn write(&self, bytes: usize, updates: usize) -> SystemTime {
+        self.book(&self.gateway, FRAME_OUT_CORKED, updates.saturating_sub(1));
         let written_at = self.book(&self.gateway, FRAME_OUT, 1);
         self.link.book(written_at, BYTE_OUT * self.scale * bytes as u32)
     }
