@@ -17,8 +17,8 @@ SHUT_TICKS = 6
 CLEARING_TICKS = 12
 # A door has singled an action out only if so many others have applied meanwhile.
 PICKY_RECEIPTS = 6
-# One refused action may be chance, and so short a lull shows room for it.
-CHANCE_TICKS = 2
+# The shortest lull that shows room.
+ROOM_TICKS = 2
 # A cheat can share too. So after this many ticks of refusals, another door is worth a try once the budget allows it.
 SHARING_TICKS_MAX = 32
 
@@ -31,8 +31,9 @@ class Door:
     began_at: int = NEVER
     # Whether there was one since the last tick.
     is_news: bool = False
-    # How many actions of this spell were refused, and how many were sent in it and have applied.
-    refused: int = 0
+    # For how long this spell has gone on refusing new actions.
+    lasted_ms: int = 0
+    # How many actions that were sent in it have applied.
     shared: int = 0
     # Since the last receipt: the first refusal, and the ticks that had one.
     shut_at: int = NEVER
@@ -49,17 +50,18 @@ class Busy:
         return now < self._said_at + MEMORY_TICKS * self._tick_ms
 
     def has_room(self, now: int) -> bool:
-        """A client that has slowed down is seldom refused, so a short lull shows no room after an overload."""
-        return now >= self._said_at + (CHANCE_TICKS if self._door.refused == 1 else MEMORY_TICKS) * self._tick_ms
+        """In an overload a client that has slowed down is seldom refused, so the lull must grow with the spell."""
+        return not self.is_recent(now) or now >= self._said_at + ROOM_TICKS * self._tick_ms + self._door.lasted_ms
 
     def handle_refusal(self, is_first: bool, now: int) -> None:
         """`is_first` says that no door has refused this action before."""
         door = self._door
         if not self.is_recent(now):
-            door.began_at, door.refused, door.shared = NEVER, 0, 0
-        door.refused = max(door.refused + is_first, 1)
+            door.began_at, door.lasted_ms, door.shared = NEVER, 0, 0
         door.refusing_ticks += not door.is_news
         door.began_at, door.shut_at = min(door.began_at, now), min(door.shut_at, now)
+        if is_first:
+            door.lasted_ms = now - door.began_at
         self._said_at, door.is_news = now, True
 
     def handle_receipt(self, sent_at: int) -> None:

@@ -14,8 +14,8 @@ const SHUT_TICKS: i64 = 6;
 const CLEARING_TICKS: i64 = 12;
 /// A door has singled an action out only if so many others have applied meanwhile.
 const PICKY_RECEIPTS: i64 = 6;
-/// One refused action may be chance, and so short a lull shows room for it.
-const CHANCE_TICKS: i64 = 2;
+/// The shortest lull that shows room.
+const ROOM_TICKS: i64 = 2;
 /// A cheat can share too. So after this many ticks of refusals, another door is worth a try once the budget allows it.
 const SHARING_TICKS_MAX: i64 = 32;
 
@@ -26,8 +26,9 @@ pub struct Busy {
     said_at: Ms,
     /// Whether there was one since the last tick.
     is_news: bool,
-    /// How many actions of this spell were refused, and how many were sent in it and have applied.
-    refused: i64,
+    /// For how long this spell has gone on refusing new actions.
+    lasted_ms: Ms,
+    /// How many actions that were sent in it have applied.
     shared: i64,
     /// Since the last receipt: the first refusal, and the ticks that had one.
     shut_at: Ms,
@@ -43,7 +44,7 @@ impl Busy {
             began_at: NEVER,
             said_at: LONG_AGO,
             is_news: false,
-            refused: 0,
+            lasted_ms: 0,
             shared: 0,
             shut_at: NEVER,
             refusing_ticks: 0,
@@ -55,19 +56,21 @@ impl Busy {
         now < self.said_at + MEMORY_TICKS * self.tick_ms
     }
 
-    /// A client that has slowed down is refused only now and then, so a short lull shows no room after an overload.
+    /// A burst is soon over. But in an overload a client that has slowed down is refused only now and then, so the lull
+    /// must grow with the spell.
     pub fn has_room(&self, now: Ms) -> bool {
-        let lull_ticks = if self.refused == 1 { CHANCE_TICKS } else { MEMORY_TICKS };
-        now >= self.said_at + lull_ticks * self.tick_ms
+        !self.is_recent(now) || now >= self.said_at + ROOM_TICKS * self.tick_ms + self.lasted_ms
     }
 
     /// `is_first` says that no door has refused this action before.
     pub fn handle_refusal(&mut self, is_first: bool, now: Ms) {
         if !self.is_recent(now) {
-            (self.began_at, self.refused, self.shared) = (NEVER, 0, 0);
+            (self.began_at, self.lasted_ms, self.shared) = (NEVER, 0, 0);
         }
-        self.refused = (self.refused + i64::from(is_first)).max(1);
         self.began_at = self.began_at.min(now);
+        if is_first {
+            self.lasted_ms = now - self.began_at;
+        }
         self.refusing_ticks += i64::from(!self.is_news);
         (self.said_at, self.is_news, self.shut_at) = (now, true, self.shut_at.min(now));
     }

@@ -48,7 +48,7 @@ fn a_refused_action_is_sent_behind_a_newer_one_only_once_ticks_show_room() {
             let (now, newer) = (number * TICK_MS, 2 * number as u64);
             act(&mut sender, newer, now - 500);
             act(&mut sender, newer + 1, now - 400);
-            if number <= refusing_ticks && number % 2 == 0 {
+            if number <= refusing_ticks && (number < 3 || number % 3 == 0) {
                 sender.handle_refusal(newer + 1, Reason::Busy, now - 300);
             }
             sender.settle(newer, false);

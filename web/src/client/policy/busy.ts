@@ -12,8 +12,8 @@ const SHUT_TICKS = 6;
 const CLEARING_TICKS = 12;
 /** A door has singled an action out only if so many others have applied meanwhile. */
 const PICKY_RECEIPTS = 6;
-/** One refused action may be chance, and so short a lull shows room for it. */
-const CHANCE_TICKS = 2;
+/** The shortest lull that shows room. */
+const ROOM_TICKS = 2;
 /** A cheat can share too. So after this many ticks of refusals, another door is worth a try once the budget allows it. */
 const SHARING_TICKS_MAX = 32;
 
@@ -23,8 +23,9 @@ const NEW_DOOR = {
   beganAt: NEVER,
   /** Whether there was one since the last tick. */
   isNews: false,
-  /** How many actions of this spell were refused, and how many were sent in it and have applied. */
-  refused: 0,
+  /** For how long this spell has gone on refusing new actions. */
+  lastedMs: 0,
+  /** How many actions that were sent in it have applied. */
   shared: 0,
   /** Since the last receipt: the first refusal, and the ticks that had one. */
   shutAt: NEVER,
@@ -43,18 +44,18 @@ export class Busy {
     return now < this.#saidAt + MEMORY_TICKS * this.tickMs;
   }
 
-  /** A client that has slowed down is refused only now and then, so a short lull shows no room after an overload. */
+  /** In an overload a client that has slowed down is refused only now and then, so the lull must grow with the spell. */
   hasRoom(now: number): boolean {
-    return now >= this.#saidAt + (this.#door.refused === 1 ? CHANCE_TICKS : MEMORY_TICKS) * this.tickMs;
+    return !this.isRecent(now) || now >= this.#saidAt + ROOM_TICKS * this.tickMs + this.#door.lastedMs;
   }
 
   /** `isFirst` says that no door has refused this action before. */
   handleRefusal(isFirst: boolean, now: number): void {
     const door = this.#door;
-    if (!this.isRecent(now)) [door.beganAt, door.refused, door.shared] = [NEVER, 0, 0];
-    door.refused = Math.max(door.refused + Number(isFirst), 1);
+    if (!this.isRecent(now)) [door.beganAt, door.lastedMs, door.shared] = [NEVER, 0, 0];
     if (!door.isNews) door.refusingTicks++;
     [door.beganAt, door.shutAt] = [Math.min(door.beganAt, now), Math.min(door.shutAt, now)];
+    if (isFirst) door.lastedMs = now - door.beganAt;
     [this.#saidAt, door.isNews] = [now, true];
   }
 
