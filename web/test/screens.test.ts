@@ -94,17 +94,18 @@ test("under the arrow is its tree, also where the arrow had to leave that", asyn
   await expect.poll(underArrow).toContain("Gather wood");
 });
 
-test("what the arrow points at takes the click, though another thing stands before it", async () => {
+test("what the arrow points at takes the click, though another thing shares its tile", async () => {
   const ada = await stage.enter("Ada", stage.url, SCREENS.laptop);
-  // One tree, with a quarry on its tile that comes first among the things.
+  // One tree, with a quarry on its tile that comes first among the things. An id shifts its picture by a few pixels,
+  // and with these no edge of the quarry sticks out.
   await reloadWith(
     ada,
     `me.career.quest = 1;
     const [tile, of] = [{ x: me.walk.to.x + 3, y: me.walk.to.y }, (kind) => tick.things.find((it) => it.kind === kind)];
     tick.things &&= [
       ...tick.things.filter((it) => it.type === "citizen"),
-      { ...of("tree"), id: 1e7, kind: "quarry", tile },
-      { ...of("tree"), tile },
+      { ...of("tree"), id: 1e7 + 1, kind: "quarry", tile },
+      { ...of("tree"), id: 1e7, tile },
     ];`,
   );
   const findArrow = await arrowFinder(ada);
