@@ -316,6 +316,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [page's fields](bugs/page-fields-and-news.md) | a price edited from 100 to 200 became 2, and five answers about keys and gifts were wrong | fixed |
 | [two ways out](bugs/clients-two-ways-out.md) | a client's lookups and its stream used different proxies | fixed |
 | [one index](bugs/clients-one-index-hid-an-action.md) | one index could hide an action from a citizen's past | fixed |
+| [parser errors](bugs/parser-errors-lack-cors.md) | the HTTP parser's refusals have no CORS header | open |
 | [filling index](bugs/filling-index-denied-actions.md) | an honest index denied actions while it filled | fixed |
 | [buried sources](bugs/follower-buried-its-sources.md) | after a pause of its sources, a follower buried them in copies | fixed |
 | [no seat at the switch](bugs/newcomer-had-no-seat-at-the-switch.md) | a newcomer was told that it had no seat | fixed |

@@ -48,6 +48,12 @@ Both bugs were planted by hand, one at a time:
 
 Without planted bugs, two of the first 720 seeds failed in the checker itself. It looked for a shown tick in an archive that it had taken away in the same moment, and now looks there too.
 
+## Going back to 6df7ebea
+
+That release accepts folders of format 2, which this build at first wrote too. We ran its program on folders that this build had used.
+After an ordinary run, and after `give-up-folders`, all four witnesses resumed and replayed. But it cannot read the new stamp of a lost witness. When that witness's true log returned, 6df7ebea took it for an old one, and a halt that either build alone ends at once went on.
+Nothing was lost or forked. The folders now have format 3, so that it refuses them. The cost is that no witness can go back without empty folders for its log and state.
+
 ## What is left
 
 - The note beside the key can lack the last tick. If no member of an uncounted reopening has that tick in any form, it is certified anew.

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 /// A build reads every format up to its own, and leaves its own in the label. Each upgrade raises it, so that
 /// no earlier build starts on a log whose seat has pledged to more than that build has. Raise the first number
 /// when earlier builds can no longer read the files.
-const FORMAT: u32 = 1 + Upgrade::NEWEST.0 as u32;
+const FORMAT: u32 = 2 + Upgrade::NEWEST.0 as u32;
 const LABEL_FILE: &str = "label";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

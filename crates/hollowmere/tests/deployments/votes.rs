@@ -109,6 +109,7 @@ async fn a_released_world_gets_the_corrected_counting_once_its_last_seat_has_upg
     signs_on(&eve).await;
     assert!(!status(&eve).await.contains("upgrade 1"));
     eve.run(step("replay")).await;
-    let bars_old_builds = async || eve.attempt(r#"grep '"format":2' data/log/label"#).await.ok();
+    let bars_old_builds =
+        async || eve.attempt(r#"grep '"format":[3-9]' data/log/label"#).await.ok();
     until("a label that the releases refuse", bars_old_builds).await;
 }
