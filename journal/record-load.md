@@ -29,7 +29,18 @@ So the old build has one fair run, and was better in it than in any of [its earl
 
 ## What each change gained
 
-CHANGES
+They went into the trial together, so each row has the figure of its own stage. "Before" is [the earlier profile](one-witness.md#processor-time), from another machine of the same kind, unless it says otherwise.
+
+| Change | Before | After | |
+| --- | --- | --- | --- |
+| Checks give way to execution | Signatures ran for 275 ms in each execution, whose threads waited for 489 | 99 and 272 | In turn with 6c431b9d, a closing batch's check took 126 and 131 ms in place of 161. |
+| History does not verify a tick that the log already has | 2.2 µs an action | 0.53 | A scan verified each file's newest tick, once to archive it and once to remove it. At this load every tick has a file of its own. With IFMA that was 0.94 of 1.52 µs. |
+| All threads deal the inputs into shares | 16 ms, of which 11 on one or two threads | 9, and 4 | Alone, on 2 threads and in turn: 148, 140 and 130 ns an action, against 120, 116 and 118. While compilers had those cores it lost all three runs, by 9 to 49%. |
+| Signatures are checked where the batch has their bytes | 0.12 µs in allocating a copy of each, with IFMA | no copy | Too little to show in a trial. |
+| A vote's batches come before the next tick's | | | See below. |
+
+**The vote still left at 175 ms.** Slow checks make the leader advise a long lead. We infer that the next tick's first batches then arrive before the proposal, and that the leader's own closing batch waits behind their 38,000 signatures, which take 80 ms.
+So while a vote waits, only the batches that its cut names are checked, unless the others are too few for a pool of their own.
 
 ## The roofline
 
