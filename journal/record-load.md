@@ -40,7 +40,7 @@ They went into the trial together, so each row has the figure of its own stage. 
 | A vote's batches come before the next tick's | | | See below. |
 
 **The vote still left at 175 ms.** Slow checks make the leader advise a long lead. We infer that the next tick's first batches then arrive before the proposal, and that the leader's own closing batch waits behind their 38,000 signatures, which take 80 ms.
-So while a vote waits, only the batches that its cut names are checked, unless the others are too few for a pool of their own.
+So while a vote waits, only the batches that its cut names are checked, unless the others are too few for a pool of their own, or are due. A review found the need for the last: a cheating leader could otherwise put its accomplices' bursts before all honest lanes.
 
 ## The roofline
 

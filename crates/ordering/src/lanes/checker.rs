@@ -95,7 +95,7 @@ impl<E: Runtime> Checker<E> {
     /// Starts the checks that are due, and says when the next will be. `boundary` is the next tick's.
     pub fn poll(&mut self, urgency: Urgency, boundary: Instant, now: Instant) -> Option<Instant> {
         let gather = if matches!(urgency, Urgency::Usual) { GATHER } else { GATHER_BUSY };
-        let is_needed = |batch: &Batch| match &urgency {
+        let is_needed = |Arrival { batch, .. }: &Arrival| match &urgency {
             Urgency::Hurry => true,
             Urgency::Vote(heads) => {
                 heads.get(usize::from(batch.lane)).is_some_and(|it| batch.head.height <= it.height)
@@ -110,10 +110,12 @@ impl<E: Runtime> Checker<E> {
                 due = due.min(now + (boundary - now).saturating_sub(BEFORE_BOUNDARY));
             }
             // A few actions of the next tick cost least in a vote's pool. Many would hold that vote up.
-            let is_hurried = |batch: &Batch| {
-                is_needed(batch) || matches!(urgency, Urgency::Vote(_)) && !has_pool_to_spare
+            // Those that are due take their turns, or a leader could name only its accomplices' bursts.
+            let is_hurried = |it: &Arrival| {
+                let joins = !has_pool_to_spare || now >= it.due(gather);
+                is_needed(it) || matches!(urgency, Urgency::Vote(_)) && joins
             };
-            let pool = if self.waiting.iter().any(|(_, it)| is_hurried(&it.batch)) {
+            let pool = if self.waiting.iter().any(|(_, it)| is_hurried(it)) {
                 self.take_pool(is_hurried, POOL_ACTIONS_MIN)
             } else if now >= due {
                 self.take_pool(|_| true, POOL_ACTIONS_MIN_AT_LEISURE)
@@ -129,18 +131,18 @@ impl<E: Runtime> Checker<E> {
         None
     }
 
-    fn action_count(&self, is_meant: impl Fn(&Batch) -> bool) -> usize {
-        let meant = self.waiting.iter().filter(|(_, it)| is_meant(&it.batch));
+    fn action_count(&self, is_meant: impl Fn(&Arrival) -> bool) -> usize {
+        let meant = self.waiting.iter().filter(|(_, it)| is_meant(it));
         meant.map(|(_, it)| it.batch.actions.len()).sum()
     }
 
     /// One free thread's share of the batches that are meant, from the first.
-    fn take_pool(&mut self, is_meant: impl Fn(&Batch) -> bool, least: usize) -> Vec<Arrival> {
+    fn take_pool(&mut self, is_meant: impl Fn(&Arrival) -> bool, least: usize) -> Vec<Arrival> {
         let share = self.action_count(&is_meant).div_ceil(self.threads - self.running.len());
         let (pool_size, mut action_count) = (share.clamp(least, POOL_ACTIONS_MAX), 0);
-        let pool = self.waiting.extract_if(.., |(_, Arrival { batch, .. })| {
-            let is_taken = action_count <= pool_size && is_meant(batch);
-            action_count += if is_taken { batch.actions.len().max(1) } else { 0 };
+        let pool = self.waiting.extract_if(.., |(_, it)| {
+            let is_taken = action_count <= pool_size && is_meant(it);
+            action_count += if is_taken { it.batch.actions.len().max(1) } else { 0 };
             is_taken
         });
         pool.map(|(_, arrival)| arrival).collect()
@@ -258,6 +260,22 @@ mod tests {
                 checker.push(Arrival { batch, from, at, suspect: false });
             }
             checker.poll(Urgency::Hurry, Instant::MAX, Instant::default());
+            assert!(checker.next().await.iter().any(|(arrival, _)| arrival.from == 1));
+        });
+    }
+
+    #[test]
+    fn a_proposal_that_names_only_a_burst_keeps_no_batch_waiting_once_it_is_due() {
+        deterministic::Runner::default().start(|context| async move {
+            let (scene, at) = (Scene::with_share(4, 4_096), Instant::default());
+            let committee = scene.founding.committees.newest().clone();
+            let mut checker = Checker::new(context, scene.founding.clone(), committee, 1);
+            let [burst, honest] = [(0, 400), (1, 900)].map(|it| early_batch(&scene, it.0, it.1));
+            let heads = vec![burst.head, Head::default()];
+            for batch in std::iter::repeat_n(burst, 40).chain(std::iter::repeat_n(honest, 3)) {
+                checker.push(Arrival { from: batch.lane, batch, at, suspect: false });
+            }
+            checker.poll(Urgency::Vote(heads), Instant::MAX, at + GATHER_BUSY);
             assert!(checker.next().await.iter().any(|(arrival, _)| arrival.from == 1));
         });
     }
