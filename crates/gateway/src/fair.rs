@@ -194,7 +194,12 @@ impl<T, const GRAIN: u64> Node<T, GRAIN> {
         };
         self.cost_max = self.cost_max.max(cost.next_multiple_of(GRAIN));
         self.children.entry(key).or_insert_with(|| Box::new(Self::new(self.clock, arrival)));
-        self.change(key, |child| child.push(path, cost, item, arrival));
+        self.change(key, |child| {
+            if child.next_cost().is_none() {
+                child.arrival = arrival;
+            }
+            child.push(path, cost, item, arrival);
+        });
     }
 
     fn next_cost(&self) -> Option<u64> {
