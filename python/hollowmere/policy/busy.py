@@ -86,17 +86,13 @@ class Busy:
         """`may_deliver` says that an action is on its way, and `is_picky` that one alone is refused time and again."""
         door = self._door
         is_news, door.is_news = door.is_news, False
-
-        def has_lasted(ticks: int) -> bool:
-            return door.refusing_ticks >= REFUSING_TICKS and now >= door.shut_at + ticks * self._tick_ms
-
+        # Each shut door leaves the next less time, or a run of cheats would outlast an action's life.
+        has_refused = door.refusing_ticks >= max(REFUSING_TICKS - door.shut_doors, 1)
         if is_clearing:
-            is_shut = has_lasted(CLEARING_TICKS)
-        elif door.shared or may_deliver:
-            is_shut = has_lasted(SHUT_TICKS) or (is_news and is_picky and door.shared >= PICKY_RECEIPTS)
+            ticks = CLEARING_TICKS
         else:
-            # Each shut door leaves the next a tick less, or a run of cheats would outlast an action's life.
-            is_shut = door.refusing_ticks >= max(REFUSING_TICKS - door.shut_doors, 1)
-        if is_shut:
+            ticks = SHUT_TICKS // min(door.shut_doors + 1, 2) if door.shared or may_deliver else 0
+        singles_out = is_news and is_picky and not is_clearing and door.shared >= PICKY_RECEIPTS
+        if singles_out or (has_refused and now >= door.shut_at + ticks * self._tick_ms):
             return "blocking"
         return "slow" if is_news and now >= door.began_at + SHARING_TICKS_MAX * self._tick_ms else None

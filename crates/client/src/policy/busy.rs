@@ -105,17 +105,17 @@ impl Busy {
         now: Ms,
     ) -> Option<Blame> {
         let is_news = std::mem::take(&mut self.is_news);
-        let has_lasted = |ticks| {
-            self.refusing_ticks >= REFUSING_TICKS && now >= self.shut_at + ticks * self.tick_ms
-        };
-        let is_shut = if is_clearing {
-            has_lasted(CLEARING_TICKS)
+        // Each shut door leaves the next less time, or a run of cheats would outlast an action's life.
+        let has_refused = self.refusing_ticks >= (REFUSING_TICKS - self.shut_doors).max(1);
+        let ticks = if is_clearing {
+            CLEARING_TICKS
         } else if self.shared > 0 || may_deliver {
-            has_lasted(SHUT_TICKS) || (is_news && is_picky && self.shared >= PICKY_RECEIPTS)
+            SHUT_TICKS / (self.shut_doors + 1).min(2)
         } else {
-            // Each shut door leaves the next a tick less, or a run of cheats would outlast an action's life.
-            self.refusing_ticks >= (REFUSING_TICKS - self.shut_doors).max(1)
+            0
         };
+        let singles_out = is_news && is_picky && !is_clearing && self.shared >= PICKY_RECEIPTS;
+        let is_shut = singles_out || (has_refused && now >= self.shut_at + ticks * self.tick_ms);
         let is_lasting = is_news && now >= self.began_at + SHARING_TICKS_MAX * self.tick_ms;
         if is_shut { Some(Blame::Blocking) } else { is_lasting.then_some(Blame::Slow) }
     }

@@ -83,14 +83,11 @@ export class Busy {
   handleTick(mayDeliver: boolean, isPicky: boolean, isClearing: boolean, now: number): Blame | null {
     const { beganAt, isNews, shared, shutAt, refusingTicks, shutDoors } = this.#door;
     this.#door.isNews = false;
-    const hasLasted = (ticks: number) => refusingTicks >= REFUSING_TICKS && now >= shutAt + ticks * this.tickMs;
-    let isShut: boolean;
-    if (isClearing) isShut = hasLasted(CLEARING_TICKS);
-    else if (shared > 0 || mayDeliver)
-      isShut = hasLasted(SHUT_TICKS) || (isNews && isPicky && shared >= PICKY_RECEIPTS);
-    // Each shut door leaves the next a tick less, or a run of cheats would outlast an action's life.
-    else isShut = refusingTicks >= Math.max(REFUSING_TICKS - shutDoors, 1);
-    if (isShut) return "blocking";
+    // Each shut door leaves the next less time, or a run of cheats would outlast an action's life.
+    const hasRefused = refusingTicks >= Math.max(REFUSING_TICKS - shutDoors, 1);
+    const ticks = isClearing ? CLEARING_TICKS : shared > 0 || mayDeliver ? SHUT_TICKS / Math.min(shutDoors + 1, 2) : 0;
+    const singlesOut = isNews && isPicky && !isClearing && shared >= PICKY_RECEIPTS;
+    if (singlesOut || (hasRefused && now >= shutAt + ticks * this.tickMs)) return "blocking";
     return isNews && now >= beganAt + SHARING_TICKS_MAX * this.tickMs ? "slow" : null;
   }
 }
