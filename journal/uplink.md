@@ -1,0 +1,77 @@
+# How votes go before players, when nobody knows the link's rate
+
+**Decision.** A witness times its own uplink's queue one way, by stamps that go with its votes and batches, and takes the median peer.
+A wait and the bytes that were sent before it give the link's rate in one step. Players are paced just below that, after votes and batches.
+On a link of 12 Mbit/s that was declared as 40, this alone raised goodput from under 600 to 2,991 of 3,000 actions a second.
+[docs/network.md](../docs/network.md#sharing-the-uplink-with-players) has the rules.
+
+## The problem
+
+The gateway paced by `link_mbit_s`. If that was too high, each round overflowed the provider's queue, the witnesses' windows shrank, doors shut, and refused players moved and fetched whole scenes.
+Serving QUIC first in the queue cured it, but the queue is not ours. Two earlier pacers followed QUIC's round trip and fell to 5 Mbit/s: a round trip includes the peer's queue and held acknowledgements, and a delay does not say whose bytes caused it.
+
+## The measure
+
+If a mark that was sent at *t* waited *d*, then all bytes since any earlier *s* passed within *t − s + d*. The largest such rate is a lower bound for the link, and is the link's rate if the wait was in its queue.
+So a batch that waits behind itself shows the true rate, and calls for no cut. That is what a pacer by delay cannot tell. Without drops, the figure was within 3% on the first two late marks. Headers and acknowledgements that are not counted lower it by just what they take.
+
+## The designs
+
+All four are in 9fed8639, chosen by `HM_DESIGN`, on the same stamps and the same gateway. The two losers had one tuning each.
+
+- `declared`: the old rule.
+- `delay`: a fifth down in each round trip with 25 ms of queue, else 2% up.
+- `window`: no pace, but a bound on the players' bytes beyond the last mark that was heard of, moved by the same rule.
+- `rate`: the one that ships.
+
+| Packets in virtual time: the slowest 5% of votes in ms, and the players' Mbit/s | `declared` | `delay` | `window` | `rate` |
+| --- | --- | --- | --- | --- |
+| 12 Mbit/s declared as 40; players want 6 | 207; 6.1 | 12; 6.0 | 35; 2.2 | 14; 6.0 |
+| players want 9 | 425; 9.1 | 2; 0.3 | 35; 2.3 | 13; 9.0 |
+| declared as 1,000, a queue of 2 s; players want 40 | 2,377; 11.2 | 2; 0.4 | 40; 2.2 | 25; 9.4 |
+| 20 Mbit/s beside a TCP upload, a queue of 150 ms; players want 8 | 137; 8.0 | 92; 0.3 | 97; 0.3 | 83; 7.7 |
+
+| `box-overload-link`, real packets, seed 7101, one run each | `declared` | `delay` | `window` | `rate` |
+| --- | --- | --- | --- | --- |
+| Goodput in the rush, of 3,000 | 491 | 1,056 | 1 | 2,943 |
+| In time after it | 71% | 91% | 1% | 100% |
+| Peers' packets dropped in the rush | 9.4% | 0 | 0 | 0 |
+
+The losers ran on a busier machine. `delay` takes each burst of batches for a reason to cut. `window` fails because the news takes 300 to 500 ms: a window that fills the link is also a burst that overflows it.
+Its run left actions without a fate at the end of the drain. Clocking by the players' own acknowledgements was not built. It needs a system call for each socket, and slow or hostile players would set the pace.
+
+## What it gains, and costs
+
+With the old gateway, door and clients, the first version of the gauge gave 2,991 in the rush and 100% after it, with 2.3 connections a second (seed 63, one run).
+
+These runs compare 6c431b9d with dec10a58, which also has the new gateway, door and clients. They ran in turn on a quiet machine of 32 cores, three workloads side by side. `box-deep` had 800 MB of state, 70 s and 16 cores.
+
+| | Before | After |
+| --- | --- | --- |
+| `box-overload-link`, new seeds: goodput in the rush | 387; 597; 438 | 2,501; 2,632; 2,769 |
+| after it, of 1,500 | 598; 844; 570 | 1,499 each |
+| late ticks | 5; 5; 7 | 0 |
+| `wire-harsh`, wait p99 in ms: the download | 2,278; 1,242; 1,249 | 1,249; 1,268; 1,253 |
+| five die | 1,638; 1,404; 1,319 | 1,500; 1,482; 1,482 |
+| a bare quorum | 1,228; 1,228; 1,233 | 1,224; 1,225; 1,229 |
+| `box-deep`, wait p99 in ms | 1,481; 1,457; 1,583 | 1,514; 1,437; 1,486 |
+| its first 40,000 logins, p99 in s | 0.8; 0.4; 0.7 | **25.8; 24.8; 24.9** |
+
+The rush lost goodput at that commit's door. The logins were put off by a gateway that took the first, low pace for the link's rate (changed in 79d8cd57).
+
+## Wrong guesses
+
+- **Starting at the declared rate,** or at a 16th of it. What the queue drops stays in the players' sockets, and the kernel sends it again at no pace of ours. Resent stamps then seem late by a round trip. Saturated, votes stayed 1 to 8 s late. The pace now starts at 10 Mbit/s and has to prove each step.
+- **Reading a rate from an overflowed queue.** It is too high by what was dropped, and too low if the stamp was resent. The pace now falls to an eighth until a mark finds the queue empty.
+- **Going back to the declared rate when answers stop.** Behind a deep queue they stop because of us.
+- **Taking whatever is left after the pause for another program's queue.** On real packets it was the players' resends, and the pace went from 11 to 21 Mbit/s. Now the pause must have failed to shorten the queue.
+- **That the pause would show another program's TCP.** It drains its own queue as soon as we stop, and the players fell to 2.2 of 8 Mbit/s. Hence the bound at three quarters of the best rate carried.
+- **Stamps on every link at all times.** In an outage they piled up beyond the peer's quota, and a split took 2.6 s to heal. Now at most 14 are unanswered, and only a witness with players sends any.
+
+## What remains
+
+- A queue of 10 ms, shorter than one batch, loses votes whatever the players do. Players got 6 of 9 Mbit/s there, and the slowest votes took 500 ms. Pacing batches by the same rate might cure it.
+- When a link falls from 100 to 12 Mbit/s at once, votes are 1.6 s late for about 7 s, and up to 7 s late for about 15 s behind a queue of 2 s. Players then get little for some seconds.
+- If the way to most peers grows by over 200 ms, that passes for a deep queue for up to 20 s.
+- The rate replaces the gateway's two guesses. Each link's congestion window stays, since it guards against one peer's narrow path, and so does the door's limit by those windows' backlogs (`ordering/src/uplink.rs`). Players no longer set either off, except in an overflow.
+- Followers have no peers to answer stamps, and go by `link_mbit_s`.
