@@ -42,9 +42,12 @@ pub fn moment(now: std::time::Instant) -> Instant {
     Instant::from_ms(now.saturating_duration_since(clock_start()).as_millis() as u64)
 }
 
-/// Where [`moment`] counts from.
+/// Where [`moment`] counts from. That is well before its first call, whose reading was taken earlier.
 pub fn clock_start() -> std::time::Instant {
-    static START: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
+    static START: LazyLock<std::time::Instant> = LazyLock::new(|| {
+        let now = std::time::Instant::now();
+        now.checked_sub(Duration::from_secs(60)).unwrap_or(now)
+    });
     *START
 }
 
