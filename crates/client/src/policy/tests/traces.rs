@@ -34,9 +34,15 @@ enum Mood {
     Full,
     Crowded,
     Reminiscing,
-    /// These two are only in stories.
+    /// These are only in stories.
     NotReady,
     TakingNoJoins,
+    /// It holds each action for over a tick, and then refuses it.
+    Flooded,
+    /// It refuses one action in three.
+    Rationing,
+    /// It refuses the action 0, and no other.
+    Picky,
 }
 
 const MOODS: [Mood; 13] = {
@@ -160,7 +166,9 @@ impl World {
                 wire.resumes_after = self.seen;
             }
             let round_trip_ms = [200, 150, 25, 300, 100][(wire.gateway + self.seed as usize) % 5];
-            wire.requests.push((self.now + round_trip_ms, output));
+            let is_held = self.moods[wire.gateway] == Mood::Flooded
+                && matches!(output, Output::Submit { .. });
+            wire.requests.push((self.now + round_trip_ms + 800 * Ms::from(is_held), output));
         }
     }
 
@@ -215,6 +223,13 @@ impl World {
             }
             (Some(Output::Submit { action, .. }), Mood::TakingNoJoins) => {
                 Input::Refused { link, action, reason: Reason::JoinElsewhere }
+            }
+            (Some(Output::Submit { action, .. }), _)
+                if mood == Mood::Flooded
+                    || (mood == Mood::Picky && action == 0)
+                    || (mood == Mood::Rationing && action % 3 == 2) =>
+            {
+                Input::Refused { link, action, reason: Reason::Busy }
             }
             (Some(_), Mood::Censor | Mood::CutOff) => return,
             (Some(Output::Submit { action, .. }), _) => {

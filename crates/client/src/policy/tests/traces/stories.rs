@@ -24,7 +24,12 @@ impl World {
 pub fn recorded() -> impl Iterator<Item = String> {
     [silence(3, 1), silence(4, 2), halt(1), growth(1), notice(1), join(1), join_for_a_doors_slot(1)]
         .into_iter()
-        .chain([dead_neighbours(3)])
+        .chain([
+            dead_neighbours(3),
+            refusing(Flooded, 3),
+            refusing(Picky, 1),
+            refusing(Rationing, 1),
+        ])
         .flat_map(|world| world.lines)
 }
 
@@ -37,6 +42,22 @@ fn dead_neighbours(seed: u32) -> World {
     world.moods[..24].fill(Paused);
     world.pass(12_000);
     assert!(world.policy.own().is_some_and(|(_, own)| own >= 24), "it still tries the dead");
+    world
+}
+
+/// A player who acts twice in each tick meets so many such doors in a row.
+fn refusing(mood: super::Mood, count: usize) -> World {
+    let mut world = World::new(0, vec![Honest; 10]);
+    world.pass(3_000);
+    world.moods[..count].fill(mood);
+    for action in 0..100 {
+        let expiry = world.now / TICK_MS + 20;
+        world.fates.insert(action, (expiry, true));
+        let (life_ms, first_tick) = (expiry * TICK_MS - world.now, expiry - 100);
+        world.tell(Input::Act { action, is_urgent: false, life_ms, first_tick });
+        world.pass(TICK_MS / 2);
+    }
+    assert!(world.policy.own().is_some_and(|(_, own)| own >= count), "the player is still refused");
     world
 }
 
