@@ -75,4 +75,6 @@ The last would also send players away in a general overload.
 The rush also overloads the simulated gateways, which stand for 130,000 players. In one traced run players fell up to 40 ticks behind while every tick was on time. They skip ticks, and their median wait after the rush was 5 to 57 s in six runs.
 In about 2 runs of 25, and in most beside cheats, the run ends before some have learned their actions' fates. That was so in at least 3 of 10 before.
 The simulator does not run a gateway's rounds, so there no stream trails and nobody is sent away. [On real processes](rush-on-few-cores.md) every action got its fate.
-`on_such_machines_players_have_caught_up_ten_seconds_after_the_rush` in `crates/lab/tests/overload.rs` is expected to fail. No fix was tried.
+
+Since [one scheduler](../one-scheduler.md), the simulator runs the rounds, and `on_such_machines_players_have_caught_up_ten_seconds_after_the_rush` in `crates/lab/tests/overload.rs` passes.
+In three seeds the wait was normal 6 s, 8 s and over 10 s after the rush. During it, only 1 to 4% of the actions were in time.
