@@ -33,7 +33,7 @@ fn a_full_door_halves_the_rate_once_however_many_it_refuses() {
     let mut sender = Sender::new(TICK_MS);
     assert!((0..10).all(|action| act(&mut sender, action, 0)));
     (0..10).for_each(|action| sender.handle_refusal(action, Reason::Busy, 0));
-    assert!((10..14).all(|action| !act(&mut sender, action, 0)));
+    assert!((10..14).all(|action| !act(&mut sender, action, TICK_MS - 100)));
     tick(&mut sender, 1);
     assert_eq!(sender.release(1, TICK_MS), [10, 11]);
 }
@@ -48,7 +48,7 @@ fn a_refused_action_is_sent_behind_a_newer_one_only_once_ticks_show_room() {
             let (now, newer) = (number * TICK_MS, 2 * number as u64);
             act(&mut sender, newer, now - 500);
             act(&mut sender, newer + 1, now - 400);
-            if number <= refusing_ticks && number % 2 == 0 {
+            if number <= refusing_ticks && (number < 3 || number % 3 == 0) {
                 sender.handle_refusal(newer + 1, Reason::Busy, now - 300);
             }
             sender.settle(newer, false);
