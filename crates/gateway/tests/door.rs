@@ -276,11 +276,11 @@ fn forgers_get_their_share_of_the_checks_and_keep_out_neither_neighbours_nor_vic
 
 /// Each of 300 players has a network of its own. The lane's room opens every 200 ms, for `room` units.
 /// `sends` gives a player's action of a millisecond. Returns each admitted action's citizen, time and wait,
-/// and each refusal's wait.
+/// and each refusal's time and wait.
 fn rush(
     room: usize,
     sends: impl Fn(&Porch, u64) -> Vec<Action>,
-) -> (Vec<(EntityId, u64, u64)>, Vec<u64>) {
+) -> (Vec<(EntityId, u64, u64)>, Vec<(u64, u64)>) {
     let mut porch = Porch::new(300, Limits::default());
     let from = |id: u32| sender(&format!("11.{}.{}.1", id / 256, id % 256), id.into());
     let (senders, mut sent_ms) = (Vec::from_iter((0..300).map(from)), HashMap::new());
@@ -297,9 +297,15 @@ fn rush(
         });
         while let Ok((id, reason)) = porch.refusals.1.try_recv() {
             assert_eq!(reason, Reason::Busy);
-            refused.push(now_ms - sent_ms[&id]);
+            refused.push((now_ms, now_ms - sent_ms[&id]));
         }
     }
+    porch.open(0, 60_000);
+    assert_eq!(
+        admitted.len() + refused.len() + porch.refused().len(),
+        sent_ms.len(),
+        "each is answered once"
+    );
     (admitted, refused)
 }
 
@@ -318,7 +324,7 @@ fn a_standing_queue_fills_the_lane_with_fresh_actions_and_refuses_the_rest_withi
     let later = Vec::from_iter(admitted.iter().filter(|(_, at_ms, _)| *at_ms >= 3_000));
     assert!(later.len() >= 30 * 24, "{}", later.len());
     assert!(later.iter().all(|(.., wait_ms)| *wait_ms <= 300));
-    assert!(refused.iter().all(|&ms| ms <= 900) && refused[300..].iter().all(|&ms| ms <= 300));
+    assert!(refused.iter().all(|&(at_ms, wait_ms)| wait_ms <= if at_ms > 900 { 300 } else { 900 }));
 }
 
 #[test]
