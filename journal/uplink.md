@@ -67,9 +67,11 @@ The rush lost goodput at that commit's door. The logins were put off by a gatewa
 - **Taking whatever is left after the pause for another program's queue.** On real packets it was the players' resends, and the pace went from 11 to 21 Mbit/s. Now the pause must have failed to shorten the queue.
 - **That the pause would show another program's TCP.** It drains its own queue as soon as we stop, and the players fell to 2.2 of 8 Mbit/s. Hence the bound at three quarters of the best rate carried.
 - **Stamps on every link at all times.** In an outage they piled up beyond the peer's quota, and a split took 2.6 s to heal. Now at most 14 are unanswered, and only a witness with players sends any.
+- **Judging a stamp by half of the peers.** A third of cheats that answer first were then the median. It takes two thirds.
 
 ## What remains
 
+- On a link that was declared correctly, players still add at most 5 ms to a vote. On one that has to be measured, the limit is looser: a cut takes a queue of 25 ms, and the tests allow 40.
 - A queue of 10 ms, shorter than one batch, loses votes whatever the players do. Players got 6 of 9 Mbit/s there, and the slowest votes took 500 ms. Pacing batches by the same rate might cure it.
 - When a link falls from 100 to 12 Mbit/s at once, votes are 1.6 s late for about 7 s, and up to 7 s late for about 15 s behind a queue of 2 s. Players then get little for some seconds.
 - If the way to most peers grows by over 200 ms, that passes for a deep queue for up to 20 s.

@@ -5,7 +5,8 @@
 //! or a batch if they can. The two clocks differ, but what a stamp took beyond the quickest recent one is its time in
 //! queues, one way.
 //!
-//! The median peer counts. No third of cheats, slow machines or bad paths can move that outside what the others say.
+//! The median answer counts, once two thirds of the peers have answered. So no third of cheats, slow machines or bad
+//! paths can make up a queue. They can hide one only from a stamp that a full third of the others has not answered.
 
 use super::loss::{Counts, LOSS_OF_A_FULL_PATH};
 use crate::{Mark, Reading};
@@ -13,7 +14,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_host::time::Instant;
 use std::{collections::VecDeque, time::Duration};
 
-/// After so long, a stamp is judged once most peers have answered.
+/// After so long, a stamp is judged once two thirds of the peers have answered.
 const PATIENCE: Duration = Duration::from_millis(500);
 const FORGET_AFTER: Duration = Duration::from_secs(3);
 /// The quickest stamp is that of the last one or two such spans, since routes change and clocks drift.
@@ -118,7 +119,7 @@ impl Stamps {
 
     /// Of the next stamp that can be judged. `peer_count` includes those that are down.
     pub fn poll(&mut self, peer_count: usize, now: Instant) -> Option<Reading> {
-        let is_heard = |sent: &Sent| 2 * sent.queues.len() > peer_count;
+        let is_heard = |sent: &Sent| 3 * sent.queues.len() >= 2 * peer_count;
         loop {
             let mut sent = self.sent.pop_front_if(|sent| {
                 let waited = now - sent.mark.at;
@@ -132,5 +133,33 @@ impl Stamps {
                 return Some(Reading { mark: sent.mark, queue, is_lossy });
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of nine peers, the first answer a second stamp with so much more delay than the first.
+    fn queue_ms(answers_ms: &[u32]) -> Option<u128> {
+        let (mut stamps, mut links) = (Stamps::default(), [(); 9].map(|()| Stamper::default()));
+        let [_, second] = [&[0; 9], answers_ms].map(|answers_ms| {
+            let (number, counts, now) = (stamps.number, Counts::default(), Instant::default());
+            links.iter_mut().for_each(|link| _ = link.note(Some(number), counts, now));
+            stamps.handle_sent(Mark::default(), links.len());
+            for (link, &at_ms) in links.iter_mut().zip(answers_ms) {
+                let note = Note { stamp: None, arrivals: vec![(number, at_ms); 5] };
+                stamps.handle_note(link, note, counts, now);
+            }
+            stamps.poll(links.len(), now + PATIENCE)
+        });
+        second.map(|reading| reading.queue.as_millis())
+    }
+
+    #[test]
+    fn a_third_that_answers_first_and_often_makes_up_no_queue() {
+        assert_eq!(queue_ms(&[900, 900, 900, 1, 2]), None);
+        assert_eq!(queue_ms(&[900, 900, 900, 1, 2, 3]), Some(3));
+        assert_eq!(queue_ms(&[0, 0, 0, 70, 80, 90, 95]), Some(70));
     }
 }

@@ -118,7 +118,8 @@ fn players_get_what_a_slow_link_has_left_and_hardly_delay_a_vote_whatever_was_de
         let mut world = World::new(hops_of(100), declared_mbit_s, wanted).narrowed(12.0, queue_ms);
         let [first, settled] = [25, 50].map(|ticks| world.play(ticks, |_| {}));
         println!("{declared_mbit_s}, {queue_ms}, {wanted}: {first:.1?} {settled:.1?}");
-        assert!(first.vote_ms <= 400 && settled.vote_ms <= 40);
+        let limits_ms = if declared_mbit_s == 12 { (5, 5) } else { (400, 40) };
+        assert!(first.vote_ms <= limits_ms.0 && settled.vote_ms <= limits_ms.1);
         assert!(settled.players_mbit_s >= 0.95 * wanted.min(9.0));
     }
 }
