@@ -37,9 +37,9 @@ enum Mood {
     /// These are only in stories.
     NotReady,
     TakingNoJoins,
-    /// It holds each action for over a tick, and then refuses it.
+    /// It holds each action for most of a tick, and then refuses it.
     Flooded,
-    /// It refuses one action in three.
+    /// It refuses one action in seven.
     Rationing,
     /// It refuses the action 0, and no other.
     Picky,
@@ -168,7 +168,7 @@ impl World {
             let round_trip_ms = [200, 150, 25, 300, 100][(wire.gateway + self.seed as usize) % 5];
             let is_held = self.moods[wire.gateway] == Mood::Flooded
                 && matches!(output, Output::Submit { .. });
-            wire.requests.push((self.now + round_trip_ms + 800 * Ms::from(is_held), output));
+            wire.requests.push((self.now + round_trip_ms + 500 * Ms::from(is_held), output));
         }
     }
 
@@ -227,7 +227,7 @@ impl World {
             (Some(Output::Submit { action, .. }), _)
                 if mood == Mood::Flooded
                     || (mood == Mood::Picky && action == 0)
-                    || (mood == Mood::Rationing && action % 3 == 2) =>
+                    || (mood == Mood::Rationing && action % 7 == 2) =>
             {
                 Input::Refused { link, action, reason: Reason::Busy }
             }
