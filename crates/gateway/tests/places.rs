@@ -449,6 +449,8 @@ fn the_bounds_have_room_for_the_targets_and_stay_within_the_link() {
         assert!(it.signature_checks_per_s * quorum >= 2 * actions, "{it:?}");
         let follower = it.follower_bytes_per_s.min(it.follower_bytes_per_address_per_s);
         assert!(follower >= actions * 146 * 5 / 4, "{it:?}");
+        // Delivery keeps the sum of both rates within the link, as the scheduler's tests show.
+        assert!(it.player_bytes_per_s <= link, "{it:?}");
         let updates_per_s = it.streams * 3_750 * 1_000 / TICK_MS;
         assert!(updates_per_s + it.follower_bytes_per_s < link, "{it:?}");
     }

@@ -6,16 +6,17 @@ const LINK_MBIT_S: u32 = 80;
 const UPDATE_BYTES: u64 = 10_000;
 const TICK_MS: u64 = 600;
 
-/// What ten ticks came to: the longest round in ms, and the bytes of each class.
+/// What ten ticks came to: the longest round in ms, the bytes of all rounds, and those of each class.
 struct Run {
     round_ms: u64,
+    round_bytes: u64,
     bytes: [u64; CLASSES.len()],
 }
 
 /// Each of the `greedy` classes always has tickets of 100 kB from many networks.
 fn run(streams: usize, greedy: &[Class]) -> Run {
     let mut scheduler = Scheduler::new(Uplink::new(LINK_MBIT_S), u64::MAX >> 8, u64::MAX >> 8);
-    let (mut run, mut number) = (Run { round_ms: 0, bytes: [0; 4] }, 0);
+    let (mut run, mut number) = (Run { round_ms: 0, round_bytes: 0, bytes: [0; 4] }, 0);
     for ms in 0..10 * TICK_MS {
         let now = Instant::from_ms(ms);
         if ms % TICK_MS == 0 {
@@ -37,6 +38,7 @@ fn run(streams: usize, greedy: &[Class]) -> Run {
                     let round = scheduler.round.as_mut().unwrap();
                     round.handle_visited(Visited::default(), few.into_iter().skip(1));
                     scheduler.spend(UPDATE_BYTES, now);
+                    run.round_bytes += UPDATE_BYTES;
                     run.round_ms = run.round_ms.max(ms % TICK_MS);
                 }
                 Job::Turn(turn, ()) => {
@@ -68,7 +70,7 @@ fn logins_may_fill_the_link_of_an_empty_gateway() {
 
 #[test]
 fn players_inside_get_what_a_round_leaves_before_newcomers_and_history_do() {
-    let Run { round_ms, bytes: [_, returning, new, history] } =
+    let Run { round_ms, bytes: [_, returning, new, history], .. } =
         run(200, &[Class::Returning, Class::New, Class::History]);
     assert!(percent(returning) >= 48 && round_ms < 330, "{returning} bytes, {round_ms} ms");
     assert!([new, history].iter().all(|&it| (4..=7).contains(&percent(it))), "{new}, {history}");
@@ -76,9 +78,11 @@ fn players_inside_get_what_a_round_leaves_before_newcomers_and_history_do() {
 
 #[test]
 fn rounds_that_fill_the_link_starve_no_class_and_keep_four_fifths_of_it() {
-    let Run { bytes: [_, rest @ ..], .. } =
+    let Run { round_bytes, bytes: [_, rest @ ..], .. } =
         run(2_000, &[Class::Returning, Class::New, Class::History]);
     assert!(rest.iter().all(|&it| (4..=7).contains(&percent(it))), "{rest:?}");
+    assert!(percent(round_bytes) >= 80, "{round_bytes}");
+    assert!(percent(round_bytes + rest.iter().sum::<u64>()) <= 100, "more than the link carries");
 }
 
 #[test]
