@@ -82,6 +82,8 @@ impl<T: Waiting> Backlog<T> {
         if !self.fair.is_empty() || self.plain.len() > PLAIN_MAX || self.plain_work > work_max {
             self.make_fair();
         }
+        // Or room would be made by turning fresh items away, and then the stale ones would go too.
+        self.drop_stale(now);
         while self.fair.weight(&[]) > work_max {
             let (_, item) = self.fair.pop_heaviest().expect("something has that weight");
             item.turn_away();
@@ -98,6 +100,21 @@ impl<T: Waiting> Backlog<T> {
         if self.plain_work > room || self.plain.len() > count {
             self.make_fair();
         }
+        self.drop_stale(now);
+        !self.fair.is_empty()
+    }
+
+    /// The item whose turn it is, if it fits into `room`.
+    pub fn pop(&mut self, room: u64) -> Option<T> {
+        if let Some((_, item)) = self.plain.pop_front_if(|(_, item)| item.work() <= room) {
+            self.plain_work -= item.work();
+            return Some(item);
+        }
+        self.fair.next_cost().filter(|&work| work <= room)?;
+        self.fair.pop().map(|(_, item)| item)
+    }
+
+    fn drop_stale(&mut self, now: Instant) {
         // A lane gets new room three times a tick, so even in half a tick each action has had a chance.
         let stands = self.work() > 0 && self.stands(now);
         if stands {
@@ -113,17 +130,6 @@ impl<T: Waiting> Backlog<T> {
         if self.fair.is_empty() {
             self.arrivals.clear();
         }
-        !self.fair.is_empty()
-    }
-
-    /// The item whose turn it is, if it fits into `room`.
-    pub fn pop(&mut self, room: u64) -> Option<T> {
-        if let Some((_, item)) = self.plain.pop_front_if(|(_, item)| item.work() <= room) {
-            self.plain_work -= item.work();
-            return Some(item);
-        }
-        self.fair.next_cost().filter(|&work| work <= room)?;
-        self.fair.pop().map(|(_, item)| item)
     }
 
     fn stands(&self, now: Instant) -> bool {
