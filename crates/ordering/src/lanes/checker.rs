@@ -1,12 +1,12 @@
 //! Checks the signatures of arriving batches, pooled: one costs 15 µs alone, and 4 among thousands.
 
-use super::Batch;
+use super::{Batch, Head};
 use commonware_runtime::Handle;
 use futures::{StreamExt, stream::FuturesOrdered};
 use hollowmere_host::{Runtime, time::Instant};
 use hollowmere_protocol::{Committee, EpochFounding, WitnessId, keys};
 use rand::CryptoRng;
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 /// Larger pools gain little, and keep the first batch in them waiting.
 const POOL_ACTIONS_MAX: usize = 3072;
@@ -18,17 +18,27 @@ const POOL_ACTIONS_MIN_AT_LEISURE: usize = 2048;
 /// send the leader a burst, keep every honest batch waiting behind it, and so make the leader resign.
 const TURN_WORK: usize = 1024;
 
-/// How long a batch may wait for others to share its check, while no vote waits for it. That also
-/// moves the checks out of the way of a tick's execution, and ends them before its last votes come.
+/// How long a batch may wait for others to share its check, while no vote waits for it.
 const GATHER: Duration = Duration::from_millis(100);
-/// The wait while there is a full pool for every thread. Such a tick takes longer to execute, and its
-/// checks would take every core. They run while the attestations are on their way.
+/// The longest that it waits for a tick's execution to give the cores back. Players wait for that tick now.
 const GATHER_BUSY: Duration = Duration::from_millis(335);
 /// Closing batches come just before the boundary, and are needed one hop after it.
 const GATHER_CLOSING: Duration = Duration::from_millis(25);
 /// So long before a boundary the middle batches have come. From then on a full pool waits for nothing,
 /// so it is checked in time to be claimed, and before the certificate and the round need the cores.
 const BEFORE_BOUNDARY: Duration = Duration::from_millis(200);
+
+/// What else goes on, and so how soon checks should begin.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// A proposal, a vote or a final tick may depend on any verdict.
+    Hurry,
+    /// Votes wait for the batches up to these heads, by lane. Execution will follow at once.
+    Vote(Vec<Head>),
+    Usual,
+    /// A tick's execution needs every core.
+    GiveWay,
+}
 
 pub struct Arrival {
     pub batch: Arc<Batch>,
@@ -51,7 +61,7 @@ pub struct Checker<E> {
     threads: usize,
     /// Bounded by each lane's allowance. By turn, and then by age. Each has its place in its lane's
     /// queue, in units of work.
-    waiting: VecDeque<(usize, Arrival)>,
+    waiting: Vec<(usize, Arrival)>,
     running: FuturesOrdered<Handle<Vec<(Arrival, bool)>>>,
 }
 
@@ -67,7 +77,7 @@ impl<E: Runtime> Checker<E> {
             founding,
             committee,
             threads,
-            waiting: VecDeque::new(),
+            waiting: Vec::new(),
             running: FuturesOrdered::new(),
         }
     }
@@ -76,35 +86,40 @@ impl<E: Runtime> Checker<E> {
         let turn = |place| place / TURN_WORK;
         let place = match self.waiting.iter().rfind(|(_, it)| it.batch.lane == arrival.batch.lane) {
             Some((place, last)) => place + last.batch.work.max(1),
-            None => self.waiting.front().map_or(0, |&(first, _)| turn(first) * TURN_WORK),
+            None => self.waiting.first().map_or(0, |&(first, _)| turn(first) * TURN_WORK),
         };
         let at = self.waiting.partition_point(|&(other, _)| turn(other) <= turn(place));
         self.waiting.insert(at, (place, arrival));
     }
 
     /// Starts the checks that are due, and says when the next will be. `boundary` is the next tick's.
-    pub fn poll(&mut self, hurry: bool, boundary: Instant, now: Instant) -> Option<Instant> {
+    pub fn poll(&mut self, urgency: Urgency, boundary: Instant, now: Instant) -> Option<Instant> {
+        let gather = if matches!(urgency, Urgency::Usual) { GATHER } else { GATHER_BUSY };
+        let is_needed = |batch: &Batch| match &urgency {
+            Urgency::Hurry => true,
+            Urgency::Vote(heads) => {
+                heads.get(usize::from(batch.lane)).is_some_and(|it| batch.head.height <= it.height)
+            }
+            Urgency::Usual | Urgency::GiveWay => false,
+        };
         while self.running.len() < self.threads {
-            let waiting: usize = self.waiting.iter().map(|(_, one)| one.batch.actions.len()).sum();
-            let is_busy = waiting >= self.threads * POOL_ACTIONS_MAX;
-            let gather = if is_busy { GATHER_BUSY } else { GATHER };
             let mut due = self.waiting.iter().map(|(_, arrival)| arrival.due(gather)).min()?;
-            if waiting >= POOL_ACTIONS_MIN_AT_LEISURE {
+            let has_pool_to_spare =
+                self.action_count(|it| !is_needed(it)) >= POOL_ACTIONS_MIN_AT_LEISURE;
+            if has_pool_to_spare {
                 due = due.min(now + (boundary - now).saturating_sub(BEFORE_BOUNDARY));
             }
-            if !hurry && now < due {
+            // A few actions of the next tick cost least in a vote's pool. Many would hold that vote up.
+            let is_hurried = |batch: &Batch| {
+                is_needed(batch) || matches!(urgency, Urgency::Vote(_)) && !has_pool_to_spare
+            };
+            let pool = if self.waiting.iter().any(|(_, it)| is_hurried(&it.batch)) {
+                self.take_pool(is_hurried, POOL_ACTIONS_MIN)
+            } else if now >= due {
+                self.take_pool(|_| true, POOL_ACTIONS_MIN_AT_LEISURE)
+            } else {
                 return Some(due);
-            }
-            let share = waiting.div_ceil(self.threads - self.running.len());
-            let least = if hurry { POOL_ACTIONS_MIN } else { POOL_ACTIONS_MIN_AT_LEISURE };
-            let pool_size = share.clamp(least, POOL_ACTIONS_MAX);
-            let mut action_count = 0;
-            let fitting = self.waiting.iter().take_while(|(_, arrival)| {
-                let fits = action_count <= pool_size;
-                action_count += arrival.batch.actions.len().max(1);
-                fits
-            });
-            let pool: Vec<_> = self.waiting.drain(..fitting.count()).map(|(_, it)| it).collect();
+            };
             let (founding, committee) = (self.founding.clone(), self.committee.clone());
             let job = self.context.child("check").shared(true);
             self.running.push_back(
@@ -112,6 +127,23 @@ impl<E: Runtime> Checker<E> {
             );
         }
         None
+    }
+
+    fn action_count(&self, is_meant: impl Fn(&Batch) -> bool) -> usize {
+        let meant = self.waiting.iter().filter(|(_, it)| is_meant(&it.batch));
+        meant.map(|(_, it)| it.batch.actions.len()).sum()
+    }
+
+    /// One free thread's share of the batches that are meant, from the first.
+    fn take_pool(&mut self, is_meant: impl Fn(&Batch) -> bool, least: usize) -> Vec<Arrival> {
+        let share = self.action_count(&is_meant).div_ceil(self.threads - self.running.len());
+        let (pool_size, mut action_count) = (share.clamp(least, POOL_ACTIONS_MAX), 0);
+        let pool = self.waiting.extract_if(.., |(_, Arrival { batch, .. })| {
+            let is_taken = action_count <= pool_size && is_meant(batch);
+            action_count += if is_taken { batch.actions.len().max(1) } else { 0 };
+            is_taken
+        });
+        pool.map(|(_, arrival)| arrival).collect()
     }
 
     /// The next verdicts. Loses nothing if dropped while it waits.
@@ -134,9 +166,9 @@ fn check(
     let mut all_valid = |arrivals: &[&Arrival]| {
         let mut signed =
             Vec::with_capacity(arrivals.iter().map(|one| one.batch.actions.len() + 1).sum());
-        let add =
-            |one: &&Arrival| one.batch.add_signatures(&mut signed, &namespace, founding, committee);
-        arrivals.iter().try_for_each(add).is_ok_and(|()| keys::verify_all(&signed, rng))
+        arrivals.iter().all(|one| {
+            one.batch.add_signatures(&mut signed, &namespace, founding, committee).is_ok()
+        }) && keys::verify_all(&signed, rng)
     };
     let trusted: Vec<_> = pool.iter().filter(|one| !one.suspect).collect();
     let is_clean = all_valid(&trusted);
@@ -148,8 +180,16 @@ fn check(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{lanes::Head, testing::Scene};
-    use commonware_runtime::{Runner, deterministic};
+    use crate::{lanes::BatchBody, testing::Scene};
+    use commonware_runtime::{Runner, Supervisor, deterministic};
+
+    /// One that is not a closing batch.
+    fn early_batch(scene: &Scene, lane: WitnessId, action_count: usize) -> Arc<Batch> {
+        let closing = scene.batch(lane, Head::default(), action_count);
+        let body = BatchBody { closing: false, ..BatchBody::clone(&closing) };
+        let namespace = Batch::namespace(scene.founding.committees.newest());
+        Arc::new(Batch::seal(&namespace, scene.keys[usize::from(lane)].ed25519(), body))
+    }
 
     #[test]
     fn a_full_pool_of_middle_batches_does_not_wait_for_the_closing_ones() {
@@ -160,9 +200,49 @@ mod tests {
             let (batch, at) = (scene.batch(0, Head::default(), 700), ms(390));
             let due = [(); 3].map(|()| {
                 checker.push(Arrival { batch: batch.clone(), from: 0, at, suspect: false });
-                checker.poll(false, ms(600), at).unwrap()
+                checker.poll(Urgency::Usual, ms(600), at).unwrap()
             });
             assert!(due[1] > ms(400) && due[2] == ms(400), "{due:?}");
+        });
+    }
+
+    #[test]
+    fn early_batches_wait_just_as_long_as_a_large_tick_executes_unless_a_vote_needs_them() {
+        deterministic::Runner::default().start(|context| async move {
+            let (scene, ms) = (Scene::with_share(4, 4_096), Instant::from_ms);
+            let (founding, batch) = (&scene.founding, early_batch(&scene, 0, 700));
+            // With 3,500 actions that came at 50 ms: when the next check is due, and how many run.
+            let poll = |urgency, now_ms| {
+                let committee = founding.committees.newest().clone();
+                let mut checker = Checker::new(context.child("it"), founding.clone(), committee, 1);
+                for batch in std::iter::repeat_n(batch.clone(), 5) {
+                    checker.push(Arrival { batch, from: 0, at: ms(50), suspect: false });
+                }
+                (checker.poll(urgency, ms(600), ms(now_ms)), checker.running.len())
+            };
+            assert_eq!(poll(Urgency::GiveWay, 200), (Some(ms(385)), 0));
+            assert_eq!(poll(Urgency::Usual, 200), (None, 1));
+            assert_eq!(poll(Urgency::Hurry, 60), (None, 1));
+            assert_eq!(poll(Urgency::GiveWay, 385), (None, 1));
+        });
+    }
+
+    #[test]
+    fn a_vote_shares_its_pool_with_a_few_actions_of_the_next_tick_and_does_not_wait_for_many() {
+        deterministic::Runner::default().start(|context| async move {
+            let (scene, ms) = (Scene::with_share(4, 4_096), Instant::from_ms);
+            let committee = scene.founding.committees.newest().clone();
+            let mut checker = Checker::new(context, scene.founding.clone(), committee, 2);
+            let [later, named] = [0, 1].map(|lane| early_batch(&scene, lane, 200));
+            let heads = vec![Head::default(), named.head, Head::default(), Head::default()];
+            for (later_count, lanes, due) in [(1, vec![0, 1], None), (11, vec![1], Some(ms(385)))] {
+                for batch in std::iter::repeat_n(later.clone(), later_count).chain([named.clone()])
+                {
+                    checker.push(Arrival { from: batch.lane, batch, at: ms(50), suspect: false });
+                }
+                assert_eq!(checker.poll(Urgency::Vote(heads.clone()), ms(600), ms(100)), due);
+                assert!(checker.next().await.iter().map(|(arrival, _)| arrival.from).eq(lanes));
+            }
         });
     }
 
@@ -177,7 +257,7 @@ mod tests {
                 let (from, at) = (batch.lane, Instant::default());
                 checker.push(Arrival { batch, from, at, suspect: false });
             }
-            checker.poll(true, Instant::MAX, Instant::default());
+            checker.poll(Urgency::Hurry, Instant::MAX, Instant::default());
             assert!(checker.next().await.iter().any(|(arrival, _)| arrival.from == 1));
         });
     }
