@@ -324,7 +324,9 @@ fn a_standing_queue_fills_the_lane_with_fresh_actions_and_refuses_the_rest_withi
     let later = Vec::from_iter(admitted.iter().filter(|(_, at_ms, _)| *at_ms >= 3_000));
     assert!(later.len() >= 30 * 24, "{}", later.len());
     assert!(later.iter().all(|(.., wait_ms)| *wait_ms <= 300));
-    assert!(refused.iter().all(|&(at_ms, wait_ms)| wait_ms <= if at_ms > 1_000 { 300 } else { 900 }));
+    assert!(
+        refused.iter().all(|&(at_ms, wait_ms)| wait_ms <= if at_ms > 1_000 { 300 } else { 900 })
+    );
 }
 
 #[test]

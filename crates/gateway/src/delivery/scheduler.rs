@@ -25,7 +25,7 @@ pub(super) enum Class {
     Returning,
     /// A newcomer's first update.
     New,
-    /// A tick from history, or an answer over HTTP.
+    /// A tick of long ago, or an answer over HTTP.
     History,
 }
 

@@ -29,6 +29,8 @@ use tokio::sync::Notify;
 const WRITE_BYTES: usize = 48 << 10;
 /// The least that a ticket is taken to be for: a certificate and a proof.
 const PRICE_MIN: u64 = 400;
+/// A player may have missed so many in a halt or a move, and waits for their receipts. Older ticks are mere history.
+const MISSED_TICKS_MAX: u64 = 128;
 
 pub(crate) struct Stream {
     /// Network, address and connection.
@@ -200,8 +202,11 @@ impl Stream {
     pub(super) fn class(&self, state: &State, recent: &dyn Ticks) -> Class {
         if !state.outbox.is_empty() {
             Class::Finishing
-        } else if state.past.is_some() && state.session.in_memory(recent).is_none() {
-            Class::History
+        } else if let Some(past) = &state.past
+            && state.session.in_memory(recent).is_none()
+        {
+            let is_lately = recent.newest_tick() <= Some(past.0.saturating_add(MISSED_TICKS_MAX));
+            if is_lately { Class::Returning } else { Class::History }
         } else if self.is_running() {
             Class::Finishing
         } else if state.login.is_some() {
