@@ -59,6 +59,24 @@ These runs compare 6c431b9d with dec10a58, which also has the new gateway, door 
 
 The rush lost goodput at that commit's door. The logins were put off by a gateway that took the first, low pace for the link's rate (changed in 79d8cd57).
 
+At a561bea0, on a busy machine, three new seeds of `box-overload-link` gave 2,896, 2,918 and 2,796 in the rush and 100% after it, with at most 5.3 connections a second. No packet was dropped, and no queue exceeded 52 ms. One run at each other load:
+
+| Offered, to 1,500 players | 1,500 | 2,250 | 4,500 | 6,000, to 1,900 players |
+| --- | --- | --- | --- | --- |
+| Goodput | 1,500 | 2,250 | 3,140 | 2,325 |
+| Seconds until the wait was normal | 0 | 0 | 2 | 6 |
+
+No tick was late. The last figure is 74% of the best, and so misses the aim of 80%.
+
+**Measuring costs something where the link is ample.** Four witnesses with 10,000 players on loopback, at 9fed8639:
+
+| | `declared`, two runs | `rate`, two runs |
+| --- | --- | --- |
+| Wait p50 and p99, in ms | 834, 1,178; 893, 1,199 | 917, 1,205; 917, 1,210 |
+| All log in as the witnesses start: p99 in s | 0.3; 0.3 | 8.3; 8.3, and 5.4 at a561bea0 |
+
+The pace stays within twice what the link has carried, which draws a round out, and it takes about 4 s to climb from 10 to 400 Mbit/s. Remembering the rate across restarts, or doubling at first, were not tried.
+
 ## Wrong guesses
 
 - **Starting at the declared rate,** or at a 16th of it. What the queue drops stays in the players' sockets, and the kernel sends it again at no pace of ours. Resent stamps then seem late by a round trip. Saturated, votes stayed 1 to 8 s late. The pace now starts at 10 Mbit/s and has to prove each step.
