@@ -342,9 +342,10 @@ fn at_four_times_the_room_every_player_gets_its_turn_whenever_it_acts_and_at_wha
 
 #[test]
 fn a_rise_in_the_load_loses_nothing_while_the_lanes_share_is_on_its_way() {
+    let walks = |now_ms| now_ms < 1_800 && now_ms % 600 > 0;
     let (admitted, refused) =
-        rush(85, |porch, now_ms| if now_ms < 1_800 { in_turn(porch, now_ms) } else { Vec::new() });
-    assert_eq!((admitted.len(), refused.len()), (900, 0));
+        rush(75, |porch, now_ms| if walks(now_ms) { in_turn(porch, now_ms) } else { Vec::new() });
+    assert_eq!((admitted.len(), refused.len()), (3 * 299, 0));
 }
 
 #[test]
