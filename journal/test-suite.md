@@ -45,9 +45,13 @@ Each began with a fresh clone, on 32 cores.
 | At | Beside it | Build, minutes | Tests | In all |
 | --- | --- | ---: | ---: | ---: |
 | one queue | not noted | | | 34 |
-| shared verdicts | other builds | 6.8 | 21.1 | 28.5 |
+| shared verdicts | other builds | 6.8 | 21.1 | 28.6 |
+| true durations, remembered seeds, and 65 more tests, of which 19 in all failed | other builds and simulations | 6.5 | 15.9 | 22.7 |
 
 In the second, the tests counted 377 core-minutes: simulations about 170, planted bugs 64, the other builds 29, the stranger's build 17, lints 7, and real worlds most of the rest. That leaves out processes that a test killed without waiting for them.
+
+The third used 425 core-minutes with its build, which 32 cores give in 13.3 minutes. No run has had the machine to itself, and none has reached the goal of 20.
+Across a redesign of the gateway, the door and the clients, 19 of the 21 remembered seeds still caught their bugs.
 
 We suspected that each of the 92 test programs compiles the witness again. Those of the lab do not, and take seconds each. Of the time that the build's jobs ran, libraries took 42%, integration tests 27%, our own crates 13%, their unit tests 12%, and examples 4%.
 The witness is generic over its runtime, so it is compiled anew in `hollowmere`, the lab, their unit tests, and five more test programs. Merging `failures`, `chain` and `reach` of the witness's crate is the next gain. The build now goes on while Debian's packages are installed.

@@ -22,7 +22,7 @@ pub const NARROW: &[(&str, &str)] = &[
 pub const LAST_CAUGHT_BY: &[(&str, u64)] = &[
     ("quorum-one-too-small", 3),
     ("old-committee-signs-one-tick-too-many", 1015),
-    ("signs-before-finality", 9),
+    ("signs-before-finality", 2),
     ("signs-without-comparing", 3),
     ("signs-before-the-sync", 1),
     ("votes-are-never-synced", 1),
@@ -40,7 +40,7 @@ pub const LAST_CAUGHT_BY: &[(&str, u64)] = &[
     ("turns-in-hash-map-order", 5),
     ("snapshot-is-not-checked", 5),
     ("client-trusts-scenes", 226),
-    ("client-trusts-receipts", 348),
+    ("client-trusts-receipts", 408),
 ];
 
 const ATTESTER: &str = "witness/src/attester/mod.rs";
