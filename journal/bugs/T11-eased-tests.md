@@ -1,6 +1,6 @@
 # T11: some tests were eased after a failure, or pass only with their seed
 
-**Partly fixed.** The tests of a pause still miss their limit on connections with some seeds, and that of a slow leader excuses its first seconds.
+**Partly fixed.** The test of a slow leader still excuses its first seconds.
 
 **How it showed.** By reading the history. The tests of a pause in `crates/lab/tests/players.rs` passed with the seed 2, and missed their limits with 3 and 7. The tests of slow machines excuse their whole overload.
 One player of `a_witness_that_slows_down_by_degrees_is_left_within_a_minute` got 45 s in place of 30. The seeds 3200238 and 2810939 were made to pass by changing the bots and the simulator's charges.
@@ -19,7 +19,7 @@ Both were traced, and in both the client is right, since another witness does be
 With the seed 20 one door is held to an even share for 7 s, while the other lanes still demand room for a backlog that is gone. Making such a lane halve its peak in each tick hardly lessened the refusals, and 4 seeds of 32 then failed, so that was taken out.
 
 **Tests.** `seeds_draw_the_cheats_that_grind_and_prod` in `crates/lab/tests/known_issues.rs`, and `the_rush_before_a_pause_costs_no_connection` in `players.rs`. There the seeds 2 and 3 keep every old limit, and eight more count connections only from the pause on.
-`a_pause_costs_one_connection_at_most_with_every_seed` is expected to fail.
+`a_pause_costs_one_connection_at_most_with_every_seed` was expected to fail.
 
 **The seed 13 misses again.** The new rules for restarts changed the witnesses' messages, and so every seed's course. With 13, a door now refuses three busy players 8 s after the pause, their rate falls below their own pace, and the slowest 1% wait 3.2 s where 1.5 are allowed.
 Of the seeds 1 to 72, `93ed34e` misses that limit with one (58), and the present program with two (13 and 15). A player opens a second connection with one and with five. Two changes to the door were tried, and neither lowered the rate:
@@ -39,6 +39,7 @@ Now, while the lanes demand more than the cap, a lane that turns nothing away ha
 
 Less headroom alone did not help the seed 13. Halving in every lane denied a newly busy lane its even share. Thirty seeds cannot show that misses have become rarer, but the slowest waits are shorter.
 A whole run of the tests then found no miss of the wait in the seeds 1 to 300, where there had been 6. `nobody_still_waits_after_a_pause_with_any_seed` now demands that. This bounds the rate at about one seed in 100, and does not prove that none misses.
+With the new rules for overload, none of those seeds opens a second connection either. `no_seed_of_a_pause_leaves_players_waiting_or_costs_one_a_second_connection` demands both limits in one pass, in place of the two searches.
 
 **Verdicts** of a second reader, who made none of these changes:
 
