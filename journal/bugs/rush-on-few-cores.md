@@ -2,6 +2,8 @@
 
 **Open.** The world refuses what it cannot carry, every action gets its fate, and waits are back at their old level about 15 s after the rush.
 
+The [new brake](../one-controller.md#results) has shortened this, and that entry has today's figures. The rest of this page is of 6df7ebea.
+
 **Who found it.** A trial of [the cost of a peer](../cost-of-a-peer.md#overload-by-processor), in which 32 witnesses shared 2 cores.
 
 **How it shows.** Thirteen real witnesses shared one core of a busy machine, with round trips of 200 ms. 1,000 players sent 300 actions a second, then 3,500 for 20 s, and then 300 again. This is one run:

@@ -274,13 +274,16 @@ fn forgers_get_their_share_of_the_checks_and_keep_out_neither_neighbours_nor_vic
     assert!(porch.refused() == [Reason::Forged; 300]);
 }
 
+/// A citizen, the time, and its action's wait.
+type Admission = (EntityId, u64, u64);
+
 /// Each of 300 players has a network of its own. The lane's room opens every 200 ms, for `room` units.
-/// `sends` gives a player's action of a millisecond. Returns each admitted action's citizen, time and wait,
+/// `sends` gives a player's action of a millisecond. Returns the admissions,
 /// and each refusal's time and wait.
 fn rush(
     room: usize,
     sends: impl Fn(&Porch, u64) -> Vec<Action>,
-) -> (Vec<(EntityId, u64, u64)>, Vec<(u64, u64)>) {
+) -> (Vec<Admission>, Vec<(u64, u64)>) {
     let mut porch = Porch::new(300, Limits::default());
     let from = |id: u32| sender(&format!("11.{}.{}.1", id / 256, id % 256), id.into());
     let (senders, mut sent_ms) = (Vec::from_iter((0..300).map(from)), HashMap::new());
