@@ -16,10 +16,10 @@ With 6df7ebea's rules, `box-overload-cores` served 441 to 1,436 of 6,000 actions
 | Option | Result | |
 | --- | --- | --- |
 | A valve at each door: cut by a fifth when a round ends over 950 ms after its boundary, else grow by 2 to 8% | An earlier prototype. It halved the crowd's goodput, and lost 10% at capacity | It starts low, cannot tell a dead leader from an overload, and hands what one door gives up to the cheats |
-| Execution and the round's time | cores: 59, busy box, old client | Wrong guess. Rounds took 0 to 3 ms while actions lay 19 s in their sockets: the threads that read yield to all others, and starve first |
+| Execution and the round's time (4ddaf04a) | cores: 59, busy box, old client | Wrong guess. Rounds took 0 to 3 ms while actions lay 19 s in their sockets: the threads that read yield to all others, and starve first |
 | The same, plus the readers' lag, timed by a task among them | cores: 1,586, busy box, old client | Kept |
-| The same with the new client and delivery, all within 1.25, 1.0, 0.8 and 0.62 ticks | cores: 420 and 442; 789 and 1,279; 847 and 1,523; 2,180 and 2,334. Crowd: 3,375 and 3,488; 3,248 and 3,308; 2,410 and 2,496; 1,609 and 1,627. Quiet box | No one budget suits both. With the first three, 3 to 13 ticks were late in each run on one core |
-| The same, plus the delay of ordering | cores: 3,613, busy box | Kept. A short processor delays checks and votes, which a full link to the players does not. So this stage tells the two apart |
+| The same with the new client and delivery, all within 1.25, 1.0, 0.8 and 0.62 ticks (ff9f20b9) | cores: 420 and 442; 789 and 1,279; 847 and 1,523; 2,180 and 2,334. Crowd: 3,375 and 3,488; 3,248 and 3,308; 2,410 and 2,496; 1,609 and 1,627. Quiet box | No one budget suits both. With the first three, 3 to 13 ticks were late in each run on one core |
+| The same, plus the delay of ordering (ba0d2a22) | cores: 3,613, busy box | Kept. A short processor delays checks and votes, which a full link to the players does not. So this stage tells the two apart |
 
 Ordering is the one stage that others can delay at will. So it counts for at most twice the machine's own execution, and an idle machine ignores it.
 
@@ -33,7 +33,7 @@ A fixed step of a fifth needs six cuts of three ticks each to undo a fourfold lo
 | --- | --- |
 | Mean time over mean work | Five ticks of logins with no actions took the cap from 5,900 to 2,000. Least squares gives an empty tick no weight |
 | Rounds of up to 60 ms ignored | At 1,400 units the cap stood at 24,000, six times the truth. The rush began with ticks of 1.7 s and a storm of connections: goodput 2,780. Dropped |
-| Vouch for four times the work seen, not 30 | The first second of a load at half the cap met refusals, and a flooding cheat's test lost its bite. Dropped |
+| Vouch for four times the work seen, not 30 (b4228343) | The first second of a load at half the cap met refusals, and a flooding cheat's test lost its bite. Dropped |
 | Ordering counts three times | A leader whose checks take 150 ms caused refusals at a third of the cap. Now twice |
 | Half of the *founding* cap as the first figure | An amended cap never took effect in a quiet world. A test caught it |
 | Rounds after a halt count | They are long because players are behind. The wait was normal 15 to 16 s after `two-gateways-replay-a-halt`'s fault, against 10 s now that up to 16 are skipped |
@@ -57,12 +57,14 @@ A tick and a half was too short: a busy lane's share needs three ticks to grow, 
 
 ## Results
 
-With the rules as they are, on a busy box. No tick was late in these runs.
+With the rules as they are, on a busy box. Other work used the same cores, and the lab marked the runs on one core as distorted.
 
 | Workload | Certified; goodput | Connections a second | Wait normal after | Its header asks |
 | --- | --- | --- | --- | --- |
 | `box-overload-crowd` | 4,971; 4,568. 5,052; 4,564 | 32; 34 | 2 s; 2 s | 4,700, and 90% of the certified. **Missed by 3%.** The old rules gave 5,134, and were normal after 21 s |
-| `box-overload-cores` | 2,169; 1,156. 3,243; 1,859 | 153; 103 | 8 s; 3 s | 2,500, and 25 connections. **Missed** |
+| `box-overload-cores` | 2,169; 1,156. 3,243; 1,859. 4,248; 3,044 | 153; 103; 60 | 8 s; 3 s; 1 s | 2,500, and 25 connections. **Missed** |
+| The same with 3,600 players, at 3,500 a second | 3,144; 2,141 | 88 | 1 s | |
+| And at 12,000 | 3,147; 434 | 260 | 6 s | The only one of these with a late tick |
 
 With delivery allowed 0.95 ticks the crowd had 5,163 of 5,845, which is 88%.
 
