@@ -40,6 +40,8 @@ A relay would implement `Feed` too. It will also have to learn which citizens ar
 - **Short replies outside the order.** Pongs and refusals passed everything without a bound, so a flood of pings could have taken a small link from the rounds. They now have a 16th, and beyond that their sender is not read until it has had a turn.
 - **A write for each refusal of a stale action.** On simulated machines that were far too small, an expired action cost more to refuse than to read, and players never caught up in three runs. Those refusals now go with the next round.
   Together with a timer for the simulated readers, and no cost for encoding a refusal, the share in time 5 to 10 s after the rush rose from 2%, 42% and 58% to 75%, 95% and 100%. The three changes were not measured apart.
+- **Missed ticks as history.** After a halt, a player's ticks and recalls from history waited in the last class. The last 128 ticks now count as what a player inside lacks. Its gain was not measured apart.
+- **Weighing the readers' lag by actions against handshakes,** so that the end of a halt would not cut the cap. Two of ten seeds still failed, in all four forms. The brake now ignores the rounds after a halt instead.
 - **Half of the link for players.** That default dated from when the rate was only declared. It capped `box-overload-crowd` at 31.5 of 60 Mbit/s, while votes and batches took 2.4.
 
 ## The simulator's model changed
@@ -62,19 +64,21 @@ All are single runs on four cores of a busy machine, with real packets.
 
 Newcomers pay for that. Only about 40 to 65 a second got in, their median login took 10 s in the third phase, and those in line opened 430 to 880 connections a second. The bots give their actions to those who are in.
 
-**A crowd** (`box-overload-crowd`, which asks for 4,700 in time a second).
+**A crowd** (`box-overload-crowd`, which asks for 4,700 in time a second). [The brake](one-controller.md) was tuned afterwards, and has the later figures.
 
 | Players' rate | Certified a second | In time a second | Normal after |
 | --- | --- | --- | --- |
 | Half of the link | 3,382 | 3,092 | 6 s |
 | All that is left | 4,291 | 3,757, with bots that were short of cores | 5 s |
 
-**Speed** (`fanout 4000 0 2`, in turn, with the verifying players on the same four cores).
+**Speed** (`fanout 4000 0 2`). The first two runs of each were in turn, with the verifying players on the same four cores. The third ran side by side on 26 busy cores, under a profiler.
 
 | | Rounds with seats | One scheduler |
 | --- | --- | --- |
-| Processor time a tick, ms | 204; 216 | 235; 233 |
-| Last write, p50, ms | 94; 116 | 145; 133 |
+| Processor time a tick, ms | 204; 216; 265 | 235; 233; 261 |
+| Last write, p50, ms | 94; 116; 82 | 145; 133; 96 |
+
+The two profiles are alike, and the scheduler's own code has about 1% of the samples. But the last write was later in all three pairs, and we have not found why. `box-deep` was not run.
 
 ## Still open
 
