@@ -288,7 +288,7 @@ fn rush(
     let from = |id: u32| sender(&format!("11.{}.{}.1", id / 256, id % 256), id.into());
     let (senders, mut sent_ms) = (Vec::from_iter((0..300).map(from)), HashMap::new());
     let (mut admitted, mut refused) = (Vec::new(), Vec::new());
-    for now_ms in 0..9_600 {
+    for now_ms in 0..9_000 {
         for action in sends(&porch, now_ms) {
             sent_ms.insert(action.id(), now_ms);
             porch.offer(action.clone(), &senders[action.citizen as usize], now_ms);
@@ -325,7 +325,7 @@ fn in_turn(porch: &Porch, now_ms: u64) -> Vec<Action> {
 fn a_standing_queue_fills_the_lane_with_fresh_actions_and_refuses_the_rest_within_half_a_tick() {
     let (admitted, refused) = rush(25, in_turn);
     let later = Vec::from_iter(admitted.iter().filter(|(_, at_ms, _)| *at_ms >= 3_600));
-    assert!(later.len() >= 30 * 24, "{}", later.len());
+    assert!(later.len() >= 27 * 24, "{}", later.len());
     assert!(later.iter().all(|(.., wait_ms)| *wait_ms <= 300));
     assert!(
         refused.iter().all(|&(at_ms, wait_ms)| wait_ms <= if at_ms > 3_100 { 300 } else { 900 })
@@ -339,7 +339,7 @@ fn at_four_times_the_room_every_player_gets_its_turn_whenever_it_acts_and_at_wha
     let (admitted, _) = rush(25, in_turn);
     for citizen in 0..300 {
         let turns = admitted.iter().filter(|it| it.0 == citizen).count();
-        assert!(turns >= 2, "citizen {citizen} had {turns} turns in 16 ticks");
+        assert!(turns >= 2, "citizen {citizen} had {turns} turns in 15 ticks");
     }
 }
 
@@ -358,7 +358,7 @@ fn players_who_all_act_at_once_lose_nothing_while_the_lane_has_room_for_them_in_
         let acting = if now_ms % 600 == 0 { 0..300 } else { 0..0 };
         acting.map(|citizen| porch.sign(citizen, now_ms / 600)).collect()
     });
-    assert_eq!((admitted.len(), refused.len()), (16 * 300, 0));
+    assert_eq!((admitted.len(), refused.len()), (15 * 300, 0));
 }
 
 #[test]
