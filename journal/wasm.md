@@ -111,7 +111,7 @@ In one profile the module's own code took about twice the time of the native rul
 
 ## What is left
 
-In this order. The first three can be tested on the executor alone.
+The first three are built and tested on the executor alone, in `governance/src/modules.rs` and `sandbox/src/library.rs`. No build pledges to their upgrade. The bound on compiling was measured for 2 MiB.
 
 1. **Votes.** Behind a new [upgrade](../docs/upgrades.md), a ballot may also name a module's hash and length. Once a quorum agrees, any seat sends the bytes as actions. The hash is a chain through the chunks, so none can be wrong and no uploader need be named.
    They go into records of under 16 KiB, on two shelves of reserved ids that alternate. Pages would need a way for a loader to report damage. The free ids then limit a module to 1 MiB. The notice runs from the last chunk.
