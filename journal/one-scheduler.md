@@ -64,6 +64,15 @@ All are single runs on four cores of a busy machine, with real packets.
 
 Newcomers pay for that. Only about 40 to 65 a second got in, their median login took 10 s in the third phase, and those in line opened 430 to 880 connections a second. The bots give their actions to those who are in.
 
+Two more runs of that workload, in the phase with 200 logins a second:
+
+| | In time | Wait p99, ms | Online | Connections a second |
+| --- | --- | --- | --- | --- |
+| Half of the bots on 6df7ebea's client | 100% | 1,344 | 871 | 747 |
+| Logins may take all that rounds leave (`NEW_DIVISOR` = 1) | 99.8% | 1,618 | 1,357 | 443 |
+
+So the limit of a fifth saves those inside about 300 ms at the p99, and keeps about 450 others out meanwhile. We kept it, since that wait is the figure that matters. A third was not tried.
+
 **A crowd** (`box-overload-crowd`, which asks for 4,700 in time a second). [The brake](one-controller.md) was tuned afterwards, and has the later figures.
 
 | Players' rate | Certified a second | In time a second | Normal after |
