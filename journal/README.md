@@ -24,6 +24,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [execution](execution.md) | How do 18,000 actions run in 100 ms? |
 | [tick-budget](tick-budget.md) | Where does a tick's time go, beside the prototype and the roofline? |
 | [one-witness](one-witness.md) | How does one machine give a witness 190,000 actions a second, and where does its time go? |
+| [record-load](record-load.md) | What did one witness need to hold 190,000 actions a second, and how far is it from the floor? |
 | [allocator](allocator.md) | Is an allocator of our own worth its risk? |
 | [flat-state](flat-state.md) | How do entities change in place, while a world stays a value? |
 | [hashing-in-lanes](hashing-in-lanes.md) | How are thousands of short inputs hashed side by side? |
@@ -64,6 +65,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [gift-and-land](gift-and-land.md) | What may a newcomer have and hold, when a swarm can be ten thousand newcomers? |
 | [game-interface](game-interface.md) | What is the engine's, and what may a game touch? |
 | [rules-interface](rules-interface.md) | How can rules that are not compiled in be played by the same executor? |
+| [wasm](wasm.md) | How do rules run so that they cannot diverge or hang, and what bounds a tick of them? |
 | [state-tree](state-tree.md) | How is one state undone, read and saved all at once? |
 | [storage-layout](storage-layout.md) | How do 20 GB lie on a disk? |
 | [page-patches](page-patches.md) | How is a changed page saved without writing it? |
@@ -129,7 +131,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [hostile-players](hostile-players.md) | What can one laptop with free keys do, and how do attacks keep up with the defences? |
 | [simulator](simulator.md), [simulator-bugs](simulator-bugs.md) | What do thousands of seeds show, what does work cost in them, and what did they find? |
 | [planted-bugs](planted-bugs.md) | Can those checks fail at all? |
-| [test-suite](test-suite.md) | How do 600 tests run in minutes, and how do their helpers stay out of what ships? |
+| [test-suite](test-suite.md) | How do 2,000 tests run in minutes, and how do their helpers stay out of what ships? |
 | [model-checks](model-checks.md) | What can one cheat of four do to the rules of ordering, if every move is tried? |
 | [determinism](determinism.md) | Does every machine compute the same bits? |
 | [audit](audit.md) | What did a checker find that was written from the documents alone? |
@@ -319,6 +321,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [page's fields](bugs/page-fields-and-news.md) | a price edited from 100 to 200 became 2, and five answers about keys and gifts were wrong | fixed |
 | [two ways out](bugs/clients-two-ways-out.md) | a client's lookups and its stream used different proxies | fixed |
 | [one index](bugs/clients-one-index-hid-an-action.md) | one index could hide an action from a citizen's past | fixed |
+| [parser errors](bugs/parser-errors-lack-cors.md) | the HTTP parser's refusals have no CORS header | open |
 | [filling index](bugs/filling-index-denied-actions.md) | an honest index denied actions while it filled | fixed |
 | [buried sources](bugs/follower-buried-its-sources.md) | after a pause of its sources, a follower buried them in copies | fixed |
 | [no seat at the switch](bugs/newcomer-had-no-seat-at-the-switch.md) | a newcomer was told that it had no seat | fixed |
@@ -500,7 +503,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [silent source called wrong](bugs/silent-source-called-wrong.md) | `replay` blamed the URL and the founding record for a slow witness | fixed |
 | [simulated gateway was not paced](bugs/simulated-gateway-was-not-paced.md) | the simulated gateway wrote to a shared link all at once | fixed |
 | [slack below sixteen seats](bugs/slack-below-sixteen-seats.md) | below 16 seats, shared history seemed to have too little slack | fixed |
-| [slow after two storms](bugs/slow-after-two-storms.md) | after two storms, the quorum was on the clock too late | open |
+| [slow after two storms](bugs/slow-after-two-storms.md) | after two storms, the quorum was on the clock too late | partly fixed |
 | [sockets after growth](bugs/sockets-after-growth.md) | a witness opened sockets for new seats only at its next start | fixed |
 | [status advised a refused cancel](bugs/status-advised-a-refused-cancel.md) | around a restarted member, `status` gave wrong advice | fixed |
 | [two alerts at the wrong time](bugs/two-alerts-at-the-wrong-time.md) | one alert ended too soon, and one came too early | fixed |

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fs, path::Path, process::Command};
 
 use crate::{
-    Result, all, output, run,
+    Result, all, modules, output, run,
     suite::{self, Part},
 };
 
@@ -22,6 +22,7 @@ pub fn run_since(base: &str) -> Result {
         run(".", &format!("{clippy} -- -D warnings")),
         if touches("web/") { run("web", "npm run check") } else { Ok(()) },
         if touches("python/") { run(".", "python/run check") } else { Ok(()) },
+        if touches("crates/sandbox/") { modules::build() } else { Ok(()) },
         suite::test(Part::Brief, &selection(&crates_of(&changed))),
     ])
 }
@@ -34,8 +35,17 @@ fn crates_of(changed: &str) -> BTreeSet<&str> {
 
 /// Builds in the whole workspace, since a few crates alone would need the libraries with other features.
 fn selection(crates: &BTreeSet<&str>) -> Vec<String> {
-    let mut flags = vec![INCREMENTAL.to_owned(), "--lib".into(), "--test=simulator".into()];
-    flags.push("--filterset=test(=twenty_seeds_keep_every_promise)".into());
+    let mut flags =
+        Vec::from([INCREMENTAL, "--lib", "--bins", "--test=simulator"].map(String::from));
+    // These two compile the whole witness, and optimising that would take most of the time.
+    for name in ["hollowmere", "hollowmere-lab"] {
+        flags.push(format!("--config=profile.release.package.{name}.opt-level=1"));
+    }
+    for test in
+        ["twenty_seeds_keep_every_promise", "tests::every_planted_bug_still_fits_its_source"]
+    {
+        flags.push(format!("--filterset=test(~{test})"));
+    }
     for name in crates {
         flags.push(format!("--filterset=package(/(^|-){name}$/)"));
         let tests = fs::read_dir(format!("crates/{name}/tests")).into_iter().flatten().flatten();

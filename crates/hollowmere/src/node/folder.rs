@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 /// A build reads every format up to its own, and leaves its own in the label. Each upgrade raises it, so that
 /// no earlier build starts on a log whose seat has pledged to more than that build has. Raise the first number
 /// when earlier builds can no longer read the files.
-const FORMAT: u32 = 1 + Upgrade::NEWEST.0 as u32;
+const FORMAT: u32 = 2 + Upgrade::NEWEST.0 as u32;
 const LABEL_FILE: &str = "label";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -136,9 +136,9 @@ impl DataFolder {
         Label::of(&self.path).ok()?
     }
 
-    /// Whether it was last used by a build that noted no mounts.
-    pub fn predates_mounts(&self) -> bool {
-        self.label().is_some_and(|it| it.format < 2)
+    /// Whether this log was last used by a build that noted no mounts, and got its tag, which the archive got first.
+    pub fn is_tagged_and_predates_mounts(&self) -> bool {
+        !self.path.join(place::NOTE).exists() && !files_under(&self.files().join("tag")).is_empty()
     }
 
     /// Labels the folder. A label that it has only gets this build's format, and one that cannot be read now stays.
