@@ -4,9 +4,9 @@
 //! Once there is not, all move into a [`Fair`] one before any is served, so coming first wins nothing.
 //!
 //! A queue that empties now and then holds a burst, and an action may wait in it for a tick and a
-//! half. One that has not been empty for so long **stands**: more comes than the lane takes, and
-//! waiting would only make everybody late. It then keeps half a tick's work for half a tick at most,
-//! and turns the rest away, as in CoDel (Nichols and Jacobson, 2012).
+//! half. One that stays filled **stands**: more comes than the lane takes, and waiting would only
+//! make everybody late. It then keeps half a tick's work for half a tick at most, and turns the rest
+//! away, as in CoDel (Nichols and Jacobson, 2012).
 
 use crate::Fair;
 use hollowmere_host::time::Instant;
@@ -19,6 +19,8 @@ const WORK_MAX: u64 = 32_768;
 const WORK_MIN: u64 = 4 * GRAIN;
 /// Senders are weighed no finer than this, or the dearest actions would always be the ones to go.
 const GRAIN: u64 = Action::WORK_MAX as u64;
+/// A lane that is asked for more gets a larger share within so many ticks, if the cap has room.
+const GROWING_TICKS: u32 = 5;
 /// With more actions than this unserved, the door's own time is what is short.
 const PLAIN_MAX: usize = 8_192;
 
@@ -44,6 +46,8 @@ pub struct Backlog<T> {
     arrivals: VecDeque<(Instant, [u64; 4])>,
     /// When an item last found nothing waiting.
     empty_at: Instant,
+    /// Until when it is remembered that the queue stood, and so that no larger share is coming.
+    overloaded_until: Instant,
     /// The lane's largest room in this span of a tick, and in the one before.
     rooms: [u64; 2],
     span_ends_at: Instant,
@@ -58,6 +62,7 @@ impl<T: Waiting> Backlog<T> {
             fair: Fair::default(),
             arrivals: VecDeque::new(),
             empty_at: Instant::default(),
+            overloaded_until: Instant::default(),
             rooms: [0; 2],
             span_ends_at: Instant::default(),
         }
@@ -77,6 +82,8 @@ impl<T: Waiting> Backlog<T> {
         if !self.fair.is_empty() || self.plain.len() > PLAIN_MAX || self.plain_work > work_max {
             self.make_fair();
         }
+        // Or room would be made by turning fresh items away, and then the stale ones would go too.
+        self.drop_stale(now);
         while self.fair.weight(&[]) > work_max {
             let (_, item) = self.fair.pop_heaviest().expect("something has that weight");
             item.turn_away();
@@ -93,17 +100,7 @@ impl<T: Waiting> Backlog<T> {
         if self.plain_work > room || self.plain.len() > count {
             self.make_fair();
         }
-        // A lane gets new room three times a tick, so each action has had a chance at some.
-        let (stands, wait_max) = (self.stands(now), self.tick_length / 2);
-        let is_stale = |came_at: Instant| stands && came_at + wait_max <= now;
-        while let Some((_, path)) = self.arrivals.pop_front_if(|(came_at, _)| is_stale(*came_at)) {
-            if let Some((_, item)) = self.fair.pop_if(&path, |(came_at, _)| is_stale(*came_at)) {
-                item.turn_away();
-            }
-        }
-        if self.fair.is_empty() {
-            self.arrivals.clear();
-        }
+        self.drop_stale(now);
         !self.fair.is_empty()
     }
 
@@ -117,8 +114,27 @@ impl<T: Waiting> Backlog<T> {
         self.fair.pop().map(|(_, item)| item)
     }
 
+    fn drop_stale(&mut self, now: Instant) {
+        // A lane gets new room three times a tick, so even in half a tick each action has had a chance.
+        let stands = self.work() > 0 && self.stands(now);
+        if stands {
+            self.overloaded_until = now + self.tick_length * GROWING_TICKS;
+        }
+        let wait_max = if stands { self.tick_length / 2 } else { self.tick_length * 3 / 2 };
+        let is_stale = |came_at: Instant| came_at + wait_max <= now;
+        while let Some((_, path)) = self.arrivals.pop_front_if(|(came_at, _)| is_stale(*came_at)) {
+            if let Some((_, item)) = self.fair.pop_if(&path, |(came_at, _)| is_stale(*came_at)) {
+                item.turn_away();
+            }
+        }
+        if self.fair.is_empty() {
+            self.arrivals.clear();
+        }
+    }
+
     fn stands(&self, now: Instant) -> bool {
-        now >= self.empty_at + self.tick_length * 3 / 2
+        let halves = if now < self.overloaded_until { 3 } else { 2 * GROWING_TICKS };
+        now >= self.empty_at + self.tick_length * halves / 2
     }
 
     fn work_max(&self, now: Instant) -> u64 {
