@@ -904,21 +904,6 @@ fn after_halts_and_beside_the_dead_losing_a_witness_costs_two_ticks_at_most() {
 }
 
 #[test]
-fn two_dead_witnesses_put_off_no_return_after_a_restart_of_all_others() {
-    for down_ms in (20_000..36_000).step_by(1700) {
-        let mut town = Town::new(7, 7, 1);
-        town.act_every_ms = 0;
-        town.run(3500);
-        town.moods.fill(Mood::CatchingUp);
-        town.moods[5..].fill(Mood::Dead);
-        town.run(down_ms);
-        town.moods[..5].fill(Mood::Honest);
-        town.run(2400);
-        assert!(town.people.iter().all(|person| person.client.gateway().is_some()), "{down_ms}");
-    }
-}
-
-#[test]
 fn in_a_full_world_a_newcomer_keeps_its_best_place_and_knocks_seldom() {
     let mut town = Town::with(13, 1, 1, |it| Config { gateways: (0..13).collect(), ..it });
     town.moods.fill(Mood::Full(90));

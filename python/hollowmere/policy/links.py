@@ -32,8 +32,6 @@ PINGS_MIN = 2
 # The budget's free tries for a witness that is late, slow or crowded, as an honest one is in an overload.
 DOUBTS_FREE = 3
 SILENCES_FREE = 1
-# After a gateway that is not ready, so many dead ones are passed without a pause. Calling those burdens nobody.
-DEAD_PASSED = 2
 
 # A probe times a ping, and becomes a candidate by its hello, as a scout becomes a rival. A courier brings actions.
 Role = Literal["rival", "probe", "candidate", "scout", "courier"]
@@ -53,7 +51,6 @@ class Link:
     is_lively: bool = False
     # The last tick that it sent, or that its hello named.
     brought: int = -1
-    has_opened: bool = False
     ties: int = 0
     tied_at: int = LONG_AGO
     pings: int = 0
@@ -109,7 +106,7 @@ class Links:
         # For a connection after a lost one, and for a silence. Neither waits for the budget.
         self._redials = Backoff(share(2200), 0, 3)
         self._silences = Backoff(share(6500), 3, 30)
-        self._has_lost_one, self._dead_to_pass = False, 0
+        self._has_lost_one = False
         # The links that were opened in turn for the same trouble, with no tick and no verdict between them.
         self._tries = 0
         # No tick is overdue before this.
@@ -165,14 +162,13 @@ class Links:
             self._handle_heard(link, now)
         match event.type:
             case "opened":
-                link.brought, link.has_opened = self.newest, True
+                link.brought = self.newest
                 if link.role == "courier":
                     self._send_copies(link, now)
                 self.outputs.append(self._hello(link) if link.has_stream else link.ping(now))
             case "not_ready":
                 self.line.handle_not_ready(link.gateway, now)
                 self.choice.handle_not_ready(link.gateway)
-                self._dead_to_pass = DEAD_PASSED
                 self._stalled.add(link.gateway)
                 self._handle_lost(link, False, now)
             case "lost" | "wait":
@@ -333,10 +329,7 @@ class Links:
             self._tie(False, now)
 
     def _handle_lost(self, link: Link, has_lied: bool, now: int) -> None:
-        if not link.has_opened and self._dead_to_pass:
-            self._dead_to_pass -= 1
-        else:
-            self._has_lost_one |= link.has_stream
+        self._has_lost_one |= link.has_stream
         self.choice.round_trips_ms[link.gateway] = NEVER
         if has_lied:
             self.choice.liars.add(link.gateway)

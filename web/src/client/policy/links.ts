@@ -22,8 +22,6 @@ const CROWDED_TRIES = 3;
 /** The budget's free tries for a witness that is late, slow or crowded, as an honest one is in an overload. */
 const DOUBTS_FREE = 3;
 const SILENCES_FREE = 1;
-/** After a gateway that is not ready, so many dead ones are passed without a pause. Calling those burdens nobody. */
-const DEAD_PASSED = 2;
 /** If we fall this much further behind we ask another witness, however long we were to rest. */
 const SLIDE_MS = 5_400;
 const HOLD_MS_MAX = 12_000;
@@ -34,7 +32,6 @@ const PINGS_MIN = 2;
 type Role = "rival" | "probe" | "candidate" | "scout" | "courier";
 
 class Link {
-  hasOpened = false;
   /** When it was last heard, or else opened. */
   heardAt: number;
   /** How long it took to answer its hello. */
@@ -109,7 +106,6 @@ export class Links {
   readonly #redials: Backoff;
   readonly #silences: Backoff;
   #hasLostOne = false;
-  #deadToPass = 0;
   /** The links that were opened in turn for the same trouble, with no tick and no verdict between them. */
   #tries = 0;
   /** No tick is overdue before this. */
@@ -195,7 +191,6 @@ export class Links {
     if (input.type === "not_ready") {
       this.line.handleNotReady(link.gateway, now);
       this.choice.handleNotReady(link.gateway);
-      this.#deadToPass = DEAD_PASSED;
       this.#stalled.add(link.gateway);
       return this.#handleLost(link, false, now);
     }
@@ -231,7 +226,7 @@ export class Links {
   }
 
   #handleOpened(link: Link, now: number): void {
-    [link.brought, link.hasOpened] = [this.newest, true];
+    link.brought = this.newest;
     if (link.role === "courier") this.#sendCopies(link, now);
     this.outputs.push(link.hasStream ? this.#hello(link) : link.ping(now));
   }
@@ -349,8 +344,7 @@ export class Links {
   }
 
   #handleLost(link: Link, hasLied: boolean, now: number): void {
-    if (!link.hasOpened && this.#deadToPass > 0) this.#deadToPass--;
-    else this.#hasLostOne ||= link.hasStream;
+    this.#hasLostOne ||= link.hasStream;
     this.choice.roundTripsMs.set(link.gateway, NEVER);
     if (hasLied) this.choice.liars.add(link.gateway);
     if (link === this.#own) this.#leave("lost", now);

@@ -209,7 +209,6 @@ impl Links {
             id,
             gateway,
             role,
-            has_opened: false,
             heard_at: now,
             greeting_ms: None,
             is_lively: false,

@@ -38,8 +38,6 @@ const CROWDED_TRIES: i64 = 3;
 /// The budget's free tries for a witness that is late, slow or crowded, as an honest one is in an overload.
 const DOUBTS_FREE: i64 = 3;
 const SILENCES_FREE: i64 = 1;
-/// After a gateway that is not ready, so many dead ones are passed without a pause. Calling those burdens nobody.
-const DEAD_PASSED: i64 = 2;
 
 /// What a link was opened for. The own link keeps the role that it had.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,7 +57,6 @@ pub struct Link {
     pub id: LinkId,
     pub gateway: Gateway,
     role: Role,
-    has_opened: bool,
     /// When it was last heard, or else opened.
     heard_at: Ms,
     /// How long it took to answer its hello.
@@ -135,7 +132,6 @@ pub struct Links {
     redials: Backoff,
     silences: Backoff,
     has_lost_one: bool,
-    dead_to_pass: i64,
     /// The links that were opened in turn for the same trouble, with no tick and no verdict between them.
     tries: i64,
     /// No tick is overdue before this.
@@ -181,7 +177,6 @@ impl Links {
             redials: Backoff::new(share(2200), 0, 3),
             silences: Backoff::new(share(6500), 3, 30),
             has_lost_one: false,
-            dead_to_pass: 0,
             tries: 0,
             grace_until: now,
             late_ms_least: 0,
@@ -258,7 +253,7 @@ impl Links {
     pub fn handle_opened(&mut self, id: LinkId, sender: &mut Sender, now: Ms) {
         let (newest, hello) = (self.newest, self.hello(id));
         let Some(link) = self.get(id) else { return };
-        (link.brought, link.has_opened) = (newest, true);
+        link.brought = newest;
         let last = if link.has_stream() { hello } else { link.ping(now) };
         if link.role == Role::Courier {
             self.send_copies(id, sender, now);
@@ -482,7 +477,6 @@ impl Links {
         let Some(gateway) = self.get(id).map(|link| link.gateway) else { return };
         self.line.handle_not_ready(gateway, now);
         self.choice.handle_not_ready(gateway);
-        self.dead_to_pass = DEAD_PASSED;
     }
 
     pub fn handle_crowded(&mut self, id: LinkId, now: Ms) {
@@ -497,12 +491,8 @@ impl Links {
 
     pub fn handle_lost(&mut self, id: LinkId, has_lied: bool, now: Ms) {
         let Some(link) = self.get(id) else { return };
-        let (gateway, has_stream, is_dead) = (link.gateway, link.has_stream(), !link.has_opened);
-        if is_dead && self.dead_to_pass > 0 {
-            self.dead_to_pass -= 1;
-        } else {
-            self.has_lost_one |= has_stream;
-        }
+        let (gateway, has_stream) = (link.gateway, link.has_stream());
+        self.has_lost_one |= has_stream;
         self.choice.round_trips_ms.insert(gateway, NEVER);
         if has_lied {
             self.choice.liars.insert(gateway);
