@@ -43,6 +43,8 @@ All on seven witnesses with real packets and three shared cores, one run each. T
 | Six ticks for every door that still holds an action | An action expired at three flooders in a row. The door after a shut one now gets three. |
 | Refusals in a halt counted towards a shut door | After a halt of 90 s, 59 of 120 players moved. |
 | A rival for blame also put off the check for sliding behind | A player with a spent budget stayed at two cut-off witnesses for over 8 s. |
+| Lateness after a halt waited for the budget | Players stayed 17 ticks behind at a gateway that replayed the halt slowly. Until a tick is timely, that now counts as silence. |
+| Two dead gateways passed without a pause, after one that is not ready (3ad20658, reverted) | It spared unlucky players 4 s, but brought all back in a denser herd. One of the ten seeds of [N79](bugs/N79-behind-after-a-halt-beside-the-dead.md) then missed its limit on the wait. Without it all ten pass, but by about a second: a player who meets both dead witnesses in a row can still fail one. |
 
 ## What it gains
 

@@ -118,6 +118,8 @@ class Links:
         self._scouts_due, self._scout_at = 0, NEVER
         # The gateways that have said, since the newest tick, that they have no newer one or are not ready.
         self._stalled = set[int]()
+        # Whether no tick has been timely since a halt.
+        self._is_after_halt = False
 
     def add(self, gateway: int) -> None:
         self.choice.add(gateway, self._settings.luck)
@@ -269,12 +271,13 @@ class Links:
         self._grace_until = max(granted, now + (TIMELY_MS if is_gaining else tick_ms // 2))
         self._stalled.clear()
         if is_timely:
-            self._scouts_due = 0
+            self._scouts_due, self._is_after_halt = 0, False
         elif last_at is not None and now >= last_at + HALT_MS:
             # Only those who waited the halt out at one witness were gathered there.
             self._scouts_due = SCOUTS if self.own and now >= self.own.trial_at + HALT_MS else 0
             self._scout_at = now + 2 * TRIAL_MS - self._settings.luck
             self._silences.rest(SILENCES_FREE, now)
+            self._is_after_halt = True
             self._rest(now)
         # Whoever logs in just after a stall can tell only by a slow greeting and an old first tick.
         greeting_ms = (self.own.greeting_ms or 0) if self.own else 0
@@ -475,7 +478,9 @@ class Links:
         slid_at = self._due_at + self._late_ms_least + SLIDE_MS
         rested_at = LONG_AGO if self._tries else min(self._budget.ready_at(DOUBTS_FREE), slid_at)
         silent_at = max(own.heard_at + SILENCE_MS, min(rested_at, self._silences.ready_at(SILENCES_FREE)))
-        return min(max(overdue_at, rested_at), silent_at)
+        # A witness that has not brought the present since a halt is as good as silent.
+        asked_at = self._silences.ready_at(SILENCES_FREE) if self._is_after_halt else NEVER
+        return min(max(overdue_at, min(rested_at, asked_at)), silent_at)
 
     def _blame_at(self) -> int:
         if not self._blame:
@@ -508,7 +513,8 @@ class Links:
         self._has_lost_one = False
         self._tries += not self._tries or self._rival is not None
         # An overdue tick can open the rival just before the silence would.
-        if follows_silence := is_first_rival and self._is_silent(now + SILENCE_MS // 2):
+        follows_silence = is_first_rival and self._is_silent(now + SILENCE_MS // 2)
+        if follows_silence or (is_first_rival and self._is_after_halt):
             self._silences.spend(SILENCES_FREE, now)
         trial_ms = TRIAL_MS_MAX if follows_silence else self._trial_ms()
         self._close_second()

@@ -99,6 +99,8 @@ export class Links {
   opinions = 0;
   /** The gateways that have said since then that they have no newer tick, or are not ready. */
   readonly #stalled = new Set<number>();
+  /** Whether no tick has been timely since a halt. */
+  #isAfterHalt = false;
 
   /** For every connection that is opened while the own witness talks. */
   readonly #budget: Backoff;
@@ -289,12 +291,13 @@ export class Links {
       this.#ageMsLeast = this.#lateTicks === 0 ? ageMs : Math.min(this.#ageMsLeast, ageMs);
     this.#lateTicks = isTimely ? 0 : this.#lateTicks + 1;
     this.#graceUntil = Math.max(isTimely ? now : this.#graceUntil, now + (isGaining ? TIMELY_MS : tick_ms >> 1));
-    if (isTimely) this.#scoutsDue = 0;
+    if (isTimely) [this.#scoutsDue, this.#isAfterHalt] = [0, false];
     else if (lastAt !== null && now >= lastAt + HALT_MS) {
       // Only those who waited the halt out at one witness were gathered there.
       this.#scoutsDue = this.own && now >= this.own.trialAt + HALT_MS ? SCOUTS : 0;
       this.#scoutAt = now + 2 * TRIAL_MS - luck;
       this.#silences.rest(SILENCES_FREE, now);
+      this.#isAfterHalt = true;
       this.#rest(now);
     }
     // Whoever logs in just after a stall can tell only by a slow greeting and an old first tick.
@@ -490,7 +493,9 @@ export class Links {
     const slidAt = this.#dueAt + this.#lateMsLeast + SLIDE_MS;
     const restedAt = this.#tries === 0 ? Math.min(this.#budget.readyAt(DOUBTS_FREE), slidAt) : LONG_AGO;
     const silentAt = Math.max(own.heardAt + SILENCE_MS, Math.min(restedAt, this.#silences.readyAt(SILENCES_FREE)));
-    return Math.min(Math.max(overdueAt, restedAt), silentAt);
+    // A witness that has not brought the present since a halt is as good as silent.
+    const askedAt = this.#isAfterHalt ? this.#silences.readyAt(SILENCES_FREE) : NEVER;
+    return Math.min(Math.max(overdueAt, Math.min(restedAt, askedAt)), silentAt);
   }
 
   #blameAt(): number {
@@ -528,7 +533,7 @@ export class Links {
     if (this.#tries === 0 || this.#rival) this.#tries++;
     // An overdue tick can open the rival just before the silence would.
     const followsSilence = isFirstRival && this.isSilent(now + SILENCE_MS / 2);
-    if (followsSilence) this.#silences.spend(SILENCES_FREE, now);
+    if (followsSilence || (isFirstRival && this.#isAfterHalt)) this.#silences.spend(SILENCES_FREE, now);
     const trialMs = followsSilence ? TRIAL_MS_MAX : this.#trialMs();
     this.#closeSecond();
     const place = this.line.dueAt === null ? null : this.line.takeTurn(now);

@@ -106,7 +106,10 @@ impl Links {
         };
         let silent_at =
             (own.heard_at + SILENCE_MS).max(rested_at.min(self.silences.ready_at(SILENCES_FREE)));
-        overdue_at.max(rested_at).min(silent_at)
+        // A witness that has not brought the present since a halt is as good as silent.
+        let asked_at =
+            if self.is_after_halt { self.silences.ready_at(SILENCES_FREE) } else { NEVER };
+        overdue_at.max(rested_at.min(asked_at)).min(silent_at)
     }
 
     fn blame_at(&self) -> Ms {
@@ -155,7 +158,7 @@ impl Links {
         self.tries += i64::from(self.tries == 0 || self.rival().is_some());
         // An overdue tick can open the rival just before the silence would.
         let follows_silence = is_first_rival && self.is_silent(now + SILENCE_MS / 2);
-        if follows_silence {
+        if follows_silence || (is_first_rival && self.is_after_halt) {
             self.silences.spend(SILENCES_FREE, now);
         }
         let trial_ms = if follows_silence { TRIAL_MS_MAX } else { self.trial_ms() };

@@ -125,6 +125,8 @@ pub struct Links {
     pub opinions: i64,
     /// The gateways that have said since then that they have no newer tick, or are not ready.
     stalled: BTreeSet<Gateway>,
+    /// Whether no tick has been timely since a halt.
+    is_after_halt: bool,
 
     /// For every connection that is opened while the own witness talks.
     budget: Backoff,
@@ -173,6 +175,7 @@ impl Links {
             age_ms_least: NEVER,
             opinions: 0,
             stalled: BTreeSet::new(),
+            is_after_halt: false,
             budget: Backoff::new(24_000 + 24 * luck, 1, 10),
             redials: Backoff::new(share(2200), 0, 3),
             silences: Backoff::new(share(6500), 3, 30),
@@ -356,13 +359,14 @@ impl Links {
         let granted = if age_ms < TIMELY_MS { now } else { self.grace_until };
         self.grace_until = granted.max(now + grace_ms);
         if age_ms < TIMELY_MS {
-            self.scouts_due = 0;
+            (self.scouts_due, self.is_after_halt) = (0, false);
         } else if last_at.is_some_and(|at| now >= at + HALT_MS) {
             // Only those who waited the halt out at one witness were gathered there.
             let has_waited = self.own().is_some_and(|own| now >= own.trial_at + HALT_MS);
             self.scouts_due = if has_waited { SCOUTS } else { 0 };
             self.scout_at = now + 2 * TRIAL_MS - self.luck;
             self.silences.rest(SILENCES_FREE, now);
+            self.is_after_halt = true;
             self.rest(now);
         }
         // Whoever logs in just after a stall can tell only by a slow greeting and an old first tick.
