@@ -54,3 +54,5 @@ A whole run of the tests then found no miss of the wait in the seeds 1 to 300, w
 - *Seeds 3169, 3101369 and 3101977* (14a1c10, 8a6322b): the judge was wrong. A witness whose log lacks a vote must wait, and a tick is owed only while a quorum lasts. Each such case is counted as an excuse.
 - *Seed 3301767* (36a8757): the simulator was wrong, since a twin went on cheating after the judge took its fault for over. *The stuffers' test* (c797413): wrong, since nobody can make a cheat's door take actions. Its limit on all players' waits stayed.
 - *The audit* (bfea70f, 4568355, dea9bfc): the checks were wrong, and are as strict. A seat's ids go by the tick's committee, `verify_finds_it` keeps the command that failed, a newcomer cannot sign before its seat is due, and the protocol calls `unknown_parameter` final. The allowance for a newcomer's refusals was an easing, and 3564c0c took it out.
+
+Since clients have [one budget for connections](../one-budget.md), none of the seeds 1 to 300 of the pause has a second connection, and its test is no longer expected to fail.
