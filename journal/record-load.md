@@ -1,8 +1,8 @@
 # 190,000 actions a second on one witness
 
 **Decision.** Signature checks give way to a large tick's execution and otherwise begin at once, and a vote's batches are checked before the next tick's. History no longer verifies the ticks that it has just written, and all threads sort the inputs. No hash and no format changed.
-**Result.** On 8 cores without IFMA the witness holds 190,000 a second at a p99 of 1.43 to 1.48 s, where it took 1.98 s at best. It executes 114,000 actions in 110 to 121 ms, and uses 5.3 cores, of which signatures take 3.2.
-**Missed.** Processor time fell by only 3%. Three cores with IFMA are an estimate (3.0), since no quiet machine had it. Execution still takes 2.7 times its floor.
+**Result.** On 8 cores without IFMA the witness holds 190,000 a second at a p99 of 1.42 to 1.49 s, with real packets too, where it took 1.98 s at best. One disturbed run took 1.86 s. It executes 114,000 actions in 110 to 121 ms, and uses 5.3 cores, of which signatures take 3.2.
+**Missed.** Processor time fell by only 3%. Three cores with IFMA are an estimate (3.0), since no quiet machine had it. Execution still takes 2.7 times its floor. `box-deep` takes 0.97 of 6df7ebea's processor time, where the aim was 0.7. The order of a vote's checks has shown no gain.
 
 ## The problem
 
@@ -37,10 +37,33 @@ They went into the trial together, so each row has the figure of its own stage. 
 | History does not verify a tick that the log already has | 2.2 µs an action | 0.53 | A scan verified each file's newest tick, once to archive it and once to remove it. At this load every tick has a file of its own. With IFMA that was 0.94 of 1.52 µs. |
 | All threads deal the inputs into shares | 16 ms, of which 11 on one or two threads | 9, and 4 | Alone, on 2 threads and in turn: 148, 140 and 130 ns an action, against 120, 116 and 118. While compilers had those cores it lost all three runs, by 9 to 49%. |
 | Signatures are checked where the batch has their bytes | 0.12 µs in allocating a copy of each, with IFMA | no copy | Too little to show in a trial. |
-| A vote's batches come before the next tick's | | | See below. |
+| A vote's batches come before the next tick's | The proposal was held at 177 ms | 173 | Not shown: see below. |
 
 **The vote still left at 175 ms.** Slow checks make the leader advise a long lead. We infer that the next tick's first batches then arrive before the proposal, and that the leader's own closing batch waits behind their 38,000 signatures, which take 80 ms.
 So while a vote waits, only the batches that its cut names are checked, unless the others are too few for a pool of their own, or are due. A review found the need for the last: a cheating leader could otherwise put its accomplices' bursts before all honest lanes.
+
+Three runs of 20 measured seconds on a second such machine did not bear that out. All kept every promise.
+
+| 023f1bd1 | Wait | Proposal held | Inputs final | Execution | Cores | Stolen, s |
+| --- | --- | ---: | ---: | --- | ---: | ---: |
+| As it is | 1,230/1,862 | 173 | 413 | 165/377 | 5.81 | up to 29 |
+| With all checks in a hurry, as before | 1,113/1,415 | 177 | 402 | 113/140 | 5.45 | up to 4 |
+| As it is, with real packets | 1,141/1,490 | 117 | 408 | 114/190 | 5.17 | up to 5 |
+
+The first was disturbed, and the third has no counterpart. Even there the inputs were final no sooner, perhaps because they wait for the model's votes. The change should go unless three fair pairs of runs show a gain.
+
+## `box-deep`
+
+Cut to 14 and 24 s, in turn on that second machine. It misses its limits of 0.7 and 1,220 ms, and the median tick is 4 to 11 ms slower. 023f1bd1 has all other changes since 6df7ebea too.
+
+| | 6df7ebea | 023f1bd1 |
+| --- | --- | --- |
+| Busiest witness, cores | 1.58; 1.60; 1.58 | 1.52; 1.54; 1.60 |
+| Wait p99, ms | 1,263; 1,263; 1,271 | 1,243; 1,233; 1,234 |
+| Tick p50, ms | 452; 449; 456 | 459; 460; 460 |
+| Tick p99, ms | 476; 482; 480 | 499; 477; 480 |
+
+Not run: a busy neighbour, the peak on 2 cores, and `box-city`.
 
 ## The roofline
 
