@@ -41,6 +41,7 @@ All on seven witnesses with real packets and three shared cores, one run each. T
 | Room after a lull of one tick for each held action | A tenth of all that applied was 3 to 7 s old. A client that has halved its rate meets such lulls all the time. |
 | Room after a lull of 10 ticks | Those fell to a third. But a burst of one second then held actions for 6 s: a wait of 10.4 s in `players.rs`. The lull now grows with the spell. |
 | Six ticks for every door that still holds an action | An action expired at three flooders in a row. The door after a shut one now gets three. |
+| Behind those flooders, last calls still waited for a lull | With the final door, one action expired again, two ticks after its player had found an honest witness. That witness's first receipt now ends the wait. |
 | Refusals in a halt counted towards a shut door | After a halt of 90 s, 59 of 120 players moved. |
 | A rival for blame also put off the check for sliding behind | A player with a spent budget stayed at two cut-off witnesses for over 8 s. |
 | Lateness after a halt waited for the budget | Players stayed 17 ticks behind at a gateway that replayed the halt slowly. Until a tick is timely, that now counts as silence. |
@@ -57,5 +58,20 @@ On pretend clocks, in `gateway/tests/`. These doors serve whoever comes first, e
 | Every action is 1.5 s late, 130 players: moves | 426 | 307 |
 | The own door is shut and all others are full: connections in a minute | 27 | at most 7 |
 | Fair doors, 21 players at four times their share: connections in 23 s | 17 | 0 |
+
+With real packets, on a shared and busy machine, one run each, with the brake as it was just before its last fixes. "Half" has 6df7ebea's client, by `--half-played-by`. Figures are for the rush, a second.
+
+| Workload and seed | Players | In time, of certified | Connections: all; new half; old half | In time: new half; old half | In time afterwards |
+| --- | --- | --- | --- | --- | --- |
+| `box-overload-cores` under a cap of 3,000, 8101 | all new | 3,012 of 3,421 | 34 | | 98.8% |
+| the same | half | 1,972 of 2,954 | 179; 42; 137 | 974; 998 | 98.7% |
+| `box-overload-cores`, 8104 | half | 2,422 of 3,823 | 151; 29; 122 | 1,218; 1,204 | 96.9% |
+| `box-overload-crowd`, 8102 | all new | 4,030 of 4,479 | 35 | | |
+| the same | half | 3,951 of 4,989 | 124; 19; 105 | 2,018; 1,933 | 100%, 10 s later |
+| `box-overload-link`, 8103 | half | 2,578 of 2,945 | 34; 8; 26 | 1,284; 1,294 | 100% |
+
+No run had a late tick, broke a promise or stayed collapsed. The new client opens a third to a sixth of the old one's connections, and has as many actions in time. The old one gets more actions applied, all of the surplus late.
+**Missed:** the limits of 25 and 10 connections a second, also with new clients alone, and the goodput that the headers ask for in the mixed runs. With half on the old client, the capped run kept only 65% of its goodput.
+The warm-up of the mixed `box-overload-link` had 365 connections a second and 88% in time. Both halves opened most of those in the first seconds after their logins, so a storm of logins on a narrow link still brings rivals.
 
 The rules for connections and for actions were not measured apart.

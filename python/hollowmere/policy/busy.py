@@ -64,13 +64,16 @@ class Busy:
             door.lasted_ms = now - door.began_at
         self._said_at, door.is_news = now, True
 
-    def handle_receipt(self, sent_at: int) -> None:
+    def handle_receipt(self, sent_at: int) -> bool:
+        """Returns whether it ends a run of shut doors."""
         door = self._door
+        ends_run = door.shut_doors > 1 and door.began_at == NEVER
         door.shared += sent_at >= door.began_at
         # The refusals were another door's, and this one has room.
         if door.began_at == NEVER:
             self._said_at = LONG_AGO
         door.shut_at, door.refusing_ticks, door.shut_doors = NEVER, 0, 0
+        return ends_run
 
     def handle_move(self) -> None:
         """A new door is offered all that was held back, unless two in a row were shut: then the world may be full."""

@@ -186,7 +186,9 @@ class Sender:
             self._is_shedding |= not it.is_withdrawn
         else:
             self.patience.handle_receipt(-1 if it.is_shared else max(it.misses, it.is_delayed))
-            self.busy.handle_receipt(LONG_AGO if it.sent_at is None else it.sent_at)
+            if self.busy.handle_receipt(LONG_AGO if it.sent_at is None else it.sent_at):
+                # What those doors kept out is old by now, and its last call must not wait for a lull.
+                self._refused_at = LONG_AGO
             self._barren_ticks = self._ignored_ticks = 0
             self._credit += REFUND
 

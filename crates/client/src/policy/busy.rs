@@ -75,13 +75,16 @@ impl Busy {
         (self.said_at, self.is_news, self.shut_at) = (now, true, self.shut_at.min(now));
     }
 
-    pub fn handle_receipt(&mut self, sent_at: Ms) {
+    /// Returns whether it ends a run of shut doors.
+    pub fn handle_receipt(&mut self, sent_at: Ms) -> bool {
+        let ends_run = self.shut_doors > 1 && self.began_at == NEVER;
         self.shared += i64::from(sent_at >= self.began_at);
         // The refusals were another door's, and this one has room.
         if self.began_at == NEVER {
             self.said_at = LONG_AGO;
         }
         (self.shut_at, self.refusing_ticks, self.shut_doors) = (NEVER, 0, 0);
+        ends_run
     }
 
     /// A new door is offered all that was held back, unless two in a row were shut: then the world may well be full.

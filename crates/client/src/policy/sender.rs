@@ -278,7 +278,10 @@ impl Sender {
         } else {
             let misses = waiting.misses.max(waiting.is_delayed.into());
             self.patience.handle_receipt((!waiting.is_shared).then_some(misses));
-            self.busy.handle_receipt(waiting.sent_at.unwrap_or(LONG_AGO));
+            if self.busy.handle_receipt(waiting.sent_at.unwrap_or(LONG_AGO)) {
+                // What those doors kept out is old by now, and its last call must not wait for a lull.
+                self.refused_at = LONG_AGO;
+            }
             (self.barren_ticks, self.ignored_ticks) = (0, 0);
             self.credit += REFUND;
         }

@@ -59,12 +59,15 @@ export class Busy {
     [this.#saidAt, door.isNews] = [now, true];
   }
 
-  handleReceipt(sentAt: number): void {
+  /** Returns whether it ends a run of shut doors. */
+  handleReceipt(sentAt: number): boolean {
     const door = this.#door;
+    const endsRun = door.shutDoors > 1 && door.beganAt === NEVER;
     if (sentAt >= door.beganAt) door.shared++;
     // The refusals were another door's, and this one has room.
     if (door.beganAt === NEVER) this.#saidAt = LONG_AGO;
     [door.shutAt, door.refusingTicks, door.shutDoors] = [NEVER, 0, 0];
+    return endsRun;
   }
 
   /** A new door is offered all that was held back, unless two in a row were shut: then the world may well be full. */

@@ -193,7 +193,8 @@ export class Sender {
     this.#waiting.splice(this.#waiting.indexOf(it), 1);
     if (isExpired) return void (this.#isShedding = true);
     this.patience.handleReceipt(it.isShared ? -1 : Math.max(it.misses, Number(it.isDelayed)));
-    this.busy.handleReceipt(it.sentAt ?? LONG_AGO);
+    // What a run of shut doors kept out is old by now, and its last call must not wait for a lull.
+    if (this.busy.handleReceipt(it.sentAt ?? LONG_AGO)) this.#refusedAt = LONG_AGO;
     this.#barrenTicks = this.#ignoredTicks = 0;
     this.#credit += REFUND;
   }
