@@ -27,8 +27,10 @@ pub fn recorded() -> impl Iterator<Item = String> {
         .chain([
             dead_neighbours(3),
             refusing(Flooded, 3),
+            refusing(Flooded, 2),
             refusing(Picky, 1),
             refusing(Rationing, 1),
+            late_after_a_halt(),
         ])
         .flat_map(|world| world.lines)
 }
@@ -58,6 +60,19 @@ fn refusing(mood: super::Mood, count: usize) -> World {
         world.pass(TICK_MS / 2);
     }
     assert!(world.policy.own().is_some_and(|(_, own)| own >= count), "the player is still refused");
+    world
+}
+
+/// After a halt, every witness stays behind.
+fn late_after_a_halt() -> World {
+    let mut world = World::new(0, vec![Honest; 4]);
+    for (mood, duration_ms) in [(Honest, 3_000), (CutOff, 9_000), (Stale, 4_000)] {
+        world.moods.fill(mood);
+        world.pass(duration_ms);
+    }
+    let before = world.lines.len();
+    world.pass(18_000);
+    assert!(world.lines[before..].iter().any(|it| it.contains("dial")), "no other was asked");
     world
 }
 
