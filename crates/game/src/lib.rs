@@ -6,10 +6,10 @@
 //! and no amendment can make an action apply twice. Scenes are cut from the stored [`Entity`]
 //! without running any code of the game.
 //!
-//! In return a game must be a pure function of its arguments, on every machine: no clock, float,
-//! hash map, `usize` in a result, or state of its own. A call that panics is undone, and the world
-//! goes on. Every version of the rules must stay in the code, panics included, so that history replays.
-//! `docs/game-api.md` is the guide.
+//! A call that panics is undone, and the world goes on. A game that runs as a WebAssembly module cannot
+//! be nondeterministic. One that is compiled into a program must see to that itself: no clock, float,
+//! hash map, `usize` in a result, or state of its own. It must also keep every version of its rules,
+//! panics included, so that history replays. `docs/game-api.md` is the guide.
 
 #![no_std]
 
@@ -50,8 +50,9 @@ pub trait Game: core::fmt::Debug + Sync {
     }
 
     /// The first version in which a call fails if it overspends its [`steps`], makes a write that breaks
-    /// a limit, or returns an outcome that is too long or looks like the engine's. A new game says
-    /// `Some(1)`. A game with a history names a new version, since the ticks before must replay as they ran.
+    /// a limit, or returns an outcome that is too long or looks like the engine's. A new native game
+    /// says `Some(1)`, and one with a history names a new version, since the ticks before must replay as they ran.
+    /// A module is always strict, and is not asked.
     fn strict_since(&self) -> Option<u32> {
         None
     }
@@ -67,6 +68,9 @@ pub trait Game: core::fmt::Debug + Sync {
 
     /// Whether the [signer](Ledger::signer) may become citizen `id`. A refused join changes nothing and
     /// gets no receipt. A gateway asks this too, with a seed of zeros, so as to tell the player.
+    ///
+    /// Any stranger can make a gateway ask, so this cannot read pages, which are on disk. Keep a list of
+    /// invited keys in bodies: one holds 128, and a key's first bytes can choose the entity.
     fn may_join(
         &self,
         _context: &Context,

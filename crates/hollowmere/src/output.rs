@@ -25,9 +25,20 @@ macro_rules! eprintln {
 }
 
 static FAILURE: OnceLock<io::Error> = OnceLock::new();
+static PROGRAM: OnceLock<String> = OnceLock::new();
+
+/// From now on, a command that is advised names this program. Another game's operators need not have `hollowmere`.
+pub fn advise_to_run(program: &str) {
+    let _ = PROGRAM.set(format!("`{program} "));
+}
+
+fn advised(text: fmt::Arguments) -> String {
+    let text = text.to_string();
+    PROGRAM.get().map(|program| text.replace("`hollowmere ", program)).unwrap_or(text)
+}
 
 pub fn answer(text: fmt::Arguments) {
-    if let Err(error) = io::stdout().write_fmt(text)
+    if let Err(error) = io::stdout().write_all(advised(text).as_bytes())
         && error.kind() != ErrorKind::BrokenPipe
     {
         let _ = FAILURE.set(error);
@@ -35,7 +46,7 @@ pub fn answer(text: fmt::Arguments) {
 }
 
 pub fn remark(line: fmt::Arguments) {
-    let _ = writeln!(io::stderr(), "{line}");
+    let _ = writeln!(io::stderr(), "{}", advised(line));
 }
 
 /// Fails if an answer that somebody wanted was lost, as on a full disk.

@@ -1,22 +1,38 @@
-//! The game's page, as it was in `web/dist` when this program was built.
+//! The game's page: the one that this program carries, or the files in a folder.
 
+use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
+
+use anyhow::{Context, ensure};
 use axum::{
     Router,
     http::{
-        HeaderMap,
+        HeaderMap, StatusCode, Uri,
         header::{
             ACCEPT_ENCODING, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE, VARY,
             X_CONTENT_TYPE_OPTIONS,
         },
     },
-    response::IntoResponse,
+    response::{IntoResponse, Response},
     routing::get,
 };
+use bytes::Bytes;
 
+use crate::Program;
+
+/// As it was in `web/dist` when this program was built.
 const FILES: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/page.rs"));
 
 const NOT_BUILT: &str = "This build of Hollowmere was made without the page. \
     `cargo xtask build` makes one with it.\n";
+const NOT_GIVEN: &str = "This game's page is not served here. \
+    The setting `page` names its folder.\n";
+
+const INDEX: &str = "/index.html";
+/// A node keeps the whole page in memory.
+const FOLDER_BYTES_MAX: u64 = 64 << 20;
+
+/// Files by their paths, each of which begins with a slash.
+pub struct Page(BTreeMap<String, Bytes>);
 
 pub fn routes() -> Router {
     if FILES.is_empty() { Router::new().route("/", get(NOT_BUILT)) } else { serve(FILES) }
@@ -25,8 +41,63 @@ pub fn routes() -> Router {
 /// Serves each file under its path, and `/index.html` as `/`. A file under `/assets/` is cached for
 /// good, and one that ends in `.gz` is the compressed form of another.
 pub fn serve(files: &'static [(&str, &[u8])]) -> Router {
-    let mut routes = Router::new();
-    for &(path, bytes) in files.iter().filter(|(path, _)| !path.ends_with(".gz")) {
+    Page(files.iter().map(|&(path, bytes)| (path.into(), bytes.into())).collect()).routes()
+}
+
+/// The page in `folder`, or else the program's own if the world is of the program's game.
+pub fn choose(program: Program, game: &str, folder: Option<&Path>) -> anyhow::Result<Router> {
+    Ok(match folder {
+        Some(folder) => Page::read(folder)?.routes(),
+        None if game == program.game.name() => (program.page)(),
+        None => Router::new().route("/", get(NOT_GIVEN)),
+    })
+}
+
+impl Page {
+    /// Leaves out links and names that begin with a dot, which may lead to what is not meant for players.
+    pub fn read(folder: &Path) -> anyhow::Result<Self> {
+        let (mut page, mut room) = (Self(BTreeMap::new()), FOLDER_BYTES_MAX);
+        let read = match folder.join(&INDEX[1..]).is_file() {
+            true => page.add(folder, "", &mut room),
+            false => Err(anyhow::anyhow!("it has no index.html")),
+        };
+        read.map(|()| page).with_context(|| format!("cannot serve {} as the page", folder.display()))
+    }
+
+    fn add(&mut self, folder: &Path, route: &str, room: &mut u64) -> anyhow::Result<()> {
+        for entry in fs::read_dir(folder)? {
+            let entry = entry?;
+            let (name, about) = (entry.file_name().display().to_string(), entry.metadata()?);
+            if name.starts_with('.') || !(about.is_dir() || about.is_file()) {
+                continue;
+            }
+            let path = format!("{route}/{name}");
+            let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || b"._-@~".contains(&it));
+            ensure!(is_plain, "rename {path:?}: a name may have letters, digits and . _ - @ ~");
+            ensure!(!["/v1", "/dev"].contains(&&*path), "rename {path}, which is the API's");
+            if about.is_dir() {
+                self.add(&entry.path(), &path, room)?;
+            } else {
+                *room = room.checked_sub(about.len()).context("it has over 64 MiB")?;
+                self.0.insert(path, fs::read(entry.path())?.into());
+            }
+        }
+        Ok(())
+    }
+
+    fn routes(self) -> Router {
+        let (page, mut routes) = (Arc::new(self), Router::new());
+        for path in page.0.keys().filter(|path| !path.ends_with(".gz")) {
+            let (route, page) = (if path == INDEX { "/" } else { path }, page.clone());
+            let answer = move |uri: Uri, request: HeaderMap| async move { page.answer(&uri, &request) };
+            routes = routes.route(route, get(answer));
+        }
+        routes
+    }
+
+    pub fn answer(&self, uri: &Uri, request: &HeaderMap) -> Response {
+        let path = if uri.path() == "/" { INDEX } else { uri.path() };
+        let Some(bytes) = self.0.get(path) else { return StatusCode::NOT_FOUND.into_response() };
         // The bundler puts a hash of its contents in each asset's name.
         let cache =
             if path.starts_with("/assets/") { "max-age=31536000, immutable" } else { "no-cache" };
@@ -37,18 +108,12 @@ pub fn serve(files: &'static [(&str, &[u8])]) -> Router {
             (X_CONTENT_TYPE_OPTIONS, "nosniff"),
             (VARY, "accept-encoding"),
         ];
-        let route = if path == "/index.html" { "/" } else { path };
         // The bundler has compressed the files, so that a request costs the witness no processor time.
-        let gzipped = files.iter().find(|(other, _)| other.strip_suffix(".gz") == Some(path));
-        let answer = move |request: HeaderMap| async move {
-            match gzipped.filter(|_| accepts_gzip(&request)) {
-                Some(&(_, small)) => (headers, [(CONTENT_ENCODING, "gzip")], small).into_response(),
-                None => (headers, bytes).into_response(),
-            }
-        };
-        routes = routes.route(route, get(answer));
+        match self.0.get(&format!("{path}.gz")).filter(|_| accepts_gzip(request)) {
+            Some(small) => (headers, [(CONTENT_ENCODING, "gzip")], small.clone()).into_response(),
+            None => (headers, bytes.clone()).into_response(),
+        }
     }
-    routes
 }
 
 fn accepts_gzip(request: &HeaderMap) -> bool {
@@ -58,4 +123,33 @@ fn accepts_gzip(request: &HeaderMap) -> bool {
         let weight = weight.trim().strip_prefix("q=").and_then(|weight| weight.parse::<f32>().ok());
         name.trim().eq_ignore_ascii_case("gzip") && weight != Some(0.0)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_shows_no_hidden_file_or_link_and_no_name_can_break_the_routes() {
+        let home = tempfile::tempdir().unwrap();
+        let (folder, secret) = (home.path().join("page"), home.path().join("witness.key"));
+        let refusal = || format!("{:#}", Page::read(&folder).err().unwrap());
+        fs::create_dir_all(folder.join("art")).unwrap();
+        assert!(refusal().contains("no index.html"));
+
+        for file in [&secret, &folder.join("index.html"), &folder.join(".env"), &folder.join("art/a.png")] {
+            fs::write(file, "x").unwrap();
+        }
+        std::os::unix::fs::symlink(&secret, folder.join("key")).unwrap();
+        std::os::unix::fs::symlink(home.path(), folder.join("home")).unwrap();
+        assert_eq!(Vec::from_iter(Page::read(&folder).unwrap().0.keys()), ["/art/a.png", INDEX]);
+
+        for (name, length, why) in
+            [("{id}", 0, "rename"), ("v1", 0, "the API's"), ("film", FOLDER_BYTES_MAX, "64 MiB")]
+        {
+            fs::File::create(folder.join(name)).unwrap().set_len(length).unwrap();
+            assert!(refusal().contains(why), "{}", refusal());
+            fs::remove_file(folder.join(name)).unwrap();
+        }
+    }
 }

@@ -6,7 +6,7 @@
 
 use anyhow::{Result, anyhow, ensure};
 use hollowmere_protocol::WorldParams;
-use hollowmere_rules::{Audit, Outcome, Params, VERSION_NEWEST};
+use hollowmere_rules::{Audit, Outcome, Params, VERSION_NATIVE};
 use hollowmere_testing::{
     Mob,
     replica::{self, Replica, Setup},
@@ -78,7 +78,7 @@ fn world(seed: u64, ticks: u64, totals: &Totals, is_over: impl Fn() -> bool) -> 
     let draw = |purpose, bound| hollowmere_rules::hash(seed as u32, purpose, 0) % bound;
     let citizens = 500 + draw(0, 2500);
     let params = WorldParams::derive(seed, citizens, citizens * (2 + draw(1, 6)), draw(2, 20));
-    let version = 1 + draw(3, VERSION_NEWEST);
+    let version = 1 + draw(3, VERSION_NATIVE);
     let committee = replica::committee(&params, version);
     let [mut plain, mut busy] =
         [Setup::PLAIN, BUSY].map(|setup| Replica::new(committee.clone(), setup));

@@ -13,9 +13,20 @@ use alloc::vec::Vec;
 use hollowmere_game::{Applied, Call, Context, Game, Json, Ledger, Reads, Subject, Waiting};
 use serde_json::to_value;
 
-/// Versions start at 1, and every one stays, for replay. Version 2 adds a good, the woven cloak.
-/// Version 3 adds the verbs `finish` and `swap`.
-pub const VERSION_NEWEST: u32 = 3;
+/// The newest version that is compiled into the program. Versions start at 1, and these stay, for replay.
+/// Version 2 adds a good, the woven cloak. Version 3 adds the verbs `finish` and `swap`.
+pub const VERSION_NATIVE: u32 = 3;
+
+/// The newest version, which runs only as [`MODULE`]. Version 4 is version 3 with fuel and budgets.
+pub const VERSION_MODULE: u32 = 4;
+
+/// This crate as WebAssembly. It is committed, so that the program builds with any compiler and
+/// without that target. `cargo xtask modules` writes it again, and a test fails until then.
+#[cfg(not(target_family = "wasm"))]
+pub const MODULE: &[u8] = include_bytes!("../hollowmere.wasm");
+
+#[cfg(target_family = "wasm")]
+hollowmere_guest::export!(Hollowmere);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Hollowmere;
@@ -26,7 +37,7 @@ impl Game for Hollowmere {
     }
 
     fn version_newest(&self) -> u32 {
-        VERSION_NEWEST
+        if cfg!(target_family = "wasm") { VERSION_MODULE } else { VERSION_NATIVE }
     }
 
     fn check(&self, context: &Context) -> Result<(), &'static str> {

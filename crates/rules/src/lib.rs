@@ -90,7 +90,9 @@ pub use audit::Audit;
 pub use career::{Career, Experience, Gear, LEVEL_MAX, Look, STAMINA_MAX, Worn, xp_for};
 pub use dealings::{Dealings, Lot, NEWCOMER_GIFT, OFFER_LOTS_MAX, OFFER_TICKS, Offer, Terms};
 pub use founding::{first_page, first_record};
-pub use game::{Hollowmere, VERSION_NEWEST};
+#[cfg(not(target_family = "wasm"))]
+pub use game::MODULE;
+pub use game::{Hollowmere, VERSION_MODULE, VERSION_NATIVE};
 pub use goods::Goods;
 pub use hollowmere_game::Area;
 pub use labour::{Dice, Die, FAINT_TICKS};

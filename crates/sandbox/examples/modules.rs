@@ -12,7 +12,7 @@ mod story;
 mod verbs;
 
 use hollowmere_game::{Context, WorldParams};
-use hollowmere_rules::{Hollowmere, VERSION_NEWEST, play::Kind};
+use hollowmere_rules::{Hollowmere, VERSION_MODULE, play::Kind};
 use hollowmere_sandbox::{MODULE_BYTES_MAX, Module, validate};
 use hollowmere_state::{Entry, Execute, Native, Rules};
 use hollowmere_testing::{Load, Mob, Town, Traffic, replica};
@@ -57,8 +57,8 @@ fn median(values: impl Iterator<Item = f64>) -> f64 {
 
 fn ticks(threads: usize, actions: usize, only: Option<Kind>) {
     let params = Town::params(4 * actions as u32, 200);
-    let context = Context { version: VERSION_NEWEST, ..Context::new(&params) };
-    let both = [&Native(&Hollowmere) as &dyn Rules, load(&built("hollowmere"))];
+    let context = Context { version: VERSION_MODULE, ..Context::new(&params) };
+    let both = [&Native(&Hollowmere) as &dyn Rules, load(&built("hollowmere-rules"))];
     let mut stories = both.map(|rules| Story::new(rules, context, threads));
     let load = Load { only, ..Load::uneven(params.citizens / 2, actions) };
     let (mut traffic, mut times) = (Traffic::new(&stories[0].world, &params, load, 1), Vec::new());
@@ -84,7 +84,7 @@ fn ticks(threads: usize, actions: usize, only: Option<Kind>) {
 fn fuel() {
     static USED: Mutex<BTreeMap<String, Vec<u64>>> = Mutex::new(BTreeMap::new());
     let rules =
-        Observed::leak(load(&built("hollowmere")), |module, context, entry, ledger, fuel| {
+        Observed::leak(load(&built("hollowmere-rules")), |module, context, entry, ledger, fuel| {
             let (kind, units) = match entry {
                 Entry::Apply(call) if call.verb.is_empty() => ("apply".into(), 1),
                 Entry::Apply(call) => (format!("apply {:02x}", call.verb[0]), call.price().into()),
@@ -101,7 +101,7 @@ fn fuel() {
             ending
         });
     let params = WorldParams::derive(11, 4000, 24_000, 8);
-    let context = Context { version: VERSION_NEWEST, ..Context::new(&params) };
+    let context = Context { version: VERSION_MODULE, ..Context::new(&params) };
     let (mut story, mut mob) = (Story::new(rules, context, 1), Mob::new(&params, 1, 30));
     for tick in 1..=400 {
         let count = [20, 1000, 5000][tick as usize % 3];
@@ -187,7 +187,7 @@ fn compiling() {
         let (loaded, processor_ms, _) = timed(|| Module::load(wasm).map(drop));
         println!("{name:44} {:7} bytes, {processor_ms:6.0} ms {loaded:?}", wasm.len());
     };
-    time("hollowmere", &built("hollowmere"));
+    time("hollowmere", &built("hollowmere-rules"));
     for (locals, count) in [(1000, 3000), (1000, 300), (4, 3000), (4, 300)] {
         let each = |count, text: &dyn Fn(usize) -> String| String::from_iter((0..count).map(text));
         let bump = |at: usize| {

@@ -2,9 +2,9 @@
 
 use hollowmere_governance::pledges::{Statement, pledger_id};
 use hollowmere_protocol::{
-    Action, Arrival, Attestation, Certificate, Certified, ChangeKind, CommitteeChange, Domain,
-    Founding, FoundingRecord, HANDOVER_ID, Handover, Header, Resize, Roots, Seed, Signers, Tick,
-    Upgrade, WitnessId, WorldParams,
+    Action, Arrival, Attestation, Certificate, Certified, ChangeKind, CommitteeChange, Founding,
+    HANDOVER_ID, Handover, Header, Resize, Roots, Seed, Signers, Tick, Upgrade, WitnessId,
+    WorldParams,
     keys::{BlsSignature, WitnessKey},
     pledge::Pledge,
 };
@@ -31,23 +31,12 @@ impl TestCommittee {
     }
 
     pub fn new(witness_count: usize, founded_at_ms: u64, world: WorldParams, roots: Roots) -> Self {
-        let seeds = (0..witness_count as WitnessId).map(|witness| Self::seed(world.seed, witness));
-        let keys: Vec<_> = seeds.map(|seed| WitnessKey::from_seed(&seed)).collect();
-        let cards = keys.iter().enumerate().map(|(id, key)| key.card(&format!("witness-{id}")));
-        let record = FoundingRecord::new(
-            "trial",
-            founded_at_ms,
-            cards.collect(),
-            "hollowmere",
-            world,
-            roots,
-        );
-        let record = FoundingRecord { notice_ticks: FoundingRecord::NOTICE_TICKS_SHORT, ..record };
+        let (record, keys) = hollowmere_solo::found(witness_count, founded_at_ms, world, roots);
         Self { founding: Arc::new(record.check().expect("the record is sound")), keys }
     }
 
     pub fn seed(world_seed: u64, witness: WitnessId) -> [u8; 32] {
-        Domain::named("hollowmere/trial-witness").hash_encoded(&(world_seed, witness)).0
+        hollowmere_solo::witness_seed(world_seed, witness)
     }
 
     /// Signed by these witnesses, whether or not they are a quorum.

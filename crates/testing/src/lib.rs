@@ -12,16 +12,15 @@ pub mod path;
 mod plain;
 pub mod replica;
 mod town;
-mod world;
 
 pub use committee::TestCommittee;
 pub use disk::MemoryDisk;
 pub use fickle::{Draw, Fickle};
+pub use hollowmere_solo::TestWorld;
 pub use memory::{MemoryStorage, apply_alone};
 pub use mob::{Deed, Mob};
 pub use plain::plain_scene_hash;
 pub use town::{Load, Random, Town, Traffic};
-pub use world::TestWorld;
 
 use hollowmere_game::Context;
 use hollowmere_protocol::{Area, EntityId, Roots, Tick, WorldParams, for_each_sight};

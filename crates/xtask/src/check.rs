@@ -22,7 +22,7 @@ pub fn run_since(base: &str) -> Result {
         run(".", &format!("{clippy} -- -D warnings")),
         if touches("web/") { run("web", "npm run check") } else { Ok(()) },
         if touches("python/") { run(".", "python/run check") } else { Ok(()) },
-        if touches("crates/sandbox/") { modules::build() } else { Ok(()) },
+        modules::build(),
         suite::test(Part::Brief, &selection(&crates_of(&changed))),
     ])
 }

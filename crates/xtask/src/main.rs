@@ -9,7 +9,7 @@ mod planted;
 mod suite;
 
 use std::{
-    env,
+    env, fs,
     os::unix::process::CommandExt,
     path::Path,
     process::{Command, ExitCode, Stdio},
@@ -21,7 +21,7 @@ use suite::Part;
 const USAGE: &str = "\
 cargo xtask dev [FLAGS]   build the page and the program, and run a small world
 cargo xtask build         build the page and both programs
-cargo xtask modules       build the rules as WebAssembly, for the tests of the sandbox
+cargo xtask modules       build the rules as WebAssembly, into crates/rules/hollowmere.wasm
 cargo xtask dist          make the files of a release in target/dist; nothing is published
     [--program FILE --out FOLDER]   pack a program that is built already
 cargo xtask check [BASE]  judge what has changed since the branch BASE, or main, in minutes
@@ -41,7 +41,7 @@ fn main() -> ExitCode {
     let done = match arguments.split_first() {
         Some((chore, flags)) if chore == "dev" => dev(flags),
         Some((chore, [])) if chore == "build" => build(),
-        Some((chore, [])) if chore == "modules" => modules::build(),
+        Some((chore, [])) if chore == "modules" => modules::update(),
         Some((chore, [])) if chore == "dist" => dist(),
         Some((chore, [a, program, b, out])) if [chore, a, b] == ["dist", "--program", "--out"] => {
             dist::pack(Path::new(program), Path::new(out))
@@ -68,7 +68,7 @@ fn main() -> ExitCode {
 
 /// The page comes first, because the program carries a copy of it.
 fn build_page() -> Result {
-    run("web", "npm ci --no-audit --no-fund")?;
+    install_web_packages()?;
     run("web", "npm run build -- --emptyOutDir --outDir ../target/page")?;
     // Rewriting the same files would make Cargo build the program, the lab and their tests again.
     if run(".", "diff --recursive --brief target/page web/dist").is_err() {
@@ -76,6 +76,17 @@ fn build_page() -> Result {
         run(".", "cp -R target/page web/dist")?;
     }
     Ok(())
+}
+
+/// Only when the lock file has changed, since `npm ci` waits for the network even if it needs nothing.
+fn install_web_packages() -> Result {
+    const INSTALLED: &str = "web/node_modules/.installed-lock.json";
+    let wanted = fs::read("web/package-lock.json").map_err(|error| error.to_string())?;
+    if fs::read(INSTALLED).is_ok_and(|installed| installed == wanted) {
+        return Ok(());
+    }
+    run("web", "npm ci --no-audit --no-fund")?;
+    fs::write(INSTALLED, wanted).map_err(|error| format!("cannot write {INSTALLED}: {error}"))
 }
 
 fn build() -> Result {
@@ -93,7 +104,8 @@ fn dist() -> Result {
 
 fn dev(flags: &[String]) -> Result {
     build_page()?;
-    let arguments = "run --release --locked --package hollowmere -- dev".split(' ');
+    // With `--package`, the libraries would get other features than in `build`, and be compiled again.
+    let arguments = "run --release --locked --bin hollowmere -- dev".split(' ');
     // Replaces this process, so that Ctrl-C is the world's alone to handle.
     Err(format!("cannot run cargo: {}", Command::new("cargo").args(arguments).args(flags).exec()))
 }

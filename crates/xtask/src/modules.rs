@@ -1,51 +1,29 @@
-//! Builds the examples of `hollowmere-guest` as WebAssembly, for the tests of `hollowmere-sandbox`.
+//! Builds Hollowmere's rules as WebAssembly, and the hostile game that the tests of the sandbox play.
 
-use std::{
-    env,
-    path::{Path, PathBuf},
-    process::Command,
-};
+use std::{fs, io, path::PathBuf};
 
-use crate::{Result, output, run};
+use hollowmere_kit::Project;
 
-const TARGET: &str = "wasm32-unknown-unknown";
-const CONDA_PREFIX: &str = "target/wasm-tools";
-const CONDA_VERSION: &str = "1.96";
+use crate::Result;
 
-/// The stack, the data and the heap must fit a module's first memory.
-const FLAGS: [&str; 2] = ["-Clink-arg=-zstack-size=32768", "-Clink-arg=--initial-memory=262144"];
+const COMMITTED: &str = "crates/rules/hollowmere.wasm";
 
-/// Leaves them in `target/modules/wasm32-unknown-unknown/module/examples`.
+/// Leaves both in `target/`, where a test compares the first with the committed one.
 pub fn build() -> Result {
-    let root = env::current_dir().map_err(|error| error.to_string())?;
-    let home = env::var_os("CARGO_HOME").map(PathBuf::from);
-    let home = home.or(env::home_dir().map(|home| home.join(".cargo"))).unwrap_or_default();
-    // Panics name their files, and the bytes should not depend on where those lie.
-    let remapped = [(&home, "cargo"), (&root, ".")]
-        .map(|(from, to)| format!("--remap-path-prefix={}={to}", from.display()));
-    let flags = [&FLAGS.map(String::from)[..], &remapped].concat();
-    let mut cargo = Command::new("cargo");
-    cargo.args(["build", "--locked", "--package=hollowmere-guest", "--examples"]);
-    cargo.args(["--profile=module", "--target-dir=target/modules", "--target", TARGET]);
-    cargo.env("RUSTC", compiler(&root)?).env("CARGO_ENCODED_RUSTFLAGS", flags.join("\x1f"));
-    output(cargo.env("CARGO_INCREMENTAL", "0")).map(drop)
+    build_both().map(drop).map_err(|error| error.to_string())
 }
 
-/// The usual one if it has the target. Otherwise conda-forge's, since CI cannot reach rustup's downloads.
-fn compiler(root: &Path) -> std::result::Result<PathBuf, String> {
-    let (usual, conda) = (PathBuf::from("rustc"), root.join(CONDA_PREFIX).join("bin/rustc"));
-    let has_target = |rustc: &&PathBuf| {
-        let folder =
-            output(Command::new(rustc).args(["--print=target-libdir", "--target", TARGET]));
-        folder.is_ok_and(|folder| Path::new(&folder).exists())
-    };
-    if let Some(found) = [&usual, &conda].into_iter().find(has_target) {
-        return Ok(found.clone());
-    }
-    if output(Command::new("micromamba").arg("--version")).is_err() {
-        return run(".", &format!("rustup target add {TARGET}")).map(|()| usual);
-    }
-    let packages = format!("rust={CONDA_VERSION} rust-std-{TARGET}={CONDA_VERSION}");
-    run(".", &format!("micromamba create -y -q -p ./{CONDA_PREFIX} -c conda-forge {packages}"))?;
-    Ok(conda)
+/// Also replaces the committed one. Writing the same bytes would make Cargo build everything again.
+pub fn update() -> Result {
+    let updated = build_both().and_then(fs::read).and_then(|built| {
+        let is_same = fs::read(COMMITTED).is_ok_and(|committed| committed == built);
+        eprintln!("{COMMITTED} {}", if is_same { "is up to date" } else { "has changed" });
+        if is_same { Ok(()) } else { fs::write(COMMITTED, built) }
+    });
+    updated.map_err(|error| error.to_string())
+}
+
+fn build_both() -> io::Result<PathBuf> {
+    Project::open("crates/guest".as_ref())?.build_example("hostile")?;
+    Project::open("crates/rules".as_ref())?.build()
 }

@@ -1,4 +1,4 @@
-//! Beacons, a second game for Hollowmere's witnesses. `docs/your-own-game.md` walks through it.
+//! Beacons, a second game for Hollowmere's witnesses. It runs as a module, and `main.rs` compiles it in.
 //!
 //! Every area has a beacon. Players walk, forage for sparks, and bid sparks for the beacon of their
 //! area. Once a tick the highest bid wins at the price of the next highest, so being first gains
@@ -39,6 +39,8 @@ pub enum Sight {
 
 #[derive(Debug)]
 pub struct Beacons;
+
+hollowmere_guest::export!(Beacons);
 
 const HOME: Area = Area { x: 0, y: 0 };
 

@@ -1,4 +1,4 @@
-//! The whole program of an operator: `dev`, `found`, `witness`, `status`, `amend`, `replay` and so on.
+//! The rules as native code, in a program with all that an operator needs: `dev`, `found`, `witness` and so on.
 
 fn main() -> std::process::ExitCode {
     hollowmere::Program::new(&beacons::Beacons).main()

@@ -1,4 +1,4 @@
-// The game's bytes, as rules/src/layouts.rs has them.
+// The game's bytes, as src/layouts.rs has them.
 
 import { b, defineGame, type Area, type FoundingRecord } from "hollowmere/engine";
 

@@ -1,4 +1,4 @@
-// The game's bytes, as rules/src/layouts.rs has them. All types follow from these layouts.
+// The game's bytes, as src/layouts.rs has them. All types follow from these layouts.
 
 import { b, defineGame, type FoundingRecord } from "hollowmere/engine";
 

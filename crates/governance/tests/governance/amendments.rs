@@ -4,7 +4,7 @@ use hollowmere_governance::amendment::{Amendment, SCHEDULE_ID, Schedule, voter_i
 use hollowmere_protocol::{
     Action, EntityId, FoundingRecord, Header, Inputs, Tick, WitnessId, WorldParams, keys::SecretKey,
 };
-use hollowmere_rules::{Failure, Hollowmere, Outcome, Recipe, VERSION_NEWEST, Verb};
+use hollowmere_rules::{Failure, Hollowmere, Outcome, Recipe, VERSION_NATIVE, Verb};
 use hollowmere_state::{Execute, ExecuteError, Executed, Executor, Threads, World};
 use hollowmere_testing::TestCommittee;
 
@@ -132,9 +132,9 @@ fn an_amendment_can_be_called_off_until_it_is_in_force_and_never_reaches_back() 
 /// 22 honest votes stand for a long time and look harmless. The 21 cheats add theirs in `tick`.
 fn ambush(tick: Tick) -> Story {
     let mut story = Story::of(64);
-    story.tick(story.votes(22, 0, VERSION_NEWEST + 1, Tick(40))).unwrap();
+    story.tick(story.votes(22, 0, VERSION_NATIVE + 1, Tick(40))).unwrap();
     story.idle_until(tick - 1);
-    let cheats = (43..64).map(|cheat| story.vote(cheat, 0, VERSION_NEWEST + 1, Tick(40)));
+    let cheats = (43..64).map(|cheat| story.vote(cheat, 0, VERSION_NATIVE + 1, Tick(40)));
     assert_eq!(story.receipts_for(cheats.collect()), 21);
     story
 }
@@ -144,14 +144,14 @@ fn the_deciding_vote_must_leave_the_notice_however_old_the_others_are() {
     for tick in 40 - NOTICE_TICKS..40 {
         ambush(Tick(tick)).idle_until(Tick(41));
     }
-    assert_eq!(ambush(Tick(39 - NOTICE_TICKS)).version_at(Tick(40)), VERSION_NEWEST + 1);
+    assert_eq!(ambush(Tick(39 - NOTICE_TICKS)).version_at(Tick(40)), VERSION_NATIVE + 1);
 }
 
 #[test]
 fn a_quorum_calls_an_amendment_off_in_any_tick_of_its_notice() {
     let Amendment { version, first_tick, .. } = Amendment::NONE;
     for tick in 40 - NOTICE_TICKS..40 {
-        for (against, version_after) in [(42, VERSION_NEWEST + 1), (43, 1)] {
+        for (against, version_after) in [(42, VERSION_NATIVE + 1), (43, 1)] {
             let mut story = ambush(Tick(39 - NOTICE_TICKS));
             story.idle_until(Tick(tick - 1));
             story.tick(story.votes(against, 1, version, first_tick)).unwrap();
@@ -197,7 +197,7 @@ fn a_quorum_changes_the_cap_within_its_range_and_a_later_version_keeps_it() {
 #[test]
 fn a_build_that_lacks_the_version_stops_at_its_first_tick() {
     let mut story = Story::of(4);
-    let version = VERSION_NEWEST + 1;
+    let version = VERSION_NATIVE + 1;
     story.tick(story.votes(3, 0, version, Tick(5))).unwrap();
     story.idle_until(Tick(4));
     assert_eq!(

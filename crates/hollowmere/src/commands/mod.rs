@@ -3,6 +3,7 @@
 pub mod act;
 mod advice;
 pub mod amend;
+pub mod build;
 pub mod cold;
 pub mod dev;
 pub mod doctor;
@@ -19,6 +20,7 @@ pub mod replay;
 pub mod retire;
 pub mod share_history;
 pub mod status;
+pub mod test_world;
 pub mod verify;
 pub mod version;
 mod voter;
@@ -61,6 +63,10 @@ impl Command {
 pub enum EngineCommand {
     /// Run a small world on this machine, with witnesses, bots and the page.
     Dev(dev::Args),
+    /// Build a game's rules as a module, with the same hash wherever it is built.
+    Build(build::Args),
+    #[command(hide = true)]
+    TestWorld(test_world::Args),
 
     // Checking.
     /// Execute history again from tick 0, and compare every state hash.
@@ -106,8 +112,18 @@ pub enum EngineCommand {
 
 impl EngineCommand {
     pub fn run(self, program: Program) -> anyhow::Result<()> {
+        // These print what players wrote, which must stay as it is.
+        let quotes_players = matches!(self, Self::Replay(_) | Self::Verify(_) | Self::TestWorld(_));
+        if program.game.name() != Program::HOLLOWMERE.game.name()
+            && !quotes_players
+            && let Some(name) = std::env::current_exe()?.file_name()
+        {
+            crate::output::advise_to_run(&name.to_string_lossy());
+        }
         match self {
             Self::Dev(args) => block_on(dev::run(program, args)),
+            Self::Build(args) => build::run(args),
+            Self::TestWorld(args) => test_world::run(args),
 
             // Checking.
             Self::Replay(args) => replay::run(program, args),

@@ -111,6 +111,9 @@ pub struct Settings {
         value_delimiter = ','
     )]
     pub indexes: Option<Vec<String>>,
+    /// A folder with the game's page, all of which is served to anyone [default: the program's own page].
+    #[arg(long, env = "HOLLOWMERE_PAGE", value_name = "FOLDER")]
+    pub page: Option<PathBuf>,
     /// Where to listen for the other witnesses.
     #[arg(long, env = "HOLLOWMERE_LISTEN_WITNESSES", value_name = "IP:PORT")]
     pub listen_witnesses: Option<SocketAddr>,
@@ -206,6 +209,7 @@ pub struct Config {
     pub index_hours: u32,
     pub index_folder: PathBuf,
     pub indexes: Vec<String>,
+    pub page: Option<PathBuf>,
     pub listen_witnesses: SocketAddr,
     pub listen_public: SocketAddr,
     /// `None` for the address of `listen_public`.
@@ -337,6 +341,7 @@ impl Config {
             index_hours: flags.index_hours.or(file.index_hours).unwrap_or(0),
             index_folder: path(flags.index_folder, file.index_folder, "data/index"),
             indexes: flags.indexes.or(file.indexes).unwrap_or_default(),
+            page: flags.page.or(file.page.map(|folder| home.join(folder))),
             listen_witnesses: listen(flags.listen_witnesses, file.listen_witnesses, "0.0.0.0:7600"),
             listen_public: listen(flags.listen_public, file.listen_public, public),
             listen_followers: flags.listen_followers.or(file.listen_followers),

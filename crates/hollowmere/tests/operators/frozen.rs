@@ -11,7 +11,7 @@ use hollowmere::{files::read_founding, replay::Source};
 use hollowmere_governance::amendment::{SCHEDULE_ID, Schedule};
 use hollowmere_history::Archive;
 use hollowmere_protocol::{Epoch, Tick};
-use hollowmere_rules::VERSION_NEWEST;
+use hollowmere_rules::VERSION_NATIVE;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -46,7 +46,7 @@ async fn this_build_replays_every_frozen_history() {
 #[tokio::test]
 #[ignore = "it writes to the repository, and takes three minutes"]
 async fn record_a_frozen_history() {
-    let folder = Path::new(FROZEN).join(format!("rules-{VERSION_NEWEST}"));
+    let folder = Path::new(FROZEN).join(format!("rules-{VERSION_NATIVE}"));
     assert!(!folder.exists(), "{} is frozen: see CONTRIBUTING.md", folder.display());
     let home = tempfile::tempdir().unwrap();
     let [mut founders, mut newcomer] =
@@ -64,7 +64,7 @@ async fn record_a_frozen_history() {
     let votes = format!(
         "unset ${{!HOLLOWMERE_@}}; for id in 0 1 2; do cd {world}/witness-$id
          hollowmere nominate {nominate}
-         hollowmere amend --rules-version {VERSION_NEWEST} --first-tick 120; done"
+         hollowmere amend --rules-version {VERSION_NATIVE} --first-tick 120; done"
     );
     founders.run(&format!("hollowmere join Ada --at {url}; {votes}")).await;
     until("the amendment", async || founders.log().find("\ntick 120 ")).await;

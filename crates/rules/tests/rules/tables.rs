@@ -41,7 +41,7 @@ fn the_page_has_the_tables_of_the_rules() {
          // UPDATE_VECTORS=1 cargo test -p hollowmere-rules tables\n",
     );
     text += "\n/** The newest version of the rules that this library knows. */\n";
-    text += &format!("export const RULES_VERSION = {VERSION_NEWEST};\n");
+    text += &format!("export const RULES_VERSION = {VERSION_MODULE};\n");
     for (table, rows) in tables() {
         let rows = String::from_iter(rows.iter().map(|(name, row)| format!("  {name}: {row},\n")));
         text += &format!("\nexport const {} = {{\n{rows}}} as const;\n", table.to_uppercase());
@@ -104,7 +104,7 @@ fn the_specification_has_the_tables_of_the_rules() {
 fn rows_are_only_appended_and_name_nothing_newer_than_themselves() {
     for (table, rows) in tables() {
         let versions = Vec::from_iter(rows.iter().map(|(_, row)| row["since"].as_u64().unwrap()));
-        assert!(versions.is_sorted() && versions.last() <= Some(&VERSION_NEWEST.into()), "{table}");
+        assert!(versions.is_sorted() && versions.last() <= Some(&VERSION_MODULE.into()), "{table}");
     }
     for recipe in Recipe::ALL.map(Recipe::row) {
         let mut goods = recipe.takes.iter().map(|&(good, _)| good).chain([recipe.makes]);

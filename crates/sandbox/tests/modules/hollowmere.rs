@@ -6,17 +6,17 @@ use crate::{
 };
 use hollowmere_game::{Context, Entity, Subject, WorldParams};
 use hollowmere_protocol::{Founding, decode};
-use hollowmere_rules::{Good, Hollowmere, Outcome, Record, Side, VERSION_NEWEST, Verb};
+use hollowmere_rules::{Good, Hollowmere, Outcome, Record, Side, VERSION_MODULE, Verb};
 use hollowmere_sandbox::{About, Module};
 use hollowmere_state::{Execute, Executor, Hint, Native, Rules, Threads, World, call};
 use hollowmere_testing::{Deed, Mob, replica};
 use std::sync::{Arc, LazyLock};
 
-static MODULE: LazyLock<&Module> = LazyLock::new(|| load(&built("hollowmere")));
+static MODULE: LazyLock<&Module> = LazyLock::new(|| load(hollowmere_rules::MODULE));
 const NATIVE: &Native = &Native(&Hollowmere);
 
 fn newest(world: &WorldParams) -> Context<'_> {
-    Context { version: VERSION_NEWEST, ..Context::new(world) }
+    Context { version: VERSION_MODULE, ..Context::new(world) }
 }
 
 /// The module, which must never need a second try, nor over three quarters of any call's fuel.
@@ -27,6 +27,12 @@ fn thrifty() -> &'static dyn Rules {
         assert!(*fuel > given / 4, "{ending:?} left {fuel} of {given}");
         ending
     })
+}
+
+#[test]
+fn the_committed_module_is_what_the_source_builds() {
+    let is_same = built("hollowmere-rules") == hollowmere_rules::MODULE;
+    assert!(is_same, "run `cargo xtask modules`, and commit crates/rules/hollowmere.wasm");
 }
 
 #[test]
@@ -138,7 +144,8 @@ fn one_trade_settles_a_book_of_fifty_prices_and_so_does_a_full_tick_of_trades() 
 
 #[test]
 fn the_module_says_what_it_is_and_checks_parameters_as_the_game_does() {
-    let about = About { name: "hollowmere".into(), version_newest: 3, migrations: vec![] };
+    let about =
+        About { name: "hollowmere".into(), version_newest: VERSION_MODULE, migrations: vec![] };
     assert_eq!(*MODULE.about(), about);
     let world = WorldParams::derive(11, 800, 5000, 8);
     assert_eq!(MODULE.check(&newest(&world)), Ok(()));
@@ -148,7 +155,7 @@ fn the_module_says_what_it_is_and_checks_parameters_as_the_game_does() {
 
 #[test]
 fn v8_counts_the_same_fuel_for_a_first_state_and_a_mob() {
-    let (taped, rules) = Taped::new(built("hollowmere"));
+    let (taped, rules) = Taped::new(hollowmere_rules::MODULE.into());
     let params = WorldParams::derive(11, 100, 700, 1);
     let (mut story, mut mob) = (Story::new(rules, newest(&params), 1), Mob::new(&params, 2, 30));
     for tick in 1..=30 {

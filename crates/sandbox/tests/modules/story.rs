@@ -10,9 +10,9 @@ use hollowmere_state::{
 use hollowmere_testing::{Deed, TestCommittee, replica};
 use std::{fmt, sync::Arc};
 
-/// One of the examples of `hollowmere-guest`.
+/// What `cargo xtask modules` has left in `target/`.
 pub fn built(name: &str) -> Vec<u8> {
-    let folder = "../../target/modules/wasm32-unknown-unknown/module/examples";
+    let folder = "../../target";
     let wasm = std::fs::read(format!("{}/{folder}/{name}.wasm", env!("CARGO_MANIFEST_DIR")));
     wasm.expect("run `cargo xtask modules` first")
 }

@@ -11,7 +11,8 @@ use hollowmere_protocol::{Founding, keys::SecretKey};
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let folder = Path::new("dev-world");
-    let address = fs::read_to_string(folder.join(ADDRESS_FILE)).context("run `beacons dev`")?;
+    let address = fs::read_to_string(folder.join(ADDRESS_FILE))
+        .context("run `hollowmere dev --watch examples/beacons`")?;
     let view: View = reqwest::get(format!("{address}dev")).await?.json().await?;
     let urls = view.witnesses.into_iter().map(|witness| witness.url).collect();
     // The founding record is all that the client trusts.

@@ -1,6 +1,5 @@
 //! Bytes and dice, which every game needs.
 
-use alloc::vec::Vec;
 use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 use hollowmere_game::{Context, EntityId, Json};
 

@@ -1,12 +1,13 @@
-//! The rules on the executor that witnesses use, with its budgets and limits.
+//! The module on the executor that witnesses use, with its fuel, budgets and limits.
 
 use hollowmere_game::Area;
-use hollowmere_testing::TestWorld;
+use hollowmere_kit::TestWorld;
 use rules::*;
 
 fn act(world: &mut TestWorld, citizen: u32, verb: Verb) -> Outcome {
     let outcome = world.act(citizen, &encode(&verb));
     assert_eq!(world.faults(), []);
+    assert!(world.fuel_percent() <= 100, "{verb:?} needs a higher price");
     decode(&outcome).unwrap()
 }
 
@@ -24,7 +25,7 @@ fn guildmaster(world: &mut TestWorld, name: &str) -> (u32, u32) {
 
 #[test]
 fn the_highest_sealed_bid_takes_the_fort_and_taxes_a_caravan_with_nobody_acting() {
-    let mut world = TestWorld::new(&Rules);
+    let mut world = TestWorld::new();
     let [(ada, _), (bram, guild)] = ["Ada", "Bram"].map(|name| guildmaster(&mut world, name));
     let (salt, bids) = ([7; 16], [(ada, 4), (bram, 6)]);
     for (citizen, gold) in bids {
@@ -51,7 +52,7 @@ fn the_highest_sealed_bid_takes_the_fort_and_taxes_a_caravan_with_nobody_acting(
 
 #[test]
 fn the_raider_robs_whoever_is_there() {
-    let mut world = TestWorld::new(&Rules);
+    let mut world = TestWorld::new();
     for name in ["Ada", "Bram", "Cy", "Dara"] {
         world.join(name).unwrap();
     }
@@ -64,7 +65,7 @@ fn the_raider_robs_whoever_is_there() {
 
 #[test]
 fn a_full_chat_fits_its_body_and_its_price() {
-    let mut world = TestWorld::new(&Rules);
+    let mut world = TestWorld::new();
     let (ada, guild) = guildmaster(&mut world, "Ada");
     for _ in 0..25 {
         assert_eq!(act(&mut world, ada, Verb::Chat { text: "a".repeat(160) }), Outcome::Done);
@@ -75,7 +76,7 @@ fn a_full_chat_fits_its_body_and_its_price() {
 
 #[test]
 fn version_2_reaches_idle_players_and_the_board() {
-    let mut world = TestWorld::founded(&Rules, *TestWorld::new(&Rules).params(), "", 1);
+    let mut world = TestWorld::founded(*TestWorld::new().params(), "", 1);
     let ada = world.join("Ada").unwrap();
     assert!(matches!(body(&world, ada), Body::OldPlayer { gold: 20, .. }));
     world.begin_version(2);

@@ -1,9 +1,5 @@
 //! The rules: players plant trees, which ripen and then wither by themselves, and whoever picks
-//! the most apples tops a board. They must be a pure function, which `cargo clippy` helps to check.
-
-#![no_std]
-
-extern crate alloc;
+//! the most apples tops a board.
 
 mod layouts;
 mod tools;
@@ -11,7 +7,6 @@ mod tools;
 pub use layouts::*;
 pub use tools::{decode, encode};
 
-use alloc::vec::Vec;
 use hollowmere_game::{
     Applied, Area, Call, Context, Entity, EntityId, Game, Json, Ledger, Subject, WorldParams,
 };
@@ -25,13 +20,11 @@ const BOARD_ROWS: usize = 10;
 #[derive(Debug)]
 pub struct Rules;
 
+hollowmere_guest::export!(Rules);
+
 impl Game for Rules {
     fn name(&self) -> &'static str {
         "my-game"
-    }
-
-    fn strict_since(&self) -> Option<u32> {
-        Some(1)
     }
 
     fn check(&self, context: &Context) -> Result<(), &'static str> {

@@ -1,10 +1,6 @@
 //! Marches: guilds take forts by sealed bid and tax the caravans that pass, while a raider roams.
 //! Version 1 ranks players by gold. Version 2 ranks them by renown, which begins as half their gold.
 
-#![no_std]
-
-extern crate alloc;
-
 mod land;
 mod layouts;
 mod timers;
@@ -16,7 +12,6 @@ pub use layouts::*;
 pub use tools::{decode, encode};
 pub use verbs::seal;
 
-use alloc::vec::Vec;
 use hollowmere_game::{Applied, Area, Call, Context, EntityId, Game, Json, Ledger, Subject};
 use land::Land;
 use tools::to_json;
@@ -29,6 +24,8 @@ pub const STEP_TICKS: u64 = 5;
 #[derive(Debug)]
 pub struct Rules;
 
+hollowmere_guest::export!(Rules);
+
 impl Game for Rules {
     fn name(&self) -> &'static str {
         "marches"
@@ -36,10 +33,6 @@ impl Game for Rules {
 
     fn version_newest(&self) -> u32 {
         2
-    }
-
-    fn strict_since(&self) -> Option<u32> {
-        Some(1)
     }
 
     fn check(&self, &Context { world, .. }: &Context) -> Result<(), &'static str> {

@@ -1,22 +1,22 @@
 //! A world for a game's own unit tests. `docs/game-api.md` shows how to use it.
 
-use crate::{Deed, TestCommittee, replica};
 use hollowmere_game::{Area, Context, Entity, EntityId, Game, WorldParams};
 use hollowmere_governance::amendment::{Amendment, SCHEDULE_ID, Schedule};
 use hollowmere_protocol::{
-    FoundingRecord, Header, Tick,
+    Action, ActionBody, Founding, FoundingRecord, Header, Inputs, Seed, Tick,
     account::{Account, AccountOutcome, AccountVerb},
     encode,
-    keys::{PublicKey, SecretKey},
+    keys::{PublicKey, SecretKey, Signature, WitnessKey},
     page_hash,
 };
-use hollowmere_state::{Execute, Executor, Fault, Parent, Threads, World};
+use hollowmere_state::{Execute, Executor, Fault, Parent, Rulebook, Threads, World};
 use std::sync::Arc;
 
 /// Any game on the executor that witnesses use, in memory. Each tick is executed twice, and the test
 /// fails if the two results differ.
 pub struct TestWorld {
-    committee: TestCommittee,
+    founding: Arc<Founding>,
+    leader: WitnessKey,
     executor: Executor,
     world: World,
     header: Header,
@@ -39,23 +39,28 @@ impl TestWorld {
     ) -> Self {
         let context = Context { params, version, ..Context::new(&shape) };
         shape.check().and_then(|()| game.check(&context)).expect("the world cannot be founded");
-        let world = World::first(game, context, &Threads::ONE);
-        let TestCommittee { founding, keys } = TestCommittee::new(4, 0, shape, world.roots());
+        Self::on(game.into(), game.name(), context)
+    }
+
+    /// For the rules of a game with this name, which have checked the context.
+    pub fn on(rules: Rulebook<'static>, game: &str, context: Context) -> Self {
+        let world = World::first(rules, context, &Threads::ONE);
+        let (record, mut keys) = crate::found(4, 0, *context.world, world.roots());
         let record = FoundingRecord {
-            game: game.name().into(),
-            game_params: params.into(),
-            rules_version: version,
-            ..FoundingRecord::clone(&founding)
+            game: game.into(),
+            game_params: context.params.into(),
+            rules_version: context.version,
+            ..record
         };
         let founding = Arc::new(record.check().expect("the world cannot be founded"));
         let (header, executor) =
-            (founding.first_header(), Executor::new(founding.clone(), game, Threads::ONE));
-        let committee = TestCommittee { founding, keys };
-        Self { committee, executor, world, header, sequence: 0, faults: Vec::new() }
+            (founding.first_header(), Executor::new(founding.clone(), rules, Threads::ONE));
+        let leader = keys.swap_remove(0);
+        Self { founding, leader, executor, world, header, sequence: 0, faults: Vec::new() }
     }
 
     pub fn params(&self) -> &WorldParams {
-        &self.committee.founding.world
+        &self.founding.world
     }
 
     /// The public key with which this name [joins](Self::join).
@@ -65,7 +70,7 @@ impl TestWorld {
 
     /// Runs a tick with a join for the first vacant slot. `None` if it was refused.
     pub fn join(&mut self, name: &str) -> Option<EntityId> {
-        let mut slots = 0..self.committee.founding.world.citizen_slots;
+        let mut slots = 0..self.founding.world.citizen_slots;
         let id = slots.find(|&id| self.world.record(id).is_none())?;
         let verb = AccountVerb::Join { name: name.into() }.encode();
         self.run(&[(id, PublicKey(Self::key_of(name)), &verb)]).remove(0).map(|_| id)
@@ -109,7 +114,7 @@ impl TestWorld {
 
     /// Makes this the version of the rules from the next tick on, as an amendment would.
     pub fn begin_version(&mut self, version: u32) {
-        let (founding, tick) = (&self.committee.founding, self.header.tick);
+        let (founding, tick) = (&self.founding, self.header.tick);
         let old = Schedule::from_record(self.world.record(SCHEDULE_ID).as_deref(), founding);
         let amendment = Amendment { version, first_tick: tick.next(), ..old.amendment };
         let schedule = Schedule { version_before: old.version_at(tick), amendment, ..old };
@@ -151,15 +156,16 @@ impl TestWorld {
     fn run(&mut self, actions: &[(EntityId, PublicKey, &[u8])]) -> Vec<Option<Vec<u8>>> {
         let (tick, first) = (self.tick() + 1, self.sequence);
         self.sequence += actions.len() as u64;
-        let deeds = (first..).zip(actions).map(|(sequence, &(citizen, key, verb))| Deed {
-            citizen,
-            key,
-            sequence,
-            expiry: tick,
-            verb: verb.into(),
+        // Signatures are checked before ordering, so a tick takes these blank ones.
+        let signed = (first..).zip(actions).map(|(sequence, &(citizen, key, verb))| {
+            let (expiry, verb) = (Tick(tick), verb.to_vec().into());
+            let body = ActionBody { world: [0; 4], citizen, key, sequence, expiry, verb };
+            Action { body, signature: Signature([0; 64]) }
         });
-        let seed = (!actions.is_empty()).then(|| self.committee.tick_seed(0, Tick(tick)));
-        let inputs = replica::inputs(deeds).with_seed(seed);
+        let committee = self.founding.committees.at(Tick(tick));
+        let seed =
+            (!actions.is_empty()).then(|| Seed::sign(committee, 0, &self.leader, Tick(tick)));
+        let inputs = Inputs::new(signed.collect()).with_seed(seed);
         let [executed, again] = [(); 2].map(|()| {
             let executed = self.executor.execute(&self.world, &self.header, &inputs);
             executed.unwrap_or_else(|error| panic!("{error}"))

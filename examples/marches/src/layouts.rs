@@ -1,6 +1,5 @@
 //! Every byte of the game, as borsh. web/game.ts and bot/marches.py say the same.
 
-use alloc::{string::String, vec::Vec};
 use hollowmere_game::{Area, EntityId};
 
 crate::tools::layouts! {

@@ -1,16 +1,17 @@
-//! The rules on the executor that witnesses use, with its budgets and limits.
+//! The module on the executor that witnesses use, with its fuel, budgets and limits.
 
-use hollowmere_testing::TestWorld;
+use hollowmere_kit::TestWorld;
 use rules::*;
 
 fn act(world: &mut TestWorld, citizen: u32, verb: Verb) -> Outcome {
     let outcome = world.act(citizen, &encode(&verb));
     assert_eq!(world.faults(), []);
+    assert!(world.fuel_percent() <= 100, "{verb:?} needs a higher price");
     decode(&outcome).unwrap()
 }
 
 fn world_with_a_tree() -> (TestWorld, u32, u32) {
-    let mut world = TestWorld::new(&Rules);
+    let mut world = TestWorld::new();
     let ada = world.join("Ada").unwrap();
     let Outcome::Planted { tree } = act(&mut world, ada, Verb::Plant) else { panic!("no tree") };
     (world, ada, tree)

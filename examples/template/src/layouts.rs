@@ -1,6 +1,5 @@
 //! Every byte of the game, as borsh. web/game.ts says the same for the page and the bot.
 
-use alloc::{string::String, vec::Vec};
 use hollowmere_game::{Area, EntityId};
 
 crate::tools::layouts! {
