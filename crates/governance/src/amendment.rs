@@ -7,8 +7,9 @@
 
 use crate::{
     Ballot, Records, RecordsMut,
-    ballot::{Choice, count_ballots},
-    records::{tagged, untagged},
+    ballot::Choice,
+    modules,
+    records::{TAG, tagged, untagged},
     upgrades::Upgrades,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -88,6 +89,10 @@ impl fmt::Display for Amendment {
 }
 
 impl Schedule {
+    pub fn of(records: &impl Records, founding: &Founding) -> Self {
+        Self::from_record(records.read(SCHEDULE_ID).as_deref(), founding)
+    }
+
     /// `record` is that of [`SCHEDULE_ID`].
     pub fn from_record(record: Option<&[u8]>, founding: &Founding) -> Self {
         let founded = Self::steady(founding.rules_version, founding.tick_work, Tick(0));
@@ -127,7 +132,12 @@ impl Schedule {
     ///
     /// The notice runs from this tick, however old the votes are, because cheats can hold back the
     /// deciding ones. Calling off needs no notice, since every build has the rules in force.
-    fn amended(&self, choice: Amendment, tick: Tick, founding: &Founding) -> Option<Self> {
+    pub(crate) fn amended(
+        &self,
+        choice: Amendment,
+        tick: Tick,
+        founding: &Founding,
+    ) -> Option<Self> {
         let steady = Self::steady(self.version_at(tick), self.tick_work_at(tick), tick);
         if choice == Amendment::NONE {
             return (self.amendment.first_tick > tick).then_some(steady);
@@ -151,24 +161,39 @@ impl Schedule {
 /// Counts a tick's votes, which are its inputs under the highest reserved ids, and gives each one's outcome.
 pub(crate) fn count_votes(
     records: &mut impl RecordsMut,
-    actions: &[Action],
+    (actions, has_chunk): (&[Action], bool),
     tick: Tick,
     founding: &Founding,
 ) -> Vec<Option<Vec<u8>>> {
-    let outcomes = count_ballots::<Amendment>(records, actions, tick, founding);
-    let schedule = Schedule::from_record(records.read(SCHEDULE_ID).as_deref(), founding);
-    if (outcomes.iter().any(Option::is_some) || Upgrades::of(records).recounts(tick, founding))
-        && let Some(choice) = choice_of_quorum(records, founding.committees.at(tick))
-        && let Some(schedule) = schedule.amended(choice, tick, founding)
+    let outcomes = Vec::from_iter(actions.iter().map(|action| {
+        let plain = Ballot::<Amendment>::cast_by(action, records, tick, founding);
+        let proposal =
+            || Some(tagged(&modules::proposal_cast_by(action, records, tick, founding)?));
+        let record = plain.map(|ballot| tagged(&ballot)).or_else(proposal)?;
+        records.write(action.citizen, record);
+        Some(vec![TAG])
+    }));
+    if has_chunk
+        || outcomes.iter().any(Option::is_some)
+        || Upgrades::of(records).recounts(tick, founding)
     {
-        records.write(SCHEDULE_ID, tagged(&schedule));
+        if let Some(choice) = choice_of_quorum(records, founding.committees.at(tick))
+            && let Some(schedule) = Schedule::of(records, founding).amended(choice, tick, founding)
+        {
+            records.write(SCHEDULE_ID, tagged(&schedule));
+            modules::forget_coming(records, &schedule, tick);
+        }
+        modules::follow_quorum(records, tick, founding);
     }
     outcomes
 }
 
-fn choice_of_quorum(records: &impl Records, committee: &Committee) -> Option<Amendment> {
+pub(crate) fn choice_of_quorum<C: Choice + Copy + PartialEq>(
+    records: &impl Records,
+    committee: &Committee,
+) -> Option<C> {
     let choice = |id| Some(Ballot::from_record(records.read(voter_id(id)).as_deref())?.choice);
-    let choices: Vec<Amendment> = committee.witness_ids().filter_map(choice).collect();
-    let support = |choice: &Amendment| choices.iter().filter(|&other| other == choice).count();
+    let choices: Vec<C> = committee.witness_ids().filter_map(choice).collect();
+    let support = |choice: &C| choices.iter().filter(|&other| other == choice).count();
     choices.iter().copied().find(|choice| support(choice) >= committee.quorum())
 }

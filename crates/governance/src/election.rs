@@ -25,7 +25,7 @@ use hollowmere_protocol::{
 use std::collections::BTreeMap;
 
 /// The entity whose record is the [`Election`]. It is vacant until a card is first elected.
-const ELECTION_ID: EntityId = HANDOVER_ID - 257;
+pub(crate) const ELECTION_ID: EntityId = HANDOVER_ID - 257;
 /// No motion is carried out in an epoch's first ticks, in which its newcomers rejoin and the epoch before ends.
 pub const SETTLE_TICKS: u64 = 32;
 

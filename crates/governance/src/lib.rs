@@ -9,6 +9,7 @@ pub mod amendment;
 mod ballot;
 pub mod cold_keys;
 pub mod election;
+pub mod modules;
 pub mod motion;
 pub mod pledges;
 mod records;
@@ -24,6 +25,8 @@ use hollowmere_protocol::{Action, Epoch, Founding, HANDOVER_ID, Header, Tick};
 /// Whether a door should let this action under a reserved id in for `tick`, which follows `records`.
 pub fn admits(action: &Action, records: &impl Records, tick: Tick, founding: &Founding) -> bool {
     Ballot::<amendment::Amendment>::cast_by(action, records, tick, founding).is_some()
+        || modules::proposal_cast_by(action, records, tick, founding).is_some()
+        || modules::may_be_chunk(action, records, tick, founding)
         || pledges::Statements::after(action, records, tick, founding).is_some()
         || succession::admits(action, records, tick, founding)
 }
@@ -59,7 +62,14 @@ pub fn count(
     let mut outcomes = pledges::count(records, pledged, tick, founding);
     let has_statement = outcomes.iter().any(Option::is_some);
     outcomes.extend(succession::count(records, seats, tick, founding));
-    outcomes.extend(amendment::count_votes(records, amendments, tick, founding));
+    // Chunks lie among the votes on seats, and are none.
+    let mut has_chunk = false;
+    for (action, outcome) in seats.iter().zip(&mut outcomes[pledged.len()..]) {
+        if let Some(counted) = modules::count_chunk(records, action, tick, founding) {
+            (*outcome, has_chunk) = (Some(counted), true);
+        }
+    }
+    outcomes.extend(amendment::count_votes(records, (amendments, has_chunk), tick, founding));
     if may_switch {
         upgrades::end_tick(records, has_statement, tick, founding);
     }

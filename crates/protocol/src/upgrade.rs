@@ -14,6 +14,8 @@ pub struct Upgrade(pub u8);
 impl Upgrade {
     pub const NONE: Self = Self(0);
     pub const CORRECTED_COUNTING: Self = Self(1);
+    /// Not yet among the names, so no build pledges to it.
+    pub const MODULES: Self = Self(2);
     /// The last that this build has.
     pub const NEWEST: Self = Self(NAMES.len() as u8);
 

@@ -12,12 +12,15 @@ mod cards;
 mod costs;
 mod imports;
 mod instance;
+mod library;
 mod rewrite;
 mod rules;
 mod validate;
 
 pub use about::About;
-pub use validate::{Invalid, MODULE_BYTES_MAX};
+pub use hollowmere_governance::modules::MODULE_BYTES_MAX;
+pub use library::Library;
+pub use validate::Invalid;
 
 use instance::Compiled;
 

@@ -1,7 +1,7 @@
 //! Which bytes are a module of rules. The answer follows from the bytes alone, in time that is linear
 //! in their length. Each limit is below the parser's and the compiler's own, so that theirs decide nothing.
 
-use crate::{costs, imports};
+use crate::{MODULE_BYTES_MAX, costs, imports};
 use hollowmere_guest::abi::INBOX_BYTES;
 use wasmparser::{
     BinaryReaderError, ConstExpr, Data, DataKind, Element, ElementItems, ElementKind, Export,
@@ -9,7 +9,6 @@ use wasmparser::{
     Payload, Table, TypeRef, ValType, Validator, WasmFeatures,
 };
 
-pub const MODULE_BYTES_MAX: usize = 2 << 20;
 pub const PAGE_BYTES: u64 = 1 << 16;
 pub const FIRST_PAGES_MAX: u64 = 4;
 pub const PAGES_MAX: u64 = 4096;

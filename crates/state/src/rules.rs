@@ -7,6 +7,7 @@ use crate::{Native, World, fault::Occasion};
 use hollowmere_game::{
     Applied, Call, Context, EntityId, Game, Json, Ledger, Reads, Subject, Waiting,
 };
+use hollowmere_governance::modules::Shelves;
 use std::{fmt::Debug, ops::Deref};
 
 /// One or more versions of a game's rules. [`Game`] says what each call means.
@@ -122,6 +123,12 @@ pub trait Loader: Debug + Sync {
     /// The rules of `version`, which `world` has adopted, or `None` if they cannot be had here. Without a
     /// world, they are wanted for the first state. Each tick asks, so keep what was loaded.
     fn rules(&self, version: u32, world: Option<&World>) -> Option<&dyn Rules>;
+
+    /// Whether the module that `world` has adopted for `version` is invalid, and so on every machine.
+    /// The old rules then stay in force. This is asked only for that version's first tick.
+    fn rejects(&self, _version: u32, _world: &World) -> bool {
+        false
+    }
 }
 
 /// Where the rules of every version come from. A reference to a [`Game`] converts into one.
@@ -134,7 +141,11 @@ pub enum Rulebook<'a> {
 impl<'a> Rulebook<'a> {
     pub(crate) fn rules(self, version: u32, world: Option<&World>) -> Option<InForce<'a>> {
         match self {
-            Self::Native(native) => native.has(version).then_some(InForce::Native(native)),
+            Self::Native(native) => {
+                let is_module =
+                    world.is_some_and(|it| Shelves::of(it).module_of(version).is_some());
+                (native.has(version) && !is_module).then_some(InForce::Native(native))
+            }
             Self::Loader(loader) => loader.rules(version, world).map(InForce::Loaded),
         }
     }

@@ -1,5 +1,6 @@
 //! What `docs/modules.md` promises. Run `cargo xtask modules` first, which builds the two games.
 
+mod amendments;
 mod hollowmere;
 mod hostile;
 mod random;

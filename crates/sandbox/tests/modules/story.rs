@@ -27,11 +27,11 @@ pub fn handmade(items: &str, body: &str) -> Vec<u8> {
     let text = format!(
         r#"(module
             (import "hollowmere1" "set_page" (func $set_page (param i32 i32 i32 i32)))
+            (data (i32.const 0) "\10\00\00\00\02\00\00\00\01\00\00\00\00\00\00\00\01x")
+            (data (i32.const 32) "\30\00\00\00\10\00\00\00")
             {items}
             (memory 4)
             (global (export "inbox") i32 (i32.const 1024))
-            (data (i32.const 0) "\10\00\00\00\02\00\00\00\01\00\00\00\00\00\00\00\01x")
-            (data (i32.const 32) "\30\00\00\00\10\00\00\00")
             (func $apply (local $a i32) (local $b i32) (local $c i32) (local $d i32) {body})
             (func (export "run") (param $entry i32) (result i32) (local $page i32)
                 (if (i32.eq (local.get $entry) (i32.const 5)) (then (call $apply)))

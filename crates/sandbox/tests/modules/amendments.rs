@@ -1,0 +1,278 @@
+//! A world votes for a module by its hash, and gets the bytes through its own ticks.
+
+use crate::story::{Story, built, handmade};
+use hollowmere_game::{Context, WorldParams};
+use hollowmere_governance::{
+    admits,
+    amendment::{Amendment, Schedule, voter_id},
+    modules::{MODULES_ID, ModuleName, Proposal, Shelves, chunk_verbs, upload},
+    tagged,
+    upgrades::{UPGRADES_ID, record_with_next},
+};
+use hollowmere_protocol::{Action, FoundingRecord, Header, Inputs, Tick, Upgrade};
+use hollowmere_rules::Hollowmere;
+use hollowmere_sandbox::Library;
+use hollowmere_state::{
+    Execute, ExecuteError, Executed, Executor, Native, Opened, Rulebook, Store, Threads, World,
+};
+use hollowmere_testing::{Deed, MemoryDisk, Mob, replica};
+use std::sync::Arc;
+
+const NOTICE_TICKS: u64 = 3;
+
+struct Town {
+    story: Story,
+    first: World,
+    history: Vec<(Inputs, Header)>,
+    mob: Mob,
+}
+
+impl Town {
+    /// Of four seats, on version 1 of the native rules.
+    fn with_upgrades(count: usize) -> Self {
+        let params = WorldParams::derive(11, 100, 700, 0);
+        let mut story = Story::new(&Native(&Hollowmere), Context::new(&params), 1);
+        let upgrades = (0..count)
+            .fold(None, |old: Option<Vec<_>>, _| Some(record_with_next(old.as_deref(), Tick(0))));
+        story.world = story.world.with_record(UPGRADES_ID, upgrades.unwrap());
+        let mut record = FoundingRecord::clone(&story.committee.founding);
+        (record.notice_ticks, record.first_state) = (NOTICE_TICKS as u32, story.world.roots());
+        story.committee.founding = Arc::new(record.check().unwrap());
+        story.header = story.committee.founding.first_header();
+        let (first, mob) = (story.world.clone(), Mob::new(&params, 1, 10));
+        let mut town = Self { story, first, history: Vec::new(), mob };
+        town.story.executor = town.newcomer();
+        town
+    }
+
+    /// An executor that has compiled no module yet.
+    fn newcomer(&self) -> Executor {
+        let library = Box::leak(Box::new(Library::new("hollowmere", Some(Native(&Hollowmere)))));
+        Executor::new(
+            self.story.committee.founding.clone(),
+            Rulebook::Loader(library),
+            Threads::ONE,
+        )
+        .of_build(Upgrade::MODULES)
+    }
+
+    fn next_tick(&self) -> Tick {
+        self.story.header.tick.next()
+    }
+
+    fn by_seat(&self, seat: u16, citizen: u32, sequence: u64, verb: Vec<u8>) -> Deed {
+        let key = self.story.committee.founding.witnesses[usize::from(seat)].ed25519;
+        Deed { citizen, key, sequence, expiry: self.next_tick().0 + 50, verb }
+    }
+
+    /// Beside the actions of a mob. Returns how many of these deeds counted.
+    fn tick(&mut self, mut deeds: Vec<Deed>) -> usize {
+        let tick = self.next_tick().0;
+        let played = self.mob.deeds(tick, 20, |id| self.story.world.record(id));
+        deeds.extend(played.into_iter().filter(|it| it.citizen < 100));
+        let inputs = replica::inputs(deeds);
+        let Executed { receipts, header, .. } = self.story.tick(&inputs);
+        self.history.push((inputs, header));
+        receipts.iter().filter(|it| it.0 >= MODULES_ID).count()
+    }
+
+    fn pass_until(&mut self, tick: u64) {
+        (self.next_tick().0..=tick).for_each(|_| _ = self.tick(Vec::new()));
+    }
+
+    fn votes(&self, seats: u16, verb: &[u8]) -> Vec<Deed> {
+        (0..seats)
+            .map(|seat| self.by_seat(seat, voter_id(seat), self.next_tick().0, verb.into()))
+            .collect()
+    }
+
+    fn propose(&mut self, seats: u16, wasm: &[u8], (version, first_tick): (u32, u64)) -> usize {
+        self.tick(self.votes(seats, &proposal(wasm, (version, first_tick))))
+    }
+
+    /// As many of this module's last chunks as the upload is missing.
+    fn chunks(&self, seat: u16, wasm: &[u8]) -> Vec<Deed> {
+        let missing = upload(&self.story.world, self.next_tick(), &self.story.committee.founding);
+        let chunks = missing.map_or(0..0, |it| it.1).rev().zip(chunk_verbs(wasm).into_iter().rev());
+        let mut deeds = Vec::from_iter(
+            chunks.map(|(sequence, verb)| self.by_seat(seat, MODULES_ID, sequence, verb)),
+        );
+        deeds.reverse();
+        deeds
+    }
+
+    fn adopt(&mut self, wasm: &[u8], amendment: (u32, u64)) {
+        self.propose(3, wasm, amendment);
+        self.tick(self.chunks(0, wasm));
+    }
+
+    fn is_admitted(&self, action: &Action) -> bool {
+        admits(action, &self.story.world, self.next_tick(), &self.story.committee.founding)
+    }
+
+    /// The version of this tick by the newest state, and its module unless it is native.
+    fn rules_at(&self, tick: u64) -> (u32, Option<ModuleName>) {
+        let version =
+            Schedule::of(&self.story.world, &self.story.committee.founding).version_at(Tick(tick));
+        (version, Shelves::of(&self.story.world).module_of(version))
+    }
+
+    /// Runs a tick with one action, and says whether its outcome is that of [`marked`].
+    fn plays_as(&mut self, mark: u8) -> bool {
+        let inputs = self.story.inputs([(7, [0x1f])]);
+        let executed = self.story.executor.execute(&self.story.world, &self.story.header, &inputs);
+        executed.unwrap().receipts.of(7)[0].outcome[0] == mark
+    }
+
+    fn assert_replays(&self) {
+        let (mut world, mut header) =
+            (self.first.clone(), self.story.committee.founding.first_header());
+        let executor = self.newcomer();
+        for (inputs, expected) in &self.history {
+            Executed { world, header, .. } = executor.execute(&world, &header, inputs).unwrap();
+            assert_eq!(header, *expected);
+        }
+    }
+}
+
+fn proposal(wasm: &[u8], (version, first_tick): (u32, u64)) -> Vec<u8> {
+    let amendment = Amendment { version, first_tick: Tick(first_tick), tick_work: 0 };
+    tagged(&Proposal { amendment, module: ModuleName::of(wasm).unwrap() })
+}
+
+/// Versions up to 9 of Hollowmere, in which every outcome begins with this byte.
+fn marked(mark: u8) -> Vec<u8> {
+    let about = r#"(data (i32.const 64) "\0ahollowmere")
+        (data (i32.const 0) "\40\00\00\00\0b\00\00\00\09")"#;
+    handmade(
+        about,
+        &format!("(i32.store8 (i32.const 48) (i32.const {mark})) {}", "(nop)".repeat(1000)),
+    )
+}
+
+#[test]
+fn a_world_adopts_two_modules_in_turn_and_a_newcomer_needs_only_its_history_or_its_state() {
+    let (mut town, first, second) = (Town::with_upgrades(2), built("hollowmere"), marked(77));
+    town.propose(3, &first, (3, 20));
+    // Any seat goes on where another has stopped.
+    for seat in 0..4 {
+        assert_eq!(town.rules_at(20), (1, None));
+        town.tick(
+            town.chunks(seat, &first)
+                .into_iter()
+                .take(if seat < 3 { 300 } else { usize::MAX })
+                .collect(),
+        );
+    }
+    assert_eq!([19, 20].map(|tick| town.rules_at(tick)), [(1, None), (3, ModuleName::of(&first))]);
+    town.pass_until(19);
+    // This build has a native version 3, which is not what was voted for.
+    let Story { committee, world, header, .. } = &town.story;
+    let native = Executor::new(committee.founding.clone(), &Hollowmere, Threads::ONE)
+        .of_build(Upgrade::MODULES);
+    let stopped = native.execute(world, header, &replica::inputs([])).err();
+    assert_eq!(stopped, Some(ExecuteError::UnknownRules { tick: Tick(20), version: 3 }));
+
+    town.pass_until(22);
+    town.adopt(&second, (4, 30));
+    town.pass_until(28);
+    assert!(!town.plays_as(77));
+    town.pass_until(29);
+    assert!(town.plays_as(77));
+
+    // The third takes the shelf of the first, which is longer.
+    town.pass_until(30);
+    town.adopt(&marked(78), (5, 40));
+    town.pass_until(39);
+    let (disk, founding) = (Arc::new(MemoryDisk::default()), &town.story.committee.founding);
+    let (store, _) = Store::open(disk.clone(), founding, &Threads::ONE).unwrap();
+    store.checkpoint(&town.story.world, &town.story.committee.certify(town.story.header)).unwrap();
+    store.close();
+    let Ok((_store, Opened::Whole(snapshot))) = Store::open(disk, founding, &Threads::ONE) else {
+        panic!("it is not whole")
+    };
+    (town.story.world, town.story.executor) = (snapshot.world().clone(), town.newcomer());
+    assert!(town.plays_as(78));
+    town.pass_until(42);
+    town.assert_replays();
+}
+
+#[test]
+fn nothing_counts_before_the_upgrade_and_no_chunk_before_a_quorum() {
+    for (upgrades, seats, counted) in [(1, 4, 0), (2, 2, 2)] {
+        let (mut town, wasm) = (Town::with_upgrades(upgrades), marked(1));
+        let vote = town.votes(1, &proposal(&wasm, (2, 20)))[0].action();
+        assert_eq!(town.is_admitted(&vote), upgrades == 2);
+        assert_eq!(town.propose(seats, &wasm, (2, 20)), counted);
+        let chunk = town.by_seat(0, MODULES_ID, 1 << 16, chunk_verbs(&wasm).remove(0));
+        assert!(!town.is_admitted(&chunk.action()));
+        assert_eq!(town.tick(vec![chunk]), 0);
+        assert_eq!(town.story.world.record(MODULES_ID), None);
+    }
+}
+
+#[test]
+fn only_the_next_chunk_of_the_named_module_counts_once_and_from_a_seat() {
+    let (mut town, wasm) = (Town::with_upgrades(2), marked(1));
+    town.propose(3, &wasm, (2, 20));
+    let right = town.chunks(0, &wasm);
+    assert!(right.len() > 4 && right.iter().all(|it| town.is_admitted(&it.action())));
+    let stranger = Deed { key: town.story.inputs([(7, [0])])[0].key, ..right[0].clone() };
+    let misnumbered = Deed { sequence: right[1].sequence, ..right[0].clone() };
+    let expired = Deed { expiry: 1, ..right[0].clone() };
+    for wrong in
+        [town.chunks(1, &marked(2)), right[1..].to_vec(), vec![stranger, misnumbered, expired]]
+    {
+        assert_eq!(town.tick(wrong), 0);
+    }
+    assert_eq!(town.tick(right[..2].to_vec()), 2);
+    assert_eq!(town.tick([right.clone(), town.chunks(2, &wasm)].concat()), right.len() - 2);
+    assert_eq!(town.rules_at(20), (2, ModuleName::of(&wasm)));
+
+    // Another module takes the shelf, and the first comes again: its old actions stay used.
+    town.propose(3, &marked(2), (2, 20));
+    assert_eq!(town.rules_at(20), (1, None));
+    town.propose(3, &wasm, (2, 20));
+    assert_eq!(town.tick(right), 0);
+}
+
+#[test]
+fn the_notice_runs_from_the_last_chunk_and_a_later_tick_needs_no_second_upload() {
+    let (mut town, wasm) = (Town::with_upgrades(2), marked(1));
+    town.propose(3, &wasm, (2, 10));
+    town.pass_until(10 - NOTICE_TICKS - 1);
+    assert!(town.tick(town.chunks(0, &wasm)) > 0);
+    assert_eq!(town.rules_at(100), (1, None));
+    town.propose(3, &wasm, (2, 20));
+    assert_eq!(town.rules_at(20), (2, ModuleName::of(&wasm)));
+}
+
+#[test]
+fn a_native_version_can_replace_a_coming_module_of_the_same_number() {
+    let mut town = Town::with_upgrades(2);
+    town.adopt(&marked(77), (2, 10));
+    town.tick(town.votes(3, &Amendment { version: 2, first_tick: Tick(10), tick_work: 0 }.verb()));
+    town.pass_until(10);
+    assert_eq!((town.rules_at(11), town.plays_as(77)), ((2, None), false));
+}
+
+#[test]
+fn an_adopted_module_that_is_invalid_leaves_the_old_rules_in_force() {
+    // No WebAssembly, another game, and one that lacks the version.
+    for (wasm, version) in [(vec![7; 500], 3), (handmade("", ""), 3), (marked(78), 10)] {
+        let mut town = Town::with_upgrades(2);
+        town.adopt(&marked(77), (2, 6));
+        town.pass_until(6);
+        town.adopt(&wasm, (version, 12));
+        assert_eq!(town.rules_at(12), (version, ModuleName::of(&wasm)));
+        for tick in 11..=12 {
+            town.pass_until(tick);
+            assert!(town.plays_as(77));
+        }
+        assert_eq!(town.rules_at(13), (2, ModuleName::of(&marked(77))));
+        town.adopt(&marked(79), (3, 18));
+        town.pass_until(17);
+        assert!(town.plays_as(79));
+        town.assert_replays();
+    }
+}
