@@ -18,7 +18,6 @@ use crate::{
     joins::{Join, Joins},
 };
 use foldhash::HashMap;
-use hollowmere_game::Game;
 use hollowmere_governance::{amendment, cold_keys};
 use hollowmere_host::{Budget, time::Instant};
 use hollowmere_protocol::{
@@ -27,6 +26,7 @@ use hollowmere_protocol::{
     api::Reason,
     keys::PublicKey,
 };
+use hollowmere_state::Rulebook;
 use parking_lot::Mutex;
 use rand::CryptoRng;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -46,7 +46,7 @@ const FORGERIES_MAX: u64 = 16;
 
 pub struct Door {
     founding: Arc<Founding>,
-    game: Option<&'static dyn Game>,
+    game: Option<Rulebook<'static>>,
     state: Mutex<State>,
 }
 
@@ -160,7 +160,7 @@ impl Door {
     }
 
     /// The game then turns away the joins that it would refuse.
-    pub fn with_game(self, game: Option<&'static dyn Game>) -> Self {
+    pub fn with_game(self, game: Option<Rulebook<'static>>) -> Self {
         Self { game, ..self }
     }
 

@@ -48,7 +48,7 @@ pub struct Config {
     /// The name on the card of whoever runs a gateway, by its URL. One that has left is not named.
     pub owners: std::collections::BTreeMap<String, String>,
     /// Only to describe its bytes in the HTTP API. Without it they are shown in hex.
-    pub game: Option<&'static dyn hollowmere_game::Game>,
+    pub game: Option<hollowmere_state::Rulebook<'static>>,
     pub index: Option<Arc<hollowmere_index::Index>>,
     /// URLs of other nodes that keep an index.
     pub indexes: Vec<String>,

@@ -6,9 +6,10 @@
 //! version. `docs/amendments.md` has the bytes.
 
 use crate::{
-    Ballot, Records, RecordsMut,
+    Records, RecordsMut,
     ballot::Choice,
     modules,
+    proposal::{Proposal, Source},
     records::{TAG, tagged, untagged},
     upgrades::Upgrades,
 };
@@ -123,28 +124,44 @@ impl Schedule {
         if tick >= self.amendment.first_tick { self.amendment.version } else { self.version_before }
     }
 
-    /// Whether a quorum for `choice` in `tick` would adopt it. Any other vote for a change is void.
-    pub fn may_adopt(&self, choice: Amendment, tick: Tick, founding: &Founding) -> bool {
-        choice != Amendment::NONE && self.amended(choice, tick, founding).is_some()
+    /// The same until `tick`, and no amendment after it.
+    pub(crate) fn steady_from(&self, tick: Tick) -> Self {
+        Self::steady(self.version_at(tick), self.tick_work_at(tick), tick)
     }
 
-    /// What the schedule becomes if a quorum's votes name `choice` at the end of `tick`.
+    /// Whether a quorum for `proposal` in `tick`, whose rules come from `in_force`, would adopt it. Any
+    /// other vote for a change is void.
+    pub fn may_adopt(
+        &self,
+        proposal: Proposal,
+        in_force: Option<Source>,
+        tick: Tick,
+        founding: &Founding,
+    ) -> bool {
+        proposal != Proposal::NONE && self.amended(proposal, in_force, tick, founding).is_some()
+    }
+
+    /// What the schedule becomes if a quorum's votes name `proposal` at the end of `tick`.
     ///
     /// The notice runs from this tick, however old the votes are, because cheats can hold back the
     /// deciding ones. Calling off needs no notice, since every build has the rules in force.
     pub(crate) fn amended(
         &self,
-        choice: Amendment,
+        proposal: Proposal,
+        in_force: Option<Source>,
         tick: Tick,
         founding: &Founding,
     ) -> Option<Self> {
-        let steady = Self::steady(self.version_at(tick), self.tick_work_at(tick), tick);
+        let (choice, steady) = (proposal.amendment, self.steady_from(tick));
         if choice == Amendment::NONE {
             return (self.amendment.first_tick > tick).then_some(steady);
         }
+        // History names a module by its hash, so only native rules need a new number for each change.
+        let is_new_module = proposal.module().is_some() && proposal.source != in_force;
         let version = match choice.version {
             0 => steady.version_before,
             version if version > steady.version_before => version,
+            version if version == steady.version_before && is_new_module => version,
             _ => return None,
         };
         let tick_work = match choice.tick_work {
@@ -152,7 +169,8 @@ impl Schedule {
             tick_work if founding.tick_work_range().contains(&tick_work) => tick_work,
             _ => return None,
         };
-        let is_change = (version, tick_work) != (steady.version_before, steady.tick_work_before);
+        let is_change = is_new_module
+            || (version, tick_work) != (steady.version_before, steady.tick_work_before);
         let amendment = Amendment { version, tick_work, ..choice };
         (is_change && choice.leaves_notice(tick, founding)).then_some(Self { amendment, ..steady })
     }
@@ -161,39 +179,27 @@ impl Schedule {
 /// Counts a tick's votes, which are its inputs under the highest reserved ids, and gives each one's outcome.
 pub(crate) fn count_votes(
     records: &mut impl RecordsMut,
-    (actions, has_chunk): (&[Action], bool),
+    (actions, has_upload_ended): (&[Action], bool),
     tick: Tick,
     founding: &Founding,
 ) -> Vec<Option<Vec<u8>>> {
     let outcomes = Vec::from_iter(actions.iter().map(|action| {
-        let plain = Ballot::<Amendment>::cast_by(action, records, tick, founding);
-        let proposal =
-            || Some(tagged(&modules::proposal_cast_by(action, records, tick, founding)?));
-        let record = plain.map(|ballot| tagged(&ballot)).or_else(proposal)?;
+        let record = Proposal::record_after(action, records, tick, founding)?;
         records.write(action.citizen, record);
         Some(vec![TAG])
     }));
-    if has_chunk
-        || outcomes.iter().any(Option::is_some)
-        || Upgrades::of(records).recounts(tick, founding)
+    let has_news = has_upload_ended || outcomes.iter().any(Option::is_some);
+    if (has_news || Upgrades::of(records).recounts(tick, founding))
+        && let Some(proposal) = choice_of_quorum(records, founding.committees.at(tick))
     {
-        if let Some(choice) = choice_of_quorum(records, founding.committees.at(tick))
-            && let Some(schedule) = Schedule::of(records, founding).amended(choice, tick, founding)
-        {
-            records.write(SCHEDULE_ID, tagged(&schedule));
-            modules::forget_coming(records, &schedule, tick);
-        }
-        modules::follow_quorum(records, tick, founding);
+        modules::follow_quorum(records, proposal, tick, founding);
     }
     outcomes
 }
 
-pub(crate) fn choice_of_quorum<C: Choice + Copy + PartialEq>(
-    records: &impl Records,
-    committee: &Committee,
-) -> Option<C> {
-    let choice = |id| Some(Ballot::from_record(records.read(voter_id(id)).as_deref())?.choice);
-    let choices: Vec<C> = committee.witness_ids().filter_map(choice).collect();
-    let support = |choice: &C| choices.iter().filter(|&other| other == choice).count();
+fn choice_of_quorum(records: &impl Records, committee: &Committee) -> Option<Proposal> {
+    let choice = |id| Proposal::of_record(records.read(voter_id(id)).as_deref());
+    let choices: Vec<Proposal> = committee.witness_ids().filter_map(choice).collect();
+    let support = |choice: &Proposal| choices.iter().filter(|&other| other == choice).count();
     choices.iter().copied().find(|choice| support(choice) >= committee.quorum())
 }

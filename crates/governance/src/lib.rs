@@ -7,11 +7,13 @@
 
 pub mod amendment;
 mod ballot;
+pub mod chunks;
 pub mod cold_keys;
 pub mod election;
 pub mod modules;
 pub mod motion;
 pub mod pledges;
+pub mod proposal;
 mod records;
 pub mod removal;
 pub mod succession;
@@ -23,10 +25,9 @@ pub use records::{Records, RecordsMut, tagged, untagged};
 use hollowmere_protocol::{Action, Epoch, Founding, HANDOVER_ID, Header, Tick};
 
 /// Whether a door should let this action under a reserved id in for `tick`, which follows `records`.
+/// No door admits a chunk of a module, since witnesses put those into their own lanes.
 pub fn admits(action: &Action, records: &impl Records, tick: Tick, founding: &Founding) -> bool {
-    Ballot::<amendment::Amendment>::cast_by(action, records, tick, founding).is_some()
-        || modules::proposal_cast_by(action, records, tick, founding).is_some()
-        || modules::may_be_chunk(action, records, tick, founding)
+    proposal::Proposal::record_after(action, records, tick, founding).is_some()
         || pledges::Statements::after(action, records, tick, founding).is_some()
         || succession::admits(action, records, tick, founding)
 }
@@ -63,13 +64,9 @@ pub fn count(
     let has_statement = outcomes.iter().any(Option::is_some);
     outcomes.extend(succession::count(records, seats, tick, founding));
     // Chunks lie among the votes on seats, and are none.
-    let mut has_chunk = false;
-    for (action, outcome) in seats.iter().zip(&mut outcomes[pledged.len()..]) {
-        if let Some(counted) = modules::count_chunk(records, action, tick, founding) {
-            (*outcome, has_chunk) = (Some(counted), true);
-        }
-    }
-    outcomes.extend(amendment::count_votes(records, (amendments, has_chunk), tick, founding));
+    let chunks = (seats, &mut outcomes[pledged.len()..]);
+    let votes = (amendments, modules::count_chunks(records, chunks, tick, founding));
+    outcomes.extend(amendment::count_votes(records, votes, tick, founding));
     if may_switch {
         upgrades::end_tick(records, has_statement, tick, founding);
     }

@@ -1,248 +1,251 @@
-//! Amendments that name a module of rules by its hash, and how its bytes get into the state.
+//! The modules of rules in a state, and how their bytes get there.
 //!
-//! Once a quorum's ballots hold one [`Proposal`], any seat can send the module in chunks. The hash is
-//! a chain through them, so each chunk is checked when it arrives, and no seat can spoil an upload. The
-//! amendment is adopted with the last chunk. Nothing here looks into the bytes.
+//! Once a quorum's ballots name one module, any seat can send it in [chunks](crate::chunks), and the
+//! amendment is adopted with the last one. Nothing here looks into the bytes.
 //!
 //! Two shelves of records alternate, for the module in force and the next one. Records are in
-//! memory and in every snapshot, so a follower or a newcomer needs nothing else.
+//! memory and in every snapshot, so a follower or a newcomer needs nothing else. A founding module is on
+//! its shelf in the first state. It is uploaded all the same, since a replay has nothing but history.
 
 use crate::{
-    Ballot, Choice, Records, RecordsMut,
-    amendment::{Amendment, SCHEDULE_ID, Schedule, choice_of_quorum},
+    Records, RecordsMut,
+    amendment::{SCHEDULE_ID, Schedule},
+    chunks::{CHUNK_BYTES, Chunk, MODULE_BYTES_MAX, ModuleName},
+    proposal::{Proposal, Source},
     records::{TAG, tagged, untagged},
-    upgrades::Upgrades,
+    upgrades::{UPGRADES_ID, record_with_next},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use hollowmere_protocol::{Action, Domain, EntityId, Founding, Hash, Tick, Upgrade};
+use hollowmere_protocol::{Action, EntityId, Founding, Hash, Tick, Upgrade};
 use std::ops::Range;
 
 /// The citizen id of chunks, and the entity whose record is the [`Shelves`]. The shelves' own ids follow.
 pub const MODULES_ID: EntityId = (1 << 24) - 700;
-pub const MODULE_BYTES_MAX: usize = 1 << 20;
 
-/// A verb also has the tag, and the hash of the chunks after it.
-const CHUNK_BYTES: usize = Action::VERB_BYTES_MAX - 1 - size_of::<Hash>();
 /// Clients take no record of over 16 KiB.
 const RECORD_BYTES: usize = 72 * CHUNK_BYTES;
 const SHELF_IDS: EntityId = MODULE_BYTES_MAX.div_ceil(RECORD_BYTES) as EntityId;
 /// The sequence numbers of one upload.
 const SEQUENCES: u64 = 1 << 16;
-const CHUNK: Domain = Domain::named("hollowmere/module");
-/// Follows the last chunk.
-const END: Hash = Hash([0; 32]);
 
 const _: () = assert!(MODULES_ID + 2 * SHELF_IDS < crate::election::ELECTION_ID);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
-pub struct ModuleName {
-    pub hash: Hash,
-    pub length: u32,
+/// Where the rules of the [`Schedule`] come from, and which modules the state holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Shelves {
+    /// Until the schedule's first tick. `None` for native rules whose build no vote has named.
+    before: Option<Source>,
+    /// From that tick on.
+    after: Option<Source>,
+    /// The module that each shelf holds whole.
+    held: [Option<ModuleName>; 2],
+    pub upload: Option<Upload>,
+    /// The module of the last amendment, if it proved invalid at its first tick.
+    pub refused: Option<ModuleName>,
 }
 
-impl ModuleName {
-    /// `None` for no bytes, or too many.
-    pub fn of(module: &[u8]) -> Option<Self> {
-        (1..=MODULE_BYTES_MAX).contains(&module.len()).then(|| Self {
-            hash: CHUNK.hash(&chunk_verbs(module)[0]),
-            length: module.len() as u32,
-        })
-    }
-}
-
-/// The verbs that upload a module, in their order.
-pub fn chunk_verbs(module: &[u8]) -> Vec<Vec<u8>> {
-    let mut verbs = Vec::<Vec<u8>>::new();
-    for chunk in module.chunks(CHUNK_BYTES).rev() {
-        let next = verbs.last().map_or(END, |verb| CHUNK.hash(verb));
-        verbs.push([&[TAG][..], &next.0, chunk].concat());
-    }
-    verbs.reverse();
-    verbs
-}
-
-/// A vote for an amendment whose version of the rules is this module. It replaces the seat's last ballot of either kind.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
-pub struct Proposal {
-    pub amendment: Amendment,
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Upload {
     pub module: ModuleName,
-}
-
-impl Choice for Proposal {
-    const FIRST_ID: EntityId = Amendment::FIRST_ID;
-}
-
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserializeBounded)]
-struct Shelf {
-    module: ModuleName,
-    /// As which the module was adopted, or 0.
-    version: u32,
-    /// The tick at whose end the upload began.
-    opened: Tick,
-    received_bytes: u32,
+    shelf: u8,
+    /// The tick at whose end it began.
+    pub opened: Tick,
+    pub received_bytes: u32,
     /// Of the verb that must come next.
     next: Hash,
 }
 
-impl Shelf {
-    fn is_whole(&self) -> bool {
-        self.received_bytes == self.module.length
+impl Upload {
+    fn new(module: ModuleName, shelf: u8, opened: Tick) -> Self {
+        Self { module, shelf, opened, received_bytes: 0, next: module.hash }
     }
 
-    /// No two uploads share a number, so no chunk gets two receipts.
-    fn sequences(&self) -> Range<u64> {
-        let of =
-            |bytes: u32| self.opened.0 * SEQUENCES + u64::from(bytes.div_ceil(CHUNK_BYTES as u32));
-        of(self.received_bytes)..of(self.module.length)
+    /// The place of the first chunk that is missing.
+    pub fn place(&self) -> usize {
+        self.received_bytes as usize / CHUNK_BYTES
+    }
+
+    /// Of the chunk at `place`. No two uploads share a number, so no chunk gets two receipts.
+    pub fn sequence(&self, place: usize) -> u64 {
+        self.opened.0 * SEQUENCES + place as u64
+    }
+
+    /// The bytes of the next chunk, if `action` has them.
+    fn take<'a>(&mut self, action: &'a Action) -> Option<&'a [u8]> {
+        (action.sequence == self.sequence(self.place())).then_some(())?;
+        let Chunk { bytes, next } = Chunk::of(&action.verb, self.next)?;
+        let missing = (self.module.length - self.received_bytes) as usize;
+        let is_last = bytes.len() == missing;
+        (bytes.len() == missing.min(CHUNK_BYTES) && is_last == next.is_none()).then(|| {
+            self.received_bytes += bytes.len() as u32;
+            self.next = next.unwrap_or(self.next);
+            bytes
+        })
     }
 }
 
-fn shelf_ids(place: usize) -> Range<EntityId> {
-    let first = MODULES_ID + 1 + place as EntityId * SHELF_IDS;
+fn shelf_ids(shelf: u8) -> Range<EntityId> {
+    let first = MODULES_ID + 1 + EntityId::from(shelf) * SHELF_IDS;
     first..first + SHELF_IDS
 }
 
-/// The modules of a state.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserializeBounded)]
-pub struct Shelves([Option<Shelf>; 2]);
-
 impl Shelves {
     pub fn of(records: &impl Records) -> Self {
-        records.read(MODULES_ID).as_deref().and_then(untagged).unwrap_or_default()
+        Self::from_record(records.read(MODULES_ID).as_deref())
     }
 
-    fn place_of(&self, version: u32) -> Option<usize> {
-        self.0.iter().position(|it| it.is_some_and(|shelf| shelf.version == version && version > 0))
+    /// `record` is that of [`MODULES_ID`].
+    pub fn from_record(record: Option<&[u8]>) -> Self {
+        record.and_then(untagged).unwrap_or_default()
     }
 
-    /// The shelf that the rules of `tick` do not need.
-    fn spare(&self, schedule: &Schedule, tick: Tick) -> usize {
-        usize::from(self.place_of(schedule.version_at(tick)) == Some(0))
+    /// The id stays vacant until a vote names a source, as builds without the upgrade leave it.
+    fn save(&self, records: &mut impl RecordsMut) {
+        if *self != Self::of(records) {
+            records.write(MODULES_ID, tagged(self));
+        }
     }
 
-    /// `None` if that version is native, or neither in force nor coming.
-    pub fn module_of(&self, version: u32) -> Option<ModuleName> {
-        Some(self.0[self.place_of(version)?]?.module)
+    pub fn source_at(&self, schedule: &Schedule, tick: Tick) -> Option<Source> {
+        if tick >= schedule.amendment.first_tick { self.after } else { self.before }
     }
 
-    /// Those of [`Self::module_of`].
-    pub fn bytes_of(&self, version: u32, records: &impl Records) -> Option<Vec<u8>> {
-        let parts = shelf_ids(self.place_of(version)?).map_while(|id| records.read(id));
-        Some(parts.flat_map(|record| record[1..].to_vec()).collect())
+    /// `None` if the rules of that tick are native.
+    pub fn module_at(&self, schedule: &Schedule, tick: Tick) -> Option<ModuleName> {
+        self.source_at(schedule, tick)?.module()
+    }
+
+    /// The module of the newest amendment, whether that is in force yet or not.
+    pub fn newest_module(&self) -> Option<ModuleName> {
+        self.after?.module()
+    }
+
+    /// The amendment that is not yet in force after `tick`, as a vote for it would name it.
+    pub fn coming(&self, schedule: &Schedule, tick: Tick) -> Option<Proposal> {
+        let mut amendment = schedule.coming(tick)?;
+        let source = self.after.filter(|_| amendment.version > 0 || self.after != self.before);
+        if source.is_some() {
+            amendment.version = schedule.amendment.version;
+        }
+        Some(Proposal { amendment, source })
+    }
+
+    fn shelf_of(&self, module: ModuleName) -> Option<u8> {
+        (0..2).find(|&shelf| self.held[usize::from(shelf)] == Some(module))
+    }
+
+    /// `None` unless a shelf holds all of that module.
+    pub fn bytes_of(&self, module: ModuleName, records: &impl Records) -> Option<Vec<u8>> {
+        let mut bytes = Vec::with_capacity(module.length as usize);
+        for record in shelf_ids(self.shelf_of(module)?).map_while(|id| records.read(id)) {
+            bytes.extend(&record[1..]);
+        }
+        Some(bytes)
+    }
+
+    /// Whether history still lacks some of the founding module.
+    pub fn is_uploading_founding_module(&self) -> bool {
+        self.upload.is_some_and(|upload| self.shelf_of(upload.module).is_some())
     }
 }
 
-/// The module that is being uploaded in `tick`, and the sequence numbers of its last chunks, which are missing.
-pub fn upload(
-    records: &impl Records,
-    tick: Tick,
-    founding: &Founding,
-) -> Option<(ModuleName, Range<u64>)> {
-    let shelves = Shelves::of(records);
-    let shelf = shelves.0[shelves.spare(&Schedule::of(records, founding), tick)]?;
-    (!shelf.is_whole()).then(|| (shelf.module, shelf.sequences()))
+/// What the first state of a world that is founded on a module holds beside the game's entities.
+///
+/// # Panics
+/// If the module is empty or too long.
+pub fn founding_records(wasm: &[u8]) -> Vec<(EntityId, Vec<u8>)> {
+    let module = ModuleName::of(wasm).expect("the module was validated");
+    let source = Some(Source::Module(module));
+    let shelves = Shelves {
+        before: source,
+        after: source,
+        held: [Some(module), None],
+        upload: Some(Upload::new(module, 0, Tick(0))),
+        refused: None,
+    };
+    let upgrades = (0..Upgrade::MODULES.0)
+        .fold(vec![TAG], |record, _| record_with_next(Some(&record), Tick(0)));
+    let parts = wasm.chunks(RECORD_BYTES).map(|part| [&[TAG], part].concat());
+    [(UPGRADES_ID, upgrades), (MODULES_ID, tagged(&shelves))]
+        .into_iter()
+        .chain(shelf_ids(0).zip(parts))
+        .collect()
 }
 
-pub(crate) fn proposal_cast_by(
-    action: &Action,
-    records: &impl Records,
-    tick: Tick,
-    founding: &Founding,
-) -> Option<Ballot<Proposal>> {
-    let ballot = Ballot::<Proposal>::cast_by(action, records, tick, founding)?;
-    let Proposal { amendment, module } = ballot.choice;
-    let is_sound =
-        amendment.version > 0 && (1..=MODULE_BYTES_MAX).contains(&(module.length as usize));
-    (is_sound && Upgrades::of(records).has(Upgrade::MODULES)).then_some(ballot)
-}
-
-/// Whether a seat has signed this as one of the missing chunks. Only the next one can be checked further.
-pub(crate) fn may_be_chunk(
-    action: &Action,
-    records: &impl Records,
+/// Gives an outcome to each of these actions that is the upload's next chunk. Returns whether that has ended it.
+pub(crate) fn count_chunks(
+    records: &mut impl RecordsMut,
+    (actions, outcomes): (&[Action], &mut [Option<Vec<u8>>]),
     tick: Tick,
     founding: &Founding,
 ) -> bool {
-    action.citizen == MODULES_ID
-        && action.life().contains(&tick)
-        && founding.committees.at(tick).witness_with(&action.key).is_some()
-        && upload(records, tick, founding).is_some_and(|it| it.1.contains(&action.sequence))
-}
-
-/// Returns the outcome if this is the next chunk.
-pub(crate) fn count_chunk(
-    records: &mut impl RecordsMut,
-    action: &Action,
-    tick: Tick,
-    founding: &Founding,
-) -> Option<Vec<u8>> {
-    may_be_chunk(action, records, tick, founding).then_some(())?;
-    let mut shelves = Shelves::of(records);
-    let place = shelves.spare(&Schedule::of(records, founding), tick);
-    let shelf = shelves.0[place].as_mut()?;
-    let (next, chunk) = action.verb.strip_prefix(&[TAG])?.split_first_chunk()?;
-    let missing = (shelf.module.length - shelf.received_bytes) as usize;
-    let is_next = action.sequence == shelf.sequences().start
-        && CHUNK.hash(&action.verb) == shelf.next
-        && chunk.len() == missing.min(CHUNK_BYTES)
-        && (chunk.len() == missing) == (Hash(*next) == END);
-    is_next.then_some(())?;
-
-    let id = shelf_ids(place).start + shelf.received_bytes / RECORD_BYTES as u32;
-    records.write(id, [records.read(id).as_deref().unwrap_or(&[TAG]), chunk].concat());
-    (shelf.received_bytes, shelf.next) = (shelf.received_bytes + chunk.len() as u32, Hash(*next));
-    records.write(MODULES_ID, tagged(&shelves));
-    Some(vec![TAG])
-}
-
-/// If a quorum's proposal could be adopted in `tick`: adopts it if its bytes are there, and otherwise asks for them.
-pub(crate) fn follow_quorum(
-    records: &mut impl RecordsMut,
-    tick: Tick,
-    founding: &Founding,
-) -> Option<()> {
-    let Proposal { amendment, module } = choice_of_quorum(records, founding.committees.at(tick))?;
-    let (schedule, mut shelves) = (Schedule::of(records, founding), Shelves::of(records));
-    let amended = schedule.amended(amendment, tick, founding)?;
-    let place = shelves.spare(&schedule, tick);
-    match &mut shelves.0[place] {
-        Some(shelf) if shelf.module == module => {
-            shelf.is_whole().then_some(())?;
-            shelf.version = amendment.version;
-            records.write(SCHEDULE_ID, tagged(&amended));
-        }
-        other => {
-            *other = Some(Shelf {
-                module,
-                version: 0,
-                opened: tick,
-                received_bytes: 0,
-                next: module.hash,
-            });
-            shelf_ids(place).for_each(|id| records.write(id, Vec::new()));
-            // A coming amendment may have needed this shelf.
-            if let Some(steady) = schedule.amended(Amendment::NONE, tick, founding) {
-                records.write(SCHEDULE_ID, tagged(&steady));
+    let mut chunks =
+        actions.iter().zip(outcomes).filter(|it| it.0.citizen == MODULES_ID).peekable();
+    let mut shelves = chunks.peek().map(|_| Shelves::of(records)).unwrap_or_default();
+    let Some(mut upload) = shelves.upload else { return false };
+    let (committee, has_bytes) =
+        (founding.committees.at(tick), shelves.is_uploading_founding_module());
+    for (action, outcome) in chunks {
+        let id = shelf_ids(upload.shelf).start + upload.received_bytes / RECORD_BYTES as u32;
+        if action.life().contains(&tick)
+            && committee.witness_with(&action.key).is_some()
+            && let Some(bytes) = upload.take(action)
+        {
+            *outcome = Some(vec![TAG]);
+            if !has_bytes {
+                records.write(id, [records.read(id).as_deref().unwrap_or(&[TAG]), bytes].concat());
             }
         }
     }
-    records.write(MODULES_ID, tagged(&shelves));
-    Some(())
+    let is_whole = upload.received_bytes == upload.module.length;
+    if is_whole {
+        shelves.held[usize::from(upload.shelf)] = Some(upload.module);
+    }
+    shelves.upload = (!is_whole).then_some(upload);
+    shelves.save(records);
+    is_whole
 }
 
-/// For a schedule that names no coming module. A native version may then take the number of one that was called off.
-pub(crate) fn forget_coming(records: &mut impl RecordsMut, schedule: &Schedule, tick: Tick) {
-    let mut shelves = Shelves::of(records);
-    if let Some(shelf) = &mut shelves.0[shelves.spare(schedule, tick)] {
-        shelf.version = 0;
-        records.write(MODULES_ID, tagged(&shelves));
+/// Carries out what a quorum's ballots name at the end of `tick`. If that is a module whose bytes are
+/// missing, it begins their upload instead.
+pub(crate) fn follow_quorum(
+    records: &mut impl RecordsMut,
+    proposal: Proposal,
+    tick: Tick,
+    founding: &Founding,
+) {
+    let (schedule, mut shelves) = (Schedule::of(records, founding), Shelves::of(records));
+    let in_force = shelves.source_at(&schedule, tick);
+    let Some(amended) = schedule.amended(proposal, in_force, tick, founding) else { return };
+    match proposal.module().filter(|&module| shelves.shelf_of(module).is_none()) {
+        None => {
+            let keeps_rules = proposal.amendment.version == 0;
+            let after = if keeps_rules { in_force } else { proposal.source };
+            shelves = Shelves { before: in_force, after, refused: None, ..shelves };
+            records.write(SCHEDULE_ID, tagged(&amended));
+        }
+        Some(_) if shelves.is_uploading_founding_module() => {}
+        Some(module) if shelves.upload.is_some_and(|upload| upload.module == module) => {}
+        Some(module) => {
+            let shelf_of = |source: Option<Source>| shelves.shelf_of(source?.module()?);
+            let shelf = u8::from(shelf_of(in_force) == Some(0));
+            // The coming amendment loses its module.
+            if shelf_of(shelves.after) == Some(shelf) {
+                (shelves.before, shelves.after) = (in_force, in_force);
+                records.write(SCHEDULE_ID, tagged(&schedule.steady_from(tick)));
+            }
+            shelves.held[usize::from(shelf)] = None;
+            shelves.upload = Some(Upload::new(module, shelf, tick));
+            shelf_ids(shelf).for_each(|id| records.write(id, Vec::new()));
+        }
     }
+    shelves.save(records);
 }
 
 /// For the first tick of a module that has turned out invalid: the old rules stay. A new cap still begins.
-pub fn keep_old_rules(records: &mut impl RecordsMut, tick: Tick, founding: &Founding) {
-    let mut schedule = Schedule::of(records, founding);
+pub fn keep_old_rules(records: &mut impl RecordsMut, founding: &Founding) {
+    let (mut schedule, shelves) = (Schedule::of(records, founding), Shelves::of(records));
     schedule.amendment.version = schedule.version_before;
     records.write(SCHEDULE_ID, tagged(&schedule));
-    forget_coming(records, &schedule, tick);
+    Shelves { after: shelves.before, refused: shelves.newest_module(), ..shelves }.save(records);
 }

@@ -6,10 +6,11 @@
 use anyhow::{Context, ensure};
 use hollowmere_gateway::json;
 use hollowmere_governance::{
-    amendment::{Amendment, voter_id},
+    amendment::voter_id,
     cold_keys,
     motion::{Candidate, Subject, Vote},
     pledges::{Statement, pledger_id},
+    proposal::Proposal,
     succession::nominator_id,
 };
 use hollowmere_protocol::{
@@ -73,9 +74,9 @@ impl BallotFile {
     }
 
     /// What this ballot votes for, if it is one on the rules.
-    pub fn amendment(&self, founding: &Founding) -> Option<Amendment> {
+    pub fn amendment(&self, founding: &Founding) -> Option<Proposal> {
         let is_on_rules = self.voter == voter_id(self.seat(founding).ok()?);
-        amendment_of(&self.votes.last()?.verb).filter(|_| is_on_rules)
+        Proposal::of_verb(&self.votes.last()?.verb).filter(|_| is_on_rules)
     }
 
     /// All that a signature would do, read from the very bytes that are signed.
@@ -145,15 +146,10 @@ impl BallotFile {
     }
 }
 
-fn amendment_of(verb: &[u8]) -> Option<Amendment> {
-    decode::<Amendment>(verb.get(1..)?).ok().filter(|it| it.verb() == verb)
-}
-
 fn describe_amendment(verb: &[u8]) -> Option<String> {
-    let amendment = amendment_of(verb)?;
-    Some(match amendment {
-        Amendment::NONE => "keep the rules in force".into(),
-        _ => format!("{amendment} from tick {}", amendment.first_tick),
+    Some(match Proposal::of_verb(verb)? {
+        Proposal::NONE => "keep the rules in force".into(),
+        proposal => format!("{proposal} from tick {}", proposal.amendment.first_tick),
     })
 }
 
@@ -216,7 +212,7 @@ mod tests {
                 first_sequence: 7,
                 first_tick: Tick(first_tick),
                 life_ticks: 500,
-                votes: vec![FiledVote { verb: Amendment::NONE.verb(), signatures: Vec::new() }],
+                votes: vec![FiledVote { verb: Proposal::NONE.verb(), signatures: Vec::new() }],
             };
             ballot.describe(&committee.founding).unwrap()
         };
@@ -237,7 +233,7 @@ mod tests {
             first_sequence: 7,
             first_tick: Tick(1_000),
             life_ticks: 500,
-            votes: vec![FiledVote { verb: Amendment::NONE.verb(), signatures: Vec::new() }],
+            votes: vec![FiledVote { verb: Proposal::NONE.verb(), signatures: Vec::new() }],
         };
         assert!(ballot.describe(&founding).unwrap().ends_with("vote   keep the rules in force"));
         let refusal = |ballot: &BallotFile, tick| {

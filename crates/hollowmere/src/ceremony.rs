@@ -4,13 +4,15 @@
 //! which covers every byte of the record.
 
 use anyhow::{bail, ensure};
+use hollowmere_governance::chunks::ModuleName;
 use hollowmere_protocol::{
     Card, Founding, FoundingRecord, Hash,
     keys::{Namespace, Signature, WitnessKey},
 };
+use hollowmere_sandbox::Library;
 use serde::{Deserialize, Serialize};
 
-use crate::Program;
+use crate::{Program, candidate::Candidate};
 
 const YEAR_9999_MS: u64 = 253_370_764_800_000;
 
@@ -19,20 +21,33 @@ const YEAR_9999_MS: u64 = 253_370_764_800_000;
 #[serde(deny_unknown_fields)]
 pub struct Draft {
     pub draft: FoundingRecord,
+    /// The module that the record names, if any.
+    #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
+    pub module: Vec<u8>,
 }
 
 impl Draft {
     /// Refuses duplicate and rogue keys, an unsafe quorum, and names that cannot be told apart.
-    pub fn check(self, program: Program) -> anyhow::Result<Founding> {
+    /// Also gives the rules that make the first state.
+    pub fn check(self, program: Program) -> anyhow::Result<(Founding, &'static Library)> {
         let founding = self.draft.check()?;
         program.check(&founding)?;
+        let library = program.library(&founding);
+        ensure!(
+            ModuleName::of(&self.module).map(|name| name.hash) == founding.founding_module(),
+            "the draft does not hold the module that its record names"
+        );
+        if founding.founding_module().is_some() {
+            library.found_on(&self.module)?;
+            Candidate::new(self.module)?.version_in(&founding, Some(founding.rules_version))?;
+        }
         ensure!(founding.founded_at_ms < YEAR_9999_MS, "the world would never start");
         for (place, Card { name, .. }) in founding.witnesses.iter().enumerate() {
             check_name(name)?;
             let earlier = &founding.witnesses[..place];
             ensure!(earlier.iter().all(|card| card.name != *name), "two cards are named {name:?}");
         }
-        Ok(founding)
+        Ok((founding, library))
     }
 }
 
@@ -90,7 +105,11 @@ mod tests {
     fn refusal_of(spoil: impl FnOnce(&mut FoundingRecord)) -> String {
         let mut draft = FoundingRecord::clone(&TestCommittee::of(4).founding);
         spoil(&mut draft);
-        Draft { draft }.check(Program::HOLLOWMERE).err().expect("it is refused").to_string()
+        Draft { draft, module: Vec::new() }
+            .check(Program::HOLLOWMERE)
+            .err()
+            .expect("it is refused")
+            .to_string()
     }
 
     #[test]

@@ -2,12 +2,13 @@
 
 use std::{
     fs,
-    io::{self, Write},
+    io::{self, Read, Write},
     path::Path,
 };
 
 use anyhow::{Context, ensure};
 use hollowmere_protocol::Founding;
+use hollowmere_sandbox::MODULE_BYTES_MAX;
 use rustix::fs::{Mode, OFlags};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -28,6 +29,16 @@ pub fn read_founding(path: &Path) -> anyhow::Result<Founding> {
     })?;
     Founding::from_json(json.as_bytes())
         .with_context(|| format!("{shown} is refused; get a sealed record"))
+}
+
+/// Reads no more than a module may have, whatever the path leads to.
+pub fn read_module(path: &Path) -> anyhow::Result<Vec<u8>> {
+    let (shown, mut wasm) = (path.display(), Vec::new());
+    let read = |file: fs::File| file.take(MODULE_BYTES_MAX as u64 + 1).read_to_end(&mut wasm);
+    fs::File::open(path).and_then(read).with_context(|| format!("cannot read {shown}"))?;
+    ensure!(wasm.len() <= MODULE_BYTES_MAX, "{shown} is too long: a module has at most 1 MiB");
+    ensure!(wasm.starts_with(b"\0asm"), "{shown} is not WebAssembly");
+    Ok(wasm)
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> anyhow::Result<T> {

@@ -8,6 +8,7 @@ mod output;
 
 pub mod admin;
 pub mod ballot_file;
+pub mod candidate;
 pub mod ceremony;
 pub mod chain;
 pub mod commands;
@@ -22,9 +23,10 @@ pub mod page;
 pub mod playing;
 mod process;
 mod program;
+mod rehearsal;
 pub mod remote;
 pub mod replay;
 mod seating;
 mod stand_ins;
 
-pub use program::{Program, SpawnBots, main};
+pub use program::{FoundingRules, Program, SpawnBots, main};

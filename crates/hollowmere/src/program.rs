@@ -14,17 +14,40 @@ use axum::Router;
 use clap::Parser;
 use hollowmere_game::Game;
 use hollowmere_protocol::{Founding, FoundingRecord};
+use hollowmere_sandbox::Library;
 use hollowmere_state::check_params;
 
-use crate::commands::EngineCommand;
+use crate::{candidate::Candidate, commands::EngineCommand};
 
 #[derive(Clone, Copy)]
 pub struct Program {
+    /// The native rules. A world that is founded on a module needs none, and may be of any game.
     pub game: &'static dyn Game,
+    /// The game's later versions. New worlds are founded on this, and older ones can vote for it.
+    pub module: Option<&'static [u8]>,
     /// What the public port and a dev world serve beside the API, such as the game's page.
     pub page: fn() -> Router,
     /// Company for a dev world.
     pub bots: Option<SpawnBots>,
+}
+
+/// See [`Program::founding_rules`].
+pub struct FoundingRules {
+    pub game: String,
+    pub version: u32,
+    pub module: Option<Candidate>,
+    /// Makes the first state.
+    pub library: &'static Library,
+}
+
+impl FoundingRules {
+    /// The record must have the game's parameters already.
+    pub fn write_into(&self, record: &mut FoundingRecord) {
+        (record.game, record.rules_version) = (self.game.clone(), self.version);
+        if let Some(module) = &self.module {
+            record.found_on(module.name.hash);
+        }
+    }
 }
 
 /// Starts so many founding citizens on the current runtime, who play through these URLs and count
@@ -45,13 +68,14 @@ impl Program {
     /// The game that ships with the engine.
     pub const HOLLOWMERE: Self = Self {
         game: &hollowmere_rules::Hollowmere,
+        module: None,
         page: crate::page::routes,
         bots: Some(crate::dev::bots::spawn),
     };
 
     /// Without a page or bots.
     pub fn new(game: &'static dyn Game) -> Self {
-        Self { game, page: Router::new, bots: None }
+        Self { game, module: None, page: Router::new, bots: None }
     }
 
     /// Runs the [`EngineCommand`] on the command line.
@@ -61,6 +85,9 @@ impl Program {
 
     /// Refuses a world that this program cannot start.
     pub fn check(&self, record: &FoundingRecord) -> anyhow::Result<()> {
+        if record.founding_module().is_some() {
+            return Ok(());
+        }
         let (name, version) = (self.game.name(), record.rules_version);
         ensure!(
             record.game == name,
@@ -71,8 +98,33 @@ impl Program {
         check_params(self.game, &record.first_context()).map_err(|flaw| anyhow!(flaw))
     }
 
-    /// The version of the rules that a world begins with: the newest, unless its founder chose another.
-    pub(crate) fn first_version(&self, chosen: Option<u32>) -> anyhow::Result<u32> {
+    /// The rules of that world's ticks. Those of its first state may need [`Library::found_on`] too.
+    pub fn library(&self, record: &FoundingRecord) -> &'static Library {
+        Library::new(&record.game, Some(self.game))
+    }
+
+    /// With which a new world begins: `module`, or else this program's. The version is their newest,
+    /// unless the founder chose another.
+    pub fn founding_rules(
+        &self,
+        module: Option<Vec<u8>>,
+        version: Option<u32>,
+    ) -> anyhow::Result<FoundingRules> {
+        let is_native = version.is_some_and(|version| version <= self.game.version_newest());
+        let Some(wasm) = module.or(self.module.filter(|_| !is_native).map(Vec::from)) else {
+            let (game, version) = (self.game.name().into(), self.first_version(version)?);
+            let library = Library::new(self.game.name(), Some(self.game));
+            return Ok(FoundingRules { game, version, module: None, library });
+        };
+        let candidate = Candidate::new(wasm)?;
+        let about = candidate.module.about();
+        let (game, version) = (about.name.clone(), version.unwrap_or(about.version_newest));
+        candidate.module.check_fit(&game, version)?;
+        let library = Library::of_module(&candidate.wasm)?;
+        Ok(FoundingRules { game, version, module: Some(candidate), library })
+    }
+
+    fn first_version(&self, chosen: Option<u32>) -> anyhow::Result<u32> {
         let version = chosen.unwrap_or(self.game.version_newest());
         ensure!(
             (1..=self.game.version_newest()).contains(&version),

@@ -15,6 +15,8 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+const MODULE_MARK: &str = "#module=";
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FoundingRecord {
@@ -36,7 +38,7 @@ pub struct FoundingRecord {
     pub world: WorldParams,
     /// The name of the game that is played here.
     pub game: String,
-    /// The game's own parameters, which mean nothing to the engine.
+    /// The game's [own parameters](Self::params), and then the hash of any [founding module](Self::founding_module).
     pub game_params: String,
     pub first_state: Roots,
 }
@@ -141,9 +143,31 @@ impl FoundingRecord {
         leaders
     }
 
+    /// What the game gets of `game_params`.
+    pub fn params(&self) -> &str {
+        self.split_params().map_or(&self.game_params, |(params, _)| params)
+    }
+
+    /// The hash of the module that has the first rules. `None` if they are native.
+    ///
+    /// A field of its own would change the world id that every released client computes.
+    pub fn founding_module(&self) -> Option<Hash> {
+        Some(self.split_params()?.1)
+    }
+
+    pub fn found_on(&mut self, module: Hash) {
+        self.game_params = format!("{}{MODULE_MARK}{module}", self.params());
+    }
+
+    fn split_params(&self) -> Option<(&str, Hash)> {
+        let at = self.game_params.len().checked_sub(2 * size_of::<Hash>())?;
+        let (rest, hash) = self.game_params.split_at_checked(at)?;
+        Some((rest.strip_suffix(MODULE_MARK)?, hash.parse().ok()?))
+    }
+
     /// What the game is told outside of a tick.
     pub fn context(&self, version: u32, tick: Tick) -> Context<'_> {
-        Context { params: &self.game_params, version, tick: tick.0, ..Context::new(&self.world) }
+        Context { params: self.params(), version, tick: tick.0, ..Context::new(&self.world) }
     }
 
     pub fn first_context(&self) -> Context<'_> {

@@ -62,7 +62,7 @@ pub use seed::Seed;
 pub use slots::Slots;
 pub use spread::{Serial, Spread};
 pub use tick::{Header, Inputs, RecordError, TickRecord};
-pub use upgrade::Upgrade;
+pub use upgrade::{Build, Upgrade};
 
 /// A witness's seat: its place in its committee.
 pub type WitnessId = u16;

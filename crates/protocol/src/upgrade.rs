@@ -1,11 +1,23 @@
 //! The numbered changes to what a tick computes or voters accept. A world takes them in order, each once
 //! every seat has pledged to it. `docs/upgrades.md` has the rule, and the steps to add one.
 
-use crate::Tick;
+use crate::{Hash, Tick, encoding::hex_array};
 use std::fmt;
 
+hex_array!(
+    /// Tells two programs apart: the start of the hash of the program's file.
+    Build,
+    8
+);
+
+impl Build {
+    pub fn of(program: Hash) -> Self {
+        Self(*program.0.first_chunk().expect("a hash is longer"))
+    }
+}
+
 /// What each upgrade brings, from the first.
-const NAMES: &[&str] = &["the corrected counting of votes"];
+const NAMES: &[&str] = &["the corrected counting of votes", "rules as modules"];
 
 /// A build or a world that has an upgrade has all earlier ones too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -14,7 +26,6 @@ pub struct Upgrade(pub u8);
 impl Upgrade {
     pub const NONE: Self = Self(0);
     pub const CORRECTED_COUNTING: Self = Self(1);
-    /// Not yet among the names, so no build pledges to it.
     pub const MODULES: Self = Self(2);
     /// The last that this build has.
     pub const NEWEST: Self = Self(NAMES.len() as u8);

@@ -8,6 +8,7 @@
 //! writes (`rewrite`), and then compiled. Each thread keeps one instance, and restores it between calls.
 
 mod about;
+mod cache;
 mod cards;
 mod costs;
 mod imports;
@@ -18,10 +19,12 @@ mod rules;
 mod validate;
 
 pub use about::About;
-pub use hollowmere_governance::modules::MODULE_BYTES_MAX;
+pub use hollowmere_governance::chunks::MODULE_BYTES_MAX;
 pub use library::Library;
 pub use validate::Invalid;
 
+use hollowmere_governance::chunks::ModuleName;
+use hollowmere_state::{Loader, NoModule, Rules, World};
 use instance::Compiled;
 
 /// A module that is ready to be called, as [`hollowmere_state::Rules`].
@@ -55,6 +58,17 @@ impl Module {
 
     pub fn about(&self) -> &About {
         &self.about
+    }
+}
+
+impl Loader for Module {
+    /// Whatever the world has adopted: for tests, and for trying a module.
+    fn rules(&self, _: u32, _: Option<&World>) -> Option<&dyn Rules> {
+        Some(self)
+    }
+
+    fn module(&self, _: ModuleName, _: u32, _: &World) -> Result<&dyn Rules, NoModule> {
+        Ok(self)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::{Native, Play, Rulebook, World, rules::InForce};
 use hollowmere_game::{Context, Entity, Game, Json, Subject};
-use hollowmere_governance::amendment::{SCHEDULE_ID, Schedule};
+use hollowmere_governance::amendment::Schedule;
 use hollowmere_protocol::{
     Founding, Tick,
     account::{Account, AccountOutcome, AccountVerb},
@@ -24,9 +24,8 @@ impl<'a> Describer<'a> {
         world: &World,
     ) -> Self {
         let tick = world.scenes.tick;
-        let version =
-            Schedule::from_record(world.record(SCHEDULE_ID).as_deref(), founding).version_at(tick);
-        let rules = rulebook.and_then(|it| it.into().rules(version, Some(world)));
+        let version = Schedule::of(world, founding).version_at(tick);
+        let rules = rulebook.and_then(|it| Some(it.into().at(world, tick, founding).ok()?.rules));
         Self { rules, context: founding.context(version, tick) }
     }
 

@@ -9,7 +9,10 @@ use crate::{
     upkeep::{self, Timers},
 };
 use hollowmere_game::Context;
-use hollowmere_governance::upgrades::{UPGRADES_ID, record_with_next};
+use hollowmere_governance::{
+    modules,
+    upgrades::{UPGRADES_ID, record_with_next},
+};
 use hollowmere_protocol::{EntityId, FoundingRecord, Roots, Tick, page_hash};
 use std::{
     io, slice,
@@ -73,6 +76,8 @@ impl World {
     /// Completes the first state of an older world to that of `origin`.
     pub fn founded_as(self, origin: Origin) -> Self {
         match origin {
+            // One that is founded on a module has its upgrades already.
+            _ if self.record(UPGRADES_ID).is_some() => self,
             Origin::Older => self,
             Origin::Recorded(roots) if roots == self.roots() => self,
             Origin::New | Origin::Recorded(_) => {
@@ -96,14 +101,14 @@ impl Store {
     }
 }
 
-fn first_play<'a>(rulebook: Rulebook<'a>, context: Context<'a>) -> io::Result<Play<'a>> {
+/// The rules that make the first state, and their module if they have one.
+type First<'a> = (Play<'a>, Option<&'a [u8]>);
+
+fn first_play<'a>(rulebook: Rulebook<'a>, context: Context<'a>) -> io::Result<First<'a>> {
     let missing =
         || io::Error::other(format!("version {} of the rules cannot be had", context.version));
-    Ok(Play {
-        rules: rulebook.founding_rules(context.version).ok_or_else(missing)?,
-        context,
-        tick_work: 0,
-    })
+    let rules = rulebook.founding_rules(context.version).ok_or_else(missing)?;
+    Ok((Play { rules, context, tick_work: 0 }, rulebook.loader().founding_module()))
 }
 
 enum Keep<'a> {
@@ -113,7 +118,7 @@ enum Keep<'a> {
 }
 
 fn generate(
-    play: &Play,
+    (play, module): &First,
     keep: &Keep,
     threads: &Threads,
     progress: impl Fn(u64, u64) + Sync,
@@ -149,6 +154,8 @@ fn generate(
         .expect("it is memory");
     timers.save(storage);
     lones.retain(|lone| !lone.record.is_empty() || !lone.pages.is_empty());
+    let shelved = module.iter().flat_map(|wasm| modules::founding_records(wasm));
+    lones.extend(shelved.map(|(id, record)| Lone { record, ..Lone::vacant(id) }));
     let entities = entities.with(keep.each(lones.into_iter())?, threads);
     Ok(World::default().with_entities(entities, Tick(0), threads).0)
 }

@@ -3,11 +3,12 @@
 //! Only numbers and bytes cross it, and nothing unwinds across it but a failure of the engine or the
 //! machine. So an implementation may be [compiled in](crate::Native), or run the rules in a sandbox.
 
-use crate::{Native, World, fault::Occasion};
+use crate::{ExecuteError, Native, World, fault::Occasion};
 use hollowmere_game::{
     Applied, Call, Context, EntityId, Game, Json, Ledger, Reads, Subject, Waiting,
 };
-use hollowmere_governance::modules::Shelves;
+use hollowmere_governance::{amendment::Schedule, chunks::ModuleName, modules::Shelves};
+use hollowmere_protocol::{Founding, Tick};
 use std::{fmt::Debug, ops::Deref};
 
 /// One or more versions of a game's rules. [`Game`] says what each call means.
@@ -118,17 +119,40 @@ impl Hint {
     }
 }
 
-/// Finds rules that need not be compiled in.
+/// Finds rules that need not be compiled in. Each tick asks, so keep what was loaded.
 pub trait Loader: Debug + Sync {
-    /// The rules of `version`, which `world` has adopted, or `None` if they cannot be had here. Without a
-    /// world, they are wanted for the first state. Each tick asks, so keep what was loaded.
+    /// The rules of a `version` for which `world` names no module, or `None` if they cannot be had here.
+    /// Without a world, they are wanted for the first state.
     fn rules(&self, version: u32, world: Option<&World>) -> Option<&dyn Rules>;
 
-    /// Whether the module that `world` has adopted for `version` is invalid, and so on every machine.
-    /// The old rules then stay in force. This is asked only for that version's first tick.
-    fn rejects(&self, _version: u32, _world: &World) -> bool {
-        false
+    /// A module on the shelves of `world`, as the rules of `version`. This waits until it is compiled.
+    fn module(&self, _: ModuleName, _version: u32, _: &World) -> Result<&dyn Rules, NoModule> {
+        Err(NoModule::Here("this program runs no modules".into()))
     }
+
+    /// Whether [`Self::module`] would answer at once. If not, this begins to compile what `wasm` gives,
+    /// on another thread.
+    fn prepare(&self, _: ModuleName, _wasm: &dyn Fn() -> Option<Vec<u8>>) -> bool {
+        true
+    }
+
+    /// The module that makes the first state and lies in it, if the world has one and it is at hand.
+    fn founding_module(&self) -> Option<&[u8]> {
+        None
+    }
+
+    /// Takes the module that the founding record names. It is compiled when it is needed.
+    fn take_founding_module(&self, _wasm: &[u8]) {}
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NoModule {
+    /// Every machine says the same.
+    #[error("{0}")]
+    Invalid(String),
+    /// Says nothing about the module, and must not reach any state.
+    #[error("{0}")]
+    Here(String),
 }
 
 /// Where the rules of every version come from. A reference to a [`Game`] converts into one.
@@ -138,16 +162,62 @@ pub enum Rulebook<'a> {
     Loader(&'a dyn Loader),
 }
 
+/// The rules of one tick.
+pub(crate) struct Chosen<'a> {
+    pub rules: InForce<'a>,
+    pub version: u32,
+    /// Why the module that should have begun with the tick has not.
+    pub refusal: Option<String>,
+}
+
 impl<'a> Rulebook<'a> {
-    pub(crate) fn rules(self, version: u32, world: Option<&World>) -> Option<InForce<'a>> {
-        match self {
-            Self::Native(native) => {
-                let is_module =
-                    world.is_some_and(|it| Shelves::of(it).module_of(version).is_some());
-                (native.has(version) && !is_module).then_some(InForce::Native(native))
+    /// Native rules have a loader that knows no module.
+    pub fn loader(self) -> &'a dyn Loader {
+        #[derive(Debug)]
+        struct Empty;
+        impl Loader for Empty {
+            fn rules(&self, _: u32, _: Option<&World>) -> Option<&dyn Rules> {
+                None
             }
-            Self::Loader(loader) => loader.rules(version, world).map(InForce::Loaded),
         }
+        if let Self::Loader(loader) = self { loader } else { &Empty }
+    }
+
+    /// `tick` is that of `world`, or the next.
+    pub(crate) fn at(
+        self,
+        world: &World,
+        tick: Tick,
+        founding: &Founding,
+    ) -> Result<Chosen<'a>, ExecuteError> {
+        let schedule = Schedule::of(world, founding);
+        let version = schedule.version_at(tick);
+        let chosen = |rules| Chosen { rules, version, refusal: None };
+        // A build's native rules never stand in for a module of the same version.
+        let Some(module) = Shelves::of(world).module_at(&schedule, tick) else {
+            let rules = match self {
+                Self::Native(native) => native.has(version).then_some(InForce::Native(native)),
+                Self::Loader(loader) => loader.rules(version, Some(world)).map(InForce::Loaded),
+            };
+            return rules.map(chosen).ok_or(ExecuteError::UnknownRules { tick, version });
+        };
+        let is_first = tick == schedule.amendment.first_tick && tick > world.tick();
+        match self.loader().module(module, version, world) {
+            Ok(rules) => Ok(chosen(InForce::Loaded(rules))),
+            Err(NoModule::Invalid(why)) if is_first => {
+                Ok(Chosen { refusal: Some(why), ..self.at(world, tick - 1, founding)? })
+            }
+            Err(error) => {
+                Err(ExecuteError::NoModule { tick, module: module.hash, why: error.to_string() })
+            }
+        }
+    }
+
+    /// Whether the newest amendment's module is compiled, if it has one. If not, that now begins.
+    pub(crate) fn prepare(self, world: &World) -> bool {
+        let shelves = Shelves::of(world);
+        let prepare = |module| self.loader().prepare(module, &|| shelves.bytes_of(module, world));
+        shelves.newest_module().is_none_or(prepare)
     }
 
     /// Those that make the first state. A native game is asked whatever the version, and one that it
@@ -155,7 +225,7 @@ impl<'a> Rulebook<'a> {
     pub(crate) fn founding_rules(self, version: u32) -> Option<InForce<'a>> {
         match self {
             Self::Native(native) => Some(InForce::Native(native)),
-            Self::Loader(_) => self.rules(version, None),
+            Self::Loader(loader) => loader.rules(version, None).map(InForce::Loaded),
         }
     }
 }

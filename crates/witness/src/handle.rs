@@ -14,8 +14,8 @@ use hollowmere_host::{time::Now, watch};
 use hollowmere_network::Topic;
 use hollowmere_ordering::{Busy, Door, Word};
 use hollowmere_protocol::{
-    Capacity, Certified, CheckedAction, Founding, Inputs, Receipts, Tick, Upgrade, decode, encode,
-    keys::PublicKey,
+    Capacity, Certified, CheckedAction, Founding, Inputs, Receipts, Tick, TickRecord, Upgrade,
+    decode, encode, keys::PublicKey,
 };
 use hollowmere_state::{Executed, World};
 use parking_lot::Mutex;
@@ -259,6 +259,12 @@ impl Handle {
     /// An old tick, from history.
     pub async fn receipts(&self, tick: Tick) -> Option<Arc<TickReceipts>> {
         while_open(self.stores.clone(), |stores| async move { stores.history.receipts(tick).await })
+            .await?
+    }
+
+    /// An old tick's record, from history.
+    pub async fn record(&self, tick: Tick) -> Option<Arc<TickRecord>> {
+        while_open(self.stores.clone(), |stores| async move { stores.history.get(tick).await })
             .await?
     }
 

@@ -228,12 +228,12 @@ impl Admin {
             leader.map(|row| (&*row.name, 1)),
         );
 
-        let adopted = report.coming.map_or(0, |coming| coming.version).max(report.rules_version);
-        let versions = [
-            ("in_force", report.rules_version),
-            ("adopted", adopted),
-            ("built", self.version_built),
-        ];
+        let coming = report.coming.filter(|coming| coming.amendment.version > 0);
+        let adopted = coming.map_or(report.rules_version, |coming| coming.amendment.version);
+        // Every build has a version that is a module.
+        let module = coming.map_or(report.modules.in_force, |coming| coming.module());
+        let built = self.version_built.max(module.map_or(0, |_| adopted));
+        let versions = [("in_force", report.rules_version), ("adopted", adopted), ("built", built)];
         scrape.gauges(
             "rules_version",
             "Versions of the rules",

@@ -7,6 +7,7 @@ mod metrics;
 mod orders;
 mod report;
 mod reserve;
+mod rules;
 pub mod seats;
 mod turnout;
 
@@ -30,6 +31,7 @@ use axum::{
 };
 use hollowmere_gateway::{Gateway, refuse_query};
 use hollowmere_network::Network;
+use hollowmere_sandbox::Library;
 use hollowmere_witness::{Handle, PhaseLabel, Recent, Stages, Status, reopening::Step};
 use serde_json::{Value, json};
 
@@ -39,6 +41,7 @@ pub use metrics::stage_durations;
 pub use orders::{Reopen, Vouch};
 pub use report::{ALL_IS_WELL, PHASES, Report, WitnessRow, explain, stands_still};
 use reserve::Reserve;
+pub use rules::Modules;
 use turnout::Turnout;
 pub use turnout::{Tap, Tapped};
 
@@ -76,6 +79,7 @@ pub struct Admin {
     config: Config,
     /// The newest version of the rules that this build has.
     version_built: u32,
+    library: &'static Library,
     timings: Timings,
     stages: Mutex<VecDeque<Stages>>,
     /// For how many ticks each witness has not signed, by its name.
@@ -91,7 +95,7 @@ impl Admin {
         gateway: Arc<Gateway>,
         ties: Ties,
         config: Config,
-        version_built: u32,
+        (library, version_built): (&'static Library, u32),
     ) -> Arc<Self> {
         Arc::new(Self {
             reserve: Mutex::new(Reserve::take(&config.log_folder)),
@@ -102,6 +106,7 @@ impl Admin {
             ties,
             config,
             version_built,
+            library,
             timings: Timings::new(),
             stages: Mutex::default(),
             silences: Mutex::default(),

@@ -1,21 +1,37 @@
 //! `hollowmere amend`: casts this witness's vote on the rules or the cap. See [`hollowmere_governance::amendment`].
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
-use anyhow::ensure;
-use hollowmere_governance::amendment::{self, Amendment, SCHEDULE_ID, Schedule};
-use hollowmere_protocol::{Founding, Tick};
+use anyhow::{Context, ensure};
+use futures::future::try_join_all;
+use hollowmere_governance::{
+    amendment::{self, Amendment, SCHEDULE_ID, Schedule},
+    chunks::ModuleName,
+    modules::{MODULES_ID, Shelves},
+    proposal::{Proposal, Source},
+    upgrades::{UPGRADES_ID, Upgrades},
+};
+use hollowmere_protocol::{Build, Founding, Tick, Upgrade};
 
 use super::{
     ports::Ports,
+    status,
     voter::{self, Voter},
 };
-use crate::{Program, files};
+use crate::{
+    Program,
+    candidate::Candidate,
+    files,
+    node::{config, modules},
+};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("change").multiple(true).requires("first_tick"))]
 pub struct Args {
-    /// The version of the rules to vote for.
+    /// The module of rules to vote for. Your witness uploads it once a quorum has voted for the same one.
+    #[arg(long, group = "change", value_name = "FILE", conflicts_with_all = ["build", "force"])]
+    module: Option<PathBuf>,
+    /// The version of the rules to vote for [default with --module: the module's newest].
     #[arg(long, group = "change", value_parser = clap::value_parser!(u32).range(1..))]
     rules_version: Option<u32>,
     /// The cap on a tick's work to vote for: from a quarter of the founding record's to eight times it.
@@ -29,6 +45,10 @@ pub struct Args {
     /// calls off an amendment that is adopted and not yet in force.
     #[arg(long, conflicts_with_all = ["change", "first_tick", "force"])]
     against: bool,
+    /// The program whose native rules you vote for, as `hollowmere version` prints it [default: this one].
+    /// Name another only if you know that yours was built from the same source.
+    #[arg(long, requires = "rules_version", value_name = "HASH")]
+    build: Option<Build>,
     /// Vote although this build lacks the version. If a quorum does, the world halts at that tick
     /// until a quorum has a build with it.
     #[arg(long)]
@@ -38,16 +58,24 @@ pub struct Args {
 }
 
 pub async fn run(program: Program, args: Args) -> anyhow::Result<()> {
-    let Args { rules_version, tick_work, first_tick, against, force, voter } = args;
-    let (version, first_tick) = (rules_version.unwrap_or(0), first_tick.unwrap_or(Tick(0)));
-    let choice = Amendment { version, first_tick, tick_work: tick_work.unwrap_or(0) };
+    let candidate = candidate(program, &args)?;
+    let Args { rules_version, tick_work, first_tick, against, build, force, voter, .. } = args;
     let newest = program.game.version_newest();
     ensure!(
-        force || version <= newest,
+        force || candidate.is_some() || rules_version.is_none_or(|version| version <= newest),
         "this build has versions 1 to {newest} of the rules; install the one you vote for first"
     );
     let config = voter.config.clone().load()?;
     let founding = Arc::new(files::read_founding(&config.founding)?);
+    let version = match &candidate {
+        Some(candidate) => candidate.version_in(&founding, rules_version)?,
+        None => rules_version.unwrap_or(0),
+    };
+    ensure!(
+        force || candidate.is_some() || version == 0 || founding.game == program.game.name(),
+        "this program has no native rules of {:?}; name a --module",
+        founding.game
+    );
     let range = founding.tick_work_range();
     ensure!(
         tick_work.is_none_or(|cap| range.contains(&cap)),
@@ -56,7 +84,20 @@ pub async fn run(program: Program, args: Args) -> anyhow::Result<()> {
         range.end()
     );
     let voter = Voter::connect(&voter, &founding, amendment::voter_id).await?;
+    let upgrades = Upgrades::from_record(Some(&voter.look_up(UPGRADES_ID).await?));
+    let source = match &candidate {
+        Some(candidate) => Some(Source::Module(candidate.name)),
+        None if version == 0 || !upgrades.has(Upgrade::MODULES) => None,
+        None if build.is_some() => build.map(Source::Build),
+        None => Some(Source::Build(own_build(&config).await?)),
+    };
+    let (first_tick, tick_work) = (first_tick.unwrap_or(Tick(0)), tick_work.unwrap_or(0));
+    let choice = Proposal { amendment: Amendment { version, first_tick, tick_work }, source };
     check_in_time(choice, &voter.ports, voter.now).await?;
+    if let Some(candidate) = &candidate {
+        offer(candidate, &config)?;
+    }
+    warn_of_other_sources(choice, &voter).await?;
     let Some(tick) = voter.cast(vec![choice.verb()]).await? else {
         if !against {
             println!("It must be cast by tick {}.", last_tick(choice, &founding));
@@ -66,60 +107,152 @@ pub async fn run(program: Program, args: Args) -> anyhow::Result<()> {
     say_counted(choice, tick, &founding)
 }
 
-/// Refuses a vote that could never be adopted after tick `now`.
-pub async fn check_in_time(choice: Amendment, ports: &Ports, now: Tick) -> anyhow::Result<()> {
-    if choice == Amendment::NONE {
-        return Ok(());
+/// Offers a module to the witness of these settings, and votes for it with that witness's key.
+/// Returns the tick in which the vote was counted.
+pub async fn propose(
+    config: config::Args,
+    wasm: &[u8],
+    amendment: Amendment,
+) -> anyhow::Result<Tick> {
+    let settings = config.clone().load()?;
+    let founding = Arc::new(files::read_founding(&settings.founding)?);
+    let source = ModuleName::of(wasm).map(Source::Module);
+    modules::offer(&settings.state_folder, wasm)?;
+    let voter = Voter::connect(&voter::Args::hot(config), &founding, amendment::voter_id).await?;
+    ensure!(voter.custody.cold_key().is_none(), "only this seat's cold key votes for it");
+    let tick = voter.cast(vec![Proposal { amendment, source }.verb()]).await?;
+    Ok(tick.expect("the hot key has cast it"))
+}
+
+/// The file, or the program's own module for a version that it lacks natively.
+fn candidate(program: Program, args: &Args) -> anyhow::Result<Option<Candidate>> {
+    if let Some(path) = &args.module {
+        return Candidate::read(path).map(Some);
     }
-    let founding = &ports.founding;
-    check_notice(choice, now, founding)?;
-    let (_, record) = ports.record_from(SCHEDULE_ID, now).await?;
-    let schedule = Schedule::from_record(Some(&record), founding);
-    ensure!(
-        schedule.may_adopt(choice, now + 1, founding),
-        "version {} and a cap of {} are in force, so this vote could never be adopted; name a \
-         later version, or leave --rules-version out and name another cap",
-        schedule.version_at(now + 1),
-        schedule.tick_work_at(now + 1)
-    );
-    if let Some(coming) = schedule.coming(now + 1).filter(|&coming| coming != choice) {
-        let first_tick = coming.first_tick;
-        eprintln!("If adopted, this takes the place of {coming} from tick {first_tick}.");
+    let version = args.rules_version.filter(|&it| it > program.game.version_newest());
+    let Some((wasm, version)) = program.module.zip(version) else { return Ok(None) };
+    let own = Candidate::new(wasm.into())?;
+    Ok((version <= own.module.about().version_newest && args.build.is_none()).then_some(own))
+}
+
+fn offer(candidate: &Candidate, config: &config::Config) -> anyhow::Result<()> {
+    if config.state_folder.try_exists()? {
+        config.refuse_root_in_anothers_folder()?;
+        modules::offer(&config.state_folder, &candidate.wasm)?;
+    } else {
+        eprintln!(
+            "No witness keeps its state here, so another voter's must upload the module. Or copy \
+             it into your witness's state folder as modules/{}.wasm.",
+            candidate.name.hash
+        );
     }
     Ok(())
 }
 
-fn check_notice(choice: Amendment, now: Tick, founding: &Founding) -> anyhow::Result<()> {
+/// This program, which must also be the one that the witness runs.
+async fn own_build(config: &config::Config) -> anyhow::Result<Build> {
+    let own = Build::of(hollowmere_state::this_program().context("cannot read this program")?);
+    let report = status::fetch(&config::local_url(config.listen_admin)).await.ok();
+    let running = report.and_then(|it| it.program.rsplit(' ').next()?.parse().ok()).unwrap_or(own);
     ensure!(
-        choice.leaves_notice(now + 1, founding),
+        running == own,
+        "your witness runs the build {running}, and this program is {own}; restart the witness on \
+         the build that you vote for"
+    );
+    Ok(own)
+}
+
+async fn warn_of_other_sources(choice: Proposal, voter: &Voter) -> anyhow::Result<()> {
+    let Some(own) = choice.source else { return Ok(()) };
+    let committee = voter.ports.founding.committees.at(voter.now.next());
+    let others = committee.witness_ids().filter(|&seat| seat != voter.seat);
+    let records = others.clone().map(|seat| voter.look_up(amendment::voter_id(seat)));
+    let mut names = BTreeMap::<_, Vec<_>>::new();
+    for (seat, record) in others.zip(try_join_all(records).await?) {
+        let rival = Proposal::of_record(Some(&record))
+            .filter(|it| it.amendment == choice.amendment && it.source != choice.source);
+        if let Some(Proposal { source, .. }) = rival {
+            let name = &committee.cards()[usize::from(seat)].name;
+            names.entry(source).or_default().push(name.escape_debug().to_string());
+        }
+    }
+    for (source, names) in names {
+        let theirs = source.map_or("no build".into(), |source| format!("the {source:.16}"));
+        eprintln!(
+            "THESE VOTES DO NOT ADD UP: yours names the {own:.16}, and that of {} names {theirs}.",
+            names.join(", ")
+        );
+    }
+    Ok(())
+}
+
+/// Refuses a vote that could never be adopted after tick `now`.
+pub async fn check_in_time(choice: Proposal, ports: &Ports, now: Tick) -> anyhow::Result<()> {
+    if choice == Proposal::NONE {
+        return Ok(());
+    }
+    let (founding, tick) = (&ports.founding, now.next());
+    check_notice(choice, now, founding)?;
+    let record = async |id| anyhow::Ok(ports.record_from(id, now).await?.1);
+    let (upgrades, schedule, shelves) =
+        tokio::try_join!(record(UPGRADES_ID), record(SCHEDULE_ID), record(MODULES_ID))?;
+    let is_heard = choice.is_heard(Upgrades::from_record(Some(&upgrades)));
+    ensure!(
+        is_heard || choice.source.is_none(),
+        "this world lacks {}, since not every seat has a build with it; `hollowmere status` names them",
+        Upgrade::MODULES
+    );
+    ensure!(is_heard, "a vote for a version must now name its build; make a new ballot");
+    let schedule = Schedule::from_record(Some(&schedule), founding);
+    let shelves = Shelves::from_record(Some(&shelves));
+    let in_force = shelves.source_at(&schedule, tick);
+    ensure!(
+        schedule.may_adopt(choice, in_force, tick, founding),
+        "version {}{} and a cap of {} are in force, so this vote could never be adopted; name a \
+         later version, or leave --rules-version out and name another cap",
+        schedule.version_at(tick),
+        in_force.map(|source| format!(" ({source:.16})")).unwrap_or_default(),
+        schedule.tick_work_at(tick)
+    );
+    if let Some(coming) = shelves.coming(&schedule, tick).filter(|&coming| coming != choice) {
+        let first_tick = coming.amendment.first_tick;
+        eprintln!("If adopted, this takes the place of {coming:.16} from tick {first_tick}.");
+    }
+    Ok(())
+}
+
+fn check_notice(choice: Proposal, now: Tick, founding: &Founding) -> anyhow::Result<()> {
+    ensure!(
+        choice.amendment.leaves_notice(now + 1, founding),
         "tick {} is too soon: the world is at tick {now}, and an amendment needs {} ticks of \
          notice after the deciding vote",
-        choice.first_tick,
+        choice.amendment.first_tick,
         founding.notice_ticks
     );
     Ok(())
 }
 
 /// Fails if `tick`, in which the vote was recorded, was too late after all.
-pub fn say_counted(choice: Amendment, tick: Tick, founding: &Founding) -> anyhow::Result<()> {
-    let (quorum, first_tick) = (founding.committees.at(tick).quorum(), choice.first_tick);
-    if choice == Amendment::NONE {
+pub fn say_counted(choice: Proposal, tick: Tick, founding: &Founding) -> anyhow::Result<()> {
+    let quorum = founding.committees.at(tick).quorum();
+    if choice == Proposal::NONE {
         println!(
             "Counted in tick {tick}: keep the rules in force. It takes {quorum} such votes to call \
              off an adopted amendment; `hollowmere status` shows them."
         );
     } else {
         check_notice(choice, tick - 1, founding)?;
-        let last_tick = last_tick(choice, founding);
+        let (first_tick, last_tick) = (choice.amendment.first_tick, last_tick(choice, founding));
+        let upload = if choice.module().is_some() { " and then the upload" } else { "" };
         println!(
             "Counted in tick {tick}: {choice} from tick {first_tick}. It takes {quorum} \
-             such votes by tick {last_tick}; `hollowmere status` shows them."
+             such votes{upload} by tick {last_tick}; `hollowmere status` shows them."
         );
     }
     Ok(())
 }
 
 /// The last in which a quorum can adopt it.
-fn last_tick(choice: Amendment, founding: &Founding) -> Tick {
-    choice.first_tick - u64::from(founding.notice_ticks) - 1
+fn last_tick(choice: Proposal, founding: &Founding) -> Tick {
+    choice.amendment.first_tick - u64::from(founding.notice_ticks) - 1
 }

@@ -19,6 +19,7 @@ pub mod replay;
 pub mod retire;
 pub mod share_history;
 pub mod status;
+pub mod try_module;
 pub mod verify;
 pub mod version;
 mod voter;
@@ -89,6 +90,8 @@ pub enum EngineCommand {
     Reopen(reopen::Step),
     /// Vote for a new version of the rules.
     Amend(amend::Args),
+    /// Show a module's hash, and what it would change in the world's newest ticks.
+    TryModule(try_module::Args),
     /// Vote that the seats share old history, instead of each keeping all of it.
     ShareHistory(share_history::Args),
     /// Vote to give a seat to a new operator or a new key.
@@ -123,6 +126,7 @@ impl EngineCommand {
             Self::Vouch(args) => block_on(vouch::run(args)),
             Self::Reopen(step) => block_on(reopen::run(step)),
             Self::Amend(args) => block_on(amend::run(program, args)),
+            Self::TryModule(args) => try_module::run(program, args),
             Self::ShareHistory(args) => block_on(share_history::run(args)),
             Self::Nominate(args) => block_on(nominate::run(args)),
             Self::Cold(step) => block_on(cold::run(step)),

@@ -2,6 +2,7 @@
 //! gateway. Every answer is proved, and a question waits until some port answers it.
 
 use std::{
+    pin::pin,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -31,15 +32,21 @@ pub struct Ports {
     remotes: Remotes,
 }
 
+/// The public ports that these settings name, this machine's first.
+pub fn urls(config: &config::Config, founding: &Founding) -> Vec<String> {
+    let mut urls = vec![config::local_url(config.listen_public)];
+    urls.extend(config.follow.iter().cloned());
+    // A newcomer needs no address list.
+    let (listed, _) = addresses::read(&config.addresses, founding).unwrap_or_default();
+    let listed = listed.into_iter().filter_map(|address| address.public_url);
+    urls.extend(listed.filter(|url| is_sound_url(url)));
+    urls
+}
+
 impl Ports {
     /// The public ports that these settings lead to. Teaches `founding` the hand-overs.
     pub async fn find(config: &config::Config, founding: &Arc<Founding>) -> anyhow::Result<Self> {
-        let mut urls = vec![config::local_url(config.listen_public)];
-        urls.extend(config.follow.iter().cloned());
-        // A newcomer needs no address list.
-        let (listed, _) = addresses::read(&config.addresses, founding).unwrap_or_default();
-        let listed = listed.into_iter().filter_map(|address| address.public_url);
-        urls.extend(listed.filter(|url| is_sound_url(url)));
+        let mut urls = urls(config, founding);
         chain::fetch(&Remotes::new(&urls)?, founding).await?;
         let newcomers = founding.committees.newcomers().map(|change| change.url.clone());
         urls.extend(newcomers.filter(|url| is_sound_url(url)));
@@ -48,10 +55,16 @@ impl Ports {
 
     /// A record as it is now, by a quorum's proof of the present or else by this machine's clock.
     pub async fn present_record(&self, id: EntityId) -> anyhow::Result<(Tick, Bytes)> {
+        let mut record = pin!(async {
+            let proved = prove_present(&self.remotes, &self.founding).await;
+            let present = proved.unwrap_or_else(|| self.founding.tick_at(SystemTime::now()));
+            self.record_from(id, present.max(Tick(1))).await
+        });
+        if let Ok(record) = timeout(PATIENCE / 2, &mut record).await {
+            return record;
+        }
         eprintln!("Waiting for a certified tick.");
-        let proved = prove_present(&self.remotes, &self.founding).await;
-        let present = proved.unwrap_or_else(|| self.founding.tick_at(SystemTime::now()));
-        self.record_from(id, present.max(Tick(1))).await
+        record.await
     }
 
     /// A record, and its tick, which is `least` or a later one.

@@ -51,6 +51,7 @@ pub struct Args {
 pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     let founding = std::sync::Arc::new(crate::files::read_founding(&args.founding)?);
     program.check(&founding)?;
+    let library = program.library(&founding);
     let mut source = Source::open(&founding, &args.from)?;
     let (newest, from) = (source.newest(), args.from.join(" and "));
     let to = args.to.unwrap_or_else(|| source.newest_in_reach());
@@ -64,7 +65,7 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     ensure!(args.since.is_none_or(|since| since <= to), "--since is after the last tick, {to}");
     ensure!(source.may_have(to), "the newest tick in {from} is {newest}");
 
-    let open_export = |folder| Export::open(folder, &founding, program.game);
+    let open_export = |folder| Export::open(folder, &founding, library.into());
     let export = args.export.as_deref().map(open_export).transpose()?;
     for gap in export.iter().flat_map(Export::gaps) {
         let (first, last) = (gap.start(), gap.end());
@@ -99,8 +100,13 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
             "No certified state of tick {since} or before is used; this replay began at the founding."
         );
     }
+    if let Some(module) = founding.founding_module()
+        && !matches!(Store::header_on(&Folder::open(&replayed)?, &founding), Ok(Some(_)))
+    {
+        library.found_on(&source.founding_module(module)?)?;
+    }
     let bar = progress_bar("making the first state");
-    let mut replay = Replay::open(&founding, program.game, &replayed, &threads, |done, total| {
+    let mut replay = Replay::open(&founding, library, &replayed, &threads, |done, total| {
         bar.set_length(total);
         bar.set_position(done);
     })?;
@@ -130,7 +136,7 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
         None => (replay.world(), replay.certified().tick()),
     };
     for &id in &args.entity {
-        print_entity(Describer::new(Some(program.game), &founding, world), world, id, tick);
+        print_entity(Describer::new(Some(library), &founding, world), world, id, tick);
     }
 
     // After a witness or a bucket went away, the same command goes on from here.

@@ -4,6 +4,7 @@ use std::fmt::Write;
 
 use anyhow::Context;
 use hollowmere_gateway::Attendance;
+use hollowmere_governance::proposal::Source;
 use hollowmere_protocol::{Tick, WitnessId};
 use hollowmere_witness::{Names, Work};
 
@@ -145,25 +146,7 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         };
         writeln!(out, "work     up to {cap} units in a tick{brake}; {share} are this lane's")?;
     }
-    write!(out, "rules    version {}", report.rules_version)?;
-    if let Some(coming) = report.coming {
-        write!(out, "; {coming} is adopted, from tick {}", coming.first_tick)?;
-        let against = witnesses.iter().filter(|row| row.against).count();
-        write!(out, " ({against} of {quorum} votes to call it off)")?;
-    }
-    let mut votes: Vec<_> = witnesses.iter().filter_map(|row| row.vote).collect();
-    votes.sort_unstable();
-    for same in votes.chunk_by(|a, b| a == b).filter(|same| Some(same[0]) != report.coming) {
-        write!(
-            out,
-            "; {} of {quorum} votes for {} from tick {}",
-            same.len(),
-            same[0],
-            same[0].first_tick
-        )?;
-    }
-
-    writeln!(out)?;
+    render_rules(report, &mut out)?;
     render_seats(report, &mut out)?;
 
     let signing = witnesses.iter().filter(|row| row.signing).count();
@@ -181,6 +164,36 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         writeln!(out, "{}", line.join(" ").trim_end())?;
     }
     Ok(out)
+}
+
+fn render_rules(report: &Report, out: &mut String) -> std::fmt::Result {
+    let Report { witnesses, quorum, modules, .. } = report;
+    write!(out, "rules    version {}", report.rules_version)?;
+    if let Some(module) = modules.in_force {
+        write!(out, " (module {:.16})", module.hash)?;
+    }
+    if let Some(coming) = report.coming {
+        write!(out, "; {coming:.16} is adopted, from tick {}", coming.amendment.first_tick)?;
+        let against = witnesses.iter().filter(|row| row.against).count();
+        write!(out, " ({against} of {quorum} votes to call it off)")?;
+    }
+    let mut votes: Vec<_> = witnesses.iter().filter_map(|row| row.vote).collect();
+    votes.sort_unstable();
+    for same in votes.chunk_by(|a, b| a == b).filter(|same| Some(same[0]) != report.coming) {
+        let (count, vote, first_tick) = (same.len(), same[0], same[0].amendment.first_tick);
+        write!(out, "; {count} of {quorum} votes for {vote:.16} from tick {first_tick}")?;
+    }
+    writeln!(out)?;
+
+    if votes.windows(2).any(|it| it[0].amendment == it[1].amendment && it[0] != it[1]) {
+        writeln!(out, "         VOTES FOR ONE VERSION NAME DIFFERENT CODE, and do not add up")?;
+    }
+    if let Some(Source::Build(build)) = report.coming.and_then(|coming| coming.source)
+        && !report.program.ends_with(&build.to_string())
+    {
+        writeln!(out, "         this node runs another build than the adopted one")?;
+    }
+    modules.sentences().try_for_each(|sentence| writeln!(out, "module   {sentence}"))
 }
 
 fn render_seats(report: &Report, out: &mut String) -> std::fmt::Result {

@@ -41,6 +41,13 @@ pub struct Args {
     pub config: config::Args,
 }
 
+impl Args {
+    /// For the witness's own key.
+    pub fn hot(config: config::Args) -> Self {
+        Self { holder: None, ballot: PathBuf::new(), valid_for: Duration::ZERO, config }
+    }
+}
+
 pub struct Voter {
     args: Args,
     pub ports: Ports,

@@ -123,13 +123,14 @@ pub async fn run(program: Program, folder: &Path, port: u16, new: &NewWorld) -> 
 /// The ceremony cut short, since one person holds all the keys.
 fn found(program: Program, folder: &Path, new: &NewWorld) -> anyhow::Result<FoundingRecord> {
     let world = WorldParams::derive(rand::random(), new.bots, new.bots.saturating_add(THINGS), 2);
+    let rules = program.founding_rules(None, new.rules_version)?;
     let context = hollowmere_game::Context {
         params: &new.game_params,
-        version: program.first_version(new.rules_version)?,
+        version: rules.version,
         ..hollowmere_game::Context::new(&world)
     };
     world.check().map_err(anyhow::Error::msg)?;
-    hollowmere_state::check_params(program.game, &context).map_err(anyhow::Error::msg)?;
+    hollowmere_state::check_params(rules.library, &context).map_err(anyhow::Error::msg)?;
     let (mut cards, mut roots) = (Vec::new(), Roots::default());
     for id in 0..new.witnesses {
         let name = format!("witness-{id}");
@@ -148,16 +149,16 @@ fn found(program: Program, folder: &Path, new: &NewWorld) -> anyhow::Result<Foun
         drop(log);
         let key = node::fresh::create(&key_path, &log_folder)?;
         roots =
-            first_state(program.game, (context, hollowmere_state::Origin::New), Some(&state), 2)?;
+            first_state(rules.library, (context, hollowmere_state::Origin::New), Some(&state), 2)?;
         cards.push(key.card(&name));
     }
     let record = FoundingRecord::new("dev", now_ms(), cards, program.game.name(), world, roots);
-    let record = FoundingRecord {
-        rules_version: context.version,
+    let mut record = FoundingRecord {
         notice_ticks: FoundingRecord::NOTICE_TICKS_SHORT,
         game_params: new.game_params.clone(),
         ..record
     };
+    rules.write_into(&mut record);
     Ok(FoundingRecord::clone(&*record.check()?))
 }
 

@@ -23,7 +23,8 @@ use std::{
 use anyhow::{Context, anyhow, bail, ensure};
 use hollowmere_protocol::{Certificate, Certified, Founding, HANDOVER_ID, Tick, TickRecord};
 use hollowmere_state::{
-    self as state, Execute, Executed, Executor, Instability, Opened, Store, Threads, World, Writes,
+    self as state, Execute, Executed, Executor, Instability, Opened, Rulebook, Store, Threads,
+    World, Writes,
 };
 
 /// About 50 ticks at peak.
@@ -33,7 +34,7 @@ const EXPLAINED_TICKS_MAX: usize = 10;
 
 pub struct Replay {
     founding: Arc<Founding>,
-    game: &'static dyn hollowmere_game::Game,
+    rulebook: Rulebook<'static>,
     executor: Executor,
     store: Store,
     world: World,
@@ -63,11 +64,12 @@ impl Replay {
     /// Goes on from the checkpoint in `folder`, or else makes the first state there.
     pub fn open(
         founding: &Arc<Founding>,
-        game: &'static dyn hollowmere_game::Game,
+        rulebook: impl Into<Rulebook<'static>>,
         folder: &Path,
         threads: &Threads,
         progress: impl Fn(u64, u64) + Sync,
     ) -> anyhow::Result<Self> {
+        let rulebook = rulebook.into();
         let disk = || state::Folder::open(folder).map(Arc::new);
         let mut opened = Store::open(disk()?, founding, threads)?;
         if let Some(error) = opened.0.read_error() {
@@ -77,7 +79,7 @@ impl Replay {
             drop(opened);
             state::discard(&*disk()?)?;
             let first = (founding.first_context(), state::Origin::Recorded(founding.first_state));
-            state::found(game, first, Some(disk()?), threads, progress)
+            state::found(rulebook, first, Some(disk()?), threads, progress)
                 .with_context(|| format!("cannot write the first state to {}", folder.display()))?;
             opened = Store::open(disk()?, founding, threads)?;
         }
@@ -88,11 +90,11 @@ impl Replay {
         if let Some(handover) = world.handover(&certified) {
             founding.learn(handover)?;
         }
-        let executor = Executor::new(founding.clone(), game, threads.clone());
+        let executor = Executor::new(founding.clone(), rulebook, threads.clone());
         let unstable = UnstableTicks::default();
         Ok(Self {
             founding: founding.clone(),
-            game,
+            rulebook,
             executor,
             store,
             world,
@@ -129,7 +131,7 @@ impl Replay {
         to: Tick,
         mut each: impl FnMut(&TickRecord, &Executed),
     ) -> anyhow::Result<()> {
-        let Self { founding, game, executor, store, world, certified, unstable, export } = self;
+        let Self { founding, rulebook, executor, store, world, certified, unstable, export } = self;
         let (founding, store, first) = (&**founding, &*store, certified.tick().next());
         // The source has checked every certificate. Only those that are kept are checked again.
         let certify = |last: &Certificate| last.clone().verify(founding).expect("it passed before");
@@ -164,7 +166,7 @@ impl Replay {
                 let explain = |other: Executed| {
                     let results = [&other, &executed].map(|it| Writes::of(it, &record.inputs));
                     Instability::between(
-                        (*game, founding),
+                        (*rulebook, founding),
                         &base,
                         &record.inputs,
                         results.each_ref(),

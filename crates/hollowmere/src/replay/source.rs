@@ -10,12 +10,13 @@ use std::{
 
 use anyhow::{Context, anyhow, ensure};
 use futures::future::join_all;
+use hollowmere_governance::chunks::Search;
 use hollowmere_history::{
     Archive, CodedReader, Fetch, ReadError, Reader, StateSource, fragments, lacks, newest_of,
     read_log, rescued_inputs_of,
 };
 use hollowmere_network::Peers;
-use hollowmere_protocol::{Founding, Inputs, Tick, TickRecord};
+use hollowmere_protocol::{Founding, Hash, Inputs, Tick, TickRecord};
 use tokio::{runtime::Runtime, time::timeout};
 
 use super::rescued::Rescued;
@@ -187,6 +188,21 @@ impl Source {
                 version.push(own.unwrap_or_else(|| any.clone()));
             }
             tick += 1;
+        }
+    }
+
+    /// The module with this hash, which the witnesses have put into the world's first ticks.
+    pub fn founding_module(&mut self, hash: Hash) -> anyhow::Result<Vec<u8>> {
+        let (mut search, mut tick) = (Search::new(hash), Tick(1));
+        let lack = || format!("cannot find the founding module {hash:.16} in history");
+        loop {
+            ensure!(self.may_have(tick), "{}, which ends with tick {}", lack(), tick - 1);
+            let (rescued, record) = self.get_past_holes(tick).with_context(lack)?;
+            rescued.0.iter().flatten().for_each(|inputs| _ = search.read(inputs));
+            if let Some(wasm) = search.read(&record.inputs) {
+                return Ok(wasm.into());
+            }
+            tick = record.tick().next();
         }
     }
 

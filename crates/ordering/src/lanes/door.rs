@@ -18,6 +18,8 @@ struct Waiting {
     actions: Vec<Action>,
     /// These have no room yet.
     own: VecDeque<Action>,
+    /// Nor have these, which come after them.
+    bulk: VecDeque<Action>,
     room: DoorRoom,
     next_seal: Option<(Instant, bool)>,
     load: LaneLoad,
@@ -25,9 +27,11 @@ struct Waiting {
 
 impl Waiting {
     fn admit_own(&mut self) {
-        while let Some(room) = self.own.front().and_then(|action| self.room.after(action)) {
-            self.room = room;
-            self.actions.extend(self.own.pop_front());
+        for queue in [&mut self.own, &mut self.bulk] {
+            while let Some(room) = queue.front().and_then(|action| self.room.after(action)) {
+                self.room = room;
+                self.actions.extend(queue.pop_front());
+            }
         }
     }
 }
@@ -90,6 +94,15 @@ impl Door {
         }
         waiting.own.push_back(action.into_action());
         waiting.admit_own();
+    }
+
+    /// For the chunks of a module, which go before players' actions too. Refuses until the last ones have had room.
+    pub fn submit_bulk(&self, actions: Vec<CheckedAction>) -> Result<(), Busy> {
+        let mut waiting = self.0.lock();
+        waiting.bulk.is_empty().then_some(()).ok_or(Busy)?;
+        waiting.bulk.extend(actions.into_iter().map(CheckedAction::into_action));
+        waiting.admit_own();
+        Ok(())
     }
 
     /// In units of work.

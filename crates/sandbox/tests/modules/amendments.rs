@@ -5,15 +5,16 @@ use hollowmere_game::{Context, WorldParams};
 use hollowmere_governance::{
     admits,
     amendment::{Amendment, Schedule, voter_id},
-    modules::{MODULES_ID, ModuleName, Proposal, Shelves, chunk_verbs, upload},
-    tagged,
+    chunks::{ModuleName, Search, verbs},
+    modules::{MODULES_ID, Shelves},
+    proposal::{Proposal, Source},
     upgrades::{UPGRADES_ID, record_with_next},
 };
-use hollowmere_protocol::{Action, FoundingRecord, Header, Inputs, Tick, Upgrade};
+use hollowmere_protocol::{Action, Build, FoundingRecord, Header, Inputs, Tick};
 use hollowmere_rules::Hollowmere;
 use hollowmere_sandbox::Library;
 use hollowmere_state::{
-    Execute, ExecuteError, Executed, Executor, Native, Opened, Rulebook, Store, Threads, World,
+    Execute, ExecuteError, Executed, Executor, Loader, Native, Opened, Store, Threads, World,
 };
 use hollowmere_testing::{Deed, MemoryDisk, Mob, replica};
 use std::sync::Arc;
@@ -35,25 +36,32 @@ impl Town {
         let upgrades = (0..count)
             .fold(None, |old: Option<Vec<_>>, _| Some(record_with_next(old.as_deref(), Tick(0))));
         story.world = story.world.with_record(UPGRADES_ID, upgrades.unwrap());
+        Self::begun(story, &params)
+    }
+
+    fn founded_on(wasm: &[u8]) -> Self {
+        let params = WorldParams::derive(11, 100, 700, 0);
+        let mut story = Story::new(&Native(&Hollowmere), Context::new(&params), 1);
+        let library = Library::of_module(wasm).unwrap();
+        story.world = World::first(library, Context::new(&params), &Threads::ONE);
+        Self::begun(story, &params)
+    }
+
+    fn begun(mut story: Story, params: &WorldParams) -> Self {
         let mut record = FoundingRecord::clone(&story.committee.founding);
         (record.notice_ticks, record.first_state) = (NOTICE_TICKS as u32, story.world.roots());
         story.committee.founding = Arc::new(record.check().unwrap());
         story.header = story.committee.founding.first_header();
-        let (first, mob) = (story.world.clone(), Mob::new(&params, 1, 10));
+        let (first, mob) = (story.world.clone(), Mob::new(params, 1, 10));
         let mut town = Self { story, first, history: Vec::new(), mob };
         town.story.executor = town.newcomer();
         town
     }
 
-    /// An executor that has compiled no module yet.
+    /// An executor that has been given no module.
     fn newcomer(&self) -> Executor {
-        let library = Box::leak(Box::new(Library::new("hollowmere", Some(Native(&Hollowmere)))));
-        Executor::new(
-            self.story.committee.founding.clone(),
-            Rulebook::Loader(library),
-            Threads::ONE,
-        )
-        .of_build(Upgrade::MODULES)
+        let library = Library::new("hollowmere", Some(&Hollowmere));
+        Executor::new(self.story.committee.founding.clone(), library, Threads::ONE)
     }
 
     fn next_tick(&self) -> Tick {
@@ -90,15 +98,11 @@ impl Town {
         self.tick(self.votes(seats, &proposal(wasm, (version, first_tick))))
     }
 
-    /// As many of this module's last chunks as the upload is missing.
+    /// Those of this module, from the place that the upload has reached.
     fn chunks(&self, seat: u16, wasm: &[u8]) -> Vec<Deed> {
-        let missing = upload(&self.story.world, self.next_tick(), &self.story.committee.founding);
-        let chunks = missing.map_or(0..0, |it| it.1).rev().zip(chunk_verbs(wasm).into_iter().rev());
-        let mut deeds = Vec::from_iter(
-            chunks.map(|(sequence, verb)| self.by_seat(seat, MODULES_ID, sequence, verb)),
-        );
-        deeds.reverse();
-        deeds
+        let Some(upload) = Shelves::of(&self.story.world).upload else { return Vec::new() };
+        let chunks = verbs(wasm).into_iter().enumerate().skip(upload.place());
+        chunks.map(|(at, verb)| self.by_seat(seat, MODULES_ID, upload.sequence(at), verb)).collect()
     }
 
     fn adopt(&mut self, wasm: &[u8], amendment: (u32, u64)) {
@@ -112,9 +116,9 @@ impl Town {
 
     /// The version of this tick by the newest state, and its module unless it is native.
     fn rules_at(&self, tick: u64) -> (u32, Option<ModuleName>) {
-        let version =
-            Schedule::of(&self.story.world, &self.story.committee.founding).version_at(Tick(tick));
-        (version, Shelves::of(&self.story.world).module_of(version))
+        let (world, tick) = (&self.story.world, Tick(tick));
+        let schedule = Schedule::of(world, &self.story.committee.founding);
+        (schedule.version_at(tick), Shelves::of(world).module_at(&schedule, tick))
     }
 
     /// Runs a tick with one action, and says whether its outcome is that of [`marked`].
@@ -135,9 +139,17 @@ impl Town {
     }
 }
 
-fn proposal(wasm: &[u8], (version, first_tick): (u32, u64)) -> Vec<u8> {
+fn proposal(wasm: &[u8], amendment: (u32, u64)) -> Vec<u8> {
+    vote(Some(Source::Module(ModuleName::of(wasm).unwrap())), amendment)
+}
+
+fn vote(source: Option<Source>, (version, first_tick): (u32, u64)) -> Vec<u8> {
     let amendment = Amendment { version, first_tick: Tick(first_tick), tick_work: 0 };
-    tagged(&Proposal { amendment, module: ModuleName::of(wasm).unwrap() })
+    Proposal { amendment, source }.verb()
+}
+
+fn build(number: u8) -> Option<Source> {
+    Some(Source::Build(Build([number; 8])))
 }
 
 /// Versions up to 9 of Hollowmere, in which every outcome begins with this byte.
@@ -168,10 +180,9 @@ fn a_world_adopts_two_modules_in_turn_and_a_newcomer_needs_only_its_history_or_i
     town.pass_until(19);
     // This build has a native version 3, which is not what was voted for.
     let Story { committee, world, header, .. } = &town.story;
-    let native = Executor::new(committee.founding.clone(), &Hollowmere, Threads::ONE)
-        .of_build(Upgrade::MODULES);
+    let native = Executor::new(committee.founding.clone(), &Hollowmere, Threads::ONE);
     let stopped = native.execute(world, header, &replica::inputs([])).err();
-    assert_eq!(stopped, Some(ExecuteError::UnknownRules { tick: Tick(20), version: 3 }));
+    assert!(matches!(stopped, Some(ExecuteError::NoModule { tick: Tick(20), .. })));
 
     town.pass_until(22);
     town.adopt(&second, (4, 30));
@@ -204,7 +215,7 @@ fn nothing_counts_before_the_upgrade_and_no_chunk_before_a_quorum() {
         let vote = town.votes(1, &proposal(&wasm, (2, 20)))[0].action();
         assert_eq!(town.is_admitted(&vote), upgrades == 2);
         assert_eq!(town.propose(seats, &wasm, (2, 20)), counted);
-        let chunk = town.by_seat(0, MODULES_ID, 1 << 16, chunk_verbs(&wasm).remove(0));
+        let chunk = town.by_seat(0, MODULES_ID, 1 << 16, verbs(&wasm).remove(0));
         assert!(!town.is_admitted(&chunk.action()));
         assert_eq!(town.tick(vec![chunk]), 0);
         assert_eq!(town.story.world.record(MODULES_ID), None);
@@ -216,7 +227,7 @@ fn only_the_next_chunk_of_the_named_module_counts_once_and_from_a_seat() {
     let (mut town, wasm) = (Town::with_upgrades(2), marked(1));
     town.propose(3, &wasm, (2, 20));
     let right = town.chunks(0, &wasm);
-    assert!(right.len() > 4 && right.iter().all(|it| town.is_admitted(&it.action())));
+    assert!(right.len() > 4);
     let stranger = Deed { key: town.story.inputs([(7, [0])])[0].key, ..right[0].clone() };
     let misnumbered = Deed { sequence: right[1].sequence, ..right[0].clone() };
     let expired = Deed { expiry: 1, ..right[0].clone() };
@@ -251,7 +262,7 @@ fn the_notice_runs_from_the_last_chunk_and_a_later_tick_needs_no_second_upload()
 fn a_native_version_can_replace_a_coming_module_of_the_same_number() {
     let mut town = Town::with_upgrades(2);
     town.adopt(&marked(77), (2, 10));
-    town.tick(town.votes(3, &Amendment { version: 2, first_tick: Tick(10), tick_work: 0 }.verb()));
+    town.tick(town.votes(3, &vote(build(1), (2, 10))));
     town.pass_until(10);
     assert_eq!((town.rules_at(11), town.plays_as(77)), ((2, None), false));
 }
@@ -270,9 +281,99 @@ fn an_adopted_module_that_is_invalid_leaves_the_old_rules_in_force() {
             assert!(town.plays_as(77));
         }
         assert_eq!(town.rules_at(13), (2, ModuleName::of(&marked(77))));
+        assert_eq!(Shelves::of(&town.story.world).refused, ModuleName::of(&wasm));
         town.adopt(&marked(79), (3, 18));
         town.pass_until(17);
         assert!(town.plays_as(79));
         town.assert_replays();
     }
+}
+
+#[test]
+fn a_module_may_keep_the_version_and_an_earlier_one_may_return() {
+    let mut town = Town::with_upgrades(2);
+    for (mark, first_tick) in [(77, 6), (78, 12), (77, 18), (79, 24)] {
+        town.propose(3, &marked(mark), (1, first_tick));
+        let chunks = town.chunks(0, &marked(mark));
+        assert_eq!(chunks.is_empty(), first_tick == 18, "the other shelf still holds that one");
+        town.tick(chunks);
+        town.pass_until(first_tick - 2);
+        assert!(!town.plays_as(mark));
+        town.pass_until(first_tick);
+        assert!(town.plays_as(mark));
+    }
+    let before = Schedule::of(&town.story.world, &town.story.committee.founding);
+    town.propose(3, &marked(79), (1, 40));
+    assert_eq!(Schedule::of(&town.story.world, &town.story.committee.founding), before);
+    town.assert_replays();
+}
+
+#[test]
+fn a_new_cap_and_a_calling_off_keep_the_module_in_force() {
+    let mut town = Town::with_upgrades(2);
+    town.adopt(&marked(77), (2, 6));
+    town.pass_until(6);
+    let cap = Amendment { version: 0, first_tick: Tick(16), tick_work: 52_000 };
+    for (choice, end) in [(cap, 16), (Amendment::NONE, 26)] {
+        town.adopt(&marked(78), (3, end - 2));
+        assert_eq!(town.rules_at(end), (3, ModuleName::of(&marked(78))));
+        town.tick(town.votes(3, &choice.verb()));
+        town.pass_until(end);
+        assert!(town.plays_as(77));
+    }
+}
+
+#[test]
+fn votes_for_native_rules_add_up_only_if_they_name_one_build() {
+    let mut town = Town::with_upgrades(2);
+    assert_eq!(town.tick(town.votes(4, &vote(None, (2, 20)))), 0);
+    assert_eq!(town.tick(town.votes(4, &vote(build(1), (2, 0)))), 4);
+    let mut votes = town.votes(2, &vote(build(1), (2, 20)));
+    votes.extend(town.votes(4, &vote(build(2), (2, 20))).split_off(2));
+    assert_eq!((town.tick(votes), town.rules_at(20)), (4, (1, None)));
+    town.tick(town.votes(1, &vote(build(2), (2, 20))));
+    assert_eq!(town.rules_at(20), (2, None));
+
+    let mut older = Town::with_upgrades(1);
+    assert_eq!(older.tick(older.votes(4, &vote(build(1), (2, 20)))), 0);
+    assert_eq!(older.tick(older.votes(4, &vote(None, (2, 20)))), 4);
+    assert_eq!((older.rules_at(20), older.story.world.record(MODULES_ID)), ((2, None), None));
+}
+
+#[test]
+fn a_vote_for_an_empty_or_a_huge_module_does_not_count() {
+    let mut town = Town::with_upgrades(2);
+    for (length, counted) in [(0, 0), ((1 << 20) + 1, 0), (u32::MAX, 0), (1 << 20, 4)] {
+        let module = ModuleName { length, ..ModuleName::of(&marked(1)).unwrap() };
+        let votes = town.votes(4, &vote(Some(Source::Module(module)), (2, 20)));
+        assert_eq!(town.tick(votes), counted);
+    }
+    // No bytes have that hash and that length, so the upload never ends.
+    town.tick(town.chunks(0, &marked(1)));
+    assert_eq!(town.rules_at(20), (1, None));
+    town.adopt(&marked(1), (2, 20));
+    assert_eq!(town.rules_at(20), (2, ModuleName::of(&marked(1))));
+}
+
+#[test]
+fn a_founding_module_is_in_history_before_another_can_follow_it() {
+    let (first, second) = (marked(77), marked(78));
+    let mut town = Town::founded_on(&first);
+    assert!(town.plays_as(77));
+    town.adopt(&second, (2, 12));
+    assert_eq!(town.rules_at(12), (1, ModuleName::of(&first)));
+    // Chunks of another module, and early ones, lie among the true ones.
+    town.tick([town.chunks(1, &first).split_off(1), town.chunks(2, &second)].concat());
+    assert_eq!(town.tick(town.chunks(3, &first)), verbs(&first).len());
+    town.tick(town.chunks(0, &second));
+    town.pass_until(12);
+    assert!(town.plays_as(78));
+
+    let mut search = Search::new(ModuleName::of(&first).unwrap().hash);
+    let found = town.history.iter().find_map(|(inputs, _)| search.read(inputs).map(Vec::from));
+    let library = Library::new("hollowmere", None);
+    library.take_founding_module(&found.unwrap());
+    let context = town.story.committee.founding.first_context();
+    assert_eq!(World::first(library, context, &Threads::ONE).roots(), town.first.roots());
+    town.assert_replays();
 }

@@ -89,10 +89,10 @@ impl Findings {
 
 /// A finding is tried until it is written. Any other report is for the operator, and is tried once.
 pub fn record(context: &impl Runtime, config: &Config, findings: &Findings, incident: Incident) {
-    let Config { disk, game, founding, .. } = config.clone();
+    let Config { disk, rulebook, founding, .. } = config.clone();
     let name = incident.file_name();
     let is_finding = matches!(incident, Incident::Unstable(_) | Incident::SplitVote(_));
-    let text = move || format!("{:#}\n", incident.to_json(game, &founding));
+    let text = move || format!("{:#}\n", incident.to_json(rulebook, &founding));
     if !is_finding {
         return drop(blocking(context, move || write(&*disk, &name, &text())));
     }

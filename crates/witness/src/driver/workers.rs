@@ -186,9 +186,9 @@ impl<E: Runtime> Workers<E> {
     }
 
     fn check(&mut self, check: Check) {
-        let Config { executor, game, founding, threads, leisure, .. } = self.config.clone();
+        let Config { executor, rulebook, founding, threads, leisure, .. } = self.config.clone();
         let idle = matches!(check, Check::Note(_)).then(|| crate::leisure::on(&leisure));
-        let run = move || check.run(&*executor, (game, &founding), (&threads, &leisure));
+        let run = move || check.run(&*executor, (rulebook, &founding), (&threads, &leisure));
         if let Some(idle) = idle {
             let tasks = Tasks::new(self.context.child("note"));
             self.events.add(async move { Ok(Event::Checked(tasks.at_leisure(idle, run).await)) });

@@ -1,10 +1,9 @@
 //! What an operator must look into. Each incident is logged, and written to a file beside the state.
 
 use super::{Effect, Effects, SplitVote, Unstable};
-use hollowmere_game::Game;
 use hollowmere_ordering::Fork;
 use hollowmere_protocol::{Certified, Conflict, Founding, Header};
-use hollowmere_state::{Describer, Divergence, Executed, World};
+use hollowmere_state::{Describer, Divergence, Executed, Rulebook, World};
 use serde_json::{Value, json};
 use std::sync::Arc;
 
@@ -50,7 +49,7 @@ impl Incident {
     }
 
     /// Slow for a divergence, which compares two worlds.
-    pub fn to_json(&self, game: &dyn Game, founding: &Founding) -> Value {
+    pub fn to_json(&self, rulebook: Rulebook, founding: &Founding) -> Value {
         match self {
             Self::Equivocation(conflict) => json!(conflict),
             Self::Unstable(unstable) => json!(unstable),
@@ -62,7 +61,7 @@ impl Incident {
             }),
             Self::Divergence { ours, world, header } => {
                 let tick = ours.header.tick;
-                let describer = Describer::new(Some(game), founding, world);
+                let describer = Describer::new(Some(rulebook), founding, world);
                 // The fields of a later tick's world cannot be compared.
                 let divergence = (header.tick == tick).then(|| {
                     Divergence::between(describer, (&ours.world, &ours.header), (world, header))

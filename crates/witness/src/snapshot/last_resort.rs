@@ -5,12 +5,12 @@
 
 use super::{Download, Shared};
 use futures::future::join_all;
-use hollowmere_game::Game;
+use hollowmere_governance::chunks::Search;
 use hollowmere_history::{Archive, ArchivedState, History, StateError, StateSource};
 use hollowmere_host::time::Instant;
 use hollowmere_network::Peers;
 use hollowmere_protocol::{Certified, Tick};
-use hollowmere_state::{Import, Snapshot};
+use hollowmere_state::{Import, Rulebook, Snapshot};
 use std::{io, sync::Arc, time::Duration};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
@@ -22,7 +22,9 @@ const ARCHIVE_WAIT: Duration = Duration::from_secs(600);
 
 pub struct LastResort {
     /// Taken when the first state is made.
-    game: Option<&'static dyn Game>,
+    rulebook: Option<Rulebook<'static>>,
+    /// For the founding module, and the last tick that it has read.
+    search: Option<(Search, Tick)>,
     archive: StateSource,
     history: History,
     /// All later states in the archive have proved damaged.
@@ -35,10 +37,11 @@ pub struct LastResort {
 }
 
 impl LastResort {
-    pub fn new(game: &'static dyn Game, archive: Archive, history: History) -> Self {
+    pub fn new(rulebook: Rulebook<'static>, archive: Archive, history: History) -> Self {
         let (archive, try_at) = (StateSource::Archive(archive), Instant::default());
         Self {
-            game: Some(game),
+            rulebook: Some(rulebook),
+            search: None,
             archive,
             history,
             sound_through: Tick::MAX,
@@ -91,9 +94,32 @@ impl LastResort {
             }
         };
         let is_due = at_least == Tick(0) && (!is_unread || is_overdue);
-        let Some(game) = self.game.take_if(|_| is_due) else { return Ok(None) };
+        let is_due = is_due && self.has_founding_rules(shared).await;
+        let Some(rulebook) = self.rulebook.take_if(|_| is_due) else { return Ok(None) };
         let owner = shared.clone();
-        shared.tasks.blocking(move || first_state(&owner, game)).await?
+        shared.tasks.blocking(move || first_state(&owner, rulebook)).await?
+    }
+
+    /// Looks for a founding module in history, unless it is at hand.
+    async fn has_founding_rules(&mut self, shared: &Shared) -> bool {
+        let Some(loader) = self.rulebook.map(Rulebook::loader) else { return false };
+        let wanted = shared.founding.founding_module();
+        let Some(hash) = wanted.filter(|_| loader.founding_module().is_none()) else {
+            return true;
+        };
+        let (search, last) = self.search.get_or_insert_with(|| (Search::new(hash), Tick(0)));
+        while let Some(record) = self.history.get(last.next()).await {
+            *last += 1;
+            if let Some(wasm) = search.read(&record.inputs) {
+                loader.take_founding_module(wasm);
+                return true;
+            }
+        }
+        tracing::warn!(
+            "no peer has a state, and history here lacks the founding module: put it into the \
+             state folder as modules/{hash}.wasm, and start again"
+        );
+        false
     }
 
     /// The tick of the newest archived state, sound or not, or else 0.
@@ -166,10 +192,10 @@ async fn newest_of_peers(shared: &Shared, download: &Download, peers: &Peers) ->
 }
 
 /// `None` if this build makes another one than the founders did.
-fn first_state(shared: &Shared, game: &dyn Game) -> io::Result<Option<Snapshot>> {
+fn first_state(shared: &Shared, rulebook: Rulebook) -> io::Result<Option<Snapshot>> {
     let Shared { founding, store, threads, .. } = shared;
     tracing::warn!("no peer has a state: making the first one, to replay all history on it");
-    let world = store.first_world(game, founding, threads)?;
+    let world = store.first_world(rulebook, founding, threads)?;
     let first = Snapshot::new(world, Certified::of_founding(founding)).ok();
     if first.is_none() {
         tracing::error!("this build does not make the founding record's first state");

@@ -8,9 +8,9 @@ mod table;
 
 use crate::files::read_text;
 use anyhow::{Context, bail, ensure};
-use hollowmere_game::{Game, Json};
+use hollowmere_game::Json;
 use hollowmere_protocol::{Action, Entity, EntityId, Founding, Header, Inputs, Tick, area_of};
-use hollowmere_state::{Describer, Executed, World};
+use hollowmere_state::{Describer, Executed, Rulebook, World};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use rayon::prelude::*;
 use std::{
@@ -57,7 +57,7 @@ pub struct Export {
     folder: PathBuf,
     _lock: File,
     founding: Arc<Founding>,
-    game: &'static dyn Game,
+    rulebook: Rulebook<'static>,
     ticks: Table,
     actions: Table,
     entities: Table,
@@ -74,7 +74,7 @@ impl Export {
     pub fn open(
         folder: &Path,
         founding: &Arc<Founding>,
-        game: &'static dyn Game,
+        rulebook: Rulebook<'static>,
     ) -> anyhow::Result<Self> {
         let ticks = Table::open(folder.join("ticks"), TICKS)?;
         let lock = File::open(&ticks.folder)?;
@@ -98,7 +98,7 @@ impl Export {
             folder: folder.into(),
             _lock: lock,
             founding: founding.clone(),
-            game,
+            rulebook,
             ticks,
             actions,
             entities,
@@ -181,7 +181,7 @@ impl Export {
 
     /// An input without a receipt changed nothing, and gets no row.
     fn add_actions(&mut self, inputs: &Inputs, executed: &Executed) -> anyhow::Result<()> {
-        let describer = Describer::new(Some(self.game), &self.founding, &executed.world);
+        let describer = Describer::new(Some(self.rulebook), &self.founding, &executed.world);
         let start = self.row_start();
         let row = |action: &Action| {
             let id = action.id();
@@ -204,7 +204,7 @@ impl Export {
     }
 
     fn add_entities(&mut self, world: &World, ids: &[EntityId]) -> anyhow::Result<()> {
-        let describer = Describer::new(Some(self.game), &self.founding, world);
+        let describer = Describer::new(Some(self.rulebook), &self.founding, world);
         let (start, is_first) = (self.row_start(), self.next == Tick(0));
         let row = |&id: &EntityId| {
             let record = world.record(id).unwrap_or_default();

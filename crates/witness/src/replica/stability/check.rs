@@ -1,9 +1,8 @@
 //! The slow steps of an inquiry, which run on a blocking thread, and what they leave for the next start.
 
 use super::tally::Tally;
-use hollowmere_game::Game;
 use hollowmere_protocol::{Founding, Hash, Header, Inputs};
-use hollowmere_state::{Execute, Executed, Instability, Threads, World, Writes};
+use hollowmere_state::{Execute, Executed, Instability, Rulebook, Threads, World, Writes};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -67,7 +66,7 @@ impl Check {
     pub fn run(
         self,
         executor: &dyn Execute,
-        rules: (&dyn Game, &Founding),
+        rules: (Rulebook, &Founding),
         (threads, leisure): (&Threads, &Threads),
     ) -> Checked {
         match self {

@@ -83,7 +83,7 @@ impl Story {
     pub(super) fn check_on(&mut self, machine: &Machine) {
         while let Some(check) = take!(self, Effect::Work(Work::Check(it)) => it).pop() {
             let threads = (&Threads::ONE, &Threads::ONE);
-            let checked = check.run(machine, (&Fickle, &self.founding()), threads);
+            let checked = check.run(machine, ((&Fickle).into(), &self.founding()), threads);
             self.replica.handle_event(Event::Checked(checked), self.now);
             self.poll();
         }
@@ -275,7 +275,7 @@ fn a_result_from_rotten_memory_is_not_noted_so_that_a_restart_cures_it() {
         let check = Check::Note(Case { parent, parent_header, inputs, first });
         let threads = (&Threads::ONE, &Threads::ONE);
         matches!(
-            check.run(&machine, (&Fickle, &story.founding()), threads),
+            check.run(&machine, ((&Fickle).into(), &story.founding()), threads),
             Checked::Noted(Some(_))
         )
     };
