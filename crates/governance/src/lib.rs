@@ -7,10 +7,13 @@
 
 pub mod amendment;
 mod ballot;
+pub mod chunks;
 pub mod cold_keys;
 pub mod election;
+pub mod modules;
 pub mod motion;
 pub mod pledges;
+pub mod proposal;
 mod records;
 pub mod removal;
 pub mod succession;
@@ -22,8 +25,9 @@ pub use records::{Records, RecordsMut, tagged, untagged};
 use hollowmere_protocol::{Action, Epoch, Founding, HANDOVER_ID, Header, Tick};
 
 /// Whether a door should let this action under a reserved id in for `tick`, which follows `records`.
+/// No door admits a chunk of a module, since witnesses put those into their own lanes.
 pub fn admits(action: &Action, records: &impl Records, tick: Tick, founding: &Founding) -> bool {
-    Ballot::<amendment::Amendment>::cast_by(action, records, tick, founding).is_some()
+    proposal::Proposal::record_after(action, records, tick, founding).is_some()
         || pledges::Statements::after(action, records, tick, founding).is_some()
         || succession::admits(action, records, tick, founding)
 }
@@ -59,7 +63,10 @@ pub fn count(
     let mut outcomes = pledges::count(records, pledged, tick, founding);
     let has_statement = outcomes.iter().any(Option::is_some);
     outcomes.extend(succession::count(records, seats, tick, founding));
-    outcomes.extend(amendment::count_votes(records, amendments, tick, founding));
+    // Chunks lie among the votes on seats, and are none.
+    let chunks = (seats, &mut outcomes[pledged.len()..]);
+    let votes = (amendments, modules::count_chunks(records, chunks, tick, founding));
+    outcomes.extend(amendment::count_votes(records, votes, tick, founding));
     if may_switch {
         upgrades::end_tick(records, has_statement, tick, founding);
     }

@@ -21,6 +21,7 @@ pub mod retire;
 pub mod share_history;
 pub mod status;
 pub mod test_world;
+pub mod try_module;
 pub mod verify;
 pub mod version;
 mod voter;
@@ -95,6 +96,8 @@ pub enum EngineCommand {
     Reopen(reopen::Step),
     /// Vote for a new version of the rules.
     Amend(amend::Args),
+    /// Show a module's hash, and what it would change in the world's newest ticks.
+    TryModule(try_module::Args),
     /// Vote that the seats share old history, instead of each keeping all of it.
     ShareHistory(share_history::Args),
     /// Vote to give a seat to a new operator or a new key.
@@ -139,6 +142,7 @@ impl EngineCommand {
             Self::Vouch(args) => block_on(vouch::run(args)),
             Self::Reopen(step) => block_on(reopen::run(step)),
             Self::Amend(args) => block_on(amend::run(program, args)),
+            Self::TryModule(args) => try_module::run(program, args),
             Self::ShareHistory(args) => block_on(share_history::run(args)),
             Self::Nominate(args) => block_on(nominate::run(args)),
             Self::Cold(step) => block_on(cold::run(step)),
@@ -159,7 +163,7 @@ pub fn block_on<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::
 }
 
 /// For this machine's own ports, which no proxy of the environment's can reach.
-fn local_http() -> reqwest::Result<reqwest::Client> {
+pub(crate) fn local_http() -> reqwest::Result<reqwest::Client> {
     reqwest::Client::builder()
         .no_proxy()
         .tls_certs_only([])

@@ -102,7 +102,9 @@ pub fn play(workload: &Workload, setup: Setup) -> Result<Played> {
 pub fn play_against(workload: &Workload, setup: Setup, script: Option<Script>) -> Result<Played> {
     hollowmere_protocol::keys::share_verdicts_on_this_thread();
     let network = workload.network.with_cards();
-    let workload = &Workload { network, ..workload.clone() };
+    let mut workload = Workload { network, ..workload.clone() };
+    workload.world.rules.get_or_insert(crate::workload::Rules::Native);
+    let workload = &workload;
     let first = Life::new(Arc::default(), setup.into(), 0, Span::none());
     let params = world::params(workload)?;
     let origin = if setup.is_newly_founded {
