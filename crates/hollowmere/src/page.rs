@@ -61,7 +61,8 @@ impl Page {
             true => page.add(folder, "", &mut room),
             false => Err(anyhow::anyhow!("it has no index.html")),
         };
-        read.map(|()| page).with_context(|| format!("cannot serve {} as the page", folder.display()))
+        read.map(|()| page)
+            .with_context(|| format!("cannot serve {} as the page", folder.display()))
     }
 
     fn add(&mut self, folder: &Path, route: &str, room: &mut u64) -> anyhow::Result<()> {
@@ -72,7 +73,8 @@ impl Page {
                 continue;
             }
             let path = format!("{route}/{name}");
-            let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || b"._-@~".contains(&it));
+            let is_plain =
+                name.bytes().all(|it| it.is_ascii_alphanumeric() || b"._-@~".contains(&it));
             ensure!(is_plain, "rename {path:?}: a name may have letters, digits and . _ - @ ~");
             ensure!(!["/v1", "/dev"].contains(&&*path), "rename {path}, which is the API's");
             if about.is_dir() {
@@ -89,7 +91,8 @@ impl Page {
         let (page, mut routes) = (Arc::new(self), Router::new());
         for path in page.0.keys().filter(|path| !path.ends_with(".gz")) {
             let (route, page) = (if path == INDEX { "/" } else { path }, page.clone());
-            let answer = move |uri: Uri, request: HeaderMap| async move { page.answer(&uri, &request) };
+            let answer =
+                move |uri: Uri, request: HeaderMap| async move { page.answer(&uri, &request) };
             routes = routes.route(route, get(answer));
         }
         routes
@@ -137,7 +140,9 @@ mod tests {
         fs::create_dir_all(folder.join("art")).unwrap();
         assert!(refusal().contains("no index.html"));
 
-        for file in [&secret, &folder.join("index.html"), &folder.join(".env"), &folder.join("art/a.png")] {
+        for file in
+            [&secret, &folder.join("index.html"), &folder.join(".env"), &folder.join("art/a.png")]
+        {
             fs::write(file, "x").unwrap();
         }
         std::os::unix::fs::symlink(&secret, folder.join("key")).unwrap();

@@ -2,7 +2,7 @@
 
 use crate::{instance::Stop, rewrite};
 use hollowmere_game::{Entity, PAGE_BYTES_MAX};
-use hollowmere_guest::abi::{NONE, RawEntity, Span, area_of};
+use hollowmere_guest::abi::{NONE, RawEntity, Span, area_of, entry};
 use hollowmere_state::CallLedger;
 use std::ops::Range;
 use wasmparser::{
@@ -28,6 +28,8 @@ scoped_tls_hkt::scoped_thread_local! {
 #[derive(Default)]
 pub struct Host {
     pub memory: Option<Memory>,
+    /// That of the running call.
+    pub entry: u32,
     /// What `take` copies.
     pub pending: Vec<u8>,
     /// Where the engine has written in the module's memory.
@@ -170,6 +172,10 @@ fn set_entity(mut caller: Caller, id: u32, at: u32) -> Result<()> {
 }
 
 fn page(mut caller: Caller, id: u32, number: u32, to: u32) -> Result<u32> {
+    // Any stranger can make a gateway ask this, and a page may be on disk.
+    if caller.data().entry == entry::MAY_JOIN {
+        return Err(Stop::NoLedger.into());
+    }
     let Some(page) = with_ledger(|ledger| Ok(ledger.page(id, number)))? else { return Ok(NONE) };
     let (memory, host) = open(&mut caller);
     host.room(memory, to, page.len())?.copy_from_slice(&page);

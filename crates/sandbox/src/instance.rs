@@ -138,10 +138,11 @@ impl Instance {
     }
 
     #[inline]
-    fn fill_inbox(&mut self, inbox: u32, Request { mut head, params, input, .. }: Request) {
+    fn fill_inbox(&mut self, inbox: u32, Request { entry, mut head, params, input }: Request) {
         let length = |bytes: usize| bytes.try_into().expect("a tick's actions are under 4 GiB");
         (head.params_length, head.input_length) = (length(params.len()), length(input.len()));
         let (memory, host) = self.memory.data_and_store_mut(&mut self.store);
+        host.entry = entry;
         let mut parts = [head.as_bytes(), params.as_bytes(), input];
         if params.len() + input.len() > INLINE_BYTES_MAX {
             host.pending = parts[1..].concat();

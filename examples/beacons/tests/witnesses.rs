@@ -1,29 +1,79 @@
 //! The game on four witness processes, with clients that verify everything.
 
-use std::{fs, path::Path, process::Stdio, sync::Arc, time::Duration};
+use std::{
+    fs,
+    panic::{AssertUnwindSafe, catch_unwind},
+    path::{Path, PathBuf},
+    process::Stdio,
+    sync::Arc,
+    time::Duration,
+};
 
 use beacons::{Outcome, Sight, Verb, encode};
 use hollowmere::dev::controls::View;
 use hollowmere_client::{Event, Fate, Player, join};
-use hollowmere_game::Entity;
+use hollowmere_game::{Entity, WorldParams};
+use hollowmere_kit::{Project, TestWorld};
 use hollowmere_protocol::{EntityId, Founding, Tick, keys::SecretKey};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
     process::Command,
 };
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_beacons");
+const NATIVE: &str = env!("CARGO_BIN_EXE_beacons");
 
 #[tokio::test]
 async fn a_second_game_is_played_amended_and_replayed_on_real_witnesses() {
     let home = tempfile::tempdir().unwrap();
     // Only so that a broken world ends the test.
-    tokio::time::timeout(Duration::from_mins(15), story(home.path())).await.unwrap();
+    tokio::time::timeout(Duration::from_mins(15), story(home.path(), None)).await.unwrap();
 }
 
-async fn story(home: &Path) {
-    let mut dev = Command::new(PROGRAM);
+/// The program that runs it has no native rules of this game.
+#[tokio::test]
+async fn so_is_its_module_by_the_stock_program() {
+    let (home, module) = (tempfile::tempdir().unwrap(), module());
+    let story = story(home.path(), Some(module.to_str().unwrap()));
+    tokio::time::timeout(Duration::from_mins(15), story).await.unwrap();
+}
+
+#[test]
+fn a_test_world_plays_the_module_and_shows_its_fuel_and_its_mistakes() {
+    let (module, shape) = (module(), WorldParams::derive(1, 16, 2_000, 0));
+    let mut world = TestWorld::run_by(stock().as_ref(), &module, shape, "", Some(1));
+    let ada = world.join("Ada").unwrap();
+    let act = |world: &mut TestWorld, verb| borsh::from_slice(&world.act(ada, &encode(&verb)));
+    assert_eq!(act(&mut world, Verb::Bid { sparks: 1 }).ok(), Some(Outcome::TooPoor));
+    let before = world.fuel_percent();
+    let Ok(Outcome::Found { sparks }) = act(&mut world, Verb::Forage) else { panic!() };
+    assert!((before + 1..=100).contains(&world.fuel_percent()), "a roll of the dice takes fuel");
+    assert_eq!(world.body(ada), Some(encode(&sparks)));
+    assert_eq!(act(&mut world, Verb::Bid { sparks: 1 }).ok(), Some(Outcome::Won { price: 0 }));
+
+    world.begin_version(2);
+    let finds = [(); 20].map(|()| act(&mut world, Verb::Forage).unwrap());
+    assert!(finds.iter().all(|it| matches!(it, Outcome::Found { sparks } if sparks % 2 == 0)));
+    assert_eq!((world.tick(), world.faults()), (24, vec![]));
+
+    let misuse = catch_unwind(AssertUnwindSafe(|| world.act(9_999, &[]))).unwrap_err();
+    assert!(misuse.downcast_ref::<String>().unwrap().contains("entity 9999 is no citizen"));
+}
+
+fn module() -> PathBuf {
+    Project::open(env!("CARGO_MANIFEST_DIR").as_ref()).unwrap().build().unwrap()
+}
+
+/// The workspace's tests build it.
+fn stock() -> String {
+    Path::new(NATIVE).with_file_name("hollowmere").display().to_string()
+}
+
+async fn story(home: &Path, module: Option<&str>) {
+    let program = &module.map_or(NATIVE.into(), |_| stock());
+    let rules = module.map(|file| format!("--module={file}"));
+    let mut dev = Command::new(program);
     dev.args(["dev", "--port", "0", "--rules-version", "1"])
+        .args(&rules)
         .current_dir(home)
         .stdout(Stdio::piped())
         .kill_on_drop(true);
@@ -52,8 +102,8 @@ async fn story(home: &Path) {
     outbids_itself(&mut ada).await;
     assert!(holders(&ada).contains(&id));
 
-    run(home, PROGRAM, "dev stop 3").await;
-    let first_tick = amend(home, &mut ada).await;
+    run(home, program, "dev stop 3").await;
+    let first_tick = amend(home, program, &rules.unwrap_or_default(), &mut ada).await;
     // Only version 2 finds more than 6 sparks, and only by doubling.
     loop {
         let (tick, outcome) = perform(&mut ada, Verb::Forage).await;
@@ -65,7 +115,7 @@ async fn story(home: &Path) {
     }
     let replay =
         format!("replay --founding dev-world/founding.json --work replayed --from {}", urls[0]);
-    run(home, PROGRAM, &format!("{replay} --to {first_tick}")).await;
+    run(home, program, &format!("{replay} --to {first_tick}")).await;
 }
 
 /// Two bids in one tick: the higher wins at the price of the lower, and the rest comes back.
@@ -95,13 +145,14 @@ async fn outbids_itself(player: &mut Player) {
 }
 
 /// The three living witnesses vote for version 2. Returns its first tick.
-async fn amend(home: &Path, player: &mut Player) -> Tick {
+async fn amend(home: &Path, program: &str, rules: &str, player: &mut Player) -> Tick {
     let (now, _) = perform(player, Verb::Forage).await;
     let first_tick = now + 50;
     let vote = async |witness| {
         let config = format!("--config dev-world/witness-{witness}/hollowmere.toml");
-        run(home, PROGRAM, &format!("amend --rules-version 2 --first-tick {first_tick} {config}"))
-            .await
+        let vote = format!("amend {rules} --rules-version 2 --first-tick {first_tick} {config}");
+        let name = Path::new(program).file_name().unwrap().display();
+        assert!(run(home, program, &vote).await.contains(&format!("`{name} status` shows them")));
     };
     tokio::join!(vote(0), vote(1), vote(2));
     first_tick

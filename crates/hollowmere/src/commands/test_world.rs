@@ -22,11 +22,13 @@ pub struct Args {
 }
 
 pub fn run(Args { module }: Args) -> anyhow::Result<()> {
-    let wasm = std::fs::read(&module).with_context(|| format!("cannot read {}", module.display()))?;
+    let wasm =
+        std::fs::read(&module).with_context(|| format!("cannot read {}", module.display()))?;
     let rules = Gauged { module: Module::load(&wasm)?, fuel_percent: AtomicU64::new(0) };
     let rules: &'static Gauged = Box::leak(Box::new(rules));
     let mut requests = io::stdin().lines().map(|line| {
-        serde_json::from_str(&line?).context("this program and hollowmere-kit are of different versions")
+        serde_json::from_str(&line?)
+            .context("this program and hollowmere-kit are of different versions")
     });
     let Some(Request::Found(shape, params, version)) = requests.next().transpose()? else {
         bail!("the first request must found a world");

@@ -27,7 +27,11 @@ pub struct Controls {
 
 impl Controls {
     pub(super) fn new(founding: Arc<Founding>, witnesses: Witnesses) -> reqwest::Result<Self> {
-        Ok(Self { founding, witnesses: Mutex::new(witnesses), http: crate::commands::local_http()? })
+        Ok(Self {
+            founding,
+            witnesses: Mutex::new(witnesses),
+            http: crate::commands::local_http()?,
+        })
     }
 
     /// A witness that does not answer is starting, or was stopped on purpose.

@@ -32,7 +32,9 @@ impl Edits<'_> {
         loop {
             let adopted = async { anyhow::Ok((self.adopt(built?).await?, since.elapsed())) };
             match adopted.await {
-                Ok((Some(rules), took)) => say(format!("{rules}, after {:.1} s.", took.as_secs_f32())),
+                Ok((Some(rules), took)) => {
+                    say(format!("{rules}, after {:.1} s.", took.as_secs_f32()))
+                }
                 Ok((None, _)) => {}
                 Err(error) => say(format!("The old rules stay: {error:#}")),
             }
@@ -53,7 +55,11 @@ impl Edits<'_> {
             let version = module.version_in(founding, Some(wanted.max(report.rules_version)))?;
             if (report.modules.in_force, report.rules_version) == (Some(module.name), version) {
                 let hash = module.name.hash;
-                let from = |tick| format!("The edit is in force from tick {tick}, as version {version}, module {hash:.16}");
+                let from = |tick| {
+                    format!(
+                        "The edit is in force from tick {tick}, as version {version}, module {hash:.16}"
+                    )
+                };
                 return Ok(voted_for.map(from));
             }
             let first_tick = report.status.saved + lead + u64::from(founding.notice_ticks);

@@ -85,7 +85,12 @@ pub struct Options {
     rules_version: Option<u32>,
 }
 
-pub async fn run(program: Program, folder: &Path, port: u16, options: &Options) -> anyhow::Result<()> {
+pub async fn run(
+    program: Program,
+    folder: &Path,
+    port: u16,
+    options: &Options,
+) -> anyhow::Result<()> {
     node::raise_open_files_limit();
     let mut stop = std::pin::pin!(node::stop_signal()?);
     let _lock = node::folder::lock(folder)?;
@@ -126,7 +131,8 @@ pub async fn run(program: Program, folder: &Path, port: u16, options: &Options) 
     fs::write(folder.join(ADDRESS_FILE), &address)?;
     let routes = controls::routes(controls.clone()).merge(forward::routes(controls.clone()));
     let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-    let page = page.map_or_else(|| page::choose(program, &founding.game, None), |it| Ok(fresh(it)))?;
+    let page =
+        page.map_or_else(|| page::choose(program, &founding.game, None), |it| Ok(fresh(it)))?;
     tokio::spawn(axum::serve(listener, page.merge(routes)).into_future());
     let bots = program.bots.filter(|_| founding.game == program.game.name());
     let bot_count = options.bots.min(founding.world.citizens);
@@ -166,15 +172,22 @@ pub async fn run(program: Program, folder: &Path, port: u16, options: &Options) 
 /// Reads the folder for each request, so that a reload shows an edit of the page.
 fn fresh(folder: PathBuf) -> Router {
     Router::new().fallback_service(get(async move |uri: Uri, request: HeaderMap| {
-        let page = Page::read(&folder).map_err(|error| (StatusCode::NOT_FOUND, format!("{error:#}")));
+        let page =
+            Page::read(&folder).map_err(|error| (StatusCode::NOT_FOUND, format!("{error:#}")));
         page.map(|page| page.answer(&uri, &request))
     }))
 }
 
 /// The ceremony cut short, since one person holds all the keys.
-fn found(program: Program, folder: &Path, new: &Options, module: Option<&Candidate>) -> anyhow::Result<FoundingRecord> {
+fn found(
+    program: Program,
+    folder: &Path,
+    new: &Options,
+    module: Option<&Candidate>,
+) -> anyhow::Result<FoundingRecord> {
     let things = new.areas.map_or(THINGS, |side| THINGS * side * side / 9);
-    let mut world = WorldParams::derive(rand::random(), new.bots, new.bots.saturating_add(things), 2);
+    let mut world =
+        WorldParams::derive(rand::random(), new.bots, new.bots.saturating_add(things), 2);
     world.areas_per_side = new.areas.unwrap_or(world.areas_per_side);
     let rules = program.founding_rules(module.map(|it| it.wasm.clone()), new.rules_version)?;
     let context = hollowmere_game::Context {
@@ -248,9 +261,11 @@ async fn catch_up(founding: &Founding, urls: &[String]) {
 
 async fn show_ticks(mut observer: Player, applied: &AtomicU64) {
     let founding: Arc<Founding> = observer.client().founding().clone();
+    let mut has_ticked = false;
     loop {
         match observer.next().await {
             Event::Tick(seen) => {
+                has_ticked = true;
                 let tick = seen.tick();
                 let age_ms = now_ms().saturating_sub(founding.boundary_ms(tick));
                 let overdue = age_ms / u64::from(founding.tick_ms);
@@ -267,7 +282,7 @@ async fn show_ticks(mut observer: Player, applied: &AtomicU64) {
                 }
             }
             // Witnesses that are starting turn players away, as in a halt.
-            Event::Health(Health::Halted) if observer.client().seen().is_none() => {
+            Event::Health(Health::Halted) if !has_ticked => {
                 say("Waiting for the first tick.".into());
             }
             Event::Health(Health::Halted) => {

@@ -52,10 +52,15 @@ pub struct WitnessView {
 impl Witnesses {
     /// Gives each witness its ports, and an address list that leads through the relays. The public
     /// port stays the same from run to run, because citizen files name it.
-    pub async fn prepare(world: &Path, founding: &Founding, page: Option<&Path>) -> anyhow::Result<Self> {
+    pub async fn prepare(
+        world: &Path,
+        founding: &Founding,
+        page: Option<&Path>,
+    ) -> anyhow::Result<Self> {
         let names: Vec<_> = founding.witnesses.iter().map(|card| card.name.as_str()).collect();
         let page = page.map(std::path::absolute).transpose()?;
-        let page = page.map(|it| format!("page = {}\n", toml::Value::from(it.display().to_string())));
+        let page =
+            page.map(|it| format!("page = {}\n", toml::Value::from(it.display().to_string())));
         let page = page.unwrap_or_default();
         let mut reserved = Vec::new();
         for name in &names {

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use hollowmere::admin::Report;
+use hollowmere_governance::chunks::ModuleName;
+use hollowmere_rules::{MODULE, VERSION_MODULE};
 use rustix::process::Signal;
 
 use crate::guide::{Person, get, until};
@@ -47,6 +50,7 @@ async fn a_dev_world_halts_without_a_quorum_resumes_and_outlives_its_process() {
     let mut person = Person::new(home.path(), "developer");
     person.start("exec hollowmere dev --port 0 --bots 10");
     moves_on(&person).await;
+    assert!(!person.log().split("\ntick").next().unwrap().contains("Halted"), "{}", person.log());
     let page = person.log().lines().next().unwrap().rsplit(' ').next().unwrap().to_owned();
     assert_eq!(get(&page).await.unwrap().0, 200);
     let (_, view) = get(&format!("{page}dev")).await.unwrap();
@@ -91,4 +95,54 @@ async fn a_dev_world_halts_without_a_quorum_resumes_and_outlives_its_process() {
 
     person.stop(Signal::KILL).await;
     until("orphans to end", async || get(witness).await.is_none().then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_dev_world_adopts_each_sound_module_that_is_written_and_serves_a_folder_as_its_page() {
+    let home = tempfile::tempdir().unwrap();
+    let mut person = Person::new(home.path(), "author");
+    let folder = person.folder.clone();
+    let write = |name: &str, bytes: &[u8]| std::fs::write(folder.join(name), bytes).unwrap();
+    // A custom section changes only the hash.
+    let edited = [MODULE, b"\0\x02\x01x"].concat();
+    write("rules.wasm", MODULE);
+    write("index.html", b"");
+    person.run("mkdir page; echo 1 > page/index.html").await;
+    person
+        .start("exec hollowmere dev --port 0 --bots 10 --areas 4 --module rules.wasm --page page");
+    moves_on(&person).await;
+    let page = person.log().lines().next().unwrap().rsplit(' ').next().unwrap().to_owned();
+    let (_, view) = get(&format!("{page}dev")).await.unwrap();
+    assert_eq!(view["founding"]["world"]["areas_per_side"], 4);
+
+    write("page/index.html", b"2");
+    let witness = &view["witnesses"][0];
+    assert_eq!(get(&page).await.unwrap(), (200, 2.into()));
+    assert_eq!(get(witness["url"].as_str().unwrap()).await.unwrap(), (200, 1.into()));
+    let exposing = "hollowmere witness --config dev-world/witness-0/hollowmere.toml --page .";
+    person.is_refused(exposing, "would show this node's own files").await;
+
+    let has_said = async |text: &str| {
+        until(text, async || person.log().contains(text).then_some(())).await;
+    };
+    write("rules.wasm", &MODULE[..1000]);
+    has_said("The old rules stay: rules.wasm is refused").await;
+    for wasm in [&edited, MODULE] {
+        write("rules.wasm", wasm);
+        let hash = ModuleName::of(wasm).unwrap().hash;
+        has_said(&format!("as version {VERSION_MODULE}, module {hash:.16}")).await;
+        let status = format!("{}/status", witness["admin_url"].as_str().unwrap());
+        let is_in_force = async || {
+            let report: Report = serde_json::from_value(get(&status).await?.1).unwrap();
+            (report.modules.in_force == ModuleName::of(wasm)).then_some(())
+        };
+        until("the module to be in force", is_in_force).await;
+        moves_on(&person).await;
+    }
+    let last = newest(&person);
+    person
+        .run(&format!(
+            "hollowmere replay --founding dev-world/founding.json --from {page} --to {last}"
+        ))
+        .await;
 }

@@ -146,6 +146,37 @@ fn a_join_that_loops_is_refused_and_long_parameters_arrive_whole() {
 }
 
 #[test]
+fn a_stranger_cannot_make_a_door_read_a_page() {
+    let is_refused = |question: &str| {
+        let text = format!(
+            r#"(module
+                (import "hollowmere1" "entity" (func $entity (param i32 i32) (result i32)))
+                (import "hollowmere1" "page" (func $page (param i32 i32 i32) (result i32)))
+                (memory 1)
+                (global (export "inbox") i32 (i32.const 1024))
+                (data (i32.const 0) "\10\00\00\00\02\00\00\00\01\00\00\00\00\00\00\00\01x")
+                (func (export "run") (param $entry i32) (result i32)
+                    (if (i32.eq (local.get $entry) (i32.const 3)) (then (drop {question})))
+                    (select (i32.const 32) (i32.const 0) (local.get $entry))))"#
+        );
+        let (module, world) = (load(&wat::parse_str(text).unwrap()), params(4));
+        let story = Story::new(module, Context::new(&world), 1);
+        let (key, name) = (SecretKey::from_seed(&[4; 32]).public(), "ada".into());
+        let join = Deed {
+            citizen: 4,
+            key,
+            sequence: 0,
+            expiry: 1,
+            verb: AccountVerb::Join { name }.encode(),
+        };
+        let rulebook = crate::story::succession(module, 0, module);
+        story.world.refuses_join(rulebook, &story.committee.founding, &join.action())
+    };
+    assert!(!is_refused("(call $entity (i32.const 0) (i32.const 2048))"));
+    assert!(is_refused("(call $page (i32.const 0) (i32.const 0) (i32.const 2048))"));
+}
+
+#[test]
 fn a_migration_leaves_the_entities_at_which_it_loops_and_goes_on() {
     let mut story = Story::new(*HOSTILE, Context::new(&params(40)), 1);
     let steady = Schedule::from_record(None, &story.committee.founding);

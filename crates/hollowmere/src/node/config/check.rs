@@ -21,7 +21,8 @@ impl Config {
             check_folder("archive", self.archive.as_ref(), &self.home)?;
         }
         if let Some(Ok(page)) = self.page.as_ref().map(|folder| folder.canonicalize()) {
-            let own = [&self.home.join("."), &self.log_folder].into_iter().chain(&self.key);
+            let home = self.home.join(".");
+            let own = [&home, &self.log_folder].into_iter().chain(&self.key);
             ensure!(
                 !own.flat_map(|path| path.canonicalize()).any(|path| path.starts_with(&page)),
                 "`page` would show this node's own files to anyone; give the page a folder of its own"

@@ -24,7 +24,7 @@ fn assert_recovers(seed: u64, damage: fn(&Founding, &[Machine], Tick, Tick), mis
     let workload = format!(
         "name = 'destroyed'
         seed = {seed}
-        world = {{ witnesses = 4, citizens = 100, entities = 800, state_mb = 0 }}
+        world = {{ witnesses = 4, citizens = 100, entities = 800, state_mb = 0, rules = 'native' }}
         network = {{ round_trip_ms = 2 }}
         phase = [{{ for_s = 1, online = 1, actions_per_s = 1, mix = {{ move = 1 }} }}]"
     );
