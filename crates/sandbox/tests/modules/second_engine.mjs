@@ -196,6 +196,7 @@ function run(module, call) {
     },
     set_entity: (id, at) => ask("set_entity", id, entityAt(at)),
     page(id, number, to) {
+      if (call.entry === 3) throw new Failure();
       const page = ask("page", id, number);
       return page === null ? NONE : write(to, unhex(page));
     },
