@@ -10,7 +10,7 @@ crate::tools::layouts! {
         Go { to: Area } = 0x00,
         Work = 0x01,
         Found { name: String } = 0x22,
-        Enlist { guild: EntityId } = 0x03,
+        Enlist { guild: EntityId } = 0x23,
         Chat { text: String } = 0x24,
         Send { to: Area, gold: u32 } = 0x65,
         Seal { hash: [u8; 32] } = 0x26,

@@ -66,6 +66,11 @@ fn the_raider_robs_whoever_is_there() {
 #[test]
 fn a_full_chat_fits_its_body_and_its_price() {
     let mut world = TestWorld::new();
+    // Every action reads the board, which is now as long as it gets.
+    for letter in 'a'..='j' {
+        let player = world.join(&letter.to_string().repeat(24)).unwrap();
+        assert_eq!(act(&mut world, player, Verb::Work), Outcome::Done);
+    }
     let (ada, guild) = guildmaster(&mut world, "Ada");
     for _ in 0..25 {
         assert_eq!(act(&mut world, ada, Verb::Chat { text: "a".repeat(160) }), Outcome::Done);

@@ -34,7 +34,7 @@ export const game = defineGame({
       reveal: { at: Place, gold: b.u32, salt: b.fixed(16) },
       crash: {},
     },
-    { go: 0x00, work: 0x01, found: 0x22, enlist: 0x03, chat: 0x24, send: 0x65, seal: 0x26, reveal: 0x27, crash: 0x1f },
+    { go: 0x00, work: 0x01, found: 0x22, enlist: 0x23, chat: 0x24, send: 0x65, seal: 0x26, reveal: 0x27, crash: 0x1f },
   ),
   outcome: b.union({ done: {}, made: { id: b.u32 }, refused: { why: b.string } }),
   body: Body,

@@ -46,3 +46,15 @@ fn a_tree_that_nobody_picks_withers() {
     world.pass(1);
     assert_eq!(world.body(tree), None);
 }
+
+/// The heaviest action of the game. `act` checks that its price gives it enough fuel.
+#[test]
+fn a_pick_pays_for_a_full_board_of_long_names() {
+    let mut world = TestWorld::new();
+    for letter in 'a'..='l' {
+        let player = world.join(&letter.to_string().repeat(24)).unwrap();
+        let Outcome::Planted { tree } = act(&mut world, player, Verb::Plant) else { panic!() };
+        world.pass(GROWING_TICKS);
+        assert!(matches!(act(&mut world, player, Verb::Pick { tree }), Outcome::Picked { .. }));
+    }
+}
