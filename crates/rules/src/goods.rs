@@ -1,8 +1,11 @@
 //! An amount of every good.
 
-use crate::Good;
+use crate::{Good, fields::Room};
 use borsh::{BorshDeserializeBounded, BorshSerialize, Budget, io};
 use core::ops::{Index, IndexMut};
+
+/// A good's tag and its amount.
+const ENTRY_BYTES: usize = 9;
 
 /// Encoded as a count, then each good that is held with its amount, by rising tag. So a new good
 /// changes no bytes that exist. JSON shows it as a map without the zeros.
@@ -18,7 +21,7 @@ impl Good {
 }
 
 impl Goods {
-    pub(crate) const BYTES_MAX: usize = 1 + 9 * Good::ALL.len();
+    pub(crate) const BYTES_MAX: usize = 1 + ENTRY_BYTES * Good::ALL.len();
 
     pub fn of(amounts: &[(Good, u64)]) -> Goods {
         let mut goods = Goods::default();
@@ -66,26 +69,20 @@ impl core::fmt::Debug for Goods {
 }
 
 impl BorshSerialize for Goods {
-    #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        // Which goods are held cannot be predicted, so this visits the set bits of a mask.
-        const { assert!(Good::ALL.len() <= 64) };
-        let mut held =
-            self.0.iter().rev().fold(0, |mask, &amount| mask << 1 | u64::from(amount > 0));
-        (held.count_ones() as u8).serialize(writer)?;
-        while let Some(amount) = self.0.get(held.trailing_zeros() as usize) {
-            let [a, b, c, d, e, f, g, h] = amount.to_le_bytes();
-            writer.write_all(&[held.trailing_zeros() as u8, a, b, c, d, e, f, g, h])?;
-            held &= held.wrapping_sub(1);
-        }
-        Ok(())
+        writer.write_all(Room(&mut [0; Goods::BYTES_MAX]).fill(|room| self.add_to(room)))
     }
 }
 
 impl BorshDeserializeBounded for Goods {
     fn deserialize_bounded_alloc<R: io::Read>(reader: &mut R, _: &mut Budget) -> io::Result<Goods> {
-        let mut goods = Goods::default();
-        goods.fill(reader)?;
+        let (mut goods, mut room) = (Goods::default(), [0; Goods::BYTES_MAX]);
+        let [count, entries @ ..] = &mut room;
+        reader.read_exact(core::slice::from_mut(count))?;
+        let length = usize::from(*count).saturating_mul(ENTRY_BYTES);
+        reader.read_exact(entries.get_mut(..length).ok_or(io::ErrorKind::InvalidData)?)?;
+        let encoded = Goods::take_encoded(&mut &room[..]);
+        encoded.and_then(|it| goods.fill(it)).ok_or(io::ErrorKind::InvalidData)?;
         Ok(goods)
     }
 }
@@ -94,22 +91,41 @@ impl Goods {
     /// Takes encoded goods off the front of `bytes`, unchecked.
     #[inline]
     pub(crate) fn take_encoded<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
-        bytes.split_off(..=usize::from(*bytes.first()?).saturating_mul(9))
+        bytes.split_off(..=usize::from(*bytes.first()?).saturating_mul(ENTRY_BYTES))
     }
 
-    /// Decodes into goods that are empty, which saves moving them.
+    /// Decodes what [`Self::take_encoded`] gave into goods that are empty, which saves moving them.
     #[inline]
-    pub(crate) fn fill(&mut self, reader: &mut impl io::Read) -> io::Result<()> {
-        let (mut count, mut entry, mut last) = ([0], [0; 9], None);
-        reader.read_exact(&mut count)?;
-        for _ in 0..u8::from_le_bytes(count) {
-            reader.read_exact(&mut entry)?;
+    pub(crate) fn fill(&mut self, encoded: &[u8]) -> Option<()> {
+        let mut lowest = 0;
+        for entry in encoded.get(1..)?.as_chunks::<ENTRY_BYTES>().0 {
             let [tag, amount @ ..] = entry;
-            let is_sound = amount != [0; 8] && last.replace(tag) < Some(tag);
-            let place = self.0.get_mut(usize::from(tag)).filter(|_| is_sound);
-            *place.ok_or(io::ErrorKind::InvalidData)? = u64::from_le_bytes(amount);
+            let (tag, amount) = (usize::from(*tag), u64::from_le_bytes(*amount));
+            *self.0.get_mut(tag).filter(|_| (amount > 0) & (tag >= lowest))? = amount;
+            lowest = tag.wrapping_add(1);
         }
-        Ok(())
+        Some(())
+    }
+
+    #[inline(always)]
+    pub(crate) fn add_to(&self, room: &mut Room) {
+        let length = room.0.first_chunk_mut().map_or(0, |bytes| self.encode(bytes));
+        let _ = room.0.split_off_mut(..length);
+    }
+
+    /// Returns the length.
+    fn encode(&self, [count, entries @ ..]: &mut [u8; Goods::BYTES_MAX]) -> usize {
+        // Which goods are held cannot be predicted, so this visits the set bits of a mask.
+        const { assert!(Good::ALL.len() <= 64) };
+        let mut held =
+            self.0.iter().rev().fold(0, |mask, &amount| mask << 1 | u64::from(amount > 0));
+        *count = held.count_ones() as u8;
+        for [tag, place @ ..] in entries.as_chunks_mut::<ENTRY_BYTES>().0 {
+            let Some(amount) = self.0.get(held.trailing_zeros() as usize) else { break };
+            (*tag, *place) = (held.trailing_zeros() as u8, amount.to_le_bytes());
+            held &= held.wrapping_sub(1);
+        }
+        usize::from(*count).saturating_mul(ENTRY_BYTES).saturating_add(1)
     }
 }
 

@@ -70,6 +70,7 @@ mod audit;
 mod career;
 mod clearing;
 mod dealings;
+mod fields;
 mod founding;
 mod game;
 mod goods;

@@ -6,10 +6,10 @@
 
 use crate::{
     Citizen, Creature, Dealings, Failure, Goods, Look, Offer, Plot, Record, Resource, Speech, Tile,
-    Walk, decode, decode_first,
+    Walk, decode,
+    fields::{Fields, Room},
 };
 use alloc::string::String;
-use borsh::{BorshSerialize, io};
 use hollowmere_game::{self as game, Entity, Ledger};
 
 pub const PART_BODY: u8 = 0;
@@ -128,17 +128,21 @@ impl Citizen {
         if let Some(offer) = offer.bytes.strip_prefix(&[TAG_OFFER]) {
             self.offer = decode(offer);
         }
-        self.walk = decode(walk.bytes.strip_prefix(&[TAG_CITIZEN])?)?;
-        let body = &mut entity.body.strip_prefix(&[TAG_CITIZEN])?;
-        self.healed_at = decode_first(body)?;
-        let bag = Goods::take_encoded(body)?;
-        (self.plot, self.vaults, self.career) = decode_first(body)?;
-        let dealings = *body;
+        self.walk = Fields(walk.bytes.strip_prefix(&[TAG_CITIZEN])?).walk()?;
+        let body = &mut Fields(entity.body.strip_prefix(&[TAG_CITIZEN])?);
+        self.healed_at = body.u32()?;
+        let bag = Goods::take_encoded(&mut body.0)?;
+        (self.plot, self.vaults) = (body.option(Fields::u32)?, body.u32()?);
+        self.career = body.career()?;
+        let dealings = body.0;
         if with_goods {
-            self.bag.fill(&mut { bag }).ok()?;
+            self.bag.fill(bag)?;
             let Dealings { bound, packed_house, next_order, orders } = &mut self.dealings;
-            bound.fill(body).ok()?;
-            (*packed_house, *next_order, *orders) = decode(body)?;
+            bound.fill(Goods::take_encoded(&mut body.0)?)?;
+            (*packed_house, *next_order) = (body.u32()?, body.u32()?);
+            if body.0 != [0; 4] {
+                *orders = decode(body.0)?;
+            }
         }
         Some([bag, dealings])
     }
@@ -177,23 +181,35 @@ impl Citizen {
         Ok(outcome)
     }
 
-    fn body(&self, bag: impl BorshSerialize, dealings: impl BorshSerialize) -> impl BorshSerialize {
-        (TAG_CITIZEN, self.healed_at, bag, self.plot, self.vaults, &self.career, dealings)
-    }
-
     fn with_entity<T>(&self, undecoded: &Undecoded, take: impl FnOnce(&Entity) -> T) -> T {
         let Citizen { name, walk, speech, offer, career, .. } = self;
         let room = &mut Room(&mut [0; CITIZEN_BYTES_MAX]);
-        let body = match undecoded.goods {
-            Some([bag, dealings]) => room.put(&self.body(Raw(bag), Raw(dealings))),
-            None => room.put(&self.body(&self.bag, &self.dealings)),
-        };
+        let body = room.fill(|room| {
+            room.add(&(TAG_CITIZEN, self.healed_at));
+            match undecoded.goods {
+                Some([bag, _]) => _ = room.copy(bag),
+                None => self.bag.add_to(room),
+            }
+            room.add(&(self.plot, self.vaults));
+            room.add_career(career);
+            let Dealings { bound, packed_house, next_order, orders } = &self.dealings;
+            match undecoded.goods {
+                Some([_, dealings]) => _ = room.copy(dealings),
+                None => {
+                    bound.add_to(room);
+                    room.add(&(packed_house, next_order, orders));
+                }
+            }
+        });
         let mut sights = [game::Sight::NONE; Entity::SIGHTS_MAX];
         sights[0].bytes = room.put(&(TAG_CITIZEN, walk));
         sights[2] = undecoded.speech;
         let look = career.gear.look();
         sights[1].bytes = match name.is_empty() {
-            true => room.put(&(Raw(undecoded.name), look)),
+            true => room.fill(|room| {
+                room.copy(undecoded.name);
+                room.add(&look);
+            }),
             false => room.put(&(TAG_NAME, name, look)),
         };
         if let Some(speech) = speech {
@@ -223,54 +239,6 @@ impl Speech {
     /// What a citizen last said.
     pub(crate) fn of(id: u32, ledger: &dyn Ledger) -> Option<Speech> {
         decode(ledger.entity(id)?.sights[2].bytes.strip_prefix(&[TAG_SPEECH])?)
-    }
-}
-
-/// Bytes that are encoded already.
-struct Raw<'a>(&'a [u8]);
-
-impl BorshSerialize for Raw<'_> {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(self.0)
-    }
-}
-
-/// What is left of a buffer on the stack. Each has room for the longest values that the rules can
-/// make, which the tests pin.
-struct Room<'a>(&'a mut [u8]);
-
-impl<'a> Room<'a> {
-    /// Encodes `value` at the front, and takes those bytes off.
-    #[inline(always)]
-    fn put(&mut self, value: &impl BorshSerialize) -> &'a [u8] {
-        let mut rest = Room(self.0);
-        let _ = value.serialize(&mut rest);
-        let left = rest.0.len();
-        self.0.split_off_mut(..self.0.len().saturating_sub(left)).unwrap_or_default()
-    }
-
-    #[inline(always)]
-    fn copy(&mut self, bytes: &[u8]) -> &'a [u8] {
-        let Some(place) = self.0.split_off_mut(..bytes.len()) else { return &[] };
-        place.copy_from_slice(bytes);
-        place
-    }
-}
-
-/// A slice could be written to as it is, but that calls `memcpy` for every integer.
-impl io::Write for Room<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        Ok(self.copy(bytes).len())
-    }
-
-    #[inline(always)]
-    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.copy(bytes);
-        Ok(())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }
 

@@ -12,7 +12,7 @@ mod story;
 mod verbs;
 
 use hollowmere_game::{Context, WorldParams};
-use hollowmere_rules::{Hollowmere, VERSION_MODULE, play::Kind};
+use hollowmere_rules::{Hollowmere, MODULE, VERSION_MODULE, play::Kind};
 use hollowmere_sandbox::{MODULE_BYTES_MAX, Module, validate};
 use hollowmere_state::{Entry, Execute, Native, Rules};
 use hollowmere_testing::{Load, Mob, Town, Traffic, replica};
@@ -58,7 +58,7 @@ fn median(values: impl Iterator<Item = f64>) -> f64 {
 fn ticks(threads: usize, actions: usize, only: Option<Kind>) {
     let params = Town::params(4 * actions as u32, 200);
     let context = Context { version: VERSION_MODULE, ..Context::new(&params) };
-    let both = [&Native(&Hollowmere) as &dyn Rules, load(&built("hollowmere-rules"))];
+    let both = [&Native(&Hollowmere) as &dyn Rules, load(MODULE)];
     let mut stories = both.map(|rules| Story::new(rules, context, threads));
     let load = Load { only, ..Load::uneven(params.citizens / 2, actions) };
     let (mut traffic, mut times) = (Traffic::new(&stories[0].world, &params, load, 1), Vec::new());
@@ -74,17 +74,20 @@ fn ticks(threads: usize, actions: usize, only: Option<Kind>) {
         runs.rotate_left(tick % 2);
         assert_eq!(runs[0].0.header, runs[1].0.header, "{:?}", runs[1].0.faults);
         traffic.handle_executed(&runs[0].0);
-        times.push(runs.map(|it| it.1));
+        times.push([runs.each_ref().map(|it| it.1), runs.each_ref().map(|it| it.2)]);
     }
-    let [native, module] = [0, 1].map(|which| median(times.iter().map(|it| it[which])));
-    let ratio = median(times.iter().map(|[native, module]| module / native));
-    println!("processor ms a tick: native {native:.1}, module {module:.1}; ratio {ratio:.3}");
+    for (clock, name) in ["processor", "wall"].into_iter().enumerate() {
+        let times = || times.iter().map(|it| it[clock]);
+        let [native, module] = [0, 1].map(|which| median(times().map(|it| it[which])));
+        let ratio = median(times().map(|[native, module]| module / native));
+        println!("{name} ms a tick: native {native:.1}, module {module:.1}; ratio {ratio:.3}");
+    }
 }
 
 fn fuel() {
     static USED: Mutex<BTreeMap<String, Vec<u64>>> = Mutex::new(BTreeMap::new());
     let rules =
-        Observed::leak(load(&built("hollowmere-rules")), |module, context, entry, ledger, fuel| {
+        Observed::leak(load(MODULE), |module, context, entry, ledger, fuel| {
             let (kind, units) = match entry {
                 Entry::Apply(call) if call.verb.is_empty() => ("apply".into(), 1),
                 Entry::Apply(call) => (format!("apply {:02x}", call.verb[0]), call.price().into()),
@@ -187,7 +190,7 @@ fn compiling() {
         let (loaded, processor_ms, _) = timed(|| Module::load(wasm).map(drop));
         println!("{name:44} {:7} bytes, {processor_ms:6.0} ms {loaded:?}", wasm.len());
     };
-    time("hollowmere", &built("hollowmere-rules"));
+    time("hollowmere", MODULE);
     for (locals, count) in [(1000, 3000), (1000, 300), (4, 3000), (4, 300)] {
         let each = |count, text: &dyn Fn(usize) -> String| String::from_iter((0..count).map(text));
         let bump = |at: usize| {

@@ -27,15 +27,7 @@ fn thrifty() -> &'static dyn Rules {
     Observed::leak(*MODULE, |module, context, entry, ledger, fuel| {
         let given = *fuel;
         let ending = module.call(context, entry, ledger, fuel);
-        assert!(
-            context.world.entities == 9000 || *fuel > given / 4,
-            "{ending:?} left {fuel} of {given}"
-        );
-        if let hollowmere_state::Entry::Apply(c) = entry {
-            if c.citizen == 0 && context.world.entities == 9000 {
-                eprintln!("FUEL {:02x} {}", c.verb[0], (given - *fuel) / u64::from(c.price()));
-            }
-        } // TEMP
+        assert!(*fuel > given / 4, "{ending:?} left {fuel} of {given}");
         ending
     })
 }
