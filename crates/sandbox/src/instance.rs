@@ -10,7 +10,7 @@ use crate::{
 use hollowmere_guest::abi::{Answer, Head, INLINE_BYTES_MAX};
 use std::cell::Cell;
 use thread_local::ThreadLocal;
-use wasmtime::{Config, Engine, Global, InstancePre, Memory, Store, Trap, TypedFunc, error::Context};
+use wasmtime::{Config, Engine, InstancePre, Memory, Store, Trap, TypedFunc, error::Context};
 use zerocopy::IntoBytes;
 
 /// Our limit on depth must be met first. An instruction's result may take 16 bytes of a frame, and 8 more as an argument.
@@ -82,7 +82,6 @@ struct Instance {
     enter: TypedFunc<(u32, i64), (u32, u64)>,
     memory: Memory,
     marks: Memory,
-    fuel: Global,
 }
 
 fn engine() -> wasmtime::Result<Engine> {
@@ -133,10 +132,9 @@ impl Instance {
         let instance = module.instantiate(&mut store)?;
         let memory = instance.get_memory(&mut store, rewrite::MEMORY).context("no memory")?;
         let marks = instance.get_memory(&mut store, rewrite::MARKS).context("no marks")?;
-        let fuel = instance.get_global(&mut store, rewrite::FUEL).context("no fuel")?;
         let enter = instance.get_typed_func(&mut store, rewrite::ENTER)?;
         store.data_mut().memory = Some(memory);
-        Ok(Box::new(Self { store, enter, memory, marks, fuel }))
+        Ok(Box::new(Self { store, enter, memory, marks }))
     }
 
     #[inline]
@@ -161,11 +159,8 @@ impl Instance {
     fn run(&mut self, entry: u32, fuel: u64) -> Result<(Answer, &[u8], u64), Stop> {
         let fuel = fuel.try_into().unwrap_or(i64::MAX);
         let enter = || self.enter.call(&mut self.store, (entry, fuel));
-        let ended = stacker::maybe_grow(THREAD_STACK_BYTES, THREAD_STACK_BYTES, enter);
-        let (at, left) = ended.map_err(|error| {
-            let (stop, left) = (Stop::of(error), self.fuel.get(&mut self.store).unwrap_i64());
-            if left < 0 { Stop::OutOfFuel } else { stop }
-        })?;
+        let (at, left) =
+            stacker::maybe_grow(THREAD_STACK_BYTES, THREAD_STACK_BYTES, enter).map_err(Stop::of)?;
         let memory = self.memory.data(&self.store);
         let answer: Answer = imports::read(memory, at).ok_or(Stop::BadAddress)?;
         Ok((answer, imports::bytes(memory, answer.bytes).ok_or(Stop::BadAddress)?, left))
