@@ -86,23 +86,22 @@ fn ticks(threads: usize, actions: usize, only: Option<Kind>) {
 
 fn fuel() {
     static USED: Mutex<BTreeMap<String, Vec<u64>>> = Mutex::new(BTreeMap::new());
-    let rules =
-        Observed::leak(load(MODULE), |module, context, entry, ledger, fuel| {
-            let (kind, units) = match entry {
-                Entry::Apply(call) if call.verb.is_empty() => ("apply".into(), 1),
-                Entry::Apply(call) => (format!("apply {:02x}", call.verb[0]), call.price().into()),
-                Entry::Join(..) => ("join".into(), 8),
-                Entry::Settle(_, all) => {
-                    let units: u64 = all.iter().map(|it| u64::from(it.call.price())).sum();
-                    (format!("settle under {:5} units", (units + 1).next_power_of_two()), units)
-                }
-                _ => ("first".into(), 1),
-            };
-            let before = *fuel;
-            let ending = module.call(context, entry, ledger, fuel);
-            USED.lock().entry(kind).or_default().push((before - *fuel) / units);
-            ending
-        });
+    let rules = Observed::leak(load(MODULE), |module, context, entry, ledger, fuel| {
+        let (kind, units) = match entry {
+            Entry::Apply(call) if call.verb.is_empty() => ("apply".into(), 1),
+            Entry::Apply(call) => (format!("apply {:02x}", call.verb[0]), call.price().into()),
+            Entry::Join(..) => ("join".into(), 8),
+            Entry::Settle(_, all) => {
+                let units: u64 = all.iter().map(|it| u64::from(it.call.price())).sum();
+                (format!("settle under {:5} units", (units + 1).next_power_of_two()), units)
+            }
+            _ => ("first".into(), 1),
+        };
+        let before = *fuel;
+        let ending = module.call(context, entry, ledger, fuel);
+        USED.lock().entry(kind).or_default().push((before - *fuel) / units);
+        ending
+    });
     let params = WorldParams::derive(11, 4000, 24_000, 8);
     let context = Context { version: VERSION_MODULE, ..Context::new(&params) };
     let (mut story, mut mob) = (Story::new(rules, context, 1), Mob::new(&params, 1, 30));

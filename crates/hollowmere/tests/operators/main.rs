@@ -24,7 +24,7 @@ use hollowmere_protocol::{
     account::{AccountOutcome, AccountVerb},
     keys::SecretKey,
 };
-use hollowmere_rules::{Outcome, VERSION_NATIVE, Verb};
+use hollowmere_rules::{Outcome, VERSION_MODULE, Verb};
 use rustix::process::Signal;
 
 const PLAYERS: u32 = 50;
@@ -179,7 +179,7 @@ async fn an_amendment_needs_notice_and_can_be_called_off(operators: &[Person]) {
 
 async fn witnesses_that_lack_a_version_stop_at_its_tick_and_say_why(operators: &[Person]) {
     let (version, first_tick) =
-        (VERSION_NATIVE + 1, operators[0].newest_tick().await + NOTICE_TICKS + 25);
+        (VERSION_MODULE + 1, operators[0].newest_tick().await + NOTICE_TICKS + 25);
     let vote = format!("hollowmere amend --rules-version {version} --first-tick {first_tick}");
     operators[0].is_refused(&vote, "install the one you vote for first").await;
     everyone(&operators[1..], &format!("{vote} --force")).await;

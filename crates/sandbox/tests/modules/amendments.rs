@@ -1,6 +1,6 @@
 //! A world votes for a module by its hash, and gets the bytes through its own ticks.
 
-use crate::story::{Story, built, handmade};
+use crate::story::{Story, handmade};
 use hollowmere_game::{Context, WorldParams};
 use hollowmere_governance::{
     admits,
@@ -164,7 +164,8 @@ fn marked(mark: u8) -> Vec<u8> {
 
 #[test]
 fn a_world_adopts_two_modules_in_turn_and_a_newcomer_needs_only_its_history_or_its_state() {
-    let (mut town, first, second) = (Town::with_upgrades(2), built("hollowmere"), marked(77));
+    let (mut town, first, second) =
+        (Town::with_upgrades(2), hollowmere_rules::MODULE.to_vec(), marked(77));
     town.propose(3, &first, (3, 20));
     // Any seat goes on where another has stopped.
     for seat in 0..4 {
