@@ -24,7 +24,7 @@ pub use ledger::{Ledger, Signer, TIMERS_MAX, steps};
 pub use serde_json::Value as Json;
 pub use world::{Area, WorldParams};
 
-use alloc::vec::Vec;
+use alloc::{string::String, vec::Vec};
 
 /// An entity's place in the state. A citizen is an entity.
 pub type EntityId = u32;
@@ -136,6 +136,12 @@ pub trait Game: core::fmt::Debug + Sync {
     /// written by any version up to the context's. For `None` or a panic, the engine shows them in hex.
     fn describe(&self, _context: &Context, _subject: Subject) -> Option<Json> {
         None
+    }
+
+    /// The bytes of the verb that [`Self::describe`] shows as this JSON, or what is wrong with it.
+    /// Only `hollowmere act verb` asks, on a player's own machine.
+    fn parse_verb(&self, _context: &Context, _json: &str) -> Result<Vec<u8>, String> {
+        Err("this game reads no verbs from JSON".into())
     }
 }
 

@@ -134,10 +134,16 @@ impl Shelves {
         (0..2).find(|&shelf| self.held[usize::from(shelf)] == Some(module))
     }
 
+    /// The ids whose records hold the module's bytes, each after a tag. `None` unless a shelf holds all of it.
+    pub fn ids_of(&self, module: ModuleName) -> Option<Range<EntityId>> {
+        let first = shelf_ids(self.shelf_of(module)?).start;
+        Some(first..first + module.length.div_ceil(RECORD_BYTES as u32))
+    }
+
     /// `None` unless a shelf holds all of that module.
     pub fn bytes_of(&self, module: ModuleName, records: &impl Records) -> Option<Vec<u8>> {
         let mut bytes = Vec::with_capacity(module.length as usize);
-        for record in shelf_ids(self.shelf_of(module)?).map_while(|id| records.read(id)) {
+        for record in self.ids_of(module)?.map_while(|id| records.read(id)) {
             bytes.extend(&record[1..]);
         }
         Some(bytes)

@@ -30,6 +30,7 @@ pub mod entry {
     pub const MIGRATE: u32 = 8;
     pub const HINTS: u32 = 9;
     pub const DESCRIBE: u32 = 10;
+    pub const PARSE_VERB: u32 = 11;
 }
 
 /// [`Head::id`] of [`entry::DESCRIBE`].

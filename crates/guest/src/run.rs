@@ -88,20 +88,26 @@ fn rarely(
     input: &[u8],
     ledger: &mut Imports,
 ) -> Answer {
-    let name = || str::from_utf8(input).expect("a name is text");
+    let text = || str::from_utf8(input).expect("the input is text");
     match entry {
         entry::ABOUT => return about(game),
         entry::CHECK => {
             let Err(why) = game.check(context) else { return Answer::default() };
             return Answer { word: 1, ..answer(why.as_bytes()) };
         }
-        entry::MAY_JOIN | entry::JOIN if !game.may_join(context, id, name(), ledger) => {
+        entry::MAY_JOIN | entry::JOIN if !game.may_join(context, id, text(), ledger) => {
             return Answer { flags: flag::REFUSES_JOIN, ..Answer::default() };
         }
         entry::MAY_JOIN => {}
-        entry::JOIN => return answer(game.join(context, id, name(), ledger).leak()),
+        entry::JOIN => return answer(game.join(context, id, text(), ledger).leak()),
         entry::SETTLE => return settle(game, context, id, input, ledger),
         entry::DESCRIBE => return describe(game, context, id, input).unwrap_or_default(),
+        entry::PARSE_VERB => {
+            return match game.parse_verb(context, text()) {
+                Ok(verb) => answer(verb.leak()),
+                Err(why) => Answer { word: 1, ..answer(why.into_bytes().leak()) },
+            };
+        }
         entry::FIRST => game.first(context, id, ledger),
         entry::WAKE => game.wake(context, id, ledger),
         entry::MIGRATE => game.migrate(context, number as u32, id, ledger),

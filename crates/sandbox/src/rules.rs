@@ -27,6 +27,20 @@ impl<'a> Request<'a> {
     }
 }
 
+impl Module {
+    /// See [`hollowmere_game::Game::parse_verb`]. No tick asks this.
+    pub fn parse_verb(&self, context: &Context, json: &str) -> Result<Vec<u8>, String> {
+        let request = Request::new(entry::PARSE_VERB, context, (0, 0), json.as_bytes());
+        let parsed = self.compiled.call(request, &mut { DESCRIBE_FUEL }, unless_complaint);
+        parsed.map_err(|stop| format!("the game failed to read it: {stop}"))?
+    }
+}
+
+fn unless_complaint(answer: Answer, bytes: &[u8]) -> Result<Vec<u8>, String> {
+    let bytes = cut(bytes, COMPLAINT_BYTES_MAX);
+    if answer.word == 0 { Ok(bytes.into()) } else { Err(String::from_utf8_lossy(bytes).into()) }
+}
+
 impl Rules for Module {
     fn call(
         &self,
@@ -98,10 +112,7 @@ impl Rules for Module {
 
     fn check(&self, context: &Context) -> Result<(), String> {
         let request = Request::new(entry::CHECK, context, (0, 0), &[]);
-        let read = |answer: Answer, why: &[u8]| match answer.word {
-            0 => Ok(()),
-            _ => Err(String::from_utf8_lossy(cut(why, COMPLAINT_BYTES_MAX)).into()),
-        };
+        let read = |answer, why: &[u8]| unless_complaint(answer, why).map(drop);
         let checked = self.compiled.call(request, &mut { CHECK_FUEL }, read);
         checked.map_err(|stop| format!("the game's check of the parameters failed: {stop}"))?
     }

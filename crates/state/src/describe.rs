@@ -1,6 +1,6 @@
 //! Records, outcomes, sights and pages as JSON, for people. Nothing here is evidence.
 
-use crate::{Native, Play, Rulebook, World, rules::InForce};
+use crate::{Native, Play, Rulebook, Rules, World, rules::InForce};
 use hollowmere_game::{Context, Entity, Game, Json, Subject};
 use hollowmere_governance::amendment::Schedule;
 use hollowmere_protocol::{
@@ -36,6 +36,11 @@ impl<'a> Describer<'a> {
             rules: (game.name() == founding.game).then_some(InForce::Native(Native(game))),
             context,
         }
+    }
+
+    /// By rules that a client has fetched.
+    pub fn by(rules: &'a dyn Rules, context: Context<'a>) -> Self {
+        Self { rules: Some(InForce::Loaded(rules)), context }
     }
 
     /// By the rules that play a tick.

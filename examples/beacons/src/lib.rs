@@ -8,11 +8,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hollowmere_game::{
     Applied, Area, Call, Context, Entity, EntityId, Game, Json, Ledger, Subject, Waiting,
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// The first byte of an encoded verb is its tag. These are all below 32, so each costs one unit of
 /// work. They have a fixed size, so no claimed length can make the decoder allocate.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub enum Verb {
     Walk { x: u8, y: u8 },
     Forage,
@@ -155,6 +155,10 @@ impl Game for Beacons {
             Subject::Sight(bytes) => to_json::<Sight>(bytes),
             Subject::Entity(_) | Subject::Page(_) => None,
         }
+    }
+
+    fn parse_verb(&self, _: &Context, json: &str) -> Result<Vec<u8>, String> {
+        serde_json::from_str::<Verb>(json).map(|verb| encode(&verb)).map_err(|why| why.to_string())
     }
 }
 

@@ -102,6 +102,14 @@ async fn story(home: &Path, module: Option<&str>) {
     outbids_itself(&mut ada).await;
     assert!(holders(&ada).contains(&id));
 
+    if module.is_some() {
+        let stock = async |arguments: &str| run(home, program, arguments).await;
+        assert!(stock(&format!("join Bram --at {address}")).await.contains("Arrived"));
+        assert!(stock("act verb Forage").await.contains("Found (sparks "));
+        assert!(stock(r#"act verb {"Bid":{"sparks":99}}"#).await.contains("TooPoor"));
+        assert!(stock("look around").await.contains("Player (name Ada)"));
+    }
+
     run(home, program, "dev stop 3").await;
     let first_tick = amend(home, program, &rules.unwrap_or_default(), &mut ada).await;
     // Only version 2 finds more than 6 sparks, and only by doubling.

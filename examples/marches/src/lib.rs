@@ -14,7 +14,7 @@ pub use verbs::seal;
 
 use hollowmere_game::{Applied, Area, Call, Context, EntityId, Game, Json, Ledger, Subject};
 use land::Land;
-use tools::to_json;
+use tools::{from_json, to_json};
 
 pub const HOME: Area = Area { x: 1, y: 1 };
 pub const SEAL_TICKS: u64 = 10;
@@ -102,5 +102,9 @@ impl Game for Rules {
             Subject::Sight(bytes) => to_json::<Body>(bytes),
             Subject::Page(_) => None,
         }
+    }
+
+    fn parse_verb(&self, _: &Context, json: &str) -> Result<Vec<u8>, String> {
+        from_json::<Verb>(json)
     }
 }

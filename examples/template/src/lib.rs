@@ -10,7 +10,7 @@ pub use tools::{decode, encode};
 use hollowmere_game::{
     Applied, Area, Call, Context, Entity, EntityId, Game, Json, Ledger, Subject, WorldParams,
 };
-use tools::{roll, to_json};
+use tools::{from_json, roll, to_json};
 
 pub const HOME: Area = Area { x: 0, y: 0 };
 pub const GROWING_TICKS: u64 = 5;
@@ -72,6 +72,10 @@ impl Game for Rules {
             Subject::Sight(bytes) => to_json::<Body>(bytes),
             Subject::Page(_) => None,
         }
+    }
+
+    fn parse_verb(&self, _: &Context, json: &str) -> Result<Vec<u8>, String> {
+        from_json::<Verb>(json)
     }
 }
 

@@ -2,12 +2,14 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 use hollowmere_game::{Context, EntityId, Json};
+use serde::de::DeserializeOwned;
 
 /// Gives each of these types its bytes and its JSON.
 macro_rules! layouts {
     ($($item:item)*) => {$(
         #[derive(Clone, Debug, PartialEq, Eq)]
-        #[derive(borsh::BorshSerialize, borsh::BorshDeserializeBounded, serde::Serialize)]
+        #[derive(borsh::BorshSerialize, borsh::BorshDeserializeBounded)]
+        #[derive(serde::Serialize, serde::Deserialize)]
         #[serde(rename_all = "snake_case")]
         $item
     )*};
@@ -26,6 +28,10 @@ pub fn decode<T: BorshDeserializeBounded>(mut bytes: &[u8]) -> Option<T> {
 
 pub fn to_json<T: BorshDeserializeBounded + serde::Serialize>(bytes: &[u8]) -> Option<Json> {
     serde_json::to_value(decode::<T>(bytes)?).ok()
+}
+
+pub fn from_json<T: BorshSerialize + DeserializeOwned>(json: &str) -> Result<Vec<u8>, String> {
+    serde_json::from_str::<T>(json).map(|value| encode(&value)).map_err(|error| error.to_string())
 }
 
 /// One roll for each entity in each tick. Nothing that a player can vary goes into it.

@@ -48,7 +48,8 @@ pub async fn run(Args { name, playing }: Args) -> anyhow::Result<()> {
         "{} exists; for another citizen, pass --as FILE",
         path.display()
     );
-    let visit = playing.visit_as(draft.as_ref().map(|draft| draft.unconfirmed.clone())).await?;
+    let mut visit = playing.visit_as(draft.as_ref().map(|draft| draft.unconfirmed.clone())).await?;
+    super::game::learn_rules(&mut visit).await;
 
     let earlier = match draft {
         Some(draft) => resume(&visit, draft, &draft_path).await?,
@@ -104,7 +105,10 @@ async fn resume(visit: &Visit, draft: Draft, draft_path: &Path) -> anyhow::Resul
 }
 
 async fn draw(visit: &Visit, name: &str, path: &Path, draft_path: &Path) -> anyhow::Result<Joined> {
-    visit.check_game()?;
+    // Without the game's rules, no command could play the new citizen.
+    if visit.module.is_none() {
+        visit.check_game()?;
+    }
     let urls = visit.remotes.urls();
     let mut citizen = CitizenFile::new(0, urls.to_vec(), FoundingRecord::clone(&visit.founding));
     let key = citizen.key();

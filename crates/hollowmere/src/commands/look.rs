@@ -63,7 +63,8 @@ struct Proved {
 }
 
 pub async fn run(Args { what, playing }: Args) -> anyhow::Result<()> {
-    let visit = playing.visit().await?;
+    let mut visit = playing.visit().await?;
+    super::game::learn_rules(&mut visit).await;
     let describer = visit.describer();
     let found = match what {
         What::Me => me(&visit, &playing.citizen_file).await?,
@@ -85,6 +86,10 @@ pub async fn run(Args { what, playing }: Args) -> anyhow::Result<()> {
                 "tick": seen.tick(), "centre": around.centre, "citizens": around.citizen_count,
                 "thinning": around.filter.thinning(), "sights": sights,
             });
+            if !visit.is_hollowmere() {
+                playing.print(&found, || lines(&found, "").join("\n"));
+                return Ok(());
+            }
             let (me, params) = (visit.citizen()?.citizen, Params(visit.founding.world));
             let record = seen.record.as_ref().and_then(|(_, record)| Citizen::decode(record));
             let walk = record.context("this build cannot read the citizen's record")?.walk;
@@ -101,10 +106,15 @@ pub async fn run(Args { what, playing }: Args) -> anyhow::Result<()> {
         }
         What::Tick { tick } => self::tick(&visit, tick).await?,
         What::Page { id, number } => {
-            visit.check_game()?;
             let path = format!("/v1/entities/{id}/pages/{number}");
             let verify = |proof: &PageProof, header: &Header| proof.verify(id, number, header);
             let (tick, proof) = present(&visit, &path, verify, |_| true).await?;
+            if !visit.is_hollowmere() {
+                let page = describer.page(&proof.page);
+                let found = json!({ "tick": tick, "id": id, "number": number, "page": page });
+                playing.print(&found, || lines(&found, "").join("\n"));
+                return Ok(());
+            }
             let page = Page::decode(&proof.page).context("this build cannot read that page")?;
             let entry = |(tick, verb)| json!({ "tick": tick, "verb": Verb::decode(verb) });
             let entries = Vec::from_iter(page.entries().map(entry));
@@ -149,7 +159,7 @@ pub async fn run(Args { what, playing }: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn proved<P: BorshDeserializeBounded>(
+pub(super) fn proved<P: BorshDeserializeBounded>(
     visit: &Visit,
     body: &[u8],
     verify: impl Fn(&P, &Header) -> Result<(), BadProof>,
@@ -212,7 +222,7 @@ fn describe(visit: &Visit, tick: Tick, id: EntityId, proof: &EntityProof) -> Val
     if let account @ Value::Object(_) = describer.account(&proof.record) {
         found["account"] = account;
     }
-    if let Some(citizen) = Citizen::decode(&proof.record) {
+    if let Some(citizen) = Citizen::decode(&proof.record).filter(|_| visit.is_hollowmere()) {
         found["standing"] = words::standing(&citizen, &Params(visit.founding.world), tick);
     }
     found
@@ -265,7 +275,7 @@ async fn fate(visit: &Visit, action: &str) -> anyhow::Result<json::Fate> {
 fn lines(value: &Value, indent: &str) -> Vec<String> {
     let deeper = format!("{indent}  ");
     let field = |(name, value): (&String, &Value)| {
-        let short = words::plain(value);
+        let (name, short) = (name.escape_debug(), words::plain(value));
         if short.len() < 80 || !(value.is_object() || value.is_array()) {
             return vec![format!("{indent}{name}: {short}")];
         }

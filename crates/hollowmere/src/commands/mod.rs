@@ -8,6 +8,7 @@ pub mod cold;
 pub mod dev;
 pub mod doctor;
 pub mod found;
+mod game;
 pub mod holders;
 pub mod init;
 pub mod join;

@@ -24,7 +24,8 @@ pub struct Args {
 }
 
 pub async fn run(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result<()> {
-    let visit = playing.visit().await?;
+    let mut visit = playing.visit().await?;
+    super::game::learn_rules(&mut visit).await;
     let is_own = area.is_none() && citizen.is_none() && visit.citizen().is_ok();
     let follow = match (area, citizen.or(visit.citizen().ok().map(|own| own.citizen))) {
         (Some(area), _) => Follow::Area(Area { x: area[0], y: area[1] }),
@@ -108,8 +109,7 @@ fn show(seen: &Seen, visit: &playing::Visit, playing: &playing::Args) {
     let receipts = described(&seen.receipts, visit);
     let sights = || seen.surroundings.iter().flat_map(|around| around.sights());
     let in_sight = sights().filter(|(key, _)| matches!(key.part(), PART_BODY | PART_THING)).count();
-    let speeches =
-        sights().filter(|(key, _)| key.part() == PART_SPEECH && visit.check_game().is_ok());
+    let speeches = sights().filter(|(key, _)| key.part() == PART_SPEECH && visit.is_hollowmere());
     let said = Vec::from_iter(speeches.filter_map(|(key, sight)| match Sight::decode(sight)? {
         Sight::Speech(speech) if Tick(speech.at.into()) == tick => {
             Some((key.entity(), speech.text))

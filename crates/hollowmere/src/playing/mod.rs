@@ -80,6 +80,8 @@ fn parse_world(text: &str) -> Result<Hash, &'static str> {
 pub struct Visit {
     pub founding: Arc<Founding>,
     pub remotes: Remotes,
+    /// Another game's rules and their version, once they are fetched.
+    pub module: Option<(&'static hollowmere_sandbox::Module, u32)>,
     citizen: Option<CitizenFile>,
     citizen_path: PathBuf,
     memory: Memory,
@@ -145,7 +147,15 @@ impl Args {
         let remotes = Remotes::new(urls).unwrap_or(given);
         ensure!(!remotes.urls().is_empty(), "say which witness to ask, with --at URL");
         let citizen_path = self.citizen_file.clone();
-        Ok(Visit { founding, remotes, citizen, citizen_path, memory, present: OnceCell::new() })
+        Ok(Visit {
+            founding,
+            remotes,
+            module: None,
+            citizen,
+            citizen_path,
+            memory,
+            present: OnceCell::new(),
+        })
     }
 
     /// For output that may end when its reader has had enough, as `head` does.
@@ -190,15 +200,25 @@ pub fn account(seen: &Seen) -> Option<Account> {
 
 impl Visit {
     pub fn describer(&self) -> Describer<'_> {
-        Describer::newest(&hollowmere_rules::Hollowmere, &self.founding)
+        match self.module {
+            Some((module, version)) => {
+                Describer::by(module, self.founding.context(version, Tick(0)))
+            }
+            None => Describer::newest(&hollowmere_rules::Hollowmere, &self.founding),
+        }
+    }
+
+    pub fn is_hollowmere(&self) -> bool {
+        self.founding.game == crate::Program::HOLLOWMERE.game.name()
     }
 
     /// Another game would take this one's verbs for its own.
     pub fn check_game(&self) -> anyhow::Result<()> {
-        let (played, known) = (&self.founding.game, crate::Program::HOLLOWMERE.game.name());
         ensure!(
-            played == known,
-            "this world plays the game {played:?}, and this command knows only {known:?}"
+            self.is_hollowmere(),
+            "this world plays the game {:?}, and this command knows only Hollowmere. If that game is a \
+             module, `act verb` sends its verbs",
+            self.founding.game
         );
         Ok(())
     }

@@ -26,7 +26,8 @@ pub fn plain(value: &impl Serialize) -> String {
         Value::String(text) => format!("{text:?}"),
         Value::Array(items) => Vec::from_iter(items.iter().map(plain)).join("; "),
         Value::Object(fields) => {
-            let field = |(name, value)| format!("{name} {}", inner(value));
+            let field =
+                |(name, value): (&String, _)| format!("{} {}", name.escape_debug(), inner(value));
             Vec::from_iter(fields.iter().map(field)).join(", ")
         }
         other => other.to_string(),
@@ -42,11 +43,13 @@ pub fn failure(outcome: &Value) -> Option<String> {
     (outcome != AccountOutcome::KeysChanged).then(|| outcome.to_string())
 }
 
-/// False also for an outcome of newer rules, which may be a failure.
-pub fn is_success(outcome: &[u8]) -> bool {
+/// False also for an outcome of newer rules, which may be a failure. Another game's failures are unknown here.
+pub fn is_success(outcome: &[u8], is_hollowmere: bool) -> bool {
     match AccountOutcome::decode(outcome) {
         Some(outcome) => outcome == AccountOutcome::KeysChanged,
-        None => !matches!(Outcome::decode(outcome), None | Some(Outcome::Failed(_))),
+        None => {
+            !is_hollowmere || !matches!(Outcome::decode(outcome), None | Some(Outcome::Failed(_)))
+        }
     }
 }
 
@@ -189,12 +192,12 @@ mod tests {
 
     #[test]
     fn a_failure_that_only_newer_rules_know_is_no_success() {
-        assert!(is_success(&encode(&Outcome::Said)));
-        assert!(is_success(&AccountOutcome::KeysChanged.encode()));
-        assert!(!is_success(&AccountOutcome::NotOwner.encode()));
+        assert!(is_success(&encode(&Outcome::Said), true));
+        assert!(is_success(&AccountOutcome::KeysChanged.encode(), true));
+        assert!(!is_success(&AccountOutcome::NotOwner.encode(), true));
         let mut failure = encode(&Outcome::Failed(Failure::Malformed));
-        assert!(!is_success(&failure));
+        assert!(!is_success(&failure, true));
         failure[1] = u8::MAX;
-        assert!(!is_success(&failure));
+        assert!(!is_success(&failure, true));
     }
 }
