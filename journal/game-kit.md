@@ -1,69 +1,84 @@
-# A kit for other games
+# Making a game as a module
 
-**Decision.** The TypeScript client takes a game's layouts as a value, and the stock game is one such value. The template is a project of two crates with a page and a bot. A replay exports Parquet.
-**Why.** A second game, Marches, had needed a bundler trick, a keeper bot, polling and its own scripts for history. Layouts that are values give types without a generator.
-Rules in a crate of their own cannot reach the engine's I/O, and their lints run in 9 s. Parquet carries its types, so no reader has to guess them.
+**Decision.** A game is a small Cargo package. The stock program builds it with a pinned compiler, runs it, and runs its unit tests' worlds. `dev --watch` takes an edit by a real vote. Hollowmere's own module is committed, and new worlds are founded on it.
+**Reason.** A newcomer's first build took 13 min 42 s, each edit needed a restart and often a new world, and a voter could not check what it voted for.
+**Result.** On three busy cores a new game ticks after 58 s, and an edit is in force after 8 s. In `box-deep` a witness takes 1.01 to 1.10 times the processor time of native rules.
+Executing a tick of 114,000 actions still takes 1.25 to 1.31 times as long.
 
-## Marches, again
+[wasm.md](wasm.md) has the sandbox, and [module-votes.md](module-votes.md) the vote.
 
-Rewritten on the template, it has no pins, keeper, polling or bundler trick, and its 146 lines of timer wheel, ids and rosters are gone. `.ci/outside` plays it in all three clients, and asserts that its page asks for no entity over HTTP.
-The rewrite was made with the engine's source at hand, so it shows that the kit is enough, and not that the documents are. The guide gained what the first attempt had looked up in the source: the limits of an entity, the ranges of ids, `read_record` and how to serve a page.
-It still cannot throw a robbed player back home, since a citizen moves only in its own actions.
+## A project without the engine
 
-Three unoptimised worlds at once on 3 cores kept halting, and their play took 105 s. One after another they take 51 s.
-
-## From the documents alone
-
-A model that had not seen the engine or the port above rewrote Marches once more, from the first attempt's source, the template and the user documents of d66bea8a. It opened no source of the engine. It read the rustdoc of `hollowmere-game` once, and two `--help` texts.
-The project took the engine from a local Git URL with no lock file, and 30 crates resolved to newer versions than ours. The first build took 12 minutes on 2 busy cores, with the upper crates at `opt-level = 1`.
-
-The rules came to 369 lines and the page to 83, with no pins, keeper, polling or bundler trick. The rules had two compile errors, and the page and the Python bot ran as first written.
-Under `dev`, two players in Chromium shared a guild's chat, took a fort by sealed bid and taxed a caravan. In those 18 s their pages made one HTTP request, a lookup of the fort. The bot's siege was due in tick 49 and ended in tick 49.
-An amendment migrated all 47 players in its first tick. DuckDB 2.0 and pandas 3.1 read the same 120, 66 and 197 rows from the export.
-
-| The documents were | About | Learnt from |
-| --- | --- | --- |
-| wrong | `signer().is_owner`: `signer` returns an `Option` | the compiler |
-| wrong | the table of ids, which left out slots that are added by vote. The raider would never have robbed those citizens, and no test would have shown it | rustdoc |
-| wrong | "every call": `reads` and `may_settle` were missing, and how to ask for `settle` | rustdoc |
-| unclear | a write that moves another citizen. It got a receipt for success, and no trace | running it |
-| unclear | who is "visible" to `in_area`, and that a citizen cannot be deleted | rustdoc |
-| silent | the version that `migrate` is given, and how to read signatures from outside the clone | the compiler |
-| silent | whether `create` uses an id again, and that a lapsed citizen's id passes to a newcomer | rustdoc |
-| silent | a verb's size, and the allowance | `docs/protocol.md` |
-| silent | how to vote under `dev`, its world's size, `--game-params`, and that `--bots` gives another game idle citizens | a guess, and `--help` |
-| silent | `b.encode`, Python's `fate.outcome` and the world's sizes in the clients | the first attempt |
-| silent | that an export needs the game's own program, and how it shows joins and the engine's outcomes | running it |
-
-All of these are in the documents now. `dev` also said that witnesses must "reach each other" when the rules had stopped them.
-
-## The first attempt's ten bugs
-
-| Bug | Test |
+| Where `TestWorld` runs | |
 | --- | --- |
-| Nondeterministic rules were certified | `a_coin_toss_halts_the_world_until_the_build_is_fixed_and_its_history_replays`, in `examples/beacons/tests/unstable.rs` |
-| An outside game did not compile; nor did a copy of the example | `.ci/outside build` |
-| A loop looked like a network fault | `an_action_that_does_not_end_is_named_and_does_not_hold_up_a_stop` |
-| `dev` hung after an edit; a panic did not name its action | `a_panic_fails_one_action_and_dev_names_it_and_says_when_edited_rules_do_not_fit` |
-| The npm client misreported another game | `what cannot be followed is refused at once, and another game before a citizen is made` |
-| Dropped writes left no trace | `a_bad_write_is_named_and_from_the_strict_version_on_fails_its_action`, `a_write_that_would_move_another_citizen_is_named` |
-| Following a book never failed | `a_player_stops_if_what_it_follows_is_not_in_the_world`, `an id that could become a slot is not followed while it is none`, `test_what_cannot_be_followed_is_refused_at_once` |
-| A closed pipe caused a panic | `a_command_whose_reader_has_gone_finishes_its_work_and_keeps_its_status` |
+| Linked into the game's tests, as for native rules | The tests would compile the executor, the signatures and Wasmtime, which alone takes 3 minutes on 4 cores. Not built |
+| The rules natively, against a mock of the ledger | Shows no fuel, and is a second executor to keep true. Not built |
+| **In the stock program, behind lines of JSON on a pipe** | The first `cargo test` took 21 s, most of it for the macros of serde and borsh. The program gains the small crate `solo` |
 
-The rewrite found that moving another citizen still left no trace. That is now logged and does not fail the call, so no history changes. Only strict calls are checked, which keeps it off the stock game's path.
+`fuel_percent` was added since a second try hides a price that is too low. It found one at once: Marches' `Enlist` used 144% of its fuel beside a full chat, and a flood could have made it fail.
 
-## The export
+The guide, followed once on three cores of a machine with a load of 35, with the compiler installed and the crates in Cargo's cache:
 
-JSON lines and CSV were not built. Their readers infer types, and a column of hex can look like numbers, while the fields of a verb differ from row to row. So described values are JSON text in a typed column.
-The `parquet` crate is used without Arrow, which adds six crates. Version 60 would have brought a second `zstd`.
+| Step | Wall time |
+| --- | --- |
+| `new-game`, which is all npm | 15 s |
+| `dev --watch`, to the first tick | 43 s, of which the build took 22 |
+| An edit, three times | 8.3, 8.2 and 8.0 s: 2.6 s to build, and 9 ticks for the vote, the upload and the notice |
+| Installing the compiler from a nearby mirror of conda-forge | 6 s, and 908 MB |
 
-A trial's history had 196 ticks, 1,573,378 receipts and 500,000 entities, in an archive of 222 MB. The runs alternated on 3 cores of a busy AMD EPYC, with the upper crates at `opt-level = 1`.
+Swapping the module inside the dev witnesses would save those 9 ticks. But the world would no longer replay, and witnesses would need code that only `dev` uses.
 
-| | Seconds | Processor seconds | Peak MB |
-| --- | --- | --- | --- |
-| `replay` | 7.1, 6.9, 7.0 | 19, 17, 18 | 457 |
-| with `--export` | 23.6, 26.6, 25.8 | 48, 53, 52 | 636 |
+The page is a folder that operators name. Inside the module it would need no installation, but each change of a colour would need a vote, and the module's hash would depend on npm.
 
-The actions take 102 MB, and the 1,744,684 rows of entities 194 MB. DuckDB 2.0 gives an hourly price in 0.3 s, and pandas 3.1 reads all actions in 4 s.
-Rows are made on all cores, but compressed on the thread that executes. That is the first thing to move if an export must be faster.
-Pages are left out: the stock game's are mostly noise from the founding, at 1 to 4 kB for each change.
+## One hash everywhere
+
+- **The pin is in the package's metadata.** A `rust-toolchain.toml` would make every Cargo command ask rustup for a download, which some networks refuse, and would not work without rustup.
+- **Each fetched package's folder is renamed to its name and version.** Renaming only Cargo's home leaves the registry's folder in every panic's text, and that differs with a mirror.
+- **The profile is given on the command line,** and variables that change it are dropped. A test builds with another home, another folder and other flags.
+- Cargo mixes the host into the identity of each macro crate, so we expect another hash on ARM. That was not tried, and neither was rustup's copy of the compiler.
+
+| How the program gets Hollowmere's module | |
+| --- | --- |
+| A build script | `cargo install` would need a second compiler and its target |
+| A download at the first start | needs a host that everybody trusts |
+| **A committed file, and a test that builds it again** | 300 kB for each change of `rules`, `game` or `guest`. Even a comment can change it, since panics name their lines |
+
+Only the newest module is kept. A world that adopted an earlier one has that in its own history.
+
+## The heaviest citizen
+
+A citizen with every good, bound and free, eight orders, the longest name, speech and offer, and no health, used 38,837 fuel of 49,152 for one blow. A mob had never got past 24,974.
+With the quicker fields below it uses 32,686, and a test keeps every verb under three quarters.
+
+## Speed
+
+18,000 actions in memory on one thread, as multiples of the native rules of before these changes. Three runs each, in turn, on a machine with a load of 40 to 54.
+
+| Change | Times native | Mean fuel of a move |
+| --- | --- | --- |
+| None | 1.49, 1.49, 1.49; earlier 1.43, 1.49, 1.47 | 9,667 |
+| **A citizen's fields without borsh's derived code** | 1.40, 1.42, 1.41 | 7,902 |
+| Looking at the fuel only before imports, in loops and at functions' ends (52e1f4d2) | 1.46, 1.46, 1.49, beside the earlier three | 9,667 |
+| Both | 1.37, 1.37, 1.37 | 7,902 |
+| LLVM's inlining threshold at 800 | too complex to be a valid module | |
+
+Borsh's errors hold a string, so each decoded field went through memory and few were inlined. That code was over half of the module's time. Native rules use the new fields too.
+Fewer looks at the fuel were the wrong guess: their branches are never taken and cost little. That change gained 0 to 0.04 for 70 lines on which every hash depends, so it was taken back.
+What is left is spread thinly. In a profile, the module's code took about twice the time of the native rules, and the boundary and the restore a third of the difference.
+
+### A whole witness
+
+`box-deep` with phases of 12 and 24 s, at c782a68e, in turn on one machine of 32 cores without IFMA. Every promise was kept, and no tick was late.
+
+| | Native | Module |
+| --- | --- | --- |
+| Cores of the busiest witness | 1.471, 1.692, 1.567 | 1.480, 1.761, 1.717 |
+| Seconds for which the machine waited for its host | 1, 22, 7 | 1, 58, 35 |
+| Wait p99, ms | 1,233, 1,262, 1,245 | 1,228, 1,302, 1,266 |
+| Tick p99, ms | 478, 489, 478 | 478, 498, 496 |
+| Players' moves in the whole run | 36, 17, 17 | 771, 1,817, 787 |
+| Wall ms of 114,000 actions in memory, on 8 threads | 96, 115, 98 | 118, 151, 124 |
+| Processor ms of the same | 439, 558, 474 | 644, 813, 673 |
+
+The medians give 1.096, within the limit of 1.1, and the pairs 1.01, 1.04 and 1.10. The runs differ by more than the rules do. From the last row, a module costs 1.8 µs an action, or 0.05 cores at this load, and would cost 0.34 at the record's 190,000 a second.
+`box-city` and `share-steps` were not run with both, so nothing yet shows that only native rules meet their limits.
