@@ -14,7 +14,13 @@ pub const NEAR_MS: Ms = 60;
 /// Round trips that differ by no more than this count as equal.
 pub const MARGIN_MS: Ms = 30;
 /// For a player who has no witness near. This many nearly always include one of the nearest quarter.
-const PROBES_MAX: i64 = 16;
+fn probes_max() -> i64 {
+    crate::knob!("K_PROBES", 8)
+}
+fn gain_ms() -> i64 {
+    crate::knob!("K_GAIN", 100)
+}
+const SECOND_LOOKS: i64 = 2;
 /// The search rests for this many timely ticks after the first departure, and at most 512 times as long.
 const REST_TICKS: i64 = 8;
 const DOUBLINGS_MAX: i64 = 9;
@@ -34,6 +40,7 @@ pub struct Choice {
     pub round_trips_ms: BTreeMap<Gateway, Ms>,
     /// Since the last departure.
     probes: i64,
+    is_second_look: bool,
     departures: i64,
     rest_ticks: i64,
     /// Whether the next try goes by nearness. Only one in a row does.
@@ -87,13 +94,20 @@ impl Choice {
         self.others(own).find(|&it| round_trip_ms(it) <= least_ms + MARGIN_MS)
     }
 
-    /// The first in turn that is known to be nearer than the own gateway, which is `own_ms` away, or else may be.
+    /// A near one that is known, or else the next that is not known, or in the end the nearest.
     pub fn worth_probing(&self, own: Gateway, own_ms: Ms) -> Option<Gateway> {
-        let is_known_nearer =
-            |it: &Gateway| self.round_trips_ms.get(it).is_some_and(|ms| ms + MARGIN_MS < own_ms);
-        let is_unknown = |it: &Gateway| !self.round_trips_ms.contains_key(it);
-        let mut others = self.others(Some(own)).take_while(|_| self.probes < PROBES_MAX);
-        others.clone().find(is_known_nearer).or_else(|| others.find(is_unknown))
+        if own_ms <= NEAR_MS + gain_ms() || self.probes >= probes_max() + SECOND_LOOKS {
+            return None;
+        }
+        let within = |ms: Ms| self.nearest(Some(own)).filter(|it| self.round_trips_ms[it] <= ms);
+        let mut others = self.others(Some(own)).take_while(|_| self.probes < probes_max());
+        let unknown = others.find(|it| !self.round_trips_ms.contains_key(it));
+        within(NEAR_MS).or(unknown).or_else(|| within(own_ms - gain_ms()))
+    }
+
+    /// The longest round trip for which the last probe is worth a move.
+    pub fn wanted_ms(&self, own_ms: Ms) -> Ms {
+        (own_ms - gain_ms()).min(if self.is_second_look { NEVER } else { NEAR_MS })
     }
 
     fn others(&self, own: Option<Gateway>) -> impl Iterator<Item = Gateway> + Clone {
@@ -122,7 +136,7 @@ impl Choice {
 
     /// A gateway is passed over until it has answered its probe.
     pub fn handle_probe(&mut self, gateway: Gateway) {
-        self.round_trips_ms.insert(gateway, NEVER);
+        self.is_second_look = self.round_trips_ms.insert(gateway, NEVER).is_some();
         self.probes += 1;
     }
 

@@ -175,7 +175,7 @@ impl Policy {
                         links.set_blame(blame);
                     }
                     if age_ms < TIMELY_MS {
-                        links.handle_timely(sender.is_content(now), sender.is_ignored());
+                        links.handle_timely(sender, now);
                     }
                 }
                 links.handle_tick(link, tick, (is_news, is_bare), sender, now);

@@ -70,6 +70,7 @@ pub struct Sender {
     barren_ticks: i64,
     /// Those of them in a row in which an action waited and none was refused.
     ignored_ticks: i64,
+    unanswered_ticks: i64,
     /// Of the citizen's allowance, as its receipts show.
     spent: i64,
     /// An action has expired since the backlog was last empty. Not all can be sent in time, so the newest go
@@ -93,6 +94,8 @@ struct Waiting {
     misses: i64,
     /// Whether it was refused, or found waiting by a tick that was itself a tick late. That is no miss, but its receipt is then a late one.
     is_delayed: bool,
+    /// Whether it has missed a tick, at whichever witness.
+    has_missed: bool,
     /// Whether another witness has had it too. Its receipt may then be the work of any witness.
     is_shared: bool,
     /// A door has refused it as `join_elsewhere`.
@@ -120,6 +123,7 @@ impl Sender {
             stalled_at: LONG_AGO,
             barren_ticks: 0,
             ignored_ticks: 0,
+            unanswered_ticks: 0,
             spent: 0,
             is_shedding: false,
             patience: Patience::new(),
@@ -139,6 +143,11 @@ impl Sender {
 
     pub fn is_ignored(&self) -> bool {
         self.ignored_ticks >= IGNORED_TICKS
+    }
+
+    /// Whether a witness was blamed, and its successor has yet to do better.
+    pub fn is_still_ignored(&self) -> bool {
+        self.patience.is_suspicious() && self.unanswered_ticks >= crate::knob!("K_DRY", 2)
     }
 
     /// Returns whether to send it now. `may_send` is false if no witness could take it.
@@ -166,6 +175,7 @@ impl Sender {
             sent_at: is_sent.then_some(now),
             misses: 0,
             is_delayed: false,
+            has_missed: false,
             is_shared: false,
             is_redirected: false,
             refusals: 0,
@@ -282,7 +292,7 @@ impl Sender {
                 // What those doors kept out is old by now, and its last call must not wait for a lull.
                 self.refused_at = LONG_AGO;
             }
-            (self.barren_ticks, self.ignored_ticks) = (0, 0);
+            (self.barren_ticks, self.ignored_ticks, self.unanswered_ticks) = (0, 0, 0);
             self.credit += REFUND;
         }
     }
@@ -311,7 +321,7 @@ impl Sender {
         for waiting in self.waiting.iter_mut().filter(|waiting| now < waiting.give_up_at) {
             waiting.is_delayed |= age_ms >= 2 * self.tick_ms;
             if counts && waiting.sent_at.is_some_and(|sent_at| sent_at <= missed_before) {
-                waiting.misses += 1;
+                (waiting.misses, waiting.has_missed) = (waiting.misses + 1, true);
                 self.patience.handle_miss(waiting.misses);
                 self.late_at = if waiting.misses > 1 { now } else { self.late_at };
                 if now >= waiting.dropped_at + DUPLICATE_MS {
@@ -328,6 +338,9 @@ impl Sender {
             let is_waiting = self.waiting.iter().any(|waiting| now < waiting.give_up_at);
             let is_ignored = is_waiting && !is_clearing && !self.is_refused(now);
             self.ignored_ticks = if is_ignored { self.ignored_ticks + 1 } else { 0 };
+            let has_missed = self.waiting.iter().any(|it| now < it.give_up_at && it.has_missed);
+            self.unanswered_ticks =
+                if is_ignored && has_missed { self.unanswered_ticks + 1 } else { 0 };
         }
 
         let alive = || self.waiting.iter().filter(|it| now < it.give_up_at);

@@ -113,6 +113,12 @@ impl Cheater {
             return;
         }
         let (most, few) = self.split();
+        let held = hollowmere_ordering::knob!("K_HELD", 0);
+        if held > 0 && self.does(Cheat::Spoil) && self.is_heir(&bid) {
+            self.did("gave its bid late to half");
+            let late = encode(&Message::Proposal(bid)).into();
+            return self.postpone(None, held as f64 / 10.0, Route::Out(most), Channel::Cuts, late);
+        }
         let cut = Cut { closed: bid.cut.closed + 1, ..bid.cut.clone() };
         let sign = |tick| Seed::sign(&self.committee, self.me(), &self.key, tick);
         let parent_closed =

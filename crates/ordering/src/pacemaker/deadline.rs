@@ -70,27 +70,46 @@ impl Pacemaker {
     /// honest witness voted for will be notarized.
     fn notarized_by(&self, due: Instant, is_opposed: bool, facts: &Facts, pace: Pace) -> Instant {
         if !is_opposed && self.voted >= self.view {
-            return self.finalization_due(due, pace) + 2 * pace.resend();
+            return self.finalization_due(due, Instant::MAX, pace) + 2 * pace.resend();
         }
+        let hurried_by = self.hurried_by(facts, pace);
         if !is_opposed && facts.votes.supported(self.view).is_some() {
-            return self.finalization_due(due, pace);
+            return self.finalization_due(due, hurried_by, pace);
         }
         let Term { began_at, has_heir, is_resumed, .. } = self.term;
         let at_first = if is_resumed { pace.resend() } else { pace.first_notarization(has_heir) };
-        (due + pace.notarization()).max(began_at + at_first)
+        (due + pace.notarization()).max((began_at + at_first).min(hurried_by))
     }
 
     /// For the oldest open view. If nobody dissents, what is notarized will be final, though a packet
     /// may be lost on the way to each stage.
     fn final_by(&self, is_opposed: bool, facts: &Facts, pace: Pace) -> Instant {
         let (_, newest) = self.ledger.newest_final();
-        let at = self.finalization_due((facts.due_after)(newest.cut), pace);
-        if is_opposed { at } else { at + 2 * pace.resend() }
+        let due = (facts.due_after)(newest.cut);
+        if is_opposed {
+            self.finalization_due(due, self.hurried_by(facts, pace) + pace.hops(1), pace)
+        } else {
+            self.finalization_due(due, Instant::MAX, pace) + 2 * pace.resend()
+        }
     }
 
-    fn finalization_due(&self, due: Instant, pace: Pace) -> Instant {
+    /// What the term's start allows counts only until `at_most`.
+    fn finalization_due(&self, due: Instant, at_most: Instant, pace: Pace) -> Instant {
         let Term { began_at, has_heir, .. } = self.term;
-        (due + pace.finalization()).max(began_at + pace.first_finalization(has_heir))
+        (due + pace.finalization()).max((began_at + pace.first_finalization(has_heir)).min(at_most))
+    }
+
+    fn hurried_by(&self, facts: &Facts, pace: Pace) -> Instant {
+        let (due, began_at) =
+            ((facts.due_after)(self.ledger.newest_final().1.cut), self.term.began_at);
+        if began_at >= due + pace.hops(crate::knob!("K_HOPELESS", 20) as u32)
+            || self.view == View(1)
+        {
+            return Instant::MAX;
+        }
+        let tenths = |count: i64| pace.hops(count as u32) / 10;
+        (due + tenths(crate::knob!("K_ABS", 120)))
+            .max(began_at + tenths(crate::knob!("K_FLOOR", 33)))
     }
 
     /// When complaints end the term, if more witnesses have made them than may cheat.

@@ -47,6 +47,10 @@ impl Links {
         DOUBTS_FREE + if blame > Some(Blame::Slow) { escapes } else { 0 }
     }
 
+    pub(super) fn early_couriers_free(&self) -> i64 {
+        self.free_for(Some(Blame::Swallowing)) - crate::knob!("K_LEAVE", 3)
+    }
+
     /// A courier costs a gateway no stream, so it may go on where rivals have stopped, past every possible cheat.
     fn couriers_free(&self) -> i64 {
         DOUBTS_FREE + (self.choice.count() / 3 + 1).max(4) + 2
@@ -191,7 +195,6 @@ impl Links {
             }
         } else if seeks_near
             && self.budget.level(DOUBTS_FREE) < 0
-            && own.round_trip_ms > NEAR_MS
             && let Some(gateway) = self.choice.worth_probing(own.gateway, own.round_trip_ms)
         {
             self.outputs.push_back(own.ping(now));

@@ -10,7 +10,7 @@ mod dialling;
 use super::{
     ActionNumber, LONG_AGO, Ms, NEVER, Output, Settings, TIMELY_MS, Why,
     backoff::Backoff,
-    choice::{Choice, FREE_TRIES_MAX, MARGIN_MS, NEAR_MS},
+    choice::{Choice, FREE_TRIES_MAX, NEAR_MS},
     line::Line,
     patience::Blame,
     sender::Sender,
@@ -299,7 +299,8 @@ impl Links {
             self.leave(Why::Silent, now);
         } else if is_level && self.blame.is_some() {
             // Where one witness swallows actions, a third of the others may too.
-            self.couriers_due += i64::from(self.blame == Some(Blame::Swallowing));
+            self.couriers_due =
+                self.couriers_due.max(i64::from(self.blame == Some(Blame::Swallowing)));
             self.leave(Why::Swallowing, now);
         } else if is_level && self.ties(now) >= TIES_MAX {
             self.leave_slow(now);
@@ -312,8 +313,7 @@ impl Links {
         self.handle_heard(id, now);
         let wanted_ms = self.own().map_or(LONG_AGO, |own| match own.round_trip_ms {
             own_ms if own.crowded_tries > 0 => own_ms + NEAR_MS,
-            ..=NEAR_MS => LONG_AGO,
-            own_ms => own_ms - MARGIN_MS - 1,
+            own_ms => self.choice.wanted_ms(own_ms),
         });
         // After the last scout the client must rest, so the further behind it is, the less choosy.
         let spare_ms = if self.scouts_due == 0 { (now - self.due_at).max(0) / 8 } else { 0 };
@@ -381,13 +381,21 @@ impl Links {
 
     /// A new tick was timely. `is_content` says that no action was lately refused or late, and `is_ignored` that
     /// actions have long had neither a receipt nor a refusal, which no honest witness does in a timely world.
-    pub fn handle_timely(&mut self, is_content: bool, is_ignored: bool) {
+    pub fn handle_timely(&mut self, sender: &Sender, now: Ms) {
+        let (is_content, is_ignored) = (sender.is_content(now), sender.is_ignored());
         self.redials.handle_good_tick();
         self.silences.handle_good_tick();
         if is_content && self.own().is_none_or(|own| own.crowded_tries <= 0) {
             self.budget.handle_good_tick();
         }
-        self.couriers_due = if is_ignored { 2 } else { 0 };
+        let is_cheap = self.budget.level(self.early_couriers_free()) < 0;
+        self.couriers_due = if is_ignored {
+            2
+        } else if sender.is_still_ignored() && is_cheap {
+            crate::knob!("K_WIDE", 2) - i64::from(self.blame.is_some())
+        } else {
+            0
+        };
     }
 
     /// In an overload every witness is late and slow. A pause that runs already is not put off, or a cheat could do
