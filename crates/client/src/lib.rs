@@ -43,12 +43,3 @@ pub use kept::{KeptChain, KeptChainError, state_folder};
 pub use player::{Player, now_ms};
 pub use transport::{Socket, connect, prove_present};
 pub use verify::{CertificateCache, Lie, Seen, Surroundings};
-
-/// A switch for experiments.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<i64> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()))
-    }};
-}

@@ -56,12 +56,3 @@ pub enum Error {
     #[error("the world has forked")]
     Forked(Box<Fork>),
 }
-
-/// A switch for experiments.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<i64> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()))
-    }};
-}

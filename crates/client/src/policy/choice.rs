@@ -1,25 +1,24 @@
 //! Which witness to try next: after trouble, or in the search for a near one.
 //!
-//! The caller's order is random, and a witness has no say in it. The search goes through that order and stops at the
-//! first witness that is near, so players spread evenly over the near ones, and being nearer still draws nobody.
+//! The caller's order is random, and a witness has no say in it. Only a client whose witness is far searches, and it
+//! moves once: to the first witness in that order that is near, or after a few probes to the nearest of those. So
+//! players spread evenly over the near ones, and being nearer still draws nobody.
 //! Nearness is only ever a round trip that this client timed. Every near witness may be a cheat, so one that the
 //! client left is never sought again, and each departure doubles the time for which nearness counts for nothing.
 
-use super::{Ms, NEVER};
+use super::{LONG_AGO, Ms, NEVER};
 use crate::Gateway;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A tenth of the usual tick. No search can gain more than this on a witness that is so near.
 pub const NEAR_MS: Ms = 60;
+/// Beyond this a near witness would take 100 ms off each wait, which is worth a search and a move.
+const FAR_MS: Ms = 160;
 /// Round trips that differ by no more than this count as equal.
-pub const MARGIN_MS: Ms = 30;
-/// For a player who has no witness near. This many nearly always include one of the nearest quarter.
-fn probes_max() -> i64 {
-    crate::knob!("K_PROBES", 8)
-}
-fn gain_ms() -> i64 {
-    crate::knob!("K_GAIN", 100)
-}
+const MARGIN_MS: Ms = 30;
+/// For a player who has no witness near. Nine times in ten, this many include one of the nearest quarter.
+const PROBES_MAX: i64 = 8;
+/// How many more may return to the best of those.
 const SECOND_LOOKS: i64 = 2;
 /// The search rests for this many timely ticks after the first departure, and at most 512 times as long.
 const REST_TICKS: i64 = 8;
@@ -40,6 +39,7 @@ pub struct Choice {
     pub round_trips_ms: BTreeMap<Gateway, Ms>,
     /// Since the last departure.
     probes: i64,
+    /// Whether the last probe went to a gateway that had been measured before.
     is_second_look: bool,
     departures: i64,
     rest_ticks: i64,
@@ -94,20 +94,25 @@ impl Choice {
         self.others(own).find(|&it| round_trip_ms(it) <= least_ms + MARGIN_MS)
     }
 
-    /// A near one that is known, or else the next that is not known, or in the end the nearest.
+    /// If the own gateway, which is `own_ms` away, is far: one that is known to be near, or else the next that was
+    /// never measured, or in the end the nearest.
     pub fn worth_probing(&self, own: Gateway, own_ms: Ms) -> Option<Gateway> {
-        if own_ms <= NEAR_MS + gain_ms() || self.probes >= probes_max() + SECOND_LOOKS {
+        if own_ms <= FAR_MS || self.probes >= PROBES_MAX + SECOND_LOOKS {
             return None;
         }
         let within = |ms: Ms| self.nearest(Some(own)).filter(|it| self.round_trips_ms[it] <= ms);
-        let mut others = self.others(Some(own)).take_while(|_| self.probes < probes_max());
+        let mut others = self.others(Some(own)).take_while(|_| self.probes < PROBES_MAX);
         let unknown = others.find(|it| !self.round_trips_ms.contains_key(it));
-        within(NEAR_MS).or(unknown).or_else(|| within(own_ms - gain_ms()))
+        within(NEAR_MS).or(unknown).or_else(|| within(own_ms - NEAR_MS))
     }
 
     /// The longest round trip for which the last probe is worth a move.
     pub fn wanted_ms(&self, own_ms: Ms) -> Ms {
-        (own_ms - gain_ms()).min(if self.is_second_look { NEVER } else { NEAR_MS })
+        match own_ms {
+            ..=FAR_MS => LONG_AGO,
+            _ if self.is_second_look => own_ms - NEAR_MS,
+            _ => NEAR_MS,
+        }
     }
 
     fn others(&self, own: Option<Gateway>) -> impl Iterator<Item = Gateway> + Clone {

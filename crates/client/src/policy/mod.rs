@@ -210,7 +210,7 @@ impl Policy {
                 }
                 return;
             }
-            Input::Settled { action, is_expired } => return sender.settle(action, is_expired),
+            Input::Settled { action, is_expired } => return sender.settle(action, is_expired, now),
             Input::Add { gateway } => return links.add(gateway),
             Input::Remove { gateway } => return links.choice.remove(gateway),
         }

@@ -33,9 +33,6 @@ pub struct Patience {
     /// Describes the world, and so outlasts a move.
     slack: i64,
     own: Standing,
-    /// The blames since a witness last delivered an action that it alone had.
-    blames: i64,
-    slack_before: i64,
 }
 
 /// How the own witness has done. Nothing that another witness did counts for it.
@@ -52,11 +49,7 @@ struct Standing {
 
 impl Patience {
     pub fn new() -> Self {
-        Self { slack: SLACK_FIRST, own: Standing::default(), blames: 0, slack_before: 0 }
-    }
-
-    pub fn is_suspicious(&self) -> bool {
-        self.blames > 0
+        Self { slack: SLACK_FIRST, own: Standing::default() }
     }
 
     /// Takes all the misses that the action has now.
@@ -68,12 +61,6 @@ impl Patience {
     pub fn handle_receipt(&mut self, misses: Option<i64>) {
         self.own.delivered = self.own.delivered.max(misses);
         self.own.dry_ticks = 0;
-        if misses == Some(0) && self.blames > 0 && crate::knob!("K_UNDO", 1) == 1 {
-            self.slack = self.slack.min(self.slack_before);
-        }
-        if misses.is_some() {
-            self.blames = 0;
-        }
     }
 
     /// Every door now has the stall's backlog to clear.
@@ -110,13 +97,7 @@ impl Patience {
 
         if missed * MISS > self.slack {
             let is_sudden = self.slack < 2 * MISS;
-            if self.blames == 0 {
-                self.slack_before = self.slack;
-            }
-            self.blames += 1;
-            if !is_sudden || self.blames > crate::knob!("K_SAME", 1) {
-                self.slack = (2 * self.slack).min(SLACK_MAX);
-            }
+            self.slack = (2 * self.slack).min(SLACK_MAX);
             Some(if is_sudden { Blame::Swallowing } else { Blame::Slow })
         } else if dry_ticks > DRY_TICKS_MAX {
             // The slack has only sheltered a censor, and must not shelter the next.

@@ -14,6 +14,9 @@
 //!
 //! Each action counts its misses at the own witness, and [`Patience`] judges them. No refusal and no other action's
 //! receipt takes a miss back, or a witness could keep out just the one action that it dislikes. `busy` is no miss.
+//!
+//! A witness that lets nothing through is followed by another cheat one time in three. So the client is *wary* of its
+//! successor, which gets no slack for delivering nothing, until that has delivered an action which it alone had.
 
 use super::{
     ActionNumber, LONG_AGO, MEMORY_TICKS, Ms, NEVER,
@@ -40,8 +43,12 @@ const STALL_MS: Ms = 1600;
 const LULL_TICKS: i64 = 3;
 /// A door that refuses one action so often, and no other, has singled it out.
 const PICKY_REFUSALS: i64 = 3;
-/// After so many ticks with neither a receipt nor a refusal, actions count as ignored.
-const IGNORED_TICKS: i64 = 6;
+/// After so many ticks with a miss, and with neither a receipt nor a refusal, actions count as ignored.
+const IGNORED_TICKS: i64 = 5;
+/// The same while the client is wary.
+const IGNORED_AGAIN_TICKS: i64 = 2;
+/// Of how many witnesses in a row it is wary. If more seem to fail, the world is more likely late.
+const WARY_MAX: i64 = 2;
 /// What a refusal other than `busy` adds to an action's misses. The time for which the client then holds the action back adds none.
 const REFUSAL_MISSES: i64 = 2;
 /// For so long after it has admitted an action, a door turns copies away.
@@ -68,9 +75,11 @@ pub struct Sender {
     stalled_at: Ms,
     /// The ticks that have brought credit since the last receipt.
     barren_ticks: i64,
-    /// Those of them in a row in which an action waited and none was refused.
+    /// Those of them in a row in which an action was overdue and none was refused.
     ignored_ticks: i64,
-    unanswered_ticks: i64,
+    is_wary: bool,
+    /// Of how many more witnesses it may be wary. A punctual receipt shows that the world is on time, and renews that.
+    wary_left: i64,
     /// Of the citizen's allowance, as its receipts show.
     spent: i64,
     /// An action has expired since the backlog was last empty. Not all can be sent in time, so the newest go
@@ -92,10 +101,10 @@ struct Waiting {
     sent_at: Option<Ms>,
     /// At the own witness.
     misses: i64,
+    /// Whether it has missed a tick, at whichever witness.
+    is_overdue: bool,
     /// Whether it was refused, or found waiting by a tick that was itself a tick late. That is no miss, but its receipt is then a late one.
     is_delayed: bool,
-    /// Whether it has missed a tick, at whichever witness.
-    has_missed: bool,
     /// Whether another witness has had it too. Its receipt may then be the work of any witness.
     is_shared: bool,
     /// A door has refused it as `join_elsewhere`.
@@ -123,7 +132,8 @@ impl Sender {
             stalled_at: LONG_AGO,
             barren_ticks: 0,
             ignored_ticks: 0,
-            unanswered_ticks: 0,
+            is_wary: false,
+            wary_left: WARY_MAX,
             spent: 0,
             is_shedding: false,
             patience: Patience::new(),
@@ -145,9 +155,8 @@ impl Sender {
         self.ignored_ticks >= IGNORED_TICKS
     }
 
-    /// Whether a witness was blamed, and its successor has yet to do better.
-    pub fn is_still_ignored(&self) -> bool {
-        self.patience.is_suspicious() && self.unanswered_ticks >= crate::knob!("K_DRY", 2)
+    pub fn is_ignored_again(&self) -> bool {
+        self.is_wary && self.ignored_ticks >= IGNORED_AGAIN_TICKS
     }
 
     /// Returns whether to send it now. `may_send` is false if no witness could take it.
@@ -174,8 +183,8 @@ impl Sender {
             give_up_at: now + life_ms,
             sent_at: is_sent.then_some(now),
             misses: 0,
+            is_overdue: false,
             is_delayed: false,
-            has_missed: false,
             is_shared: false,
             is_redirected: false,
             refusals: 0,
@@ -280,19 +289,25 @@ impl Sender {
         }
     }
 
-    pub fn settle(&mut self, action: ActionNumber, is_expired: bool) {
+    pub fn settle(&mut self, action: ActionNumber, is_expired: bool, now: Ms) {
         let Some(at) = self.waiting.iter().position(|it| it.action == action) else { return };
         let waiting = self.waiting.remove(at);
         if is_expired {
             self.is_shedding = true;
         } else {
-            let misses = waiting.misses.max(waiting.is_delayed.into());
+            // Two ticks that come together, as after a change of leader, were one chance.
+            let is_rush = now < self.credited_at + self.tick_ms / 2;
+            let misses = (waiting.misses - i64::from(is_rush)).max(waiting.is_delayed.into());
             self.patience.handle_receipt((!waiting.is_shared).then_some(misses));
+            self.is_wary &= waiting.is_shared;
+            if !waiting.is_shared && misses == 0 {
+                self.wary_left = WARY_MAX;
+            }
             if self.busy.handle_receipt(waiting.sent_at.unwrap_or(LONG_AGO)) {
                 // What those doors kept out is old by now, and its last call must not wait for a lull.
                 self.refused_at = LONG_AGO;
             }
-            (self.barren_ticks, self.ignored_ticks, self.unanswered_ticks) = (0, 0, 0);
+            (self.barren_ticks, self.ignored_ticks) = (0, 0);
             self.credit += REFUND;
         }
     }
@@ -321,7 +336,7 @@ impl Sender {
         for waiting in self.waiting.iter_mut().filter(|waiting| now < waiting.give_up_at) {
             waiting.is_delayed |= age_ms >= 2 * self.tick_ms;
             if counts && waiting.sent_at.is_some_and(|sent_at| sent_at <= missed_before) {
-                (waiting.misses, waiting.has_missed) = (waiting.misses + 1, true);
+                (waiting.misses, waiting.is_overdue) = (waiting.misses + 1, true);
                 self.patience.handle_miss(waiting.misses);
                 self.late_at = if waiting.misses > 1 { now } else { self.late_at };
                 if now >= waiting.dropped_at + DUPLICATE_MS {
@@ -335,12 +350,9 @@ impl Sender {
         let is_clearing = self.is_clearing(now);
         if now >= self.credited_at + self.tick_ms / 2 {
             self.add_credit(now);
-            let is_waiting = self.waiting.iter().any(|waiting| now < waiting.give_up_at);
-            let is_ignored = is_waiting && !is_clearing && !self.is_refused(now);
+            let is_overdue = self.waiting.iter().any(|it| it.is_overdue && now < it.give_up_at);
+            let is_ignored = is_overdue && !is_clearing && !self.is_refused(now);
             self.ignored_ticks = if is_ignored { self.ignored_ticks + 1 } else { 0 };
-            let has_missed = self.waiting.iter().any(|it| now < it.give_up_at && it.has_missed);
-            self.unanswered_ticks =
-                if is_ignored && has_missed { self.unanswered_ticks + 1 } else { 0 };
         }
 
         let alive = || self.waiting.iter().filter(|it| now < it.give_up_at);
@@ -357,9 +369,16 @@ impl Sender {
         let is_clearing = self.is_clearing(now);
         let is_failing =
             !is_clearing && self.last_calls(now).any(|it| it.misses > 1 && self.is_stuck(it));
-        let blame = self.patience.handle_tick(is_rush).or(is_failing.then_some(Blame::Slow))?;
+        let fails_again = !is_rush
+            && self.is_ignored_again()
+            && self.waiting.iter().any(|it| it.misses > 1 && now < it.give_up_at);
+        let blame = self.patience.handle_tick(is_rush).or(is_failing.then_some(Blame::Slow));
+        let blame = blame.max(fails_again.then_some(Blame::Swallowing))?;
         // These are sent again, even if the client cannot move.
         self.waiting.iter_mut().filter(|it| it.misses > 1).for_each(Waiting::take_back);
+        if self.ignored_ticks >= IGNORED_AGAIN_TICKS {
+            (self.is_wary, self.wary_left) = (self.wary_left > 0, (self.wary_left - 1).max(0));
+        }
         match blame {
             Blame::Swallowing if !self.is_refused(now) => Some(blame),
             _ if self.barren_ticks >= LULL_TICKS => Some(Blame::Blocking),

@@ -51,7 +51,7 @@ fn a_refused_action_is_sent_behind_a_newer_one_only_once_ticks_show_room() {
             if number <= refusing_ticks && (number < 3 || number % 3 == 0) {
                 sender.handle_refusal(newer + 1, Reason::Busy, now - 300);
             }
-            sender.settle(newer, false);
+            sender.settle(newer, false, now);
             tick(&mut sender, number);
             sender.release(number, now).contains(&0)
         });
@@ -82,7 +82,7 @@ fn a_witness_that_refuses_one_action_slowly_is_blamed_in_time_however_many_other
         if number % 4 == 0 {
             sender.handle_refusal(0, Reason::NotReady, now - 100);
         }
-        sender.settle(number as u64, false);
+        sender.settle(number as u64, false, now);
         let blame = tick(&mut sender, number);
         sender.release(number, now);
         blame.is_some()
@@ -96,7 +96,7 @@ fn blames(count: i64, misses: fn(i64) -> i64) -> Vec<i64> {
     Vec::from_iter((1..=count).filter(|&number| {
         act(&mut sender, number as u64, number * TICK_MS - 800);
         for action in (1..=number).filter(|&action| number >= action + misses(action)) {
-            sender.settle(action as u64, false);
+            sender.settle(action as u64, false, number * TICK_MS);
         }
         tick(&mut sender, number).is_some()
     }))
@@ -183,7 +183,7 @@ fn an_action_that_a_tick_may_have_dropped_as_over_the_allowance_is_sent_again() 
         let resent = Vec::from_iter((0..8).filter(|&number| {
             let now = 7000 + number * TICK_MS;
             act(&mut sender, 1, now - 500);
-            sender.settle(1, false);
+            sender.settle(1, false, now);
             let (since_ms, receipts) = if number == 0 { (7000, receipts) } else { (TICK_MS, 1) };
             assert_eq!(sender.handle_tick(since_ms, 400, receipts, now), None);
             !sender.release(number, now).is_empty()

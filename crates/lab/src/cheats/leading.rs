@@ -3,6 +3,8 @@
 //! A term that cannot succeed ends early only when more witnesses dissent than may cheat. So spoilers
 //! and usurpers set apart just that many honest witnesses, and no more.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use commonware_codec::Encode;
 use commonware_consensus::simplex::types::{Notarize, Nullify};
@@ -24,6 +26,11 @@ const SPOIL_HOPS: f64 = 3.5;
 const SECOND_SPOIL_HOPS: f64 = 4.3;
 /// A vote that follows a spoiled proposal by so much arrives just before all give up.
 const LAST_VOTE_HOPS: f64 = 1.8;
+/// From a hurried term's start. The bid then arrives before the draw, and so late that those who must
+/// follow the votes and fetch its cut give up. The others learn of that only a hop later.
+const HURRIED_SPOIL_HOPS: f64 = 0.5;
+/// A term is hurried enough for that if its tick has waited so many hops at its start.
+const HURRIED_HOPS: Range<f64> = 7.7..20.0;
 /// By then the draw is long over.
 const MID_TERM_HOPS: f64 = 10.0;
 
@@ -44,7 +51,15 @@ impl Cheater {
                     Message::Pulse.send(&*self.outbox, To::All);
                 }
                 Ok(Message::Proposal(proposal)) => self.spoil_view(proposal, SPOIL_HOPS),
-                Ok(Message::Backing(_) | Message::Complaint { .. }) => {}
+                // An heir backs itself as its term begins.
+                Ok(Message::Backing(backing)) => {
+                    let kept = self.memory.lock().kept_bid.take_if(|it| it.0.view == backing.view);
+                    if let Some((bid, tick)) = kept {
+                        let bid = encode(&Message::Proposal(bid)).into();
+                        self.postpone(None, 0.0, Route::AsHeir(tick), Channel::Cuts, bid);
+                    }
+                }
+                Ok(Message::Complaint { .. }) => {}
                 _ => return false,
             },
             Channel::Votes => {
@@ -107,28 +122,24 @@ impl Cheater {
     /// Its bid closes no tick. An heir gives it to a few only, who vote for it at once while the others
     /// draw, so that the term lasts as long as a drawn one may. Any other spoiler hopes to win the draw,
     /// and spoils its second view. A usurper splits the draw, and tries to win it again in mid-term.
-    fn spoil_draw(&self, mut bid: Proposal) {
+    fn spoil_draw(&self, bid: Proposal) {
         // Two votes in one view would count as an offence.
         if std::mem::replace(&mut self.memory.lock().spoiled_view, bid.view) == bid.view {
             return;
         }
-        let (most, few) = self.split();
-        let held = hollowmere_ordering::knob!("K_HELD", 0);
-        if held > 0 && self.does(Cheat::Spoil) && self.is_heir(&bid) {
-            self.did("gave its bid late to half");
-            let late = encode(&Message::Proposal(bid)).into();
-            return self.postpone(None, held as f64 / 10.0, Route::Out(most), Channel::Cuts, late);
-        }
+        let most = self.split().0;
         let cut = Cut { closed: bid.cut.closed + 1, ..bid.cut.clone() };
         let sign = |tick| Seed::sign(&self.committee, self.me(), &self.key, tick);
         let parent_closed =
             self.memory.lock().cut(&cut.parent).map_or(bid.cut.closed, |it| it.closed);
+        if !self.does(Cheat::Usurp) && self.is_heir(&bid) {
+            self.memory.lock().kept_bid = Some((bid, parent_closed.next()));
+            return;
+        }
         let cut = cut.seeded(parent_closed, sign);
         let (view, parent) = (bid.view + 1, bid.view);
         let second = Proposal { view, parent, ticket: None, cut, leads_ms: Vec::new() };
-        bid.cut = self.memory.lock().cut(&bid.cut.parent).cloned().unwrap_or(bid.cut);
-        self.did("bid an empty cut");
-        self.tell(&few, &Message::Proposal(bid.clone()));
+        let bid = self.bid_to_a_few(bid);
         if self.is_heir(&bid) {
             return;
         }
@@ -141,6 +152,26 @@ impl Cheater {
         }
         self.tell(&most, &Message::Proposal(bid));
         self.spoil_view(second, SECOND_SPOIL_HOPS);
+    }
+
+    /// Returns the bid that it made of this one, which closes no tick.
+    fn bid_to_a_few(&self, mut bid: Proposal) -> Proposal {
+        bid.cut = self.memory.lock().cut(&bid.cut.parent).cloned().unwrap_or(bid.cut);
+        self.did("bid an empty cut");
+        self.tell(&self.split().1, &Message::Proposal(bid.clone()));
+        bid
+    }
+
+    /// Its term has just begun, and the oldest open tick has waited so many hops. A draw lasts no
+    /// longer than an heir's view in a hurried term, so there it does better to have voters give up.
+    pub(super) fn spoil_as_heir(&self, bid: Bytes, waited_hops: f64) {
+        if HURRIED_HOPS.contains(&waited_hops) {
+            self.did("gave its bid to half");
+            let most = Route::Out(self.split().0);
+            self.postpone(None, HURRIED_SPOIL_HOPS, most, Channel::Cuts, bid);
+        } else if let Ok(Message::Proposal(bid)) = decode(&bid) {
+            self.bid_to_a_few(bid);
+        }
     }
 
     /// The proposal comes late, and to less than a quorum. A usurper has it notarized at the last moment,

@@ -28,6 +28,8 @@ pub enum Route {
     Out(Vec<WitnessId>),
     /// To its honest self, from this peer.
     In(WitnessId),
+    /// A spoiler's bid, whose way depends on how long this tick has waited.
+    AsHeir(Tick),
 }
 
 pub async fn run(
@@ -49,6 +51,10 @@ pub async fn run(
         clock.sleep(Duration::from_millis(due_ms.saturating_sub(now_ms))).await;
         match route {
             Route::Out(peers) => cheater.send_to(&peers, channel, &message),
+            Route::AsHeir(tick) => {
+                let waited_ms = now_ms.saturating_sub(cheater.founding.boundary_ms(tick));
+                cheater.spoil_as_heir(message, waited_ms as f64 / hop_ms);
+            }
             Route::In(from) => {
                 cheater.inbox.deliver(from, channel, envelope::wrap(cheater.epoch(), message))
             }

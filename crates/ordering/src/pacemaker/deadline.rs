@@ -93,23 +93,22 @@ impl Pacemaker {
         }
     }
 
-    /// What the term's start allows counts only until `at_most`.
+    /// A term's first views get longer than their ticks would allow, but only until `at_most`.
     fn finalization_due(&self, due: Instant, at_most: Instant, pace: Pace) -> Instant {
         let Term { began_at, has_heir, .. } = self.term;
         (due + pace.finalization()).max((began_at + pace.first_finalization(has_heir)).min(at_most))
     }
 
+    /// When a term must be notarized so that, if it fails, the next can still make the oldest open
+    /// tick on time. That leaves a term that begins late no room for a resend, but to try another
+    /// leader takes hardly longer. Once the tick is late anyway, terms have their room again.
     fn hurried_by(&self, facts: &Facts, pace: Pace) -> Instant {
-        let (due, began_at) =
-            ((facts.due_after)(self.ledger.newest_final().1.cut), self.term.began_at);
-        if began_at >= due + pace.hops(crate::knob!("K_HOPELESS", 20) as u32)
-            || self.view == View(1)
-        {
+        let (_, newest) = self.ledger.newest_final();
+        let (due, began_at) = ((facts.due_after)(newest.cut), self.term.began_at);
+        if began_at >= due + pace.late() || self.view == View(1) {
             return Instant::MAX;
         }
-        let tenths = |count: i64| pace.hops(count as u32) / 10;
-        (due + tenths(crate::knob!("K_ABS", 120)))
-            .max(began_at + tenths(crate::knob!("K_FLOOR", 33)))
+        (due + pace.last_notarization()).max(began_at + pace.hurried_notarization())
     }
 
     /// When complaints end the term, if more witnesses have made them than may cheat.

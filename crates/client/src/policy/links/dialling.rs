@@ -12,6 +12,7 @@ const SLIDE_MS: Ms = 5400;
 const HOLD_MS_MAX: Ms = 12_000;
 /// A busy moment delays one answer, so the own link gets this many pings before it counts as far.
 const PINGS_MIN: i64 = 2;
+const MOVES_KEPT: i64 = 3;
 
 impl Links {
     /// Does all that is due.
@@ -47,8 +48,9 @@ impl Links {
         DOUBTS_FREE + if blame > Some(Blame::Slow) { escapes } else { 0 }
     }
 
+    /// Couriers that go before a witness is proved to ignore actions must leave tries for moves.
     pub(super) fn early_couriers_free(&self) -> i64 {
-        self.free_for(Some(Blame::Swallowing)) - crate::knob!("K_LEAVE", 3)
+        self.free_for(Some(Blame::Swallowing)) - MOVES_KEPT
     }
 
     /// A courier costs a gateway no stream, so it may go on where rivals have stopped, past every possible cheat.
@@ -135,10 +137,10 @@ impl Links {
         rival.verdict_at().max(rival.trial_at + hold_ms)
     }
 
-    /// A slow line needs longer for any witness.
+    /// A slow line needs longer for any witness. A probe's greeting alone would leave out the handshakes.
     fn trial_ms(&self) -> Ms {
-        let greeting_ms = self.own().and_then(|own| own.greeting_ms).unwrap_or(0);
-        (4 * greeting_ms).clamp(TRIAL_MS, TRIAL_MS_MAX)
+        let answer_ms = self.own().map_or(0, |own| own.trial_at - own.dialled_at);
+        (4 * answer_ms).clamp(TRIAL_MS, TRIAL_MS_MAX)
     }
 
     fn open(&mut self, now: Ms) {
@@ -215,6 +217,7 @@ impl Links {
             id,
             gateway,
             role,
+            dialled_at: now,
             heard_at: now,
             greeting_ms: None,
             is_lively: false,

@@ -57,6 +57,7 @@ pub struct Link {
     pub id: LinkId,
     pub gateway: Gateway,
     role: Role,
+    dialled_at: Ms,
     /// When it was last heard, or else opened.
     heard_at: Ms,
     /// How long it took to answer its hello.
@@ -379,20 +380,18 @@ impl Links {
         self.due_at = self.due_at.min(now - age_ms + self.tick_ms);
     }
 
-    /// A new tick was timely. `is_content` says that no action was lately refused or late, and `is_ignored` that
-    /// actions have long had neither a receipt nor a refusal, which no honest witness does in a timely world.
+    /// A new tick was timely. No honest witness ignores actions for long in such a world, so copies go to two others.
     pub fn handle_timely(&mut self, sender: &Sender, now: Ms) {
-        let (is_content, is_ignored) = (sender.is_content(now), sender.is_ignored());
         self.redials.handle_good_tick();
         self.silences.handle_good_tick();
-        if is_content && self.own().is_none_or(|own| own.crowded_tries <= 0) {
+        if sender.is_content(now) && self.own().is_none_or(|own| own.crowded_tries <= 0) {
             self.budget.handle_good_tick();
         }
-        let is_cheap = self.budget.level(self.early_couriers_free()) < 0;
-        self.couriers_due = if is_ignored {
+        self.couriers_due = if sender.is_ignored() {
             2
-        } else if sender.is_still_ignored() && is_cheap {
-            crate::knob!("K_WIDE", 2) - i64::from(self.blame.is_some())
+        } else if sender.is_ignored_again() && self.budget.level(self.early_couriers_free()) < 0 {
+            // A blamed witness's rival is one of the two.
+            2 - i64::from(self.blame.is_some())
         } else {
             0
         };

@@ -384,7 +384,7 @@ impl Liveness {
                         Step::Back(it) => Some(Message::Backing(it.view, it.bidder)),
                         Step::Pulse => Some(Message::Pulse),
                         Step::Complain(term) => Some(Message::Complaint(term)),
-                        Step::Choose(..) | Step::Doubt | Step::RepeatBid => None,
+                        Step::Choose(..) | Step::RepeatBid => None,
                     });
                 }
             }
