@@ -21,6 +21,8 @@ pub const USAGE: &str = "usage.json";
 pub const CRASHES: &str = "crashes.json";
 /// For each witness: a line of `[tick, stages]` for each tick that it saved.
 pub const STAGES: &str = "stages.jsonl";
+/// For each witness: a line of `[tick, streams, Unix ms]` for each round that its gateway ended.
+pub const ROUNDS: &str = "rounds.jsonl";
 /// For each witness: an empty file, once it has shown that its seat has changed hands.
 pub const RETIRED: &str = "retired";
 /// A folder with a file for each machine, and in it a [`Load`] a line.

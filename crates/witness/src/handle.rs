@@ -241,6 +241,11 @@ impl Handle {
         self.delivered.send_replace(round);
     }
 
+    /// Changes as each round ends.
+    pub fn watch_rounds(&self) -> watch::Receiver<RoundTime> {
+        self.delivered.subscribe()
+    }
+
     /// How long an action can still wait, and be in the lane's next batch. `None` if no batch is due.
     pub fn until_seal(&self) -> Option<crate::NextSeal> {
         self.door.next_seal((self.clock)().instant)

@@ -19,7 +19,7 @@ use hollowmere_gateway::Limits;
 use hollowmere_host::{time::Monotonic, watch};
 use hollowmere_network::Inbox;
 
-use hollowmere_witness::{Handle, PhaseLabel, Role, Status};
+use hollowmere_witness::{Handle, PhaseLabel, Role, RoundTime, Status};
 use rustix::process::{Signal, getpid, kill_process};
 
 use super::{keeper::Notice, machine, site::Layout, usage, world};
@@ -149,7 +149,7 @@ pub fn run(args: Args) -> Result<()> {
 
     let records = run::witness_folder(&args.run, machine);
     let append = |name| File::options().create(true).append(true).open(records.join(name));
-    let (signed, stages) = (append(tap::FILE)?, append(run::STAGES)?);
+    let (signed, stages, rounds) = (append(tap::FILE)?, append(run::STAGES)?, append(run::ROUNDS)?);
     let last_sure_ms = tap::last_sure_ms(&tap::read_file(&records.join(tap::FILE))?, machine);
     let tap = Box::new(move |entry: Signed| {
         let written = borsh::to_vec(&entry).and_then(|bytes| (&signed).write_all(&bytes));
@@ -197,6 +197,8 @@ pub fn run(args: Args) -> Result<()> {
         let (handle, source) = rig.start(context.child("node"), config)?;
         let watched = handle.clone();
         context.child("stages").spawn(|_| record_stages(watched, stages));
+        let ended = handle.watch_rounds();
+        context.child("rounds").spawn(|_| record_rounds(ended, rounds));
         let status = handle.watch_status();
         context
             .child("retirement")
@@ -248,6 +250,14 @@ async fn record_stages(handle: Handle, mut file: File) -> Result<()> {
                 )?;
             }
         }
+    }
+}
+
+async fn record_rounds(mut ended: watch::Receiver<RoundTime>, mut file: File) -> Result<()> {
+    loop {
+        ended.changed().await?;
+        let RoundTime { tick, streams, .. } = *ended.borrow_and_update();
+        file.write_all(format!("[{},{streams},{}]\n", tick.0, run::unix_ms()).as_bytes())?;
     }
 }
 
