@@ -119,7 +119,8 @@ impl Delivery {
         }
         let mut state = stream.state.lock();
         let price = state.session.lacking_bytes(&*self.feed.ticks()) as u64;
-        let (bytes_per_s, now) = (self.scheduler.lock().newcomer_bytes_per_s(), self.clock.now());
+        let now = self.clock.now();
+        let bytes_per_s = self.scheduler.lock().expected_newcomer_bytes_per_s(now);
         let is_admitted = self.logins.lock().admit(stream.path[0], price, bytes_per_s, now);
         state.login = is_admitted.then_some(price);
         is_admitted

@@ -22,6 +22,8 @@ pub(super) struct Round<S> {
     /// For how long it was told to wait for the link, and until when. A thread that is starved waits longer than that.
     held: Duration,
     held_until: Instant,
+    /// The same while the pace was still climbing to the link's rate. That is no sign of load, so it is not counted.
+    excused: Duration,
 }
 
 /// What one thread has done for a few streams.
@@ -42,8 +44,8 @@ pub(super) struct Outcome<S> {
 
 impl<S> Round<S> {
     pub fn new(tick: Option<Tick>, order: VecDeque<S>, waiting: u64, now: Instant) -> Self {
-        let (visitors, done, held) = Default::default();
-        Self { began: now, tick, order, visitors, done, waiting, held, held_until: now }
+        let (visitors, done, held, excused) = Default::default();
+        Self { began: now, tick, order, visitors, done, waiting, held, held_until: now, excused }
     }
 
     pub fn has_streams_left(&self) -> bool {
@@ -68,8 +70,9 @@ impl<S> Round<S> {
         rest.rev().for_each(|stream| self.order.push_front(stream));
     }
 
-    pub fn hold(&mut self, debt: Duration, now: Instant) {
-        self.held += (now + debt) - self.held_until.max(now);
+    pub fn hold(&mut self, debt: Duration, is_climbing: bool, now: Instant) {
+        let held = if is_climbing { &mut self.excused } else { &mut self.held };
+        *held += (now + debt) - self.held_until.max(now);
         self.held_until = self.held_until.max(now + debt);
     }
 
@@ -78,7 +81,7 @@ impl<S> Round<S> {
         let Visited { mut pace, bytes } = self.done;
         // It may have been quick only by what that rate had saved up.
         let at_the_rate = Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1) as f64);
-        let took = (now - self.began).max(at_the_rate);
+        let took = (now - self.began).saturating_sub(self.excused).max(at_the_rate);
         pace.has_waited = self.held.max(at_the_rate) > took / 2;
         // A rush of ticks ends a round sooner, and says nothing of the link.
         let is_link_full = pace.has_waited && took > tick_length * 3 / 4;

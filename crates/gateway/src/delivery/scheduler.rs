@@ -106,10 +106,15 @@ impl<S, T> Scheduler<S, T> {
     }
 
     /// With few players inside there is little to protect, so newcomers may have what rounds twice as long would leave.
-    pub fn newcomer_bytes_per_s(&self) -> u64 {
+    fn newcomer_bytes_per_s(&self) -> u64 {
         let per_s = self.uplink.player_bytes_per_s();
         let unused = per_s.saturating_sub(2 * self.round_bytes_per_s);
         unused.max(per_s / NEW_DIVISOR).min(self.bytes_per_s)
+    }
+
+    /// While the pace climbs, only the operator's rate is known to be a limit.
+    pub fn expected_newcomer_bytes_per_s(&self, now: Instant) -> u64 {
+        if self.uplink.is_climbing(now) { self.bytes_per_s } else { self.newcomer_bytes_per_s() }
     }
 
     pub fn note_round(&mut self, bytes: u64, tick_length: Duration) {
@@ -193,7 +198,8 @@ impl<S, T> Scheduler<S, T> {
             }
             let debt = self.uplink.debt(now).max(self.rate.debt(now));
             if !debt.is_zero() {
-                self.round.iter_mut().for_each(|round| round.hold(debt, now));
+                let is_climbing = self.uplink.is_climbing(now) && self.rate.debt(now).is_zero();
+                self.round.iter_mut().for_each(|round| round.hold(debt, is_climbing, now));
                 return Job::Wait(Some(debt));
             }
             if let Some(stream) = self.begun.pop_front() {
@@ -226,6 +232,7 @@ impl<S, T> Scheduler<S, T> {
             queue.served += bytes;
         }
         if turn.class == Class::New {
+            self.follow_the_link();
             self.newcomers.spend(bytes, now);
         }
     }

@@ -56,8 +56,11 @@ const LOSS_MEMORY: Duration = Duration::from_millis(300);
 const OVERFLOW_SHARE: f64 = 1.0 / 8.0;
 /// 1 Mbit/s.
 const FLOOR_PER_S: f64 = 125e3;
-/// 10 Mbit/s.
-const FIRST_PER_S: f64 = 1.25e6;
+/// The first pace is this share of the declared rate, and at least 10 Mbit/s.
+const FIRST_SHARE: f64 = 0.01;
+const FIRST_PER_S_MIN: f64 = 1.25e6;
+/// Longer than the time between two readings, while players fill the pace.
+const CLIMB_MEMORY: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(3);
 /// If no mark is heard of for so long while players fill the link, it has overflowed. If none has ever been heard of,
 /// the other witnesses are away or do not answer marks, and the pace is the declared one.
@@ -77,6 +80,8 @@ pub(super) struct Gauge {
     /// Up to here, the pace grows by the largest steps.
     safe_per_s: f64,
     grown_at: Instant,
+    /// Until then the last calm reading shows that the pace has not met the link's rate.
+    climbs_until: Instant,
     /// The first mark that was sent after the last reading.
     unread_since: Option<Mark>,
     cut_at: Instant,
@@ -122,6 +127,11 @@ impl Gauge {
         self.pace_per_s() < self.ceiling_per_s
     }
 
+    /// Whether the pace grows by the largest steps whenever players fill it, and so says nothing of the link.
+    pub fn is_climbing(&self, now: Instant) -> bool {
+        self.is_below_ceiling() && (self.per_s.is_none() || now < self.climbs_until)
+    }
+
     pub fn paused_until(&self) -> Instant {
         self.drained_at
     }
@@ -164,9 +174,9 @@ impl Gauge {
         if self.per_s.is_none() && !self.expects_readings {
             // The pace has been the declared one, which nobody has measured.
             let run = ledger.fastest_run(Instant::default(), mark, queue + QUEUE_MIN);
-            self.per_s = Some(FIRST_PER_S.max(2.0 * run.per_s));
+            self.per_s = Some(self.first_per_s().max(2.0 * run.per_s));
         }
-        self.per_s.get_or_insert(FIRST_PER_S);
+        self.per_s = self.per_s.or(Some(self.first_per_s()));
         self.unread_since = None;
         if mark.at < self.drained_at {
             self.unchecked.iter_mut().for_each(|cut| cut.queue = cut.queue.max(queue));
@@ -211,6 +221,9 @@ impl Gauge {
             return;
         }
         self.is_draining = false;
+        if self.step >= STEP_MAX {
+            self.climbs_until = now + CLIMB_MEMORY;
+        }
         let (pace_per_s, most_per_s) = (self.pace_per_s(), 2.0 * self.proven_per_s());
         if pace_per_s < most_per_s
             && mark.at >= self.grown_at + TRIAL_TIME
@@ -270,8 +283,12 @@ impl Gauge {
         }
     }
 
+    fn first_per_s(&self) -> f64 {
+        FIRST_PER_S_MIN.max(FIRST_SHARE * self.ceiling_per_s)
+    }
+
     fn pace_per_s(&self) -> f64 {
-        let per_s = self.per_s.or(self.expects_readings.then_some(FIRST_PER_S));
+        let per_s = self.per_s.or(self.expects_readings.then_some(self.first_per_s()));
         per_s.map_or(self.ceiling_per_s, |per_s| per_s.min(self.ceiling_per_s))
     }
 
@@ -289,7 +306,7 @@ impl Gauge {
 
     fn cut(&mut self, per_s: f64, pause: Duration, now: Instant) {
         (self.per_s, self.warning) = (Some(per_s.max(FLOOR_PER_S)), None);
-        (self.cut_at, self.pause) = (now, pause.min(PAUSE_MAX));
+        (self.cut_at, self.climbs_until, self.pause) = (now, now, pause.min(PAUSE_MAX));
         self.drained_at = now + self.pause;
         self.proven.clear();
     }

@@ -129,6 +129,12 @@ impl Uplink {
         self.0.lock().gauge.bytes_per_s()
     }
 
+    /// Whether the link may well carry far more than [`Self::bytes_per_s`], which will then soon show. Bytes that wait
+    /// for such a pace are no sign of an overload.
+    pub fn is_climbing(&self, now: Instant) -> bool {
+        self.0.lock().gauge.is_climbing(now)
+    }
+
     /// What votes and batches have lately left of that.
     pub fn player_bytes_per_s(&self) -> u64 {
         let state = self.0.lock();
@@ -173,6 +179,8 @@ impl Uplink {
     pub fn handle_reading(&self, reading: Reading, now: Instant) {
         let state = &mut *self.0.lock();
         state.gauge.handle_reading(&state.ledger, reading, now);
+        let (queue, mbit_s) = (reading.queue, state.gauge.bytes_per_s() / 125_000);
+        tracing::trace!(?queue, reading.is_lossy, age = ?(now - reading.mark.at), mbit_s, "read a mark");
         state.follow_gauge();
     }
 }
