@@ -63,6 +63,13 @@ struct Machine {
     links: Links,
     tray: Arc<Tray>,
     wake_at: Duration,
+    stalled_until: Duration,
+}
+
+impl Machine {
+    fn next_turn(&self) -> Duration {
+        self.wake_at.max(self.stalled_until)
+    }
 }
 
 /// What a story does to a packet that is about to arrive.
@@ -149,11 +156,16 @@ impl Net {
         };
         change(&mut setup);
         let links = Links::new(setup, tray.clone(), &mut self.rng, self.began_at + self.now);
-        self.machines.insert(machine, Machine { links, tray, wake_at: self.now });
+        self.machines.insert(machine, Machine { links, tray, wake_at: self.now, stalled_until: self.now });
     }
 
     pub fn kill(&mut self, machine: usize) {
         self.machines.remove(&machine);
+    }
+
+    /// Its links get no turn for so long.
+    pub fn stall(&mut self, machine: usize, span: Duration) {
+        self.machines.get_mut(&machine).expect("it runs").stalled_until = self.now + span;
     }
 
     pub fn upgrade(&mut self, machine: usize, upgrade: hollowmere_protocol::Upgrade) {
@@ -206,7 +218,7 @@ impl Net {
     pub fn run_until(&mut self, end: Duration) {
         loop {
             let arrival = self.flying.first_key_value().map(|((due, _), _)| *due);
-            let wakes = self.machines.values().map(|machine| machine.wake_at);
+            let wakes = self.machines.values().map(Machine::next_turn);
             match wakes.chain(arrival).min().filter(|&next| next <= end) {
                 Some(next) => self.now = self.now.max(next),
                 None => return self.now = end,
@@ -235,7 +247,7 @@ impl Net {
 
     fn poll(&mut self) {
         let (at, mut packets) = (self.now, Vec::new());
-        for (&by, machine) in self.machines.iter_mut().filter(|(_, it)| it.wake_at <= at) {
+        for (&by, machine) in self.machines.iter_mut().filter(|(_, it)| it.next_turn() <= at) {
             while !self.do_lookups_hang
                 && let Some((key, _)) = machine.links.poll_lookup()
             {

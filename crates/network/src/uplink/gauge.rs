@@ -9,7 +9,9 @@
 //!
 //! Not every wait is our doing, and yielding to the others would starve the players for nothing:
 //!
-//! - Lost packets alone are no sign, and one late mark may be a stall, so a cut takes two.
+//! - Lost packets alone are no sign, and one late mark may be chance, so a cut takes two.
+//! - A wait counts only beyond the machine's own recent [stalls](super::stalls).
+//! - Marks that arrive together count as one. If many bytes lay between them, they were held up, and the link is quick.
 //! - A wait counts only behind players' bytes that passed about as fast as any have lately.
 //! - A queue that the pause has hardly shortened is another program's. It counts as part of the path.
 //! - Another program's TCP takes whatever we give up, so that the link seems ever slower. The pace therefore stays
@@ -96,6 +98,8 @@ pub(super) struct Gauge {
     proven: VecDeque<(Instant, f64)>,
     /// When the last mark was sent that met a queue.
     queued_at: Instant,
+    /// The last mark and its arrival, if it met one.
+    late: Option<(Mark, Instant)>,
     lossy_at: Option<Instant>,
     /// The queue has overflowed, and no mark has found it empty since.
     is_draining: bool,
@@ -115,6 +119,7 @@ impl Gauge {
         Self { ceiling_per_s: ceiling_per_s as f64, step: STEP_MAX, ..Self::default() }
     }
 
+    pub fn dbg(&self) -> String { format!("proven {:.0} step {:.3} foreign {:?} drain {}", self.proven_per_s()/125e3, self.step, self.foreign, self.is_draining) }
     pub fn set_ceiling(&mut self, per_s: u64) {
         self.ceiling_per_s = per_s as f64;
     }
@@ -169,7 +174,7 @@ impl Gauge {
         }
     }
 
-    pub fn handle_reading(&mut self, ledger: &Ledger, reading: Reading, now: Instant) {
+    pub fn handle_reading(&mut self, ledger: &Ledger, reading: Reading, stall: Duration, now: Instant) {
         let Reading { mark, queue, is_lossy } = reading;
         if self.per_s.is_none() && !self.expects_readings {
             // The pace has been the declared one, which nobody has measured.
@@ -200,27 +205,30 @@ impl Gauge {
         }
         self.foreign = self.foreign.min(queue);
         match queue - self.foreign {
-            own if own < QUEUE_MAX => self.handle_calm(ledger, mark, own, now),
-            own if is_lossy || self.is_draining => self.handle_overflow(ledger, mark, own, now),
-            own => self.handle_queue(ledger, mark, own, now),
+            own if own >= QUEUE_MAX && (is_lossy || self.is_draining) => {
+                self.handle_overflow(ledger, mark, own, now);
+            }
+            own if own < QUEUE_MAX + stall => self.handle_calm(ledger, mark, own, stall, now),
+            own => self.handle_queue(ledger, mark, own, stall, now),
         }
     }
 
-    fn handle_calm(&mut self, ledger: &Ledger, mark: Mark, queue: Duration, now: Instant) {
+    fn handle_calm(&mut self, ledger: &Ledger, mark: Mark, queue: Duration, stall: Duration, now: Instant) {
+        self.late = None;
         // A run that began before the last queue may have been dropped in part.
         let run = ledger.fastest_run(self.queued_at.max(self.drained_at), mark, queue + QUEUE_MIN);
         self.proven.push_back((mark.at, run.per_s));
         if run.bytes.all as f64 >= run.per_s * TRIAL_TIME.as_secs_f64() {
             self.best_per_s = self.best_per_s.max(run.per_s);
         }
-        if queue >= QUEUE_MIN {
+        if queue >= QUEUE_MIN + stall {
             // Near a measured rate, a short queue is the first sign of having reached it.
             if self.step < STEP_GUESSED {
                 self.step = (self.step / STEP_FACTOR).max(STEP_MEASURED);
             }
             return;
         }
-        self.is_draining = false;
+        self.is_draining &= queue >= QUEUE_MIN;
         if self.step >= STEP_MAX {
             self.climbs_until = now + CLIMB_MEMORY;
         }
@@ -260,13 +268,20 @@ impl Gauge {
         (self.step, self.best_per_s, self.unchecked) = (STEP_GUESSED, 0.0, None);
     }
 
-    fn handle_queue(&mut self, ledger: &Ledger, mark: Mark, queue: Duration, now: Instant) {
+    fn handle_queue(&mut self, ledger: &Ledger, mark: Mark, queue: Duration, stall: Duration, now: Instant) {
         self.queued_at = mark.at;
-        if queue >= QUEUE_DEEP {
+        let before = self.late.replace((mark, mark.at + queue));
+        if let Some((earlier, _)) = before.filter(|&(_, at)| mark.at + queue <= at + QUEUE_MIN) {
+            let per_s = mark.bytes_since(earlier) as f64 / QUEUE_MIN.as_secs_f64();
+            self.warning.take_if(|_| per_s > self.per_s.unwrap_or(0.0));
+            return;
+        }
+        let is_deep = queue >= QUEUE_DEEP + stall && before.is_some();
+        if is_deep {
             self.best_per_s = 0.0;
         }
         let called_for = self.pace_called_for(ledger.fastest_run(self.drained_at, mark, queue));
-        if called_for.is_none() && queue >= QUEUE_DEEP {
+        if called_for.is_none() && is_deep {
             // A link that has just become slower fits nothing that was proven.
             self.handle_overflow(ledger, mark, queue, now);
         } else if let Some(per_s) = called_for

@@ -30,6 +30,12 @@ pub(super) struct Run {
     pub per_s: f64,
 }
 
+impl Mark {
+    pub(super) fn bytes_since(self, earlier: Self) -> u64 {
+        self.before.all.saturating_sub(earlier.before.all)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Ledger {
     total: Bytes,

@@ -9,6 +9,7 @@ use hollowmere_testing::{
     net::{Fate, tick_of_traffic},
     path::Bottleneck,
 };
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::collections::VecDeque;
 
 const SEGMENT_BYTES: u64 = 1_448;
@@ -221,4 +222,45 @@ fn players_keep_half_of_what_they_want_beside_another_programs_upload() {
         outcomes.push(outcome.players_mbit_s);
     }
     assert!(outcomes.iter().all(|&mbit_s| mbit_s >= 4.0), "{outcomes:?}");
+}
+
+/// The host takes a third of the time from the links' thread, and as much from whatever passes its packets on.
+fn busy_host(seed: u64) -> impl FnMut(&mut Net) {
+    let (mut rng, mut next_at) = (StdRng::seed_from_u64(seed), [Duration::ZERO; 2]);
+    move |net| {
+        let now = net.now;
+        for (thread, at) in next_at.iter_mut().enumerate().filter(|(_, at)| **at <= now) {
+            let span = ms(if rng.random_ratio(1, 20) { 250 } else { 60 }).mul_f64(rng.random());
+            *at = now + span + ms(rng.random_range(0..140));
+            if thread == 0 {
+                net.stall(0, span);
+            } else {
+                let until = now + span;
+                let fate = move |from| if from == 0 { Fate::HeldUntil(until) } else { Fate::Arrives };
+                net.meddle = Box::new(move |packet| fate(packet.from));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_busy_host_does_not_pass_for_a_slow_link() {
+    for seed in 0..4 {
+        let (mut world, mut host) = (World::new(hops_of(100), 200, 60.0), busy_host(seed));
+        world.play(20, &mut host);
+        let paces = [(); 10].map(|()| world.play(6, &mut host).paced_mbit_s);
+        println!("{seed}: {paces:.0?}");
+        assert!(paces.iter().all(|&it| it >= 120.0), "{seed}: {paces:.0?}");
+    }
+}
+
+#[test]
+fn a_slow_link_is_still_measured_on_a_busy_host() {
+    for (seed, queue_ms) in [(0, 100), (1, 400), (2, 2_000)] {
+        let mut world = World::new(hops_of(100), 1_000, 40.0).narrowed(12.0, queue_ms);
+        let mut host = busy_host(seed);
+        let [_, settled] = [25, 75].map(|ticks| world.play(ticks, &mut host));
+        println!("{queue_ms}: {settled:.1?}");
+        assert!(settled.vote_ms <= 500 && settled.players_mbit_s >= 6.0, "{settled:.1?}");
+    }
 }
