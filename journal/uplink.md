@@ -77,6 +77,26 @@ No tick was late. The last figure is 74% of the best, and so misses the aim of 8
 
 The pace stays within twice what the link has carried, which draws a round out, and it takes about 4 s to climb from 10 to 400 Mbit/s. Remembering the rate across restarts, or doubling at first, were not tried.
 
+## A busy host
+
+On [16 rented machines](where-the-time-goes.md), seven hosts took 2 to 4 of a witness's 8 cores, in stalls of tens of milliseconds. Two late marks within two ticks were then the rule. Each pair ended the climb or cut the pace,
+which stood at 50 to 350 Mbit/s on links of 1,000 for the whole run. Rounds took 500 ms, and the cap fell to its floor.
+
+The test stalls the links' thread and the packets' way out, each for a third of the time. Its quick link is declared as 200 Mbit/s, so the ceiling is 180. Its slow one has 12 Mbit/s and a queue of 100 ms.
+
+| Rule | The pace on the quick link | The slow link: players' Mbit/s; the slowest 5% of votes, ms |
+| --- | --- | --- |
+| Two late marks | 48 | 6.2; 88 |
+| Marks that arrive together count as one | 48 | 6.5; 88 |
+| And a wait counts only beyond the thread's own longest recent stall (0b217b07) | 180 | 6.5; **1,527** |
+| Two late marks, and none since that was too quick for their rate | 67 to 72 | 7.2; 88 |
+| **Three such, or one and an overflow** | 180 | 9.1; 94 |
+
+Measuring the stalls was the obvious cure, but the allowance hides any queue that is shorter than a stall. The marks themselves tell the two apart: a queue that the pace causes cannot vanish while the pace goes on.
+Three marks alone were too slow for a queue of 40 ms, which overflows first.
+
+**The price** is one more mark before a cut. Beside another program's upload, in a queue of 40 ms, the slowest votes take 203 ms where they took 69, and the players get 8.0 Mbit/s where they got 6.5.
+
 ## Wrong guesses
 
 - **Starting at the declared rate,** or at a 16th of it. What the queue drops stays in the players' sockets, and the kernel sends it again at no pace of ours. Resent stamps then seem late by a round trip. Saturated, votes stayed 1 to 8 s late. The pace now starts at 10 Mbit/s and has to prove each step.

@@ -156,7 +156,8 @@ impl Net {
         };
         change(&mut setup);
         let links = Links::new(setup, tray.clone(), &mut self.rng, self.began_at + self.now);
-        self.machines.insert(machine, Machine { links, tray, wake_at: self.now, stalled_until: self.now });
+        self.machines
+            .insert(machine, Machine { links, tray, wake_at: self.now, stalled_until: self.now });
     }
 
     pub fn kill(&mut self, machine: usize) {

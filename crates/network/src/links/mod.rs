@@ -139,8 +139,6 @@ pub struct Links {
     pub favored: Option<WitnessId>,
     /// The world's newest.
     upgrade: Upgrade,
-    /// When it asked for its next turn.
-    wake_at: Instant,
     chores_at: Instant,
     chore_count: u64,
     /// The favored peer's link, if it has a new message to send.
@@ -174,7 +172,6 @@ impl Links {
             lookups: Vec::new(),
             favored: None,
             upgrade: Upgrade::NONE,
-            wake_at: now,
             chores_at: now,
             chore_count: 0,
             first: None,
@@ -299,7 +296,6 @@ impl Links {
 
     /// Delivers and sends all that is due. Returns when to call it again, if nothing comes first.
     pub fn poll(&mut self, now: Instant) -> Instant {
-        self.uplink.handle_turn(now - self.wake_at, moment(now));
         if now >= self.chores_at {
             self.do_chores(now);
         }
@@ -321,8 +317,7 @@ impl Links {
         self.tell_uplink(stamp_count, moment(now));
         let wakes = self.table.0.values().map(|link| link.wake_at.unwrap_or(now));
         let mark_at = self.mark_at().map(|at| now + (at - moment(now)));
-        self.wake_at = wakes.chain(mark_at).fold(self.chores_at, Instant::min).max(now);
-        self.wake_at
+        wakes.chain(mark_at).fold(self.chores_at, Instant::min)
     }
 
     /// Gives each peer's link the stamp and the answers that are due. Returns on how many there is a stamp.

@@ -9,9 +9,9 @@
 //!
 //! Not every wait is our doing, and yielding to the others would starve the players for nothing:
 //!
-//! - Lost packets alone are no sign, and one late mark may be chance, so a cut takes two.
-//! - A wait counts only beyond the machine's own recent [stalls](super::stalls).
-//! - Marks that arrive together count as one. If many bytes lay between them, they were held up, and the link is quick.
+//! - Lost packets alone are no sign.
+//! - A busy host stalls its machines many times a second. So a cut takes several late marks, and none since that came
+//!   sooner than their rate would allow.
 //! - A wait counts only behind players' bytes that passed about as fast as any have lately.
 //! - A queue that the pause has hardly shortened is another program's. It counts as part of the path.
 //! - Another program's TCP takes whatever we give up, so that the link seems ever slower. The pace therefore stays
@@ -34,6 +34,8 @@ const QUEUE_DEEP: Duration = Duration::from_millis(200);
 const YIELD_SHARE_MIN: f64 = 0.75;
 /// By this factor at most, a cut that did not help is undone.
 const UNDO_MAX: f64 = 1.3;
+/// A stall delays the marks of one moment, and a queue all of them.
+const WARNINGS_PER_CUT: usize = 3;
 /// Of the measured rate.
 const PACE_SHARE: f64 = 0.95;
 /// Two ticks, since players' bytes come once in each.
@@ -98,13 +100,29 @@ pub(super) struct Gauge {
     proven: VecDeque<(Instant, f64)>,
     /// When the last mark was sent that met a queue.
     queued_at: Instant,
-    /// The last mark and its arrival, if it met one.
-    late: Option<(Mark, Instant)>,
     lossy_at: Option<Instant>,
     /// The queue has overflowed, and no mark has found it empty since.
     is_draining: bool,
-    /// A mark that would have caused a cut, had it been the second, and the pace that it called for.
-    warning: Option<(Instant, f64)>,
+    /// The late marks that call for a cut, until there are enough.
+    warnings: Vec<Warning>,
+    last_queue: Duration,
+}
+
+struct Warning {
+    mark: Mark,
+    queue: Duration,
+    /// The pace that it calls for.
+    per_s: f64,
+}
+
+impl Warning {
+    /// Whether a later mark would have waited clearly longer, if the link were so slow.
+    fn is_refuted_by(&self, mark: Mark, queue: Duration) -> bool {
+        let bytes = mark.bytes_since(self.mark) as f64;
+        let left_at =
+            self.mark.at + self.queue + Duration::from_secs_f64(bytes * PACE_SHARE / self.per_s);
+        mark.at + queue + QUEUE_MAX.min(self.queue / 2) < left_at
+    }
 }
 
 /// The pace and the step before, and the longest queue until the pause ended.
@@ -119,7 +137,6 @@ impl Gauge {
         Self { ceiling_per_s: ceiling_per_s as f64, step: STEP_MAX, ..Self::default() }
     }
 
-    pub fn dbg(&self) -> String { format!("proven {:.0} step {:.3} foreign {:?} drain {}", self.proven_per_s()/125e3, self.step, self.foreign, self.is_draining) }
     pub fn set_ceiling(&mut self, per_s: u64) {
         self.ceiling_per_s = per_s as f64;
     }
@@ -174,7 +191,7 @@ impl Gauge {
         }
     }
 
-    pub fn handle_reading(&mut self, ledger: &Ledger, reading: Reading, stall: Duration, now: Instant) {
+    pub fn handle_reading(&mut self, ledger: &Ledger, reading: Reading, now: Instant) {
         let Reading { mark, queue, is_lossy } = reading;
         if self.per_s.is_none() && !self.expects_readings {
             // The pace has been the declared one, which nobody has measured.
@@ -188,7 +205,6 @@ impl Gauge {
             return;
         }
         while self.proven.pop_front_if(|(at, _)| mark.at > *at + MEMORY).is_some() {}
-        self.warning.take_if(|(at, _)| mark.at > *at + MEMORY);
         if is_lossy {
             self.lossy_at = Some(mark.at + queue);
         }
@@ -204,38 +220,45 @@ impl Gauge {
             (self.step, self.foreign) = (cut.step, queue);
         }
         self.foreign = self.foreign.min(queue);
-        match queue - self.foreign {
-            own if own >= QUEUE_MAX && (is_lossy || self.is_draining) => {
-                self.handle_overflow(ledger, mark, own, now);
-            }
-            own if own < QUEUE_MAX + stall => self.handle_calm(ledger, mark, own, stall, now),
-            own => self.handle_queue(ledger, mark, own, stall, now),
+        let own = queue - self.foreign;
+        self.warnings.retain(|it| mark.at <= it.mark.at + MEMORY && !it.is_refuted_by(mark, own));
+        if own < QUEUE_MAX {
+            self.handle_calm(ledger, mark, own, now);
+        } else if is_lossy || self.is_draining {
+            self.handle_overflow(ledger, mark, own, now);
+        } else {
+            self.handle_queue(ledger, mark, own, now);
         }
+        // A short queue overflows before there are enough, and no stall does that.
+        let is_overflowing = is_lossy && own >= QUEUE_MAX;
+        if self.warnings.len() >= if is_overflowing { 1 } else { WARNINGS_PER_CUT } {
+            self.heed_warnings(ledger, queue, now);
+        }
+        self.last_queue = own;
     }
 
-    fn handle_calm(&mut self, ledger: &Ledger, mark: Mark, queue: Duration, stall: Duration, now: Instant) {
-        self.late = None;
+    fn handle_calm(&mut self, ledger: &Ledger, mark: Mark, queue: Duration, now: Instant) {
         // A run that began before the last queue may have been dropped in part.
         let run = ledger.fastest_run(self.queued_at.max(self.drained_at), mark, queue + QUEUE_MIN);
         self.proven.push_back((mark.at, run.per_s));
         if run.bytes.all as f64 >= run.per_s * TRIAL_TIME.as_secs_f64() {
             self.best_per_s = self.best_per_s.max(run.per_s);
         }
-        if queue >= QUEUE_MIN + stall {
+        if queue >= QUEUE_MIN {
             // Near a measured rate, a short queue is the first sign of having reached it.
-            if self.step < STEP_GUESSED {
+            if self.step < STEP_GUESSED && self.last_queue >= QUEUE_MIN {
                 self.step = (self.step / STEP_FACTOR).max(STEP_MEASURED);
             }
             return;
         }
-        self.is_draining &= queue >= QUEUE_MIN;
+        self.is_draining = false;
         if self.step >= STEP_MAX {
             self.climbs_until = now + CLIMB_MEMORY;
         }
         let (pace_per_s, most_per_s) = (self.pace_per_s(), 2.0 * self.proven_per_s());
         if pace_per_s < most_per_s
             && mark.at >= self.grown_at + TRIAL_TIME
-            && self.warning.is_none()
+            && self.warnings.is_empty()
         {
             let safe_per_s = self.safe_per_s.min(pace_per_s * (1.0 + STEP_MAX));
             // Batches are not paced, and may prove far more than the pace.
@@ -268,34 +291,25 @@ impl Gauge {
         (self.step, self.best_per_s, self.unchecked) = (STEP_GUESSED, 0.0, None);
     }
 
-    fn handle_queue(&mut self, ledger: &Ledger, mark: Mark, queue: Duration, stall: Duration, now: Instant) {
+    fn handle_queue(&mut self, ledger: &Ledger, mark: Mark, queue: Duration, now: Instant) {
         self.queued_at = mark.at;
-        let before = self.late.replace((mark, mark.at + queue));
-        if let Some((earlier, _)) = before.filter(|&(_, at)| mark.at + queue <= at + QUEUE_MIN) {
-            let per_s = mark.bytes_since(earlier) as f64 / QUEUE_MIN.as_secs_f64();
-            self.warning.take_if(|_| per_s > self.per_s.unwrap_or(0.0));
-            return;
-        }
-        let is_deep = queue >= QUEUE_DEEP + stall && before.is_some();
-        if is_deep {
+        if queue >= QUEUE_DEEP && self.warnings.len() + 1 >= WARNINGS_PER_CUT {
             self.best_per_s = 0.0;
         }
         let called_for = self.pace_called_for(ledger.fastest_run(self.drained_at, mark, queue));
-        if called_for.is_none() && is_deep {
+        if called_for.is_none() && queue >= QUEUE_DEEP {
             // A link that has just become slower fits nothing that was proven.
             self.handle_overflow(ledger, mark, queue, now);
-        } else if let Some(per_s) = called_for
-            && let Some((_, first_per_s)) = self.warning.replace((mark.at, per_s))
-        {
-            let per_s = f64::midpoint(first_per_s, per_s);
-            self.unchecked = Some(Cut {
-                per_s: self.pace_per_s(),
-                step: self.step,
-                queue: queue + self.foreign,
-            });
-            self.cut(per_s, ledger.queue(per_s / PACE_SHARE, now), now);
-            (self.step, self.safe_per_s) = (STEP_MEASURED, 0.0);
         }
+        self.warnings.extend(called_for.map(|per_s| Warning { mark, queue, per_s }));
+    }
+
+    fn heed_warnings(&mut self, ledger: &Ledger, queue: Duration, now: Instant) {
+        let per_s =
+            self.warnings.iter().map(|it| it.per_s).sum::<f64>() / self.warnings.len() as f64;
+        self.unchecked = Some(Cut { per_s: self.pace_per_s(), step: self.step, queue });
+        self.cut(per_s, ledger.queue(per_s / PACE_SHARE, now), now);
+        (self.step, self.safe_per_s) = (STEP_MEASURED, 0.0);
     }
 
     fn first_per_s(&self) -> f64 {
@@ -320,7 +334,7 @@ impl Gauge {
     }
 
     fn cut(&mut self, per_s: f64, pause: Duration, now: Instant) {
-        (self.per_s, self.warning) = (Some(per_s.max(FLOOR_PER_S)), None);
+        (self.per_s, self.warnings) = (Some(per_s.max(FLOOR_PER_S)), Vec::new());
         (self.cut_at, self.climbs_until, self.pause) = (now, now, pause.min(PAUSE_MAX));
         self.drained_at = now + self.pause;
         self.proven.clear();

@@ -8,7 +8,6 @@
 
 mod gauge;
 mod ledger;
-mod stalls;
 
 pub use ledger::Mark;
 
@@ -16,7 +15,6 @@ use gauge::Gauge;
 use hollowmere_host::{Budget, time::Instant};
 use ledger::{Bytes, Ledger};
 use parking_lot::Mutex;
-use stalls::Stalls;
 use std::{
     sync::{Arc, LazyLock},
     time::Duration,
@@ -70,7 +68,6 @@ struct State {
     ledger: Ledger,
     last_mark: Mark,
     gauge: Gauge,
-    stalls: Stalls,
     /// All bytes at the gauge's rate, and the part of them to which players give way.
     link: Budget,
     peers: Budget,
@@ -87,8 +84,8 @@ impl Uplink {
     pub fn new(declared_mbit_s: u32) -> Self {
         let (gauge, budget) =
             (Gauge::new(counted_per_s(declared_mbit_s)), Budget::per_second(1, 0));
-        let (ledger, last_mark, stalls) = Default::default();
-        let mut state = State { ledger, last_mark, gauge, stalls, link: budget, peers: budget };
+        let (ledger, last_mark) = Default::default();
+        let mut state = State { ledger, last_mark, gauge, link: budget, peers: budget };
         state.follow_gauge();
         Self(Arc::new(Mutex::new(state)))
     }
@@ -178,17 +175,11 @@ impl Uplink {
         gauge.checks_at().filter(|&at| at > last_mark.at).or(is_unwatched.then_some(usually_from))
     }
 
-    /// The links' thread has had its turn, so much later than it had asked for.
-    pub fn handle_turn(&self, lateness: Duration, now: Instant) {
-        self.0.lock().stalls.add(lateness, now);
-    }
-
     /// Readings come in the order of their marks.
     pub fn handle_reading(&self, reading: Reading, now: Instant) {
         let state = &mut *self.0.lock();
-        state.gauge.handle_reading(&state.ledger, reading, if std::env::var("NOSTALL").is_ok() { Duration::ZERO } else { state.stalls.longest() }, now);
+        state.gauge.handle_reading(&state.ledger, reading, now);
         let (queue, mbit_s) = (reading.queue, state.gauge.bytes_per_s() / 125_000);
-        if std::env::var("TR").is_ok() { println!("T {} q {:?} lossy {} stall {:?} pace {mbit_s} {}", reading.mark.at.as_ms(), queue, reading.is_lossy, state.stalls.longest(), state.gauge.dbg()); }
         tracing::trace!(?queue, reading.is_lossy, age = ?(now - reading.mark.at), mbit_s, "read a mark");
         state.follow_gauge();
     }

@@ -10,7 +10,7 @@ use hollowmere_testing::{
     path::Bottleneck,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use std::collections::VecDeque;
+use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 
 const SEGMENT_BYTES: u64 = 1_448;
 /// Linux's least wait before it sends a lost segment again.
@@ -192,17 +192,26 @@ fn a_queue_on_the_way_back_does_not_slow_the_players() {
 
 #[test]
 fn a_third_of_the_peers_cannot_slow_the_players_by_reading_late() {
-    for (late_count, is_slowed) in [(2, false), (6, true)] {
+    for (late_count, is_gradual, is_slowed) in
+        [(2, false, false), (2, true, false), (6, true, true)]
+    {
         let mut world = World::new(hops_of(100), 100, 40.0);
         world.play(12, |_| {});
-        // They read nothing from when a round has begun until 100 ms after it has ended.
+        let held = Rc::new(RefCell::new(BTreeSet::new()));
+        // They read nothing from when a round has begun until 100 ms after it has ended, or they read at half its pace.
         let paces = [(); 30].map(|()| {
             let outcome = world.play(1, |net| {
                 let since_round = (net.now.as_millis() as u64 + 80) % 600;
-                let until = net.now - ms(since_round) + ms(370);
-                net.meddle = Box::new(move |packet| match (packet.from, packet.to <= late_count) {
-                    (0, true) => Fate::HeldUntil(until),
-                    _ => Fate::Arrives,
+                let (now, began) = (net.now, net.now - ms(since_round));
+                let late_ms = if is_gradual { (2 * since_round).min(540) } else { 370 };
+                let (until, was_held) = (began + ms(late_ms), Rc::clone(&held));
+                net.meddle = Box::new(move |packet| {
+                    let is_late = packet.from == 0 && packet.to <= late_count && now < until;
+                    if is_late && was_held.borrow_mut().insert(packet.bytes.clone()) {
+                        Fate::HeldUntil(until)
+                    } else {
+                        Fate::Arrives
+                    }
                 });
             });
             outcome.paced_mbit_s
@@ -236,7 +245,8 @@ fn busy_host(seed: u64) -> impl FnMut(&mut Net) {
                 net.stall(0, span);
             } else {
                 let until = now + span;
-                let fate = move |from| if from == 0 { Fate::HeldUntil(until) } else { Fate::Arrives };
+                let fate =
+                    move |from| if from == 0 { Fate::HeldUntil(until) } else { Fate::Arrives };
                 net.meddle = Box::new(move |packet| fate(packet.from));
             }
         }
