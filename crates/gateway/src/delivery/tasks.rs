@@ -109,7 +109,12 @@ impl Delivery {
             self.scheduler.lock().note_round(delivered.bytes, tick_length);
             self.counters.delivery_us.store(took.as_micros() as u64, Relaxed);
             delivered.took += self.lag.lock().take(self.clock.now());
-            tracing::debug!(?delivered, ?pace, mbit_s = self.uplink.bytes_per_s() / 125_000, "round");
+            tracing::debug!(
+                ?delivered,
+                ?pace,
+                mbit_s = self.uplink.bytes_per_s() / 125_000,
+                "round"
+            );
             self.feed.delivered(delivered);
         }
         self.round_ended.notify_one();
