@@ -9,7 +9,8 @@ use hollowmere_testing::{
     net::{Fate, tick_of_traffic},
     path::Bottleneck,
 };
-use std::collections::VecDeque;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 
 const SEGMENT_BYTES: u64 = 1_448;
 /// Linux's least wait before it sends a lost segment again.
@@ -191,17 +192,26 @@ fn a_queue_on_the_way_back_does_not_slow_the_players() {
 
 #[test]
 fn a_third_of_the_peers_cannot_slow_the_players_by_reading_late() {
-    for (late_count, is_slowed) in [(2, false), (6, true)] {
+    for (late_count, is_gradual, is_slowed) in
+        [(2, false, false), (2, true, false), (6, true, true)]
+    {
         let mut world = World::new(hops_of(100), 100, 40.0);
         world.play(12, |_| {});
-        // They read nothing from when a round has begun until 100 ms after it has ended.
+        let held = Rc::new(RefCell::new(BTreeSet::new()));
+        // They read nothing from when a round has begun until 100 ms after it has ended, or they read at half its pace.
         let paces = [(); 30].map(|()| {
             let outcome = world.play(1, |net| {
                 let since_round = (net.now.as_millis() as u64 + 80) % 600;
-                let until = net.now - ms(since_round) + ms(370);
-                net.meddle = Box::new(move |packet| match (packet.from, packet.to <= late_count) {
-                    (0, true) => Fate::HeldUntil(until),
-                    _ => Fate::Arrives,
+                let (now, began) = (net.now, net.now - ms(since_round));
+                let late_ms = if is_gradual { (2 * since_round).min(540) } else { 370 };
+                let (until, was_held) = (began + ms(late_ms), Rc::clone(&held));
+                net.meddle = Box::new(move |packet| {
+                    let is_late = packet.from == 0 && packet.to <= late_count && now < until;
+                    if is_late && was_held.borrow_mut().insert(packet.bytes.clone()) {
+                        Fate::HeldUntil(until)
+                    } else {
+                        Fate::Arrives
+                    }
                 });
             });
             outcome.paced_mbit_s
@@ -221,4 +231,46 @@ fn players_keep_half_of_what_they_want_beside_another_programs_upload() {
         outcomes.push(outcome.players_mbit_s);
     }
     assert!(outcomes.iter().all(|&mbit_s| mbit_s >= 4.0), "{outcomes:?}");
+}
+
+/// The host takes a third of the time from the links' thread, and as much from whatever passes its packets on.
+fn busy_host(seed: u64) -> impl FnMut(&mut Net) {
+    let (mut rng, mut next_at) = (StdRng::seed_from_u64(seed), [Duration::ZERO; 2]);
+    move |net| {
+        let now = net.now;
+        for (thread, at) in next_at.iter_mut().enumerate().filter(|(_, at)| **at <= now) {
+            let span = ms(if rng.random_ratio(1, 20) { 250 } else { 60 }).mul_f64(rng.random());
+            *at = now + span + ms(rng.random_range(0..140));
+            if thread == 0 {
+                net.stall(0, span);
+            } else {
+                let until = now + span;
+                let fate =
+                    move |from| if from == 0 { Fate::HeldUntil(until) } else { Fate::Arrives };
+                net.meddle = Box::new(move |packet| fate(packet.from));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_busy_host_does_not_pass_for_a_slow_link() {
+    for seed in 0..4 {
+        let (mut world, mut host) = (World::new(hops_of(100), 200, 60.0), busy_host(seed));
+        world.play(20, &mut host);
+        let paces = [(); 10].map(|()| world.play(6, &mut host).paced_mbit_s);
+        println!("{seed}: {paces:.0?}");
+        assert!(paces.iter().all(|&it| it >= 120.0), "{seed}: {paces:.0?}");
+    }
+}
+
+#[test]
+fn a_slow_link_is_still_measured_on_a_busy_host() {
+    for (seed, queue_ms) in [(0, 100), (1, 400), (2, 2_000)] {
+        let mut world = World::new(hops_of(100), 1_000, 40.0).narrowed(12.0, queue_ms);
+        let mut host = busy_host(seed);
+        let [_, settled] = [25, 75].map(|ticks| world.play(ticks, &mut host));
+        println!("{queue_ms}: {settled:.1?}");
+        assert!(settled.vote_ms <= 500 && settled.players_mbit_s >= 6.0, "{settled:.1?}");
+    }
 }
