@@ -678,6 +678,28 @@ fn two_censors_in_a_row_cost_an_action_no_more_than_one() {
 }
 
 #[test]
+fn beside_a_third_of_censors_fewer_than_one_action_in_a_hundred_waits_three_seconds() {
+    let mut town = Town::new(31, 310, 1);
+    town.run(9500);
+    town.people.iter_mut().for_each(|person| person.waits.clear());
+    town.moods[..10].fill(Mood::Censor);
+    town.run(3000);
+    let waits = town.finish();
+    let late = waits.iter().filter(|&&wait| wait > 3000).count();
+    println!("{late} of {} waited over 3 s, with {} connections", waits.len(), town.connects);
+    assert!(late * 100 < waits.len());
+}
+
+#[test]
+fn the_successor_of_a_censor_gets_no_slack_for_delivering_nothing() {
+    let mut town = Town::with(64, 1, 1, |it| Config { gateways: (0..64).collect(), ..it });
+    // The client still has the slack with which it logs in, and the first blame doubles that.
+    town.moods[..2].fill(Mood::Censor);
+    town.run(8000);
+    assert_eq!(town.people[0].troubles, [Trouble::Swallowing; 2]);
+}
+
+#[test]
 fn an_action_outlasts_a_run_of_eight_cheats() {
     for mood in [Mood::Censor, Mood::Busy] {
         let mut town = Town::with(64, 1, 1, |it| Config { gateways: (0..64).collect(), ..it });

@@ -17,7 +17,7 @@ fn players_at(town: &Town, witness: usize) -> usize {
 
 #[test]
 fn players_spread_over_the_near_witnesses_and_being_nearer_still_draws_nobody() {
-    let mut town = town_at(&[0, 40, 40, 100, 200, 200, 300], 210);
+    let mut town = town_at(&[0, 40, 40, 170, 200, 200, 300], 210);
     town.run(12_000);
     let connects = town.connects;
     town.run(3_000);
@@ -29,8 +29,20 @@ fn players_spread_over_the_near_witnesses_and_being_nearer_still_draws_nobody() 
 }
 
 #[test]
+fn only_those_move_who_gain_a_tenth_of_a_second_and_they_move_once() {
+    let pong_ms = [0, 70, 130, 180, 250, 320, 320, 320];
+    let mut town = town_at(&pong_ms, 40);
+    town.run(12_000);
+    for (citizen, person) in town.people.iter().enumerate() {
+        let (first, is_far) = (citizen % 8, pong_ms[citizen % 8] > 160);
+        assert_eq!(person.client.gateway(), Some(if is_far { 0 } else { first }));
+        assert_eq!(person.troubles.len(), usize::from(is_far), "from {first}");
+    }
+}
+
+#[test]
 fn where_all_are_about_as_far_nobody_moves_and_the_search_ends() {
-    for (witnesses, probes) in [(4, 3), (24, 16)] {
+    for (witnesses, probes) in [(4, 3), (24, 8)] {
         let mut town = town_at(&[180, 200].repeat(witnesses / 2), 8);
         town.run(18_000);
         assert_eq!(town.connects, 8 * (1 + probes));
@@ -55,7 +67,7 @@ fn a_witness_that_guesses_at_pings_or_is_near_without_new_ticks_draws_nobody() {
 
 #[test]
 fn players_fail_over_to_the_next_nearest_and_the_cheat_that_they_left_does_not_win_them_back() {
-    let mut town = town_at(&[70, 150, 300, 300, 300, 300, 300], 14);
+    let mut town = town_at(&[170, 250, 400, 400, 400, 400, 400], 14);
     town.run(15_000);
     assert_eq!(players_at(&town, 0), 14);
     town.moods[0] = Mood::Censor;
@@ -64,6 +76,15 @@ fn players_fail_over_to_the_next_nearest_and_the_cheat_that_they_left_does_not_w
     town.moods[0] = Mood::Honest;
     town.run(20_000);
     assert_eq!(players_at(&town, 1), 14);
+}
+
+#[test]
+fn a_player_who_is_drawn_to_a_near_door_that_says_busy_leaves_it_at_once() {
+    let mut town = town_at(&[200, 0, 300, 300], 1);
+    (town.moods[1], town.act_every_ms) = (Mood::Busy, 300);
+    town.run(12_000);
+    assert_eq!(town.people[0].troubles, [Trouble::Far, Trouble::Swallowing]);
+    assert!(*town.finish().last().unwrap() <= 1800);
 }
 
 /// As with a relay beside the players.

@@ -28,7 +28,7 @@ class Policy:
                 if self._sender.add(event, links.own is not None and event.first_tick <= links.newest + 1, now):
                     links.submit(event.action)
             case "settled":
-                self._sender.settle(event.action, event.is_expired)
+                self._sender.settle(event.action, event.is_expired, now)
             case "add":
                 links.add(event.gateway)
             case "remove":
@@ -78,7 +78,7 @@ class Policy:
         links.steer(now)
         has_joined, links.has_joined = links.has_joined, False
         if has_joined:
-            sender.handle_move()
+            sender.handle_move(links.left_for == "far")
         if (has_joined or is_news) and links.own and not links.is_moving(now):
             for action in sender.release(links.newest, now):
                 links.submit(action)

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 from .backoff import Backoff
-from .choice import FREE_TRIES_MAX, MARGIN_MS, NEAR_MS, Choice
+from .choice import FREE_TRIES_MAX, NEAR_MS, Choice
 from .line import Line
 from .messages import LONG_AGO, NEVER, TIMELY_MS, Input, Output, Settings, Why, clamp
 from .patience import Blame
@@ -29,6 +29,8 @@ SLIDE_MS = 5400
 HOLD_MS_MAX = 12_000
 # A busy moment delays one answer, so the own link gets this many pings before it counts as far.
 PINGS_MIN = 2
+# Couriers that go before a witness is proved to ignore actions must leave so many tries for moves.
+MOVES_KEPT = 3
 # The budget's free tries for a witness that is late, slow or crowded, as an honest one is in an overload.
 DOUBTS_FREE = 3
 SILENCES_FREE = 1
@@ -44,6 +46,7 @@ class Link:
     role: Role
     trial_ms: int
     trial_at: int
+    dialled_at: int
     # When it was last heard, or else opened.
     heard_at: int
     # How long it took to answer its hello, and whether it has been heard again since.
@@ -83,6 +86,8 @@ class Links:
         self.outputs: list[Output] = []
         # The own link is new, and has seen none of the actions.
         self.has_joined = False
+        # Why the last own link was closed.
+        self.left_for: Why = "lost"
         self.choice, self.line = Choice(settings.gateways), Line()
         self._own: Link | None = None
         self._second: Link | None = None
@@ -193,11 +198,11 @@ class Links:
                 self._handle_tick(link, event, is_news, now)
             case "refused" if link is self.own:
                 self._sender.handle_refusal(event.action, event.reason, now)
-                if event.reason == "join_elsewhere":
+                if event.reason == "join_elsewhere" or (event.reason == "busy" and self._sender.is_wary):
                     self.set_blame("blocking")
                 # In an overload every witness is late and slow. A pause that runs is not put off, or a cheat could do
                 # that for ever.
-                if event.reason == "busy" and self._budget.level(DOUBTS_FREE) < 0:
+                elif event.reason == "busy" and self._budget.level(DOUBTS_FREE) < 0:
                     self._budget.rest(DOUBTS_FREE, now)
             case "crowded" if link is self._own or link.role == "rival":
                 link.crowded_tries = CROWDED_TRIES
@@ -232,7 +237,7 @@ class Links:
             self._leave("silent", now)
         elif is_level and self._blame:
             # Where one witness swallows actions, a third of the others may too.
-            self._couriers_due += self._blame == "swallowing"
+            self._couriers_due = max(self._couriers_due, self._blame == "swallowing")
             self._leave("swallowing", now)
         elif is_level and self._ties(now) >= TIES_MAX:
             self._leave_slow(now)
@@ -241,7 +246,7 @@ class Links:
 
     def _handle_pong(self, link: Link, now: int) -> None:
         own, link.round_trip_ms = self.own, min(link.round_trip_ms, now - link.pinged_at)
-        is_nearer = own and own.round_trip_ms > max(NEAR_MS, link.round_trip_ms + MARGIN_MS)
+        is_nearer = own and link.round_trip_ms <= self.choice.wanted_ms(own.round_trip_ms)
         is_near_enough = own and own.crowded_tries > 0 and link.round_trip_ms <= own.round_trip_ms + NEAR_MS
         # After the last scout the client must rest, so the further behind it is, the less choosy.
         spare_ms = max(0, now - self._due_at) // 8 if self._scouts_due == 0 else 0
@@ -292,7 +297,13 @@ class Links:
         self._silences.handle_good_tick()
         if self._sender.is_content(now) and not (self.own and self.own.crowded_tries > 0):
             self._budget.handle_good_tick()
-        self._couriers_due = 2 if self._sender.is_ignored else 0
+        if self._sender.is_ignored:
+            self._couriers_due = 2
+        elif self._sender.is_ignored_again and self._budget.level(self._free_for("swallowing") - MOVES_KEPT) < 0:
+            # A blamed witness's rival is one of the two.
+            self._couriers_due = 1 if self._blame else 2
+        else:
+            self._couriers_due = 0
 
     def _handle_tick(self, link: Link, event: Input, is_news: bool, now: int) -> None:
         is_first, is_own, link.brought = link.brought < 0, link is self._own, event.tick
@@ -386,7 +397,7 @@ class Links:
         old, self._own, self._second = self._own, self._second, None
         assert old
         self.outputs.append(Output("close", old.id))
-        self._blame, self.opinions = None, self.opinions + 1
+        self._blame, self.left_for, self.opinions = None, why, self.opinions + 1
         if old.greeting_ms is not None:
             self.outputs.append(Output("left", gateway=old.gateway, why=why))
             if why in ("far", "crowded"):
@@ -495,8 +506,8 @@ class Links:
         return max(rival.verdict_at, rival.trial_at + hold_ms)
 
     def _trial_ms(self) -> int:
-        """A slow line needs longer for any witness."""
-        return clamp(4 * (self.own.greeting_ms or 0) if self.own else 0, TRIAL_MS, TRIAL_MS_MAX)
+        """A slow line needs longer for any witness. A probe's greeting alone would leave out the handshakes."""
+        return clamp(4 * (self.own.trial_at - self.own.dialled_at) if self.own else 0, TRIAL_MS, TRIAL_MS_MAX)
 
     def _open(self, now: int) -> None:
         if is_first_rival := not self._tries and self.own is not None:
@@ -538,7 +549,7 @@ class Links:
                 other = self.choice.next(own.gateway)
                 self.choice.round_trips_ms[other] = NEVER
                 self._dial(other, "probe", TRIAL_MS_MAX, now)
-        elif seeks_near and self._budget.level(DOUBTS_FREE) < 0 and own.round_trip_ms > NEAR_MS:
+        elif seeks_near and self._budget.level(DOUBTS_FREE) < 0:
             if (gateway := self.choice.worth_probing(own.gateway, own.round_trip_ms)) is None:
                 return
             self.outputs.append(own.ping(now))
@@ -549,7 +560,7 @@ class Links:
     def _dial(self, gateway: int, role: Role, trial_ms: int, now: int) -> None:
         """The link is the own one if there is none."""
         self._dialled += 1
-        link = Link(self._dialled, gateway, role, trial_ms, now, now)
+        link = Link(self._dialled, gateway, role, trial_ms, now, now, now)
         self.outputs.append(Output("dial", link.id, gateway))
         if self._own:
             self._second = link

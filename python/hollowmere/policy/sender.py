@@ -20,8 +20,12 @@ LATE_MS, STALL_MS = 2000, 1600
 LULL_TICKS = 3
 # A door that refuses one action so often, and no other, has singled it out.
 PICKY_REFUSALS = 3
-# After so many ticks with neither a receipt nor a refusal, actions count as ignored.
-IGNORED_TICKS = 6
+# After so many ticks with a miss, and with neither a receipt nor a refusal, actions count as ignored.
+IGNORED_TICKS = 5
+# The same while the client is wary.
+IGNORED_AGAIN_TICKS = 2
+# Of how many witnesses in a row it is wary. If more seem to fail, the world is more likely late.
+WARY_MAX = 2
 # What a refusal other than `busy` adds to an action's misses.
 REFUSAL_MISSES = 2
 # For so long after it has admitted an action, a door turns copies away.
@@ -41,6 +45,8 @@ class Waiting:
     sent_at: int | None = None
     # At the own witness.
     misses: int = 0
+    # Whether it has missed a tick, at whichever witness.
+    is_overdue: bool = False
     # Whether it was refused, or found waiting by a tick that was itself a tick late.
     is_delayed: bool = False
     # Whether another witness has had it too.
@@ -75,8 +81,12 @@ class Sender:
         self._credited_at = self._halved_at = self._refused_at = self._stalled_at = LONG_AGO
         # A door has said `busy` since the last tick.
         self._is_paused = False
-        # The ticks with credit since the last receipt, and those in a row in which an action waited unrefused.
+        # The ticks with credit since the last receipt, and those in a row with an overdue, unrefused action.
         self._barren_ticks = self._ignored_ticks = 0
+        # The own witness followed one that ignored actions, or was only nearer, and has yet to deliver one by itself.
+        self.is_wary = False
+        # Of how many more witnesses the client may be wary. A punctual receipt renews that.
+        self._wary_left = WARY_MAX
         # Of the citizen's allowance, as its receipts show.
         self._spent = 0
         # An action has expired since the backlog was last empty, so the newest go first.
@@ -94,6 +104,10 @@ class Sender:
     @property
     def is_ignored(self) -> bool:
         return self._ignored_ticks >= IGNORED_TICKS
+
+    @property
+    def is_ignored_again(self) -> bool:
+        return self.is_wary and self._ignored_ticks >= IGNORED_AGAIN_TICKS
 
     def add(self, act: Input, may_send: bool, now: int) -> bool:
         """Returns whether to send it now. `may_send` is false if no witness could take it."""
@@ -143,10 +157,12 @@ class Sender:
                 copies.append(it.action)
         return copies
 
-    def handle_move(self) -> None:
+    def handle_move(self, is_nearer: bool) -> None:
         """The new witness has seen none of the actions, and the refusals may have been the last one's alone."""
         self._rate = min(2 * self._rate, RATE_MAX)
         self._credit, self._is_paused = max(self._credit, self._rate, COPY), False
+        self.is_wary = (is_nearer or self._ignored_ticks >= IGNORED_AGAIN_TICKS) and self._wary_left > 0
+        self._wary_left -= self.is_wary
         self.patience.handle_move()
         self.busy.handle_move()
         for it in self._waiting:
@@ -178,14 +194,20 @@ class Sender:
             it.is_withdrawn = True
         return bool(it and it.sent_at is not None)
 
-    def settle(self, action: int, is_expired: bool) -> None:
+    def settle(self, action: int, is_expired: bool, now: int) -> None:
         if not (it := self._find(action)):
             return
         self._waiting.remove(it)
         if is_expired:
             self._is_shedding |= not it.is_withdrawn
         else:
-            self.patience.handle_receipt(-1 if it.is_shared else max(it.misses, it.is_delayed))
+            # Two ticks that come together, as after a change of leader, were one chance.
+            is_rush = now < self._credited_at + self._tick_ms // 2
+            misses = max(it.misses - is_rush, it.is_delayed)
+            self.patience.handle_receipt(-1 if it.is_shared else misses)
+            self.is_wary &= it.is_shared
+            if not it.is_shared and misses == 0:
+                self._wary_left = WARY_MAX
             if self.busy.handle_receipt(LONG_AGO if it.sent_at is None else it.sent_at):
                 # What those doors kept out is old by now, and its last call must not wait for a lull.
                 self._refused_at = LONG_AGO
@@ -207,7 +229,7 @@ class Sender:
         for it in alive:
             it.is_delayed |= age_ms >= 2 * self._tick_ms
             if counts and it.sent_at is not None and it.sent_at <= missed_before:
-                it.misses += 1
+                it.misses, it.is_overdue = it.misses + 1, True
                 self.patience.handle_miss(it.misses)
                 if it.misses > 1:
                     self._late_at = now
@@ -218,7 +240,7 @@ class Sender:
         is_clearing = self._is_clearing(now)
         if now >= self._credited_at + self._tick_ms // 2:
             self._add_credit(now)
-            is_ignored = alive and not is_clearing and not self._is_refused(now)
+            is_ignored = any(it.is_overdue for it in alive) and not is_clearing and not self._is_refused(now)
             self._ignored_ticks = self._ignored_ticks + 1 if is_ignored else 0
 
         may_deliver = any(it.sent_at is not None for it in alive)
@@ -232,6 +254,8 @@ class Sender:
         last_calls = [] if self._is_clearing(now) else self._last_calls(now)
         is_failing = any(it.misses > 1 and self._is_stuck(it) for it in last_calls)
         blame = self.patience.handle_tick(is_rush)
+        if not is_rush and self.is_ignored_again and any(it.misses > 1 and it.is_alive(now) for it in self._waiting):
+            blame = "swallowing"
         if not blame and not is_failing:
             return None
         # These are sent again, even if the client cannot move.

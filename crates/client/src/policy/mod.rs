@@ -185,6 +185,7 @@ impl Policy {
                 if links.own().is_some_and(|own| own.id == link) {
                     sender.handle_refusal(action, reason, now);
                     match reason {
+                        Reason::Busy if sender.is_wary() => links.set_blame(Some(Blame::Blocking)),
                         Reason::Busy => links.handle_busy(now),
                         Reason::JoinElsewhere => links.set_blame(Some(Blame::Blocking)),
                         _ => {}
@@ -217,7 +218,7 @@ impl Policy {
         links.steer(sender, now);
         let has_joined = std::mem::take(&mut links.has_joined);
         if has_joined {
-            sender.handle_move();
+            sender.handle_move(links.left_for == Why::Far);
         }
         if (has_joined || is_news) && links.own().is_some() && !links.is_moving(now) {
             for action in sender.release(links.newest, now) {

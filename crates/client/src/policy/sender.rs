@@ -16,7 +16,8 @@
 //! receipt takes a miss back, or a witness could keep out just the one action that it dislikes. `busy` is no miss.
 //!
 //! A witness that lets nothing through is followed by another cheat one time in three. So the client is *wary* of its
-//! successor, which gets no slack for delivering nothing, until that has delivered an action which it alone had.
+//! successor, and of a witness that it chose only for being near, until that has delivered an action which it alone had.
+//! Such a witness gets no slack for delivering nothing, and may not say `busy`.
 
 use super::{
     ActionNumber, LONG_AGO, MEMORY_TICKS, Ms, NEVER,
@@ -155,6 +156,10 @@ impl Sender {
         self.ignored_ticks >= IGNORED_TICKS
     }
 
+    pub fn is_wary(&self) -> bool {
+        self.is_wary
+    }
+
     pub fn is_ignored_again(&self) -> bool {
         self.is_wary && self.ignored_ticks >= IGNORED_AGAIN_TICKS
     }
@@ -250,12 +255,15 @@ impl Sender {
         copies
     }
 
-    /// The own witness is another now, and has seen none of the actions.
-    pub fn handle_move(&mut self) {
+    /// The own witness is another now, and has seen none of the actions. `is_nearer` if that was the only reason.
+    pub fn handle_move(&mut self, is_nearer: bool) {
         // The refusals may have been that one witness's alone.
         self.rate = (2 * self.rate).min(RATE_MAX);
         self.credit = self.credit.max(self.rate).max(COPY);
         self.is_paused = false;
+        self.is_wary =
+            (is_nearer || self.ignored_ticks >= IGNORED_AGAIN_TICKS) && self.wary_left > 0;
+        self.wary_left -= i64::from(self.is_wary);
         self.patience.handle_move();
         self.busy.handle_move();
         self.waiting.iter_mut().for_each(Waiting::take_back);
@@ -376,9 +384,6 @@ impl Sender {
         let blame = blame.max(fails_again.then_some(Blame::Swallowing))?;
         // These are sent again, even if the client cannot move.
         self.waiting.iter_mut().filter(|it| it.misses > 1).for_each(Waiting::take_back);
-        if self.ignored_ticks >= IGNORED_AGAIN_TICKS {
-            (self.is_wary, self.wary_left) = (self.wary_left > 0, (self.wary_left - 1).max(0));
-        }
         match blame {
             Blame::Swallowing if !self.is_refused(now) => Some(blame),
             _ if self.barren_ticks >= LULL_TICKS => Some(Blame::Blocking),

@@ -3,11 +3,12 @@
 mod traces;
 
 use super::{
-    Ms,
+    Input, Ms, Output, Policy, Settings,
     patience::{Blame, Patience},
     sender::Sender,
 };
 use hollowmere_protocol::api::Reason;
+use std::collections::BTreeMap;
 
 const TICK_MS: Ms = 600;
 
@@ -142,6 +143,57 @@ fn a_late_receipt_excuses_one_more_miss() {
         })
     });
     assert_eq!(blamed, [Some(2), Some(3)]);
+}
+
+#[test]
+fn a_receipt_in_a_tick_that_comes_on_the_heels_of_a_late_one_earns_no_slack() {
+    let mut sender = Sender::new(TICK_MS);
+    (1..20).for_each(|number| _ = tick(&mut sender, number));
+    act(&mut sender, 0, 11_000);
+    assert_eq!(sender.handle_tick(1100, 900, 0, 12_500), None);
+    act(&mut sender, 1, 12_500);
+    sender.settle(0, false, 12_600);
+    assert_eq!(sender.handle_tick(100, 400, 1, 12_600), None);
+    assert_eq!([22, 23].map(|number| tick(&mut sender, number)), [None, Some(Blame::Swallowing)]);
+}
+
+#[test]
+fn on_a_slow_line_a_rival_has_time_to_answer_though_the_own_witness_was_found_by_a_probe() {
+    let round_trips_ms = [400, 200, 400, 400];
+    let gateways = (0..round_trips_ms.len()).collect();
+    let settings = Settings { tick_ms: TICK_MS, gateways, finds_nearest: true, luck: 0, after: 0 };
+    let mut policy = Policy::new(settings, 0);
+    // By link: its round trip, and when its stream begins. No witness lets an action through.
+    let (mut links, mut answers, mut joined) = (BTreeMap::new(), Vec::new(), Vec::new());
+    for now in (0..20_000).step_by(50) {
+        let tick = now / TICK_MS;
+        let mut inputs = vec![Input::Timeout { age_ms: 0 }];
+        inputs.extend(answers.extract_if(.., |(at, _)| *at <= now).map(|(_, input)| input));
+        for (&link, _) in links.iter().filter(|(_, (_, from))| now % TICK_MS == 0 && now > *from) {
+            inputs.push(Input::Tick { link, tick, age_ms: 500, is_bare: false, receipts: 0 });
+        }
+        if now == 15_000 {
+            inputs.push(Input::Act { action: 0, is_urgent: false, life_ms: 12_000, first_tick: 0 });
+        }
+        inputs.into_iter().for_each(|input| policy.handle(input, now));
+        while let Some(output) = policy.poll_output() {
+            match output {
+                Output::Dial { link, gateway } => {
+                    links.insert(link, (round_trips_ms[gateway], Ms::MAX));
+                    answers.push((now + 2 * round_trips_ms[gateway], Input::Opened { link }));
+                }
+                Output::Ping { link } => answers.push((now + links[&link].0, Input::Pong { link })),
+                Output::Hello { link, .. } => {
+                    let (round_trip_ms, from) = links.get_mut(&link).unwrap();
+                    *from = now + *round_trip_ms;
+                    answers.push((*from, Input::Status { link, newest: tick }));
+                }
+                Output::Joined { gateway } => joined.push(gateway),
+                _ => {}
+            }
+        }
+    }
+    assert!(matches!(joined[..], [0, 1, _, ..]), "{joined:?}");
 }
 
 #[test]

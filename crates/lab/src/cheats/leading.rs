@@ -26,11 +26,8 @@ const SPOIL_HOPS: f64 = 3.5;
 const SECOND_SPOIL_HOPS: f64 = 4.3;
 /// A vote that follows a spoiled proposal by so much arrives just before all give up.
 const LAST_VOTE_HOPS: f64 = 1.8;
-/// From a hurried term's start. The bid then arrives before the draw, and so late that those who must
-/// follow the votes and fetch its cut give up. The others learn of that only a hop later.
-const HURRIED_SPOIL_HOPS: f64 = 0.5;
-/// A term is hurried enough for that if its tick has waited so many hops at its start.
-const HURRIED_HOPS: Range<f64> = 7.7..20.0;
+/// If its tick has waited so many hops, a term is too hurried for voters to follow others and fetch the cut.
+const HURRIED_HOPS: Range<f64> = 7.9..20.0;
 /// By then the draw is long over.
 const MID_TERM_HOPS: f64 = 10.0;
 
@@ -163,12 +160,12 @@ impl Cheater {
     }
 
     /// Its term has just begun, and the oldest open tick has waited so many hops. A draw lasts no
-    /// longer than an heir's view in a hurried term, so there it does better to have voters give up.
+    /// longer than an heir's view in a hurried term, so there it does better with a bid that comes
+    /// just before the backing. The few without it give up, and the rest learn of that a hop later.
     pub(super) fn spoil_as_heir(&self, bid: Bytes, waited_hops: f64) {
         if HURRIED_HOPS.contains(&waited_hops) {
             self.did("gave its bid to half");
-            let most = Route::Out(self.split().0);
-            self.postpone(None, HURRIED_SPOIL_HOPS, most, Channel::Cuts, bid);
+            self.send_to(&self.split().0, Channel::Cuts, &bid);
         } else if let Ok(Message::Proposal(bid)) = decode(&bid) {
             self.bid_to_a_few(bid);
         }

@@ -1,12 +1,15 @@
 // Which witness to try next: after trouble, or in the search for a near one.
 
-import { NEVER } from "./types.ts";
+import { LONG_AGO, NEVER } from "./types.ts";
 
 /** No search can gain more than this on a witness that is so near. */
 export const NEAR_MS = 60;
+/** Beyond this a near witness would take 100 ms off each wait, which is worth a search and a move. */
+const FAR_MS = 160;
 /** Round trips that differ by no more than this count as equal. */
-export const MARGIN_MS = 30;
-const PROBES_MAX = 16;
+const MARGIN_MS = 30;
+/** So many are measured, and so many more probes may return to the best of those. */
+const [PROBES_MAX, SECOND_LOOKS] = [8, 2];
 /** The search rests for this many timely ticks after the first departure, and at most 512 times as long. */
 const [REST_TICKS, DOUBLINGS_MAX] = [8, 9];
 /** So many gateways are tried in a row without a wait, so their order hardly matters. */
@@ -23,6 +26,8 @@ export class Choice {
   readonly #left = new Set<number>();
   /** Since the last departure. */
   #probes = 0;
+  /** Whether the last probe went to a gateway that had been measured before. */
+  #isSecondLook = false;
   #departures = 0;
   #restTicks = 0;
   /** Whether the next try goes by nearness. Only one in a row does. */
@@ -59,11 +64,19 @@ export class Choice {
     return next;
   }
 
-  /** The first in turn that is known to be nearer than the own gateway, which is `ownMs` away, or else may be. */
+  /** If the own gateway is far: one that is known to be near, or else the next unmeasured, or in the end the nearest. */
   worthProbing(own: number, ownMs: number): number | undefined {
+    if (ownMs <= FAR_MS || this.#probes >= PROBES_MAX + SECOND_LOOKS) return undefined;
+    const nearest = this.#nearest(own);
+    const within = (ms: number) => (nearest !== undefined && this.#roundTripMs(nearest) <= ms ? nearest : undefined);
     const others = this.#probes < PROBES_MAX ? this.#others(own) : [];
-    const known = others.find((it) => this.#roundTripMs(it) + MARGIN_MS < ownMs);
-    return known ?? others.find((it) => !this.roundTripsMs.has(it));
+    return within(NEAR_MS) ?? others.find((it) => !this.roundTripsMs.has(it)) ?? within(ownMs - NEAR_MS);
+  }
+
+  /** The longest round trip for which the last probe is worth a move. */
+  wantedMs(ownMs: number): number {
+    if (ownMs <= FAR_MS) return LONG_AGO;
+    return this.#isSecondLook ? ownMs - NEAR_MS : NEAR_MS;
   }
 
   sendBack(gateway: number): void {
@@ -83,6 +96,7 @@ export class Choice {
 
   /** A gateway is passed over until it has answered its probe. */
   handleProbe(gateway: number): void {
+    this.#isSecondLook = this.roundTripsMs.has(gateway);
     this.roundTripsMs.set(gateway, NEVER);
     this.#probes++;
   }

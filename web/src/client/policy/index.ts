@@ -27,7 +27,7 @@ export class Policy {
       if (sender.add(action, is_urgent, life_ms, first_tick, maySend, now)) links.submit(action);
       return;
     }
-    if (input.type === "settled") return sender.settle(input.action, input.is_expired);
+    if (input.type === "settled") return sender.settle(input.action, input.is_expired, now);
     if ("gateway" in input) return input.type === "add" ? links.add(input.gateway) : links.choice.remove(input.gateway);
 
     if (input.type === "timeout") links.handleAge(input.age_ms, now);
@@ -43,7 +43,7 @@ export class Policy {
     links.steer(now);
     const { hasJoined } = links;
     links.hasJoined = false;
-    if (hasJoined) sender.handleMove();
+    if (hasJoined) sender.handleMove(links.leftFor === "far");
     if ((hasJoined || isNews) && links.own && !links.isMoving(now))
       for (const action of sender.release(links.newest, now)) links.submit(action);
   }

@@ -2,7 +2,7 @@
 // take each tick from whichever brings it first.
 
 import { Backoff } from "./backoff.ts";
-import { Choice, FREE_TRIES_MAX, MARGIN_MS, NEAR_MS } from "./choice.ts";
+import { Choice, FREE_TRIES_MAX, NEAR_MS } from "./choice.ts";
 import { Line } from "./line.ts";
 import type { Blame } from "./patience.ts";
 import type { Sender } from "./sender.ts";
@@ -27,11 +27,14 @@ const SLIDE_MS = 5_400;
 const HOLD_MS_MAX = 12_000;
 /** A busy moment delays one answer, so the own link gets this many pings before it counts as far. */
 const PINGS_MIN = 2;
+/** Couriers that go before a witness is proved to ignore actions must leave so many tries for moves. */
+const MOVES_KEPT = 3;
 
 /** A probe times a ping, and becomes a candidate by saying hello, as a scout becomes a rival. A courier only delivers actions. */
 type Role = "rival" | "probe" | "candidate" | "scout" | "courier";
 
 class Link {
+  readonly dialledAt: number;
   /** When it was last heard, or else opened. */
   heardAt: number;
   /** How long it took to answer its hello. */
@@ -60,7 +63,7 @@ class Link {
     readonly trialMs: number,
     public trialAt: number,
   ) {
-    this.heardAt = trialAt;
+    this.dialledAt = this.heardAt = trialAt;
   }
 
   get verdictAt(): number {
@@ -81,6 +84,8 @@ export class Links {
   readonly outputs: Output[] = [];
   /** The own link is new, and has seen none of the actions. */
   hasJoined = false;
+  /** Why the last own link was closed. */
+  leftFor: Why = "lost";
   readonly choice: Choice;
   line = new Line();
   #own: Link | null = null;
@@ -212,7 +217,8 @@ export class Links {
     else if (input.type === "tick") this.#handleTick(link, input.tick, isNews, input.is_bare, now);
     else if (input.type === "refused" && link === this.own) {
       this.sender.handleRefusal(input.action, input.reason, now);
-      if (input.reason === "join_elsewhere") this.setBlame("blocking");
+      if (input.reason === "join_elsewhere" || (input.reason === "busy" && this.sender.isWary))
+        return this.setBlame("blocking");
       // In an overload every witness is late and slow. A pause that runs is not put off, or a cheat could do that for ever.
       if (input.reason === "busy" && this.#budget.level(DOUBTS_FREE) < 0) this.#budget.rest(DOUBTS_FREE, now);
     } else if (input.type === "crowded") {
@@ -253,7 +259,7 @@ export class Links {
     if (!this.own) return this.#leave("silent", now);
     if (newest + 1 < this.newest) return;
     // Where one witness swallows actions, a third of the others may too.
-    if (this.#blame === "swallowing") this.#couriersDue++;
+    if (this.#blame === "swallowing") this.#couriersDue = Math.max(this.#couriersDue, 1);
     if (this.#blame) this.#leave("swallowing", now);
     else if (this.#ties(now) >= TIES_MAX) this.#leaveSlow(now);
     else if (this.isSilent(now)) this.#startCarrying(link, now);
@@ -262,7 +268,7 @@ export class Links {
   #handlePong(link: Link, now: number): void {
     const { own } = this;
     link.roundTripMs = Math.min(link.roundTripMs, now - link.pingedAt);
-    const isNearer = own && own.roundTripMs > NEAR_MS && link.roundTripMs + MARGIN_MS < own.roundTripMs;
+    const isNearer = own && link.roundTripMs <= this.choice.wantedMs(own.roundTripMs);
     const isNearEnough = own && own.crowdedTries > 0 && link.roundTripMs <= own.roundTripMs + NEAR_MS;
     // After the last scout we must rest, so the further behind we are, the less choosy.
     const spareMs = this.#scoutsDue === 0 ? Math.floor(Math.max(0, now - this.#dueAt) / 8) : 0;
@@ -313,7 +319,10 @@ export class Links {
     this.#redials.handleGoodTick();
     this.#silences.handleGoodTick();
     if (this.sender.isContent(now) && (this.own?.crowdedTries ?? 0) <= 0) this.#budget.handleGoodTick();
-    this.#couriersDue = this.sender.isIgnored ? 2 : 0;
+    const isAffordable = this.#budget.level(this.#freeFor("swallowing") - MOVES_KEPT) < 0;
+    if (this.sender.isIgnored) this.#couriersDue = 2;
+    // A blamed witness's rival is one of the two.
+    else this.#couriersDue = this.sender.isIgnoredAgain && isAffordable ? (this.#blame ? 1 : 2) : 0;
   }
 
   #handleTick(link: Link, tick: number, isNews: boolean, isBare: boolean, now: number): void {
@@ -397,7 +406,7 @@ export class Links {
     if (!this.#rival) this.#closeSecond();
     [this.#own, this.#second] = [this.#second, null];
     this.outputs.push({ type: "close", link: id });
-    [this.#blame, this.opinions] = [null, this.opinions + 1];
+    [this.#blame, this.leftFor, this.opinions] = [null, why, this.opinions + 1];
     if (greetingMs !== null) {
       this.outputs.push({ type: "left", gateway, why });
       if (why === "far" || why === "crowded")
@@ -513,9 +522,9 @@ export class Links {
     );
   }
 
-  /** A slow line needs longer for any witness. */
+  /** A slow line needs longer for any witness. A probe's greeting alone would leave out the handshakes. */
   #trialMs(): number {
-    return clamp(4 * (this.own?.greetingMs ?? 0), TRIAL_MS, TRIAL_MS_MAX);
+    return clamp(this.own ? 4 * (this.own.trialAt - this.own.dialledAt) : 0, TRIAL_MS, TRIAL_MS_MAX);
   }
 
   #open(now: number): void {
@@ -558,7 +567,7 @@ export class Links {
       this.choice.roundTripsMs.set(gateway, NEVER);
       return this.#dial(gateway, "probe", TRIAL_MS_MAX, now);
     }
-    if (!seeksNear || this.#budget.level(DOUBTS_FREE) >= 0 || own.roundTripMs <= NEAR_MS) return;
+    if (!seeksNear || this.#budget.level(DOUBTS_FREE) >= 0) return;
     const gateway = this.choice.worthProbing(own.gateway, own.roundTripMs);
     if (gateway === undefined) return;
     this.outputs.push(own.ping(now));

@@ -19,8 +19,12 @@ const [LATE_MS, STALL_MS] = [2_000, 1_600];
 const LULL_TICKS = 3;
 /** A door that refuses one action so often, and no other, has singled it out. */
 const PICKY_REFUSALS = 3;
-/** After so many ticks with neither a receipt nor a refusal, actions count as ignored. */
-const IGNORED_TICKS = 6;
+/** After so many ticks with a miss, and with neither a receipt nor a refusal, actions count as ignored. */
+const IGNORED_TICKS = 5;
+/** The same while we are wary. */
+const IGNORED_AGAIN_TICKS = 2;
+/** Of how many witnesses in a row we are wary. If more seem to fail, the world is more likely late. */
+const WARY_MAX = 2;
 /** What a refusal other than `busy` adds to an action's misses. */
 const REFUSAL_MISSES = 2;
 /** For so long after it has admitted an action, a door turns copies away. */
@@ -31,6 +35,8 @@ class Waiting {
   sentAt: number | null = null;
   /** At the own witness. */
   misses = 0;
+  /** Whether it has missed a tick, at whichever witness. */
+  isOverdue = false;
   /** Whether it was refused, or found waiting by a tick that was itself a tick late. */
   isDelayed = false;
   /** Whether another witness has had it too. */
@@ -82,8 +88,12 @@ export class Sender {
   #stalledAt = LONG_AGO;
   /** The ticks that have brought credit since the last receipt. */
   #barrenTicks = 0;
-  /** Those of them in a row in which an action waited and none was refused. */
+  /** Those of them in a row in which an action was overdue and none was refused. */
   #ignoredTicks = 0;
+  /** The own witness followed one that ignored us, or was only nearer, and has yet to deliver an action by itself. */
+  #isWary = false;
+  /** Of how many more witnesses we may be wary. A punctual receipt shows that the world is on time, and renews that. */
+  #waryLeft = WARY_MAX;
   /** Of the citizen's allowance, as its receipts show. */
   #spent = 0;
   /** An action has expired since the backlog was last empty, so the newest go first. */
@@ -105,6 +115,14 @@ export class Sender {
 
   get isIgnored(): boolean {
     return this.#ignoredTicks >= IGNORED_TICKS;
+  }
+
+  get isWary(): boolean {
+    return this.#isWary;
+  }
+
+  get isIgnoredAgain(): boolean {
+    return this.#isWary && this.#ignoredTicks >= IGNORED_AGAIN_TICKS;
   }
 
   /** Returns whether to send it now. `maySend` is false if no witness could take it. */
@@ -162,9 +180,11 @@ export class Sender {
   }
 
   /** The new witness has seen none of the actions, and the refusals may have been the last one's alone. */
-  handleMove(): void {
+  handleMove(isNearer: boolean): void {
     this.#rate = Math.min(2 * this.#rate, RATE_MAX);
     [this.#credit, this.#isPaused] = [Math.max(this.#credit, this.#rate, COPY), false];
+    this.#isWary = (isNearer || this.#ignoredTicks >= IGNORED_AGAIN_TICKS) && this.#waryLeft > 0;
+    this.#waryLeft -= Number(this.#isWary);
     this.patience.handleMove();
     this.busy.handleMove();
     for (const it of this.#waiting) it.takeBack();
@@ -187,12 +207,17 @@ export class Sender {
     this.busy.handleRefusal(it.refusals === 1, now);
   }
 
-  settle(action: number, isExpired: boolean): void {
+  settle(action: number, isExpired: boolean, now: number): void {
     const it = this.#waiting.find((waiting) => waiting.action === action);
     if (!it) return;
     this.#waiting.splice(this.#waiting.indexOf(it), 1);
     if (isExpired) return void (this.#isShedding = true);
-    this.patience.handleReceipt(it.isShared ? -1 : Math.max(it.misses, Number(it.isDelayed)));
+    // Two ticks that come together, as after a change of leader, were one chance.
+    const isRush = now < this.#creditedAt + (this.tickMs >> 1);
+    const misses = Math.max(it.misses - Number(isRush), Number(it.isDelayed));
+    this.patience.handleReceipt(it.isShared ? -1 : misses);
+    this.#isWary &&= it.isShared;
+    if (!it.isShared && misses === 0) this.#waryLeft = WARY_MAX;
     // What a run of shut doors kept out is old by now, and its last call must not wait for a lull.
     if (this.busy.handleReceipt(it.sentAt ?? LONG_AGO)) this.#refusedAt = LONG_AGO;
     this.#barrenTicks = this.#ignoredTicks = 0;
@@ -218,6 +243,7 @@ export class Sender {
       it.isDelayed ||= ageMs >= 2 * tickMs;
       if (counts && it.sentAt !== null && it.sentAt <= missedBefore) {
         this.patience.handleMiss(++it.misses);
+        it.isOverdue = true;
         if (it.misses > 1) this.#lateAt = now;
         if (now >= it.droppedAt + DUPLICATE_MS) it.sentAt = null;
       }
@@ -226,7 +252,7 @@ export class Sender {
     const isClearing = this.#isClearing(now);
     if (now >= this.#creditedAt + (tickMs >> 1)) {
       this.#addCredit(now);
-      const isIgnored = alive.length > 0 && !isClearing && !this.#isRefused(now);
+      const isIgnored = alive.some((it) => it.isOverdue) && !isClearing && !this.#isRefused(now);
       this.#ignoredTicks = isIgnored ? this.#ignoredTicks + 1 : 0;
     }
 
@@ -240,7 +266,9 @@ export class Sender {
 
   #judgeMisses(isRush: boolean, now: number): Blame | null {
     const isFailing = !this.#isClearing(now) && this.#lastCalls(now).some((it) => it.misses > 1 && this.#isStuck(it));
-    const blame = this.patience.handleTick(isRush);
+    const failsAgain = !isRush && this.isIgnoredAgain && this.#waiting.some((it) => it.misses > 1 && now < it.giveUpAt);
+    const forSlack = this.patience.handleTick(isRush);
+    const blame = failsAgain ? "swallowing" : forSlack;
     if (!blame && !isFailing) return null;
     // These are sent again, even if we cannot move.
     for (const it of this.#waiting) if (it.misses > 1) it.takeBack();

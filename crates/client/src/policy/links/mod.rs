@@ -103,6 +103,8 @@ pub struct Links {
     pub outputs: VecDeque<Output>,
     /// The own link is new, and has seen none of the actions.
     pub has_joined: bool,
+    /// Why the last own link was closed.
+    pub left_for: Why,
     pub choice: Choice,
     pub line: Line,
     tick_ms: Ms,
@@ -158,6 +160,7 @@ impl Links {
         Self {
             outputs: VecDeque::new(),
             has_joined: false,
+            left_for: Why::Lost,
             first_door: gateways.first().copied(),
             choice: Choice::new(gateways),
             line: Line::default(),
@@ -573,7 +576,7 @@ impl Links {
         let old = std::mem::replace(&mut self.own, self.second.take())
             .expect("a rival needs an own link");
         self.outputs.push_back(Output::Close { link: old.id });
-        self.blame = None;
+        (self.blame, self.left_for) = (None, why);
         self.opinions += 1;
         if old.greeting_ms.is_some() {
             self.outputs.push_back(Output::Left { gateway: old.gateway, why });

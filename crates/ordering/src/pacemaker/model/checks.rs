@@ -56,6 +56,7 @@ const PLAIN: Setup = Setup {
     is_mute: false,
     past: Past::Tenure,
     fails: false,
+    is_hurried: false,
     deaf: None,
     lots: [0, 1, 2, 3],
     repeats: [false; 4],
@@ -94,6 +95,24 @@ fn an_honest_heir_succeeds_an_honest_leader() {
 fn a_mute_witness_costs_no_term_whatever_its_place_and_lot() {
     let setups = [Past::Tenure, Past::NoTenure, Past::HeirsTerm].into_iter().flat_map(every_draw);
     assert_eq!(check(setups.map(|setup| Setup { is_mute: true, ..setup })), (vec![], 560));
+}
+
+#[test]
+fn a_hurried_term_succeeds_with_an_honest_heir_and_beside_a_mute_witness() {
+    assert_eq!(check([Setup { fails: true, is_hurried: true, ..PLAIN }]), (vec![], 300));
+    let setups = [Past::Tenure, Past::NoTenure, Past::HeirsTerm].into_iter().flat_map(every_draw);
+    let setups = setups.map(|setup| Setup { is_mute: true, is_hurried: true, ..setup });
+    assert_eq!(check(setups), (vec![], 560));
+}
+
+/// Without the hurry it can take 1,100 ms.
+#[test]
+fn a_cheat_with_the_best_bid_wastes_little_of_a_hurried_term() {
+    let setups = [[false; 4], [true; 4], [true, false, false, false]].map(|repeats| {
+        let setup = Setup { cheat: 1, repeats, messages_max: Some(2), is_hurried: true, ..DRAW };
+        [Past::Tenure, Past::NoTenure].map(|past| Setup { past, ..setup })
+    });
+    assert_eq!(check(setups.concat()), (vec![KEEPS_HONEST_LEADER], 660));
 }
 
 #[test]

@@ -32,9 +32,9 @@ use std::{
 
 const HOP_MS: u64 = 100;
 /// When the tick falls due. The model begins then.
-const DUE: Instant = Instant::from_ms(1_000);
+const DUE: Instant = Instant::from_ms(3_000);
 /// A term that is to fail is given up by then. To give it up any earlier would only shift the run.
-const FAILS_BY: Instant = Instant::from_ms(1_200);
+const FAILS_BY: Instant = Instant::from_ms(3_200);
 
 /// The cut that is final at the start. A bid may repeat it.
 const OLD: Hash = Hash([0; 32]);
@@ -77,6 +77,8 @@ struct Setup {
     /// Whether the present term fails, and the model follows the next. The honest propose nothing in
     /// it, and each gives it up when the cheat likes. Otherwise the model follows the present term.
     fails: bool,
+    /// Whether that next term is hurried. Otherwise its tick is late already.
+    is_hurried: bool,
     /// This witness gets no proposal, though it gets bids.
     deaf: Option<usize>,
     /// Each witness's rank by lot, lowest first.
@@ -263,6 +265,10 @@ impl Liveness {
             Message::Vote(vote) => {
                 witness.ballots.insert((vote, from));
                 match vote {
+                    // A hurried draw needs the longer wait of those who have voted.
+                    Vote::Notarize(view, _) if from == pacemaker.me && self.setup.is_hurried => {
+                        pacemaker.handle_voted(view)
+                    }
                     _ if from == pacemaker.me => {}
                     Vote::Notarize(..) if self.setup.rule == Rule::FollowsNoVotes => {}
                     Vote::Notarize(view, it) => _ = witness.votes.handle_notarize(from, view, it),
@@ -342,7 +348,8 @@ impl Liveness {
         }
         // A term that follows a failed one gets the tightest deadlines, as if the tick were long due.
         let is_overdue = self.setup.fails && !self.is_doomed(pacemaker.view);
-        let due_at = if is_overdue { Instant::default() } else { DUE };
+        let overdue_at = Instant::from_ms(if self.setup.is_hurried { 2_000 } else { 0 });
+        let due_at = if is_overdue { overdue_at } else { DUE };
         let due_at = match pacemaker.term.leader {
             Some((_, spoke_at)) if self.setup.rule == Rule::PulsesPutDeadlinesOff => spoke_at,
             _ => due_at,
