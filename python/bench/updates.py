@@ -1,4 +1,4 @@
-"""What an update costs this client, plain and packed, in microseconds of processor time.
+"""What an update costs this client, plain, packed and lean, in microseconds of processor time.
 
 python/run python bench/updates.py FILE, with the FILE of `cargo run --release --example update_bytes`
 """
@@ -17,12 +17,12 @@ from hollowmere.packed import Unpacker
 from hollowmere.verifier import Verifier
 
 record, streams = json.loads(Path(sys.argv[1]).read_text())
-for form, name in enumerate(("plain", "packed")):
+for name in ("plain", "packed", "lean"):
     founding, rows = Founding(record), []
-    for citizen, frames in streams:
+    for citizen, frames in (stream[1:] for stream in streams if stream[0] == name):
         unpacker, verifier = Unpacker(), Verifier(founding, FollowCitizen(citizen))
-        for at, forms in enumerate(frames):
-            frame, times = bytes.fromhex(forms[form]), [time.process_time()]
+        for at, digits in enumerate(frames):
+            frame, times = bytes.fromhex(digits), [time.process_time()]
             update = unpacker.unpack(decode(Reply, frame))
             times.append(time.process_time())
             assert isinstance(update, Update)

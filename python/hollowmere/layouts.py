@@ -376,6 +376,14 @@ class RecordRequest(Struct, tag=6):
     pass
 
 
+class LeanRequest(Struct, tag=7):
+    pass
+
+
+class FillerRequest(Struct, tag=8):
+    pass
+
+
 class Delta(Struct, tag=0):
     entries: bytes
 
@@ -384,10 +392,21 @@ class Whole(Struct, tag=1):
     entries: bytes
 
 
+class LeanDelta(Struct, tag=2):
+    data: bytes
+
+
+class LeanWhole(Struct, tag=3):
+    data: bytes
+
+
+SceneChange = Delta | Whole | LeanDelta | LeanWhole
+
+
 class Surroundings(Struct):
     centre: Area
     thinning: U8
-    scenes: list[Delta | Whole]
+    scenes: list[SceneChange]
     unseen: list[Unseen]
     proof: Proof
 
@@ -470,9 +489,13 @@ class Named(Struct, tag=10):
     siblings: HashChanges
 
 
+class Filler(Struct, tag=11):
+    pass
+
+
 class Recalled(Struct, tag=4):
     certificate: Certificate
     receipts: ReceiptsProof
 
 
-Reply = Status | Update | Refusal | Goodbye | Recalled | HandoverReply | Pong | Packed | Wait | Crowded | Named
+Reply = Status | Update | Refusal | Goodbye | Recalled | HandoverReply | Pong | Packed | Wait | Crowded | Named | Filler

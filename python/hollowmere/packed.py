@@ -8,10 +8,13 @@ from .layouts import (
     Delta,
     EntityProof,
     Header,
+    LeanDelta,
+    LeanWhole,
     Packed,
     Proof,
     ReceiptsProof,
     Reply,
+    SceneChange,
     Surroundings,
     Update,
     Whole,
@@ -20,7 +23,7 @@ from .layouts import (
 SCENES_BYTES_MAX = 4 << 20
 # Sights that are shorter are packed.
 LENGTHS = 28
-NEW_MASK, PLAIN_ENTRY, END_OF_DELTA, END_OF_WHOLE = 32, 64, 65, 66
+NEW_MASK, PLAIN_ENTRY, END_OF_DELTA, END_OF_WHOLE, LEAN_DELTA, LEAN_WHOLE = 32, 64, 65, 66, 67, 68
 
 
 class Unpacker:
@@ -70,8 +73,8 @@ def _read_proof(reader: Reader, old: Proof) -> Proof:
     return Proof(present.to_bytes(length, "little"), [sibling for sibling in siblings if sibling != EMPTY])
 
 
-def _read_scenes(data: bytes) -> list[Delta | Whole]:
-    scenes, entries, room, at = list[Delta | Whole](), bytearray(), SCENES_BYTES_MAX, 0
+def _read_scenes(data: bytes) -> list[SceneChange]:
+    scenes, entries, room, at = list[SceneChange](), bytearray(), SCENES_BYTES_MAX, 0
     # For each length, the last entry and the columns of it that the next one replaces.
     models, masks = dict[int, bytearray](), dict[int, list[int]]()
     while at < len(data):
@@ -89,6 +92,9 @@ def _read_scenes(data: bytes) -> list[Delta | Whole]:
             for column, byte in zip(columns, data[start:at], strict=False):
                 model[column] = byte
             entries += model
+        elif item in (LEAN_DELTA, LEAN_WHOLE) and not entries:
+            start, at = at + 4, at + 4 + int.from_bytes(data[at : at + 4], "little")
+            scenes.append((LeanDelta if item == LEAN_DELTA else LeanWhole)(data[start:at]))
         elif item == PLAIN_ENTRY:
             start, at = at, at + 5 + int.from_bytes(data[at + 4 : at + 5])
             entries += data[start:at]

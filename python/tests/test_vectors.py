@@ -13,10 +13,11 @@ from hollowmere.actions import Key, is_valid, verify_fate
 from hollowmere.borsh import Lie, decode, from_json
 from hollowmere.founding import Founding, TwoChains, UnknownEpoch
 from hollowmere.layouts import Action, Area, Certificate, FollowCitizen, Handover, Size, Update
+from hollowmere.lean import expand
 from hollowmere.packed import Unpacker
 from hollowmere.present import PresentProof, verify_present
 from hollowmere.proofs import verify_entity, verify_page
-from hollowmere.scenes import Meter, verify_scene
+from hollowmere.scenes import Meter, Scene, apply, verify_scene
 from hollowmere.verifier import Tick, Verifier
 
 VECTORS = json.loads((Path(__file__).parents[2] / "vectors/protocol.json").read_text())
@@ -144,11 +145,11 @@ def test_entities_pages_and_scenes_are_proved_or_refused(founding: Founding) -> 
 def test_the_messages_that_this_client_uses_have_the_same_bytes() -> None:
     for name, message in VECTORS["messages"].items():
         if not name.startswith(("ping", "pong")):
-            is_request = name.startswith(("hello", "submit", "recall")) and not name.startswith("recalled")
-            value = decode(
-                layouts.Hello | layouts.Submit | layouts.Recall if is_request else layouts.Reply, raw(message)
-            )
-            assert name.startswith(type(value).__name__.lower()) and value.encode().hex() == message
+            is_request = name.startswith(("hello", "submit", "recall:", "lean", "filler: to"))
+            request = layouts.Hello | layouts.Submit | layouts.Recall | layouts.LeanRequest | layouts.FillerRequest
+            value = decode(request if is_request else layouts.Reply, raw(message))
+            assert name.startswith(type(value).__name__.lower().removesuffix("request"))
+            assert value.encode().hex() == message
 
 
 def test_a_stream_gives_the_same_ticks_receipts_and_scenes(founding: Founding) -> None:
@@ -235,6 +236,40 @@ def receive(founding: Founding, frames: list[bytes]) -> tuple[Update, Tick]:
 def test_packed_updates_unpack_to_the_same_bytes_which_verify(founding: Founding) -> None:
     for at, case in enumerate(VECTORS["packed"]["updates"]):
         assert receive(founding, PACKED_FRAMES[: at + 1])[0].encode().hex() == (case["unpacked"] or case["frame"])
+
+
+def test_updates_with_lean_scenes_prove_what_the_packed_ones_do(founding: Founding) -> None:
+    frames = list(map(raw, VECTORS["lean"]))
+    for count in range(1, len(frames) + 1):
+        assert receive(founding, frames[:count])[1] == receive(founding, PACKED_FRAMES[:count])[1]
+
+
+LEAN = json.loads((Path(__file__).parents[2] / "vectors/lean.json").read_text())
+
+
+def held_in(case: Any) -> list[bytes]:
+    return [entry.raw for entry in apply(Scene(), raw(case["held"])).values()]
+
+
+def digest_of(held: list[bytes], lean: bytes) -> str:
+    try:
+        return layouts.digest("page", expand(held, lean))[:4].hex()
+    except Lie:
+        return "-"
+
+
+@each(LEAN["scenes"])
+def test_a_lean_scene_expands_as_in_the_rust_also_when_damaged(case: Any) -> None:
+    held, lean = held_in(case), raw(case["lean"])
+    assert expand(held, lean).hex() == case["entries"]
+    for at, digest in enumerate(case["damaged"].split()):
+        assert digest_of(held, lean[:at] + bytes([lean[at] ^ 1 << at % 8]) + lean[at + 1 :]) == digest
+
+
+@each(LEAN["edges"])
+def test_a_lean_scene_is_refused_just_beyond_each_limit(case: Any) -> None:
+    held = held_in(LEAN["scenes"][0])
+    assert [digest_of(held, raw(case[side])) for side in ("right", "wrong")] == [case["digest"], "-"]
 
 
 @each(VECTORS["packed"]["lies"])

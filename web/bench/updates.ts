@@ -1,4 +1,4 @@
-// What an update costs this client, plain and packed, in microseconds of processor time.
+// What an update costs this client, plain, packed and lean, in microseconds of processor time.
 //   npx tsx bench/updates.ts FILE, with the FILE of `cargo run --release --example update_bytes`
 
 import { readFileSync } from "node:fs";
@@ -11,19 +11,20 @@ import { thingsIn } from "../src/client/rules/things.ts";
 
 const [record, streams] = JSON.parse(readFileSync(process.argv[2]!, "utf8"));
 
-for (const [form, name] of [0, 1, 0, 1, 0, 1].map((form) => [form, ["plain", "packed"][form]] as const)) {
+for (const name of [1, 2, 3].flatMap(() => ["plain", "packed", "lean"])) {
   const [sums, founding] = [{ signature: 0, reading: 0, proofs: 0, things: 0 }, new Founding(record)];
   const counts = { ...sums };
-  for (const [place, [citizen, frames]] of (streams as [number, string[][]][]).entries()) {
+  const own = (streams as [string, number, string[]][]).filter(([form]) => form === name);
+  for (const [place, [, citizen, frames]] of own.entries()) {
     const [unpacker, verifier] = [new Unpacker(), new Verifier(founding, { type: "citizen", citizen })];
-    for (const [at, forms] of frames.entries()) {
+    for (const [at, hex] of frames.entries()) {
       function timed<T>(part: keyof typeof sums, work: () => T): T {
         const [start, result] = [process.cpuUsage(), work()];
         const { user, system } = process.cpuUsage(start);
         if (at > 0) [sums[part], counts[part]] = [sums[part] + user + system, counts[part] + 1];
         return result;
       }
-      const frame = fromHex(forms[form]!);
+      const frame = fromHex(hex);
       const update = timed("reading", () => unpacker.unpack(decode(Reply, frame)) as Update);
       // The founding record remembers the certificates that it has checked.
       if (place === 0) timed("signature", () => founding.verify(update.certificate));

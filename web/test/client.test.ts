@@ -6,7 +6,7 @@ import { Choice } from "../src/client/policy/choice.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
 import { leapFrom } from "../src/client/leap.ts";
 import { encode, toHex } from "../src/client/borsh.ts";
-import { Handover, type Reason } from "../src/client/protocol/layouts.ts";
+import { Handover, Reply, type Reason } from "../src/client/protocol/layouts.ts";
 import { PresentProof, verifyPresent } from "../src/client/protocol/present.ts";
 import { FOUNDING, handover, KEY, presentProof, ScriptedWorld } from "./scripted.ts";
 import { serveFromFetch } from "./wire.ts";
@@ -64,6 +64,17 @@ function act(lifeTicks?: number): { fate?: Fate } {
 }
 
 const everyTick = () => Array.from({ length: script.newest - START + 1 }, (_, i) => START + i);
+
+test("only the eight actions after a witness's filler are each followed by one", async () => {
+  await play();
+  const fillersAfter = async (actions: number) => {
+    for (let left = actions; left > 0; left--) (act(), await pass(1));
+    return script.fillers;
+  };
+  expect(await fillersAfter(2)).toBe(0);
+  for (const { handlers } of script.links) handlers.frame(encode(Reply, { type: "filler" }));
+  expect([await fillersAfter(1), await fillersAfter(10)]).toEqual([1, 8]);
+});
 
 test.each(["dead", "silent", "censoring", "bare", "busy"] as const)(
   "with a %s witness, no tick is lost or doubled and an action applies once",

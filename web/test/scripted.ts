@@ -190,6 +190,7 @@ export class ScriptedWorld {
   /** After a connection's first scene. */
   sendsDeltas = false;
   knocks = 0;
+  fillers = 0;
   connects = 0;
   recalls = 0;
   recallMs = 10;
@@ -268,6 +269,12 @@ export class ScriptedWorld {
         if (request.type === "recall") return this.#recall(link, request);
         if (request.type === "ping") return this.#pong(link, request.number);
         if (request.type === "record") return void (link.wantsRecord = true);
+        if (request.type === "filler") return void this.fillers++;
+        // As a gateway of the release before lean scenes does.
+        if (request.type === "lean") {
+          const refusal = encode(Reply, { type: "refusal", action: null, reason: "malformed", is_final: true });
+          return void setTimeout(() => this.links.has(link) && handlers.frame(refusal), 5);
+        }
         if (request.type === "knows" || request.type === "name") return;
         if (link.witness.is === "unsure" && !request.resume) {
           const goodbye = encode(Reply, { type: "goodbye", reason: "not_ready" });

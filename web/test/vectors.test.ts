@@ -6,8 +6,9 @@ import { decode, encode, fromHex, Lie, toHex, type Codec } from "../src/client/b
 import * as rules from "../src/client/index.ts";
 import { isValid, Key, verifyFate } from "../src/client/protocol/actions.ts";
 import { Founding, TwoChains } from "../src/client/protocol/founding.ts";
-import { actionId } from "../src/client/protocol/hashes.ts";
+import { actionId, pageHash } from "../src/client/protocol/hashes.ts";
 import * as layouts from "../src/client/protocol/layouts.ts";
+import { expand } from "../src/client/protocol/lean.ts";
 import { Unpacker } from "../src/client/protocol/packed.ts";
 import { ActionsProof, verifyActions } from "../src/client/protocol/listing.ts";
 import { PresentProof, verifyPresent } from "../src/client/protocol/present.ts";
@@ -28,6 +29,25 @@ function passes(verify: () => unknown): boolean {
     throw error;
   }
 }
+
+describe("lean scenes", () => {
+  const { scenes, edges } = load("lean");
+  function digestOf(held: string, lean: Uint8Array): string {
+    let digest = "-";
+    passes(() => (digest = toHex(pageHash(expand([{ bytes: fromHex(held) }], lean))).slice(0, 8)));
+    return digest;
+  }
+
+  test.each<any>(scenes)("scene %# expands as in the Rust, also when damaged", ({ held, lean, entries, damaged }) => {
+    const [bytes, digests] = [fromHex(lean), damaged.split(" ") as string[]];
+    expect(toHex(expand([{ bytes: fromHex(held) }], bytes))).toBe(entries);
+    expect(digests.map((_, at) => digestOf(held, bytes.with(at, bytes[at]! ^ (1 << (at % 8)))))).toEqual(digests);
+  });
+
+  test.each<any>(edges)("refused: $name", ({ right, digest, wrong }) => {
+    expect([right, wrong].map((lean) => digestOf(scenes[0].held, fromHex(lean)))).toEqual([digest, "-"]);
+  });
+});
 
 describe("the protocol", () => {
   const vectors = load("protocol");
@@ -119,7 +139,9 @@ describe("the protocol", () => {
   });
 
   test.each<[string, any]>(Object.entries(vectors.messages))("message %s", (name, hex) => {
-    const codec: Codec<{ type: string }> = /^(hello|submit|ping|recall:)/.test(name) ? layouts.Request : layouts.Reply;
+    const codec: Codec<{ type: string }> = /^(hello|submit|ping|recall:|lean|filler: to)/.test(name)
+      ? layouts.Request
+      : layouts.Reply;
     expect(name.startsWith(read(codec, hex).type)).toBe(true);
     expect(toHex(encode(codec, read(codec, hex)))).toBe(hex);
   });
@@ -175,6 +197,12 @@ describe("the protocol", () => {
       expect(toHex(encode(layouts.Reply, receive(packedFrames.slice(0, at + 1)).update))).toBe(
         unpacked ?? toHex(packedFrames[at]!),
       );
+  });
+
+  test("updates with lean scenes prove what the packed ones do", () => {
+    const frames: Uint8Array[] = vectors.lean.map(fromHex);
+    for (let count = 1; count <= frames.length; count++)
+      expect(receive(frames.slice(0, count)).verified).toEqual(receive(packedFrames.slice(0, count)).verified);
   });
 
   test.each<any>(vectors.packed.lies)("a false packed update: $name", ({ after, frame }) => {

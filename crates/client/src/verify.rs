@@ -91,7 +91,7 @@ impl Seen {
 
     /// `before` is the tick before this one, if that was seen.
     pub fn verify(
-        update: Update,
+        mut update: Update,
         frame_bytes: usize,
         now: Now,
         before: Option<&Self>,
@@ -106,7 +106,7 @@ impl Seen {
         }
         let held = before.and_then(|before| before.surroundings.as_ref());
         let rebuild = |update| Surroundings::rebuild(update, held, follow.viewer(), founding);
-        let mut rebuilt = update.surroundings.as_ref().map(rebuild).transpose()?;
+        let mut rebuilt = update.surroundings.as_mut().map(rebuild).transpose()?;
         let (around, id) = (update.surroundings.as_ref(), follow.viewer());
         let scenes_claim = around.zip(rebuilt.as_ref()).map(|(update, (rebuilt, _))| {
             Claim::new(&update.proof, SCENE_DEPTH, &rebuilt.leaves, &header.scenes)
@@ -212,9 +212,10 @@ impl Surroundings {
         self.leaves.iter().map(|&(_, hash)| hash)
     }
 
-    /// The scenes' hashes are still to be proved. Also returns what one bit less of thinning would show.
+    /// The scenes' hashes are still to be proved, and `update` is left with no lean scene.
+    /// Also returns what one bit less of thinning would show.
     fn rebuild(
-        update: &SurroundingsUpdate,
+        update: &mut SurroundingsUpdate,
         held: Option<&Self>,
         viewer: EntityId,
         founding: &Founding,
@@ -225,20 +226,23 @@ impl Surroundings {
             return Err(Lie::Scenes);
         }
         let mut scenes = Vec::with_capacity(areas.len());
-        for (&area, change) in areas.iter().zip(&update.scenes) {
-            scenes.push(match change {
-                SceneUpdate::Whole(_) => Scene::empty(filter),
-                SceneUpdate::Delta(_) => {
-                    let old = held.and_then(|held| held.scene(area)).ok_or(Lie::Scenes)?;
-                    old.thinned(filter).ok_or(Lie::Withheld)?
-                }
-            });
+        for (&area, change) in areas.iter().zip(&mut update.scenes) {
+            let old = if change.is_whole() {
+                Scene::empty(filter)
+            } else {
+                let old = held.and_then(|held| held.scene(area)).ok_or(Lie::Scenes)?;
+                old.thinned(filter).ok_or(Lie::Withheld)?
+            };
+            change.expand(&old).map_err(|_| Lie::Scenes)?;
+            scenes.push(old);
         }
         // Outside a crowd, most of the nine have not changed.
-        let entries = |at: usize| update.scenes[at].entries();
-        let changed = (0..scenes.len()).filter(|&at| !entries(at).0.is_empty());
-        let made = Scene::apply_each(changed.clone().map(|at| (&scenes[at], entries(at))));
-        for (at, scene) in changed.zip(made.map_err(|_| Lie::Scenes)?) {
+        let changed = update.scenes.iter().enumerate().filter_map(|(at, change)| match change {
+            SceneUpdate::Delta(it) | SceneUpdate::Whole(it) if !it.0.is_empty() => Some((at, it)),
+            _ => None,
+        });
+        let made = Scene::apply_each(changed.clone().map(|(at, entries)| (&scenes[at], entries)));
+        for ((at, _), scene) in changed.zip(made.map_err(|_| Lie::Scenes)?) {
             scenes[at] = scene;
         }
         let census = filter.census(&scenes, &update.unseen).map_err(|_| Lie::Scenes)?;

@@ -12,13 +12,14 @@ use hollowmere_protocol::{
     Entity, Epoch,
     api::{self, Reply, SceneUpdate, SurroundingsUpdate, Update},
     keys::{SecretKey, WitnessKey},
+    lean,
     merkle::Tree,
     packed::Packing,
     *,
 };
 use hollowmere_testing::TestCommittee;
 use serde_json::{Value, json};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const ADA: EntityId = 5;
 const SIDE: u32 = 4;
@@ -748,6 +749,7 @@ impl Story {
             ("an entry after the last scene", 1, with(&[0, 1, 2, 3, 4])),
             ("an entry is cut short", 1, with(&[64])),
             ("an unknown item", 1, with(&[28])),
+            ("a lean scene is cut short", 1, with(&[67, 1, 0, 0, 0])),
             ("one scene too many", 1, with(&[65])),
         ];
         let lies = lies.map(|(name, after, reply)| {
@@ -756,6 +758,42 @@ impl Story {
             json!({ "name": name, "after": after, "frame": frame })
         });
         json!({ "updates": updates, "lies": lies })
+    }
+
+    /// The stream's honest updates once more, for a player who has asked for lean scenes.
+    fn lean(&self) -> Vec<String> {
+        let (founding, follow) = (&self.committee.founding, Follow::Citizen(ADA));
+        let (mut packing, mut seen, mut forms) = (Packing::default(), None, BTreeSet::new());
+        let frames = Vec::from_iter(self.states.iter().enumerate().map(|(at, state)| {
+            let before = self.states[..at].last();
+            let mut update = state.update(&self.committee, before);
+            let (around, filter) =
+                (update.surroundings.as_mut().unwrap(), state.filter(state.centre));
+            for (scene, area) in around.scenes.iter_mut().zip(state.centre.surroundings(SIDE)) {
+                let held = before.map(|it| it.scene(area).thinned(filter).unwrap());
+                let lean = match &*scene {
+                    SceneUpdate::Delta(it) => {
+                        lean::shrink(&held.unwrap(), it).map(SceneUpdate::LeanDelta)
+                    }
+                    SceneUpdate::Whole(it) => {
+                        lean::shrink(&Scene::default(), it).map(SceneUpdate::LeanWhole)
+                    }
+                    _ => None,
+                };
+                *scene = lean.unwrap_or(scene.clone());
+            }
+            let tags = Vec::from_iter(around.scenes.iter().map(|scene| encode(scene)[0]));
+            let mut unpacking = packing.clone();
+            let sent = packing.pack(Reply::Update(update));
+            forms.extend(tags.into_iter().map(|tag| (tag, matches!(sent, Reply::Packed(_)))));
+            let Ok(Reply::Update(update)) = unpacking.unpack(sent.clone()) else { panic!() };
+            let now = Now::on_one_clock(0);
+            seen =
+                Some(Seen::verify(update, 0, now, seen.as_ref(), follow, founding, None).unwrap());
+            hex(&sent)
+        }));
+        assert_eq!(forms.len(), 8, "each form of a scene comes plain and packed: {forms:?}");
+        frames
     }
 
     fn messages(&self) -> Value {
@@ -776,6 +814,9 @@ impl Story {
             "recall: ticks 2 to 9": hex(&api::Request::Recall { from: Tick(2), through: Tick(9) }),
             "submit: the first action": hex(&api::Request::Submit(self.actions[0].clone())),
             "ping: 258": hex(&api::Request::Ping(258)),
+            "lean": hex(&api::Request::Lean),
+            "filler: to a gateway": hex(&api::Request::Filler),
+            "filler: from a gateway": hex(&Reply::Filler),
             "pong: 258": hex(&Reply::Pong(258)),
             "status: tick 4": hex(&Reply::Status(api::Status { newest: Tick(4) })),
             "refusal: malformed": refusal(None, api::Reason::Malformed),
@@ -853,6 +894,7 @@ fn the_committed_vectors_are_what_this_build_makes() {
         "lookups": story.lookups(),
         "stream": story.stream(),
         "packed": story.packed(),
+        "lean": story.lean(),
         "messages": story.messages(),
     });
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/protocol.json");

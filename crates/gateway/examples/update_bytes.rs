@@ -1,13 +1,13 @@
-//! What an update weighs, plain and packed, and what it costs the Rust client, in a world that is really played but has no network.
+//! What an update weighs, plain, packed and lean, and what it costs the Rust client, in a world that is really played but has no network.
 //!
 //! `update_bytes ONLINE CITIZENS ENTITIES CROWD [FILE]`, where CROWD of those online stand in one area. Each acts 0.75
 //! times a second. FILE gets some players' streams, for `web/bench/updates.ts` and `python/bench/updates.py`.
 
 use hollowmere_client::{CertificateCache, Now, Seen};
-use hollowmere_gateway::{Next, Recent, SavedTick, Session};
+use hollowmere_gateway::{LeanScenes, Next, Recent, SavedTick, Session};
 use hollowmere_protocol::{
-    Tick, WorldParams,
-    api::{self, Follow, Hello, Reply, Request, SceneUpdate, Update},
+    EntityId, Hash, Tick, WorldParams,
+    api::{self, Follow, Hello, Reply, Request},
     decode, encode,
     packed::Packing,
 };
@@ -23,6 +23,7 @@ use std::{
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const FORMS: [&str; 3] = ["plain", "packed", "lean"];
 const VIEWERS: usize = 4_000;
 const RECORDED_VIEWERS: usize = 40;
 const LOGIN: u64 = 30;
@@ -33,8 +34,9 @@ struct Viewer {
     session: Session,
     packing: Packing,
     seen: Option<Seen>,
-    /// In hex: plain, and as sent.
-    frames: Vec<[String; 2]>,
+    form: &'static str,
+    /// In hex, as sent.
+    frames: Vec<String>,
 }
 
 fn main() {
@@ -51,7 +53,8 @@ fn main() {
     let (mut traffic, mut header) =
         (Traffic::new(&world, &params, load, 5), founding.first_header());
     let (mut active, mut viewers) = (BTreeSet::new(), Vec::<Viewer>::new());
-    let mut sums = BTreeMap::<&str, usize>::new();
+    let mut sums = BTreeMap::<_, (f64, f64)>::new();
+    let (lean_scenes, mut before) = (Arc::new(LeanScenes::default()), None);
     for tick in 1..=LAST {
         let inputs = traffic.inputs(&world, Tick(tick));
         let executed = Arc::new(executor.execute(&world, &header, &inputs).unwrap());
@@ -66,55 +69,49 @@ fn main() {
             executed: Some(executed),
             stages: Default::default(),
         };
-        let recent = Recent { ticks: [saved.into()].into(), current: true };
+        // A lean delta is made against the tick before.
+        let saved = Arc::new(saved);
+        let ticks = before.replace(saved.clone()).into_iter().chain([saved]).collect();
+        let recent = Recent { ticks, current: true };
         if tick == LOGIN {
-            for &citizen in active.iter().step_by(active.len().div_ceil(VIEWERS)) {
-                let (follow, mut session) =
-                    (Follow::Citizen(citizen), Session::new(founding.clone()));
-                let (version, world) = (api::VERSION, founding.id());
-                let hello = Hello { version, world, follow, resume: None, skip_from: Tick::MAX };
-                session.handle_frame(&encode(&Request::Hello(hello)), true, &recent, |_| Ok(()));
-                viewers.push(Viewer {
-                    follow,
-                    session,
-                    packing: Packing::default(),
-                    seen: None,
-                    frames: Vec::new(),
-                });
+            for form in FORMS {
+                let citizens = active.iter().step_by(active.len().div_ceil(VIEWERS));
+                viewers.extend(citizens.map(|&citizen| {
+                    let session = Session::sharing(founding.clone(), lean_scenes.clone());
+                    Viewer::new(session, founding.id(), (citizen, form), &recent)
+                }));
             }
         }
-        let mut add =
-            |name, amount| *sums.entry(name).or_default() += amount * usize::from(tick > LOGIN);
-        let frames = viewers.iter_mut().enumerate();
-        let frames = Vec::from_iter(
-            frames.map(|(at, it)| it.serve(&recent, at < RECORDED_VIEWERS, &mut add)),
-        );
         let now = Now::on_one_clock(founding.boundary_ms(Tick(tick)));
-        for (viewer, frame) in viewers.iter_mut().zip(frames) {
-            let began = Instant::now();
-            let Ok(Reply::Update(update)) = viewer.packing.unpack(decode(&frame).unwrap()) else {
-                panic!("an update was sent")
-            };
-            add("client ns: decoding and unpacking", began.elapsed().as_nanos() as usize);
-            let seen = Seen::verify(
-                update,
-                0,
-                now,
-                viewer.seen.as_ref(),
-                viewer.follow,
-                founding,
-                Some(&cache),
-            );
-            viewer.seen = Some(seen.unwrap());
-            add("client ns: all but the signature", began.elapsed().as_nanos() as usize);
+        let (what, weight) =
+            if tick == LOGIN { ("a login", LAST - LOGIN) } else { ("an update", 1) };
+        for viewers in viewers.chunk_by_mut(|one, other| one.form == other.form) {
+            let frames = viewers.iter_mut().enumerate();
+            let frames = frames.map(|(at, it)| it.serve(&recent, at < RECORDED_VIEWERS));
+            let (frames, began) = (Vec::from_iter(frames), Instant::now());
+            for (viewer, frame) in viewers.iter_mut().zip(&frames) {
+                let Ok(Reply::Update(update)) = viewer.packing.unpack(decode(frame).unwrap())
+                else {
+                    panic!("an update was sent")
+                };
+                let (before, follow) = (viewer.seen.as_ref(), viewer.follow);
+                let seen = Seen::verify(update, 0, now, before, follow, founding, Some(&cache));
+                viewer.seen = Some(seen.unwrap());
+            }
+            let share = weight as f64 / ((LAST - LOGIN) as usize * viewers.len()) as f64;
+            let (us, bytes) = sums.entry((what, viewers[0].form)).or_default();
+            *us += began.elapsed().as_secs_f64() * 1e6 * share;
+            *bytes += frames.iter().map(Vec::len).sum::<usize>() as f64 * share;
         }
     }
-    for (name, sum) in sums {
-        println!("{name}: {}", sum / viewers.len() / (LAST - LOGIN) as usize);
+    for ((what, form), (us, bytes)) in sums {
+        println!(
+            "{what}, {form}: {bytes:.0} bytes, and {us:.0} us of a client without the signature"
+        );
     }
     if let Some(file) = arguments.get(5) {
-        let streams =
-            viewers.iter().take(RECORDED_VIEWERS).map(|it| (it.follow.viewer(), &it.frames));
+        let recorded = viewers.iter().filter(|it| !it.frames.is_empty());
+        let streams = recorded.map(|it| (it.form, it.follow.viewer(), &it.frames));
         let record: &hollowmere_protocol::FoundingRecord = founding;
         std::fs::write(file, serde_json::json!((record, Vec::from_iter(streams))).to_string())
             .unwrap();
@@ -122,36 +119,26 @@ fn main() {
 }
 
 impl Viewer {
-    fn serve(
-        &mut self,
+    fn new(
+        mut session: Session,
+        world: Hash,
+        (citizen, form): (EntityId, &'static str),
         recent: &Recent,
-        is_recorded: bool,
-        add: &mut impl FnMut(&'static str, usize),
-    ) -> Vec<u8> {
-        let Next::Send(Reply::Update(update)) = self.session.poll(recent) else {
-            panic!("a tick is due")
-        };
-        let (reply, around) =
-            (Reply::Update(update.clone()), update.surroundings.as_ref().unwrap());
-        let (plain, sent) = (encode(&reply), encode(&self.session.pack(reply)));
-        add("bytes: plain", plain.len());
-        add("bytes: as sent", sent.len());
-        add("plain bytes: receipts", encode(&update.receipts).len());
-        add("plain bytes: record", encode(&update.record).len());
-        add("plain bytes: proof of scenes", encode(&around.proof).len());
-        for scene in &around.scenes {
-            let is_whole = matches!(scene, SceneUpdate::Whole(_));
-            add(
-                if is_whole { "plain bytes: whole scenes" } else { "plain bytes: deltas" },
-                scene.entries().0.len(),
-            );
+    ) -> Self {
+        let (version, follow) = (api::VERSION, Follow::Citizen(citizen));
+        let hello = Hello { version, world, follow, resume: None, skip_from: Tick::MAX };
+        for request in
+            (form == "lean").then_some(Request::Lean).into_iter().chain([Request::Hello(hello)])
+        {
+            session.handle_frame(&encode(&request), true, recent, |_| Ok(()));
         }
-        let (citizen, tick) = (self.follow.viewer(), recent.ticks[0].executed.as_ref().unwrap());
-        let is_due = api::is_record_due(1, citizen, tick.header.tick)
-            || tick.changed.binary_search(&citizen).is_ok();
-        let record = update.record.filter(|_| is_due);
-        add("bytes: in version 1", encode(&Reply::Update(Update { record, ..update })).len());
-        self.frames.extend(is_recorded.then(|| [&plain, &sent].map(hex::encode)));
-        sent
+        Self { follow, session, packing: Packing::default(), seen: None, form, frames: Vec::new() }
+    }
+
+    fn serve(&mut self, recent: &Recent, is_recorded: bool) -> Vec<u8> {
+        let Next::Send(reply) = self.session.poll(recent) else { panic!("a tick is due") };
+        let frame = encode(&if self.form == "plain" { reply } else { self.session.pack(reply) });
+        self.frames.extend(is_recorded.then(|| hex::encode(&frame)));
+        frame
     }
 }

@@ -23,9 +23,11 @@ pub(crate) struct Broadcast {
     pub scenes: packed::Changes,
     /// For each leaf of a changed area, the place of its delta among the tick's.
     delta_places: Vec<u16>,
-    /// The packed deltas around each busy centre.
-    crowds: Mutex<HashMap<u32, Arc<OnceLock<Bytes>>>>,
+    crowds: Mutex<Crowds>,
 }
+
+/// The packed deltas around each busy centre: by its leaf, and by whether they are lean.
+type Crowds = HashMap<(u32, bool), Arc<OnceLock<Bytes>>>;
 
 pub(crate) struct Broadcasts {
     world: WorldParams,
@@ -106,19 +108,24 @@ impl Broadcast {
         self.scenes.has(area.leaf()).then(|| self.delta_places[area.leaf() as usize].into())
     }
 
-    /// Packs the deltas around `centre`: short ones into `out`, and long ones into bytes that all who are there share.
-    pub fn write_deltas(&self, out: &mut Vec<u8>, centre: Area, deltas: &[&[u8]]) -> Option<Bytes> {
-        let pack = |out: &mut _| packed::write_scenes(out, deltas.iter().map(|&it| (it, false)));
-        let length = deltas.iter().map(|delta| delta.len()).sum();
+    /// Has the `length` bytes of deltas around `centre` packed: short ones into `out`, and long ones into bytes that all
+    /// who are there share.
+    pub fn share_deltas(
+        &self,
+        out: &mut Vec<u8>,
+        (centre, is_lean): (Area, bool),
+        length: usize,
+        pack: impl FnOnce(&mut Vec<u8>),
+    ) -> Option<Bytes> {
         if length < SHARED_BYTES_MIN {
             pack(out);
             return None;
         }
-        let shared = self.crowds.lock().entry(centre.leaf()).or_default().clone();
+        let shared = self.crowds.lock().entry((centre.leaf(), is_lean)).or_default().clone();
         let shared = shared.get_or_init(|| {
             let mut shared = Vec::with_capacity(length);
             pack(&mut shared);
-            shared.into()
+            shared.into_boxed_slice().into()
         });
         Some(shared.clone())
     }

@@ -126,8 +126,8 @@ pub async fn converse(
     connection: &mut impl Connection,
     wire: Box<dyn Wire>,
 ) -> (Ended, bool) {
-    let (session, leave) =
-        (Session::new(delivery.feed.founding().clone()), connection.call_to_leave());
+    let session = Session::sharing(delivery.feed.founding().clone(), delivery.lean_scenes.clone());
+    let leave = connection.call_to_leave();
     let mut conversation = Conversation {
         stream: Stream::new(connection.sender().path(), session, wire),
         delivery,
@@ -254,6 +254,7 @@ impl<C: Connection> Conversation<'_, C> {
                 let (reply, feed) = (self.submit(action, true), &*self.delivery.feed);
                 reply.and_then(|reply| self.doubted.sift(frame, reply, feed))
             }
+            Ok(Request::Filler) => None,
             Ok(Request::Hello(hello)) => return self.handle_hello(hello),
             Ok(request) => {
                 let is_recall = matches!(request, Request::Recall { .. });

@@ -18,6 +18,7 @@ const SHARED_BYTES_MIN: usize = 2 << 10;
 const PACKED_TAG: u8 = 7;
 /// Of a WebSocket message from 126 bytes to 64 KiB, which nearly every update is.
 const HEADER_BYTES_USUAL: usize = 4;
+const EMPTY_PONG: [u8; 2] = [0x8a, 0];
 
 /// Replies as they go on the wire, each a WebSocket message. Their longer scenes stay in buffers that players share.
 #[derive(Clone, Default)]
@@ -40,6 +41,11 @@ impl Frame {
         Self { own, ..Self::default() }
     }
 
+    /// A [`Reply::Filler`]. A player who would not know that gets a WebSocket pong, which its library passes over.
+    pub(crate) fn filler(is_lean: bool) -> Self {
+        if is_lean { Self::new(&Reply::Filler) } else { Self::raw(EMPTY_PONG.into()) }
+    }
+
     /// Leaves `other` empty.
     pub(crate) fn append(&mut self, other: &mut Self) {
         self.gaps.extend(other.gaps.drain(..).map(|gap| self.own.len() + gap));
@@ -59,7 +65,7 @@ impl Frame {
             let mut length = borsh::object_length(reply).expect("a reply can be encoded");
             if let Reply::Update(update) = reply {
                 let scenes = update.surroundings.iter().flat_map(|around| &around.scenes);
-                let scenes = scenes.map(|scene| &scene.entries().0);
+                let scenes = scenes.map(|scene| scene.bytes());
                 for scene in scenes.filter(|scene| scene.len() >= SHARED_BYTES_MIN) {
                     length -= scene.len();
                     frame.shared.push(scene.clone());

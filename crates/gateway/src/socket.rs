@@ -6,6 +6,7 @@
 use crate::{
     Ended, Frame, Message, Wire,
     limits::PATIENCE,
+    losses::{Losses, count_resent},
     occupancy::{Held, Visitor},
 };
 use bytes::Bytes;
@@ -61,6 +62,7 @@ struct SocketWire {
     visitor: Visitor,
     /// The memory of a frame that the kernel did not take, and the kernel's own.
     stalled: Option<Box<[Held; 2]>>,
+    losses: Losses,
 }
 
 impl Socket {
@@ -84,7 +86,8 @@ impl Socket {
     }
 
     pub fn wire(&self, visitor: Visitor) -> Box<dyn Wire> {
-        Box::new(SocketWire { writer: self.writer.clone(), visitor, stalled: None })
+        let (writer, losses) = (self.writer.clone(), Losses::default());
+        Box::new(SocketWire { writer, visitor, stalled: None, losses })
     }
 
     /// Loses nothing if dropped while it waits. Text counts as no bytes, which are malformed.
@@ -154,6 +157,10 @@ impl Wire for SocketWire {
             self.stalled = None;
         }
         Ok(written)
+    }
+
+    fn is_lossy(&mut self) -> bool {
+        self.losses.is_lossy(|| count_resent((*self.writer).as_ref()))
     }
 }
 

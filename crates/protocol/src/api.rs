@@ -4,11 +4,12 @@
 
 use crate::{
     Action, ActionId, Area, Certificate, EntityId, EntityProof, Handover, Hash, ReceiptsProof,
-    SceneDelta, Tick, Unseen,
+    Scene, SceneDelta, SceneError, Tick, Unseen, lean,
     merkle::Proof,
     named::{Name, Named},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// What a player says in its hello that it understands.
@@ -28,6 +29,9 @@ pub const HEARTBEAT_MS: u64 = 800;
 pub const YOUNG_TICKS: u64 = 6;
 /// A stream that is this many ticks behind goes on with the newest, so being behind has a bounded cost.
 pub const SKIP_TICKS: u64 = 16;
+
+/// See [`Reply::Filler`].
+pub const FILLED_ACTIONS: u8 = 8;
 
 /// Whether a stream whose next tick is `next` goes on with `newest` instead.
 pub fn may_skip(next: Tick, skip_from: Tick, newest: Tick) -> bool {
@@ -54,6 +58,11 @@ pub enum Request {
     Name(Vec<Name>),
     /// Asks for the followed citizen's record in the next update that trails a full link.
     Record,
+    /// Asks for long scenes in their [lean](crate::lean) form, and for [`Reply::Filler`]. Send it before the hello.
+    /// An older gateway refuses it as malformed, and goes on.
+    Lean,
+    /// Means nothing, and gets no answer. See [`Reply::Filler`].
+    Filler,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -123,13 +132,17 @@ pub enum Reply {
     /// The next that the player lacks. It comes before any tick of its epoch.
     Handover(Handover),
     /// An update in fewer bytes, from version 2 on: see [`crate::packed`].
-    Packed(bytes::Bytes),
+    Packed(Bytes),
     /// A full gateway's answer to a hello, and the last message of its connection.
     Wait(Wait) = 8,
     /// The witness has more than its share of the players, and asks this one to move. The stream goes on.
     Crowded = 9,
     /// What the stream names, in the tick of the next update.
     Named(Named) = 10,
+    /// Follows an update with receipts on a line that loses packets, in a packet of its own. If the update's last packet
+    /// is lost, TCP then learns so in one round trip, without a timeout. For the same reason the player
+    /// follows each of its next [`FILLED_ACTIONS`] actions with a [`Request::Filler`].
+    Filler = 11,
 }
 
 /// A place in a gateway's line. The gateway keeps it for the same address and the same [`Follow`].
@@ -200,12 +213,31 @@ pub enum SceneUpdate {
     /// Against the same area's scene in the tick before, thinned as it is now. Empty if nothing changed.
     Delta(SceneDelta),
     Whole(SceneDelta),
+    /// The same two in their [lean](crate::lean) form, after a [`Request::Lean`].
+    LeanDelta(Bytes),
+    LeanWhole(Bytes),
 }
 
 impl SceneUpdate {
-    pub fn entries(&self) -> &SceneDelta {
-        let (Self::Delta(entries) | Self::Whole(entries)) = self;
-        entries
+    pub fn bytes(&self) -> &Bytes {
+        match self {
+            Self::Delta(entries) | Self::Whole(entries) => &entries.0,
+            Self::LeanDelta(lean) | Self::LeanWhole(lean) => lean,
+        }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        matches!(self, Self::Whole(_) | Self::LeanWhole(_))
+    }
+
+    /// Leaves a [`Self::Delta`] or a [`Self::Whole`]. `held` is the scene that it applies to.
+    pub fn expand(&mut self, held: &Scene) -> Result<(), SceneError> {
+        match self {
+            Self::Delta(_) | Self::Whole(_) => {}
+            Self::LeanDelta(bytes) => *self = Self::Delta(lean::expand(held, bytes)?),
+            Self::LeanWhole(bytes) => *self = Self::Whole(lean::expand(held, bytes)?),
+        }
+        Ok(())
     }
 }
 

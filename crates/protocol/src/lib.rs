@@ -17,6 +17,7 @@ mod founding;
 mod handover;
 mod hash;
 pub mod keys;
+pub mod lean;
 mod listing;
 pub mod merkle;
 pub mod named;

@@ -44,6 +44,7 @@ impl Client {
         if !self.names.is_empty() {
             self.send_names(link, Instant::default());
         }
+        self.request(link, &Request::Lean);
         self.request(link, &Request::Hello(hello));
     }
 
@@ -65,6 +66,10 @@ impl Client {
                 None => Input::Heard { link },
             },
             Reply::Refusal(_) if wire.skip_from.is_none() => Input::Heard { link },
+            // An older gateway's answer to `Request::Lean`.
+            Reply::Refusal(Refusal { action: None, .. }) if !wire.has_answered => {
+                Input::Heard { link }
+            }
             _ if wire.skip_from.is_none() => return Err(Trouble::Closed),
             Reply::Update(update) => self.handle_update(link, update, frame.len(), now)?,
             Reply::Packed(_) => unreachable!("it was unpacked"),
@@ -98,6 +103,10 @@ impl Client {
             Reply::Named(named) => {
                 let naming = wire.naming.as_mut().ok_or(Trouble::Lied(Lie::Malformed))?;
                 naming.handle_named(named).map_err(Trouble::Lied)?;
+                Input::Heard { link }
+            }
+            Reply::Filler => {
+                wire.fillers_owed = api::FILLED_ACTIONS;
                 Input::Heard { link }
             }
             Reply::Crowded => Input::Crowded { link },

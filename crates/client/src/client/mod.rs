@@ -40,6 +40,8 @@ struct Wire {
     has_answered: bool,
     /// Whether it was asked for the citizen's record, and has sent none since.
     owes_record: bool,
+    /// So many more actions are followed by a [`Request::Filler`].
+    fillers_owed: u8,
     /// The tick that it must send next, once that is known.
     next: Option<Tick>,
     /// The number of the open ping.
@@ -315,6 +317,7 @@ impl Client {
                     skip_from,
                     has_answered: false,
                     owes_record: false,
+                    fillers_owed: 0,
                     next,
                     ping,
                     naming: None,
@@ -332,6 +335,10 @@ impl Client {
                 let pending = self.pending.iter().find(|pending| pending.number == action);
                 let action = pending.expect("a settled action is not sent").action.clone();
                 self.request(link, &Request::Submit(action));
+                if let Some(wire) = self.wire(link).filter(|wire| wire.fillers_owed > 0) {
+                    wire.fillers_owed -= 1;
+                    self.request(link, &Request::Filler);
+                }
             }
             Output::Close { link } => {
                 self.wires.retain(|wire| wire.id != link);

@@ -148,6 +148,10 @@ impl Delivery {
             self.charge_address(stream, state, length, pen.now);
             pen.written += state.outbox.send(&mut pen.frame, pen.limit) as u64;
         }
+        // A full link loses packets on every line, and more packets would not help it.
+        if std::mem::take(&mut state.session.has_told_a_fate) && !self.is_link_full.load(Relaxed) {
+            pen.written += state.outbox.send_filler(state.session.is_lean) as u64;
+        }
         self.go_on(stream, state, stop, &*pen.ticks.recent);
         length
     }

@@ -28,7 +28,8 @@ pub(crate) use stream::{Errand, News, Stream};
 pub use tasks::Clock;
 
 use crate::{
-    Counters, Ended, Feed, Frame, Limits, Places, Ticks, broadcast::Broadcasts, limits::MB,
+    Counters, Ended, Feed, Frame, LeanScenes, Limits, Places, Ticks, broadcast::Broadcasts,
+    limits::MB,
 };
 use audience::Audience;
 use hollowmere_host::time::Instant;
@@ -57,6 +58,7 @@ pub struct Delivery {
     uplink: Uplink,
     credit_bytes: u64,
     broadcasts: Broadcasts,
+    pub(crate) lean_scenes: Arc<LeanScenes>,
     audience: Audience<Arc<Stream>>,
     logins: Mutex<Logins>,
     lag: Mutex<lag::Lag>,
@@ -93,6 +95,7 @@ impl Delivery {
             counters: Arc::default(),
             credit_bytes: limits.stream_credit_bytes(),
             broadcasts: Broadcasts::new(founding.world),
+            lean_scenes: Arc::default(),
             audience: Audience::default(),
             logins: Mutex::default(),
             lag: Mutex::default(),

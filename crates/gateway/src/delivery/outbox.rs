@@ -7,6 +7,11 @@ use std::ops::Range;
 pub trait Wire: Send {
     /// Takes as much of these bytes of the frame as it can without waiting, and returns how many.
     fn write(&mut self, frame: &Frame, bytes: Range<usize>) -> Result<usize, Ended>;
+
+    /// Whether packets have lately been lost on the way. Asked after each update with receipts.
+    fn is_lossy(&mut self) -> bool {
+        false
+    }
 }
 
 /// A player is not listened to while so many bytes of replies wait behind an update.
@@ -80,6 +85,12 @@ impl Outbox {
         unsent.written += written;
         self.unsent.take_if(|unsent| unsent.written == unsent.frame.len());
         written
+    }
+
+    /// Follows what was just written with a [filler](Frame::filler), if that can help. Returns the bytes that it wrote.
+    pub fn send_filler(&mut self, is_lean: bool) -> usize {
+        let helps = self.is_empty() && self.wire.as_mut().is_ok_and(|wire| wire.is_lossy());
+        if helps { self.send(&mut Frame::filler(is_lean), usize::MAX) } else { 0 }
     }
 
     /// The wire has room again.

@@ -2,18 +2,14 @@
 //! straight from the tick's trees, by the tables of a [`Broadcast`], and cost the same for every tick in memory.
 
 use super::Session;
-use crate::{
-    Changes, Proofs, Ticks,
-    broadcast::{Broadcast, Snapshot},
-    frame::Frame,
-};
-use hollowmere_protocol::{CrowdSize, Scene, area_of, packed};
+use crate::{Changes, Proofs, Ticks, broadcast::Snapshot, frame::Frame};
+use hollowmere_protocol::{CrowdFilter, CrowdSize, Scene, area_of, packed};
 
 impl Session {
     /// Stands in for [`Self::poll`] and [`Self::pack`], if the next update is the usual one.
     pub(crate) fn push_usual(&mut self, frame: &mut Frame, ticks: &Snapshot) -> bool {
         let due = self.due(&*ticks.recent).filter(|_| self.packing.base.is_some());
-        due.and_then(|due| self.write_usual(frame, due, ticks.broadcast(due.1))).is_some()
+        due.and_then(|due| self.write_usual(frame, due, ticks)).is_some()
     }
 
     /// The next tick, if it is in memory and nothing has to be said before it.
@@ -27,8 +23,9 @@ impl Session {
         &mut self,
         frame: &mut Frame,
         (proofs, changes): (&dyn Proofs, &dyn Changes),
-        broadcast: &Broadcast,
+        ticks: &Snapshot,
     ) -> Option<()> {
+        let broadcast = ticks.broadcast(changes);
         let (certified, params) = (proofs.certified(), &self.founding.world);
         let citizen = self.citizen().filter(|&citizen| citizen < params.citizen_slots)?;
         let (centre, base) = (self.centre?, self.packing.base.as_mut()?);
@@ -56,6 +53,18 @@ impl Session {
         let has_receipts = record.is_some_and(|record| *record != base.record.record);
         let receipts = has_receipts.then(|| changes.receipts(citizen));
         let path = proofs.entity_path(citizen, broadcast.entities.lowest_level(citizen));
+        let write_deltas = |out: &mut Vec<u8>| {
+            let mut scenes = packed::SceneWriter::new(out);
+            for (&area, delta) in areas.iter().zip(deltas) {
+                let place = (self.next, area, CrowdFilter::default());
+                let lean =
+                    self.is_lean.then(|| self.lean_scenes.delta(delta, place, &*ticks.recent));
+                match lean.flatten() {
+                    Some(lean) => scenes.push(&lean),
+                    None => scenes.push_delta(delta),
+                }
+            }
+        };
         frame.push_packed(|out| {
             packed::write_certificate(out, certified);
             base.write_own(out, receipts, row.as_ref().map(|(pages, record)| (pages, &record[..])));
@@ -63,7 +72,7 @@ impl Session {
             borsh::to_writer(&mut *out, &centre).expect("writing to memory cannot fail");
             let family = |level, parent| proofs.scene_family(level, parent);
             broadcast.scenes.write_proof(out, &leaves[..areas.len()], family);
-            broadcast.write_deltas(out, centre, &deltas[..areas.len()])
+            broadcast.share_deltas(out, (centre, self.is_lean), delta_bytes, write_deltas)
         });
 
         base.header = certified.header;
@@ -71,6 +80,7 @@ impl Session {
             (base.record.pages, base.record.record) = row;
         }
         self.lacks_proofs = true;
+        self.has_told_a_fate |= has_receipts;
         self.meter.record_bytes(self.next, 0, CrowdSize::default(), delta_bytes);
         self.next += 1;
         Some(())

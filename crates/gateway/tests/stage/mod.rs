@@ -26,6 +26,10 @@ pub struct Stage {
 impl Stage {
     pub fn new(witnesses: usize, citizens: u32, founded_at_ms: u64) -> Self {
         let params = WorldParams::derive(1, citizens, (citizens * 7).max(3000), 4);
+        Self::of(witnesses, params, founded_at_ms)
+    }
+
+    pub fn of(witnesses: usize, params: WorldParams, founded_at_ms: u64) -> Self {
         let world = first_world(&params);
         let committee = TestCommittee::new(witnesses, founded_at_ms, params, world.roots());
         let founding = committee.founding.clone();
@@ -37,6 +41,14 @@ impl Stage {
         };
         let executor = Executor::new(founding.clone(), &Hollowmere, Threads::ONE);
         Self { committee, founding, ticks: vec![Arc::new(first)], executor }
+    }
+
+    /// Another with the same ticks, which can certify no more.
+    pub fn fork(&self) -> Self {
+        let (founding, ticks) = (self.founding.clone(), self.ticks.clone());
+        let executor = Executor::new(founding.clone(), &Hollowmere, Threads::ONE);
+        let committee = TestCommittee { founding: founding.clone(), keys: Vec::new() };
+        Self { committee, founding, ticks, executor }
     }
 
     pub fn newest(&self) -> Tick {

@@ -13,6 +13,7 @@ mod fragments;
 mod game;
 mod hashes;
 mod honest;
+mod lean;
 mod links;
 mod named;
 mod pieces;
@@ -31,6 +32,7 @@ const TARGETS: &[(&str, Target)] = &[
     ("founding", game::founding),
     ("gateway", players::gateway),
     ("client", players::client),
+    ("lean", lean::lean),
     ("proofs", players::proofs),
     ("named", named::named),
     ("snapshot", storage::snapshot),

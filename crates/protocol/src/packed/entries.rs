@@ -3,10 +3,11 @@
 //! Sights of one length are mostly of one kind, and neighbours in one tick share their tag, their tick and the high bytes of
 //! their place. So a mask of the columns that vary serves for many entries, and nothing here knows the game.
 
-use super::{malformed, take};
+use super::{malformed, take, write};
 use crate::{
     DecodeError, SceneDelta,
     api::{REPLY_BYTES_MAX, SceneUpdate},
+    decode_first,
 };
 use bytes::Bytes;
 
@@ -20,6 +21,8 @@ const NEW_MASK: u8 = 32;
 const PLAIN_ENTRY: u8 = 64;
 const END_OF_DELTA: u8 = 65;
 const END_OF_WHOLE: u8 = 66;
+const LEAN_DELTA: u8 = 67;
+const LEAN_WHOLE: u8 = 68;
 
 /// The last entry of one length, and which of its bytes the next one replaces.
 struct Model {
@@ -48,22 +51,43 @@ fn columns(mut mask: u32) -> impl Iterator<Item = usize> {
     })
 }
 
-/// A packed update's last part: each scene's entries, and whether they are the whole scene.
-pub fn write_scenes<'a>(out: &mut Vec<u8>, scenes: impl Iterator<Item = (&'a [u8], bool)>) {
-    let mut models = models();
-    for (mut rest, is_whole) in scenes {
+/// Writes a packed update's last part, scene after scene.
+pub struct SceneWriter<'a> {
+    out: &'a mut Vec<u8>,
+    models: [Model; LENGTHS as usize],
+}
+
+impl<'a> SceneWriter<'a> {
+    pub fn new(out: &'a mut Vec<u8>) -> Self {
+        Self { out, models: models() }
+    }
+
+    pub fn push(&mut self, scene: &SceneUpdate) {
+        match scene {
+            SceneUpdate::Delta(delta) => self.push_delta(&delta.0),
+            SceneUpdate::Whole(whole) => self.push_entries(&whole.0, END_OF_WHOLE),
+            SceneUpdate::LeanDelta(lean) => write(self.out, &(LEAN_DELTA, lean)),
+            SceneUpdate::LeanWhole(lean) => write(self.out, &(LEAN_WHOLE, lean)),
+        }
+    }
+
+    pub fn push_delta(&mut self, entries: &[u8]) {
+        self.push_entries(entries, END_OF_DELTA);
+    }
+
+    fn push_entries(&mut self, mut rest: &[u8], end: u8) {
         while let Some(&length) = rest.get(ENTRY_HEAD - 1)
             && let Some(entry) = rest.split_off(..ENTRY_HEAD + usize::from(length))
         {
-            match models.get_mut(usize::from(length)) {
-                Some(model) => model.pack(out, length, entry),
+            match self.models.get_mut(usize::from(length)) {
+                Some(model) => model.pack(self.out, length, entry),
                 None => {
-                    out.push(PLAIN_ENTRY);
-                    out.extend_from_slice(entry);
+                    self.out.push(PLAIN_ENTRY);
+                    self.out.extend_from_slice(entry);
                 }
             }
         }
-        out.push(if is_whole { END_OF_WHOLE } else { END_OF_DELTA });
+        self.out.push(end);
     }
 }
 
@@ -95,13 +119,25 @@ pub(super) fn unpack(bytes: &mut &[u8]) -> Result<Vec<SceneUpdate>, DecodeError>
         if ends.len() == 9 {
             return Err(malformed("a packed update has over nine scenes"));
         }
-        let end = unpack_scene(bytes, &mut models, &mut entries)?;
+        let end = if let [end @ (LEAN_DELTA | LEAN_WHOLE), rest @ ..] = *bytes {
+            *bytes = rest;
+            let length: u32 = decode_first(bytes)?;
+            entries.extend_from_slice(take(bytes, length as usize)?);
+            *end
+        } else {
+            unpack_scene(bytes, &mut models, &mut entries)?
+        };
         ends.push((end, entries.len()));
     }
     let (entries, mut from) = (Bytes::from(entries), 0);
     let scenes = ends.into_iter().map(|(end, to)| {
-        let scene = SceneDelta(entries.slice(std::mem::replace(&mut from, to)..to));
-        if end == END_OF_WHOLE { SceneUpdate::Whole(scene) } else { SceneUpdate::Delta(scene) }
+        let scene = entries.slice(std::mem::replace(&mut from, to)..to);
+        match end {
+            END_OF_DELTA => SceneUpdate::Delta(SceneDelta(scene)),
+            END_OF_WHOLE => SceneUpdate::Whole(SceneDelta(scene)),
+            LEAN_DELTA => SceneUpdate::LeanDelta(scene),
+            _ => SceneUpdate::LeanWhole(scene),
+        }
     });
     Ok(scenes.collect())
 }

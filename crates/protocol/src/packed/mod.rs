@@ -8,14 +8,14 @@ mod entries;
 
 use crate::{
     Certificate, DecodeError, EntityProof, Hash, Header,
-    api::{Reply, SceneUpdate, SurroundingsUpdate, Update},
+    api::{Reply, SurroundingsUpdate, Update},
     decode_first,
     merkle::Proof,
 };
 use borsh::BorshSerialize;
 use bytes::Bytes;
 pub use changes::Changes;
-pub use entries::write_scenes;
+pub use entries::SceneWriter;
 
 /// Longer scenes are not packed for one player. They stay in the buffers that a crowd shares.
 const OWN_SCENES_BYTES_MAX: usize = 64 << 10;
@@ -58,7 +58,7 @@ impl Packing {
 }
 
 /// A packed update's first part. Then come [`Base::write_own`], the record's proof, the centre, the scenes' proof
-/// and [`write_scenes`].
+/// and a [`SceneWriter`]'s scenes.
 pub fn write_certificate(out: &mut Vec<u8>, certificate: &Certificate) {
     let Certificate { header, signers, signature } = certificate;
     let Header { inputs, receipts, entities, scenes, .. } = header;
@@ -104,7 +104,7 @@ impl Base {
         let (record, around) = update.record.as_ref().zip(update.surroundings.as_ref())?;
         let header = update.certificate.header;
         let Header { inputs, receipts, entities, scenes, .. } = header;
-        let length: usize = around.scenes.iter().map(|scene| scene.entries().0.len()).sum();
+        let length: usize = around.scenes.iter().map(|scene| scene.bytes().len()).sum();
         if header != self.next_header([inputs, receipts, entities, scenes])
             || !self.leads_to(&header, &record.record)
             || around.thinning != 0
@@ -120,9 +120,8 @@ impl Base {
         write_proof(&mut out, &self.record.proof, &record.proof);
         write(&mut out, &around.centre);
         write_proof(&mut out, &self.scenes_proof, &around.proof);
-        let scenes = around.scenes.iter();
-        let scenes = scenes.map(|it| (&it.entries().0[..], matches!(it, SceneUpdate::Whole(_))));
-        write_scenes(&mut out, scenes);
+        let mut scenes = SceneWriter::new(&mut out);
+        around.scenes.iter().for_each(|scene| scenes.push(scene));
         Some(out.into())
     }
 

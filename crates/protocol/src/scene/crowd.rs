@@ -102,12 +102,10 @@ impl CrowdMeter {
     }
 
     /// Only deltas count. A witness cannot pad those, since each of their entries must change something.
+    /// They count by their full length, so none of `scenes` may be lean.
     pub fn record(&mut self, tick: Tick, thinning: u8, wider: CrowdSize, scenes: &[SceneUpdate]) {
-        let delta_bytes = |scene: &SceneUpdate| match scene {
-            SceneUpdate::Delta(delta) => delta.0.len(),
-            SceneUpdate::Whole(_) => 0,
-        };
-        self.record_bytes(tick, thinning, wider, scenes.iter().map(delta_bytes).sum());
+        let deltas = scenes.iter().filter(|scene| !scene.is_whole());
+        self.record_bytes(tick, thinning, wider, deltas.map(|it| it.bytes().len()).sum());
     }
 
     /// As [`Self::record`], given the length of the deltas.

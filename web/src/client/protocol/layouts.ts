@@ -147,6 +147,8 @@ export const Request = b.union({
   knows: { committee: Hash },
   name: { names: b.list(Name) },
   record: {},
+  lean: {},
+  filler: {},
 });
 export type Request = b.Of<typeof Request>;
 
@@ -181,7 +183,13 @@ const Goodbye = b.oneOf([
   "malformed",
 ]);
 
-const SceneChange = b.union({ delta: { bytes: b.bytes }, whole: { bytes: b.bytes } });
+const SceneChange = b.union({
+  delta: { bytes: b.bytes },
+  whole: { bytes: b.bytes },
+  lean_delta: { bytes: b.bytes },
+  lean_whole: { bytes: b.bytes },
+});
+export type SceneChange = b.Of<typeof SceneChange>;
 
 export const Reply = b.union({
   status: { newest: b.u64 },
@@ -208,6 +216,7 @@ export const Reply = b.union({
     present: b.bytes,
     siblings: HashChanges,
   },
+  filler: {},
 });
 export type Reply = b.Of<typeof Reply>;
 export type Update = Extract<Reply, { type: "update" }>;

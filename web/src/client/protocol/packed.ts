@@ -3,12 +3,12 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import * as b from "../borsh.ts";
 import { isEmpty, stateHash } from "./hashes.ts";
-import { Area, ReceiptsProof, type Proof, type Reply, type Update } from "./layouts.ts";
+import { Area, ReceiptsProof, type Proof, type Reply, type SceneChange, type Update } from "./layouts.ts";
 
 const SCENES_BYTES_MAX = 4 << 20;
 /** Sights that are shorter are packed. */
 const LENGTHS = 28;
-const [NEW_MASK, PLAIN_ENTRY, END_OF_DELTA, END_OF_WHOLE] = [32, 64, 65, 66];
+const [NEW_MASK, PLAIN_ENTRY, END_OF_DELTA, END_OF_WHOLE, LEAN_DELTA, LEAN_WHOLE] = [32, 64, 65, 66, 67, 68];
 
 const Roots = b.struct({ inputs: b.hex(32), receipts: b.hex(32), entities: b.hex(32), scenes: b.hex(32) });
 
@@ -69,7 +69,7 @@ function readProof(reader: b.Reader, old: Proof): Proof {
 
 /** A crowd has thousands of entries in each tick, so this reads and writes single bytes and makes no objects. */
 function readScenes(bytes: Uint8Array) {
-  const scenes: { type: "delta" | "whole"; bytes: Uint8Array }[] = [];
+  const scenes: SceneChange[] = [];
   const [models, masks] = [new Uint8Array(32 * LENGTHS), new Int32Array(LENGTHS).fill(-1)];
   let [entries, at, start, end] = [new Uint8Array(2 * bytes.length + 260), 0, 0, 0];
   while (at < bytes.length) {
@@ -79,6 +79,10 @@ function readScenes(bytes: Uint8Array) {
     if (item === END_OF_DELTA || item === END_OF_WHOLE) {
       scenes.push({ type: item === END_OF_DELTA ? "delta" : "whole", bytes: entries.subarray(start, end) });
       start = end;
+    } else if ((item === LEAN_DELTA || item === LEAN_WHOLE) && start === end) {
+      const reader = new b.Reader(bytes.subarray(at));
+      scenes.push({ type: item === LEAN_DELTA ? "lean_delta" : "lean_whole", bytes: b.bytes.read(reader) });
+      at = bytes.length - reader.left;
     } else if (item === PLAIN_ENTRY) {
       for (let left = 5 + (bytes[at + 4] ?? 0); left > 0; left--) entries[end++] = bytes[at++]!;
     } else {

@@ -4,6 +4,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { check, Lie } from "../borsh.ts";
 import type { Certified, Founding } from "./founding.ts";
 import type { Area, Follow, Header, Recalled, Receipt, Request, Update } from "./layouts.ts";
+import { expand } from "./lean.ts";
 import type { NamedValue, Naming } from "./named.ts";
 import { areaIndex, verifyEntity, verifyReceipts, verifyScenes, type Leaf } from "./proofs.ts";
 import { areaOfRecord } from "./records.ts";
@@ -139,11 +140,17 @@ export class Verifier {
     const areas = areasAround(centre, this.founding.record.world.areas_per_side).map(areaIndex);
     check(update.scenes.length === areas.length, "an area was left out");
     const filter = { viewer: this.follow.type === "citizen" ? this.follow.citizen : 0, thinning };
+    let deltaBytes = 0;
     const scenes = update.scenes.map(({ type, bytes }, place) => {
-      const old = type === "whole" ? new Scene(filter) : last?.surroundings?.scenes.get(areas[place]!);
+      const isWhole = type === "whole" || type === "lean_whole";
+      const old = isWhole ? new Scene(filter) : last?.surroundings?.scenes.get(areas[place]!);
       check(old, "a change came for an area that was never sent");
       if (old.filter.thinning > thinning) throw new Withheld("it held back a part of the crowd");
-      return old.thinned(filter).apply(bytes);
+      const held = old.thinned(filter);
+      const isLean = type === "lean_delta" || type === "lean_whole";
+      const entries = isLean ? expand(held.leaves, bytes) : bytes;
+      if (!isWhole) deltaBytes += entries.length;
+      return held.apply(entries);
     });
     const { hashes, count, wider } = census(filter, scenes, update.unseen);
     verifyScenes(
@@ -153,7 +160,6 @@ export class Verifier {
     );
     const meter = last?.surroundings?.meter ?? new Meter();
     if (!meter.allows(header.tick, thinning, wider)) throw new Withheld("it held back a part of the crowd");
-    const deltaBytes = update.scenes.reduce((sum, { type, bytes }) => sum + (type === "delta" ? bytes.length : 0), 0);
     return {
       meter: meter.after(header.tick, thinning, wider, deltaBytes),
       centre,
