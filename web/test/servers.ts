@@ -73,6 +73,7 @@ export async function startProxy(witness: string, delayMs = 0) {
     hasReserve: false,
     /** Its streams stay open, and bring nothing. */
     isMute: false,
+    onHello: (_: Request & { type: "hello" }) => {},
     doctorUpdate: (_: Update) => {},
     /** The reply is dropped if this returns null. */
     doctorNamed: (named: Named): Named | null => named,
@@ -100,6 +101,7 @@ export async function startProxy(witness: string, delayMs = 0) {
     player.on("message", (frame: Buffer) => {
       const request = decode(Request, frame);
       if (request.type === "hello") {
+        proxy.onHello(request);
         if (seated.size >= proxy.places && !(proxy.hasReserve && request.resume))
           return player.send(encode(Reply, { type: "wait", ahead: 0, estimate_s: null, return_ms: 2_000 }));
         seated.add(player);

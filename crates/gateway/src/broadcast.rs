@@ -1,6 +1,6 @@
 //! What the usual updates of one tick have in common.
 
-use crate::{Changes, Recent, Ticks};
+use crate::{Changes, Recent, Ticks, session::{SharedUpdate, Vantage}};
 use bytes::Bytes;
 use foldhash::HashMap;
 use hollowmere_protocol::{Area, ENTITY_DEPTH, EntityId, Header, SCENE_DEPTH, WorldParams, packed};
@@ -25,6 +25,7 @@ pub(crate) struct Broadcast {
     delta_places: Vec<u16>,
     /// The packed deltas around each busy centre.
     crowds: Mutex<HashMap<u32, Arc<OnceLock<Bytes>>>>,
+    spectators: Mutex<HashMap<Vantage, Arc<OnceLock<SharedUpdate>>>>,
 }
 
 pub(crate) struct Broadcasts {
@@ -69,6 +70,7 @@ impl Broadcasts {
     pub fn forget_crowds(&self) {
         for broadcast in self.slots.iter().filter_map(|slot| slot.lock().clone()) {
             broadcast.crowds.lock().clear();
+            broadcast.spectators.lock().clear();
         }
     }
 }
@@ -89,11 +91,16 @@ impl Broadcast {
             scenes: packed::Changes::new(SCENE_DEPTH, leaf_count, leaves()),
             delta_places,
             crowds: Mutex::default(),
+            spectators: Mutex::default(),
         }
     }
 
     pub fn is_idle(&self, citizen: EntityId) -> bool {
         citizen < self.citizen_slots && !self.entities.has(citizen)
+    }
+
+    pub fn shared_update(&self, vantage: Vantage) -> Arc<OnceLock<SharedUpdate>> {
+        self.spectators.lock().entry(vantage).or_default().clone()
     }
 
     /// A number that differs from tick to tick.

@@ -106,6 +106,10 @@ impl Connection for Player {
         self.visitor.leave_lobby();
     }
 
+    fn give_way(&self) {
+        self.visitor.give_way();
+    }
+
     fn read_past(
         &self,
         tick: Tick,

@@ -45,6 +45,9 @@ pub trait Connection: Send {
     /// The stream has got a place.
     fn leave_lobby(&self) {}
 
+    /// That place is a spectator's, so the connection is the first to go if players need its file.
+    fn give_way(&self) {}
+
     fn read_past(
         &self,
         tick: Tick,
@@ -104,6 +107,8 @@ struct Conversation<'a, C> {
     draining: Option<BoxFuture<'static, Result<(), Ended>>>,
     is_stuffed: bool,
     has_acted: bool,
+    /// Whether it has been in the players' queues, which only one who floods can be before its hello.
+    has_queued: bool,
     /// For short replies in a flood. Nothing more is read until that is paid.
     owed_bytes: u64,
 }
@@ -141,6 +146,7 @@ pub async fn converse(
         draining: None,
         is_stuffed: false,
         has_acted: false,
+        has_queued: false,
         owed_bytes: 0,
     };
     let ended = tokio::select! {
@@ -153,7 +159,7 @@ pub async fn converse(
     if let Ended::With(goodbye) = ended {
         *counters.goodbyes.lock().entry(goodbye).or_default() += 1;
     }
-    (ended, delivery.leave(&conversation.stream, conversation.key.take()))
+    (ended, conversation.delivery.leave(&conversation.stream, conversation.key.take()))
 }
 
 impl<C: Connection> Conversation<'_, C> {
@@ -169,7 +175,7 @@ impl<C: Connection> Conversation<'_, C> {
                 }
                 Event::Confirmed(is_current) => self.begin_at_the_newest(is_current)?,
                 Event::Drained => {
-                    self.draining = None;
+                    (self.draining, self.has_queued) = (None, true);
                     self.delivery.request(&self.stream);
                 }
                 Event::Past(tick, past) => {
@@ -281,7 +287,7 @@ impl<C: Connection> Conversation<'_, C> {
     }
 
     fn handle_hello(&mut self, hello: Hello) -> Result<(), Ended> {
-        let (delivery, is_new) = (self.delivery, hello.resume.is_none());
+        let (delivery, is_new) = (self.delivery.serving(hello.follow), hello.resume.is_none());
         let (places, sender, now) =
             (&delivery.places, self.connection.sender(), delivery.clock.now());
         let is_current = !is_new || delivery.feed.has_lease();
@@ -294,6 +300,10 @@ impl<C: Connection> Conversation<'_, C> {
             places.keep_turn(sender, &hello, now);
         }
         let status = status.map_err(Ended::With)?;
+        if delivery.is_gallery() && self.has_queued {
+            return Err(Ended::With(Goodbye::Busy));
+        }
+        self.delivery = delivery;
         let entered = match delivery.admit(&self.stream, &hello) {
             true => places.enter(sender, &hello, self.connection.call_to_leave(), now),
             false => Err(places.put_off(sender, &hello, now)),
@@ -308,6 +318,9 @@ impl<C: Connection> Conversation<'_, C> {
         })?;
         self.place = Some(place);
         self.connection.leave_lobby();
+        if delivery.is_gallery() {
+            self.connection.give_way();
+        }
         self.advise(advice)?;
         self.say(Reply::Status(status))?;
         self.stream.state.lock().is_confirming = is_new;
@@ -350,7 +363,7 @@ impl<C: Connection> Conversation<'_, C> {
     fn say(&mut self, reply: Reply) -> Result<(), Ended> {
         match reply {
             Reply::Goodbye(goodbye) => return Err(Ended::With(goodbye)),
-            Reply::Refusal(refusal) => self.delivery.counters.count_refusal(refusal.reason),
+            Reply::Refusal(refusal) => self.delivery.door_counters().count_refusal(refusal.reason),
             _ => {}
         }
         self.owed_bytes += self.delivery.say(&self.stream, reply);

@@ -47,6 +47,20 @@ impl Frame {
         self.own.append(&mut other.own);
     }
 
+    /// The same bytes, in a form of which [`Self::push_frame`] copies little.
+    pub(crate) fn for_many(self) -> Self {
+        if self.own.len() < SHARED_BYTES_MIN || !self.shared.is_empty() {
+            return self;
+        }
+        Self { own: Vec::new(), shared: vec![self.own.into()], gaps: vec![0] }
+    }
+
+    pub(crate) fn push_frame(&mut self, other: &Self) {
+        self.gaps.extend(other.gaps.iter().map(|gap| self.own.len() + gap));
+        self.shared.extend_from_slice(&other.shared);
+        self.own.extend_from_slice(&other.own);
+    }
+
     /// Keeps its own memory for the next replies.
     pub(crate) fn clear(&mut self) {
         self.own.clear();

@@ -57,6 +57,6 @@ pub use http::{FORWARDED_ACTIONS_MAX, LinkServer, Sentry, json, refuse_query};
 pub use limits::{Bounds, Limits};
 pub use origin::Origin;
 pub use places::{Attendance, Place, Places};
-pub use server::{Config, Gateway, Load, Serving};
+pub use server::{Config, Gateway, Load, Serving, Spectators};
 pub use session::{Next, OwnPast, Session};
 pub use source::*;

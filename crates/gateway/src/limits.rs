@@ -24,6 +24,8 @@ pub(crate) const OLD_TICKS_PER_ADDRESS_PER_S: u64 = 1_000;
 /// go to every other witness. A player sends 0.45 actions of 132 bytes.
 pub(crate) const UPDATE_BYTES: u64 = 3_750;
 const ACTION_BYTES: u64 = 60;
+/// A spectator's update has no record and no receipts.
+const SPECTATOR_BYTES: u64 = 3_000;
 /// So many take about half of a core.
 const STREAMS_PER_CORE: u64 = 8_000;
 /// Every stream can have a large update waiting, and none is cut off for that.
@@ -45,6 +47,8 @@ pub struct Limits {
     pub is_follower: bool,
     /// Beyond so many streams, newcomers wait in line.
     pub players: Option<u32>,
+    /// Streams that follow an area have so many places of their own, as far as players leave them files and time.
+    pub spectators: Option<u32>,
     /// In all. Each is an open file.
     pub connections: u32,
     pub connections_per_address: u32,
@@ -76,6 +80,9 @@ pub struct Bounds {
     pub players: u64,
     /// With the reserve for players whose witness has failed.
     pub streams: u64,
+    pub spectators: u64,
+    /// The open files that players and spectators may have together.
+    pub files: u64,
     /// With no more than these, nobody is asked to move.
     pub players_at_ease: u64,
     /// How many more places than another a network may keep at a full gateway.
@@ -96,6 +103,7 @@ impl Default for Limits {
             cores: FoundingRecord::CORES_USUAL,
             is_follower: false,
             players: None,
+            spectators: None,
             connections: 18_000,
             // 200 phones, each with a second stream and a browser's few requests.
             connections_per_address: 1_000,
@@ -140,7 +148,7 @@ impl Limits {
         // A bare quorum must have room for everybody. If files are what is short, most go to newcomers.
         let survivors = if self.is_follower { witnesses } else { quorum };
         let players = set(self.players, 1).unwrap_or(borne * survivors / witnesses);
-        let files = u64::from(self.connections - self.connections.div_ceil(32)).max(1);
+        let files = u64::from(self.connections - self.lobby_files()).max(1);
         let streams = (players * witnesses).div_ceil(survivors).clamp(1, files);
         let players = players.clamp(1, if self.is_follower { files } else { files - files / 10 });
 
@@ -152,6 +160,9 @@ impl Limits {
         Bounds {
             players,
             streams,
+            spectators: set(self.spectators, 1)
+                .unwrap_or((link * 3 / 4 / per_s(SPECTATOR_BYTES)).min(STREAMS_PER_CORE * cores)),
+            files,
             players_at_ease: players / 16,
             network_places: (NETWORK_PLACES / witnesses).max(8).min(players.div_ceil(4)),
             memory_bytes: set(self.memory_mb, MB)
@@ -166,6 +177,11 @@ impl Limits {
             follower_bytes_per_address_per_s: set(self.follower_mb_per_address_per_s, MB)
                 .unwrap_or(follower),
         }
+    }
+
+    /// The open files that are kept for HTTP, and for connections that have said no hello yet.
+    pub(crate) fn lobby_files(&self) -> u32 {
+        self.connections.div_ceil(32)
     }
 
     /// What a stream may pay ahead at its address. All of one address's together take half a second of its rate.

@@ -5,6 +5,7 @@
 //! A connection begins in the **lobby**, and leaves it when its stream gets a [place](crate::Places).
 //! Only those in the lobby make room for a new connection, so no request or login costs a player
 //! its stream. If no network has many there, the one that has been quiet for longest leaves.
+//! But while the lobby has no more than the files that are kept for it, the newest spectator makes room.
 
 use crate::{Fair, Limits, Origin, Sender};
 use bytes::Bytes;
@@ -42,6 +43,8 @@ struct State {
     lobby: Fair<(u64, Arc<Notify>)>,
     /// Their numbers, by [`Connection::heard`].
     by_silence: BTreeMap<u64, u64>,
+    /// Their calls to leave, by their numbers.
+    spectators: BTreeMap<u64, Arc<Notify>>,
     memory: Fair<Holding>,
     /// How many holdings have each shared buffer, by its place in memory. Every holder answers for
     /// the whole buffer when room is made, but in `bytes` it counts once.
@@ -115,7 +118,8 @@ impl Occupancy {
         }
         let [.., number] = sender.path();
         state.insert(sender.path(), Some(Arc::clone(&leave)));
-        if state.connections.len() > self.limits.connections as usize && state.displace() == number
+        if state.connections.len() > self.limits.connections as usize
+            && state.displace(self.limits.lobby_files()) == number
         {
             return None;
         }
@@ -163,6 +167,14 @@ impl Visitor {
         let mut state = self.stay.occupancy.state.lock();
         if state.remove(self.stay.number) {
             state.insert(self.sender.path(), None);
+        }
+    }
+
+    /// For a stream that has got a spectator's place.
+    pub fn give_way(&self) {
+        let mut state = self.stay.occupancy.state.lock();
+        if state.connections.contains_key(&self.stay.number) {
+            state.spectators.insert(self.stay.number, self.call_to_leave());
         }
     }
 
@@ -222,6 +234,7 @@ impl State {
         let Some(Connection { path, heard }) = self.connections.remove(&number) else {
             return false;
         };
+        self.spectators.remove(&number);
         if let Some(heard) = heard {
             self.lobby.remove(&path);
             self.by_silence.remove(&heard);
@@ -234,9 +247,11 @@ impl State {
         true
     }
 
-    /// Tells one connection of the lobby to leave, and returns its number.
-    fn displace(&mut self) -> u64 {
-        let loser = if self.lobby.weight_max() > LOBBY_SHARE {
+    /// Tells a spectator or one connection of the lobby to leave, and returns its number.
+    fn displace(&mut self, lobby_files: u32) -> u64 {
+        let loser = if self.by_silence.len() <= lobby_files as usize && !self.spectators.is_empty() {
+            self.spectators.pop_last()
+        } else if self.lobby.weight_max() > LOBBY_SHARE {
             self.lobby.pop_heaviest()
         } else {
             let quietest = self.by_silence.values().next();

@@ -62,6 +62,7 @@ pub struct Config {
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
     pub attendance: Attendance,
+    pub spectators: Spectators,
     pub connections: u64,
     pub memory_bytes: u64,
     /// At the door, in units of work.
@@ -70,6 +71,18 @@ pub struct Load {
     pub waiting_bytes: u64,
     /// Something waits for a limit in all, or a tick took longer to deliver than a tick lasts.
     pub is_busy: bool,
+}
+
+/// The streams that follow an area, at one moment. The last three figures only rise.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct Spectators {
+    pub count: u64,
+    pub attendance: Attendance,
+    /// From the start of the last round until its last spectator, the players' part included.
+    pub delivery_us: u64,
+    pub bytes_sent: u64,
+    pub told_to_wait: u64,
+    pub sent_away: u64,
 }
 
 pub struct Gateway {
@@ -242,8 +255,18 @@ impl Gateway {
             || connections >= u64::from(self.config.limits.connections)
             || delivery > self.source.founding().tick_length();
         let memory_bytes = self.occupancy.bytes();
+        let Delivery { counters, places, .. } = self.delivery.spectators();
+        let spectators = Spectators {
+            count: counters.players.load(Relaxed),
+            attendance: places.attendance(now()),
+            delivery_us: counters.delivery_us.load(Relaxed),
+            bytes_sent: counters.bytes_sent.load(Relaxed),
+            told_to_wait: counters.told_to_wait.load(Relaxed),
+            sent_away: counters.sent_away.load(Relaxed),
+        };
         Load {
             attendance,
+            spectators,
             connections,
             memory_bytes,
             waiting_work,

@@ -149,6 +149,11 @@ async fn old_streams_that_watch_a_crowd_cost_no_newer_one_its_place() {
     newer_streams_are_served_beside_old_ones(Follow::Area(Area { x: 0, y: 0 }), Vec::new()).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn old_streams_that_follow_a_citizen_of_a_crowd_cost_no_newer_one_its_place() {
+    newer_streams_are_served_beside_old_ones(Follow::Citizen(0), Vec::new()).await;
+}
+
 fn most_names() -> Vec<Name> {
     (0..64).map(|number| Name { entity: number * 12, page: None }).collect()
 }

@@ -10,10 +10,13 @@
 //! 3. So do the heaviest running streams, if a round does not reach them on a full link.
 //! 4. [`Places`] lets in fewer newcomers, and at last sends the newest streams away.
 //!
+//! Spectators come after all that, in the [`gallery`].
+//!
 //! Nothing here knows a socket, a thread or the machine's clock, so the simulator runs all of it.
 
 mod addresses;
 mod audience;
+mod gallery;
 mod jobs;
 mod lag;
 mod logins;
@@ -31,6 +34,7 @@ use crate::{
     Counters, Ended, Feed, Frame, Limits, Places, Ticks, broadcast::Broadcasts, limits::MB,
 };
 use audience::Audience;
+use gallery::Role;
 use hollowmere_host::time::Instant;
 use hollowmere_network::Uplink;
 use hollowmere_protocol::api::{Hello, Reason, Reply};
@@ -50,13 +54,14 @@ const POSTPONED_MAX: usize = 16;
 const SHORT_ANSWER_BYTES: u64 = 1 << 10;
 
 pub struct Delivery {
-    pub(crate) feed: Box<dyn Feed>,
-    pub(crate) clock: Box<dyn Clock>,
+    pub(crate) feed: Arc<dyn Feed>,
+    pub(crate) clock: Arc<dyn Clock>,
+    role: Role,
     pub places: Arc<Places>,
     pub counters: Arc<Counters>,
     uplink: Uplink,
     credit_bytes: u64,
-    broadcasts: Broadcasts,
+    broadcasts: Arc<Broadcasts>,
     audience: Audience<Arc<Stream>>,
     logins: Mutex<Logins>,
     lag: Mutex<lag::Lag>,
@@ -64,7 +69,7 @@ pub struct Delivery {
     scheduler: Mutex<Scheduler<Arc<Stream>, Holder>>,
     /// By the last round that has ended.
     is_link_full: AtomicBool,
-    has_work: Notify,
+    has_work: Arc<Notify>,
     round_ended: Notify,
 }
 
@@ -86,25 +91,31 @@ impl Delivery {
         uplink: Uplink,
         clock: Box<dyn Clock>,
     ) -> Self {
+        let (feed, clock) = (Arc::<dyn Feed>::from(feed), Arc::<dyn Clock>::from(clock));
         let (founding, bounds) = (feed.founding(), limits.bounds(feed.founding()));
         let per_address = u64::from(limits.player_mb_per_address_per_s) * MB;
-        Self {
+        let (broadcasts, has_work) = (Arc::new(Broadcasts::new(founding.world)), Arc::default());
+        let with = |role, counters| Self {
+            role,
             places: Places::new(bounds, founding.tick_length()),
-            counters: Arc::default(),
+            counters,
             credit_bytes: limits.stream_credit_bytes(),
-            broadcasts: Broadcasts::new(founding.world),
+            broadcasts: broadcasts.clone(),
             audience: Audience::default(),
             logins: Mutex::default(),
             lag: Mutex::default(),
             scheduler: Scheduler::new(uplink.clone(), bounds.player_bytes_per_s, per_address)
                 .into(),
             is_link_full: false.into(),
-            has_work: Notify::new(),
+            has_work: Arc::clone(&has_work),
             round_ended: Notify::new(),
-            feed,
-            clock,
-            uplink,
-        }
+            feed: feed.clone(),
+            clock: clock.clone(),
+            uplink: uplink.clone(),
+        };
+        let counters = Arc::<Counters>::default();
+        let gallery = with(Role::spectators(counters.clone()), Arc::default());
+        with(Role::players(gallery), counters)
     }
 
     /// About how many bytes wait for the link, apart from the round.
@@ -244,7 +255,7 @@ impl Delivery {
 
     /// Whoever brings the only ticket serves it too, which saves waking a worker.
     fn step_in(&self) {
-        if self.step().is_ok() && self.scheduler.lock().is_idle(self.clock.now()) {
+        if !self.is_gallery() && self.step().is_ok() && self.scheduler.lock().is_idle(self.clock.now()) {
             return;
         }
         self.has_work.notify_one();

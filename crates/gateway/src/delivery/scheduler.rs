@@ -244,6 +244,13 @@ impl<S, T> Scheduler<S, T> {
         self.spend(bytes, now);
     }
 
+    /// For bytes that another scheduler has sent from what is spare of the operator's rate. Returns how long it must wait.
+    pub fn lend(&mut self, bytes: u64, now: Instant) -> Duration {
+        self.rate.spend(bytes, now);
+        self.spare.spend(bytes, now);
+        self.spare.debt(now)
+    }
+
     /// For every byte that is written, whether or not it had to wait.
     pub fn spend(&mut self, bytes: u64, now: Instant) {
         self.uplink.spend(bytes, now);

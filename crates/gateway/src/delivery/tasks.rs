@@ -30,6 +30,11 @@ pub trait Clock: Send + Sync {
 impl Delivery {
     /// Begins a round with each new tick, and whenever a heartbeat is due. Calls `each_round` then. Never returns.
     pub async fn announce(&self, workers: usize, each_round: impl Fn()) {
+        let players = self.begin_rounds(workers, each_round);
+        futures::future::join(players, self.announce_to_spectators(workers)).await;
+    }
+
+    pub(super) async fn begin_rounds(&self, workers: usize, each_round: impl Fn()) {
         let mut news = self.feed.news();
         let heartbeat = Duration::from_millis(HEARTBEAT_MS);
         // A new tick ends a round, or the last in the order would hold up the first. But not sooner than this, or ticks that
@@ -101,6 +106,9 @@ impl Delivery {
         let tick_length = self.feed.founding().tick_length();
         let Outcome { delivered, pace, took, is_link_full, unreached } =
             round.end(tick_length, self.places.bounds().player_bytes_per_s, self.clock.now());
+        if self.end_round_of_spectators(delivered.is_some(), took) {
+            return;
+        }
         // If the processor is what is short, two ticks in the next round's one write cost less than trailing would.
         unreached.iter().filter(|_| is_link_full).for_each(|stream| stream.stop_running());
         self.is_link_full.store(is_link_full, Relaxed);
@@ -118,7 +126,7 @@ impl Delivery {
     pub async fn work(&self) {
         let mut streams = 0;
         loop {
-            match self.step() {
+            match self.step().or_else(|wait| self.step_for_spectators(wait)) {
                 Ok(served) => {
                     streams += served;
                     let is_long = streams >= STREAMS_PER_WORKER_MIN;

@@ -12,12 +12,15 @@ use hollowmere_protocol::{CrowdSize, Scene, area_of, packed};
 impl Session {
     /// Stands in for [`Self::poll`] and [`Self::pack`], if the next update is the usual one.
     pub(crate) fn push_usual(&mut self, frame: &mut Frame, ticks: &Snapshot) -> bool {
+        if self.citizen().is_none() {
+            return self.push_shared(frame, ticks).is_some();
+        }
         let due = self.due(&*ticks.recent).filter(|_| self.packing.base.is_some());
         due.and_then(|due| self.write_usual(frame, due, ticks.broadcast(due.1))).is_some()
     }
 
     /// The next tick, if it is in memory and nothing has to be said before it.
-    fn due<'a>(&self, recent: &'a dyn Ticks) -> Option<(&'a dyn Proofs, &'a dyn Changes)> {
+    pub(super) fn due<'a>(&self, recent: &'a dyn Ticks) -> Option<(&'a dyn Proofs, &'a dyn Changes)> {
         let (first, _) = self.in_memory(recent)?;
         let proofs = recent.get(first).filter(|_| first == self.next && !self.lacks_handover())?;
         Some((proofs, proofs.changes()?))

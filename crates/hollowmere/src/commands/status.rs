@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use anyhow::Context;
-use hollowmere_gateway::Attendance;
+use hollowmere_gateway::{Attendance, Spectators};
 use hollowmere_protocol::{Tick, WitnessId};
 use hollowmere_witness::{Names, Work};
 
@@ -88,6 +88,10 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         write!(out, "; {excess} players beyond its share are asked to move")?;
     }
     writeln!(out)?;
+    if let Spectators { count: count @ 1.., attendance, .. } = report.spectators {
+        let Attendance { places, in_line, .. } = attendance;
+        writeln!(out, "watching {count} spectators, of {places} at most; {in_line} wait in line")?;
+    }
     if let Some(missing @ 1..) = report.missing_ticks {
         writeln!(out, "history  {missing} ticks are missing here, and are asked of the others")?;
     }

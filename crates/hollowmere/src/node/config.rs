@@ -144,6 +144,9 @@ pub struct Settings {
     /// Beyond so many players, newcomers wait in line [default: what the link and the cores bear].
     #[arg(long, env = "HOLLOWMERE_PLAYERS", value_name = "COUNT")]
     pub players: Option<u32>,
+    /// The same for spectators, who follow an area and have places of their own.
+    #[arg(long, env = "HOLLOWMERE_SPECTATORS", value_name = "COUNT")]
+    pub spectators: Option<u32>,
     /// The most connections on the public port.
     #[arg(long, env = "HOLLOWMERE_CONNECTIONS", value_name = "COUNT")]
     pub connections: Option<u32>,
@@ -312,6 +315,7 @@ impl Config {
                 player_mb_per_address_per_s,
                 trust_forwarded_for;
                 players,
+                spectators,
                 memory_mb,
                 messages_per_s,
                 signature_checks_per_s,

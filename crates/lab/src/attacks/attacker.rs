@@ -231,7 +231,8 @@ impl Attacker {
                 Follow::Area(Area { x, y })
             }
             Means::FollowTraveller => Follow::Citizen(self.citizens.end - 1),
-            Means::Idle => {
+            Means::Idle => Follow::Citizen(rand::random_range(0..self.founding.world.citizens)),
+            Means::Watch => {
                 let anywhere = || rand::random_range(0..self.founding.world.areas_per_side) as u8;
                 Follow::Area(Area { x: anywhere(), y: anywhere() })
             }

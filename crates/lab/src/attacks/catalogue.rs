@@ -43,8 +43,10 @@ pub enum Means {
     Fragments,
     /// Valid actions with as many random bytes as their price allows.
     Junk,
-    /// Connections that watch some area, and send nothing.
+    /// Connections that follow some citizen, and send nothing.
     Idle,
+    /// The same for some area.
+    Watch,
 }
 
 impl Means {
@@ -178,6 +180,16 @@ pub const ATTACKS: &[Attack] = &[
         name: "idle",
         aim: "hold every place at a gateway",
         means: Means::Idle,
+        from: Origin::Scattered,
+        connections: 18_000,
+        has_newcomers: true,
+        ..USUAL
+    },
+    Attack {
+        number: "12b",
+        name: "gallery",
+        aim: "hold every open file of a gateway",
+        means: Means::Watch,
         from: Origin::Scattered,
         connections: 18_000,
         has_newcomers: true,

@@ -112,7 +112,7 @@ impl Report {
                 Means::Join | Means::Burst | Means::Flood | Means::Junk => is_admitted,
                 Means::Forge => heard("Forge") > 0,
                 Means::Fragments => is_connected && attacker.frames_sent > 0,
-                Means::Idle => is_connected,
+                Means::Idle | Means::Watch => is_connected,
             }
     }
 

@@ -28,6 +28,10 @@ pub fn of_bot(share: Share, seat: usize, citizen: EntityId) -> IpAddr {
     }
 }
 
+pub fn of_spectator(id: EntityId) -> IpAddr {
+    scatter(Owner::Citizen, id)
+}
+
 /// Each hostile connection has a fresh address, so that cutting one off ends no attack.
 pub fn of_attacker(share: Share, link_number: u32) -> IpAddr {
     scatter(Owner::Attacker, link_number * share.troupes + share.troupe)

@@ -42,6 +42,8 @@ pub enum Role {
     /// It stops reading once its actions have their fates.
     SlowReader,
     Spammer,
+    /// It has no citizen, and follows an area.
+    Spectator,
 }
 
 pub struct Bot {

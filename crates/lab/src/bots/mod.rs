@@ -169,7 +169,7 @@ pub fn run(args: &Args) -> Result<()> {
     let addresses = &args.addresses.iter().map(resolve).collect::<Result<Vec<_>>>()?;
     // More threads would only be woken more often. With fewer, one that shares its core holds up too many bots.
     let most = (2 * thread::available_parallelism()?.get() as u32).div_ceil(*shards);
-    let usual = plan.workload.most_online().div_ceil(shards * BOTS_PER_TROUPE).min(most);
+    let usual = plan.workload.most_connected().div_ceil(shards * BOTS_PER_TROUPE).min(most);
     let threads = args.threads.unwrap_or(usual).max(1);
     let own = (0..threads).map(|thread| thread * shards + shard);
 

@@ -100,6 +100,16 @@ impl Plan {
         self.params.area(self.areas[self.areas.len() / 2] as u32)
     }
 
+    /// Where most bots are at home.
+    pub fn fullest_area(&self, phase: &Phase) -> Area {
+        let shares = (1..=self.areas.len()).map(|rank| (rank as f64).powf(-phase.place_skew));
+        let is_crowd = || f64::from(phase.crowd) * shares.sum::<f64>() > f64::from(phase.online);
+        match phase.crowd > 0 && is_crowd() {
+            true => self.crowd_area(),
+            false => self.params.area(self.areas[0] as u32),
+        }
+    }
+
     /// A follower's place among the gateways, which is after the witnesses.
     pub fn follower_index(&self) -> usize {
         self.workload.world.witnesses

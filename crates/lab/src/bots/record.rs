@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::{BufRead, BufReader, BufWriter, Write},
+    ops::Range,
     path::{Path, PathBuf},
 };
 
@@ -10,6 +11,9 @@ use anyhow::{Context, Result};
 use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 use bytes::Bytes;
 use hollowmere_protocol::{Area, Certificate, EntityId, Handover, Hash, Tick, WitnessId};
+
+/// What stands for a spectator's citizen, in records and addresses. No citizen of the lab's worlds has such an id.
+pub const SPECTATORS: Range<EntityId> = 14_000_000..16_000_000;
 
 /// The first 8 bytes of a hash. Nobody grinds collisions against a lab, and records must be small.
 #[derive(

@@ -13,11 +13,11 @@ use hollowmere_rules::Outcome;
 
 use super::{
     Excuse, PhaseTally, Promise, Verdict, extracts, join::PROMISED_MS, players::AFTERMATH_MS,
-    succession, verdict::SecondTally,
+    spectators::Spectators, succession, verdict::SecondTally,
 };
 use crate::bots::{
     Plan,
-    record::{Kind, Record, Sent, Tag, View, What},
+    record::{Kind, Record, SPECTATORS, Sent, Tag, View, What},
 };
 
 /// About how many views a whole run hands to the replay.
@@ -33,6 +33,7 @@ pub struct Audit<'a> {
     ended: bool,
     /// Everyone who ever logged on here.
     sessions: HashMap<EntityId, Session>,
+    spectators: Spectators,
     actions: Vec<Tracked>,
     action_at: HashMap<Tag, usize>,
     /// The tick in which the history uses each citizen's sequence numbers. A bot has one key.
@@ -129,6 +130,7 @@ impl<'a> Audit<'a> {
             troupe: None,
             ended: false,
             sessions: HashMap::new(),
+            spectators: Spectators::default(),
             actions: Vec::new(),
             action_at: HashMap::new(),
             numbers_used: HashMap::new(),
@@ -157,6 +159,7 @@ impl<'a> Audit<'a> {
             self.end_second();
         }
         match what {
+            what if SPECTATORS.contains(&citizen) => self.spectator(citizen, witness, at_ms, what),
             What::Began { troupe, troupes } => self.troupe = Some((troupe, troupes)),
             What::Ended => {
                 self.ended = true;
@@ -250,6 +253,28 @@ impl<'a> Audit<'a> {
         }
     }
 
+    /// What it is shown must be as true as a player's. Its lateness is counted apart, and its skips are part of that.
+    fn spectator(&mut self, id: EntityId, witness: WitnessId, at_ms: u64, what: What) {
+        let (plan, phases) = (self.plan, &mut self.verdict.phases);
+        match what {
+            What::LoggedOn { .. } => self.spectators.handle_logged_on(plan, id, at_ms),
+            What::LoggedOff => self.spectators.handle_logged_off(plan, phases, id, at_ms),
+            What::Saw { tick, state, view, bytes, .. } => {
+                let before = self.spectators.handle_saw((plan, phases), id, (tick, bytes), at_ms);
+                if let Some(before) = before.filter(|&before| tick <= before) {
+                    let case = format!("spectator {id} was shown tick {tick} after tick {before}");
+                    self.verdict.findings.add(Promise::CertifiedOnly, case);
+                }
+                self.note_shown(id, tick, state, view);
+            }
+            What::Caught { lie } => self.lied(witness, at_ms, at_ms, lie),
+            What::Left { trouble } => {
+                *self.verdict.troubles.entry(format!("spectator: {trouble}")).or_default() += 1;
+            }
+            _ => {}
+        }
+    }
+
     fn second_at(&self, at_ms: u64) -> u32 {
         (at_ms.saturating_sub(self.plan.start_ms) / 1000) as u32
     }
@@ -290,9 +315,13 @@ impl<'a> Audit<'a> {
         if let Some(since_ms) = logging_on_since_ms {
             self.count_login(since_ms, Some(at_ms));
         }
-        self.shown.entry((tick, state)).or_insert(citizen);
         let age_ms = at_ms.saturating_sub(self.plan.founding.boundary_ms(tick));
         self.verdict.watchers.entry(tick).or_default().add_coarsely(Some(age_ms));
+        self.note_shown(citizen, tick, state, view);
+    }
+
+    fn note_shown(&mut self, citizen: EntityId, tick: Tick, state: Tag, view: Option<View>) {
+        self.shown.entry((tick, state)).or_insert(citizen);
         let sampled = |view: &View| {
             tick.0.wrapping_add(view.centre.leaf().into()).is_multiple_of(self.view_stride)
         };

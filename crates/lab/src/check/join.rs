@@ -345,7 +345,11 @@ impl Evidence<'_> {
         let scheduled = Plan::scheduled(phase, 1.0);
         let hostile = tally.sent.iter().filter(|(kind, _)| **kind != Kind::Honest);
         let per_s = |count: u64| round(count as f64 / phase.for_s.max(f64::MIN_POSITIVE));
+        let watched = tally.spectator_tick_ms.count() - tally.spectator_tick_ms.count_never();
         PhaseReport {
+            spectators: watched / (ticks().count() as u64).max(1),
+            spectator_tick_ms: (&tally.spectator_tick_ms).into(),
+            spectator_kbit_s: tally.spectator_bytes * 8 / (watched * self.plan.tick_ms()).max(1),
             measured: phase.measured,
             from_s,
             for_s: phase.for_s,

@@ -18,6 +18,7 @@ mod replay;
 mod report;
 #[cfg(test)]
 mod resized;
+mod spectators;
 mod succession;
 #[cfg(test)]
 mod tests;

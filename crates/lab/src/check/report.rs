@@ -130,6 +130,15 @@ pub struct PhaseReport {
     pub tick_ms: Spread,
     pub player_kbit_s: Spread,
     pub crowd_kbit_s: Spread,
+    /// How many got a tick, at the mean over the phase's ticks.
+    #[serde(default)]
+    pub spectators: u64,
+    /// From a tick's boundary until a spectator had verified it, over all spectators and ticks.
+    #[serde(default)]
+    pub spectator_tick_ms: Spread,
+    /// At the mean.
+    #[serde(default)]
+    pub spectator_kbit_s: u64,
     pub witness: WitnessReport,
 }
 
@@ -159,7 +168,7 @@ pub struct Waits {
     pub p999: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Spread {
     pub p50: Option<u64>,
     pub p99: Option<u64>,
@@ -380,6 +389,11 @@ impl fmt::Display for Report {
                 figures([wait.p50, wait.p99, wait.p999]),
                 figures([tick.p50, tick.p99, tick.max]),
             )?;
+            if let Spread { p50, p99, max: max @ (None | Some(1..)) } = phase.spectator_tick_ms {
+                let (count, kbit_s) = (phase.spectators, phase.spectator_kbit_s);
+                let ms = figures([p50, p99, max]);
+                writeln!(f, "  {count} spectators at {kbit_s} kbit/s, tick p50/p99/max {ms} ms")?;
+            }
             if let Some(phantoms) = self.phantoms.get(number - 1) {
                 writeln!(f, "{phantoms}")?;
             }

@@ -173,6 +173,9 @@ pub struct PhaseTally {
     pub login_ms: Histogram,
     pub kbit_s: Histogram,
     pub crowd_kbit_s: Histogram,
+    /// For each spectator and each of the phase's ticks, from the boundary until it had verified the tick.
+    pub spectator_tick_ms: Histogram,
+    pub spectator_bytes: u64,
 }
 
 impl Verdict {
@@ -252,6 +255,8 @@ impl PhaseTally {
         self.login_ms.merge(&other.login_ms);
         self.kbit_s.merge(&other.kbit_s);
         self.crowd_kbit_s.merge(&other.crowd_kbit_s);
+        self.spectator_tick_ms.merge(&other.spectator_tick_ms);
+        self.spectator_bytes += other.spectator_bytes;
     }
 }
 

@@ -315,7 +315,7 @@ impl Play {
             Ok(())
         })?;
         usage::record_load(&common.records(), &format!("bots-{machine}"))?;
-        let own = workload.most_online().div_ceil(machines * BOTS_PER_PROCESS).max(1);
+        let own = workload.most_connected().div_ceil(machines * BOTS_PER_PROCESS).max(1);
         let threads = (threads.unwrap_or(machine::cores() as u32) / own).max(1);
         let log_on_ms = common.start_ms - AGE_AT_START_MS + 2_000;
         thread::sleep(Duration::from_millis(log_on_ms.saturating_sub(unix_ms())));

@@ -152,11 +152,12 @@ pub fn run(args: &Args) -> Result<bool> {
     }
 
     // Bots log on before the first phase.
-    let start_ms = unix_ms() + 3_000 + u64::from(workload.phases[0].online) / 10;
+    let first = workload.phases[0];
+    let start_ms = unix_ms() + 3_000 + u64::from(first.online + first.spectators) / 10;
     let run =
         Run { place: "one-machine".into(), machines, network: layout.network, commit, start_ms };
     run::write_json(&args.out.join(run::RUN), &run)?;
-    let shards = workload.most_online().div_ceil(BOTS_PER_PROCESS).max(1);
+    let shards = workload.most_connected().div_ceil(BOTS_PER_PROCESS).max(1);
     let shards = shards.next_multiple_of(1 + u32::from(args.half_played_by.is_some()));
     let bots = |shard| {
         let program = args.half_played_by.as_deref().filter(|_| shard % 2 == 1);

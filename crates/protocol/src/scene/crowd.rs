@@ -53,7 +53,7 @@ impl CrowdSize {
 }
 
 /// What one player's updates so far allow of thinning. The gateway keeps one to decide, and the player to check.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct CrowdMeter {
     /// Of the last update.
     thinning: u8,
@@ -70,6 +70,12 @@ impl CrowdMeter {
     /// Whether this meter would choose in `tick` as a new one does, after an update that was not thinned.
     pub fn is_calm(&self, tick: Tick) -> bool {
         self.thinning == 0 && self.allowed_until.iter().all(|&until| until <= tick)
+    }
+
+    /// Without the thinnings that are no longer allowed in `tick`, so that meters which choose alike are equal.
+    pub fn as_of(self, tick: Tick) -> Self {
+        let live = |until| if tick < until { until } else { Tick(0) };
+        Self { allowed_until: self.allowed_until.map(live), ..self }
     }
 
     /// Whether a crowd may be thinned to `thinning` in `tick`, if one bit less shows `wider`.

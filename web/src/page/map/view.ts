@@ -125,9 +125,9 @@ export class MapView {
 
   #handleClick(point: Tile): void {
     const { game } = this;
-    if (!game.me) return;
     const spot = this.#camera.toTile(point);
     const thing = this.#figureAt(spot)?.thing;
+    if (!game.me) return game.spectating?.turnTo(thing?.type === "citizen" ? thing.id : spot);
     if (thing?.type === "citizen") return game.showPerson(thing);
     if (thing?.type === "resource" || thing?.type === "creature") return game.errands.workOn(thing);
     if (thing?.type === "plot" && (isFree(thing, game.now) || thing.id === game.me.plot)) {
@@ -166,7 +166,10 @@ export class MapView {
     own?.move(time);
     if (own?.isMoving) this.#activeAt = nowMs;
     const square = (game.land.middle.x + 0.5) * AREA_TILES;
-    if (own || Number.isNaN(camera.x)) camera.follow(own?.at ?? { x: square, y: square }, elapsedMs);
+    const watched = this.#figures.get(game.spectating?.citizen?.id ?? -1);
+    watched?.move(time);
+    const goal = (own ?? watched)?.at ?? game.spectating?.spot;
+    if (goal || Number.isNaN(camera.x)) camera.follow(goal ?? { x: square, y: square }, elapsedMs);
 
     const pixels = (length: number) => Math.round(length * camera.sharpness);
     const tilePixels = pixels(camera.tilePixels);

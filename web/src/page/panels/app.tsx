@@ -6,6 +6,7 @@ import type { IconName } from "../art/icons.ts";
 import type { Panel } from "../game.ts";
 import { useLinks } from "../links.ts";
 import { nextStep } from "../quests.ts";
+import { watchLink } from "../spectating.ts";
 import { plainText } from "../words.ts";
 import { Offers } from "./barter.tsx";
 import { Chat } from "./chat.tsx";
@@ -18,6 +19,7 @@ import { Minimap } from "./minimap.tsx";
 import { Icon, type Props } from "./parts.tsx";
 import { Person } from "./person.tsx";
 import { Skills } from "./skills.tsx";
+import { Spectator } from "./spectator.tsx";
 import { Travel } from "./travel.tsx";
 import { Alerts, TickBar, Witnesses } from "./witnesses.tsx";
 
@@ -51,6 +53,7 @@ export function App({ game }: Props) {
   }, []);
   useLinks(game);
 
+  const isOutside = (game.phase === "welcome" || game.phase === "joining") && !game.spectating;
   const isAllowed = game.me || (game.panel === "keys" && game.isSignedIn);
   const panel = game.panel && (isAllowed || PANELS[game.panel].isPublic) ? PANELS[game.panel] : null;
   return (
@@ -62,7 +65,8 @@ export function App({ game }: Props) {
           {game.isSignedIn && !game.me && <Absent game={game} />}
           {game.me && <Purse game={game} />}
           {game.me && <Offers game={game} />}
-          {game.me && <Sight game={game} />}
+          {game.spectating && <Spectator game={game} />}
+          {(game.me || game.spectating) && <Sight game={game} />}
           {game.me && <Guide game={game} />}
           {game.me && <Tip game={game} />}
         </div>
@@ -71,9 +75,7 @@ export function App({ game }: Props) {
         {game.me && <Chat game={game} />}
         {game.isSignedIn && !game.hasEnded && <Deeds game={game} />}
         {game.me && <Dock game={game} />}
-        {(game.phase === "welcome" || game.phase === "joining") && !game.hasEnded && game.panel !== "proofs" && (
-          <Welcome game={game} />
-        )}
+        {isOutside && !game.hasEnded && game.panel !== "proofs" && <Welcome game={game} />}
         {panel && (
           <section
             class="card panel"
@@ -175,7 +177,10 @@ function Welcome({ game }: Props) {
       {isBack && <SignIn game={game} key={game.offeredCode} />}
       <button class="link" onClick={() => game.show("proofs")}>
         Or look back at what has happened
-      </button>
+      </button>{" "}
+      <a class="link" href={watchLink(game.land.middle)}>
+        Or just watch
+      </a>
     </div>
   );
 }

@@ -74,8 +74,8 @@ export function Sight({ game }: Props) {
             <h3>A throng of {figure(crowd.citizens)}</h3>
           </header>
           <p>
-            Too much is going on to show it all. You see 1 in {figure(crowd.oneIn)} of them: those whose number differs
-            from yours by a multiple of {figure(crowd.oneIn)}. All else works as usual.
+            Too much is going on to show it all. You see 1 in {figure(crowd.oneIn)} of them: those whose number{" "}
+            {game.me ? "differs from yours by" : "is"} a multiple of {figure(crowd.oneIn)}. All else works as usual.
           </p>
         </aside>
       )}

@@ -1,7 +1,9 @@
 // Another citizen, chosen on the map or in the chat.
 
 import { distance, ITEMS } from "../../client/index.ts";
+import { permanent } from "../links.ts";
 import { NO_GEAR } from "../map/figure.ts";
+import { watchLink } from "../spectating.ts";
 import { Barter } from "./barter.tsx";
 import { Portrait } from "./hud.tsx";
 import { Icon, type Props } from "./parts.tsx";
@@ -48,6 +50,9 @@ export function Person({ game }: Props) {
         </button>
         <a class="link" href={`#citizen/${id}`}>
           History
+        </a>
+        <a class="link" href={permanent(game, watchLink(id))} target="_blank">
+          Watch
         </a>
       </div>
       {isMuted && <p class="quiet">This browser hides what they say and offer. They are not told.</p>}

@@ -89,7 +89,11 @@ export function Alerts({ game }: Props) {
     <div class="alerts" role="alert">
       {game.placeInLine && (
         <p class="alert mild">
-          <b>The world is full. You are number {figure(game.placeInLine.ahead + 1)} in line.</b>{" "}
+          <b>
+            {game.phase === "welcome" ? "Too many are watching." : "The world is full."} You are number{" "}
+            {figure(game.placeInLine.ahead + 1)} in line.
+          </b>{" "}
+          {game.phase === "welcome" && "Players have a line of their own. "}
           {waitInWords(game.placeInLine.estimateS)} Keep this page open, and it lets you in when it is your turn.
         </p>
       )}

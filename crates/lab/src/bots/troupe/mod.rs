@@ -5,6 +5,7 @@
 
 mod beats;
 mod seats;
+mod spectators;
 
 use std::{
     cmp::Reverse,
@@ -33,6 +34,8 @@ const IN_STEP_MS: u64 = 50;
 const OFFLINE_MS: u64 = 16_000;
 /// All stay on until the last phase's last tick must have come.
 const LINGER_MS: u64 = 2_000;
+/// A thread reads its players first, unless a spectator's frame has lain for this long.
+const SPECTATORS_YIELD_MS: u64 = 300;
 
 pub struct Troupe {
     plan: Arc<Plan>,
@@ -48,6 +51,9 @@ pub struct Troupe {
     vacant: Vec<EntityId>,
     /// Seats to be filled, and when.
     logins: VecDeque<(u64, usize)>,
+    /// The numbers of the spectators, and when each further one logs on.
+    spectators: Vec<u32>,
+    spectator_logins: VecDeque<u64>,
     /// The phase that is being played; after the last one, the drain.
     phase: u32,
     settings: Phase,
@@ -104,6 +110,8 @@ impl Troupe {
             offline: citizens.into(),
             vacant,
             logins: VecDeque::new(),
+            spectators: Vec::new(),
+            spectator_logins: VecDeque::new(),
             phase: 0,
             beats: Vec::new(),
             backlog: VecDeque::new(),
@@ -122,10 +130,12 @@ impl Troupe {
         let Some(span) = self.plan.span(self.phase) else {
             self.settings.slow_reader_percent = 0.0;
             self.logins.clear();
+            self.spectator_logins.clear();
             return (0..self.seats.len()).for_each(|seat| self.cast(seat));
         };
         let phase = self.plan.workload.phases[self.phase as usize];
         self.settings = phase;
+        self.seat_spectators();
         let share = |total| self.share.of(total, phase.online);
         let hostile = hostile::rates(&phase.hostile).into_iter();
         self.beats = hostile
@@ -221,6 +231,9 @@ impl Players for Troupe {
         while let Some((_, seat)) = self.logins.pop_front_if(|(at_ms, _)| *at_ms <= now_ms) {
             self.replace(seat);
         }
+        while self.spectator_logins.pop_front_if(|at_ms| *at_ms <= now_ms).is_some() {
+            self.log_on_spectator();
+        }
         while let Some(span) = self.plan.span(self.phase) {
             for at in 0..self.beats.len() {
                 while let Some(at_ms) = self.beats[at].1.beat(now_ms) {
@@ -263,6 +276,7 @@ impl Players for Troupe {
         let others = [
             self.plan.span(self.phase).map(|span| span.end),
             self.logins.front().map(|&(at_ms, _)| at_ms),
+            self.spectator_logins.front().copied(),
             self.releases.peek().map(|Reverse((at_ms, ..))| *at_ms),
             self.timers.peek().map(|Reverse((at_ms, _))| *at_ms),
             self.backlog.front().map(|_| self.retry_ms),
@@ -274,6 +288,7 @@ impl Players for Troupe {
     fn urgency(&self, link: Link) -> Option<u64> {
         match self.bots.get(link.owner as usize).and_then(Option::as_ref) {
             Some(bot) if bot.is_stalled => None,
+            Some(bot) if bot.role == Role::Spectator => Some(self.out.now_ms + SPECTATORS_YIELD_MS),
             bot => Some(bot.and_then(|bot| bot.waiting_since_ms()).unwrap_or(self.out.now_ms)),
         }
     }

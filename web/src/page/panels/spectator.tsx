@@ -1,0 +1,35 @@
+// What a spectator has in place of the welcome screen.
+
+import { areaOf } from "../../client/rules/land.ts";
+import { permanent } from "../links.ts";
+import { watchLink } from "../spectating.ts";
+import type { Props } from "./parts.tsx";
+
+export function Spectator({ game }: Props) {
+  const { citizen, spot, trouble } = game.spectating!;
+  const area = spot && areaOf(spot);
+  const isHidden = citizen?.name !== undefined && game.tick?.things && !game.things.has(citizen.id);
+  return (
+    <aside class="card guide" aria-label="Watching">
+      <header>
+        <h3>
+          Watching {citizen ? <bdi>{citizen.name ?? `citizen ${citizen.id}`}</bdi> : "a place"}
+          {area && ` in area ${area.x}, ${area.y}`}
+        </h3>
+      </header>
+      {trouble && <p class="error">{trouble}</p>}
+      {isHidden && <p>They are out of sight: resting, travelling, or hidden in a throng.</p>}
+      <p class="quiet">Click a citizen to follow them, or the ground to look there.</p>
+      <div class="row">
+        <a class="button" href="#">
+          Play
+        </a>
+        {area && (
+          <a class="button plain" href={permanent(game, watchLink(citizen?.id ?? area))}>
+            Link to this
+          </a>
+        )}
+      </div>
+    </aside>
+  );
+}
