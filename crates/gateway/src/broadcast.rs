@@ -1,6 +1,9 @@
 //! What the usual updates of one tick have in common.
 
-use crate::{Changes, Recent, Ticks, session::{SharedUpdate, Vantage}};
+use crate::{
+    Changes, Recent, Ticks,
+    session::{SharedUpdate, Vantage},
+};
 use bytes::Bytes;
 use foldhash::HashMap;
 use hollowmere_protocol::{Area, ENTITY_DEPTH, EntityId, Header, SCENE_DEPTH, WorldParams, packed};

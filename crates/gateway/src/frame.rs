@@ -120,7 +120,7 @@ impl Frame {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.own.is_empty()
+        self.own.is_empty() && self.shared.is_empty()
     }
 
     /// Counts this frame's memory against the visitor.

@@ -249,7 +249,8 @@ impl State {
 
     /// Tells a spectator or one connection of the lobby to leave, and returns its number.
     fn displace(&mut self, lobby_files: u32) -> u64 {
-        let loser = if self.by_silence.len() <= lobby_files as usize && !self.spectators.is_empty() {
+        let loser = if self.by_silence.len() <= lobby_files as usize && !self.spectators.is_empty()
+        {
             self.spectators.pop_last()
         } else if self.lobby.weight_max() > LOBBY_SHARE {
             self.lobby.pop_heaviest()

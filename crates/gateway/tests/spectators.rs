@@ -25,7 +25,12 @@ fn serve(citizens: u32, limits: Limits) -> (Arc<Backstage>, Serving) {
 }
 
 /// From a network of its own. Returns the first reply too.
-async fn knock(backstage: &Backstage, serving: &Serving, number: u32, follow: Follow) -> (Raw, Reply) {
+async fn knock(
+    backstage: &Backstage,
+    serving: &Serving,
+    number: u32,
+    follow: Follow,
+) -> (Raw, Reply) {
     let address = format!("10.{}.{}.1", number / 256, number % 256);
     let mut stream = Raw::open_from(serving, &address).await.unwrap();
     stream.send(Request::Hello(backstage.hello(follow, None))).await;
@@ -105,7 +110,9 @@ async fn a_shared_update_is_the_one_that_each_spectator_would_get_alone() {
         let recent = backstage.stage.lock().recent(Tick(tick));
         thinnings.clear();
         for (stream, alone) in &mut spectators {
-            let Next::Send(Reply::Update(update)) = alone.poll(&recent) else { panic!("no update") };
+            let Next::Send(Reply::Update(update)) = alone.poll(&recent) else {
+                panic!("no update")
+            };
             thinnings.push(update.surroundings.as_ref().unwrap().thinning);
             assert!(stream.reply().await == Some(Reply::Update(update)), "in tick {tick}");
         }

@@ -16,6 +16,9 @@ use std::{
 };
 use tokio::sync::Notify;
 
+/// A spectator who has a place and gets no tick dials again and again, which costs more than a turn in line.
+const BORNE_MIN: u64 = 32;
+
 /// Whose streams a [`Delivery`] has.
 pub(super) enum Role {
     Players(Box<Gallery>),
@@ -49,7 +52,7 @@ impl Role {
 /// The gallery's bounds beside so many players. It keeps no reserve.
 fn seats(bounds: Bounds, players: u64) -> Bounds {
     let seats = bounds.spectators.min(bounds.files.saturating_sub(players));
-    Bounds { players: seats, streams: seats, ..bounds }
+    Bounds { players: seats, streams: seats, borne_min: BORNE_MIN, ..bounds }
 }
 
 impl Delivery {
@@ -98,7 +101,9 @@ impl Delivery {
         &self,
         wait: Option<Duration>,
     ) -> Result<usize, Option<Duration>> {
-        let Some(Gallery { delivery, charged_bytes, .. }) = self.gallery() else { return Err(wait) };
+        let Some(Gallery { delivery, charged_bytes, .. }) = self.gallery() else {
+            return Err(wait);
+        };
         let now = self.clock.now();
         let sooner = |other: Option<Duration>| wait.into_iter().chain(other).min();
         if delivery.scheduler.lock().is_idle(now) {
@@ -118,7 +123,8 @@ impl Delivery {
     pub(super) fn end_round_of_spectators(&self, has_tick: bool, took: Duration) -> bool {
         let Role::Spectators { players, updates } = &self.role else { return false };
         let made = self.counters.updates.load(Relaxed);
-        let pace = Pace { streams: made - updates.fetch_max(made, Relaxed).min(made), ..Pace::default() };
+        let pace =
+            Pace { streams: made - updates.fetch_max(made, Relaxed).min(made), ..Pace::default() };
         if has_tick {
             let tick = self.feed.founding().tick_length();
             let ahead = Duration::from_micros(players.delivery_us.load(Relaxed));

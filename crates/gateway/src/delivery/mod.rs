@@ -255,7 +255,10 @@ impl Delivery {
 
     /// Whoever brings the only ticket serves it too, which saves waking a worker.
     fn step_in(&self) {
-        if !self.is_gallery() && self.step().is_ok() && self.scheduler.lock().is_idle(self.clock.now()) {
+        if !self.is_gallery()
+            && self.step().is_ok()
+            && self.scheduler.lock().is_idle(self.clock.now())
+        {
             return;
         }
         self.has_work.notify_one();

@@ -20,7 +20,10 @@ impl Session {
     }
 
     /// The next tick, if it is in memory and nothing has to be said before it.
-    pub(super) fn due<'a>(&self, recent: &'a dyn Ticks) -> Option<(&'a dyn Proofs, &'a dyn Changes)> {
+    pub(super) fn due<'a>(
+        &self,
+        recent: &'a dyn Ticks,
+    ) -> Option<(&'a dyn Proofs, &'a dyn Changes)> {
         let (first, _) = self.in_memory(recent)?;
         let proofs = recent.get(first).filter(|_| first == self.next && !self.lacks_handover())?;
         Some((proofs, proofs.changes()?))

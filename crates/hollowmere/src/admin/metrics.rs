@@ -272,7 +272,11 @@ impl Admin {
         let (attendance, spectators) = (load.attendance, load.spectators);
         for (name, help, value) in [
             ("spectator_sent_bytes", "Bytes of spectators' streams", spectators.bytes_sent),
-            ("spectators_told_to_wait", "Their hellos that found no place", spectators.told_to_wait),
+            (
+                "spectators_told_to_wait",
+                "Their hellos that found no place",
+                spectators.told_to_wait,
+            ),
             ("spectators_sent_away", "Those whom the players left no time", spectators.sent_away),
         ] {
             scrape.counter(name, help, value);
@@ -292,7 +296,11 @@ impl Admin {
             ),
             ("gateway_places", "Players beyond which newcomers wait", attendance.places),
             ("spectators", "Streams that follow an area", spectators.count),
-            ("spectator_places", "Spectators beyond which new ones wait", spectators.attendance.places),
+            (
+                "spectator_places",
+                "Spectators beyond which new ones wait",
+                spectators.attendance.places,
+            ),
             ("gateway_in_line", "Newcomers who wait for a place", attendance.in_line),
             ("gateway_excess_players", "Players beyond this witness's share", attendance.excess),
             ("gateway_connections", "Connections on the public port", load.connections),

@@ -125,7 +125,7 @@ impl<'a> Audit<'a> {
         let hashes = vec![plan.founding.first_header().state_hash()];
         Self {
             plan,
-            view_stride: 1 + ticks * u64::from(plan.workload.most_online()) / VIEWS_KEPT,
+            view_stride: 1 + ticks * u64::from(plan.workload.most_connected()) / VIEWS_KEPT,
             verdict: Verdict { hashes, ..Verdict::default() },
             troupe: None,
             ended: false,

@@ -47,7 +47,13 @@ impl Spectators {
     }
 
     /// The ticks of its last 2 s may still have come in time, and are not counted.
-    pub fn handle_logged_off(&mut self, plan: &Plan, phases: &mut Phases, id: EntityId, at_ms: u64) {
+    pub fn handle_logged_off(
+        &mut self,
+        plan: &Plan,
+        phases: &mut Phases,
+        id: EntityId,
+        at_ms: u64,
+    ) {
         if let Some(spectator) = self.0.remove(&id) {
             spectator.miss_until(plan, phases, plan.tick_at(at_ms - PROMISED_MS).next());
         }
