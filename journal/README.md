@@ -11,6 +11,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [slowest-waits](slowest-waits.md) | When does a lane seal, so that few actions miss their cut? |
 | [packed-batches](packed-batches.md) | How few bytes does an action need between witnesses? |
 | [transport](transport.md) | How do witnesses talk, so that lost packets cost no time? |
+| [spectators](spectators.md) | How do those who only watch cost the players nothing? |
 | [uplink](uplink.md) | How do votes go before players in a plain queue, when nobody knows the link's rate? |
 | [ordering-engine](ordering-engine.md) | Whose consensus, and what had to be built around it? |
 | [leaders](leaders.md) | Who leads, so that failed leaders do not add up? |

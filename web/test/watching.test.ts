@@ -34,6 +34,7 @@ test("a link follows a citizen to another part of the map, and only ever asks fo
 test("a link shows a place, also to somebody who has a citizen, who can then play on", async () => {
   const cleo = await joinAs("Cleo");
   await cleo.act({ type: "travel", area: { x: 1, y: 0 } });
+  await cleo.walkTo({ x: 48, y: 16 });
   const ada = await stage.enter("Ada");
   await ada.page.goto(`${stage.url}#watch/1/0`);
   await card(ada).getByText("in area 1, 0").waitFor();
@@ -42,7 +43,7 @@ test("a link shows a place, also to somebody who has a citizen, who can then pla
   await ada.shoot("watching");
   expect(await ada.page.getByLabel("Your citizen").count()).toBe(0);
 
-  await ada.page.getByRole("link", { name: "Play" }).click();
+  await ada.press("Play");
   await ada.page.getByLabel("Your citizen").getByText("Ada").waitFor();
 });
 

@@ -24,8 +24,6 @@ pub(crate) const OLD_TICKS_PER_ADDRESS_PER_S: u64 = 1_000;
 /// go to every other witness. A player sends 0.45 actions of 132 bytes.
 pub(crate) const UPDATE_BYTES: u64 = 3_750;
 const ACTION_BYTES: u64 = 60;
-/// A round of so few takes milliseconds on any machine that runs at all.
-const BORNE_MIN: u64 = 256;
 /// A spectator's update has no record and no receipts.
 const SPECTATOR_BYTES: u64 = 3_000;
 /// So many take about half of a core.
@@ -87,8 +85,6 @@ pub struct Bounds {
     pub files: u64,
     /// With no more than these, nobody is asked to move.
     pub players_at_ease: u64,
-    /// So many streams keep their places however slow rounds are.
-    pub borne_min: u64,
     /// How many more places than another a network may keep at a full gateway.
     pub network_places: u64,
     pub memory_bytes: u64,
@@ -168,7 +164,6 @@ impl Limits {
                 .unwrap_or((link * 3 / 4 / per_s(SPECTATOR_BYTES)).min(STREAMS_PER_CORE * cores)),
             files,
             players_at_ease: players / 16,
-            borne_min: BORNE_MIN.max(players / 16),
             network_places: (NETWORK_PLACES / witnesses).max(8).min(players.div_ceil(4)),
             memory_bytes: set(self.memory_mb, MB)
                 .unwrap_or((streams * MEMORY_PER_STREAM).max(256 * MB)),

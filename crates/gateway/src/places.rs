@@ -38,6 +38,8 @@ const REST: Duration = Duration::from_secs(10);
 /// a tick, they are cut to the second. So the last who got in are not sent away for a round's usual ups and downs.
 const ROUND_PERCENT_OPEN: u64 = 92;
 const ROUND_PERCENT_KEPT: u64 = 95;
+/// A round of so few takes milliseconds on any machine that runs at all.
+const BORNE_MIN: u64 = 256;
 /// A tick may be this late, and the front of a line calls this often.
 const QUIET_MS_MAX: u64 = Wait::RETURN_MS_MIN as u64;
 
@@ -90,7 +92,7 @@ impl Places {
             bounds,
             inside: Fair::default(),
             by_age: BTreeMap::new(),
-            bearing: Bearing::new(tick_length, bounds.borne_min),
+            bearing: Bearing::new(tick_length, bounds.players_at_ease.max(BORNE_MIN)),
             line: Line::default(),
             crowding: Crowding::new(bounds.players_at_ease),
         };
@@ -110,7 +112,7 @@ impl Places {
     pub fn set_bounds(&self, bounds: Bounds) {
         let state = &mut *self.state.lock();
         state.bounds = bounds;
-        state.bearing.floor = bounds.borne_min;
+        state.bearing.floor = bounds.players_at_ease.max(BORNE_MIN);
         state.crowding.floor = bounds.players_at_ease;
     }
 

@@ -16,9 +16,6 @@ use std::{
 };
 use tokio::sync::Notify;
 
-/// A spectator who has a place and gets no tick dials again and again, which costs more than a turn in line.
-const BORNE_MIN: u64 = 32;
-
 /// Whose streams a [`Delivery`] has.
 pub(super) enum Role {
     Players(Box<Gallery>),
@@ -52,7 +49,7 @@ impl Role {
 /// The gallery's bounds beside so many players. It keeps no reserve.
 fn seats(bounds: Bounds, players: u64) -> Bounds {
     let seats = bounds.spectators.min(bounds.files.saturating_sub(players));
-    Bounds { players: seats, streams: seats, borne_min: BORNE_MIN, ..bounds }
+    Bounds { players: seats, streams: seats, players_at_ease: 0, ..bounds }
 }
 
 impl Delivery {

@@ -22,6 +22,8 @@ import { Screen } from "./screen.ts";
 import { Sprites, type Stamp } from "./sprites.ts";
 
 const CROWD = 200;
+/** Shows most of an area. */
+const SPECTATOR_ZOOM = 0.6;
 const WARNING_TILES = 5;
 const NAMES_MAX = 16;
 const SPEECHES_MAX = 5;
@@ -56,6 +58,7 @@ export class MapView {
   ) {
     this.#chunks = new Chunks(game.land);
     this.#clock = new Clock(game.record.tick_ms);
+    if (game.spectating) this.#camera.zoomBy(SPECTATOR_ZOOM);
     host.append(this.#screen.canvas, this.#labels.element);
     const frames = new Frames((elapsedMs) => this.#draw(elapsedMs));
     const wake = () => {

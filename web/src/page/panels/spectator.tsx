@@ -21,11 +21,11 @@ export function Spectator({ game }: Props) {
       {isHidden && <p>They are out of sight: resting, travelling, or hidden in a throng.</p>}
       <p class="quiet">Click a citizen to follow them, or the ground to look there.</p>
       <div class="row">
-        <a class="button" href="#">
+        <button class="button" onClick={() => (location.hash = "")}>
           Play
-        </a>
+        </button>
         {area && (
-          <a class="button plain" href={permanent(game, watchLink(citizen?.id ?? area))}>
+          <a class="link" href={permanent(game, watchLink(citizen?.id ?? area))}>
             Link to this
           </a>
         )}
