@@ -84,11 +84,12 @@ def read_machine(run: Path, samples: Path, due: dict[int, int], link_mbit_s: int
     stages = {
         tick: {"tick before": -tick_ms, "boundary": 0}
         | {name: ms for name, ms in own.items() if ms is not None}
-        for tick, own in lines(records / "stages.jsonl")
+        # A witness that restarts notes ticks again, and the first note counts.
+        for tick, own in reversed([*lines(records / "stages.jsonl")])
         if tick in due
     }
     for tick, streams, at in lines(records / "rounds.jsonl"):
-        if tick in stages:
+        if tick in stages and "delivered" not in stages[tick]:
             stages[tick] |= {"delivered": at - due[tick], "streams": streams}
     totals = {name: list(accumulate(column)) for name, column in columns.items()}
     return Machine(number, about, stages, times, totals)

@@ -97,6 +97,10 @@ Three marks alone were too slow for a queue of 40 ms, which overflows first.
 
 **The price** is one more mark before a cut. Beside another program's upload, in a queue of 40 ms, the slowest votes take 203 ms where they took 69, and the players get 8.0 Mbit/s where they got 6.5.
 
+On 64 machines the median pace then stood at 440 Mbit/s, and grew by only 0.4% a second. Links' round trips were 25 to 35 ms over the path's, so we infer that most marks showed the 10 ms which count as a first sign of a queue.
+A short wait now counts only beyond the mean of the last ones. With 25 ms of jitter, a pace of 30 Mbit/s is back at its ceiling of 90 within 15 s, where it had reached 34 after 36 s.
+Taking that mean only from marks without players' bytes ahead of them gained nothing: while the pace is too low, there are none.
+
 ## Wrong guesses
 
 - **Starting at the declared rate,** or at a 16th of it. What the queue drops stays in the players' sockets, and the kernel sends it again at no pace of ours. Resent stamps then seem late by a round trip. Saturated, votes stayed 1 to 8 s late. The pace now starts at 10 Mbit/s and has to prove each step.

@@ -12,6 +12,7 @@
 //! - Lost packets alone are no sign.
 //! - A busy host stalls its machines many times a second. So a cut takes several late marks, and none since that came
 //!   sooner than their rate would allow.
+//! - A short wait slows the growth only if it is longer than usual.
 //! - A wait counts only behind players' bytes that passed about as fast as any have lately.
 //! - A queue that the pause has hardly shortened is another program's. It counts as part of the path.
 //! - Another program's TCP takes whatever we give up, so that the link seems ever slower. The pace therefore stays
@@ -36,6 +37,8 @@ const YIELD_SHARE_MIN: f64 = 0.75;
 const UNDO_MAX: f64 = 1.3;
 /// A stall delays the marks of one moment, and a queue all of them.
 const WARNINGS_PER_CUT: usize = 3;
+/// The weight of a mark in the usual wait.
+const USUAL_GAIN: f64 = 1.0 / 16.0;
 /// Of the measured rate.
 const PACE_SHARE: f64 = 0.95;
 /// Two ticks, since players' bytes come once in each.
@@ -106,6 +109,8 @@ pub(super) struct Gauge {
     /// The late marks that call for a cut, until there are enough.
     warnings: Vec<Warning>,
     last_queue: Duration,
+    /// The mean of the last short waits. Among many busy peers, hardly a mark has none.
+    usual: Duration,
 }
 
 struct Warning {
@@ -222,6 +227,10 @@ impl Gauge {
         self.foreign = self.foreign.min(queue);
         let own = queue - self.foreign;
         self.warnings.retain(|it| mark.at <= it.mark.at + MEMORY && !it.is_refuted_by(mark, own));
+        if !is_lossy {
+            let wait = own.min(QUEUE_MAX);
+            self.usual = self.usual.mul_f64(1.0 - USUAL_GAIN) + wait.mul_f64(USUAL_GAIN);
+        }
         if own < QUEUE_MAX {
             self.handle_calm(ledger, mark, own, now);
         } else if is_lossy || self.is_draining {
@@ -244,9 +253,9 @@ impl Gauge {
         if run.bytes.all as f64 >= run.per_s * TRIAL_TIME.as_secs_f64() {
             self.best_per_s = self.best_per_s.max(run.per_s);
         }
-        if queue >= QUEUE_MIN {
+        if queue >= self.usual + QUEUE_MIN {
             // Near a measured rate, a short queue is the first sign of having reached it.
-            if self.step < STEP_GUESSED && self.last_queue >= QUEUE_MIN {
+            if self.step < STEP_GUESSED && self.last_queue >= self.usual + QUEUE_MIN {
                 self.step = (self.step / STEP_FACTOR).max(STEP_MEASURED);
             }
             return;

@@ -274,3 +274,14 @@ fn a_slow_link_is_still_measured_on_a_busy_host() {
         assert!(settled.vote_ms <= 500 && settled.players_mbit_s >= 6.0, "{settled:.1?}");
     }
 }
+
+#[test]
+fn the_pace_recovers_although_every_peer_reads_a_little_late() {
+    let path = Path { jitter: ms(25), ..hops_of(100) };
+    let mut world = World::new(path, 100, 40.0).narrowed(30.0, 100);
+    world.play(30, |_| {});
+    let mut world = world.narrowed(200.0, 100);
+    let paces = [(); 5].map(|()| world.play(12, |_| {}).paced_mbit_s);
+    println!("{paces:.0?}");
+    assert!(paces[4] == 90.0, "{paces:.0?}");
+}
