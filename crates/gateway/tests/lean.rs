@@ -78,7 +78,9 @@ async fn lean_scenes_go_to_those_who_ask_and_verify_while_a_crowd_grows_until_it
     certify(&backstage, 0..300, &travel);
     let (mut viewers, wishes) = (Vec::new(), [(2, true), (3, true), (4, false)]);
     let wishes = wishes.map(|(citizen, is_lean)| (Follow::Citizen(citizen), is_lean));
-    for (follow, is_lean) in wishes.into_iter().chain([(Follow::Area(SQUARE), true)]) {
+    for (follow, is_lean) in
+        wishes.into_iter().chain([true, false].map(|it| (Follow::Area(SQUARE), it)))
+    {
         let stream = open(&backstage, &serving, follow, is_lean).await;
         let (seen, lean_forms, scene_bytes) = Default::default();
         viewers.push(Viewer { stream, follow, seen, lean_forms, scene_bytes });
@@ -99,9 +101,8 @@ async fn lean_scenes_go_to_those_who_ask_and_verify_while_a_crowd_grows_until_it
         }
         certify(&backstage, citizens, verb);
     }
-    let [even, odd, released, spectator] = &viewers[..] else { unreachable!() };
-    assert_eq!([even, odd, released, spectator].map(|it| it.lean_forms.len()), [3, 4, 0, 3]);
-    assert!(2 * even.scene_bytes < released.scene_bytes);
+    assert_eq!(Vec::from_iter(viewers.iter().map(|it| it.lean_forms.len())), [3, 4, 0, 3, 0]);
+    assert!(2 * viewers[0].scene_bytes < viewers[2].scene_bytes);
 }
 
 #[tokio::test]
