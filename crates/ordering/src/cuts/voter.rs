@@ -4,7 +4,7 @@ use super::{Chain, ClosedCut, Cut, Room, TICKS_AHEAD_MAX, Verdict, judge, omitte
 use crate::{
     effects::{Effect, Effects},
     engine::{Question, View, first_of_term},
-    lanes::{Head, Lanes},
+    lanes::Lanes,
     pace::Pace,
     wants::Wants,
 };
@@ -46,17 +46,6 @@ pub enum Ballot {
 impl Voter {
     pub fn is_waiting(&self) -> bool {
         !self.0.is_empty()
-    }
-
-    /// By lane, of the cuts that it is asked about. `None` unless it has them all.
-    pub fn highest_heads(&self, chain: &Chain) -> Option<Vec<Head>> {
-        let mut highest = Vec::new();
-        for (question, _) in &self.0 {
-            let heads = &chain.get(&question.cut)?.heads;
-            highest.resize(highest.len().max(heads.len()), Head::default());
-            highest.iter_mut().zip(heads).for_each(|(highest, head)| *highest = *head.max(highest));
-        }
-        Some(highest)
     }
 
     pub fn handle_question(&mut self, question: Question, now: Instant) {

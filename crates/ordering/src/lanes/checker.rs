@@ -1,12 +1,12 @@
 //! Checks the signatures of arriving batches, pooled: one costs 15 µs alone, and 4 among thousands.
 
-use super::{Batch, Head};
+use super::Batch;
 use commonware_runtime::Handle;
 use futures::{StreamExt, stream::FuturesOrdered};
 use hollowmere_host::{Runtime, time::Instant};
 use hollowmere_protocol::{Committee, EpochFounding, WitnessId, keys};
 use rand::CryptoRng;
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// Larger pools gain little, and keep the first batch in them waiting.
 const POOL_ACTIONS_MAX: usize = 3072;
@@ -29,12 +29,10 @@ const GATHER_CLOSING: Duration = Duration::from_millis(25);
 const BEFORE_BOUNDARY: Duration = Duration::from_millis(200);
 
 /// What else goes on, and so how soon checks should begin.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
-    /// A proposal, a vote or a final tick may depend on any verdict.
+    /// A proposal, a vote or a final tick may depend on the next verdict.
     Hurry,
-    /// Votes wait for the batches up to these heads, by lane. Execution will follow at once.
-    Vote(Vec<Head>),
     Usual,
     /// A tick's execution needs every core.
     GiveWay,
@@ -61,7 +59,7 @@ pub struct Checker<E> {
     threads: usize,
     /// Bounded by each lane's allowance. By turn, and then by age. Each has its place in its lane's
     /// queue, in units of work.
-    waiting: Vec<(usize, Arrival)>,
+    waiting: VecDeque<(usize, Arrival)>,
     running: FuturesOrdered<Handle<Vec<(Arrival, bool)>>>,
 }
 
@@ -77,7 +75,7 @@ impl<E: Runtime> Checker<E> {
             founding,
             committee,
             threads,
-            waiting: Vec::new(),
+            waiting: VecDeque::new(),
             running: FuturesOrdered::new(),
         }
     }
@@ -86,7 +84,7 @@ impl<E: Runtime> Checker<E> {
         let turn = |place| place / TURN_WORK;
         let place = match self.waiting.iter().rfind(|(_, it)| it.batch.lane == arrival.batch.lane) {
             Some((place, last)) => place + last.batch.work.max(1),
-            None => self.waiting.first().map_or(0, |&(first, _)| turn(first) * TURN_WORK),
+            None => self.waiting.front().map_or(0, |&(first, _)| turn(first) * TURN_WORK),
         };
         let at = self.waiting.partition_point(|&(other, _)| turn(other) <= turn(place));
         self.waiting.insert(at, (place, arrival));
@@ -94,34 +92,27 @@ impl<E: Runtime> Checker<E> {
 
     /// Starts the checks that are due, and says when the next will be. `boundary` is the next tick's.
     pub fn poll(&mut self, urgency: Urgency, boundary: Instant, now: Instant) -> Option<Instant> {
-        let gather = if matches!(urgency, Urgency::Usual) { GATHER } else { GATHER_BUSY };
-        let is_needed = |Arrival { batch, .. }: &Arrival| match &urgency {
-            Urgency::Hurry => true,
-            Urgency::Vote(heads) => {
-                heads.get(usize::from(batch.lane)).is_some_and(|it| batch.head.height <= it.height)
-            }
-            Urgency::Usual | Urgency::GiveWay => false,
-        };
+        let hurry = urgency == Urgency::Hurry;
+        let gather = if urgency == Urgency::GiveWay { GATHER_BUSY } else { GATHER };
         while self.running.len() < self.threads {
+            let waiting: usize = self.waiting.iter().map(|(_, one)| one.batch.actions.len()).sum();
             let mut due = self.waiting.iter().map(|(_, arrival)| arrival.due(gather)).min()?;
-            let has_pool_to_spare =
-                self.action_count(|it| !is_needed(it)) >= POOL_ACTIONS_MIN_AT_LEISURE;
-            if has_pool_to_spare {
+            if waiting >= POOL_ACTIONS_MIN_AT_LEISURE {
                 due = due.min(now + (boundary - now).saturating_sub(BEFORE_BOUNDARY));
             }
-            // A few actions of the next tick cost least in a vote's pool. Many would hold that vote up.
-            // Those that are due take their turns, or a leader could name only its accomplices' bursts.
-            let is_hurried = |it: &Arrival| {
-                let joins = !has_pool_to_spare || now >= it.due(gather);
-                is_needed(it) || matches!(urgency, Urgency::Vote(_)) && joins
-            };
-            let pool = if self.waiting.iter().any(|(_, it)| is_hurried(it)) {
-                self.take_pool(is_hurried, POOL_ACTIONS_MIN)
-            } else if now >= due {
-                self.take_pool(|_| true, POOL_ACTIONS_MIN_AT_LEISURE)
-            } else {
+            if !hurry && now < due {
                 return Some(due);
-            };
+            }
+            let share = waiting.div_ceil(self.threads - self.running.len());
+            let least = if hurry { POOL_ACTIONS_MIN } else { POOL_ACTIONS_MIN_AT_LEISURE };
+            let pool_size = share.clamp(least, POOL_ACTIONS_MAX);
+            let mut action_count = 0;
+            let fitting = self.waiting.iter().take_while(|(_, arrival)| {
+                let fits = action_count <= pool_size;
+                action_count += arrival.batch.actions.len().max(1);
+                fits
+            });
+            let pool: Vec<_> = self.waiting.drain(..fitting.count()).map(|(_, it)| it).collect();
             let (founding, committee) = (self.founding.clone(), self.committee.clone());
             let job = self.context.child("check").shared(true);
             self.running.push_back(
@@ -129,23 +120,6 @@ impl<E: Runtime> Checker<E> {
             );
         }
         None
-    }
-
-    fn action_count(&self, is_meant: impl Fn(&Arrival) -> bool) -> usize {
-        let meant = self.waiting.iter().filter(|(_, it)| is_meant(it));
-        meant.map(|(_, it)| it.batch.actions.len()).sum()
-    }
-
-    /// One free thread's share of the batches that are meant, from the first.
-    fn take_pool(&mut self, is_meant: impl Fn(&Arrival) -> bool, least: usize) -> Vec<Arrival> {
-        let share = self.action_count(&is_meant).div_ceil(self.threads - self.running.len());
-        let (pool_size, mut action_count) = (share.clamp(least, POOL_ACTIONS_MAX), 0);
-        let pool = self.waiting.extract_if(.., |(_, it)| {
-            let is_taken = action_count <= pool_size && is_meant(it);
-            action_count += if is_taken { it.batch.actions.len().max(1) } else { 0 };
-            is_taken
-        });
-        pool.map(|(_, arrival)| arrival).collect()
     }
 
     /// The next verdicts. Loses nothing if dropped while it waits.
@@ -182,7 +156,10 @@ fn check(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{lanes::BatchBody, testing::Scene};
+    use crate::{
+        lanes::{BatchBody, Head},
+        testing::Scene,
+    };
     use commonware_runtime::{Runner, Supervisor, deterministic};
 
     /// One that is not a closing batch.
@@ -230,25 +207,6 @@ mod tests {
     }
 
     #[test]
-    fn a_vote_shares_its_pool_with_a_few_actions_of_the_next_tick_and_does_not_wait_for_many() {
-        deterministic::Runner::default().start(|context| async move {
-            let (scene, ms) = (Scene::with_share(4, 4_096), Instant::from_ms);
-            let committee = scene.founding.committees.newest().clone();
-            let mut checker = Checker::new(context, scene.founding.clone(), committee, 2);
-            let [later, named] = [0, 1].map(|lane| early_batch(&scene, lane, 200));
-            let heads = vec![Head::default(), named.head, Head::default(), Head::default()];
-            for (later_count, lanes, due) in [(1, vec![0, 1], None), (11, vec![1], Some(ms(385)))] {
-                for batch in std::iter::repeat_n(later.clone(), later_count).chain([named.clone()])
-                {
-                    checker.push(Arrival { from: batch.lane, batch, at: ms(50), suspect: false });
-                }
-                assert_eq!(checker.poll(Urgency::Vote(heads.clone()), ms(600), ms(100)), due);
-                assert!(checker.next().await.iter().map(|(arrival, _)| arrival.from).eq(lanes));
-            }
-        });
-    }
-
-    #[test]
     fn a_burst_in_one_lane_keeps_no_other_lane_waiting() {
         deterministic::Runner::default().start(|context| async move {
             let scene = Scene::with_share(4, 4_096);
@@ -260,22 +218,6 @@ mod tests {
                 checker.push(Arrival { batch, from, at, suspect: false });
             }
             checker.poll(Urgency::Hurry, Instant::MAX, Instant::default());
-            assert!(checker.next().await.iter().any(|(arrival, _)| arrival.from == 1));
-        });
-    }
-
-    #[test]
-    fn a_proposal_that_names_only_a_burst_keeps_no_batch_waiting_once_it_is_due() {
-        deterministic::Runner::default().start(|context| async move {
-            let (scene, at) = (Scene::with_share(4, 4_096), Instant::default());
-            let committee = scene.founding.committees.newest().clone();
-            let mut checker = Checker::new(context, scene.founding.clone(), committee, 1);
-            let [burst, honest] = [(0, 400), (1, 900)].map(|it| early_batch(&scene, it.0, it.1));
-            let heads = vec![burst.head, Head::default()];
-            for batch in std::iter::repeat_n(burst, 40).chain(std::iter::repeat_n(honest, 3)) {
-                checker.push(Arrival { from: batch.lane, batch, at, suspect: false });
-            }
-            checker.poll(Urgency::Vote(heads), Instant::MAX, at + GATHER_BUSY);
             assert!(checker.next().await.iter().any(|(arrival, _)| arrival.from == 1));
         });
     }
