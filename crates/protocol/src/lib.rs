@@ -27,6 +27,7 @@ pub mod present;
 mod receipt;
 mod scene;
 mod seed;
+mod shares;
 mod slots;
 mod sort;
 mod spread;
@@ -60,6 +61,7 @@ pub use scene::{
 };
 pub use seed::Seed;
 pub use slots::Slots;
+pub use shares::Shares;
 pub use spread::{Serial, Spread};
 pub use tick::{Header, Inputs, RecordError, TickRecord};
 pub use upgrade::Upgrade;

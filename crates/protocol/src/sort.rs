@@ -4,16 +4,13 @@
 //! for a key to sort by, and once to copy it, in a loop whose cache misses can overlap.
 
 use crate::{
-    Action, ActionBody, Spread, Tick,
+    Action, ActionBody, Shares, Spread, Tick,
     keys::{PublicKey, Signature},
 };
 use bytes::Bytes;
 
 /// Fewer actions are not worth waking a thread.
-const SHARE_MIN: usize = 2048;
-/// Several, so that a thread which has to wait for its core holds up little.
-const SHARES_PER_THREAD: usize = 4;
-const SAMPLES_PER_SHARE: usize = 32;
+const SHARE_ACTIONS: usize = 2048;
 /// So many actions share a buffer of verbs, and are still in the cache when they get their slices of it.
 const COPIED_AT_ONCE: usize = 512;
 
@@ -26,51 +23,27 @@ fn owner(action: &Action) -> u64 {
 }
 
 /// Each body once, with its lowest signature. The copies keep no batch's buffer alive.
-pub fn distinct(threads: &impl Spread, lists: &[&[Action]]) -> Vec<Action> {
-    let bounds = bounds(lists, SHARES_PER_THREAD * threads.count());
-    let stretches = lists.chunks(lists.len().div_ceil(bounds.len() + 1).max(1));
-    let dealt = threads.map(stretches.collect(), |lists| deal(lists, &bounds));
-    let shares = threads.map((0..=bounds.len()).collect(), |at| {
-        let mut share = Vec::from_iter(dealt.iter().map(|shares| &shares[at][..])).concat();
+pub fn distinct<'a>(threads: &impl Spread, lists: &[&'a [Action]]) -> Vec<Action> {
+    let keyed = |_, action: &'a Action| Some((owner(action), action.sequence, action));
+    let dealt = Shares::<Keyed>::deal(threads, lists, SHARE_ACTIONS, owner, keyed);
+    let sort = |number| {
+        let mut share = dealt.gather(number);
         share.sort_unstable_by_key(|it| it.0);
         share.chunk_by_mut(|a, b| a.0 == b.0).for_each(<[_]>::sort_unstable);
         share.dedup_by(|b, a| (a.0, a.1) == (b.0, b.1) && a.2.body == b.2.body);
         share
-    });
-    // One thread would take as long to fill this memory as all take for the rest.
-    let count = shares.iter().map(Vec::len).sum();
-    let mut sorted = threads.map(vec![(); count], |()| blank());
+    };
+    let count = lists.iter().map(|list| list.len()).sum();
+    let blanks = || Vec::from_iter(std::iter::repeat_with(blank).take(count));
+    let (mut sorted, shares) = match dealt.numbers() {
+        few if few.len() < 2 => (blanks(), few.into_iter().map(sort).collect()),
+        many => threads.join(blanks, || threads.map(many, sort)),
+    };
+    sorted.truncate(shares.iter().map(Vec::len).sum());
     let mut rest = &mut sorted[..];
     let places = shares.iter().map(|it| rest.split_off_mut(..it.len()).expect("all have room"));
     threads.map(shares.iter().zip(places).collect(), |(share, place)| copy(share, place));
     sorted
-}
-
-fn count(lists: &[&[Action]]) -> usize {
-    lists.iter().map(|list| list.len()).sum()
-}
-
-/// The owners at which the second and each later share begins. The shares are of about equal size.
-fn bounds(lists: &[&[Action]], shares_max: usize) -> Vec<u64> {
-    let share_count = shares_max.min(count(lists) / SHARE_MIN);
-    if share_count < 2 {
-        return Vec::new();
-    }
-    let step = count(lists) / (SAMPLES_PER_SHARE * share_count);
-    let mut sample = Vec::from_iter(lists.iter().copied().flatten().step_by(step).map(owner));
-    sample.sort_unstable();
-    Vec::from_iter((1..share_count).map(|at| sample[at * sample.len() / share_count]))
-}
-
-/// These actions by share.
-fn deal<'a>(lists: &[&'a [Action]], bounds: &[u64]) -> Vec<Vec<Keyed<'a>>> {
-    let room = count(lists) / (bounds.len() + 1) * 3 / 2;
-    let mut shares = Vec::from_iter((0..=bounds.len()).map(|_| Vec::with_capacity(room)));
-    for action in lists.iter().copied().flatten() {
-        let owner = owner(action);
-        shares[bounds.partition_point(|&it| it <= owner)].push((owner, action.sequence, action));
-    }
-    shares
 }
 
 fn copy(share: &[Keyed], place: &mut [Action]) {

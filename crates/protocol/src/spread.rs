@@ -6,6 +6,14 @@ pub trait Spread: Sync {
 
     /// The results are in the order of the items.
     fn map<T: Send, U: Send>(&self, items: Vec<T>, each: impl Fn(T) -> U + Send + Sync) -> Vec<U>;
+
+    fn join<A: Send, B: Send>(
+        &self,
+        a: impl FnOnce() -> A + Send,
+        b: impl FnOnce() -> B + Send,
+    ) -> (A, B) {
+        (a(), b())
+    }
 }
 
 /// Everything runs on the caller's thread.

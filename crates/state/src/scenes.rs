@@ -7,13 +7,13 @@ use crate::{
     Threads, World,
     cache::{BATCH, prefetch, prefetch_counts_before},
     entities::Entities,
-    sights::{SightChange, Sights},
+    sights::{Seen, SightChange, Sights},
     tree::{Leaf, Tree},
 };
 use bytes::Bytes;
 use foldhash::HashMap;
 use hollowmere_protocol::{
-    Area, CrowdFilter, CrowdMeter, EntityId, Hash, SCENE_DEPTH, Scene, SceneDelta, SightKey, Tick,
+    Area, CrowdFilter, CrowdMeter, EntityId, Hash, SCENE_DEPTH, Scene, SceneDelta, Shares, SightKey, Tick,
     api::{SceneUpdate, SurroundingsUpdate},
 };
 use parking_lot::Mutex;
@@ -24,6 +24,9 @@ const LOOK_TICKS: u64 = 1 << LOOK_BITS;
 
 /// Enough for their new leaves to be hashed side by side.
 const SCENES_AT_ONCE: usize = 64;
+
+/// A task takes whole areas, with about so many changes.
+const SHARE_CHANGES: usize = 1024;
 
 /// More than any tick has. A whole world's sights are sorted in rounds, which bounds their memory.
 const CHANGES_AT_ONCE: usize = 1 << 20;
@@ -167,22 +170,25 @@ pub(crate) fn follow(
 ) -> (Scenes, SceneDeltas) {
     sights.extend(fade(scenes, (entities, tick), changed, threads));
     let change_areas = || {
-        let count: usize = sights.iter().map(|sights| sights.changes().len()).sum();
+        let lists = Vec::from_iter(sights.iter().map(|sights| &sights.changes[..]));
+        let count: usize = lists.iter().map(|list| list.len()).sum();
         let round_count = count.div_ceil(CHANGES_AT_ONCE).next_power_of_two();
-        let (mut changes, mut changed) = (Vec::with_capacity(count / round_count), Vec::new());
+        let mut changed = Vec::new();
         for round in 0..round_count {
-            changes.clear();
-            for sights in &sights {
-                changes.extend(
-                    sights.changes().filter(|it| it.leaf as usize & (round_count - 1) == round),
-                );
-            }
-            threads.sort(&mut changes, |it| u64::from(it.leaf) << 32 | u64::from(it.key.0));
-            let areas = Vec::from_iter(changes.chunk_by(|a, b| a.leaf == b.leaf));
-            let batches = areas.chunks(SCENES_AT_ONCE).collect();
-            changed.reserve(areas.len());
-            changed
-                .extend(threads.map(batches, |it| next_scenes(scenes, it)).into_iter().flatten());
+            let own = |list: usize, seen: &Seen| {
+                let is_own = usize::from(seen.leaf) & (round_count - 1) == round;
+                is_own.then(|| sights[list].change(seen))
+            };
+            let length = SHARE_CHANGES * round_count;
+            let shares = Shares::deal(threads, &lists, length, |it| it.leaf.into(), own);
+            let next = threads.map(shares.numbers(), |number| {
+                let mut changes = shares.gather(number);
+                changes.sort_unstable_by_key(|it| u64::from(it.leaf) << 32 | u64::from(it.key.0));
+                let areas = Vec::from_iter(changes.chunk_by(|a, b| a.leaf == b.leaf));
+                Vec::from_iter(areas.chunks(SCENES_AT_ONCE).map(|it| next_scenes(scenes, it)))
+            });
+            changed.reserve(next.iter().flatten().map(Vec::len).sum());
+            next.into_iter().flatten().for_each(|some| changed.extend(some));
         }
         changed.sort_unstable_by_key(|(leaf, _)| leaf.index);
         let (changed, deltas): (Vec<_>, _) = changed.into_iter().unzip();

@@ -9,7 +9,7 @@ pub(crate) struct Sights {
     ticks: (Tick, Tick),
     /// The entities that were compared, in that order.
     pub ids: Vec<EntityId>,
-    changes: Vec<Seen>,
+    pub changes: Vec<Seen>,
     /// The citizens who appeared (true) or disappeared.
     pub visible: Vec<(EntityId, bool)>,
     /// The new sights, end to end.
@@ -17,9 +17,11 @@ pub(crate) struct Sights {
 }
 
 #[derive(Clone)]
-struct Seen {
-    leaf: u16,
+pub(crate) struct Seen {
+    /// Of the area.
+    pub leaf: u16,
     key: SightKey,
+    start: u32,
     length: u8,
 }
 
@@ -72,7 +74,8 @@ impl Sights {
         let stays = (old.leaf, old.first_part) == (new.leaf, new.first_part);
         let mut push = |look: &Look, index: u8, sight: &[u8]| {
             let key = SightKey::new(id, look.first_part + index);
-            self.changes.push(Seen { leaf: look.leaf as u16, key, length: sight.len() as u8 });
+            let start = self.bytes.len().try_into().expect("one task's sights are under 4 GiB");
+            self.changes.push(Seen { leaf: look.leaf as u16, key, start, length: sight.len() as u8 });
             self.bytes.extend_from_slice(sight);
         };
         for (index, (before, after)) in (0..).zip(old.parts.into_iter().zip(new.parts)) {
@@ -88,11 +91,8 @@ impl Sights {
         }
     }
 
-    pub fn changes(&self) -> impl ExactSizeIterator<Item = SightChange<'_>> {
-        let mut bytes = &self.bytes[..];
-        self.changes.iter().map(move |&Seen { leaf, key, length }| {
-            let sight = bytes.split_off(..length.into()).expect("it was appended");
-            SightChange { leaf: leaf.into(), key, sight }
-        })
+    /// Of one of its own [`Self::changes`].
+    pub fn change(&self, &Seen { leaf, key, start, length }: &Seen) -> SightChange<'_> {
+        SightChange { leaf: leaf.into(), key, sight: &self.bytes[start as usize..][..length.into()] }
     }
 }

@@ -11,4 +11,12 @@ impl Spread for Threads {
     fn map<T: Send, U: Send>(&self, items: Vec<T>, each: impl Fn(T) -> U + Send + Sync) -> Vec<U> {
         Threads::map(if items.len() > 1 { self } else { &Threads::ONE }, items, each)
     }
+
+    fn join<A: Send, B: Send>(
+        &self,
+        a: impl FnOnce() -> A + Send,
+        b: impl FnOnce() -> B + Send,
+    ) -> (A, B) {
+        Threads::join(self, a, b)
+    }
 }

@@ -11,8 +11,9 @@ use hollowmere_protocol::{
 };
 use std::sync::Arc;
 
-/// Few enough for their paths to stay in the cache.
-const LEAVES_AT_ONCE: usize = 256;
+/// A task updates one subtree of this level, whose paths stay in the cache.
+const TASK_LEVEL: u8 = 4;
+const LEAVES_AT_ONCE: usize = 1 << (2 * TASK_LEVEL);
 
 pub(crate) struct Tree<T> {
     depth: u8,
@@ -137,7 +138,17 @@ impl<T: Send + Sync> Tree<T> {
         let Some(last) = leaves.last() else { return self.clone() };
         assert!(last.index >> (2 * self.depth) == 0, "leaf {} is outside the tree", last.index);
         assert!(leaves.is_sorted_by(|a, b| a.index < b.index), "leaves rise strictly");
-        let (hash, root) = update(self.root.as_deref(), self.depth, &mut leaves, threads);
+        let (lower, threads) = (TASK_LEVEL.min(self.depth), threads.for_items(2 * leaves.len()));
+        let subtrees = leaves.chunk_by_mut(|a, b| (a.index ^ b.index) >> (2 * lower) == 0);
+        let mut nodes = threads.map(subtrees.collect(), |leaves: &mut [Leaf<T>]| {
+            update_by_levels(self.find(lower, leaves[0].index >> (2 * lower)), lower, leaves)
+        });
+        for level in lower + 1..=self.depth {
+            let families = nodes.chunk_by(|a, b| a.index / 4 == b.index / 4);
+            let olds = Vec::from_iter(families.map(|it| self.find(level, it[0].index / 4)));
+            nodes = parents(&olds, &mut nodes, Node::nodes, Children::Nodes);
+        }
+        let Leaf { hash, value: root, .. } = nodes.remove(0);
         Self { depth: self.depth, hash, root }
     }
 
@@ -176,37 +187,12 @@ impl<T> Node<T> {
     }
 }
 
-fn update<T: Send + Sync>(
-    old: Option<&Node<T>>,
-    level: u8,
-    mut leaves: &mut [Leaf<T>],
-    threads: &Threads,
-) -> (Hash, Link<Node<T>>) {
-    if leaves.len() <= LEAVES_AT_ONCE {
-        return update_by_levels(old, level, leaves);
-    }
-    let [a, b, c, d] = [0, 1, 2, 3].map(|child| {
-        let count = leaves.partition_point(|leaf| branch(leaf.index, level) == child);
-        let own = leaves.split_off_mut(..count).expect("the count is within the slice");
-        let hash = old.map_or(Hash::EMPTY, |old| old.hashes[child]);
-        let link = old.and_then(|old| old.nodes()[child].as_ref());
-        move || match own {
-            [] => (hash, link.cloned()),
-            own => update(link.map(Arc::as_ref), level - 1, own, threads),
-        }
-    });
-    let ((a, b), (c, d)) = threads.join(|| threads.join(a, b), || threads.join(c, d));
-    let (hashes, children) = ([a.0, b.0, c.0, d.0], Children::Nodes([a.1, b.1, c.1, d.1]));
-    let hash = merkle::parent(&hashes);
-    (hash, (hash != Hash::EMPTY).then(|| Arc::new(Node { children, hashes })))
-}
-
 /// Down and up again a level at a time, so that the waits for memory overlap, and the hashing too.
 fn update_by_levels<T>(
     top: Option<&Node<T>>,
     top_level: u8,
     leaves: &mut [Leaf<T>],
-) -> (Hash, Link<Node<T>>) {
+) -> Leaf<Node<T>> {
     let mut olds = vec![vec![top]];
     for level in (2..=top_level).rev() {
         let mut below = Vec::with_capacity(leaves.len());
@@ -224,7 +210,7 @@ fn update_by_levels<T>(
     while let Some(olds) = olds.pop() {
         nodes = parents(&olds, &mut nodes, Node::nodes, Children::Nodes);
     }
-    (nodes[0].hash, nodes[0].value.take())
+    nodes.remove(0)
 }
 
 /// The new parents of some changed leaves or nodes. `olds` are those that they replace.

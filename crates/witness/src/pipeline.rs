@@ -18,6 +18,8 @@ const JOB_ACTIONS_MAX: usize = 256;
 const JOB_TICKS_MAX: usize = 32;
 /// Less takes under 40 ms on one core, and ends in time beside anything else.
 const LARGE_WORK_MIN: usize = 8192;
+/// With less for each thread, a quarter of the threads would end the tick while the votes cross.
+const THREAD_WORK_MIN: usize = 5120;
 
 /// Where a tick's inputs come from.
 #[derive(Clone)]
@@ -65,11 +67,19 @@ pub struct Done {
 impl Job {
     /// Whether other work should keep off the cores meanwhile.
     pub fn is_large(&self) -> bool {
-        let work = match &self.sources[0] {
+        self.work() >= LARGE_WORK_MIN
+    }
+
+    /// Whether it is in time only if most threads take part throughout.
+    pub fn needs_all(&self, threads: &Threads) -> bool {
+        self.work() >= THREAD_WORK_MIN * threads.count()
+    }
+
+    fn work(&self) -> usize {
+        match &self.sources[0] {
             Source::Cut(cut) => cut.work(),
             Source::Record(inputs) => inputs.len(),
-        };
-        work >= LARGE_WORK_MIN
+        }
     }
 
     /// `since_boundary` reads the clock, for the operator's timings alone.

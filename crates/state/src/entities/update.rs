@@ -15,10 +15,12 @@ use crate::{
     pages::Pages,
     tree::Leaf,
 };
-use hollowmere_protocol::{EntityId, Hash, entity_leaves, merkle};
+use hollowmere_protocol::{EntityId, Hash, Shares, entity_leaves, merkle};
 use std::sync::Arc;
 
-/// A task takes whole shards until it has so many changes: few enough to stay in the cache.
+/// A task takes whole shards, with about so many changes.
+const SHARE_CHANGES: usize = 768;
+/// Shards are hashed together until they have so many changes: few enough to stay in the cache.
 const CHANGES_AT_ONCE: usize = 192;
 /// How many changes ahead their memory is asked for.
 const AHEAD: usize = 8;
@@ -43,34 +45,59 @@ impl<'a> Change<'a> {
     }
 }
 
+/// One for each entity, by rising id.
+fn merged<'a>(changes: &[Change<'a>]) -> Vec<Change<'a>> {
+    let mut order = Vec::from_iter((0..).zip(changes).map(|(at, it)| u64::from(it.id) << 32 | at));
+    order.sort_unstable();
+    let mut merged = Vec::<Change>::with_capacity(order.len());
+    for change in order.into_iter().map(|key| changes[key as u32 as usize]) {
+        match merged.last_mut().filter(|last| last.id == change.id) {
+            Some(earlier) => *earlier = change.over(*earlier),
+            None => merged.push(change),
+        }
+    }
+    merged
+}
+
 fn by_shard<'a, 'b>(changes: &'a [Change<'b>]) -> impl Iterator<Item = &'a [Change<'b>]> {
     changes.chunk_by(|a, b| share_a_shard(&a.id, &b.id))
 }
 
 impl Entities {
-    /// The ids must rise strictly.
     pub fn with(&self, entities: Vec<(EntityId, Entity)>, threads: &Threads) -> Self {
-        let changes = Vec::from_iter(entities.iter().map(Change::of));
+        let changes = Self::deal(threads, &[&entities], |it| it.0, |_, it| Some(Change::of(it)));
         self.with_changes(&changes, threads, |_| (), |(), _, _, _| true).0
     }
 
-    /// The ids must rise strictly. Each task begins a note, given the number of its changes. `admit`
-    /// is shown the old and the new entity, may add to that note, and says whether to make the change.
+    /// As [`Shares::deal`], so that no shard is in two shares.
+    pub fn deal<'a, E: Sync>(
+        threads: &Threads,
+        lists: &[&'a [E]],
+        id: impl Fn(&E) -> EntityId + Sync,
+        change: impl Fn(usize, &'a E) -> Option<Change<'a>> + Sync,
+    ) -> Shares<Change<'a>> {
+        Shares::deal(threads, lists, SHARE_CHANGES, |it| (id(it) / SHARD_IDS).into(), change)
+    }
+
+    /// A later change of an entity is laid over an earlier one. Each task begins a note, given the number of
+    /// its changes. `admit` is shown the old and the new entity by rising id, may add to that note, and says
+    /// whether to make the change.
     pub fn with_changes<N: Send>(
         &self,
-        mut changes: &[Change],
+        shares: &Shares<Change>,
         threads: &Threads,
         begin: impl Fn(usize) -> N + Sync,
         admit: impl Fn(&mut N, EntityId, EntityRef, EntityRef) -> bool + Sync,
     ) -> (Self, Vec<N>) {
-        let mut tasks = Vec::new();
-        while let Some(last) = changes.get(CHANGES_AT_ONCE).or(changes.last()) {
-            let count = changes.partition_point(|it| it.id / SHARD_IDS <= last.id / SHARD_IDS);
-            tasks.extend(changes.split_off(..count));
-        }
-        self.with_shards(threads, tasks, |changes| {
-            let mut note = begin(changes.len());
-            (self.next_shards(changes, |id, old, new| admit(&mut note, id, old, new)), note)
+        self.with_shards(threads, shares.numbers(), |number| {
+            let changes = merged(&shares.gather(number));
+            let (mut rest, mut note, mut shards) = (&changes[..], begin(changes.len()), Vec::new());
+            while let Some(last) = rest.get(CHANGES_AT_ONCE).or(rest.last()) {
+                let count = rest.partition_point(|it| it.id / SHARD_IDS <= last.id / SHARD_IDS);
+                let few = rest.split_off(..count).expect("the count is within the slice");
+                shards.extend(self.next_shards(few, |id, old, new| admit(&mut note, id, old, new)));
+            }
+            (shards, note)
         })
     }
 

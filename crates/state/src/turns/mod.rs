@@ -14,14 +14,19 @@ mod windows;
 
 use crate::{
     Damaged, NewPages, Note, Play, Threads, World,
-    draft::{Draft, Earlier},
-    entities::Change,
+    draft::{Draft, Earlier, Write, Written},
+    entities::{Change, Entities},
     pages::Warm,
 };
-use hollowmere_protocol::{Action, Domain, EntityId, Founding};
+use hollowmere_protocol::{Action, Domain, EntityId, Founding, Shares};
 use plan::{Kind, Plan, Turn};
 use runner::{Run, Runner};
-use serial::{Conclusion, SERIAL, Serial, Stop, Voided};
+pub(crate) use serial::SERIAL;
+use serial::{Conclusion, Serial, Stop, Voided};
+use std::sync::{
+    OnceLock,
+    atomic::{AtomicUsize, Ordering::AcqRel},
+};
 
 /// A task takes whole groups until it has so many turns.
 const TURNS_AT_ONCE: usize = 256;
@@ -56,6 +61,31 @@ pub(crate) fn by_lot<T: Ord>(
     order
 }
 
+/// What one thread runs at a time.
+enum Task<'a> {
+    /// The turns of some whole groups.
+    Groups(Vec<u32>),
+    /// Those of the turns that are of this kind.
+    Alone(&'a [Turn], Kind),
+}
+
+/// Also returns a run that names the groups that were left out.
+fn shared_tasks(plan: &Plan) -> (Vec<Task<'_>>, Run) {
+    let (mut tasks, mut left_out) = (Vec::<Vec<u32>>::new(), Run::default());
+    for group in plan.shared.chunk_by(|a, b| a.0 == b.0) {
+        let turns = group.iter().map(|it| it.1);
+        // So large a group takes too long to risk running it twice.
+        if group.len() > plan.serial_turns_max() {
+            left_out.unfinished.push(group[0].0);
+        } else if let Some(task) = tasks.last_mut().filter(|it| it.len() < TURNS_AT_ONCE) {
+            task.extend(turns);
+        } else {
+            tasks.push(turns.collect());
+        }
+    }
+    (tasks.into_iter().map(Task::Groups).collect(), left_out)
+}
+
 impl Turns<'_> {
     pub fn run(&self, threads: &Threads) -> Result<Played, Damaged> {
         let plan = &Plan::new(&self.play, self.actions, threads);
@@ -63,31 +93,33 @@ impl Turns<'_> {
         if threads.count() > 1 && groups.any(|group| group.len() > plan.serial_turns_max()) {
             return self.run_in_windows(plan, threads);
         }
-        let run_each = |kind| {
-            let stretches = plan.turns.chunks(2 * TURNS_AT_ONCE).collect();
-            threads.map(stretches, |turns: &[Turn]| {
-                let own = turns.iter().filter(|turn| turn.kind == kind);
-                self.run_groups(plan, &Vec::from_iter(own.map(|turn| turn.group)))
-            })
-        };
-        let (mut runs, singles) =
-            threads.join(|| self.run_shared(plan, threads), || run_each(Kind::Single));
-        runs.extend(singles);
+        let (mut tasks, left_out) = shared_tasks(plan);
+        let stretches = || plan.turns.chunks(2 * TURNS_AT_ONCE);
+        tasks.extend(stretches().map(|turns| Task::Alone(turns, Kind::Single)));
+        let public_count = tasks.len();
+        tasks.extend(stretches().map(|turns| Task::Alone(turns, Kind::Private)));
 
         // Private turns keep the other threads busy during the serial part, which must be done again
         // if they were not private after all. That risk is taken only where they are many.
         let is_early = threads.count() > 1 && 3 * plan.private_count > plan.turns.len();
-        let (early, private) = threads.join(
-            || is_early.then(|| Serial::conclude((self, plan), (&runs, false), threads)),
-            || run_each(Kind::Private),
-        );
-        let was_private = |run: &Run| {
-            let waits = run.outcomes.iter().any(|outcome| outcome.settle.is_some());
-            run.strays.is_empty() && run.unfinished.is_empty() && !waits
-        };
-        let early = early.and_then(Result::ok).filter(|_| private.iter().all(was_private));
-        runs.extend(private);
-        match early.map_or_else(|| Serial::conclude((self, plan), (&runs, true), threads), Ok) {
+        let (mut runs, early) = (Vec::from_iter(tasks.iter().map(|_| OnceLock::new())), OnceLock::new());
+        let unfinished = AtomicUsize::new(public_count);
+        threads.map(tasks.into_iter().enumerate().collect(), |(at, task)| {
+            runs[at].get_or_init(|| self.run_task(plan, task));
+            // Whoever ends the last of the other turns goes on with the serial part.
+            if is_early && at < public_count && unfinished.fetch_sub(1, AcqRel) == 1 {
+                let public = runs[..public_count].iter().filter_map(OnceLock::get);
+                let public = Vec::from_iter(public.chain([&left_out]));
+                early.get_or_init(|| Serial::conclude((self, plan), (&public, false), threads));
+            }
+        });
+        let mut runs = Vec::from_iter(runs.iter_mut().filter_map(OnceLock::take));
+        let was_private = |run: &Run| !run.waits && run.strays.is_empty() && run.unfinished.is_empty();
+        let early = early.into_inner().and_then(Result::ok);
+        let early = early.filter(|_| runs[public_count..].iter().all(was_private));
+        runs.push(left_out);
+        let late = || Serial::conclude((self, plan), (&Vec::from_iter(&runs), true), threads);
+        match early.map_or_else(late, Ok) {
             Ok(Conclusion { voided, runs: serial }) => {
                 runs.extend(serial);
                 Ok(Played { runs, voided })
@@ -110,7 +142,7 @@ impl Turns<'_> {
             return Ok(played);
         }
         let mut run = Run::default();
-        let mut draft = Draft::after(self.parent, Earlier::new(played.changes(threads)));
+        let mut draft = Draft::after(self.parent, Earlier::new(played.voided.changes(played.runs.iter())));
         self.play.keep_up(&mut draft, founding, set, !self.actions.is_empty())?;
         draft.move_to(&mut run.written, SERIAL);
         run.written.hash_pages(self.warm, threads);
@@ -118,31 +150,19 @@ impl Turns<'_> {
         Ok(played)
     }
 
-    fn run_shared(&self, plan: &Plan, threads: &Threads) -> Vec<Run> {
-        let (mut tasks, mut left_out) = (Vec::<Vec<u32>>::new(), Run::default());
-        for group in plan.shared.chunk_by(|a, b| a.0 == b.0) {
-            let turns = group.iter().map(|it| it.1);
-            // So large a group takes too long to risk running it twice.
-            if group.len() > plan.serial_turns_max() {
-                left_out.unfinished.push(group[0].0);
-            } else if let Some(task) = tasks.last_mut().filter(|it| it.len() < TURNS_AT_ONCE) {
-                task.extend(turns);
-            } else {
-                tasks.push(turns.collect());
+    fn run_task(&self, plan: &Plan, task: Task) -> Run {
+        let turns = match task {
+            Task::Groups(turns) => {
+                let order = by_lot(&self.play, turns, |&turn| plan.turns[turn as usize].citizen);
+                let mut turns = Vec::from_iter(order.into_iter().map(|(_, turn)| turn));
+                turns.sort_by_key(|&turn| plan.turns[turn as usize].group);
+                turns
             }
-        }
-        let mut runs = threads.map(tasks, |turns| {
-            let order = by_lot(&self.play, turns, |&turn| plan.turns[turn as usize].citizen);
-            let mut turns = Vec::from_iter(order.into_iter().map(|(_, turn)| turn));
-            turns.sort_by_key(|&turn| plan.turns[turn as usize].group);
-            self.run_groups(plan, &turns)
-        });
-        runs.push(left_out);
-        runs
-    }
-
-    fn run_groups(&self, plan: &Plan, turns: &[u32]) -> Run {
-        Runner::new(self, plan, turns).take_groups(turns, |turn| plan.turns[turn as usize].group)
+            Task::Alone(turns, kind) => {
+                Vec::from_iter(turns.iter().filter(|it| it.kind == kind).map(|it| it.group))
+            }
+        };
+        Runner::new(self, plan, &turns).take_groups(&turns, |turn| plan.turns[turn as usize].group)
     }
 
     fn run_in_windows(&self, plan: &Plan, threads: &Threads) -> Result<Played, Damaged> {
@@ -165,18 +185,14 @@ impl Played {
         outcomes
     }
 
-    /// One for each written entity, by rising id.
-    pub fn changes(&self, threads: &Threads) -> Vec<Change<'_>> {
-        let mut changes = self.voided.changes(self.runs.iter());
-        threads.sort_stably(&mut changes, |change| change.id);
-        changes.dedup_by(|later, first| {
-            let is_same = later.id == first.id;
-            if is_same {
-                *first = later.over(*first);
-            }
-            is_same
-        });
-        changes
+    /// All that counts of its writes, and then those of `last`.
+    pub fn changes<'a>(&'a self, last: &'a Written, threads: &Threads) -> Shares<Change<'a>> {
+        let written = Vec::from_iter(self.runs.iter().map(|run| &run.written).chain([last]));
+        let lists = Vec::from_iter(written.iter().map(|it| it.writes()));
+        let counts = |write: &Write| !self.voided.has(write.group);
+        Entities::deal(threads, &lists, |write| write.id, |list, write| {
+            counts(write).then(|| written[list].change(write))
+        })
     }
 
     pub fn notes(&self) -> impl Iterator<Item = &Note> {

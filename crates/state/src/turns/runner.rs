@@ -17,6 +17,8 @@ pub(super) struct Run {
     pub written: Written,
     pub outcomes: Vec<Outcome>,
     pub outcome_bytes: Vec<u8>,
+    /// Whether any outcome waits for a settlement.
+    pub waits: bool,
     /// An entity that a group touched without a hint, and that group.
     pub strays: Vec<(EntityId, u32)>,
     /// Groups that did not run to their end.
@@ -45,6 +47,7 @@ impl Run {
     pub fn push_outcome(&mut self, action: usize, group: u32, applied: Option<Applied>) {
         let bytes = applied.as_ref().map(|it| Span::append(&mut self.outcome_bytes, &it.outcome));
         let settle = applied.and_then(|applied| applied.settle);
+        self.waits |= settle.is_some();
         self.outcomes.push(Outcome { action: action as u32, group, bytes, settle });
     }
 }

@@ -17,7 +17,7 @@ use hollowmere_protocol::EntityId;
 use std::{cmp::Reverse, collections::BinaryHeap};
 
 /// In place of a group's number, for results that always count.
-pub(super) const SERIAL: u32 = u32::MAX;
+pub(crate) const SERIAL: u32 = u32::MAX;
 /// More records than so many would not stay in the processor's cache.
 const PREFETCHED_MAX: usize = 16_384;
 
@@ -71,7 +71,7 @@ pub(super) enum Stop {
 pub(super) struct Serial<'a> {
     tick: &'a Turns<'a>,
     plan: &'a Plan,
-    runs: &'a [Run],
+    runs: &'a [&'a Run],
     has_private_turns: bool,
     voided: Voided,
     /// The first group that strayed to each entity that no hint names.
@@ -87,7 +87,7 @@ impl<'a> Serial<'a> {
     /// `runs` has every group, or every group but the private turns.
     pub fn conclude(
         (tick, plan): (&'a Turns, &'a Plan),
-        (runs, has_private_turns): (&'a [Run], bool),
+        (runs, has_private_turns): (&'a [&'a Run], bool),
         threads: &Threads,
     ) -> Result<Conclusion, Stop> {
         let (voided, finders) = (Voided::none(plan), HashMap::new());
@@ -95,7 +95,7 @@ impl<'a> Serial<'a> {
         let mut serial = Self { tick, plan, runs, has_private_turns, voided, finders, room };
         let turns = serial.conflicting_turns();
         let repeated = serial.take_turns(turns, threads)?;
-        let runs = runs.iter().chain([&repeated]);
+        let runs = runs.iter().copied().chain([&repeated]);
         let (settled, touched) = settle((tick, plan), (runs, &serial.voided), threads);
         if !has_private_turns {
             touched.into_iter().try_for_each(|id| serial.owner(id).map(drop))?;
@@ -184,7 +184,7 @@ pub(super) fn settle<'a>(
     (runs, voided): (impl Iterator<Item = &'a Run> + Clone + Sync, &Voided),
     threads: &Threads,
 ) -> (Result<Run, Damaged>, Vec<EntityId>) {
-    let outcomes = runs.clone().flat_map(|run| run.outcomes.iter().map(move |it| (it, run)));
+    let outcomes = runs.clone().filter(|run| run.waits).flat_map(|run| run.outcomes.iter().map(move |it| (it, run)));
     let waiting = Vec::from_iter(outcomes.filter_map(|(it, run)| {
         let id = it.settle.filter(|_| !voided.has(it.group))?;
         Some((it.action, id, it.bytes?.of(&run.outcome_bytes)))

@@ -16,7 +16,7 @@ use super::{
 use crate::{Damaged, Threads, cache::BATCH, draft::Earlier};
 use elsa::FrozenVec;
 use foldhash::HashSet;
-use hollowmere_protocol::EntityId;
+use hollowmere_protocol::{EntityId, Shares};
 use std::{ops::RangeInclusive, sync::Arc};
 
 /// A window has two tasks for each thread. They grow while few turns run again, and shrink if many do.
@@ -43,9 +43,15 @@ pub(super) fn run(
     let turns = Vec::from_iter(0..plan.turns.len() as u32);
     let draw =
         |turns: &[u32]| by_lot(&tick.play, turns.into(), |&it| plan.turns[it as usize].citizen);
-    let mut lots = threads.map(turns.chunks(LOTS_AT_ONCE).collect(), draw).concat();
-    threads.sort_stably(&mut lots, |&lot| lot);
-    let turns = Vec::from_iter(lots.into_iter().map(|(_, turn)| turn));
+    let lots = threads.map(turns.chunks(LOTS_AT_ONCE).collect(), draw);
+    let lists = Vec::from_iter(lots.iter().map(Vec::as_slice));
+    let shares = Shares::deal(threads, &lists, LOTS_AT_ONCE, |it| it.0, |_, &it| Some(it));
+    let sorted = threads.map(shares.numbers(), |number| {
+        let mut lots = shares.gather(number);
+        lots.sort();
+        lots
+    });
+    let turns = Vec::from_iter(sorted.into_iter().flatten().map(|(_, turn)| turn));
 
     let (runs, earlier) = (FrozenVec::new(), Arc::new(Earlier::with_capacity(turns.len())));
     let voided = Voided::none(plan);

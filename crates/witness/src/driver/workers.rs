@@ -173,7 +173,9 @@ impl<E: Runtime> Workers<E> {
                 since_boundary(&founding, tick, began)
                     + (at.as_ms() as i64 - began.instant.as_ms() as i64)
             };
-            threads.run(|| job.run(&*executor, &threads, since))
+            let needs_all = job.needs_all(&threads);
+            let run = || job.run(&*executor, &threads, since);
+            if needs_all { threads.hurry(run) } else { threads.run(run) }
         });
         let executed = async { Ok(Event::Executed(done.await?)) };
         if std::mem::replace(&mut self.has_recalled, true) {
