@@ -72,7 +72,7 @@ impl Job {
 
     /// Whether it is in time only if most threads take part throughout.
     pub fn needs_all(&self, threads: &Threads) -> bool {
-        self.work() >= THREAD_WORK_MIN * threads.count()
+        threads.count() > 1 && self.work() >= THREAD_WORK_MIN * threads.count()
     }
 
     fn work(&self) -> usize {

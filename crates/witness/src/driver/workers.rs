@@ -17,6 +17,7 @@ use crate::{
 };
 use commonware_macros::select;
 use commonware_runtime::Handle;
+use futures::{FutureExt, TryFutureExt};
 use hollowmere_history::History;
 use hollowmere_host::{
     Runtime, Tasks, blocking,
@@ -27,7 +28,7 @@ use hollowmere_network::Peers;
 use hollowmere_protocol::Tick;
 use hollowmere_state::{Snapshot, Store};
 use std::{future::pending, sync::Arc};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 /// A task that ends without an error only once its queue is closed.
 type Task = Handle<Result<(), Error>>;
@@ -165,7 +166,8 @@ impl<E: Runtime> Workers<E> {
     fn execute(&mut self, job: Job) {
         let Config { executor, founding, threads, .. } = &self.config;
         let (executor, founding, threads) = (executor.clone(), founding.clone(), threads.clone());
-        let done = self.context.child("execute").shared(true).spawn(|clock| async move {
+        let (clock, needs_all) = (self.context.child("execute"), job.needs_all(&threads));
+        let run = move |clock: E| {
             // One reading of the wall clock, since a tick's duration counts towards a leader's deadline.
             let began = time::now(&clock);
             let since = |tick, at: Option<Instant>| {
@@ -173,10 +175,17 @@ impl<E: Runtime> Workers<E> {
                 since_boundary(&founding, tick, began)
                     + (at.as_ms() as i64 - began.instant.as_ms() as i64)
             };
-            let needs_all = job.needs_all(&threads);
             let run = || job.run(&*executor, &threads, since);
             if needs_all { threads.hurry(run) } else { threads.run(run) }
-        });
+        };
+        let done = if needs_all {
+            // A thread of the runtime in between would have to be woken twice.
+            let (sender, done) = oneshot::channel();
+            self.config.threads.spawn(move || drop(sender.send(run(clock))));
+            done.map_err(|_| commonware_runtime::Error::Closed).left_future()
+        } else {
+            clock.shared(true).spawn(|clock| async { run(clock) }).right_future()
+        };
         let executed = async { Ok(Event::Executed(done.await?)) };
         if std::mem::replace(&mut self.has_recalled, true) {
             return self.events.add(executed);
