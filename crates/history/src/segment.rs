@@ -6,12 +6,13 @@ use crate::packed::Opened;
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use hollowmere_protocol::{
-    Action, Certificate, Domain, Epoch, Founding, FoundingRecord, Hash, Header, Inputs, Seed,
+    Action, Certificate, Domain, Epoch, Founding, FoundingRecord, Hash, HashedAhead, Header, Inputs, Receipts, Seed,
     Signers, Tick, TickRecord, decode, decode_first, encode, keys::Signature,
 };
 use object_store::PutPayload;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 const FRAME: Domain = Domain::named("hollowmere/frame");
 /// The record's length, then its checksum.
@@ -35,17 +36,36 @@ pub(crate) struct Frame {
 
 /// A record's inputs and outcomes, encoded: all of it that is known before its certificate.
 #[derive(Clone)]
-pub struct Draft(pub(crate) Bytes);
+pub struct Draft(pub(crate) Bytes, Option<Arc<HashedAhead>>);
 
 impl Draft {
     pub fn new(inputs: &Inputs, outcomes: &[Option<Bytes>]) -> Self {
+        Self::encode(inputs, &Vec::from_iter(outcomes.iter().map(Option::as_ref)))
+    }
+
+    pub fn of_receipts(inputs: &Inputs, receipts: &Receipts) -> Self {
+        Self::encode(inputs, &inputs.borrowed_outcomes(receipts))
+    }
+
+    fn encode(inputs: &Inputs, outcomes: &[Option<&Bytes>]) -> Self {
         // A buffer that grew as it filled would be copied again and again, each time to fresh pages.
         let actions = inputs.iter().map(Action::encoded_len);
-        let results = outcomes.iter().map(|it| it.as_ref().map_or(1, |outcome| 5 + outcome.len()));
+        let results = outcomes.iter().map(|it| it.map_or(1, |outcome| 5 + outcome.len()));
         let rest = encode(&(0u32, inputs.seed(), 0u32)).len();
         let mut bytes = Vec::with_capacity(actions.chain(results).sum::<usize>() + rest);
         (inputs, outcomes).serialize(&mut bytes).expect("writing to memory cannot fail");
-        Self(bytes.into())
+        Self(bytes.into(), None)
+    }
+
+    /// Whether its checksum takes long enough to be worth [another thread](Self::hashed_ahead).
+    pub fn is_long(&self) -> bool {
+        self.0.len() >= 512 << 10
+    }
+
+    /// Does nearly all the work of its checksum, for which players would wait once the certificate has come.
+    pub fn hashed_ahead(self, founding: &Founding, tick: Tick) -> Self {
+        let ahead = FRAME.hash_ahead(Self::head_bytes(founding, tick) - FRAME_HEAD_BYTES, &self.0);
+        Self(self.0, ahead.map(Arc::new))
     }
 
     pub(crate) fn is_same_as(&self, other: &Self) -> bool {
@@ -56,8 +76,9 @@ impl Draft {
     pub(crate) fn head(&self, certificate: &Certificate) -> Vec<u8> {
         let certificate = encode(certificate);
         let length = ((certificate.len() + self.0.len()) as u32).to_le_bytes();
-        let checksum = FRAME.hasher().update(&certificate).update(&self.0).finalize();
-        [&length, &checksum.as_bytes()[..16], &certificate].concat()
+        let whole = || Hash(FRAME.hasher().update(&certificate).update(&self.0).finalize().into());
+        let checksum = self.1.as_ref().and_then(|it| it.finish(&certificate)).unwrap_or_else(whole);
+        [&length, &checksum.0[..16], &certificate].concat()
     }
 
     /// The same for every tick of one committee.

@@ -50,7 +50,7 @@ pub use founding::{Card, Founding, FoundingError, FoundingRecord, Roots};
 pub use handover::{
     Arrival, ChangeKind, CommitteeChange, HANDOVER_ID, Handover, HandoverError, Resize, SeatChange,
 };
-pub use hash::{Domain, Hash};
+pub use hash::{Domain, Hash, HashedAhead};
 pub use hollowmere_game::{Area, Entity, EntityId, IDS_MAX, OUTCOME_BYTES_MAX, WorldParams};
 pub use listing::{ActionsProof, Verbs};
 pub use ordinal::{Epoch, Tick};

@@ -133,6 +133,10 @@ impl Inputs {
 
     /// As a [`TickRecord`] holds them.
     pub fn outcomes(&self, receipts: &Receipts) -> Vec<Option<Bytes>> {
+        self.borrowed_outcomes(receipts).into_iter().map(Option::<&Bytes>::cloned).collect()
+    }
+
+    pub fn borrowed_outcomes<'a>(&self, receipts: &'a Receipts) -> Vec<Option<&'a Bytes>> {
         let mut receipts = receipts.iter().peekable();
         let outcomes = self.iter().enumerate().map(|(at, action)| {
             let name = |a: &Action| (a.citizen, a.key, a.sequence);
@@ -142,7 +146,7 @@ impl Inputs {
                 (*citizen, receipt.key, receipt.sequence) == name(action)
                     && (is_last || receipt.action == action.id())
             });
-            own.map(|(_, receipt)| receipt.outcome.clone())
+            own.map(|(_, receipt)| &receipt.outcome)
         });
         let outcomes = outcomes.collect();
         assert!(receipts.next().is_none(), "receipts are in the order of the inputs");

@@ -346,6 +346,24 @@ fn a_draft_counts_only_with_its_certificate_and_a_wrong_one_leaves_nothing_behin
 }
 
 #[test]
+fn drafts_that_were_hashed_ahead_are_read_back_after_a_restart() {
+    let chain = Chain::new(3, |tick| [1, 9, 700][tick as usize - 1]);
+    simulate(|context| async move {
+        life(&context, &chain, async |chain, history| {
+            for record in (1..=3).map(|tick| chain.at(tick)) {
+                let draft = draft_of(&record).hashed_ahead(&chain.founding, record.tick());
+                history.append_draft(draft, record.certificate.clone()).await.unwrap();
+            }
+        })
+        .await;
+        life(&context, &chain, async |chain, history| {
+            assert_eq!(chain.absent(&history, 1..=3).await, NONE);
+        })
+        .await;
+    });
+}
+
+#[test]
 fn after_a_draft_only_the_head_of_its_frame_is_left_to_write() {
     let chain = Chain::new(2, |_| 100);
     simulate(|context| async move {

@@ -6,7 +6,10 @@
 mod lanes;
 
 use crate::encoding::hex_array;
-use blake3::{CHUNK_LEN, hazmat::HasherExt};
+use blake3::{
+    CHUNK_LEN,
+    hazmat::{HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root},
+};
 use borsh::BorshSerialize;
 use lanes::{Job, Kernel};
 use std::io::{BufWriter, Write};
@@ -37,6 +40,28 @@ impl Default for Hash {
 
 /// Enough to fill the lanes, and few enough to stay in the processor's cache.
 const WRITTEN_AT_ONCE: usize = 256;
+
+/// Nearly all the work of hashing an input whose first bytes are not known yet.
+#[derive(Clone)]
+pub struct HashedAhead {
+    domain: Domain,
+    head_bytes: usize,
+    /// The bytes that follow the head in the first of the pieces.
+    first: Vec<u8>,
+    /// The chaining values of the other pieces, each of which is as long as all before it.
+    later: Vec<Hash>,
+}
+
+impl HashedAhead {
+    /// The hash of the head and the tail, unless the head has another length than was expected.
+    pub fn finish(&self, head: &[u8]) -> Option<Hash> {
+        let (last, middle) = self.later.split_last().filter(|_| head.len() == self.head_bytes)?;
+        let mode = Mode::KeyedHash(&self.domain.0);
+        let first = self.domain.hash_piece(&[head, &self.first].concat(), 0).0;
+        let left = middle.iter().fold(first, |left, it| merge_subtrees_non_root(&left, &it.0, mode));
+        Some(Hash(merge_subtrees_root(&left, &last.0, mode).into()))
+    }
+}
 
 /// A BLAKE3 key: a name padded with zeros. A prefix would cost a tree node a third block.
 #[derive(Clone, Copy)]
@@ -136,6 +161,17 @@ impl Domain {
         Hash(self.hasher().set_input_offset(offset as u64).update(piece).finalize_non_root())
     }
 
+    /// For an input that will be so many bytes and then `tail`. `None` if it is too short to gain.
+    pub fn hash_ahead(&self, head_bytes: usize, mut tail: &[u8]) -> Option<HashedAhead> {
+        let mut offset = head_bytes.max(CHUNK_LEN).next_power_of_two();
+        let (first, mut later) = (tail.split_off(..offset - head_bytes)?.to_vec(), Vec::new());
+        while !tail.is_empty() {
+            later.push(self.hash_piece(tail.split_off(..offset.min(tail.len()))?, offset));
+            offset *= 2;
+        }
+        (!later.is_empty()).then_some(HashedAhead { domain: *self, head_bytes, first, later })
+    }
+
     /// The hashes of inputs that have so many of these chaining values each, and at least one.
     pub fn merge_each(
         &self,
@@ -205,6 +241,24 @@ fn quickest() -> Kernel {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_tail_that_was_hashed_ahead_gives_the_hash_of_the_whole() {
+        let mut bytes = vec![0; 70_000];
+        Domain::PAGE.hasher().finalize_xof().fill(&mut bytes);
+        for head_bytes in [0, 1, 300, 1_024, 1_025, 5_000] {
+            let near_powers = (10..=16).flat_map(|bits| (1 << bits) - 1..=(1 << bits) + 1);
+            for length in near_powers.chain([5_000, 70_000]).filter(|&it| it >= head_bytes) {
+                let (head, tail) = bytes[..length].split_at(head_bytes);
+                let Some(ahead) = Domain::SCENE.hash_ahead(head_bytes, tail) else {
+                    assert!(length <= head_bytes.max(CHUNK_LEN).next_power_of_two());
+                    continue;
+                };
+                assert_eq!(ahead.finish(head), Some(Domain::SCENE.hash(&bytes[..length])));
+                assert_eq!(ahead.finish(&bytes[..head_bytes + 1]), None);
+            }
+        }
+    }
 
     #[test]
     fn inputs_of_every_length_hash_together_as_they_do_alone() {

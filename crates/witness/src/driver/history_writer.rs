@@ -8,13 +8,14 @@ use crate::{SavedTick, pipeline::Run, replica::Write};
 use futures::future::try_join_all;
 use hollowmere_history::{Draft, History};
 use hollowmere_host::Runtime;
-use hollowmere_protocol::{Header, Inputs};
+use hollowmere_protocol::{Founding, Header, Inputs};
 use hollowmere_state::Executed;
 use std::sync::Arc;
 use tokio::sync::mpsc;
 
 pub struct HistoryWriter {
     pub history: History,
+    pub founding: Arc<Founding>,
     /// The newest tick that is certified here.
     pub newest: Header,
     /// Bounded by the pipeline, which waits when housekeeping, which comes after, falls far behind.
@@ -32,7 +33,7 @@ impl HistoryWriter {
             if inputs.is_empty() {
                 return Ok(Draft::new(&inputs, &[]));
             }
-            blocking(&context, move || Draft::new(&inputs, &inputs.outcomes(&executed.receipts)))
+            blocking(&context, move || Draft::of_receipts(&inputs, &executed.receipts))
                 .await
         };
         let mut ahead: Option<(Header, Draft)> = None;
@@ -42,10 +43,15 @@ impl HistoryWriter {
             for (at, write) in work.drain(..).enumerate() {
                 match write {
                     Write::Ahead(executed, inputs) if at + 1 == count && !inputs.is_empty() => {
-                        let (header, draft) = (executed.header, draft(executed, inputs).await?);
+                        let (header, mut draft) = (executed.header, draft(executed, inputs).await?);
                         // If the certificate has come meanwhile, one sync is quicker than two.
                         if self.work.is_empty() {
                             self.history.write_ahead(draft.clone());
+                        }
+                        if draft.is_long() {
+                            let founding = self.founding.clone();
+                            let hash = move || draft.hashed_ahead(&founding, header.tick);
+                            draft = blocking(&context, hash).await?;
                         }
                         ahead = Some((header, draft));
                     }

@@ -66,7 +66,8 @@ impl<E: Runtime> Workers<E> {
 
         let (writes, work) = mpsc::unbounded_channel();
         let saved = events.add_channel();
-        let writer = HistoryWriter { history: history.clone(), newest: header, work };
+        let founding = config.founding.clone();
+        let writer = HistoryWriter { history: history.clone(), founding, newest: header, work };
         let then = move |ticks| _ = saved.send(Event::Saved(ticks));
         let writer = context.child("history_writer").spawn(|context| writer.run(context, then));
 
