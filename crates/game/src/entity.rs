@@ -92,6 +92,13 @@ impl<'a> Entity<'a> {
     /// kept in memory for as long as the world runs. Panics unless it [fits](Self::fits).
     #[inline]
     pub fn begin_record(&self, rest_length: usize) -> Vec<u8> {
+        self.begin_record_in(Vec::new(), rest_length)
+    }
+
+    /// The same in place of what `record` held.
+    #[doc(hidden)]
+    #[inline]
+    pub fn begin_record_in(&self, mut record: Vec<u8>, rest_length: usize) -> Vec<u8> {
         assert!(self.fits(), "the entity is too large");
         let last = self.sights.iter().rposition(|sight| !sight.bytes.is_empty());
         let sights = &self.sights[..last.map_or(0, |last| last + 1)];
@@ -100,7 +107,8 @@ impl<'a> Entity<'a> {
             length += if sight.until.is_some() { 10 } else { 2 } + sight.bytes.len();
         }
 
-        let mut record = Vec::with_capacity(length + rest_length);
+        record.clear();
+        record.reserve_exact(length + rest_length);
         match self.area {
             Some(Area { x, y }) => record.extend_from_slice(&[1, x, y, sights.len() as u8]),
             None => record.extend_from_slice(&[0, sights.len() as u8]),

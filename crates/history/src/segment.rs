@@ -6,8 +6,9 @@ use crate::packed::Opened;
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use hollowmere_protocol::{
-    Action, Certificate, Domain, Epoch, Founding, FoundingRecord, Hash, HashedAhead, Header, Inputs, Receipts, Seed,
-    Signers, Tick, TickRecord, decode, decode_first, encode, keys::Signature,
+    Action, Certificate, Domain, Epoch, Founding, FoundingRecord, Hash, HashedAhead, Header,
+    Inputs, Receipts, Seed, Signers, Tick, TickRecord, decode, decode_first, encode,
+    keys::Signature,
 };
 use object_store::PutPayload;
 use std::collections::BTreeMap;

@@ -149,13 +149,25 @@ pub fn admit(
     action: &ActionBody,
     tick: Tick,
 ) -> Result<Admitted, Reason> {
+    admit_in(Vec::new(), (world, added_slots), record, action, tick)
+}
+
+/// The same, and the account's keys reuse the memory of `keys`.
+#[inline]
+pub fn admit_in(
+    keys: Vec<Key>,
+    (world, added_slots): (&WorldParams, u32),
+    record: Option<&[u8]>,
+    action: &ActionBody,
+    tick: Tick,
+) -> Result<Admitted, Reason> {
     if action.expiry < tick {
         return Err(Reason::Expired);
     }
     if action.expiry.since(tick) > Action::LIFE_TICKS {
         return Err(Reason::TooEarly);
     }
-    let holder = record.and_then(Account::of_record);
+    let holder = record.and_then(|record| Account::of_record_in(keys, record));
     let Some(account) = holder.filter(|account| account.live_key(&action.key).is_some()) else {
         let Some(AccountVerb::Join { name }) = AccountVerb::decode(&action.verb) else {
             return Err(Reason::Unauthorised);
@@ -214,6 +226,7 @@ pub fn is_name(name: &str) -> bool {
 
 impl AccountVerb {
     /// Whether these bytes are the engine's to run, well formed or not.
+    #[inline]
     pub fn claims(verb: &[u8]) -> bool {
         matches!(verb.first(), Some(&(Action::JOIN_TAG | 0x4c..=0x4e)))
     }
@@ -251,8 +264,14 @@ impl Account {
 
     /// `None` unless the record is a citizen's.
     pub fn of_record(record: &[u8]) -> Option<Self> {
+        Self::of_record_in(Vec::new(), record)
+    }
+
+    #[inline]
+    fn of_record_in(mut keys: Vec<Key>, record: &[u8]) -> Option<Self> {
         // Each action comes through here, and borsh's decoder moves each key several times.
-        let (mut bytes, mut keys) = (Entity::split_record(record)?.1, Vec::new());
+        let mut bytes = Entity::split_record(record)?.1;
+        keys.clear();
         let (allowance, has_earned, count): (_, _, u32) = decode_first(&mut bytes).ok()?;
         keys.reserve_exact((bytes.len() / (32 + 64)).min(count as usize));
         for _ in 0..count {
@@ -266,13 +285,20 @@ impl Account {
 
     /// A citizen's whole record.
     pub fn record_with(&self, entity: &Entity) -> Vec<u8> {
+        self.record_in(Vec::new(), entity)
+    }
+
+    /// The same in place of what `record` held.
+    #[inline]
+    pub fn record_in(&self, record: Vec<u8>, entity: &Entity) -> Vec<u8> {
         let length = borsh::object_length(self).expect("counting cannot fail");
-        let mut record = entity.begin_record(length);
+        let mut record = entity.begin_record_in(record, length);
         BorshSerialize::serialize(self, &mut record).expect("writing to memory cannot fail");
         record
     }
 
     /// The key, if it may act.
+    #[inline]
     pub fn live_key(&self, public: &PublicKey) -> Option<&Key> {
         self.keys.iter().find(|key| key.public == *public && key.is_live())
     }
@@ -298,6 +324,7 @@ impl Account {
     }
 
     /// Uses the number of an action that was admitted, and one of the allowance.
+    #[inline]
     pub fn charge(&mut self, action: &ActionBody, tick: Tick) {
         self.allowance.spend(tick);
         let key = self.keys.iter_mut().find(|key| key.public == action.key && key.is_live());
@@ -386,15 +413,18 @@ impl Allowance {
     }
 
     /// How many more actions `tick` admits.
+    #[inline]
     pub fn left(&self, tick: Tick) -> u8 {
         ALLOWANCE_BURST.saturating_sub(self.spent_at(tick))
     }
 
+    #[inline]
     fn spend(&mut self, tick: Tick) {
         let spent = self.spent_at(tick).saturating_add(1).min(ALLOWANCE_BURST);
         *self = Self { spent, at: tick };
     }
 
+    #[inline]
     fn spent_at(&self, tick: Tick) -> u8 {
         let ticks = u8::try_from(tick.since(self.at)).unwrap_or(u8::MAX);
         self.spent.saturating_sub(ticks.saturating_mul(ALLOWANCE_PER_TICK))
@@ -406,6 +436,7 @@ impl Key {
         Self { public, owner, revoked_at: None, window: Window::default() }
     }
 
+    #[inline]
     fn is_live(&self) -> bool {
         self.revoked_at.is_none()
     }

@@ -60,8 +60,8 @@ pub use scene::{
     SceneError, SceneProof, SightKey, Unseen,
 };
 pub use seed::Seed;
-pub use slots::Slots;
 pub use shares::Shares;
+pub use slots::Slots;
 pub use spread::{Serial, Spread};
 pub use tick::{Header, Inputs, RecordError, TickRecord};
 pub use upgrade::Upgrade;

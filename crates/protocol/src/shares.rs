@@ -72,7 +72,8 @@ fn bounds<E>(lists: &[&[E]], share_count: usize, key: impl Fn(&E) -> u64) -> Vec
     let step = (entry_count(lists) / (SAMPLES_PER_SHARE * share_count)).max(1);
     let mut sample = Vec::from_iter(lists.iter().copied().flatten().step_by(step).map(key));
     sample.sort_unstable();
-    let mut bounds = Vec::from_iter((1..share_count).map(|at| sample[at * sample.len() / share_count]));
+    let mut bounds =
+        Vec::from_iter((1..share_count).map(|at| sample[at * sample.len() / share_count]));
     bounds.dedup();
     bounds
 }

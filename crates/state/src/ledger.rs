@@ -4,7 +4,7 @@
 //! A call that overspends or breaks a limit has failed, and whoever runs the rules must end it.
 
 use crate::{
-    CallLedger, Damaged, Note, Storage, Timer,
+    CallLedger, Damaged, Note, Spares, Storage, Timer,
     fault::{Cause, Occasion},
     overlay::Overlay,
     upkeep::{CREATED_ID, timer_count},
@@ -127,15 +127,16 @@ impl<'a, S: Storage> Guarded<'a, S> {
         self.check_id(id)?;
         let world = self.context.world;
         let entity = Entity { area: entity.area.filter(|&area| world.contains(area)), ..*entity };
-        let actor = self.terms.actor;
+        let (actor, spare) = (self.terms.actor, Spares::record(&mut self.storage));
         let record = match actor {
             Some((actor, account)) if actor == id => {
                 self.has_written_actor = true;
-                account.record_with(&entity)
+                account.record_in(spare, &entity)
             }
             _ if self.is_slot(id) => {
                 let (old, account) = self.citizen(id).expect("the id was checked");
-                let mut record = Entity { area: old.area, ..entity }.begin_record(account.len());
+                let mut record =
+                    Entity { area: old.area, ..entity }.begin_record_in(spare, account.len());
                 record.extend_from_slice(account);
                 if self.terms.is_strict && old.area != entity.area {
                     let why = "only its own actions can move it, so it stayed";
@@ -144,7 +145,7 @@ impl<'a, S: Storage> Guarded<'a, S> {
                 record
             }
             _ if is_default(&entity) => Vec::new(),
-            _ => entity.begin_record(0),
+            _ => entity.begin_record_in(spare, 0),
         };
         self.storage.set_record(id, record);
         Ok(())

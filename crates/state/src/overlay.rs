@@ -1,6 +1,6 @@
 //! Writes that are kept from the storage under them until they are committed.
 
-use crate::{Damaged, Note, Parent, Storage, Timer};
+use crate::{Damaged, Note, Parent, Spares, Storage, Timer};
 use foldhash::HashMap;
 use hollowmere_protocol::EntityId;
 use std::collections::BTreeMap;
@@ -74,11 +74,13 @@ impl<'a, S: Storage> Overlay<'a, S> {
 }
 
 impl<S: Storage> Storage for Overlay<'_, S> {
+    #[inline]
     fn record(&self, id: EntityId) -> Option<&[u8]> {
         let Some(record) = self.pending.record(id) else { return self.under.record(id) };
         (!record.is_empty()).then_some(record)
     }
 
+    #[inline]
     fn set_record(&mut self, id: EntityId, record: Vec<u8>) {
         let mut first = self.pending.first.iter_mut();
         if let Some(place) = first.find(|it| it.as_ref().is_none_or(|it| it.0 == id)) {
@@ -114,5 +116,9 @@ impl<S: Storage> Storage for Overlay<'_, S> {
 
     fn note(&mut self, note: Note) {
         self.pending.rest().notes.push(note);
+    }
+
+    fn spares(&mut self) -> Option<&mut Spares> {
+        self.under.spares()
     }
 }

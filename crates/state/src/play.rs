@@ -4,7 +4,7 @@
 //! whose writes reach the storage once the call has ended well.
 
 use crate::{
-    Damaged, Discipline, Ending, Entry, Native, Storage,
+    Damaged, Discipline, Ending, Entry, Native, Spares, Storage,
     fault::{Cause, Occasion},
     fuel::{self, Allowance, Reserve, Settlements},
     ledger::{Guarded, Terms},
@@ -13,7 +13,7 @@ use crate::{
 use hollowmere_game::{Applied, Call, Context, Game, Waiting, steps};
 use hollowmere_protocol::{
     ActionBody, EntityId, Hash, Inputs, Tick,
-    account::{Account, AccountOutcome, AccountVerb, Admitted, admit},
+    account::{Account, AccountOutcome, AccountVerb, Admitted, admit_in},
     keys::SecretKey,
 };
 use std::collections::BTreeMap;
@@ -150,9 +150,12 @@ impl<'a> Play<'a> {
         !matches!(ran, Ok(Ran { result: Ok(Some(_)), .. }))
     }
 
+    #[inline]
     fn admit(&self, storage: &mut impl Storage, action: &ActionBody) -> Option<Admitted> {
         let (Context { world, added_slots, tick, .. }, id) = (self.context, action.citizen);
-        let admitted = admit(world, added_slots, storage.record(id), action, Tick(tick)).ok()?;
+        let keys = storage.spares().map(|it| std::mem::take(&mut it.keys)).unwrap_or_default();
+        let admitted =
+            admit_in(keys, (world, added_slots), storage.record(id), action, Tick(tick)).ok()?;
         // An added slot may hold an entity of the game's that has pages and no record.
         let is_taken =
             id >= world.citizen_slots && storage.record(id).is_none() && storage.page_count(id) > 0;
@@ -289,12 +292,16 @@ fn conclude(
         account.has_earned |= applied.has_earned;
         set_account(storage, id, &account);
     }
+    if let Some(spares) = storage.spares() {
+        spares.keys = account.keys;
+    }
     applied
 }
 
 /// Keeps the entity as it is.
 fn set_account(storage: &mut impl Storage, id: EntityId, account: &Account) {
+    let spare = Spares::record(storage);
     let entity = storage.record(id).and_then(hollowmere_game::Entity::of_record);
-    let record = account.record_with(&entity.unwrap_or_default());
+    let record = account.record_in(spare, &entity.unwrap_or_default());
     storage.set_record(id, record);
 }

@@ -75,7 +75,12 @@ impl Sights {
         let mut push = |look: &Look, index: u8, sight: &[u8]| {
             let key = SightKey::new(id, look.first_part + index);
             let start = self.bytes.len().try_into().expect("one task's sights are under 4 GiB");
-            self.changes.push(Seen { leaf: look.leaf as u16, key, start, length: sight.len() as u8 });
+            self.changes.push(Seen {
+                leaf: look.leaf as u16,
+                key,
+                start,
+                length: sight.len() as u8,
+            });
             self.bytes.extend_from_slice(sight);
         };
         for (index, (before, after)) in (0..).zip(old.parts.into_iter().zip(new.parts)) {
@@ -93,6 +98,10 @@ impl Sights {
 
     /// Of one of its own [`Self::changes`].
     pub fn change(&self, &Seen { leaf, key, start, length }: &Seen) -> SightChange<'_> {
-        SightChange { leaf: leaf.into(), key, sight: &self.bytes[start as usize..][..length.into()] }
+        SightChange {
+            leaf: leaf.into(),
+            key,
+            sight: &self.bytes[start as usize..][..length.into()],
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! What a call of the rules runs against.
 
 use crate::{Damaged, Fault, Timer};
-use hollowmere_protocol::{Area, EntityId};
+use hollowmere_protocol::{Area, EntityId, account::Key};
 
 /// Whole records and pages. A read returns what was last set.
 pub trait Storage {
@@ -26,6 +26,31 @@ pub trait Storage {
 
     /// Keeps this for the end of the tick, if the storage is part of one.
     fn note(&mut self, _note: Note) {}
+
+    /// A storage that runs many actions keeps some, which saves each two allocations.
+    fn spares(&mut self) -> Option<&mut Spares> {
+        None
+    }
+}
+
+/// Memory that an earlier action has finished with, and that is still in the processor's cache.
+#[derive(Default)]
+pub struct Spares {
+    pub(crate) records: Vec<Vec<u8>>,
+    pub(crate) keys: Vec<Key>,
+}
+
+impl Spares {
+    pub(crate) fn record(storage: &mut impl Storage) -> Vec<u8> {
+        storage.spares().and_then(|it| it.records.pop()).unwrap_or_default()
+    }
+
+    /// Few are kept, since each is as long as the longest record that it has held.
+    pub(crate) fn keep_record(&mut self, record: Option<Vec<u8>>) {
+        if self.records.len() < 16 {
+            self.records.extend(record);
+        }
+    }
 }
 
 /// The state as it was when the tick began. No answer depends on the order of turns, so turns that

@@ -12,7 +12,10 @@ use blake3::{
 };
 use borsh::BorshSerialize;
 use lanes::{Job, Kernel};
-use std::io::{BufWriter, Write};
+use std::{
+    cell::Cell,
+    io::{BufWriter, Write},
+};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 hex_array!(
@@ -40,6 +43,13 @@ impl Default for Hash {
 
 /// Enough to fill the lanes, and few enough to stay in the processor's cache.
 const WRITTEN_AT_ONCE: usize = 256;
+const WRITTEN_BYTES: usize = 16 << 10;
+const LANES_MAX: usize = 16;
+
+thread_local! {
+    /// A new buffer would not be in the cache, and would be copied as it grows.
+    static WRITTEN: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// Nearly all the work of hashing an input whose first bytes are not known yet.
 #[derive(Clone)]
@@ -58,7 +68,8 @@ impl HashedAhead {
         let (last, middle) = self.later.split_last().filter(|_| head.len() == self.head_bytes)?;
         let mode = Mode::KeyedHash(&self.domain.0);
         let first = self.domain.hash_piece(&[head, &self.first].concat(), 0).0;
-        let left = middle.iter().fold(first, |left, it| merge_subtrees_non_root(&left, &it.0, mode));
+        let left =
+            middle.iter().fold(first, |left, it| merge_subtrees_non_root(&left, &it.0, mode));
         Some(Hash(merge_subtrees_root(&left, &last.0, mode).into()))
     }
 }
@@ -117,19 +128,28 @@ impl Domain {
         items: impl IntoIterator<Item = T>,
         mut write: impl FnMut(T, &mut Vec<u8>),
     ) -> Vec<Hash> {
-        let (mut items, mut bytes, mut hashes) = (items.into_iter(), Vec::new(), Vec::new());
+        let (mut items, mut bytes) = (items.into_iter().fuse(), WRITTEN.take());
+        let (mut hashes, mut ends) =
+            (Vec::with_capacity(items.size_hint().0), [0; WRITTEN_AT_ONCE + 1]);
         loop {
-            let ranges = items.by_ref().take(WRITTEN_AT_ONCE).map(|item| {
-                let start = bytes.len();
+            bytes.clear();
+            let mut count = 0;
+            while count < WRITTEN_AT_ONCE
+                && (bytes.len() < WRITTEN_BYTES || count % LANES_MAX > 0)
+                && let Some(item) = items.next()
+            {
                 write(item, &mut bytes);
-                start..bytes.len()
-            });
-            let ranges: Vec<_> = ranges.collect();
-            if ranges.is_empty() {
+                count += 1;
+                ends[count] = bytes.len();
+            }
+            if count == 0 {
+                WRITTEN.set(
+                    Some(bytes).filter(|it| it.capacity() <= 4 * WRITTEN_BYTES).unwrap_or_default(),
+                );
                 return hashes;
             }
-            hashes.extend(self.hash_each(&Vec::from_iter(ranges.into_iter().map(|at| &bytes[at]))));
-            bytes.clear();
+            let inputs = ends[..=count].array_windows().map(|&[start, end]| &bytes[start..end]);
+            hashes.extend(self.hash_each(&Vec::from_iter(inputs)));
         }
     }
 

@@ -26,7 +26,10 @@ impl Unwinding<'_> {
 
 impl Ledger for Unwinding<'_> {
     fn entity(&self, id: EntityId) -> Option<Entity<'_>> {
-        self.unless_failed(in_engine(|| self.0.entity(id)))
+        // Checked afterwards, so that the entity is not moved once more.
+        let entity = in_engine(|| self.0.entity(id));
+        self.unless_failed(());
+        entity
     }
 
     fn set_entity(&mut self, id: EntityId, entity: &Entity) {

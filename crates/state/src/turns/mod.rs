@@ -102,7 +102,8 @@ impl Turns<'_> {
         // Private turns keep the other threads busy during the serial part, which must be done again
         // if they were not private after all. That risk is taken only where they are many.
         let is_early = threads.count() > 1 && 3 * plan.private_count > plan.turns.len();
-        let (mut runs, early) = (Vec::from_iter(tasks.iter().map(|_| OnceLock::new())), OnceLock::new());
+        let (mut runs, early) =
+            (Vec::from_iter(tasks.iter().map(|_| OnceLock::new())), OnceLock::new());
         let unfinished = AtomicUsize::new(public_count);
         threads.map(tasks.into_iter().enumerate().collect(), |(at, task)| {
             runs[at].get_or_init(|| self.run_task(plan, task));
@@ -114,7 +115,8 @@ impl Turns<'_> {
             }
         });
         let mut runs = Vec::from_iter(runs.iter_mut().filter_map(OnceLock::take));
-        let was_private = |run: &Run| !run.waits && run.strays.is_empty() && run.unfinished.is_empty();
+        let was_private =
+            |run: &Run| !run.waits && run.strays.is_empty() && run.unfinished.is_empty();
         let early = early.into_inner().and_then(Result::ok);
         let early = early.filter(|_| runs[public_count..].iter().all(was_private));
         runs.push(left_out);
@@ -142,7 +144,8 @@ impl Turns<'_> {
             return Ok(played);
         }
         let mut run = Run::default();
-        let mut draft = Draft::after(self.parent, Earlier::new(played.voided.changes(played.runs.iter())));
+        let mut draft =
+            Draft::after(self.parent, Earlier::new(played.voided.changes(played.runs.iter())));
         self.play.keep_up(&mut draft, founding, set, !self.actions.is_empty())?;
         draft.move_to(&mut run.written, SERIAL);
         run.written.hash_pages(self.warm, threads);
@@ -190,9 +193,12 @@ impl Played {
         let written = Vec::from_iter(self.runs.iter().map(|run| &run.written).chain([last]));
         let lists = Vec::from_iter(written.iter().map(|it| it.writes()));
         let counts = |write: &Write| !self.voided.has(write.group);
-        Entities::deal(threads, &lists, |write| write.id, |list, write| {
-            counts(write).then(|| written[list].change(write))
-        })
+        Entities::deal(
+            threads,
+            &lists,
+            |write| write.id,
+            |list, write| counts(write).then(|| written[list].change(write)),
+        )
     }
 
     pub fn notes(&self) -> impl Iterator<Item = &Note> {

@@ -184,7 +184,10 @@ pub(super) fn settle<'a>(
     (runs, voided): (impl Iterator<Item = &'a Run> + Clone + Sync, &Voided),
     threads: &Threads,
 ) -> (Result<Run, Damaged>, Vec<EntityId>) {
-    let outcomes = runs.clone().filter(|run| run.waits).flat_map(|run| run.outcomes.iter().map(move |it| (it, run)));
+    let outcomes = runs
+        .clone()
+        .filter(|run| run.waits)
+        .flat_map(|run| run.outcomes.iter().map(move |it| (it, run)));
     let waiting = Vec::from_iter(outcomes.filter_map(|(it, run)| {
         let id = it.settle.filter(|_| !voided.has(it.group))?;
         Some((it.action, id, it.bytes?.of(&run.outcome_bytes)))

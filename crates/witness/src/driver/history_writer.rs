@@ -33,8 +33,7 @@ impl HistoryWriter {
             if inputs.is_empty() {
                 return Ok(Draft::new(&inputs, &[]));
             }
-            blocking(&context, move || Draft::of_receipts(&inputs, &executed.receipts))
-                .await
+            blocking(&context, move || Draft::of_receipts(&inputs, &executed.receipts)).await
         };
         let mut ahead: Option<(Header, Draft)> = None;
         let mut work = Vec::new();
