@@ -96,7 +96,9 @@ impl Differ {
         }
         let (mut runs, mut done) = (SmallVec::<[Run; 32]>::new(), 0);
         for &(at, from, length) in &self.copies {
-            runs.extend((done < at).then(|| Run::Spelled(&new[done..at])));
+            if done < at {
+                runs.push(Run::Spelled(&new[done..at]));
+            }
             match earlier {
                 Some(earlier) => runs.extend(runs_within(earlier, from, from + length)),
                 None => runs.push(Run::Copied { from, length }),
@@ -172,7 +174,8 @@ impl Differ {
                 found_at(places.by_hash[hash(new[at..].first_chunk()?)].into())
             });
             let Some((from, length)) = found else {
-                at += 1;
+                // What a longer stride passes over is found again by going back from the next copy.
+                at += 1 + ((at - done) / 16).min(7);
                 spelled_max.checked_sub((at - done).saturating_sub(REACH))?;
                 continue;
             };
