@@ -88,7 +88,7 @@ mod tests {
         for (count, key_count) in [(0, 1), (5, 3), (5_000, 1), (5_000, 7), (5_000, 4_001)] {
             let entries = Vec::from_iter((0..count).map(|at: u64| (at * 7_919 % key_count, at)));
             let lists = Vec::from_iter(entries.chunks(300).flat_map(|it| [it, &[]]));
-            let make = |list, it: &(u64, u64)| (it.1 % 5 > 0).then_some((it.0, it.1, list));
+            let make = |list, it: &(u64, u64)| (it.1 % 5 != 1).then_some((it.0, it.1, list));
             let shares = Shares::deal(&Serial, &lists, 100, |it| it.0, make);
             let shares = Vec::from_iter(shares.numbers().into_iter().map(|at| shares.gather(at)));
             assert!(shares.iter().all(|share| share.is_sorted_by_key(|it| it.1)));

@@ -351,7 +351,8 @@ fn drafts_that_were_hashed_ahead_are_read_back_after_a_restart() {
     simulate(|context| async move {
         life(&context, &chain, async |chain, history| {
             for record in (1..=3).map(|tick| chain.at(tick)) {
-                let draft = draft_of(&record).hashed_ahead(&chain.founding, record.tick());
+                let draft =
+                    draft_of(&record).hashed_ahead(&chain.committee.founding, record.tick());
                 history.append_draft(draft, record.certificate.clone()).await.unwrap();
             }
         })
