@@ -24,7 +24,7 @@ from sample_machine import COUNTERS
 
 # Each step's name, and the stages at which it begins and ends.
 STEPS = [
-    ("Batches spread and are checked", "tick before", "boundary"),
+    ("The 600 ms before the boundary", "tick before", "boundary"),
     ("The proposal arrives, with its batches", "boundary", "proposed"),
     ("Execution, beside the votes", "executing", "executed"),
     ("Two rounds of votes", "proposed", "ordered"),
@@ -82,8 +82,7 @@ def read_machine(run: Path, samples: Path, due: dict[int, int], link_mbit_s: int
 
     records, tick_ms = run / "witnesses" / str(number), due[min(due) + 1] - due[min(due)]
     stages = {
-        tick: {"tick before": -tick_ms, "boundary": 0}
-        | {name: ms for name, ms in own.items() if ms is not None}
+        tick: {"tick before": -tick_ms, "boundary": 0} | {name: ms for name, ms in own.items() if ms is not None}
         # A witness that restarts notes ticks again, and the first note counts.
         for tick, own in reversed([*lines(records / "stages.jsonl")])
         if tick in due
@@ -127,7 +126,7 @@ def steps(machines: list[Machine], due: dict[int, int], link_mbit_s: int) -> Ite
         if ms := sum(used[state] for state in STATES):
             yield row(
                 name,
-                *(f"{median(it):,.0f} ({max(it):,.0f})" for it in finished.values()),
+                *(f"{median(it):,.0f} ({max(it):,.0f})" if any(it) else "" for it in finished.values()),
                 *(f"{used[state] / ms:.0%}" for state in STATES),
                 f"{used['busy_us'] / 1000 / ms:.1f}",
                 f"{used['sent_bytes'] * 8 / link_mbit_s / 1000 / ms:.0%}",

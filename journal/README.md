@@ -25,6 +25,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [execution](execution.md) | How do 18,000 actions run in 100 ms? |
 | [tick-budget](tick-budget.md) | Where does a tick's time go, beside the prototype and the roofline? |
 | [one-witness](one-witness.md) | How does one machine give a witness 190,000 actions a second, and where does its time go? |
+| [where-the-time-goes](where-the-time-goes.md) | At full size, how far is each step from its limit, and which machines are last? |
 | [record-load](record-load.md) | What did one witness need to hold 190,000 actions a second, and how far is it from the floor? |
 | [allocator](allocator.md) | Is an allocator of our own worth its risk? |
 | [flat-state](flat-state.md) | How do entities change in place, while a world stays a value? |
