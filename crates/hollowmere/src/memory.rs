@@ -1,11 +1,12 @@
-//! A witness frees and needs much the same memory in every tick. The allocator would give it back
-//! after a second, and the kernel would then clear it again, page by page.
+//! A witness frees and needs much the same memory in every tick. The allocator would give back all that is
+//! free once a second, and the kernel would then clear it again. Worse, each piece that goes back breaks
+//! up the huge page around it, and the kernel takes over an hour to join them again. See `journal/memory.md`.
 
 use libmimalloc_sys::{mi_option_set, mi_option_t};
 
 /// `mi_option_purge_delay` in `mimalloc.h`. The bindings have no name for it.
 const PURGE_DELAY: mi_option_t = 15;
-const KEEP_MS: std::ffi::c_long = 30_000;
+const KEEP_MS: std::ffi::c_long = 6 * 3_600_000;
 
 /// Call it before any thread is started.
 #[expect(unsafe_code, reason = "the allocator has no safe way to set an option")]
