@@ -28,6 +28,7 @@ pub mod present;
 mod receipt;
 mod scene;
 mod seed;
+mod shares;
 mod slots;
 mod sort;
 mod spread;
@@ -50,7 +51,7 @@ pub use founding::{Card, Founding, FoundingError, FoundingRecord, Roots};
 pub use handover::{
     Arrival, ChangeKind, CommitteeChange, HANDOVER_ID, Handover, HandoverError, Resize, SeatChange,
 };
-pub use hash::{Domain, Hash};
+pub use hash::{Domain, Hash, HashedAhead};
 pub use hollowmere_game::{Area, Entity, EntityId, IDS_MAX, OUTCOME_BYTES_MAX, WorldParams};
 pub use listing::{ActionsProof, Verbs};
 pub use ordinal::{Epoch, Tick};
@@ -60,6 +61,7 @@ pub use scene::{
     SceneError, SceneProof, SightKey, Unseen,
 };
 pub use seed::Seed;
+pub use shares::Shares;
 pub use slots::Slots;
 pub use spread::{Serial, Spread};
 pub use tick::{Header, Inputs, RecordError, TickRecord};
