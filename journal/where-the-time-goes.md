@@ -51,7 +51,7 @@ The shares are of the time that the quickest 90% spent in the step. A moment cou
 They wait for other witnesses in every row but two. In execution they wait for their own threads, and in the round for the uplink's pace.
 
 **Why the last were last.** These witnesses were most often among the last tenth. Their work was the same as everybody's, but their hosts took 1 to 4 cores. Witness 31 needed 376 ms for a tick that took the middle one 147.
-Witness 59 fell behind, and fetched ticks for part of the phase. Three more, whose hosts took 3.5 to 4.8 cores, had dropped out before it or did so in it.
+Witness 59 fell behind, and fetched ticks for part of the phase. Four more, whose hosts took 2.7 to 4.8 cores, had dropped out before it or did so in it.
 
 | Witness | Last to hold | to execute | to deliver | Execution, ms | Streams | Its cores | The machine's | Stolen | Mbit/s out |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
@@ -63,7 +63,7 @@ Witness 59 fell behind, and fetched ticks for part of the phase. Three more, who
 | 31 | 79% | 100% | 61% | 376 | 2,626 | 2.89 | 3.19 | 3.74 | 116 |
 | The middle one | 14% | 14% | 0% | 147 | 4,322 | 2.43 | 3.43 | 2.04 | 247 |
 
-The mean witness used 2.49 cores. Of the four that were killed later, three signed again after 14 to 23 s. The fourth was one of those three, and never did.
+The mean witness used 2.49 cores. Of the four that were killed later, three signed again after 14 to 23 s. The fourth had dropped out before, and never did.
 
 **What it says.** The machines mostly waited, so the fault was in how they coordinate:
 
