@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// Carries the operator's ballot to the offline machine and back, and casts it. Returns what the signer saw.
-async fn cast(operator: &Person, offline: &Person) -> String {
+pub async fn cast(operator: &Person, offline: &Person) -> String {
     let ballot = operator.folder.join("ballot.json").display().to_string();
     offline.run(&format!("cp '{ballot}' .")).await;
     let shown = offline.run(step("cold-sign")).await;
@@ -33,7 +33,7 @@ async fn cast(operator: &Person, offline: &Person) -> String {
     shown
 }
 
-async fn new_key(offline: &Person) -> String {
+pub async fn new_key(offline: &Person) -> String {
     offline.run(step("cold-new")).await.lines().next().unwrap().into()
 }
 

@@ -9,6 +9,8 @@ mod files;
 #[path = "../operators/guide.rs"]
 mod guide;
 mod health;
+mod hostile;
+mod modules;
 #[path = "../operators/players.rs"]
 mod players;
 mod process;

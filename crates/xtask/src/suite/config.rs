@@ -6,6 +6,7 @@ use super::{Part, durations::Duration};
 const LONG: &[&str] = &[
     "two_hundred_seeds_keep_every_promise",
     "seeds_of_newly_founded_worlds_keep_every_promise",
+    "seeds_that_adopt_modules_keep_every_promise",
     "a_hundred_storms_end_in_no_halt_and_no_fork",
     "long_workloads_that_found_bugs_pass",
     "every_witness_gets_its_actions_applied_after_a_fault_of_any_length",
