@@ -13,7 +13,8 @@ use anyhow::{anyhow, ensure};
 use axum::Router;
 use clap::Parser;
 use hollowmere_game::Game;
-use hollowmere_protocol::{Founding, FoundingRecord};
+use hollowmere_governance::chunks::ModuleName;
+use hollowmere_protocol::{Founding, FoundingRecord, Hash};
 use hollowmere_sandbox::Library;
 use hollowmere_state::check_params;
 
@@ -68,7 +69,7 @@ impl Program {
     /// The game that ships with the engine.
     pub const HOLLOWMERE: Self = Self {
         game: &hollowmere_rules::Hollowmere,
-        module: None,
+        module: Some(hollowmere_rules::MODULE),
         page: crate::page::routes,
         bots: Some(crate::dev::bots::spawn),
     };
@@ -96,6 +97,12 @@ impl Program {
         );
         self.first_version(Some(version))?;
         check_params(self.game, &record.first_context()).map_err(|flaw| anyhow!(flaw))
+    }
+
+    /// The program's own module, if it has this hash.
+    pub fn module_with(&self, hash: Hash) -> Option<Vec<u8>> {
+        let is_it = |wasm: &&[u8]| ModuleName::of(wasm).is_some_and(|name| name.hash == hash);
+        self.module.filter(is_it).map(Vec::from)
     }
 
     /// The rules of that world's ticks. Those of its first state may need [`Library::found_on`] too.

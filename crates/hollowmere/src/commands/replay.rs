@@ -103,7 +103,8 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     if let Some(module) = founding.founding_module()
         && !matches!(Store::header_on(&Folder::open(&replayed)?, &founding), Ok(Some(_)))
     {
-        library.found_on(&source.founding_module(module)?)?;
+        let own = program.module_with(module);
+        library.found_on(&own.map_or_else(|| source.founding_module(module), Ok)?)?;
     }
     let bar = progress_bar("making the first state");
     let mut replay = Replay::open(&founding, library, &replayed, &threads, |done, total| {

@@ -3,9 +3,11 @@
 use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use anyhow::Result;
-use hollowmere::replay::{Replay, Source};
+use hollowmere::{
+    Program,
+    replay::{Replay, Source},
+};
 use hollowmere_protocol::{Action, Founding, Tick, TickRecord};
-use hollowmere_rules::Hollowmere;
 use hollowmere_state::{Execute, Executed, Threads};
 use hollowmere_testing::first_world;
 
@@ -25,7 +27,12 @@ pub fn replay_archive(
     let threads = Threads::new(std::thread::available_parallelism()?.get().min(8));
     let mut source = Source::open(founding, &[archive.to_string_lossy()])?;
     let confirm = |_: &_, executed: &_| confirm_views(founding, executed, views, findings);
-    let replayed = Replay::open(founding, &Hollowmere, scratch.path(), &threads, |_, _| ())
+    let library = Program::HOLLOWMERE.library(founding);
+    if let Some(module) = founding.founding_module() {
+        let own = Program::HOLLOWMERE.module_with(module);
+        library.found_on(&own.map_or_else(|| source.founding_module(module), Ok)?)?;
+    }
+    let replayed = Replay::open(founding, library, scratch.path(), &threads, |_, _| ())
         .and_then(|mut replay| replay.run(&mut source, last, confirm));
     if let Err(error) = replayed {
         findings.add(Promise::Replay, format!("{error:#}"));

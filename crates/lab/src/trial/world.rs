@@ -4,6 +4,7 @@
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
+use hollowmere::{FoundingRules, Program};
 use hollowmere_game::Game;
 use hollowmere_protocol::{
     Action, Domain, Founding, FoundingRecord, Roots, WorldParams, keys::WitnessKey,
@@ -11,7 +12,7 @@ use hollowmere_protocol::{
 use hollowmere_rules::Hollowmere;
 use hollowmere_state::{Disk, Folder, Origin, Threads};
 
-use crate::workload::{Cheat, Phase, Workload, World};
+use crate::workload::{Cheat, Phase, Rules, Workload, World};
 
 pub fn params(workload: &Workload) -> Result<WorldParams> {
     let world = workload.world;
@@ -26,6 +27,11 @@ pub fn params(workload: &Workload) -> Result<WorldParams> {
         .and(Hollowmere.check(&hollowmere_game::Context::new(&params)))
         .map_err(|error| anyhow::anyhow!("the rules allow no such world: {error}"))?;
     Ok(params)
+}
+
+pub fn rules(workload: &Workload) -> Result<FoundingRules> {
+    let version = (workload.world.rules == Some(Rules::Native)).then_some(1);
+    Program::HOLLOWMERE.founding_rules(None, version)
 }
 
 pub fn key_seed(workload: &Workload, witness: usize) -> [u8; 32] {
@@ -43,9 +49,9 @@ pub fn witness_name(witness: usize) -> String {
 /// Generates the first state: into a folder, or else only to learn its roots.
 pub fn first_state(workload: &Workload, folder: Option<&Path>, threads: usize) -> Result<Roots> {
     let disk = folder.map(Folder::open).transpose()?.map(|disk| Arc::new(disk) as Arc<dyn Disk>);
-    let params = params(workload)?;
-    let first = (hollowmere_game::Context::new(&params), Origin::New);
-    hollowmere_state::found(&Hollowmere, first, disk, &Threads::new(threads), |_, _| ())
+    let (params, FoundingRules { version, library, .. }) = (params(workload)?, rules(workload)?);
+    let first = hollowmere_game::Context { version, ..hollowmere_game::Context::new(&params) };
+    hollowmere_state::found(library, (first, Origin::New), disk, &Threads::new(threads), |_, _| ())
         .context("cannot write the first state")
 }
 
@@ -60,6 +66,7 @@ pub fn founding(workload: &Workload, roots: Roots, founded_at_ms: u64) -> Result
         params(workload)?,
         roots,
     );
+    rules(workload)?.write_into(&mut record);
     let World { tick_work, machine_cores, .. } = workload.world;
     let for_machine = machine_cores.map(FoundingRecord::tick_work_for);
     record.tick_work =

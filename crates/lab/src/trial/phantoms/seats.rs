@@ -9,7 +9,6 @@ use hollowmere_host::{time::Monotonic, watch};
 use hollowmere_network::{Inbox, Outbox, PeerTable};
 use hollowmere_ordering::{self as ordering, Door, Progress, StandingWord};
 use hollowmere_protocol::{Founding, Tick, keys::WitnessKey};
-use hollowmere_rules::Hollowmere;
 use hollowmere_state::{Folder, Threads};
 use hollowmere_witness::{Handle, Role};
 
@@ -60,9 +59,10 @@ impl Seat {
             let Self { founding, key, outbox, inbox, folder, threads } = seat;
             let context = Monotonic::new(context);
             ordering::found_log(&context, &key).await?;
+            let library = hollowmere::Program::HOLLOWMERE.library(&founding);
             let mut config = hollowmere_witness::Config::new(
                 founding,
-                &Hollowmere,
+                library,
                 Role::Witness { key, outbox, inbox },
                 Arc::new(Folder::open(state)?),
                 Archive::folder(&folder.join("archive"))?,
