@@ -84,6 +84,7 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     node.runner().start(async |context| {
         let peers = node.followed()?.peers();
         let config = node.witness_config(Role::Follower { peers })?;
+        let config = witness::Config { mends_history: false, state_every_ticks: None, ..config };
         let handle = witness::start(Monotonic::new(context).child("node"), config);
         eprintln!("Fetching the world's state, and then {} ticks.", args.ticks);
         tokio::select! {

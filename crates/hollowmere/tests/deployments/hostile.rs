@@ -17,7 +17,7 @@ use verbs::*;
 use crate::{
     founded_with, founding_of,
     guide::{Person, patiently, step, until},
-    modules::{REPLAYED, built, passes},
+    modules::{REPLAYED, hostile, passes},
     players, signs_on, start,
 };
 
@@ -69,7 +69,7 @@ async fn provoke(mut player: Player, bug: u8) -> (BTreeSet<Vec<u8>>, u64) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_bug_of_a_hostile_module_has_one_hash_and_nobody_needs_its_file() {
     let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, built("hostile")).unwrap();
+    std::fs::write(&file, hostile()).unwrap();
     let module = format!("--module {} --game-params 'a b' --out", file.path().display());
     let (home, mut operators) = founded_with(&step("assemble").replace("--out", &module)).await;
     let wrong = module.replace("'a b'", "wrong");

@@ -10,7 +10,7 @@ use hollowmere_governance::{
     proposal::{Proposal, Source},
 };
 use hollowmere_host::watch;
-use hollowmere_protocol::{Action, Hash, Tick, encode};
+use hollowmere_protocol::{Action, Hash, Tick};
 use rustix::process::Signal;
 use tokio::task::JoinHandle;
 
@@ -25,16 +25,15 @@ use crate::{
 
 pub const REPLAYED: &str = "Every state hash is the certified one";
 
-/// One of the examples of `hollowmere-guest`.
-pub fn built(name: &str) -> Vec<u8> {
-    let folder = "../../target/modules/wasm32-unknown-unknown/module/examples";
-    let wasm = fs::read(format!("{}/{folder}/{name}.wasm", env!("CARGO_MANIFEST_DIR")));
+/// A game of bugs, from the examples of `hollowmere-guest`.
+pub fn hostile() -> Vec<u8> {
+    let wasm = fs::read(concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/hostile.wasm"));
     wasm.expect("run `cargo xtask modules` first")
 }
 
 /// Hollowmere with a custom section, and so with a hash that no program knows.
 fn edition(mark: u8) -> Vec<u8> {
-    [&built("hollowmere")[..], &[0, 2, 1, b'a' + mark]].concat()
+    [hollowmere_rules::MODULE, &[0, 2, 1, b'a' + mark]].concat()
 }
 
 /// Puts the module where `$MODULE` leads these people.
@@ -213,7 +212,12 @@ async fn no_vote_for_a_module_counts_until_the_last_seat_has_left_6df7ebea() {
         let key = hollowmere::node::key_file::read(&operator.folder.join("witness.key")).unwrap();
         let (founding, expiry, verb) = (founding_of(operator), Tick(now + 60), verb.clone().into());
         let vote = Action::sign(&founding, key.ed25519(), voter_id(seat), 1 << 40, expiry, verb);
-        let post = http().post(format!("{}/v1/actions", operator.url)).body(encode(&vec![vote]));
+        let vote = serde_json::json!({
+            "world": hex::encode(vote.world), "citizen": vote.citizen, "key": vote.key,
+            "sequence": vote.sequence, "expiry": vote.expiry, "verb": hex::encode(&vote.verb),
+            "signature": vote.signature,
+        });
+        let post = http().post(format!("{}/v1/actions", operator.url)).json(&vote);
         let answer = post.send().await.unwrap().text().await.unwrap();
         assert!(answer.contains("unauthorised"), "{answer}");
     }
@@ -231,8 +235,8 @@ async fn no_vote_for_a_module_counts_until_the_last_seat_has_left_6df7ebea() {
 
 /// A vote that `amend` would refuse to cast.
 async fn votes_for(operator: &Person, wasm: &[u8], version: u32, first_tick: u64) {
-    let mut settings = config::Settings::default();
-    settings.listen_public = operator.url.strip_prefix("http://").unwrap().parse().ok();
+    let listen_public = operator.url.strip_prefix("http://").unwrap().parse().ok();
+    let settings = config::Settings { listen_public, ..Default::default() };
     let args = config::Args { config: Some(operator.folder.join(config::FILE_NAME)), settings };
     let amendment = Amendment { version, first_tick: Tick(first_tick), tick_work: 0 };
     patiently("a vote", amend::propose(args, wasm, amendment)).await.unwrap();
@@ -247,7 +251,7 @@ async fn a_wrong_huge_or_missing_module_is_refused_and_halts_nothing() {
 
     let cut = &edition(0)[..9_000];
     let ada = &operators[0];
-    for (name, bytes) in [("cut", cut), ("hostile", &built("hostile")), ("good", &edition(0))] {
+    for (name, bytes) in [("cut", cut), ("hostile", &hostile()), ("good", &edition(0))] {
         fs::write(ada.folder.join(name), bytes).unwrap();
     }
     for (module, why) in [
@@ -332,6 +336,7 @@ async fn a_voter_tries_a_module_and_its_cold_key_signs_for_the_hash_that_it_saw(
     assert!(same.contains("outcomes 0 differ\nentities 0 differ\nbugs     0 calls"));
     assert!(!older.contains("outcomes 0") && older.contains("woven_cloak"), "{older}");
     assert!(older.contains(r#"and now {"failed":"malformed"}"#), "{older}");
+    assert!(!same.contains("filling history"));
     operators[0].run("rmdir .cache").await;
 
     says(&operators[1], "1 of 4 seats vote by a cold key").await;

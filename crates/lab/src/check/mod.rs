@@ -46,7 +46,7 @@ pub use legs::{Legs, LegsReport};
 pub use packets::{LinkReport, PacketsReport};
 pub use players::{IN_TIME_MS, IN_TIME_PERCENT_MIN, NORMAL_WAIT_MS};
 use rayon::prelude::*;
-pub use replay::replay_in_memory;
+pub use replay::{each_state, replay_in_memory};
 pub use report::*;
 pub use verdict::{Breaches, Findings, PhaseTally, Promise, Verdict};
 

@@ -8,8 +8,7 @@ use hollowmere::{
     replay::{Replay, Source},
 };
 use hollowmere_protocol::{Action, Founding, Tick, TickRecord};
-use hollowmere_state::{Execute, Executed, Threads};
-use hollowmere_testing::first_world;
+use hollowmere_state::{Execute, Executed, Loader, Origin, Threads, World};
 
 use super::{Findings, Promise, Verdict, succession};
 use crate::bots::record::View;
@@ -51,8 +50,7 @@ pub fn replay_in_memory(
     let (known, founding) = (founding, &Arc::new(founding.fresh()));
     // That differs from this build only in a run whose seats have all gone over to it.
     let executor = crate::sim::NextBuild::new(founding.clone());
-    let origin = hollowmere_state::Origin::Recorded(founding.first_state);
-    let mut state = (first_world(&founding.world).founded_as(origin), founding.first_header());
+    let mut state = (first_world(founding), founding.first_header());
     for record in history {
         if !Action::check_all(record.inputs.iter(), founding, &mut rand::rng()) {
             let case = format!("tick {} holds an action that its key did not sign", record.tick());
@@ -80,6 +78,29 @@ pub fn replay_in_memory(
         confirm_views(founding, &executed, views, findings);
         state = (executed.world, executed.header);
     }
+}
+
+/// Shows every state of a history that has [replayed](replay_in_memory).
+pub fn each_state(
+    founding: &Arc<Founding>,
+    history: &[Arc<TickRecord>],
+    mut show: impl FnMut(&World),
+) {
+    let executor = crate::sim::NextBuild::new(founding.clone());
+    let (mut world, mut header) = (first_world(founding), founding.first_header());
+    for record in history {
+        Executed { world, header, .. } =
+            executor.execute(&world, &header, &record.inputs).expect("it replays");
+        show(&world);
+    }
+}
+
+fn first_world(founding: &Founding) -> World {
+    let library = Program::HOLLOWMERE.library(founding);
+    let module = founding.founding_module().and_then(|it| Program::HOLLOWMERE.module_with(it));
+    module.inspect(|wasm| library.take_founding_module(wasm));
+    World::first(library, founding.first_context(), &Threads::ONE)
+        .founded_as(Origin::Recorded(founding.first_state))
 }
 
 fn confirm_views(

@@ -97,6 +97,11 @@ struct Draw {
 }
 
 pub fn draw(seed: u64) -> String {
+    if (super::FIRST_WITH_MODULES..super::FIRST_FOUNDED_ON_A_MODULE + FIRST_NEWLY_FOUNDED)
+        .contains(&seed)
+    {
+        return super::modules::draw(seed);
+    }
     if seed >= FIRST_NEWLY_FOUNDED {
         return draw(seed % FIRST_NEWLY_FOUNDED)
             .replace("\n[simulator]\n", "\n[simulator]\nis_newly_founded = true\n")

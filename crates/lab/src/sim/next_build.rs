@@ -5,7 +5,6 @@ use hollowmere_governance::{
     upgrades::{UPGRADES_ID, Upgrades},
 };
 use hollowmere_protocol::{Action, EntityId, Founding, Header, Inputs, Upgrade};
-use hollowmere_rules::Hollowmere;
 use hollowmere_state::{Execute, ExecuteError, Executed, Executor, Threads, World};
 use std::sync::Arc;
 
@@ -18,7 +17,8 @@ impl NextBuild {
     pub const UPGRADE: Upgrade = Upgrade::NEWEST.next();
 
     pub fn new(founding: Arc<Founding>) -> Self {
-        Self(Executor::new(founding, &Hollowmere, Threads::ONE).of_build(Self::UPGRADE))
+        let library = hollowmere::Program::HOLLOWMERE.library(&founding);
+        Self(Executor::new(founding, library, Threads::ONE).of_build(Self::UPGRADE))
     }
 }
 

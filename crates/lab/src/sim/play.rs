@@ -112,12 +112,15 @@ pub fn play_against(workload: &Workload, setup: Setup, script: Option<Script>) -
     } else {
         hollowmere_state::Origin::Older
     };
-    let (game, made) =
-        (&hollowmere_rules::Hollowmere, (hollowmere_game::Context::new(&params), origin));
+    let hollowmere::FoundingRules { version, library: game, .. } = world::rules(workload)?;
+    let made =
+        (hollowmere_game::Context { version, ..hollowmere_game::Context::new(&params) }, origin);
     let roots = hollowmere_state::found(game, made, Some(first.clone()), &Threads::ONE, |_, _| ())?;
     let mut founding = world::founding(workload, roots, FOUNDED_MS)?;
-    if setup.amends_at_s.is_some() {
-        let notice_ticks = FoundingRecord::NOTICE_TICKS_SHORT;
+    let short_notice = setup.amends_at_s.map(|_| FoundingRecord::NOTICE_TICKS_SHORT);
+    if let Some(notice_ticks) =
+        short_notice.or(setup.adopts_modules.then_some(super::modules::NOTICE_TICKS))
+    {
         founding = FoundingRecord { notice_ticks, ..FoundingRecord::clone(&founding) }.check()?;
     }
     let founding = Arc::new(founding);
@@ -445,6 +448,9 @@ impl Director {
             }
             if let Some(at_s) = self.stage.setup.amends_at_s {
                 operator.amend(at_s, now_ms);
+            }
+            if self.stage.setup.adopts_modules {
+                operator.propose_a_module();
             }
         }
     }

@@ -16,6 +16,7 @@ use hollowmere_governance::{
     amendment::{Amendment, voter_id},
     last_sequence,
     motion::{Candidate, Motion, Motions},
+    proposal::Proposal,
     succession::{Nomination, nominator_id},
 };
 use hollowmere_network::Peers;
@@ -172,6 +173,19 @@ impl Operator<'_> {
         self.vote(voter_id(self.faults.witness()), vec![amendment.verb()], |record| {
             Ballot::<Amendment>::from_record(record).is_some()
         });
+    }
+
+    pub fn propose_a_module(&self) {
+        let (founding, recent) = (self.source.founding(), self.source.watch().borrow().clone());
+        let Some(world) = recent.newest().map(|newest| &newest.world) else { return };
+        let committee = founding.committees.at(world.tick().next());
+        let key = world::key(&self.plan.workload, self.faults.machine()).ed25519().public();
+        let proposal = super::modules::next_proposal(world, founding);
+        if let Some((seat, proposal)) = committee.witness_with(&key).zip(proposal) {
+            self.vote(voter_id(seat), vec![proposal.verb()], |record| {
+                Proposal::of_record(record) == Some(proposal)
+            });
+        }
     }
 
     /// A cheat's operator helps nobody.
