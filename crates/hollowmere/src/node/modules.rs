@@ -64,7 +64,8 @@ pub(super) async fn keep_the_one_in_force(
         let newest = recent.borrow_and_update().newest().cloned();
         let new = newest.and_then(|newest| {
             let (world, shelves) = (&newest.world, Shelves::of(&newest.world));
-            let module = shelves.module_at(&Schedule::of(world, handle.founding()), world.tick())?;
+            let module =
+                shelves.module_at(&Schedule::of(world, handle.founding()), world.tick())?;
             (kept.replace(module) != Some(module)).then_some(())?;
             Some((module, shelves.bytes_of(module, world)?))
         });

@@ -9,8 +9,14 @@ use std::{
 };
 
 use futures::future::join_all;
+use hollowmere::remote::Remotes;
 use hollowmere_client::{Event, Fate, Player, now_ms};
-use hollowmere_protocol::account::{AccountOutcome, AccountVerb};
+use hollowmere_protocol::{
+    Action, Tick,
+    account::{AccountOutcome, AccountVerb},
+    encode,
+    keys::SecretKey,
+};
 use rustix::process::Signal;
 use verbs::*;
 
@@ -128,4 +134,57 @@ async fn every_bug_of_a_hostile_module_has_one_hash_and_nobody_needs_its_file() 
     operators.iter_mut().for_each(|operator| operator.start(step("run")));
     join_all(operators.iter().map(signs_on)).await;
     assert!(operators.iter().any(|it| it.log().contains("making the first one")));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn full_ticks_of_each_costly_bug_have_one_hash_and_halt_nothing() {
+    const CAP: u32 = 12_000;
+    /// Each sends its allowance of four actions, which cost 7 units each.
+    const CITIZENS: u32 = CAP / 28;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, hostile()).unwrap();
+    let module = file.path().display();
+    let flags = format!("--module {module} --tick-work {CAP} --bot-citizens {CITIZENS} --out");
+    let (_home, mut operators) = founded_with(&step("assemble").replace("--out", &flags)).await;
+    let open = "echo 'messages_per_address_per_s = 60000' >> hollowmere.toml";
+    join_all(operators.iter().map(|operator| operator.run(open))).await;
+    start(&mut operators, step("run")).await;
+
+    let (ada, founding) = (&operators[0], founding_of(&operators[0]));
+    let doors = Remotes::new(operators.iter().map(|operator| operator.url.clone())).unwrap();
+    let key = |citizen| (citizen, SecretKey::of_founding_citizen(founding.world.seed, citizen));
+    let keys = Vec::from_iter((0..CITIZENS).map(key));
+    let costly = [
+        ENDLESS_LOOP,
+        RECURSION,
+        GROWTH,
+        ENDLESS_READS,
+        ENDLESS_SETTLEMENT,
+        ENDLESS_HINT,
+        ENDLESS_TIMER,
+    ];
+    let first = ada.newest_tick().await;
+    for (round, bug) in (0..).zip(costly.into_iter().flat_map(|bug| [bug; 4])) {
+        let expiry = Tick(ada.newest_tick().await + 50);
+        let sign = |(citizen, key): &(u32, SecretKey), place: u64| {
+            let verb = vec![bug | DEAREST].into();
+            Action::sign(&founding, key, *citizen, 4 * round + place, expiry, verb)
+        };
+        let batches = keys.chunks(27).enumerate().map(|(at, keys)| {
+            let batch = keys.iter().flat_map(|it| (0..4).map(|place| sign(it, place)));
+            doors.post(at % 4, "actions", encode(&Vec::from_iter(batch)).into())
+        });
+        join_all(batches).await;
+        passes(ada, first + round).await;
+    }
+    join_all(operators.iter().map(signs_on)).await;
+
+    let stages = ada.admin("/status").await.unwrap().1["stages"].take();
+    let flooded = stages.as_array().unwrap().iter().rev().take(31);
+    println!("ticks took {:?} ms", Vec::from_iter(flooded.map(|it| it["saved"].to_string())));
+    assert!(operators.iter().all(|it| !it.log().contains("diverge")));
+    let replayed = ada.run(step("replay")).await;
+    let (_, rest) = replayed.split_once("ticks with ").unwrap();
+    let action_count: u32 = rest.split(' ').next().unwrap().parse().unwrap();
+    assert!(replayed.contains(REPLAYED) && action_count > 8 * CITIZENS);
 }

@@ -134,6 +134,11 @@ async fn the_world_that_6df7ebea_left_adopts_two_modules_while_witnesses_fail_an
     runs(&seats[0], first).await;
     seats[3].start(step("run"));
     signs_on(&seats[3]).await;
+    let kept = seats[3].folder.join("data/state/modules/in-force.wasm");
+    until("a copy for the next start", async || {
+        fs::read(&kept).ok().filter(|it| *it == edition(1))
+    })
+    .await;
 
     // The one that is wiped gets both modules with the state, and must then sign.
     let second = publish(home.path(), &mut seats, &edition(2));
