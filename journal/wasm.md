@@ -4,7 +4,7 @@
 Each action has fuel of its own that no flood can take, and one that needs more gets a second try from a reserve of the tick.
 **Reason.** A nondeterministic tick can be certified by chance, and a loop halts every witness. Only lints and luck stood against either.
 **Result.** Hollowmere gives the same hashes as a module. A tick in memory takes 1.26 to 1.43 times the processor time. The worst flood found takes 2.2 s of processor time, and 0.9 to 1.1 s on three busy cores.
-**No world can use a module yet:** [what is left](#what-is-left).
+[module-votes.md](module-votes.md) says how a world gets one.
 
 [docs/modules.md](../docs/modules.md) is the specification. `crates/sandbox/examples/modules.rs` repeats every figure but the prototype's.
 All are from 3 virtual EPYC cores of a machine with a load of 40 to 160, which has no instruction counters. So only ratios within one run mean much.
@@ -110,15 +110,5 @@ The prototype had 1.33 to 1.40 here, and 1.16 to 1.24 for whole ticks with their
 In one profile the module's own code took about twice the time of the native rules, and was most of the difference. Crossing the boundary, copying and restoring were the rest.
 
 ## What is left
-
-In this order. The commit ef0a09b6, which is in the history but not in the tree, has the first three for the executor alone.
-
-1. **Votes.** Behind a new [upgrade](../docs/upgrades.md), a ballot may also name a module's hash and length. Once a quorum agrees, any seat sends the bytes as actions. The hash is a chain through the chunks, so none can be wrong and no uploader need be named.
-   They go into records of under 16 KiB, on two shelves of reserved ids that alternate. Pages would need a way for a loader to report damage. The free ids then limit a module to 1 MiB. The notice runs from the last chunk.
-2. **A `Loader`** that reads those records. A build's native rules must never stand in for a module of the same version.
-3. **An invalid module.** At its first tick the executor asks the loader. If the module is `LoadError::Invalid`, or is of another game or lacks the version, the tick keeps the old rules. `LoadError::Machine` must stop the witness.
-4. **The program:** the loader in the node, the follower and `replay`, compiling in the background from the adoption on; `status` for the new ballots; a command that proposes and uploads; one that shows a voter the hash and tries recent ticks; a founding module. The witness's retries for unstable rules must go on serving flipped bits.
-5. **Reproducible builds.** `cargo xtask modules` removes paths, but takes whichever compiler has the target.
-6. The template, `dev --watch`, `TestWorld`, and version 4 of Hollowmere. Before that version, try its heaviest citizen against the unit.
 
 Nobody else has yet tried to make two witnesses differ, and nothing has run on ARM or on a second version of Wasmtime.

@@ -12,7 +12,7 @@ use hollowmere_protocol::{Action, CheckedAction, Tick, keys::SecretKey};
 use hollowmere_state::Loader;
 use std::{convert::Infallible, sync::Arc};
 
-/// A chunk counts about two ticks after it is sent, so the next seat repeats those of a turn's last ticks.
+/// Several, since the next seat repeats the chunks that are still on their way.
 const TURN_TICKS: u64 = 6;
 /// Signing these takes about 15 ms.
 const CHUNKS_PER_TICK_MAX: usize = 512;
