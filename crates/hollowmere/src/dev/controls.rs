@@ -11,15 +11,38 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
+use futures::future::join_all;
 use hollowmere_protocol::{Founding, FoundingRecord, Hash};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 use super::witnesses::{WitnessView, Witnesses};
+use crate::admin::Report;
 
 pub struct Controls {
     pub founding: Arc<Founding>,
     pub witnesses: Mutex<Witnesses>,
+    http: reqwest::Client,
+}
+
+impl Controls {
+    pub(super) fn new(founding: Arc<Founding>, witnesses: Witnesses) -> reqwest::Result<Self> {
+        Ok(Self {
+            founding,
+            witnesses: Mutex::new(witnesses),
+            http: crate::commands::local_http()?,
+        })
+    }
+
+    /// A witness that does not answer is starting, or was stopped on purpose.
+    pub(super) async fn reports(&self) -> Vec<(WitnessView, Report)> {
+        let witnesses = self.witnesses.lock().await.view();
+        let ask = async |witness: WitnessView| {
+            let answer = self.http.get(format!("{}/status", witness.admin_url)).send().await;
+            Some((witness, answer.ok()?.json().await.ok()?))
+        };
+        join_all(witnesses.into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
 }
 
 #[derive(Serialize, Deserialize)]

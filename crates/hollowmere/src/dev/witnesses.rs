@@ -52,8 +52,16 @@ pub struct WitnessView {
 impl Witnesses {
     /// Gives each witness its ports, and an address list that leads through the relays. The public
     /// port stays the same from run to run, because citizen files name it.
-    pub async fn prepare(world: &Path, founding: &Founding) -> anyhow::Result<Self> {
+    pub async fn prepare(
+        world: &Path,
+        founding: &Founding,
+        page: Option<&Path>,
+    ) -> anyhow::Result<Self> {
         let names: Vec<_> = founding.witnesses.iter().map(|card| card.name.as_str()).collect();
+        let page = page.map(std::path::absolute).transpose()?;
+        let page =
+            page.map(|it| format!("page = {}\n", toml::Value::from(it.display().to_string())));
+        let page = page.unwrap_or_default();
         let mut reserved = Vec::new();
         for name in &names {
             let public = ReservedPort::noted_in(&world.join(name).join("public-address"))?;
@@ -87,7 +95,7 @@ impl Witnesses {
                  # Every bot and browser comes from the same address.\n\
                  connections_per_address = 18000\nmessages_per_address_per_s = 60000\n\
                  player_mb_per_address_per_s = 100\njoins_per_site = 100000\n\
-                 indexes = ['http://{index}']\n\
+                 indexes = ['http://{index}']\n{page}\
                  listen_witnesses = '{witnesses}'\nlisten_public = '{public}'\nlisten_admin = '{admin}'\n\
                  # The public port is kept from an earlier run, and may be taken for UDP by now.\n\
                  listen_followers = '{followers}'\n"

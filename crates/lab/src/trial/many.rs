@@ -154,7 +154,8 @@ impl Prepare {
         let Some(keep) = &self.keep else {
             return world::first_state(workload, state, machine::cores());
         };
-        let name = blake3::hash(&encode(&(world::params(workload)?, self.bots)));
+        let module = world::rules(workload)?.module.map(|module| module.name);
+        let name = blake3::hash(&encode(&(world::params(workload)?, module, self.bots)));
         let kept = keep.join(&name.to_hex()[..16]);
         let kept_state = kept.join("state");
         // The roots are written last, so a state that was cut short is made again.

@@ -1,16 +1,17 @@
-//! The rules on the executor that witnesses use, with its budgets and limits.
+//! The module on the executor that witnesses use, with its fuel, budgets and limits.
 
-use hollowmere_testing::TestWorld;
+use hollowmere_kit::TestWorld;
 use rules::*;
 
 fn act(world: &mut TestWorld, citizen: u32, verb: Verb) -> Outcome {
     let outcome = world.act(citizen, &encode(&verb));
     assert_eq!(world.faults(), []);
+    assert!(world.fuel_percent() <= 100, "{verb:?} needs a higher price");
     decode(&outcome).unwrap()
 }
 
 fn world_with_a_tree() -> (TestWorld, u32, u32) {
-    let mut world = TestWorld::new(&Rules);
+    let mut world = TestWorld::new();
     let ada = world.join("Ada").unwrap();
     let Outcome::Planted { tree } = act(&mut world, ada, Verb::Plant) else { panic!("no tree") };
     (world, ada, tree)
@@ -44,4 +45,16 @@ fn a_tree_that_nobody_picks_withers() {
     assert!(world.in_area(HOME).contains(&tree));
     world.pass(1);
     assert_eq!(world.body(tree), None);
+}
+
+/// The heaviest action of the game. `act` checks that its price gives it enough fuel.
+#[test]
+fn a_pick_pays_for_a_full_board_of_long_names() {
+    let mut world = TestWorld::new();
+    for letter in 'a'..='l' {
+        let player = world.join(&letter.to_string().repeat(24)).unwrap();
+        let Outcome::Planted { tree } = act(&mut world, player, Verb::Plant) else { panic!() };
+        world.pass(GROWING_TICKS);
+        assert!(matches!(act(&mut world, player, Verb::Pick { tree }), Outcome::Picked { .. }));
+    }
 }
