@@ -2,6 +2,7 @@
 //! so without these an observer who fell behind would wait among all the players who did.
 
 use crate::Gateway;
+use futures::StreamExt;
 use hollowmere_protocol::{Certified, Tick};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
@@ -17,14 +18,14 @@ impl Certificates {
     }
 }
 
-/// Runs for as long as the source does. A tick that it misses is still in history.
+/// Never returns. A tick that it misses is still in history.
 pub(crate) async fn collect(gateway: Arc<Gateway>) {
-    let mut recents = gateway.source.watch();
-    while recents.changed().await.is_ok() {
-        let recent = recents.borrow_and_update().clone();
-        let mut kept = gateway.certificates.0.lock();
-        for saved in &recent.ticks {
-            kept.entry(saved.certified.tick()).or_insert_with(|| saved.certified.clone());
+    let mut news = gateway.feed().news();
+    while news.next().await.is_some() {
+        let (recent, mut kept) = (gateway.feed().ticks(), gateway.certificates.0.lock());
+        let ticks = Tick(0).through(recent.newest_tick().unwrap_or_default()).rev();
+        for certified in ticks.map_while(|tick| recent.get(tick)).map(|it| it.certified()) {
+            kept.entry(certified.tick()).or_insert_with(|| certified.clone());
         }
         while kept.len() > KEPT_MAX {
             kept.pop_first();

@@ -10,7 +10,7 @@ pub(crate) fn now() -> Instant {
     hollowmere_network::moment(tokio::time::Instant::now().into_std())
 }
 
-pub(crate) struct MachineClock;
+pub struct MachineClock;
 
 impl Clock for MachineClock {
     fn now(&self) -> Instant {

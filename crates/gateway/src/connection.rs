@@ -11,7 +11,10 @@ use hollowmere_protocol::{
     api::{Goodbye, Reason},
     named::{Name, NamedState},
 };
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 use tokio::{
     sync::Notify,
     task::{JoinSet, yield_now},
@@ -99,7 +102,13 @@ impl Connection for Player {
     }
 
     fn offer(&self, action: Action, refusals: &Refusals) -> Result<(), Reason> {
-        self.gateway.offer(action, &self.visitor.sender, refusals, &self.gateway.recent())
+        let (gateway, sender) = (&self.gateway, &self.visitor.sender);
+        let Some(upstream) = gateway.upstream() else {
+            return gateway.offer(action, sender, refusals, &gateway.recent());
+        };
+        upstream.offer(action, sender, refusals)?;
+        gateway.counters.admitted.fetch_add(1, Relaxed);
+        Ok(())
     }
 
     fn leave_lobby(&self) {
@@ -122,6 +131,9 @@ impl Connection for Player {
                 return Some(OwnPast::without_receipts(certified));
             }
             gateway.old_ticks.pay(&visitor, 1).await;
+            if let Some(upstream) = gateway.upstream() {
+                return upstream.read_past(tick, citizen, &visitor.sender).await;
+            }
             // In a task of its own, or the whole tick would wait for a stream that is busy.
             let (mut task, origin) = (JoinSet::new(), visitor.sender.origin);
             task.spawn(async move {

@@ -3,7 +3,7 @@
 mod waits;
 
 use crate::{
-    Delivery, Frame, OwnPast, Place, Refusals, Sender, Session, Wire,
+    Delivery, Following, Frame, Interest, OwnPast, Place, Refusals, Sender, Session, Wire,
     delivery::{Errand, News, Stream},
     limits::PATIENCE,
     session::{answer_to_action, read_request},
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use hollowmere_protocol::{
     Action, ActionId, EntityId, Tick,
-    api::{Goodbye, Hello, Reason, Refusal, Reply, Request, Wait},
+    api::{Follow, Goodbye, Hello, Reason, Refusal, Reply, Request, Wait},
     named::{Name, NamedState},
 };
 use std::{
@@ -95,6 +95,7 @@ struct Conversation<'a, C> {
     /// Its place, and its key in the audience. `None` before the hello.
     place: Option<Place>,
     key: Option<usize>,
+    following: Following,
     /// Of actions that waited at the door. Nothing is read while one is here, so they stay few.
     refusals: (Refusals, mpsc::UnboundedReceiver<(ActionId, Reason)>),
     doubted: Doubted,
@@ -134,6 +135,7 @@ pub async fn converse(
         connection,
         place: None,
         key: None,
+        following: None,
         refusals: mpsc::unbounded_channel(),
         doubted: Doubted::default(),
         reading: Reading::default(),
@@ -311,6 +313,9 @@ impl<C: Connection> Conversation<'_, C> {
         self.advise(advice)?;
         self.say(Reply::Status(status))?;
         self.stream.state.lock().is_confirming = is_new;
+        if let Follow::Citizen(citizen) = hello.follow {
+            self.following = delivery.feed.follow(&[citizen], Interest::Citizen);
+        }
         self.key = Some(delivery.join(&self.stream, &hello));
         if is_new {
             self.confirming = Some(delivery.feed.confirm());

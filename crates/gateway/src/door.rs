@@ -250,7 +250,7 @@ impl Door {
                     Ok(action) => state.admit(ticket, allowance, now, || submit(action)),
                     Err(error) => {
                         state.wary_until = now + WARINESS;
-                        ticket.sender.record.lock().forgeries.spend(1, now);
+                        ticket.sender.note_forgery(now);
                         Err(flaw(error))
                     }
                 };
@@ -433,6 +433,10 @@ impl Sender {
         Self { origin, connection, record: Arc::new(record.into()) }
     }
 
+    pub fn note_forgery(&self, now: Instant) {
+        self.record.lock().forgeries.spend(1, now);
+    }
+
     /// Whether to close the connection. Its address is not blamed, since that may be others' too.
     pub fn is_forger(&self, now: Instant) -> bool {
         self.record.lock().forgeries.left(now) == 0
@@ -444,7 +448,8 @@ impl Sender {
     }
 }
 
-fn flaw(error: ActionError) -> Reason {
+/// Why an action is refused that is wrong in itself.
+pub fn flaw(error: ActionError) -> Reason {
     match error {
         ActionError::Oversized => Reason::Oversized,
         ActionError::OtherWorld => Reason::OtherWorld,

@@ -78,7 +78,7 @@ impl Gateway {
             return Ok(());
         }
         let (keeper, now) = (&self.doorkeeper, now());
-        self.door.offer(action, sender, refusals, Present::at(&*self.source, recent), now)?;
+        self.door.offer(action, sender, refusals, Present::at(self.source(), recent), now)?;
         if keeper.is_idle.load(SeqCst) {
             let serving = keeper.inline_checks.try_lock();
             let is_served = serving.is_some_and(|mut it| it.try_spend(1, now) && self.serve_door());
@@ -105,15 +105,15 @@ impl Gateway {
             while self.serve_door() && self.door.was_pool_full() {}
             drop(serving);
             if !keeper.is_closed.load(Relaxed) {
-                thread::park_timeout(pause(self.source.until_seal()));
+                thread::park_timeout(pause(self.source().until_seal()));
             }
         }
     }
 
     fn serve_door(&self) -> bool {
         let mut count = 0;
-        let any = self.door.serve(self.source.room(), now(), &mut rand::rng(), |action| {
-            self.source.submit(action).map(|()| count += 1)
+        let any = self.door.serve(self.source().room(), now(), &mut rand::rng(), |action| {
+            self.source().submit(action).map(|()| count += 1)
         });
         self.counters.admitted.fetch_add(count, Relaxed);
         any

@@ -16,6 +16,7 @@
 
 mod backlog;
 mod bearing;
+mod behind;
 mod broadcast;
 mod certificates;
 mod clock;
@@ -46,14 +47,19 @@ mod source;
 mod turns;
 
 pub use bearing::Pace;
+pub use behind::{Summary, Upstream};
+pub use clock::MachineClock;
 pub use conversation::{Connection, Ended, Message, converse};
 pub use counters::Counters;
 pub use delivery::{Clock, Delivery, Wire};
-pub use door::{Door, Present, Refusals, Sender};
+pub use door::{Door, Present, Refusals, Sender, flaw};
 pub use fair::Fair;
-pub use feed::{Changes, Feed, Proofs, StateFeed, Ticks, View};
+pub use feed::{Changes, Feed, Following, Interest, Proofs, StateFeed, Ticks, View, news_of};
 pub use frame::Frame;
-pub use http::{FORWARDED_ACTIONS_MAX, LinkServer, Sentry, json, refuse_query};
+pub use http::{
+    FORWARDED_ACTIONS_MAX, LinkServer, Lookup, LookupAnswer, RelayedAction, RelayedPort, Sentry,
+    json, refuse_query,
+};
 pub use limits::{Bounds, Limits};
 pub use origin::Origin;
 pub use places::{Attendance, Place, Places};

@@ -43,6 +43,8 @@ pub struct Limits {
     pub cores: u32,
     /// A follower has no lane to feed, and keeps no reserve.
     pub is_follower: bool,
+    /// A relay sends nothing but updates, and keeps a reserve as its witness would.
+    pub is_relay: bool,
     /// Beyond so many streams, newcomers wait in line.
     pub players: Option<u32>,
     /// In all. Each is an open file.
@@ -95,6 +97,7 @@ impl Default for Limits {
             link_mbit_s: Capacity::LINK_MBIT_S_USUAL,
             cores: FoundingRecord::CORES_USUAL,
             is_follower: false,
+            is_relay: false,
             players: None,
             connections: 18_000,
             // 200 phones, each with a second stream and a browser's few requests.
@@ -118,6 +121,11 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// A relay's defaults, which have room for 18,000 spectators.
+    pub fn for_relay() -> Self {
+        Self { is_relay: true, connections: 19_000, ..Self::default() }
+    }
+
     /// In the newest committee that is known.
     pub fn bounds(&self, founding: &Founding) -> Bounds {
         let committee = founding.committees.newest();
@@ -132,10 +140,11 @@ impl Limits {
         let set = |limit: Option<u32>, unit: u64| limit.map(|limit| u64::from(limit) * unit);
 
         let player_bytes_per_s = set(self.player_mb_per_s, MB).unwrap_or(link);
-        let copies = if self.is_follower { 1 } else { witnesses - 1 };
-        // A quarter of the link is left for votes, packets' headers and followers, and usual updates take at most half.
+        let copies = if self.is_follower || self.is_relay { 1 } else { witnesses - 1 };
+        let updates = if self.is_relay { link } else { link / 2 };
+        // A quarter of the link is left for votes, packets' headers and followers, and usual updates take at most half of a witness's.
         let borne = (link * 3 / 4 / per_s(UPDATE_BYTES + ACTION_BYTES * copies))
-            .min(set(self.player_mb_per_s, MB).unwrap_or(link / 2) / per_s(UPDATE_BYTES))
+            .min(set(self.player_mb_per_s, MB).unwrap_or(updates) / per_s(UPDATE_BYTES))
             .min(STREAMS_PER_CORE * cores);
         // A bare quorum must have room for everybody. If files are what is short, most go to newcomers.
         let survivors = if self.is_follower { witnesses } else { quorum };

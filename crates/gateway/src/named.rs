@@ -4,7 +4,7 @@
 //! holds only weak references, so all its memory belongs to some stream, and counts against that stream.
 
 use crate::{
-    Gateway, SavedTick,
+    Following, Gateway, Interest, Sender,
     occupancy::{Held, Visitor},
 };
 use bytes::Bytes;
@@ -16,9 +16,9 @@ use hollowmere_protocol::{
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, HashMap},
-    sync::{Arc, OnceLock, Weak, atomic::Ordering::Relaxed},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
 };
-use tokio::{sync::OnceCell, task::spawn_blocking};
+use tokio::sync::OnceCell;
 
 /// In each tick, so many names count as one message.
 const NAMES_PER_MESSAGE: usize = 8;
@@ -37,7 +37,7 @@ pub(crate) struct SharedProofs(Mutex<Tables>);
 struct Tables {
     tick: Tick,
     /// By id, and whether with the hashes of its pages.
-    entities: HashMap<(EntityId, bool), Weak<OnceLock<Proved>>>,
+    entities: HashMap<(EntityId, bool), Weak<OnceCell<Proved>>>,
     pages: HashMap<Hash, Weak<OnceCell<Bytes>>>,
 }
 
@@ -48,7 +48,7 @@ struct Proved {
 
 impl SharedProofs {
     /// A stream that is behind the others gets slots of its own.
-    fn entities(&self, tick: Tick, names: &[Name]) -> Vec<Arc<OnceLock<Proved>>> {
+    fn entities(&self, tick: Tick, names: &[Name]) -> Vec<Arc<OnceCell<Proved>>> {
         let mut tables = self.0.lock();
         if tables.tick < tick {
             *tables = Tables { tick, ..Tables::default() };
@@ -77,9 +77,11 @@ pub(crate) struct Naming {
     names: Vec<Name>,
     last: Arc<NamedState>,
     /// These keep the shared slots alive for the streams that come later in the tick.
-    entity_slots: Vec<Arc<OnceLock<Proved>>>,
+    entity_slots: Vec<Arc<OnceCell<Proved>>>,
     page_slots: Vec<Arc<OnceCell<Bytes>>>,
     memory: Option<(usize, Held)>,
+    /// The ids that were last proved.
+    followed: (Vec<EntityId>, Following),
 }
 
 impl Naming {
@@ -97,8 +99,10 @@ impl Naming {
         visitor: &Visitor,
         tick: Tick,
     ) -> Result<Option<Arc<NamedState>>, Goodbye> {
-        let Some(saved) = gateway.recent().get(tick).cloned() else { return Ok(None) };
-        let state = self.prove(gateway, saved).await.ok_or(Goodbye::NotReady)?;
+        let Some(state) = self.prove(gateway, &visitor.sender, tick).await else {
+            let is_held = gateway.feed().ticks().get(tick).is_some();
+            return if is_held { Err(Goodbye::NotReady) } else { Ok(None) };
+        };
         let new_pages = state.pages.keys().filter(|it| !self.last.pages.contains_key(it)).count();
         let bytes = memory_bytes(&state);
         self.last = state.into();
@@ -114,20 +118,35 @@ impl Naming {
         Ok(Some(self.last.clone()))
     }
 
-    /// `None` if a page is damaged.
-    async fn prove(&mut self, gateway: &Gateway, saved: Arc<SavedTick>) -> Option<NamedState> {
-        let tick = saved.certified.tick();
+    /// `None` if the tick has left memory, or a page is damaged or cannot be fetched.
+    async fn prove(
+        &mut self,
+        gateway: &Gateway,
+        sender: &Sender,
+        tick: Tick,
+    ) -> Option<NamedState> {
+        let (feed, ids) = (gateway.feed(), Vec::from_iter(ids_of(&self.names).map(|it| it.0)));
+        if self.followed.0 != ids {
+            self.followed = (ids.clone(), feed.follow(&ids, Interest::Name));
+        }
+        feed.fetch(tick, &ids, sender).await;
         self.entity_slots = gateway.named.entities(tick, &self.names);
-        let (mut ids, mut siblings, mut entities) = (Vec::new(), Vec::new(), BTreeMap::new());
+        let (mut siblings, mut entities) = (Vec::new(), BTreeMap::new());
         for ((id, has_pages), slot) in ids_of(&self.names).zip(&self.entity_slots) {
-            let proved = slot.get_or_init(|| {
+            let last = self.last.entities.get(&id);
+            let prove = || async move {
+                let proof = feed.ticks().get(tick).filter(|it| it.knows(id))?.prove_entity(id);
+                let same = last.filter(|it| it.pages_hash() == proof.pages);
+                let hashes = match same.and_then(|it| it.page_hashes.as_ref()) {
+                    _ if !has_pages => None,
+                    Some(hashes) => Some(hashes.clone()),
+                    None => Some(feed.page_hashes(tick, id, sender).await?),
+                };
                 gateway.counters.named_proofs.fetch_add(1, Relaxed);
-                let proof = saved.world.prove_entity(id);
-                let hashes = has_pages.then(|| saved.world.page_hashes(id));
                 let entity = NamedEntity::new(proof.record, proof.pages, hashes).into();
-                Proved { entity, siblings: Siblings::new(id, &proof.proof) }
-            });
-            ids.push(id);
+                Some(Proved { entity, siblings: Siblings::new(id, &proof.proof) })
+            };
+            let proved = slot.get_or_try_init(|| async { prove().await.ok_or(()) }).await.ok()?;
             siblings.push(&proved.siblings);
             entities.insert(id, proved.entity.clone());
         }
@@ -142,11 +161,8 @@ impl Naming {
                 pages.insert(hash, page.clone());
                 continue;
             }
-            let (slot, saved) = (gateway.named.page(tick, hash), saved.clone());
-            let read = || async move {
-                let read = spawn_blocking(move || saved.world.page(id, number).ok()?).await;
-                read.ok().flatten().map(Bytes::from).ok_or(())
-            };
+            let slot = gateway.named.page(tick, hash);
+            let read = || async { feed.page(tick, (id, number, hash), sender).await.ok_or(()) };
             pages.insert(hash, slot.get_or_try_init(read).await.ok()?.clone());
             self.page_slots.push(slot);
         }

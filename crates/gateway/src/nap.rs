@@ -21,11 +21,13 @@ pub(crate) struct Naps(Mutex<(Instant, u64, u64)>);
 impl Naps {
     pub fn take(&self, gateway: &Gateway) {
         if self.actions_per_s(gateway.counters.admitted.load(Relaxed)) >= ACTIONS_PER_S_MIN {
-            let nap = match gateway.source.until_seal() {
-                Some(seal) if seal.is_closing => seal.left / 3,
-                Some(_) => NAP_MAX,
-                None => NAP_MAX / 4,
-            };
+            let nap =
+                match gateway.upstream().is_none().then(|| gateway.source().until_seal()).flatten()
+                {
+                    Some(seal) if seal.is_closing => seal.left / 3,
+                    Some(_) => NAP_MAX,
+                    None => NAP_MAX / 4,
+                };
             if nap >= Duration::from_millis(1) {
                 std::thread::sleep(nap.min(NAP_MAX));
             }

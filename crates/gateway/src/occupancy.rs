@@ -123,6 +123,11 @@ impl Occupancy {
         Some(Visitor { sender, stay: Arc::new(stay) })
     }
 
+    /// For a sender that has no connection here.
+    pub fn new_number(&self) -> u64 {
+        self.state.lock().new_id()
+    }
+
     pub fn connections(&self) -> u64 {
         self.state.lock().connections.len() as u64
     }

@@ -1,8 +1,9 @@
 //! The listening socket, and what all connections share.
 
 use crate::{
-    Attendance, Bounds, Counters, Delivery, Door, Limits, Origin, Recent, Source, StateFeed,
-    TickReceipts,
+    Attendance, Bounds, Counters, Delivery, Door, Feed, Limits, Origin, Source, StateFeed,
+    TickReceipts, Upstream,
+    behind::Behind,
     certificates::{self, Certificates},
     clock::{MachineClock, now},
     doorkeeper::Doorkeeper,
@@ -17,7 +18,7 @@ use crate::{
 };
 use axum::{Router, extract::Request};
 use hollowmere_history::SWEPT_TICKS;
-use hollowmere_host::{time::Instant, watch};
+use hollowmere_host::time::Instant;
 use hollowmere_protocol::Tick;
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -52,7 +53,7 @@ pub struct Config {
     pub index: Option<Arc<hollowmere_index::Index>>,
     /// URLs of other nodes that keep an index.
     pub indexes: Vec<String>,
-    /// For a follower that stands in public for a private witness.
+    /// For a follower or a relay that stands in public for a private witness.
     pub sentry: Option<Arc<crate::Sentry>>,
     /// Players get what the witness's votes and batches leave of it.
     pub uplink: hollowmere_network::Uplink,
@@ -73,7 +74,7 @@ pub struct Load {
 }
 
 pub struct Gateway {
-    pub(crate) source: Arc<dyn Source>,
+    pub(crate) behind: Behind,
     pub(crate) config: Config,
     pub(crate) delivery: Delivery,
     pub(crate) messages: Shaper,
@@ -83,12 +84,13 @@ pub struct Gateway {
     pub(crate) certificates: Certificates,
     pub(crate) named: SharedProofs,
     pub(crate) turns: Turns,
+    /// For the requests that a relay passes on.
+    pub(crate) lookups: Turns<32, 64>,
     /// Followers' requests in progress. Each answer may take megabytes.
     pub(crate) asks: http::Asks,
     pub(crate) written_scenes: http::WrittenScenes,
     pub counters: Arc<Counters>,
     pub(crate) occupancy: Arc<Occupancy>,
-    recent: watch::Receiver<Arc<Recent>>,
     pub(crate) door: Door,
     /// A Unix time in milliseconds that had passed by this instant.
     passed: Mutex<Option<(u64, Instant)>>,
@@ -105,10 +107,24 @@ pub struct Serving {
 
 impl Gateway {
     pub fn new(source: Arc<dyn Source>, config: Config) -> Arc<Self> {
-        let limits = config.limits;
-        let bounds = limits.bounds(source.founding());
+        let (feed, recent) = (Box::new(StateFeed::new(source.clone())), source.watch());
+        Self::before(Behind::State(source, recent), feed, config)
+    }
+
+    /// A gateway without the state. `config` needs a `sentry`, which names the witness and takes its link.
+    pub fn for_relay(
+        feed: Box<dyn Feed>,
+        upstream: Arc<dyn Upstream>,
+        config: Config,
+    ) -> Arc<Self> {
+        assert!(config.sentry.is_some(), "a relay has a witness");
+        Self::before(Behind::Relay(upstream), feed, config)
+    }
+
+    fn before(behind: Behind, feed: Box<dyn Feed>, config: Config) -> Arc<Self> {
+        let (limits, founding) = (config.limits, feed.founding().clone());
+        let bounds = limits.bounds(&founding);
         config.uplink.declare(limits.link_mbit_s);
-        let feed = Box::new(StateFeed::new(source.clone()));
         let delivery = Delivery::new(feed, &limits, config.uplink.clone(), Box::new(MachineClock));
         Arc::new(Self {
             messages: Shaper::new(bounds.messages_per_s, limits.messages_per_address_per_s.into()),
@@ -121,16 +137,16 @@ impl Gateway {
             certificates: Certificates::default(),
             named: SharedProofs::default(),
             turns: Turns::default(),
+            lookups: Turns::default(),
             asks: Arc::default(),
             written_scenes: http::WrittenScenes::default(),
             counters: delivery.counters.clone(),
             delivery,
             occupancy: Occupancy::new(limits, bounds.memory_bytes),
-            recent: source.watch(),
-            door: Door::new(source.founding().clone(), &limits).with_game(config.game),
+            door: Door::new(founding, &limits).with_game(config.game),
             passed: Mutex::default(),
             doorkeeper: Doorkeeper::new(),
-            source,
+            behind,
             config,
         })
     }
@@ -172,7 +188,9 @@ impl Gateway {
         let gateway = self.clone();
         let door = thread::Builder::new().name("door".into()).spawn(move || {
             hollowmere_host::yield_to_voting(niceness);
-            gateway.keep_door();
+            if gateway.upstream().is_none() {
+                gateway.keep_door();
+            }
         })?;
         self.doorkeeper.thread.set(door.thread().clone()).expect("a gateway is served once");
         let _entered = handle.enter();
@@ -205,7 +223,7 @@ impl Gateway {
 
     /// The bounds follow from the number of seats, which a hand-over may have changed.
     fn follow_committee(&self) {
-        let bounds = self.config.limits.bounds(self.source.founding());
+        let bounds = self.config.limits.bounds(self.founding());
         if bounds != self.bounds() {
             self.occupancy.set_memory_bytes(bounds.memory_bytes);
             self.door.set_checks_per_s(bounds.signature_checks_per_s);
@@ -216,16 +234,12 @@ impl Gateway {
         }
     }
 
-    pub(crate) fn recent(&self) -> Arc<Recent> {
-        self.recent.borrow().clone()
-    }
-
     /// The wall clock may be ahead, so this goes no further than certified ticks and the monotonic clock show.
     pub(crate) fn least_unix_ms(&self) -> u64 {
-        let newest = self.recent().newest().map_or(Tick(0), |newest| newest.certified.tick());
+        let newest = self.feed().ticks().newest_tick().unwrap_or_default();
         let (mut passed, now) = (self.passed.lock(), now());
         let counted_ms = passed.map_or(0, |(ms, at)| ms + (now - at).as_millis() as u64);
-        let least_ms = counted_ms.max(self.source.founding().boundary_ms(newest));
+        let least_ms = counted_ms.max(self.founding().boundary_ms(newest));
         *passed = Some((least_ms, now));
         least_ms.min(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
     }
@@ -238,9 +252,9 @@ impl Gateway {
         let attendance = self.delivery.places.attendance(now());
         let is_busy = waiting_messages + waiting_bytes > 0
             || self.counters.players.load(Relaxed) >= attendance.places
-            || waiting_work > self.source.room() as u64
+            || self.upstream().is_none() && waiting_work > self.source().room() as u64
             || connections >= u64::from(self.config.limits.connections)
-            || delivery > self.source.founding().tick_length();
+            || delivery > self.founding().tick_length();
         let memory_bytes = self.occupancy.bytes();
         Load {
             attendance,
@@ -262,6 +276,7 @@ impl Gateway {
         self.follow_committee();
         self.shapers().into_iter().for_each(Shaper::forget_idle);
         self.turns.forget_idle();
+        self.lookups.forget_idle();
     }
 
     /// A tick from history, once the visitor's turn has come.
@@ -283,7 +298,7 @@ impl Gateway {
         let newest = self.recent().newest().map_or(Tick::MAX, |newest| newest.certified.tick());
         let is_old = newest.since(tick) > SWEPT_TICKS;
         let _turn = if is_old { Some(self.turns.take(origin).await) } else { None };
-        self.source.past(tick).await
+        self.source().past(tick).await
     }
 
     async fn accept(self: Arc<Self>, listener: TcpListener, router: Router) {

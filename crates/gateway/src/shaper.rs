@@ -6,7 +6,7 @@
 //! Each rate is first split between running streams and requests. Anybody can make a request and
 //! hang up, at no cost, but to take from the streams' half it has to stay.
 
-use crate::{Fair, clock::now, occupancy::Visitor};
+use crate::{Fair, Sender, clock::now, occupancy::Visitor};
 use foldhash::HashMap;
 use hollowmere_host::{Budget, time::Instant};
 use parking_lot::Mutex;
@@ -159,6 +159,12 @@ impl Shaper {
     /// The same for a stream's frames.
     pub async fn pay_for_stream(&self, visitor: &Visitor, cost: u64) {
         self.pay_as(STREAM, visitor.sender.path(), cost).await;
+    }
+
+    /// The same, but it pays nothing and returns false where that would wait.
+    pub fn try_pay_for_stream(&self, sender: &Sender, cost: u64) -> bool {
+        let [network, address, connection] = sender.path();
+        self.schedule.lock().try_pay([STREAM, network, address, connection], cost, now())
     }
 
     async fn pay_as(&self, class: u64, [network, address, connection]: [u64; 3], cost: u64) {

@@ -1,21 +1,21 @@
 //! History rebuilds old ticks in the order in which they are asked for. Each address and network may
 //! have only a few in that queue, so that none can put a thousand ticks ahead of another's one.
+//! A relay shares its link to the witness in the same way.
 
 use crate::Origin;
 use parking_lot::Mutex;
 use std::{collections::HashMap, sync::Arc};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-const PER_ADDRESS: usize = 4;
-const PER_NETWORK: usize = 8;
-
 /// A network, or an address within it.
 type Asker = (u64, Option<u64>);
 
 #[derive(Default)]
-pub(crate) struct Turns(Mutex<HashMap<Asker, Arc<Semaphore>>>);
+pub(crate) struct Turns<const PER_ADDRESS: usize = 4, const PER_NETWORK: usize = 8>(
+    Mutex<HashMap<Asker, Arc<Semaphore>>>,
+);
 
-impl Turns {
+impl<const PER_ADDRESS: usize, const PER_NETWORK: usize> Turns<PER_ADDRESS, PER_NETWORK> {
     /// The turn lasts until the result is dropped.
     pub async fn take(&self, origin: Origin) -> [OwnedSemaphorePermit; 2] {
         let take = async |address, count| {

@@ -22,6 +22,7 @@ pub mod page;
 pub mod playing;
 mod process;
 mod program;
+pub mod relay;
 pub mod remote;
 pub mod replay;
 mod seating;

@@ -53,7 +53,7 @@ pub use hash::{Domain, Hash};
 pub use hollowmere_game::{Area, Entity, EntityId, IDS_MAX, OUTCOME_BYTES_MAX, WorldParams};
 pub use listing::{ActionsProof, Verbs};
 pub use ordinal::{Epoch, Tick};
-pub use receipt::{Receipt, Receipts, ReceiptsProof};
+pub use receipt::{Receipt, Receipts, ReceiptsProof, leaf as receipts_leaf};
 pub use scene::{
     CROWD_MAX, Census, CrowdFilter, CrowdMeter, CrowdSize, SCENE_DEPTH, Scene, SceneDelta,
     SceneError, SceneProof, SightKey, Unseen,

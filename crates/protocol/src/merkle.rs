@@ -72,7 +72,7 @@ impl Proof {
     }
 
     /// As [`Self::build`] for one leaf.
-    pub(crate) fn of_path(leaf: u32, path: &Path) -> Self {
+    pub fn of_path(leaf: u32, path: &Path) -> Self {
         let mut hashes = Vec::with_capacity(3 * path.len());
         let mut present = vec![0; (3 * path.len()).div_ceil(8)];
         for at in 0..3 * path.len() {

@@ -128,6 +128,10 @@ impl NamedEntity {
         Self { leaf: entity_leaf(&record, &pages), record, pages, page_hashes }
     }
 
+    pub fn pages_hash(&self) -> Hash {
+        self.pages
+    }
+
     pub fn page_hash(&self, number: u32) -> Option<Hash> {
         self.page_hashes.as_ref()?.get(number as usize).copied()
     }

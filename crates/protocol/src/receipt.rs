@@ -5,7 +5,7 @@
 use crate::{
     Action, ActionId, Domain, ENTITY_DEPTH, EntityId, Hash, Header, Spread,
     keys::PublicKey,
-    merkle::{BadProof, Claim, Proof, Tree},
+    merkle::{BadProof, Claim, Path, Proof, Tree},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
@@ -183,6 +183,13 @@ impl Receipts {
         ReceiptsProof { proof: self.prove_all(&[citizen]), receipts: self.of(citizen).to_vec() }
     }
 
+    /// The nodes around the way from a citizen's leaf to the root.
+    pub fn path(&self, citizen: EntityId) -> Path {
+        let mut path = Path::default();
+        self.find(citizen, &mut path);
+        path
+    }
+
     /// Encodes as [`Self::prove`] does, but searches only once and copies no receipt.
     pub fn prove_borrowed(&self, citizen: EntityId) -> (&[Receipt], Proof) {
         let mut path = [[Hash::EMPTY; 4]; ENTITY_DEPTH as usize];
@@ -216,7 +223,8 @@ impl ReceiptsProof {
     }
 }
 
-pub(crate) fn leaf(receipts: &[Receipt]) -> Hash {
+/// Of all of one citizen's receipts in one tick.
+pub fn leaf(receipts: &[Receipt]) -> Hash {
     if receipts.is_empty() { Hash::EMPTY } else { Domain::RECEIPTS.hash_encoded(receipts) }
 }
 

@@ -13,7 +13,8 @@ use crate::{
 use bytes::Bytes;
 use foldhash::HashMap;
 use hollowmere_protocol::{
-    Area, CrowdFilter, CrowdMeter, EntityId, Hash, SCENE_DEPTH, Scene, SceneDelta, SightKey, Tick,
+    Area, CrowdFilter, CrowdMeter, EntityId, Hash, SCENE_DEPTH, Scene, SceneDelta, SceneError,
+    SightKey, Tick,
     api::{SceneUpdate, SurroundingsUpdate},
 };
 use parking_lot::Mutex;
@@ -124,6 +125,12 @@ pub struct SceneDeltas {
 }
 
 impl SceneDeltas {
+    /// `leaves` must rise strictly, and have a delta each.
+    pub fn new(leaves: Vec<u32>, deltas: Vec<SceneDelta>) -> Self {
+        assert!(leaves.len() == deltas.len() && leaves.is_sorted_by(|a, b| a < b));
+        Self { starts: vec![OnceLock::new(); leaves.len()], leaves, deltas }
+    }
+
     /// `None` if nothing changed there.
     pub fn get(&self, area: Area) -> Option<&SceneDelta> {
         Some(&self.deltas[self.leaves.binary_search(&area.leaf()).ok()?])
@@ -187,8 +194,7 @@ pub(crate) fn follow(
         changed.sort_unstable_by_key(|(leaf, _)| leaf.index);
         let (changed, deltas): (Vec<_>, _) = changed.into_iter().unzip();
         let leaves = Vec::from_iter(changed.iter().map(|leaf| leaf.index));
-        let starts = vec![OnceLock::new(); leaves.len()];
-        (scenes.tree.with(changed, threads), SceneDeltas { leaves, deltas, starts })
+        (scenes.tree.with(changed, threads), SceneDeltas::new(leaves, deltas))
     };
     let ((tree, deltas), visible) = threads.join(change_areas, || visible_after(scenes, &sights));
     (Scenes { tree, tick, visible, copies: Arc::default() }, deltas)
@@ -211,14 +217,39 @@ fn next_scenes(scenes: &Scenes, areas: &[&[SightChange]]) -> Vec<(Leaf<Scene>, S
     });
     ahead.next();
     let news = Scene::apply_each(olds.iter().copied().zip(&deltas).inspect(|_| _ = ahead.next()));
-    let news = news.expect("the keys are distinct and sorted");
-    let hashed = leaves.into_iter().zip(Scene::hash_each(&news));
-    let changed = hashed.zip(news).map(|((index, hash), scene)| Leaf {
+    hashed(&leaves, news.expect("the keys are distinct and sorted")).zip(deltas).collect()
+}
+
+fn hashed(leaves: &[u32], scenes: Vec<Scene>) -> impl Iterator<Item = Leaf<Scene>> {
+    let hashed = leaves.iter().zip(Scene::hash_each(&scenes));
+    hashed.zip(scenes).map(|((&index, hash), scene)| Leaf {
         index,
         hash,
         value: (hash != Hash::EMPTY).then(|| Arc::new(scene)),
-    });
-    changed.zip(deltas).collect()
+    })
+}
+
+impl Scenes {
+    /// The scenes of `tick`, from deltas that another node made. The list of the visible is left empty.
+    pub fn with_deltas(
+        &self,
+        tick: Tick,
+        deltas: &SceneDeltas,
+        threads: &Threads,
+    ) -> Result<Self, SceneError> {
+        if deltas.leaves.last().is_some_and(|last| last >> (2 * SCENE_DEPTH) > 0) {
+            return Err(SceneError);
+        }
+        let batches =
+            deltas.leaves.chunks(SCENES_AT_ONCE).zip(deltas.deltas.chunks(SCENES_AT_ONCE));
+        let batches = threads.map(batches.collect(), |(leaves, deltas)| {
+            let olds = self.tree.get_many(leaves).into_iter().map(|old| old.unwrap_or(&NO_SCENE));
+            Ok(Vec::from_iter(hashed(leaves, Scene::apply_each(olds.zip(deltas))?)))
+        });
+        let batches: Vec<_> = batches.into_iter().collect::<Result<_, _>>()?;
+        let tree = self.tree.with(batches.into_iter().flatten().collect(), threads);
+        Ok(Self { tree, tick, visible: Arc::default(), copies: Arc::default() })
+    }
 }
 
 /// What time alone does to the visible citizens whose records did not change.

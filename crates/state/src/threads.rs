@@ -22,7 +22,8 @@ impl Threads {
         if self.0.is_some() { Self::start("leisure", 2, 19) } else { Self::ONE }
     }
 
-    fn start(name: &'static str, count: usize, niceness: i32) -> Self {
+    /// Each is named `name`, a hyphen and its number.
+    pub fn start(name: &'static str, count: usize, niceness: i32) -> Self {
         let builder = rayon::ThreadPoolBuilder::new()
             .thread_name(move |index| format!("{name}-{index}"))
             // A call of sandboxed rules needs over 3 MiB, and is slow on a thread that has less.
@@ -64,7 +65,7 @@ impl Threads {
         if count < 512 || self.count() == 1 { &ONE } else { self }
     }
 
-    pub(crate) fn join<A: Send, B: Send>(
+    pub fn join<A: Send, B: Send>(
         &self,
         a: impl FnOnce() -> A + Send,
         b: impl FnOnce() -> B + Send,

@@ -17,7 +17,9 @@ fn dependencies(name: &str) -> Vec<String> {
 
 #[test]
 fn the_engine_does_not_depend_on_the_rules() {
-    for name in ["protocol", "governance", "state", "sandbox", "witness", "gateway", "client"] {
+    for name in
+        ["protocol", "governance", "state", "sandbox", "witness", "gateway", "relay", "client"]
+    {
         let all = dependencies(&format!("hollowmere-{name}"));
         assert!(all.contains(&"hollowmere-game".into()), "{name} has {all:?}");
         assert!(!all.contains(&"hollowmere-rules".into()), "{name} depends on the rules");

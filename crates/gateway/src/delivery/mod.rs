@@ -194,7 +194,7 @@ impl Delivery {
         let unproved = state.session.in_memory(&*recent).filter(|it| state.lacks_names(it.0));
         let stop = match unproved.filter(|_| state.outbox.is_empty()) {
             Some((tick, _)) => Stop::Errand(Errand::ProveNames(tick)),
-            None => Stop::Ticket,
+            None => state.unfetched(&*recent).map_or(Stop::Ticket, Stop::Errand),
         };
         let is_first = self.follow_up(stream, &mut state, stop, &*recent);
         drop((state, recent));

@@ -226,6 +226,13 @@ impl State {
         self.past = Some((tick, past, unix_ms).into());
     }
 
+    /// A turn would be wasted before a relay has fetched the citizen.
+    pub(super) fn unfetched(&self, recent: &dyn Ticks) -> Option<Errand> {
+        let is_read = |&tick: &Tick| self.past.as_ref().is_some_and(|past| past.0 == tick);
+        let tick = self.session.unfetched(recent).filter(|tick| !is_read(tick));
+        tick.filter(|_| self.outbox.is_empty()).map(Errand::ReadPast)
+    }
+
     /// The player has given a new list.
     pub fn rename(&mut self, names_any: bool) {
         let sent = self.names.take().unwrap_or_default().sent;

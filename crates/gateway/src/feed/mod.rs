@@ -1,13 +1,13 @@
 //! All that [`crate::Delivery`] knows of the world: certified ticks, and proofs about them.
 //!
-//! A witness or a follower has the whole state behind this. Nothing here needs that: a node that held the scenes, and only
-//! the records, siblings and receipts of its own players, could feed the same streams.
+//! A witness or a follower has the whole state behind this. A relay holds the scenes, but only the records, siblings and
+//! receipts of the entities that its streams follow. So streams say what they follow, and ask what a tick knows.
 
 mod state;
 
-pub use state::StateFeed;
+pub use state::{StateFeed, news_of};
 
-use crate::{Delivered, LaneLoad};
+use crate::{Delivered, LaneLoad, Sender};
 use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
 use hollowmere_protocol::{
@@ -40,7 +40,42 @@ pub trait Feed: Send + Sync {
 
     /// Called as soon as a tick's round has ended.
     fn delivered(&self, delivered: Delivered);
+
+    /// Asks that coming ticks [know](Proofs::knows) these entities, for as long as the result is kept.
+    fn follow(&self, _: &[EntityId], _: Interest) -> Following {
+        None
+    }
+
+    /// Ends once the tick knows these entities, or cannot be made to.
+    fn fetch<'a>(&'a self, _: Tick, _: &'a [EntityId], _: &'a Sender) -> BoxFuture<'a, ()> {
+        Box::pin(async {})
+    }
+
+    /// Of an entity that the tick knows. `None` if they cannot be had, and so for the next.
+    fn page_hashes<'a>(
+        &'a self,
+        tick: Tick,
+        id: EntityId,
+        sender: &'a Sender,
+    ) -> BoxFuture<'a, Option<Vec<Hash>>>;
+
+    /// An entity's page, by its number and its hash.
+    fn page<'a>(
+        &'a self,
+        tick: Tick,
+        page: (EntityId, u32, Hash),
+        sender: &'a Sender,
+    ) -> BoxFuture<'a, Option<Bytes>>;
 }
+
+/// Why an entity is followed. If not all fit into a relay's feed, citizens go first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Interest {
+    Citizen,
+    Name,
+}
+
+pub type Following = Option<Box<dyn Send + Sync>>;
 
 /// The last few certified ticks, which are consecutive.
 pub trait Ticks: Send + Sync {
@@ -52,9 +87,14 @@ pub trait Ticks: Send + Sync {
     fn current_tick(&self) -> Option<Tick>;
 }
 
-/// One certified tick. It is asked only about citizens and areas that a stream follows.
+/// One certified tick.
 pub trait Proofs: Send + Sync {
     fn certified(&self) -> &Certified;
+
+    /// Whether this tick and its [`Changes`] may be asked about the entity.
+    fn knows(&self, _: EntityId) -> bool {
+        true
+    }
 
     /// `None` for a state that was loaded, not executed. Its receipts are in history, if anywhere.
     fn changes(&self) -> Option<&dyn Changes>;

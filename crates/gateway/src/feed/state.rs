@@ -1,7 +1,7 @@
 //! The feed of a node that has the whole state.
 
 use super::{Changes, Feed, Proofs, Ticks, View};
-use crate::{Delivered, LaneLoad, Recent, SavedTick, Source, Upcoming};
+use crate::{Delivered, LaneLoad, Recent, SavedTick, Sender, Source, Upcoming};
 use bytes::Bytes;
 use futures::{
     StreamExt,
@@ -17,6 +17,7 @@ use hollowmere_protocol::{
 };
 use hollowmere_state::Executed;
 use std::sync::Arc;
+use tokio::task::spawn_blocking;
 
 pub struct StateFeed {
     source: Arc<dyn Source>,
@@ -45,8 +46,7 @@ impl Feed for StateFeed {
 
     /// A source that has ended changes no more, but its players still get heartbeats.
     fn news(&self) -> BoxStream<'static, ()> {
-        let (recent, upcoming) = (self.source.watch(), self.source.watch_upcoming());
-        stream::select(changes(recent), changes(upcoming)).chain(stream::pending()).boxed()
+        news_of(self.source.watch(), self.source.watch_upcoming())
     }
 
     fn has_lease(&self) -> bool {
@@ -64,6 +64,35 @@ impl Feed for StateFeed {
     fn delivered(&self, delivered: Delivered) {
         self.source.delivered(delivered);
     }
+
+    fn page_hashes(
+        &self,
+        tick: Tick,
+        id: EntityId,
+        _: &Sender,
+    ) -> BoxFuture<'_, Option<Vec<Hash>>> {
+        let saved = self.recent.borrow().get(tick).cloned();
+        Box::pin(async move { Some(saved?.world.page_hashes(id)) })
+    }
+
+    fn page(
+        &self,
+        tick: Tick,
+        (id, number, _): (EntityId, u32, Hash),
+        _: &Sender,
+    ) -> BoxFuture<'_, Option<Bytes>> {
+        let saved = self.recent.borrow().get(tick).cloned();
+        let read = move || saved?.world.page(id, number).ok()?;
+        Box::pin(async { spawn_blocking(read).await.ok()?.map(Bytes::from) })
+    }
+}
+
+/// For [`Feed::news`].
+pub fn news_of(
+    ticks: watch::Receiver<impl Send + Sync + 'static>,
+    upcoming: watch::Receiver<impl Send + Sync + 'static>,
+) -> BoxStream<'static, ()> {
+    stream::select(changes(ticks), changes(upcoming)).chain(stream::pending()).boxed()
 }
 
 fn changes<T: Send + Sync + 'static>(watch: watch::Receiver<T>) -> BoxStream<'static, ()> {

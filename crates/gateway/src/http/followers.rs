@@ -63,14 +63,14 @@ pub(super) async fn answer(
         "certificate" => Topic::Certificate,
         "actions" => return admit_all(&gateway, &visitor, request).await,
         "hops" => {
-            let way = (gateway.source.hops(), gateway.source.has_lease());
+            let way = (gateway.source().hops(), gateway.source().has_lease());
             let answer = if request.is_empty() { encode(&way) } else { encode(&(way, *RUN)) };
             return Ok(answer.into_response());
         }
-        "lease" => return Ok(gateway.source.answer(Topic::Lease, request).await.into_response()),
+        "lease" => return Ok(gateway.source().answer(Topic::Lease, request).await.into_response()),
         "handovers" => {
             let after = decode(&request).map_err(|_| Reason::Malformed)?;
-            let committees = &gateway.source.founding().committees;
+            let committees = &gateway.founding().committees;
             return Ok(encode(&committees.handovers_after(after)).into_response());
         }
         _ => return Err(Problem::not_found("there is no such topic")),
@@ -79,9 +79,9 @@ pub(super) async fn answer(
     let cost_min = if is_snapshot { snapshot::COST_PER_REQUEST_BYTE * request.len() } else { 0 };
     let answer = async {
         if topic == Topic::History {
-            return gateway.source.answer_from_history(request).await;
+            return gateway.source().answer_from_history(request).await;
         }
-        let answer = gateway.source.answer(topic, request);
+        let answer = gateway.source().answer(topic, request);
         match topic {
             Topic::Snapshot => (answer.await, 0),
             _ => (timeout(HOLD_MAX, answer).await.unwrap_or_default(), 0),
@@ -127,7 +127,7 @@ async fn admit_all(
         return Err(Reason::Oversized.into());
     }
     // An empty batch is a follower's probe.
-    if actions.is_empty() && !gateway.source.takes_actions() {
+    if actions.is_empty() && !gateway.source().takes_actions() {
         return Ok(encode(&vec![Some(Reason::NotReady)]).into_response());
     }
     Ok(encode(&gateway.admit_all(actions, visitor).await).into_response())

@@ -58,7 +58,7 @@ impl Serving {
         let (gateway, router) = (self.gateway.clone(), self.router.clone());
         let listener = {
             let _entered = runtime.enter();
-            Listener::new(socket, key, &gateway.source.founding().id())?
+            Listener::new(socket, key, &gateway.founding().id())?
         };
         let service = Service { gateway, router, is_for_sentry: false };
         let (held, listening) = watch::channel(());
@@ -72,6 +72,11 @@ impl LinkServer {
     /// Ends once no call can be taken any more, as after a panic in the listener.
     pub async fn failed(&self) {
         let _ = self.listening.clone().changed().await;
+    }
+
+    /// For other work on links, which should not wait behind players either.
+    pub fn runtime(&self) -> &runtime::Handle {
+        &self.runtime
     }
 
     /// Serves a sentry that this witness has dialled, until the link closes.

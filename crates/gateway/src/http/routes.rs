@@ -17,7 +17,6 @@ use hollowmere_protocol::{
 };
 use hollowmere_state::Describer;
 use hollowmere_witness::PhaseLabel;
-use serde_json::json;
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::SystemTime,
@@ -85,7 +84,7 @@ pub fn described() -> OpenApiRouter<Arc<Gateway>> {
 #[utoipa::path(get, path = "/v1/founding",
     responses((status = 200, description = "The record", body = Object), Problems))]
 async fn founding(State(gateway): Shared) -> Json<FoundingRecord> {
-    Json(FoundingRecord::clone(gateway.source.founding()))
+    Json(FoundingRecord::clone(gateway.founding()))
 }
 
 /// The chain of hand-overs
@@ -95,27 +94,27 @@ async fn founding(State(gateway): Shared) -> Json<FoundingRecord> {
     responses((status = 200, description = "Maybe none", body = Vec<json::Handover>), Problems))]
 async fn handovers(State(gateway): Shared) -> Answer<Vec<json::Handover>> {
     // A node that is still catching up may know only the start of the chain.
-    gateway.newest_held()?;
-    Ok(Json(json::Handover::chain(&gateway.source.founding().committees)))
+    gateway.feed().ticks().current_tick().ok_or(Reason::NotReady)?;
+    Ok(Json(json::Handover::chain(&gateway.founding().committees)))
 }
 
 /// How this witness is doing
 #[utoipa::path(get, path = "/v1/status",
     responses((status = 200, description = "Its own word", body = json::Status), Problems))]
 async fn status(State(gateway): Shared) -> Json<json::Status> {
-    let is_current = gateway.source.confirm().await;
-    let (founding, recent) = (gateway.source.founding(), gateway.recent());
-    let status = gateway.source.status();
-    let newest = recent.newest().map(|newest| newest.certified.tick());
+    let is_current = gateway.feed().confirm().await;
+    let (founding, recent) = (gateway.founding(), gateway.feed().ticks());
+    let (status, newest) = (gateway.summary(), recent.newest_tick());
     let age = |tick| SystemTime::now().duration_since(founding.boundary(tick)).unwrap_or_default();
     let mut gateways = super::publishable(&gateway.config.gateways);
     let first_open = founding.committees.at(newest.unwrap_or_default()).epoch();
     let open = founding.committees.iter().filter(|it| it.epoch() >= first_open);
     let seated: Vec<_> = open.flat_map(|it| it.cards()).map(|card| &card.name).collect();
     gateways.retain(|url| gateway.config.owners.get(url).is_none_or(|name| seated.contains(&name)));
-    for change in founding.committees.newcomers() {
-        if !change.url.is_empty() && !gateways.contains(&change.url) {
-            gateways.push(change.url.clone());
+    let newcomers = founding.committees.newcomers().map(|change| change.url.clone());
+    for url in newcomers.chain(gateway.upstream().into_iter().flat_map(|it| it.gateways())) {
+        if !url.is_empty() && !gateways.contains(&url) {
+            gateways.push(url);
         }
     }
     let load = gateway.load();
@@ -123,8 +122,8 @@ async fn status(State(gateway): Shared) -> Json<json::Status> {
         world: founding.id(),
         witness: gateway.seat(),
         leader: status.leader,
-        ready: is_current && recent.current && gateway.source.takes_actions(),
-        phase: json!(status.phase).as_str().unwrap_or("stopped").to_owned(),
+        ready: is_current && recent.current_tick().is_some() && status.takes_actions,
+        phase: status.phase,
         newest: newest.map(|tick| tick.0),
         age_ms: newest.map(|tick| age(tick).as_millis() as u64),
         players: gateway.counters.players.load(Relaxed),
@@ -139,7 +138,10 @@ async fn status(State(gateway): Shared) -> Json<json::Status> {
 #[utoipa::path(get, path = "/v1/ticks/newest",
     responses((status = 200, description = "Its certificate", body = json::Tick), Problems))]
 async fn newest_tick(State(gateway): Shared) -> Answer<json::Tick> {
-    Ok(Json(json::Tick::new(&gateway.newest().await?.certified, gateway.source.founding())))
+    gateway.confirm().await?;
+    let recent = gateway.feed().ticks();
+    let newest = recent.current_tick().and_then(|tick| recent.get(tick)).ok_or(Reason::NotReady)?;
+    Ok(Json(json::Tick::new(newest.certified(), gateway.founding())))
 }
 
 /// Any certified tick
@@ -152,17 +154,16 @@ async fn tick(
 ) -> Answer<json::Tick> {
     let tick = parts?.0;
     // A leaver has no state any more, and knows nothing of the ticks that it lacks.
-    if gateway.newest_held().is_err() && gateway.source.status().phase == PhaseLabel::Retired {
+    if gateway.newest_held().is_err() && gateway.source().status().phase == PhaseLabel::Retired {
         let past = gateway.read_past(&visitor, tick).await.ok_or(Reason::NotReady)?;
-        return Ok(Json(json::Tick::new(&past.certified, gateway.source.founding())));
+        return Ok(Json(json::Tick::new(&past.certified, gateway.founding())));
     }
     gateway.newest_held()?;
-    let held = gateway.recent().get(tick).map(|saved| saved.certified.clone());
-    let certified = match held.or_else(|| gateway.certificates.get(tick)) {
+    let certified = match gateway.certificate(tick) {
         Some(certified) => certified,
         None => gateway.receipts(tick, 0, &visitor).await?.0,
     };
-    Ok(Json(json::Tick::new(&certified, gateway.source.founding())))
+    Ok(Json(json::Tick::new(&certified, gateway.founding())))
 }
 
 /// All of a citizen's receipts in a tick
@@ -223,7 +224,7 @@ async fn fate(
     let action = hex::decode(parts?.0).ok().and_then(|bytes| decode::<Action>(&bytes).ok());
     let action = action.ok_or_else(|| Problem::not_found("this is not the hex of an action"))?;
     // Here it would be proved to have expired, though it may have applied in its own world.
-    if matches!(action.check_form(gateway.source.founding()), Err(ActionError::OtherWorld)) {
+    if matches!(action.check_form(gateway.founding()), Err(ActionError::OtherWorld)) {
         return Err(Problem::not_found("the action is for another world"));
     }
     let citizen = in_tree(action.citizen)?;
@@ -326,7 +327,7 @@ pub(super) fn in_tree(id: EntityId) -> Result<EntityId, Problem> {
 impl Gateway {
     /// From then on, this node holds every tick that was certified before the call.
     async fn confirm(&self) -> Result<(), Reason> {
-        self.source.confirm().await.then_some(()).ok_or(Reason::NotReady)
+        self.feed().confirm().await.then_some(()).ok_or(Reason::NotReady)
     }
 
     /// The world's newest tick.
@@ -354,7 +355,7 @@ impl Gateway {
     }
 
     pub(super) fn describer(&self) -> Result<Describer<'_>, Reason> {
-        Ok(Describer::new(self.config.game, self.source.founding(), &self.newest_held()?.world))
+        Ok(Describer::new(self.config.game, self.founding(), &self.newest_held()?.world))
     }
 
     /// From memory if it can. A tick from history counts against the visitor's limit.
@@ -367,7 +368,7 @@ impl Gateway {
         self.check_certified(tick).await?;
         let none = |certified| Ok((certified, Receipts::new([]).prove(citizen)));
         if tick == Tick(0) {
-            return none(Certified::of_founding(self.source.founding()));
+            return none(Certified::of_founding(self.founding()));
         }
         if let Some(saved) = self.recent().get(tick) {
             let certified = saved.certified.clone();

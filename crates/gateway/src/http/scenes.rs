@@ -60,7 +60,7 @@ pub(super) async fn scene_for(
 /// Takes the newest tick only now, so that no request keeps an old world alive while it waits.
 fn write(gateway: &Gateway, area: Area, viewer: EntityId) -> Result<Bytes, Reason> {
     let saved = gateway.newest_held()?;
-    let describer = Describer::new(gateway.config.game, gateway.source.founding(), &saved.world);
+    let describer = Describer::new(gateway.config.game, gateway.founding(), &saved.world);
     let scene = saved.world.scene(area);
     let proof = SceneProof::new(scene, viewer, saved.world.prove_scenes(&[area]));
     Ok(json_bytes(&json::Scene {

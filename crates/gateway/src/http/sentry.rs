@@ -55,9 +55,9 @@ impl Sentry {
 impl Gateway {
     /// The seat whose lane this gateway feeds.
     pub(crate) fn seat(&self) -> Option<WitnessId> {
-        let Some(sentry) = &self.config.sentry else { return self.source.status().witness };
-        let next = self.recent().newest()?.certified.tick().next();
-        self.source.founding().committees.at(next).witness_with(&sentry.witness)
+        let Some(sentry) = &self.config.sentry else { return self.source().status().witness };
+        let next = self.feed().ticks().newest_tick()?.next();
+        self.founding().committees.at(next).witness_with(&sentry.witness)
     }
 
     pub(super) async fn admit_relayed(&self, request: &[u8], mut asker: Visitor) -> Option<Bytes> {

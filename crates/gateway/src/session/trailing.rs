@@ -12,6 +12,8 @@ use hollowmere_protocol::{
 
 /// Of an update without scenes. A busy tick's proofs take more.
 const UPDATE_BYTES_LEAST: usize = 400;
+/// With whole scenes, for a citizen whose place is not known yet.
+const LOGIN_BYTES_USUAL: usize = 35_000;
 /// About what packing leaves of a delta.
 const PACKED_PERCENT: usize = 55;
 /// The rule for crowds thins longer deltas.
@@ -25,7 +27,7 @@ impl Session {
         let newest = self.follow.and(recent.current_tick())?;
         let skips = self.next <= newest && api::may_skip(self.next, self.skip_from, newest);
         let first = if skips { newest } else { self.next };
-        recent.get(first).map(|_| (first, newest))
+        self.proofs(recent, first).map(|_| (first, newest))
     }
 
     /// Whether its updates have surroundings or names.
@@ -35,9 +37,11 @@ impl Session {
 
     /// About how long the updates of those ticks are. Copies nothing.
     pub(crate) fn lacking_bytes(&self, recent: &dyn Ticks) -> usize {
-        let Some((first, newest)) = self.in_memory(recent) else { return 0 };
+        let Some((first, newest)) = self.in_memory(recent) else {
+            return self.unfetched(recent).map_or(0, |_| LOGIN_BYTES_USUAL);
+        };
         let (mut held, mut bytes) = (self.centre.filter(|_| first == self.next), 0);
-        for proofs in first.through(newest).filter_map(|tick| recent.get(tick)) {
+        for proofs in first.through(newest).filter_map(|tick| self.proofs(recent, tick)) {
             let centre = match self.follow {
                 Some(Follow::Area(area)) => Some(area),
                 _ => self.citizen().and_then(|citizen| proofs.area_of(citizen)),
@@ -68,7 +72,7 @@ impl Session {
         let (first, newest) = self.in_memory(recent).filter(|_| !self.lacks_handover())?;
         // One tick more than a player asks for, since its clock may be slow.
         let is_old = first == self.next && newest.since(first) > api::YOUNG_TICKS;
-        let proofs = recent.get(first).filter(|_| is_old)?;
+        let proofs = self.proofs(recent, first).filter(|_| is_old)?;
         let receipts = self.prove(proofs.changes()?);
         self.restore_proofs(recent);
         let has_acted = receipts.as_ref().is_some_and(|proof| !proof.receipts.is_empty());

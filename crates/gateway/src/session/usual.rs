@@ -19,7 +19,8 @@ impl Session {
     /// The next tick, if it is in memory and nothing has to be said before it.
     fn due<'a>(&self, recent: &'a dyn Ticks) -> Option<(&'a dyn Proofs, &'a dyn Changes)> {
         let (first, _) = self.in_memory(recent)?;
-        let proofs = recent.get(first).filter(|_| first == self.next && !self.lacks_handover())?;
+        let proofs =
+            self.proofs(recent, first).filter(|_| first == self.next && !self.lacks_handover())?;
         Some((proofs, proofs.changes()?))
     }
 
@@ -80,7 +81,7 @@ impl Session {
     pub(super) fn restore_proofs(&mut self, recent: &dyn Ticks) {
         if std::mem::take(&mut self.lacks_proofs) {
             self.packing.base = self.packing.base.take().and_then(|mut base| {
-                let proofs = recent.get(base.header.tick)?;
+                let proofs = self.proofs(recent, base.header.tick)?;
                 let areas = self.centre?.surroundings(self.founding.world.areas_per_side);
                 base.record = proofs.prove_entity(self.citizen()?);
                 base.scenes_proof = proofs.prove_scenes(&areas);

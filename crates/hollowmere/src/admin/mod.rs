@@ -63,6 +63,9 @@ pub struct Ties {
     /// `None` for a witness.
     pub sources: Option<Remotes>,
     pub sentries: Remotes,
+    pub relays: Remotes,
+    /// `None` without relays.
+    pub publisher: Option<Arc<hollowmere_relay::Publisher>>,
 }
 
 pub struct Admin {

@@ -14,6 +14,7 @@ pub mod look;
 pub mod move_out;
 pub mod nominate;
 mod ports;
+pub mod relay;
 pub mod reopen;
 pub mod replay;
 pub mod retire;
@@ -76,6 +77,8 @@ pub enum EngineCommand {
     Found(found::Step),
     /// Run a witness, or without a key a follower.
     Witness(witness::Args),
+    /// Serve a witness's players from a machine that has no key and no state.
+    Relay(relay::Args),
     /// Show every witness as the one on this machine sees it.
     Status(status::Args),
     /// Wait until enough of the remaining witnesses hold the history of one that has left.
@@ -117,6 +120,7 @@ impl EngineCommand {
             Self::Init(args) => init::run(args),
             Self::Found(step) => found::run(program, step),
             Self::Witness(args) => witness::run(program, args),
+            Self::Relay(args) => relay::run(program, args),
             Self::Status(args) => block_on(status::run(args)),
             Self::Holders(args) => block_on(holders::run(args)),
             Self::Doctor(args) => block_on(doctor::run(args)),

@@ -113,7 +113,7 @@ fn start_follower(
     Ok((handle, join(forwarding, choosing).map(drop).boxed_local()))
 }
 
-async fn stdin_closed() {
+pub(super) async fn stdin_closed() {
     let (open, closed) = tokio::sync::oneshot::channel::<()>();
     // Not one of the runtime's threads, which it would wait for when it stops.
     std::thread::spawn(move || {

@@ -19,21 +19,46 @@ pub struct Address {
     pub host_and_port: String,
     /// For players, if it serves any.
     pub public_url: Option<String>,
+    /// More doors of the same seat, such as its second relay.
+    pub other_urls: Vec<String>,
 }
+
+impl Address {
+    pub fn urls(&self) -> impl Iterator<Item = &String> {
+        self.public_url.iter().chain(&self.other_urls)
+    }
+}
+
+/// More would let one seat take most of the addresses that a client tries.
+const URLS_MAX: usize = 4;
 
 /// The lines of a list, by name.
 pub type Listed = BTreeMap<String, Address>;
 
 /// One address for each seat of the newest committee that is known, and all of the lines.
 pub fn read(path: &Path, founding: &Founding) -> anyhow::Result<(Vec<Address>, Listed)> {
+    let listed = read_lines(path)?;
+    let seats = of_seats(&listed, founding);
+    Ok((seats.with_context(|| format!("in the address list {}", path.display()))?, listed))
+}
+
+pub fn read_lines(path: &Path) -> anyhow::Result<Listed> {
     let text = crate::files::read_text(path).with_context(|| {
         format!(
             "cannot read the address list {}; it has a line of `NAME HOST:PORT [URL]` for each witness",
             path.display()
         )
     })?;
-    let read = parse(&text).and_then(|listed| Ok((of_seats(&listed, founding)?, listed)));
-    read.with_context(|| format!("in the address list {}", path.display()))
+    parse(&text).with_context(|| format!("in the address list {}", path.display()))
+}
+
+/// The URLs that players are told, and whose each is. Every seat's first comes before any seat's second.
+pub fn for_players(addresses: &[Address]) -> (Vec<String>, BTreeMap<String, String>) {
+    let nth = |n| {
+        addresses.iter().filter_map(move |it| Some((it.urls().nth(n)?.clone(), it.name.clone())))
+    };
+    let owned = Vec::from_iter((0..URLS_MAX).flat_map(nth));
+    (owned.iter().map(|(url, _)| url.clone()).collect(), owned.into_iter().collect())
 }
 
 fn of_seats(listed: &Listed, founding: &Founding) -> anyhow::Result<Vec<Address>> {
@@ -47,6 +72,7 @@ fn of_seats(listed: &Listed, founding: &Founding) -> anyhow::Result<Vec<Address>
                 witness: change.address.parse().unwrap_or(SocketAddr::from(([0; 4], 0)).into()),
                 host_and_port: change.address.clone(),
                 public_url: Some(change.url.clone()).filter(|url| is_url(url)),
+                other_urls: Vec::new(),
             }),
             // Any other line may be for a hand-over that is still to be learned.
             (None, None) => {
@@ -69,19 +95,29 @@ pub fn parse(text: &str) -> anyhow::Result<Listed> {
     let lines = text.lines().flat_map(|line| line.trim_start_matches('\u{feff}').split('\r'));
     for (number, line) in (1..).zip(lines) {
         let words = line.split_whitespace().take_while(|word| !word.starts_with('#'));
-        let (name, witness, url) = match words.collect::<Vec<_>>()[..] {
+        let words: Vec<_> = words.collect();
+        let (name, witness, urls) = match words[..] {
             [] => continue,
-            [name, witness] => (name, witness, None),
-            [name, witness, url] => (name, witness, Some(url.trim_end_matches('/'))),
+            [name, witness, ref urls @ ..]
+                if urls.len() < 2 || urls.iter().all(|it| is_url(it)) =>
+            {
+                (name, witness, urls)
+            }
             // Not quoted, since a mistyped path may lead to a secret.
             _ => bail!("line {number} is not `NAME HOST:PORT [URL]`"),
         };
-        ensure!(url.is_none_or(is_url), "{name}'s URL must start with http:// or https://");
+        ensure!(
+            urls.iter().all(|it| is_url(it)),
+            "{name}'s URL must start with http:// or https://"
+        );
+        ensure!(urls.len() <= URLS_MAX, "{name} has more than {URLS_MAX} URLs");
+        let mut urls = urls.iter().map(|url| url.trim_end_matches('/').to_owned());
         let address = Address {
             name: name.into(),
             witness: witness.parse().with_context(|| format!("line {number}"))?,
             host_and_port: witness.into(),
-            public_url: url.map(Into::into),
+            public_url: urls.next(),
+            other_urls: urls.collect(),
         };
         ensure!(addresses.insert(name.into(), address).is_none(), "{name} has two lines");
     }
@@ -99,12 +135,15 @@ mod tests {
     fn every_witness_needs_exactly_one_sound_line() {
         let founding = TestCommittee::of(4).founding;
         let with = |line: &str| of_seats(&parse(&format!("{THREE}{line}"))?, &founding);
-        let addresses = with("witness-3 d:4").unwrap();
+        let addresses = with("witness-3 d:4 http://east/ http://west # relays").unwrap();
+        assert_eq!(Vec::from_iter(addresses[3].urls()), ["http://east", "http://west"]);
         assert_eq!(addresses[0].public_url.as_deref(), Some("https://a.example"));
         for (line, refusal) in [
             ("", "witness-3 has no line"),
             ("witness-2 d:4", "witness-2 has two lines"),
             ("mallory d:4", "no witness \"mallory\""),
+            ("witness-3 d:4 http://a b", "line 6 is not"),
+            ("witness-3 d:4 http://a http://b http://c http://d http://e", "more than 4 URLs"),
             ("witness-3 d", "is not an address"),
             ("witness-3 d:4 d:5", "must start with http"),
         ] {

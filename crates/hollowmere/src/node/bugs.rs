@@ -79,7 +79,9 @@ pub fn stop_at_the_first(log_folder: &Path) {
         };
         // An index is rebuilt after a panic, which a damaged file can cause.
         let is_spared = |name: &str| {
-            PLAYERS_THREADS.contains(&name) || hollowmere_index::THREADS.contains(&name)
+            PLAYERS_THREADS.contains(&name)
+                || name.starts_with(hollowmere_relay::THREADS)
+                || hollowmere_index::THREADS.contains(&name)
         };
         if thread::current().name().is_some_and(is_spared) {
             return report(None);

@@ -51,10 +51,11 @@ pub struct Settings {
     /// The name on a newcomer's card. With it, a key that has no seat yet follows and accepts one.
     #[arg(long, env = "HOLLOWMERE_NAME", value_name = "NAME")]
     pub name: Option<String>,
-    /// Where the witnesses are: a line of `NAME HOST:PORT [URL]` for each.
+    /// Where the witnesses are: a line of `NAME HOST:PORT [URL...]` for each.
     #[arg(long, env = "HOLLOWMERE_ADDRESSES", value_name = "FILE")]
     pub addresses: Option<PathBuf>,
     /// A public URL to follow [default: all in the address list, which a node with a key always asks].
+    /// A relay reads history there.
     #[arg(
         long,
         env = "HOLLOWMERE_FOLLOW",
@@ -132,6 +133,18 @@ pub struct Settings {
     /// The card of the private witness whose sentry this follower is.
     #[arg(long, env = "HOLLOWMERE_SENTRY_FOR", value_name = "FILE")]
     pub sentry_for: Option<PathBuf>,
+    /// The URL of a relay through which this witness takes players. Its own public port is then on loopback.
+    #[arg(
+        long,
+        env = "HOLLOWMERE_RELAYS",
+        hide_env_values = true,
+        value_name = "URL",
+        value_delimiter = ','
+    )]
+    pub relays: Option<Vec<String>>,
+    /// The card of the witness whose players this relay serves.
+    #[arg(long, env = "HOLLOWMERE_RELAY_FOR", value_name = "FILE")]
+    pub relay_for: Option<PathBuf>,
     /// Where to serve metrics and health.
     #[arg(long, env = "HOLLOWMERE_LISTEN_ADMIN", value_name = "IP:PORT")]
     pub listen_admin: Option<SocketAddr>,
@@ -212,6 +225,8 @@ pub struct Config {
     pub listen_followers: Option<SocketAddr>,
     pub sentries: Vec<String>,
     pub sentry_for: Option<PathBuf>,
+    pub relays: Vec<String>,
+    pub relay_for: Option<PathBuf>,
     pub listen_admin: SocketAddr,
     pub threads: usize,
     pub limits: Limits,
@@ -288,14 +303,20 @@ impl Config {
         let cores = std::thread::available_parallelism().ok();
         let threads = flags.threads.or(file.threads).or(cores).map_or(2, NonZeroUsize::get);
         let sentries = flags.sentries.clone().or(file.sentries.clone()).unwrap_or_default();
-        let is_private = sentries.iter().any(|url| !url.trim().is_empty());
+        let relays = flags.relays.clone().or(file.relays.clone()).unwrap_or_default();
+        let relay_for =
+            (flags.relay_for.clone()).or(file.relay_for.as_ref().map(|it| home.join(it)));
+        let is_relay = relay_for.is_some();
+        let defaults = if is_relay { Limits::for_relay() } else { Limits::default() };
+        let is_private = sentries.iter().chain(&relays).any(|url| !url.trim().is_empty());
         let public = if is_private { "127.0.0.1:7601" } else { "0.0.0.0:7601" };
         macro_rules! limits {
             ($($key:ident),*; $($derived:ident),*) => {
                 Limits {
                     is_follower: false,
+                    is_relay,
                     cores: threads.try_into().unwrap_or(u32::MAX),
-                    $($key: flags.$key.or(file.$key).unwrap_or(Limits::default().$key),)*
+                    $($key: flags.$key.or(file.$key).unwrap_or(defaults.$key),)*
                     $($derived: flags.$derived.or(file.$derived),)*
                 }
             };
@@ -342,6 +363,8 @@ impl Config {
             listen_followers: flags.listen_followers.or(file.listen_followers),
             sentries,
             sentry_for: flags.sentry_for.or(file.sentry_for.map(|card| home.join(card))),
+            relays,
+            relay_for,
             listen_admin: listen(flags.listen_admin, file.listen_admin, "127.0.0.1:7602"),
             threads,
         }

@@ -2,7 +2,7 @@
 //!
 //! On a long path that loses packets, one TCP connection carries about 160 kB/s. This link has the
 //! [congestion window](super::window) of the witnesses' links, and a stream for each request.
-//! Either end may dial, so a private witness can serve its sentries without an open port.
+//! Either end may dial, so a private witness can serve its sentries and relays without an open port.
 //!
 //! A request is `topic length (u8) || topic || body length (u32) || body`, and an answer is
 //! `length (u32) || body`. A stream is reset in place of an answer that is refused.
@@ -10,6 +10,10 @@
 use super::{tls, window::Windows};
 use crate::Peers;
 use bytes::Bytes;
+use futures::{
+    Stream, StreamExt,
+    future::{Either, select},
+};
 use hollowmere_protocol::{
     Hash,
     keys::{Namespace, PublicKey, SecretKey},
@@ -24,6 +28,7 @@ use rustls::pki_types::CertificateDer;
 use std::{
     io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -35,6 +40,10 @@ const KEEP_ALIVE: Duration = Duration::from_millis(500);
 const BUFFER_BYTES: usize = 4 << 20;
 const ANSWERS_WINDOW_BYTES: u32 = 32 << 20;
 const REQUESTS_MAX: u32 = 256;
+const RELAY_REQUESTS_MAX: u32 = 1_024;
+const RELAY_UNREAD_BYTES_MAX: u32 = 4 << 20;
+/// The longest answer to a relay.
+pub const FEED_BYTES_MAX: usize = 256 << 20;
 /// An answer up to this long, such as a certificate, passes the longer ones.
 const SHORT_BYTES: usize = 16 << 10;
 
@@ -98,23 +107,41 @@ impl Link {
 
     /// `None` for any failure, and for an answer longer than any honest one. The caller sets a time limit.
     pub async fn ask(&self, topic: &str, body: Bytes) -> Option<Bytes> {
-        let head = [&[u8::try_from(topic.len()).ok()?], topic.as_bytes()].concat();
-        self.ask_framed(&mut [head.into(), length_of(&body)?, body]).await
+        self.ask_framed(&mut framed(topic, body)?).await
     }
 
     /// The same for the very bytes of a request.
     pub async fn ask_framed(&self, request: &mut [Bytes]) -> Option<Bytes> {
+        self.exchange(request, Peers::BODY_BYTES_MAX).await
+    }
+
+    /// As [`Self::ask`], for a relay: its witness's answers may be as long as the largest crowd.
+    pub async fn ask_witness(&self, topic: &str, body: Bytes) -> Option<Bytes> {
+        self.exchange(&mut framed(topic, body)?, FEED_BYTES_MAX).await
+    }
+
+    async fn exchange(&self, request: &mut [Bytes], bytes_max: usize) -> Option<Bytes> {
         self.0.set_receive_window(ANSWERS_WINDOW_BYTES.into());
         let (mut send, mut receive) = self.0.open_bi().await.ok()?;
         send.write_all_chunks(request).await.ok()?;
         send.finish().ok()?;
-        let length = read_length(&mut receive).await.filter(|&it| it <= Peers::BODY_BYTES_MAX)?;
+        let length = read_length(&mut receive).await.filter(|&it| it <= bytes_max)?;
         read_body(&mut receive, length).await
     }
 
     /// The other end's next request. It can make none before the first call of this.
     pub async fn next_request(&self) -> Option<Request> {
-        self.0.set_max_concurrent_bi_streams(REQUESTS_MAX.into());
+        self.next_of(REQUESTS_MAX).await
+    }
+
+    /// The same for a relay, which asks for all of its players.
+    pub async fn next_request_of_relay(&self) -> Option<Request> {
+        self.0.set_receive_window(RELAY_UNREAD_BYTES_MAX.into());
+        self.next_of(RELAY_REQUESTS_MAX).await
+    }
+
+    async fn next_of(&self, requests_max: u32) -> Option<Request> {
+        self.0.set_max_concurrent_bi_streams(requests_max.into());
         self.0.accept_bi().await.ok().map(|(send, receive)| Request(send, receive))
     }
 }
@@ -179,10 +206,34 @@ impl Request {
         read_body(&mut self.1, length).await
     }
 
+    /// `None` if the other end stops waiting for an answer first.
+    pub async fn unless_given_up<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        match select(pin!(work), pin!(self.0.stopped())).await {
+            Either::Left((done, _)) => Some(done),
+            Either::Right(_) => None,
+        }
+    }
+
     /// Ends once the other end has all of it. The caller sets a time limit.
     pub async fn answer(self, body: Bytes) -> Option<()> {
         self.0.set_priority((body.len() <= SHORT_BYTES).into()).ok()?;
         self.answer_framed(&mut [length_of(&body)?, body]).await
+    }
+
+    /// The same for an answer of `length` bytes that come in pieces, as the machine's link has room.
+    pub async fn answer_in_pieces(
+        mut self,
+        length: usize,
+        pieces: impl Stream<Item = Bytes>,
+        is_urgent: bool,
+    ) -> Option<()> {
+        self.0.set_priority(if length <= SHORT_BYTES { 2 } else { is_urgent.into() }).ok()?;
+        self.0.write_all(&u32::try_from(length).ok()?.to_le_bytes()).await.ok()?;
+        let mut pieces = pin!(pieces);
+        while let Some(piece) = pieces.next().await {
+            self.0.write_chunk(piece).await.ok()?;
+        }
+        self.answer_framed(&mut []).await
     }
 
     /// The same for the very bytes of an answer.
@@ -197,6 +248,11 @@ impl Drop for Request {
     fn drop(&mut self) {
         let _ = self.0.reset(VarInt::default());
     }
+}
+
+fn framed(topic: &str, body: Bytes) -> Option<[Bytes; 3]> {
+    let head = [&[u8::try_from(topic.len()).ok()?], topic.as_bytes()].concat();
+    Some([head.into(), length_of(&body)?, body])
 }
 
 fn length_of(body: &[u8]) -> Option<Bytes> {

@@ -24,6 +24,7 @@ impl Config {
             ("follow", &mut self.follow),
             ("indexes", &mut self.indexes),
             ("sentries", &mut self.sentries),
+            ("relays", &mut self.relays),
         ] {
             // A list in a variable may be empty, or have spaces after its commas.
             let given = urls.iter().map(|url| url.trim()).filter(|url| !url.is_empty());
@@ -38,6 +39,18 @@ impl Config {
         ensure!(
             self.sentry_for.is_none() || self.key.is_none() && self.follow.is_empty(),
             "a sentry follows its witness alone, so leave out `key` and `follow`, or `sentry_for`"
+        );
+        ensure!(
+            self.relays.is_empty() || self.key.is_some(),
+            "only a witness has `relays`; a relay names its witness with `relay_for`"
+        );
+        ensure!(
+            self.relay_for.is_none() || self.key.is_none() && self.sentry_for.is_none(),
+            "a relay has no key and is no sentry, so leave out `key` and `sentry_for`, or `relay_for`"
+        );
+        ensure!(
+            !self.relays.iter().any(|url| self.sentries.contains(url)),
+            "a URL is in both `relays` and `sentries`; keep it where it says what runs there"
         );
         for (key, limit) in serde_json::json!(self.limits).as_object().into_iter().flatten() {
             ensure!(

@@ -1,0 +1,53 @@
+//! A witness dials its relays, and feeds them.
+
+use std::{convert::Infallible, sync::Arc};
+
+use hollowmere_gateway::{LinkServer, MachineClock, Serving, Source};
+use hollowmere_network::{Uplink, links::followers::Link};
+use hollowmere_protocol::{Hash, keys::SecretKey};
+use hollowmere_relay::{Publisher, Workers, link};
+
+use super::SENTRY_PAUSE;
+use crate::remote::Remotes;
+
+pub struct Relays {
+    pub remotes: Remotes,
+    /// `None` if there are no relays.
+    pub publisher: Option<Arc<Publisher>>,
+}
+
+impl Relays {
+    pub fn new(urls: &[String], source: &Arc<dyn Source>, uplink: &Uplink) -> anyhow::Result<Self> {
+        let publisher = || {
+            Publisher::new(
+                source.clone(),
+                uplink.clone(),
+                Box::new(MachineClock),
+                Workers::for_witness(),
+            )
+        };
+        Ok(Self { remotes: Remotes::new(urls)?, publisher: (!urls.is_empty()).then(publisher) })
+    }
+
+    /// All of it runs on the links' thread, so that a feed's packets take no thread that votes.
+    pub async fn feed(
+        &self,
+        (key, world): (&SecretKey, Hash),
+        public: &Serving,
+        links: &LinkServer,
+    ) -> Infallible {
+        if let Some(publisher) = self.publisher.clone() {
+            let (remotes, key, port) = (self.remotes.clone(), key.clone(), public.relayed_ports());
+            let keeper = publisher.clone();
+            links.runtime().spawn(async move { keeper.keep().await });
+            links.runtime().spawn(async move {
+                let serve = |link: Link| {
+                    let port = port(link.address());
+                    tokio::spawn(link::serve(link, publisher.clone(), port));
+                };
+                remotes.keep_links((&key, world), SENTRY_PAUSE, serve).await
+            });
+        }
+        std::future::pending().await
+    }
+}

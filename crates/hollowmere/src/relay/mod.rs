@@ -1,0 +1,79 @@
+//! A relay as a process: its settings and its ports. It keeps nothing on disk.
+
+mod admin;
+mod line;
+
+use std::sync::Arc;
+
+use anyhow::{Context as _, bail};
+use hollowmere_gateway::{Feed, Gateway, MachineClock, Sentry, Upstream};
+use hollowmere_protocol::{Card, Founding};
+use hollowmere_relay::{Relay, Workers};
+
+use crate::{
+    Program, files,
+    node::{addresses, config::Config, port, stop_signal},
+};
+
+pub struct RelayNode {
+    pub program: Program,
+    pub config: Config,
+    pub founding: Arc<Founding>,
+    /// Its witness's.
+    pub card: Card,
+    pub relay: Arc<Relay>,
+    /// Empty without an address list.
+    addresses: Vec<addresses::Address>,
+    sentry: Arc<Sentry>,
+}
+
+impl RelayNode {
+    /// Refuses wrong settings with a sentence that says what to do. A relay runs no rules, so it serves any game.
+    pub fn open(program: Program, config: Config) -> anyhow::Result<Self> {
+        let card = config.relay_for.as_deref();
+        let card =
+            card.context("name the card of this relay's witness: `--relay-for NAME.card.json`")?;
+        let card: Card = files::read_json(card, "a card")?;
+        let founding = Arc::new(files::read_founding(&config.founding)?);
+        let addresses = match config.addresses.try_exists()? {
+            // A relay learns the hand-overs only later, so a newcomer's line counts as much as a founder's.
+            true => addresses::read_lines(&config.addresses)?.into_values().collect(),
+            false => Vec::new(),
+        };
+        let sentry = Sentry::new(card.ed25519);
+        let line = Box::new(line::Lines::new(sentry.link.clone(), &config.follow)?);
+        let workers = Workers::for_relay(config.threads);
+        let relay = Relay::new(founding.clone(), line, Box::new(MachineClock), workers);
+        Ok(Self { program, config, founding, card, relay, addresses, sentry })
+    }
+
+    /// Serves players from `feed` and `upstream`, which are [`Self::relay`]'s outside of trials, until SIGTERM or Ctrl-C.
+    pub async fn serve(
+        &self,
+        feed: Box<dyn Feed>,
+        upstream: Arc<dyn Upstream>,
+    ) -> anyhow::Result<()> {
+        let (config, stop) = (&self.config, stop_signal()?);
+        let (gateways, owners) = addresses::for_players(&self.addresses);
+        let gateway = hollowmere_gateway::Config {
+            limits: port::within_open_files(config.limits),
+            gateways,
+            owners,
+            sentry: Some(self.sentry.clone()),
+            ..Default::default()
+        };
+        let gateway = Gateway::for_relay(feed, upstream, gateway);
+        let port::Ports { public, links, admin, .. } =
+            port::open(&gateway, (self.program.page)(), config).await?;
+        let routes = admin::routes(self.relay.clone(), gateway, config);
+        let (witness, world) = (&self.card.name, self.founding.id());
+        tracing::info!(witness, %world, public = %public.address, admin = %config.listen_admin, "started a relay");
+        tokio::select! {
+            served = axum::serve(admin, routes).into_future() => served?,
+            () = self.relay.run() => unreachable!("it runs for ever"),
+            () = links.failed() => bail!("the listener for the witness has failed; start the relay again"),
+            () = stop => tracing::info!("stopping"),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,68 @@
+//! Both ends on a real [link](hollowmere_network::links::followers), which the witness has dialled.
+
+use crate::{Line, Publisher, Subscriber, Topic};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use hollowmere_gateway::RelayedPort;
+use hollowmere_network::links::followers::{Link, Request, Slot};
+use hollowmere_protocol::{decode, encode};
+use std::{sync::Arc, time::Duration};
+use tokio::{task::JoinSet, time::timeout};
+
+/// A follower's longest request, with its wrapping.
+const REQUEST_BYTES_MAX: usize = (1 << 20) + (32 << 10);
+/// For reading a request. An answer may take as long as the link lasts, since the relay gives up by itself.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+struct Service {
+    publisher: Arc<Publisher>,
+    subscriber: Subscriber,
+    port: RelayedPort,
+}
+
+/// Serves one relay until its link closes.
+pub async fn serve(link: Link, publisher: Arc<Publisher>, port: RelayedPort) {
+    let service = Arc::new(Service { subscriber: publisher.subscriber(), publisher, port });
+    // Dropping these ends whatever the relay still waited for.
+    let mut exchanges = JoinSet::new();
+    while let Some(request) = link.next_request_of_relay().await {
+        while exchanges.try_join_next().is_some() {}
+        let service = service.clone();
+        exchanges.spawn(async move { service.exchange(request).await });
+    }
+}
+
+impl Service {
+    async fn exchange(&self, mut request: Request) -> Option<()> {
+        let read = async {
+            let (topic, length) = request.head().await.filter(|it| it.1 <= REQUEST_BYTES_MAX)?;
+            Some((Topic::named(&topic)?, request.body(length).await?))
+        };
+        let (topic, body) = timeout(PATIENCE, read).await.ok()??;
+        match topic {
+            Topic::Feed => {
+                let answer = request.unless_given_up(self.subscriber.answer(&body)).await??;
+                let (length, is_urgent) = (answer.bytes.len(), answer.is_urgent);
+                request.answer_in_pieces(length, self.publisher.pieces(answer), is_urgent).await
+            }
+            Topic::Actions => {
+                request.answer(encode(&self.port.admit(decode(&body).ok()?).await).into()).await
+            }
+            Topic::Lookup => {
+                let (origin, lookup) = decode(&body).ok()?;
+                request.answer(encode(&self.port.look_up(origin, lookup).await).into()).await
+            }
+        }
+    }
+}
+
+/// The line of a relay without followers.
+impl Line for Slot {
+    fn is_linked(&self) -> bool {
+        self.get().is_some()
+    }
+
+    fn ask(&self, topic: Topic, request: Bytes) -> BoxFuture<'_, Option<Bytes>> {
+        Box::pin(async move { self.get()?.ask_witness(topic.name(), request).await })
+    }
+}

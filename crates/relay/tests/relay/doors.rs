@@ -1,0 +1,125 @@
+//! Actions and lookups at a relay fare as they would at its witness.
+
+use crate::{
+    rig::{CITIZENS, Witness, get, http, patiently, until},
+    stage::{Stage, port::Raw, say},
+};
+use hollowmere_gateway::{Limits, LookupAnswer, json::SignedAction};
+use hollowmere_protocol::{
+    Action, Tick,
+    account::AccountVerb,
+    api::{Goodbye, Reason, Refusal, Reply, Request},
+    encode,
+    keys::SecretKey,
+};
+
+async fn refusal(stream: &mut Raw, action: &Action) -> Reason {
+    stream.send(Request::Submit(action.clone())).await;
+    let Some(Reply::Refusal(refusal)) = patiently(stream.reply()).await else { panic!() };
+    assert_eq!(refusal, Refusal::new(Some(action.id()), refusal.reason));
+    refusal.reason
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_action_gets_the_doors_own_verdict_and_a_forger_is_cut_off_alone() {
+    let mut witness = Witness::start(Limits::default());
+    let relayed = witness.relay().await;
+    witness.advance(&relayed).await;
+    let sign =
+        |citizen, expiry| witness.backstage.stage.lock().sign(citizen, 5, Tick(expiry), &say("hi"));
+    let (mut stream, mut forger) =
+        (Raw::open(&relayed.serving).await, Raw::open(&relayed.serving).await);
+    assert_eq!(refusal(&mut stream, &sign(1, 1)).await, Reason::Expired);
+    assert_eq!(refusal(&mut stream, &sign(1, 900)).await, Reason::TooEarly);
+    *witness.backstage.is_halting.lock() = true;
+    assert_eq!(
+        refusal(&mut stream, &sign(1, 900)).await,
+        Reason::NotReady,
+        "a later tick may allow it"
+    );
+
+    let forged = Action { signature: sign(2, 9).signature, ..sign(1, 9) };
+    for _ in 0..100 {
+        forger.send(Request::Submit(forged.clone())).await;
+    }
+    while patiently(forger.reply()).await.unwrap() != Reply::Goodbye(Goodbye::Forged) {}
+    stream.send(Request::Submit(sign(1, 9))).await;
+    let lane = until(|| witness.backstage.lane.lock().clone().filter(|it| !it.is_empty())).await;
+    assert_eq!(lane, [sign(1, 9)]);
+    stream.send(Request::Ping(3)).await;
+    assert_eq!(
+        stream.reply().await,
+        Some(Reply::Pong(3)),
+        "a forged copy's refusal is not this player's"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_seats_relays_together_give_an_address_the_joins_of_one_door() {
+    let mut witness =
+        Witness::on(Stage::new(4, 0, 0), Limits { joins_per_site: 3, ..Limits::default() });
+    let relays = [witness.relay().await, witness.relay().await];
+    let founding = witness.backstage.founding.clone();
+    let join = |citizen: u32| {
+        let (key, verb) =
+            (SecretKey::from_seed(&rand::random()), AccountVerb::Join { name: "tester".into() });
+        Action::sign(&founding, &key, citizen, 0, Tick(50), verb.encode().into())
+    };
+    let lane_has = |count| {
+        let lane = &witness.backstage.lane;
+        until(move || (lane.lock().as_ref()?.len() == count).then_some(()))
+    };
+    let mut streams = Vec::new();
+    for (relay, address) in [(0, "192.0.2.1"), (1, "192.0.2.1"), (0, "198.51.100.1")] {
+        streams.push(Raw::open_from(&relays[relay].serving, address).await.unwrap());
+    }
+    for citizen in 0..3 {
+        streams[citizen % 2].send(Request::Submit(join(citizen as u32))).await;
+        lane_has(citizen + 1).await;
+    }
+    for stream in &mut streams[..2] {
+        assert_eq!(refusal(stream, &join(3)).await, Reason::JoinElsewhere);
+    }
+    for (address, citizen, status) in [("192.0.2.1", 4, 429), ("203.0.113.1", 5, 202)] {
+        let request = http().post(format!("http://{}/v1/actions", relays[1].serving.address));
+        let request =
+            request.header("x-forwarded-for", address).json(&SignedAction::from(join(citizen)));
+        assert_eq!(request.send().await.unwrap().status(), status);
+    }
+    streams[2].send(Request::Submit(join(6))).await;
+    lane_has(5).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_route_answers_as_at_the_witness_and_history_goes_to_a_follower() {
+    let mut witness = Witness::start(Limits::default());
+    let relayed = witness.relay().await;
+    let action = witness.bustle().remove(0);
+    for _ in 0..20 {
+        witness.advance(&relayed).await;
+    }
+    let fate = format!("/v1/fate/{}", hex::encode(encode(&action)));
+    let entity = format!("/v1/entities/{}", CITIZENS + 1);
+    let own =
+        ["/v1/founding", "/v1/handovers", "/v1/openapi.json", "/v1/ticks/newest", "/v1/ticks/19"];
+    let present = [&entity, "/v1/entities/3/pages/0", "/v1/scenes/1/1", "/v1/scenes/1/1/7"];
+    let history = [&fate, "/v1/ticks/1/receipts/0", "/v1/ticks/2/actions/900/901", "/v1/index"];
+    let wrong =
+        ["/v1/ticks/21", "/v1/ticks/x", "/v1/entities/3?tick=1", "/v1/nothing", "/v1/actions"];
+    for path in own.iter().chain(&present).chain(&history).chain(&wrong) {
+        let answer = get(&relayed.serving, path).await;
+        assert_eq!(answer, get(&witness.serving, path).await, "{path}");
+        assert_eq!(answer.0 == 200, !wrong.contains(path), "{path}: {answer:?}");
+    }
+    let status = get(&relayed.serving, "/v1/status").await.1;
+    assert!(status.contains("\"witness\":0") && status.contains("\"ready\":true"), "{status}");
+
+    for (status, is_taken) in [(200, true), (503, false)] {
+        let answer = LookupAnswer { status, content_type: None, body: "a follower's".into() };
+        relayed.tap.follower.lock().0 = Some(answer);
+        for path in own.iter().chain(&present).chain(&history) {
+            let is_followers = get(&relayed.serving, path).await.1 == "a follower's";
+            assert_eq!(is_followers, is_taken && history.contains(path), "{path}");
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! Real relays on real links, in front of a witness whose ticks come when a test says so.
+
+mod doors;
+mod feed;
+mod rig;
+#[path = "../../../gateway/tests/stage/mod.rs"]
+mod stage;
+mod updates;
