@@ -430,3 +430,14 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, severity: warn }
             exp_annotations: { summary: "Two thirds of the spare witnesses are gone." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_relays_down{instance="a",job="hollowmere"}', values: 0 1 0 0 1x10 }
+    alert_rule_test:
+      - { alertname: HollowmereRelayUnlinked, eval_time: 5m }
+      - alertname: HollowmereRelayUnlinked
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: warn }
+            exp_annotations: { summary: "This witness has no link to one of its relays." }

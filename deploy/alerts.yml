@@ -74,6 +74,12 @@ groups:
         labels: { severity: warn }
         annotations: { summary: "This witness has no link to one of its sentries." }
 
+      - alert: HollowmereRelayUnlinked
+        expr: hollowmere_relays_down > 0
+        for: 2m
+        labels: { severity: warn }
+        annotations: { summary: "This witness has no link to one of its relays." }
+
       - alert: HollowmereNotSigning
         expr: max without (phase) (hollowmere_phase{phase=~"signing|following|retired"}) == 0
         for: 10m

@@ -44,6 +44,7 @@ enum Command {
     Play(many::Play),
     Gather(many::Gather),
     Witness(Box<trial::witness::Args>),
+    Relay(Box<trial::relay::Args>),
     Phantoms(trial::phantoms::Args),
 }
 
@@ -70,6 +71,10 @@ fn run(command: Command) -> Result<bool> {
         Command::Witness(args) => {
             hollowmere::memory::keep_what_is_freed();
             trial::witness::run(*args).map(|()| true)
+        }
+        Command::Relay(args) => {
+            hollowmere::memory::keep_what_is_freed();
+            trial::relay::run(*args).map(|()| true)
         }
         Command::Phantoms(args) => {
             hollowmere::memory::keep_what_is_freed();

@@ -78,6 +78,25 @@ pub struct Usage {
     pub mbit_s_out: f64,
 }
 
+pub const RELAYS: &str = "relays";
+/// Of all relays of one machine, in the folder of the first.
+pub const RELAY_RECORDS: &str = "records.json";
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RelayRecords {
+    pub starts: Vec<RelayStart>,
+    /// With each relay's number for `witness`.
+    pub usage: Vec<Usage>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RelayStart {
+    pub relay: usize,
+    pub at_ms: u64,
+    /// When it first said that it was ready.
+    pub serving_ms: Option<u64>,
+}
+
 /// How busy a whole machine was, with the trial and with anything else.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Load {
@@ -111,7 +130,8 @@ impl Inside {
     pub fn read(run: &Path) -> Result<Self> {
         let simulated = run.join(INSIDE);
         let mut inside = if simulated.exists() { read_json(&simulated)? } else { Self::default() };
-        for path in ["log", "log.end"].into_iter().flat_map(|name| witness_files(run, name)) {
+        let logs = |name| [witness_files(run, name), files_of_each(&run.join(RELAYS), name)];
+        for path in ["log", "log.end"].into_iter().flat_map(logs).flatten() {
             let log = fs::read(path)?;
             // The place of a panic ends its line, and its message is on the next.
             for panic in String::from_utf8_lossy(&log).split(" panicked at ").skip(1) {
@@ -132,9 +152,17 @@ pub fn witness_folder(run: &Path, witness: usize) -> PathBuf {
     run.join("witnesses").join(witness.to_string())
 }
 
+pub fn relay_folder(run: &Path, relay: usize) -> PathBuf {
+    run.join(RELAYS).join(relay.to_string())
+}
+
 /// The file of this name of each witness that has one.
 pub fn witness_files(run: &Path, name: &str) -> Vec<PathBuf> {
-    let folders = fs::read_dir(run.join("witnesses")).into_iter().flatten().flatten();
+    files_of_each(&run.join("witnesses"), name)
+}
+
+fn files_of_each(parent: &Path, name: &str) -> Vec<PathBuf> {
+    let folders = fs::read_dir(parent).into_iter().flatten().flatten();
     let mut files: Vec<_> =
         folders.map(|folder| folder.path().join(name)).filter(|file| file.exists()).collect();
     files.sort();

@@ -261,6 +261,62 @@ fn a_host_does_not_wait_for_other_programs_writes_while_its_start_draws_near() {
     assert!(!calls.contains("syncfs(") && calls.contains(run::FOUNDING), "{calls}");
 }
 
+#[test]
+fn relays_that_die_pause_and_cheat_cost_only_time_with_real_packets() {
+    let hit =
+        |witness, harm| format!("{{ at_s = 3, for_s = 4, who = {{ ids = [{witness}] }}, {harm} }}");
+    let faults = [
+        hit(0, "do = 'kill_relay'"),
+        hit(1, "do = 'pause_relay'"),
+        hit(2, "do = 'byzantine_relay', how = 'lie'"),
+        hit(3, "do = 'byzantine_relay', how = 'drop'"),
+    ];
+    let world = SMALL.replace("state_mb = 4", "state_mb = 4, relays = 2");
+    let load = LOAD.replace("online = 20", "online = 60, spectators = 40");
+    let (world, faults) = (world.replace("witness_mbit_s", "link_mbit_s"), faults.join(", "));
+    let home = home_with(&format!("{world}phase = [{{ for_s = 16, {load} }}]\nfault = [{faults}]"));
+    trial(home.path()).finish();
+    let report = kept_its_promises(&home.path().join("out"));
+    let [restart] = report.relay_restarts[..] else { panic!("{report}") };
+    assert!(restart.relay == 4 && restart.serving_again_s.is_some(), "{report}");
+    assert!(report.lies_caught > 0 && report.phases[0].spectators > 0, "{report}");
+    assert!(report.phases[0].relay.unwrap().mbit_s_out > 0.0, "{report}");
+}
+
+#[test]
+fn relays_on_machines_of_their_own_make_one_trial_with_the_others() {
+    let world = SMALL.replace("state_mb = 4", "state_mb = 4, relays = 1");
+    let fault = "at_s = 3, do = 'kill_relay', who = { ids = [1] }, for_s = 2";
+    let home = home_with(&format!(
+        "{world}phase = [{{ for_s = 14, spectators = 9, {LOAD} }}]\nfault = [{{ {fault} }}]"
+    ));
+    let lab = |arguments: String| Lab::start(home.path(), &arguments);
+    for n in 0..9 {
+        let flag = if n < 4 { "" } else { " --bots" };
+        lab(format!("prepare workload.toml --work m{n}{flag}")).finish();
+    }
+    let [(_claims, witnesses), (_more, relays)] = [(); 2].map(|()| claim_addresses());
+    let start_ms = unix_ms() + 14_000;
+    let run = |n: usize, command: &str| {
+        let all = format!("--threads 1 --addresses {witnesses},{relays} --start-ms {start_ms}");
+        lab(format!("{command} --work m{n} --out all/m{n} {all}"))
+    };
+    let relay = |n| if n < 4 { "" } else { " --relay 0" };
+    let _hosts =
+        Vec::from_iter((0..8).map(|n| run(n, &format!("host --witness {}{}", n % 4, relay(n)))));
+    run(8, "play --machine 0 --machines 1").finish();
+
+    let judged_at = std::time::SystemTime::now();
+    let written_at =
+        |n| fs::metadata(home.path().join(format!("all/m{n}/records.zst")))?.modified();
+    eventually(|| (0..8).all(|n| written_at(n).is_ok_and(|at| at > judged_at)));
+    lab("gather all --out out".into()).finish();
+    let report = kept_its_promises(&home.path().join("out"));
+    assert!(report.machines.contains("for relays") && !report.machines.contains("missing"));
+    assert!(report.relay_restarts.iter().any(|it| it.relay == 5), "{report}");
+    assert!(report.comebacks[0].after == "kill_relay" && report.phases[0].spectators > 0);
+}
+
 /// Four, as a trial claims them. A port is tried only once it is claimed, or that could take it from
 /// another trial's witness.
 fn claim_addresses() -> (Vec<UdpSocket>, String) {

@@ -14,6 +14,7 @@ const STORY: &str = r#"
     $dpkg --install dist/*.deb
     grep '^hollowmere:.*:/var/lib/hollowmere:' root/etc/passwd
     grep '^ExecStart=hollowmere witness' root/usr/lib/systemd/system/hollowmere.service
+    grep '^ExecStart=hollowmere relay' root/usr/lib/systemd/system/hollowmere-relay.service
     tar -xzf dist/*.tar.gz --directory unpacked --strip-components 1
     for folder in unpacked root/usr/share/doc/hollowmere; do
         ls $folder/LICENSE-{MIT,APACHE} $folder/docs/operating.md

@@ -38,11 +38,11 @@ pub fn render(links: &[LinkReport], out: &mut String) -> std::fmt::Result {
     Ok(())
 }
 
-/// A follower's links to its sources, and a private witness's to its sentries.
+/// A follower's links to its sources, and a private witness's to its sentries and relays.
 pub fn render_remotes(report: &super::Report, out: &mut String) -> std::fmt::Result {
-    for sentry in &report.sentries {
-        let state = if sentry.has_link { "linked" } else { "DOWN: check its URL and its UDP port" };
-        writeln!(out, "sentry   {} is {state}", sentry.url)?;
+    for (kind, remote) in report.dialled() {
+        let state = if remote.has_link { "linked" } else { "DOWN: check its URL and its UDP port" };
+        writeln!(out, "{kind:<9}{} is {state}", remote.url)?;
     }
     let linked_count = report.sources.iter().filter(|it| it.has_link).count();
     match (&report.sources[..], linked_count) {

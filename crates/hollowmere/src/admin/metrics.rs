@@ -4,7 +4,7 @@
 use serde::Serialize;
 use std::{collections::BTreeMap, fmt::Debug, path::Path, sync::atomic::Ordering::Relaxed};
 
-use hollowmere_gateway::Counters;
+use hollowmere_gateway::{Counters, Gateway};
 use hollowmere_witness::{PhaseLabel, Stages};
 use prometheus_client::{
     encoding::{EncodeMetric, text},
@@ -68,9 +68,22 @@ impl Timings {
     }
 }
 
-struct Scrape(Registry);
+pub(crate) const OPENMETRICS: [(&str, &str); 1] =
+    [("content-type", "application/openmetrics-text; version=1.0.0; charset=utf-8")];
+
+pub(crate) struct Scrape(Registry);
 
 impl Scrape {
+    pub fn new() -> Self {
+        Self(Registry::with_prefix("hollowmere"))
+    }
+
+    pub fn encode(&self) -> String {
+        let mut encoded = String::new();
+        text::encode(&mut encoded, &self.0).expect("writing to a string cannot fail");
+        encoded
+    }
+
     fn add(
         &mut self,
         name: &str,
@@ -80,11 +93,11 @@ impl Scrape {
         self.0.register(name, help, metric);
     }
 
-    fn gauge(&mut self, name: &str, help: &str, value: u64) {
+    pub fn gauge(&mut self, name: &str, help: &str, value: u64) {
         self.add(name, help, ConstGauge::new(value as f64));
     }
 
-    fn counter(&mut self, name: &str, help: &str, value: u64) {
+    pub fn counter(&mut self, name: &str, help: &str, value: u64) {
         self.add(name, help, ConstCounter::new(value));
     }
 
@@ -97,7 +110,7 @@ impl Scrape {
         self.add(name, help, family);
     }
 
-    fn gauges<'a>(
+    pub fn gauges<'a>(
         &mut self,
         name: &str,
         help: &str,
@@ -110,17 +123,82 @@ impl Scrape {
         }
         self.add(name, help, family);
     }
+
+    pub fn add_gateway(&mut self, gateway: &Gateway) {
+        let counters = &gateway.counters;
+        self.gauge("players", "Streams that are open", counters.players.load(Relaxed));
+        for (name, help, counter) in [
+            ("actions_admitted", "Actions put into this witness's lane", &counters.admitted),
+            ("player_sent_bytes", "Bytes of streams", &counters.bytes_sent),
+            ("turned_away", "Connections and requests beyond the limits", &counters.turned_away),
+            ("told_to_wait", "Hellos that found no place", &counters.told_to_wait),
+            ("asked_to_move", "Players asked to use another witness", &counters.asked_to_move),
+            ("trailing_updates", "Sent late, since the link was full", &counters.trailing_updates),
+            ("sent_away", "Streams ended since updates fell behind the ticks", &counters.sent_away),
+            ("slow_readers", "Streams cut off for not reading", &counters.slow_readers),
+            (
+                "bad_forwarded_for",
+                "Requests whose trusted X-Forwarded-For ends in no address",
+                &counters.bad_forwarded_for,
+            ),
+        ] {
+            self.counter(name, help, counter.load(Relaxed));
+        }
+        let mut refused = counters.refused.lock().clone();
+        // An alert on a rate needs the series to be there before the trouble starts.
+        refused.entry(hollowmere_protocol::api::Reason::Busy).or_default();
+        self.by_reason("actions_refused", "Actions refused at the door", &refused);
+        self.by_reason("goodbyes", "Streams that the gateway ended", &counters.goodbyes.lock());
+
+        let load = gateway.load();
+        let (attendance, spectators) = (load.attendance, load.spectators);
+        for (name, help, value) in [
+            ("spectator_sent_bytes", "Bytes of spectators' streams", spectators.bytes_sent),
+            (
+                "spectators_told_to_wait",
+                "Their hellos that found no place",
+                spectators.told_to_wait,
+            ),
+            ("spectators_sent_away", "Those whom the players left no time", spectators.sent_away),
+        ] {
+            self.counter(name, help, value);
+        }
+        if let Some(line_s) = attendance.line_s {
+            self.gauge("gateway_line_seconds", "How long a newcomer would wait", u64::from(line_s));
+        }
+        for (name, help, value) in [
+            (
+                "gateway_busy",
+                "Whether the public port is at one of its limits",
+                load.is_busy.into(),
+            ),
+            ("gateway_places", "Players beyond which newcomers wait", attendance.places),
+            ("spectators", "Streams that follow an area", spectators.count),
+            (
+                "spectator_places",
+                "Spectators beyond which new ones wait",
+                spectators.attendance.places,
+            ),
+            ("gateway_in_line", "Newcomers who wait for a place", attendance.in_line),
+            ("gateway_excess_players", "Players beyond this witness's share", attendance.excess),
+            ("gateway_connections", "Connections on the public port", load.connections),
+            ("gateway_memory_bytes", "Requests and replies on their way", load.memory_bytes),
+            ("gateway_waiting_work", "Units of work that wait at the door", load.waiting_work),
+            ("gateway_waiting_messages", "Messages that wait to be read", load.waiting_messages),
+            ("gateway_waiting_bytes", "Bytes that wait to be sent", load.waiting_bytes),
+        ] {
+            self.gauge(name, help, value);
+        }
+    }
 }
 
 impl Admin {
     pub(super) fn metrics(&self) -> String {
-        let mut scrape = Scrape(Registry::with_prefix("hollowmere"));
+        let mut scrape = Scrape::new();
         self.add_world(&mut scrape);
-        self.add_players(&mut scrape);
+        scrape.add_gateway(&self.gateway);
         self.add_machine(&mut scrape);
-        let mut encoded = String::new();
-        text::encode(&mut encoded, &scrape.0).expect("writing to a string cannot fail");
-        encoded
+        scrape.encode()
     }
 
     fn add_world(&self, scrape: &mut Scrape) {
@@ -132,12 +210,16 @@ impl Admin {
             scrape.gauge("uplink_bytes_per_second", help, network.uplink().bytes_per_s());
         }
         super::seats::register(&report, &mut scrape.0);
-        for (name, remotes) in
-            [("sources_unlinked", &report.sources), ("sentries_down", &report.sentries)]
-        {
+        for (name, remotes) in [
+            ("sources_unlinked", &report.sources),
+            ("sentries_down", &report.sentries),
+            ("relays_down", &report.relays),
+        ] {
             let count = remotes.iter().filter(|it| !it.has_link).count();
             scrape.gauge(name, "Those with no link over UDP", count as u64);
         }
+        let sent_bytes = self.ties.publisher.as_ref().map_or(0, |it| it.sent_bytes());
+        scrape.counter("relays_sent_bytes", "Of the relays' feeds", sent_bytes);
         let phases = PHASES.each_ref().map(|phase| explain(phase).0);
         let phases = phases.map(|name| (name, (name == explain(&status.phase).0).into()));
         scrape.gauges("phase", "1 for the phase that it is in", "phase", phases);
@@ -240,77 +322,6 @@ impl Admin {
             "which",
             versions.map(|(which, version)| (which, version.into())),
         );
-    }
-
-    fn add_players(&self, scrape: &mut Scrape) {
-        let counters = &self.gateway.counters;
-        scrape.gauge("players", "Streams that are open", counters.players.load(Relaxed));
-        for (name, help, counter) in [
-            ("actions_admitted", "Actions put into this witness's lane", &counters.admitted),
-            ("player_sent_bytes", "Bytes of streams", &counters.bytes_sent),
-            ("turned_away", "Connections and requests beyond the limits", &counters.turned_away),
-            ("told_to_wait", "Hellos that found no place", &counters.told_to_wait),
-            ("asked_to_move", "Players asked to use another witness", &counters.asked_to_move),
-            ("trailing_updates", "Sent late, since the link was full", &counters.trailing_updates),
-            ("sent_away", "Streams ended since updates fell behind the ticks", &counters.sent_away),
-            ("slow_readers", "Streams cut off for not reading", &counters.slow_readers),
-            (
-                "bad_forwarded_for",
-                "Requests whose trusted X-Forwarded-For ends in no address",
-                &counters.bad_forwarded_for,
-            ),
-        ] {
-            scrape.counter(name, help, counter.load(Relaxed));
-        }
-        let mut refused = counters.refused.lock().clone();
-        // An alert on a rate needs the series to be there before the trouble starts.
-        refused.entry(hollowmere_protocol::api::Reason::Busy).or_default();
-        scrape.by_reason("actions_refused", "Actions refused at the door", &refused);
-        scrape.by_reason("goodbyes", "Streams that the gateway ended", &counters.goodbyes.lock());
-
-        let load = self.gateway.load();
-        let (attendance, spectators) = (load.attendance, load.spectators);
-        for (name, help, value) in [
-            ("spectator_sent_bytes", "Bytes of spectators' streams", spectators.bytes_sent),
-            (
-                "spectators_told_to_wait",
-                "Their hellos that found no place",
-                spectators.told_to_wait,
-            ),
-            ("spectators_sent_away", "Those whom the players left no time", spectators.sent_away),
-        ] {
-            scrape.counter(name, help, value);
-        }
-        if let Some(line_s) = attendance.line_s {
-            scrape.gauge(
-                "gateway_line_seconds",
-                "How long a newcomer would wait",
-                u64::from(line_s),
-            );
-        }
-        for (name, help, value) in [
-            (
-                "gateway_busy",
-                "Whether the public port is at one of its limits",
-                load.is_busy.into(),
-            ),
-            ("gateway_places", "Players beyond which newcomers wait", attendance.places),
-            ("spectators", "Streams that follow an area", spectators.count),
-            (
-                "spectator_places",
-                "Spectators beyond which new ones wait",
-                spectators.attendance.places,
-            ),
-            ("gateway_in_line", "Newcomers who wait for a place", attendance.in_line),
-            ("gateway_excess_players", "Players beyond this witness's share", attendance.excess),
-            ("gateway_connections", "Connections on the public port", load.connections),
-            ("gateway_memory_bytes", "Requests and replies on their way", load.memory_bytes),
-            ("gateway_waiting_work", "Units of work that wait at the door", load.waiting_work),
-            ("gateway_waiting_messages", "Messages that wait to be read", load.waiting_messages),
-            ("gateway_waiting_bytes", "Bytes that wait to be sent", load.waiting_bytes),
-        ] {
-            scrape.gauge(name, help, value);
-        }
     }
 
     fn add_machine(&self, scrape: &mut Scrape) {

@@ -36,6 +36,7 @@ use serde_json::{Value, json};
 use crate::{node::config::Config, remote::Remotes};
 use metrics::Timings;
 pub use metrics::stage_durations;
+pub(crate) use metrics::{OPENMETRICS, Scrape};
 pub use orders::{Reopen, Vouch};
 pub use report::{ALL_IS_WELL, PHASES, Report, WitnessRow, explain, stands_still};
 use reserve::Reserve;
@@ -114,10 +115,8 @@ impl Admin {
 
     pub fn routes(self: &Arc<Self>) -> Router {
         type Shared = State<Arc<Admin>>;
-        let openmetrics =
-            [("content-type", "application/openmetrics-text; version=1.0.0; charset=utf-8")];
         Router::new()
-            .route("/metrics", get(async move |admin: Shared| (openmetrics, admin.metrics())))
+            .route("/metrics", get(async |admin: Shared| (OPENMETRICS, admin.metrics())))
             .route("/status", get(async |admin: Shared| Json(admin.report())))
             .route("/health", get(async |admin: Shared| verdict(admin.status(), is_healthy)))
             .route("/ready", get(async |admin: Shared| verdict(admin.confirmed().await, is_ready)))

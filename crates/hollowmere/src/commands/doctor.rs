@@ -1,6 +1,7 @@
-//! `hollowmere doctor`: is this machine fit to be a witness? It is safe beside a running one.
+//! `hollowmere doctor`: is this machine fit to be a witness, or a relay? It is safe beside a running one.
 
 mod own;
+mod relay;
 
 use std::{
     collections::BTreeSet,
@@ -45,6 +46,10 @@ enum Finding {
 
 pub async fn run(args: config::Args) -> anyhow::Result<()> {
     let config = args.load()?;
+    if config.relay_for.is_some() {
+        let founding = files::read_founding(&config.founding)?;
+        return show(&relay::check(&config, &founding).await);
+    }
     config.refuse_root_in_anothers_folder()?;
     let founding = files::read_founding(&config.founding)?;
     config.refuse_a_forgotten_key()?;
@@ -64,7 +69,11 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
         ("archive", own::check_archive(&config).await),
         ("open files", judge_open_files(node::raise_open_files_limit(), config.limits.connections)),
     ];
-    for (subject, finding) in &findings {
+    show(&findings)
+}
+
+fn show(findings: &[(&str, Finding)]) -> anyhow::Result<()> {
+    for (subject, finding) in findings {
         match finding {
             Finding::Good(text) => println!("ok    {subject:<11} {text}"),
             Finding::Doubt(text) => println!("hmm   {subject:<11} {text}"),

@@ -21,25 +21,46 @@ pub struct Args {
     config: config::Args,
 }
 
+#[derive(serde::Serialize)]
+#[serde(untagged)]
+pub(super) enum AnyReport {
+    /// Of a witness or a follower.
+    Node(Box<Report>),
+    Relay(Box<crate::relay::admin::Report>),
+}
+
 /// 64 witnesses then take 16 lines.
 const COLUMNS: usize = 4;
 /// Longer than a restart takes.
 const DEAD_S: u64 = 60;
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let report = fetch(&config::local_url(args.config.load()?.listen_admin)).await?;
-    match args.json {
-        true => println!("{}", serde_json::to_string_pretty(&report)?),
-        false => print!("{}", render(&report)?),
+    match fetch_any(&config::local_url(args.config.load()?.listen_admin)).await? {
+        report if args.json => println!("{}", serde_json::to_string_pretty(&report)?),
+        AnyReport::Node(report) => print!("{}", render(&report)?),
+        AnyReport::Relay(report) => print!("{}", report.render()?),
     }
     Ok(())
 }
 
 pub(super) async fn fetch(url: &str) -> anyhow::Result<Report> {
+    match fetch_any(url).await? {
+        AnyReport::Node(report) => Ok(*report),
+        AnyReport::Relay(_) => {
+            anyhow::bail!("{url} is a relay's admin port; do this at its witness")
+        }
+    }
+}
+
+pub(super) async fn fetch_any(url: &str) -> anyhow::Result<AnyReport> {
     let answer = super::local_http()?.get(format!("{url}/status")).send().await;
     let answer = answer
         .with_context(|| format!("no witness answers at {url}; start it, or pass its --config"))?;
-    read_report(url, &answer.bytes().await?)
+    let answer = answer.bytes().await?;
+    match serde_json::from_slice(&answer) {
+        Ok(report) => Ok(AnyReport::Relay(report)),
+        Err(_) => Ok(AnyReport::Node(read_report(url, &answer)?.into())),
+    }
 }
 
 fn read_report(url: &str, answer: &[u8]) -> anyhow::Result<Report> {
@@ -78,20 +99,7 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         "tick     {} saved, {} due; {} players here",
         status.saved, report.due, report.players
     )?;
-    let Attendance { places, places_with_reserve, in_line, line_s, excess } = report.attendance;
-    write!(out, "places   {places}, or {places_with_reserve} if other witnesses fail")?;
-    if in_line > 0 {
-        let wait = line_s.map_or("which has not moved".into(), |s| format!("for about {s} s"));
-        write!(out, "; {in_line} wait in line, {wait}")?;
-    }
-    if excess > 0 {
-        write!(out, "; {excess} players beyond its share are asked to move")?;
-    }
-    writeln!(out)?;
-    if let Spectators { count: count @ 1.., attendance, .. } = report.spectators {
-        let Attendance { places, in_line, .. } = attendance;
-        writeln!(out, "watching {count} spectators, of {places} at most; {in_line} wait in line")?;
-    }
+    render_places(report.attendance, report.spectators, &mut out)?;
     if let Some(missing @ 1..) = report.missing_ticks {
         writeln!(out, "history  {missing} ticks are missing here, and are asked of the others")?;
     }
@@ -185,6 +193,28 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         writeln!(out, "{}", line.join(" ").trim_end())?;
     }
     Ok(out)
+}
+
+pub(crate) fn render_places(
+    players: Attendance,
+    spectators: Spectators,
+    out: &mut String,
+) -> std::fmt::Result {
+    let Attendance { places, places_with_reserve, in_line, line_s, excess } = players;
+    write!(out, "places   {places}, or {places_with_reserve} if other witnesses fail")?;
+    if in_line > 0 {
+        let wait = line_s.map_or("which has not moved".into(), |s| format!("for about {s} s"));
+        write!(out, "; {in_line} wait in line, {wait}")?;
+    }
+    if excess > 0 {
+        write!(out, "; {excess} players beyond its share are asked to move")?;
+    }
+    writeln!(out)?;
+    if let Spectators { count: count @ 1.., attendance, .. } = spectators {
+        let Attendance { places, in_line, .. } = attendance;
+        writeln!(out, "watching {count} spectators, of {places} at most; {in_line} wait in line")?;
+    }
+    Ok(())
 }
 
 fn render_seats(report: &Report, out: &mut String) -> std::fmt::Result {

@@ -58,6 +58,9 @@ pub struct NewWorld {
     /// The version of the rules that a new world begins with. The default is the newest.
     #[arg(long, value_name = "VERSION")]
     rules_version: Option<u32>,
+    /// Give each witness a relay for this run, through which the page and the bots play.
+    #[arg(long)]
+    relays: bool,
 }
 
 pub async fn run(program: Program, folder: &Path, port: u16, new: &NewWorld) -> anyhow::Result<()> {
@@ -77,7 +80,7 @@ pub async fn run(program: Program, folder: &Path, port: u16, new: &NewWorld) -> 
     let founding = Arc::new(files::read_founding(&record)?);
     program.check(&founding)?;
 
-    let mut witnesses = Witnesses::prepare(folder, &founding).await?;
+    let mut witnesses = Witnesses::prepare(folder, &founding, new.relays).await?;
     let all: Vec<usize> = (0..founding.witnesses.len()).collect();
     witnesses.start(&all)?;
     let urls: Arc<[String]> = witnesses.view().into_iter().map(|witness| witness.url).collect();

@@ -3,13 +3,14 @@
 
 use std::{
     fs::{self, File},
+    net::SocketAddr,
     path::{Path, PathBuf},
     process::Stdio,
     time::Duration,
 };
 
 use anyhow::{Context, ensure};
-use hollowmere_protocol::Founding;
+use hollowmere_protocol::{Card, Founding};
 use serde::{Deserialize, Serialize};
 use tokio::{
     process::{Child, Command},
@@ -22,11 +23,18 @@ use super::{
 };
 use crate::node::config;
 
+const NODE: &[&str] = &["witness", "--until-stdin-closes", "--execute-twice"];
+const RELAY: &[&str] = &["relay", "--until-stdin-closes"];
+const ONE_ADDRESS: &str = "# Every bot and browser comes from the same address.\n\
+    connections_per_address = 18000\nmessages_per_address_per_s = 60000\n\
+    player_mb_per_address_per_s = 100\n";
+
 pub struct Witnesses {
     /// Noted at the start: once a build has replaced this program, the system no longer gives its path.
     program: PathBuf,
     all: Vec<Witness>,
     follower: Witness,
+    relays: Vec<Witness>,
     sides: watch::Sender<Sides>,
     _ports: Vec<ReservedPort>,
 }
@@ -36,6 +44,7 @@ struct Witness {
     folder: PathBuf,
     url: String,
     admin_url: String,
+    command: &'static [&'static str],
     process: Option<Child>,
 }
 
@@ -50,9 +59,13 @@ pub struct WitnessView {
 }
 
 impl Witnesses {
-    /// Gives each witness its ports, and an address list that leads through the relays. The public
-    /// port stays the same from run to run, because citizen files name it.
-    pub async fn prepare(world: &Path, founding: &Founding) -> anyhow::Result<Self> {
+    /// Gives each witness its ports, and an address list that leads through the splittable links. The public
+    /// port stays the same from run to run, because citizen files name it. A relay, if there is one, has that port.
+    pub async fn prepare(
+        world: &Path,
+        founding: &Founding,
+        has_relays: bool,
+    ) -> anyhow::Result<Self> {
         let names: Vec<_> = founding.witnesses.iter().map(|card| card.name.as_str()).collect();
         let mut reserved = Vec::new();
         for name in &names {
@@ -67,7 +80,7 @@ impl Witnesses {
         let free: Vec<_> = reserved.iter().map(|port| port.address).collect();
         let (ports, _) = free.as_chunks::<4>();
         let sides = watch::Sender::new(vec![0; names.len()]);
-        let mut all = Vec::new();
+        let (mut all, mut relays) = (Vec::new(), Vec::new());
         let follower_ports = [ReservedPort::new()?, ReservedPort::new()?];
         for (id, (name, [witnesses, public, admin, followers])) in
             names.iter().zip(ports).enumerate()
@@ -79,14 +92,20 @@ impl Witnesses {
                 list += &format!("{name} {relay} http://{public}\n");
             }
             let index = follower_ports[0].address;
+            let (url, mut public, mut relayed) = (format!("http://{public}"), *public, Vec::new());
+            if has_relays {
+                let own = [ReservedPort::new()?, ReservedPort::new()?, ReservedPort::new()?];
+                let [hidden, link, admin] = own.each_ref().map(|port| port.address);
+                relays.push(Witness::relay(world, &founding.witnesses[id], [public, link, admin])?);
+                (public, relayed) = (hidden, vec![&url]);
+                reserved.extend(own);
+            }
             let settings = format!(
                 "# Written anew by each `hollowmere dev`.\n\
                  key = 'witness.key'\nfounding = '../founding.json'\nthreads = 2\n\
                  # The whole world is in one folder, so its witnesses can only be restored together.\n\
                  standing_word = 'never-restored'\n\
-                 # Every bot and browser comes from the same address.\n\
-                 connections_per_address = 18000\nmessages_per_address_per_s = 60000\n\
-                 player_mb_per_address_per_s = 100\njoins_per_site = 100000\n\
+                 {ONE_ADDRESS}joins_per_site = 100000\nrelays = {relayed:?}\n\
                  indexes = ['http://{index}']\n\
                  listen_witnesses = '{witnesses}'\nlisten_public = '{public}'\nlisten_admin = '{admin}'\n\
                  # The public port is kept from an earlier run, and may be taken for UDP by now.\n\
@@ -95,12 +114,12 @@ impl Witnesses {
             let folder = world.join(name);
             fs::write(folder.join("addresses.txt"), list)?;
             fs::write(folder.join(config::FILE_NAME), settings)?;
-            let (url, admin_url) = (format!("http://{public}"), format!("http://{admin}"));
-            all.push(Witness { name: name.to_string(), folder, url, admin_url, process: None });
+            let (name, admin_url) = (name.to_string(), format!("http://{admin}"));
+            all.push(Witness { name, folder, url, admin_url, command: NODE, process: None });
         }
         let follower = Witness::follower(world, &all, &follower_ports)?;
         let _ports = reserved.into_iter().chain(follower_ports).collect();
-        Ok(Self { program: std::env::current_exe()?, all, follower, sides, _ports })
+        Ok(Self { program: std::env::current_exe()?, all, follower, relays, sides, _ports })
     }
 
     pub fn view(&mut self) -> Vec<WitnessView> {
@@ -116,10 +135,11 @@ impl Witnesses {
         views.collect()
     }
 
-    /// Also starts the follower, unless it runs.
+    /// Also starts the follower and the relays, unless they run.
     pub fn start(&mut self, ids: &[usize]) -> anyhow::Result<()> {
         self.check(ids)?;
         self.follower.start(&self.program)?;
+        self.relays.iter_mut().try_for_each(|relay| relay.start(&self.program))?;
         ids.iter().try_for_each(|&id| self.all[id].start(&self.program))
     }
 
@@ -144,7 +164,7 @@ impl Witnesses {
 
     /// The logs of witnesses that ended although nobody stopped them. Each is reported once.
     pub fn take_failed(&mut self) -> Vec<PathBuf> {
-        let failed = self.all.iter_mut().chain([&mut self.follower]).filter_map(|witness| {
+        let failed = self.processes().filter_map(|witness| {
             witness.process.take_if(|process| !matches!(process.try_wait(), Ok(None)))?;
             Some(witness.log_path())
         });
@@ -152,15 +172,15 @@ impl Witnesses {
     }
 
     pub async fn stop_all_cleanly(&mut self) {
-        let processes = self
-            .all
-            .iter_mut()
-            .chain([&mut self.follower])
-            .filter_map(|witness| witness.process.take());
+        let processes = self.processes().filter_map(|witness| witness.process.take());
         // Waiting closes a process's standard input, and dropping it kills one that is slow to go.
         let ends = processes.map(|mut process| async move { process.wait().await });
         let _ =
             tokio::time::timeout(Duration::from_secs(10), futures::future::join_all(ends)).await;
+    }
+
+    fn processes(&mut self) -> impl Iterator<Item = &mut Witness> {
+        self.all.iter_mut().chain([&mut self.follower]).chain(&mut self.relays)
     }
 
     fn check(&self, ids: &[usize]) -> anyhow::Result<()> {
@@ -183,7 +203,26 @@ impl Witness {
         fs::create_dir_all(&folder)?;
         fs::write(folder.join(config::FILE_NAME), settings)?;
         let (url, admin_url) = (format!("http://{public}"), format!("http://{admin}"));
-        Ok(Self { name: name.into(), folder, url, admin_url, process: None })
+        Ok(Self { name: name.into(), folder, url, admin_url, command: NODE, process: None })
+    }
+
+    fn relay(
+        world: &Path,
+        card: &Card,
+        [public, link, admin]: [SocketAddr; 3],
+    ) -> anyhow::Result<Self> {
+        let name = format!("{}-relay", card.name);
+        let settings = format!(
+            "# Written anew by each `hollowmere dev`.\n\
+             founding = '../founding.json'\nrelay_for = 'witness.card.json'\nthreads = 1\n{ONE_ADDRESS}\
+             listen_public = '{public}'\nlisten_followers = '{link}'\nlisten_admin = '{admin}'\n"
+        );
+        let folder = world.join(&name);
+        fs::create_dir_all(&folder)?;
+        fs::write(folder.join("witness.card.json"), serde_json::to_vec_pretty(card)?)?;
+        fs::write(folder.join(config::FILE_NAME), settings)?;
+        let (url, admin_url) = (format!("http://{public}"), format!("http://{admin}"));
+        Ok(Self { name, folder, url, admin_url, command: RELAY, process: None })
     }
 
     fn is_running(&mut self) -> bool {
@@ -207,7 +246,7 @@ impl Witness {
             }
         }
         let process = command
-            .args(["witness", "--until-stdin-closes", "--execute-twice"])
+            .args(self.command)
             .current_dir(&self.folder)
             .stdin(Stdio::piped())
             .stdout(Stdio::null())

@@ -1,6 +1,6 @@
 //! A relay as a process: its settings and its ports. It keeps nothing on disk.
 
-mod admin;
+pub mod admin;
 mod line;
 
 use std::sync::Arc;
@@ -65,7 +65,7 @@ impl RelayNode {
         let gateway = Gateway::for_relay(feed, upstream, gateway);
         let port::Ports { public, links, admin, .. } =
             port::open(&gateway, (self.program.page)(), config).await?;
-        let routes = admin::routes(self.relay.clone(), gateway, config);
+        let routes = admin::routes(self, gateway);
         let (witness, world) = (&self.card.name, self.founding.id());
         tracing::info!(witness, %world, public = %public.address, admin = %config.listen_admin, "started a relay");
         tokio::select! {

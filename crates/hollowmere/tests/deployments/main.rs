@@ -13,6 +13,7 @@ mod health;
 mod players;
 mod process;
 mod proxies;
+mod relay_guide;
 mod relays;
 mod seats;
 mod sentries;

@@ -92,3 +92,23 @@ async fn a_dev_world_halts_without_a_quorum_resumes_and_outlives_its_process() {
     person.stop(Signal::KILL).await;
     until("orphans to end", async || get(witness).await.is_none().then_some(())).await;
 }
+
+#[tokio::test]
+async fn with_relays_the_page_and_the_bots_reach_no_witness() {
+    let home = tempfile::tempdir().unwrap();
+    let mut person = Person::new(home.path(), "ada");
+    person.start("exec hollowmere dev --port 0 --bots 10 --relays");
+    moves_on(&person).await;
+    let page = std::fs::read_to_string(person.folder.join("dev-world/address")).unwrap();
+    person.run(&format!("hollowmere join Ada --at {page}")).await;
+    person.run("hollowmere dev stop 3").await;
+    person.run("hollowmere act say 'Through a relay'").await;
+
+    let status = async |node: &str| {
+        let command = format!("hollowmere status --config dev-world/{node}/hollowmere.toml");
+        person.run(&format!("env -u HOLLOWMERE_LISTEN_ADMIN {command}")).await
+    };
+    assert!(status("witness-0").await.contains("; 0 players here"));
+    assert!(status("witness-0-relay").await.contains("a relay for witness-0 is serving"));
+    assert!(person.stop(Signal::INT).await.success());
+}

@@ -20,22 +20,23 @@ pub fn has_prometheus() -> bool {
 
 #[test]
 fn every_alert_fires_when_it_should_and_is_in_the_guide() {
-    let read = |file| fs::read_to_string(Path::new(DEPLOY).join(file)).unwrap();
-    for name in read("alerts.yml").lines().filter_map(|line| line.split_once("alert: Hollowmere")) {
-        assert!(
-            read("alerts.test.yml").contains(&format!("Hollowmere{}\n", name.1)),
-            "{name:?} has no test"
-        );
-        assert!(
-            read("../docs/watching.md").contains(&format!("| `{}` |", name.1)),
-            "{name:?} has no advice"
-        );
+    check_alerts("alerts", "watching");
+    check_alerts("relay-alerts", "relays");
+}
+
+fn check_alerts(rules: &str, page: &str) {
+    let read = |file: &str| fs::read_to_string(Path::new(DEPLOY).join(file)).unwrap();
+    let (tests, page) = (format!("{rules}.test.yml"), format!("../docs/{page}.md"));
+    for name in read(&format!("{rules}.yml"))
+        .lines()
+        .filter_map(|line| line.split_once("alert: Hollowmere"))
+    {
+        assert!(read(&tests).contains(&format!("Hollowmere{}\n", name.1)), "{name:?} has no test");
+        assert!(read(&page).contains(&format!("| `{}` |", name.1)), "{name:?} has no advice");
     }
     if has_prometheus() {
-        let test = Command::new("promtool")
-            .args(["test", "rules", "alerts.test.yml"])
-            .current_dir(DEPLOY)
-            .output();
+        let test =
+            Command::new("promtool").args(["test", "rules", &tests]).current_dir(DEPLOY).output();
         assert!(test.as_ref().unwrap().status.success(), "{test:?}");
     }
 }

@@ -56,8 +56,8 @@ impl<P: Players, C: Fn() -> u64> Distant<P, C> {
         let chance = Chance::seed_from_u64(seed ^ u64::from(share.troupe) << 32);
         let (paths, events, orders, out) = Default::default();
         let network = match network {
-            Network { link_mbit_s, cards, lines, .. } if network.regions.is_empty() => {
-                Network { link_mbit_s, cards, lines, ..Network::default() }
+            Network { link_mbit_s, cards, lines, relays, .. } if network.regions.is_empty() => {
+                Network { link_mbit_s, cards, lines, relays, ..Network::default() }
             }
             network => network,
         };

@@ -31,10 +31,10 @@ const REDIAL_MS: u64 = 250;
 const REPLAYS_KEPT: usize = 4096;
 
 pub struct Attacker {
-    /// The one at place `i` goes to witness `i % witnesses`.
+    /// The one at place `i` goes to the gateway at that place, modulo their number.
     pipes: Vec<Pipe>,
     founding: Arc<Founding>,
-    witnesses: usize,
+    gateways: Vec<usize>,
     share: Share,
     hello: Hello,
     redial_ms: u64,
@@ -78,13 +78,13 @@ impl Attacker {
         });
         let per_tick = per_s.fold(0.0, f64::max) * plan.tick_ms() as f64 / 1000.0;
         let wanted = ((per_tick / SUBMISSIONS_PER_LINK_AND_TICK).ceil() as usize).min(LINKS_MAX);
-        let witnesses = plan.founding.witnesses.len();
-        let numbers = 0..wanted.next_multiple_of(witnesses) as u32;
+        let gateways = plan.workload.public_gateways(plan.founding.witnesses.len());
+        let numbers = 0..wanted.next_multiple_of(gateways.len()) as u32;
         let world = plan.founding.id();
         Self {
             pipes: numbers.map(|number| Pipe { number, state: State::Closed }).collect(),
             founding: plan.founding.clone(),
-            witnesses,
+            gateways,
             share,
             hello: Hello {
                 version: api::VERSION,
@@ -112,7 +112,7 @@ impl Attacker {
         for (at, pipe) in self.pipes.iter_mut().enumerate() {
             if pipe.state == State::Closed {
                 *pipe = Pipe { number: pipe.number + count, state: State::Dialling };
-                let (link, witness) = (pipe.link(), at % self.witnesses);
+                let (link, witness) = (pipe.link(), self.gateways[at % self.gateways.len()]);
                 let url = newcomer_url(&self.founding, witness, out.now_ms);
                 let address = address::of_attacker(self.share, pipe.number);
                 out.orders.push_back(Order::Connect {
@@ -146,7 +146,7 @@ impl Attacker {
 
     pub fn handle_frame(&mut self, link: Link, frame: &[u8], out: &mut Output) {
         if let Ok(Reply::Refusal(refusal)) = decode(frame) {
-            let witness = (link.number as usize % self.witnesses) as WitnessId;
+            let witness = self.gateways[link.number as usize % self.gateways.len()] as WitnessId;
             out.record(0, witness, What::Refused { reason: format!("{:?}", refusal.reason) });
         }
     }
@@ -237,7 +237,7 @@ impl Attacker {
     ) -> Option<WitnessId> {
         let count = self.pipes.len();
         let first = self.chance.random_range(0..count.max(1));
-        let witness = |at: usize| (at % self.witnesses) as WitnessId;
+        let witness = |at: usize| self.gateways[at % self.gateways.len()] as WitnessId;
         let mut places = (first..count).chain(0..first);
         let at = places
             .find(|&at| self.pipes[at].state == State::Open && !avoid.contains(&witness(at)))?;

@@ -61,7 +61,7 @@ pub enum Order {
     /// To be answered with `handle_opened` or `handle_closed`.
     Connect {
         link: Link,
-        /// The seat.
+        /// The seat, or the number of a relay.
         witness: usize,
         /// A newcomer's, from its hand-over. Without one, the seat's founder is meant.
         url: Option<String>,
@@ -157,10 +157,11 @@ pub fn run(args: &Args) -> Result<()> {
     let Args { dir, shard, shards, .. } = args;
     let plan = Arc::new(check::read_plan(dir, args.start_ms)?);
     ensure!(shard < shards, "shards are numbered from 0 to --shards less one");
-    let count = plan.workload.world.witnesses + usize::from(plan.workload.follower.is_some());
+    let others = plan.workload.relays().len() + usize::from(plan.workload.follower.is_some());
+    let count = plan.workload.world.witnesses + others;
     ensure!(
         args.addresses.len() == count,
-        "give {count} addresses: each witness's, then a follower's"
+        "give {count} addresses: each witness's, then the relays' or a follower's"
     );
     let resolve = |address: &String| {
         let found = address.to_socket_addrs().ok().and_then(|mut all| all.next());
@@ -206,7 +207,7 @@ pub fn run(args: &Args) -> Result<()> {
         let files = own.map(|troupe| record::troupe_file(dir, troupe));
         let files: Vec<_> =
             files.chain((*shard == 0).then(|| record::observers_file(dir))).collect();
-        check::judge_shard(&plan, &files, &args.addresses)?
+        check::judge_shard(&plan, &files, &args.addresses[..plan.workload.world.witnesses])?
             .write(&check::verdict_file(dir, *shard))?;
     }
     Ok(())

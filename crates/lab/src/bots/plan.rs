@@ -39,10 +39,12 @@ impl Plan {
     pub fn new(workload: Workload, founding: Arc<Founding>, start_ms: u64) -> Self {
         let params = Params(founding.world);
         let spans = workload.timeline().map(|(span, _)| start_ms + span.start..start_ms + span.end);
+        let public = workload.public_gateways(workload.real(founding.witnesses.len()));
+        let order = shuffled(workload.seed, "gateways", public.len());
         Self {
             spans: spans.collect(),
             areas: shuffled(workload.seed, "areas", params.area_count() as usize),
-            gateways: shuffled(workload.seed, "gateways", workload.real(founding.witnesses.len())),
+            gateways: order.into_iter().map(|at| public[at]).collect(),
             sharing_nothing: 100,
             workload,
             founding,
@@ -115,7 +117,7 @@ impl Plan {
         self.workload.world.witnesses
     }
 
-    /// The order in which one bot tries the witnesses.
+    /// The order in which one bot tries the witnesses, or their relays.
     pub fn gateways(&self, gateway_skew: f64, rng: &mut impl Rng) -> Vec<usize> {
         let mut order = self.gateways.clone();
         order.swap(0, rank(self.gateways.len(), gateway_skew, rng));

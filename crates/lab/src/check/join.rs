@@ -18,7 +18,7 @@ use crate::{
     run::{Inside, Run, Usage},
     schedule::{FaultLog, Health, Injected, Recovery},
     tap::{self, CHEATING_LINGERS_MS, Signed},
-    workload::{Cheat, Harm, Phase},
+    workload::{Cheat, Harm, Phase, RelayHarm},
 };
 
 pub(super) const PROMISED_MS: u64 = 2_000;
@@ -110,6 +110,7 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
         phases: phases.map(|((span, phase), at)| evidence.phase(at, span, phase, &ticks)).collect(),
         phantoms: Vec::new(),
         recoveries,
+        relay_restarts: Vec::new(),
         successions,
         series: Series {
             seconds: verdict.seconds.iter().map(second_point).collect(),
@@ -249,8 +250,7 @@ impl Evidence<'_> {
     pub(super) fn cheats(&self, witness: usize, ways: &[Cheat], span: Range<u64>) -> bool {
         self.faults_on(witness).any(|fault| {
             matches!(fault.harm, Harm::Byzantine { how } if ways.contains(&how))
-                && fault.started_ms < span.end
-                && fault.ended_ms.is_none_or(|ended_ms| span.start <= ended_ms)
+                && fault.overlaps(&span)
         })
     }
 
@@ -297,17 +297,25 @@ impl Evidence<'_> {
     /// That the client was not fooled does not excuse an honest witness.
     fn judge_lies(&self, findings: &mut Findings, excuses: &mut Excuses) {
         for (&(witness, first, second), lie) in &self.verdict.lies {
-            let lies = |from_ms| {
-                self.cheats(witness.into(), &[Cheat::LieToClients], from_ms..(second + 1) * 1000)
-            };
+            let lies = |from_ms| self.lies_to_clients(witness.into(), from_ms..(second + 1) * 1000);
             if !lies((first * 1000).saturating_sub(LIES_LINGER_MS)) {
                 let at_s = second.saturating_sub(self.plan.start_ms / 1000);
-                let case = format!("honest witness {witness} failed a check at {at_s} s: {lie}");
+                let is_relay = self.plan.workload.relays().contains(&witness.into());
+                let kind = if is_relay { "relay" } else { "witness" };
+                let case = format!("honest {kind} {witness} failed a check at {at_s} s: {lie}");
                 findings.add(Promise::CertifiedOnly, case);
             } else if !lies(second * 1000) {
                 excuses.grant(Excuse::LieSeenAfterCheating);
             }
         }
+    }
+
+    /// A relay passes its witness's answers from history on as they come.
+    fn lies_to_clients(&self, gateway: usize, span: Range<u64>) -> bool {
+        let workload = &self.plan.workload;
+        let mut own = self.faults.faults_of_relay(gateway, workload.world.witnesses);
+        own.any(|(how, fault)| how == RelayHarm::Lie && fault.overlaps(&span))
+            || self.cheats(workload.network.witness_behind(gateway), &[Cheat::LieToClients], span)
     }
 
     fn judge_recoveries(
@@ -386,33 +394,17 @@ impl Evidence<'_> {
             tick_ms: (&ticks().map(|point| point.tick_ms).collect::<Histogram>()).into(),
             player_kbit_s: (&tally.kbit_s).into(),
             crowd_kbit_s: (&tally.crowd_kbit_s).into(),
-            witness: self.busiest(self.plan.start_ms + span.start..self.plan.start_ms + span.end),
+            relay: None,
+            witness: busiest(
+                self.usage,
+                self.plan.start_ms + span.start..self.plan.start_ms + span.end,
+            ),
         }
     }
 
     fn worst_10_s(&self, seconds: Range<u32>) -> Option<u64> {
         let starts = seconds.start..=seconds.end.saturating_sub(10).max(seconds.start);
         worst_p99(starts.map(|start| self.waits(start..(start + 10).min(seconds.end))))
-    }
-
-    fn busiest(&self, span: Range<u64>) -> WitnessReport {
-        let mut by_witness = BTreeMap::<usize, Vec<&Usage>>::new();
-        for usage in self.usage.iter().filter(|usage| span.contains(&usage.at_ms)) {
-            by_witness.entry(usage.witness).or_default().push(usage);
-        }
-        let mean = |figure: fn(&Usage) -> f64| {
-            let sum = |samples: &Vec<&Usage>| samples.iter().copied().map(figure).sum::<f64>();
-            round(by_witness.values().map(|all| sum(all) / all.len() as f64).fold(0.0, f64::max))
-        };
-        let peak = |figure: fn(&Usage) -> f64| {
-            round(by_witness.values().flatten().copied().map(figure).fold(0.0, f64::max))
-        };
-        WitnessReport {
-            cores: mean(|usage| usage.cores),
-            rss_mb: peak(|usage| usage.rss_mb),
-            disk_mb: peak(|usage| usage.disk_mb),
-            mbit_s_out: mean(|usage| usage.mbit_s_out),
-        }
     }
 
     /// For each witness, when it sent the right signature for each tick while that was still of
@@ -474,6 +466,26 @@ impl Evidence<'_> {
             due_s: seconds(due_ms),
             overdue: again_ms.unwrap_or(until_ms) > due_ms,
         }
+    }
+}
+
+pub(super) fn busiest(usage: &[Usage], span: Range<u64>) -> WitnessReport {
+    let mut by_witness = BTreeMap::<usize, Vec<&Usage>>::new();
+    for usage in usage.iter().filter(|usage| span.contains(&usage.at_ms)) {
+        by_witness.entry(usage.witness).or_default().push(usage);
+    }
+    let mean = |figure: fn(&Usage) -> f64| {
+        let sum = |samples: &Vec<&Usage>| samples.iter().copied().map(figure).sum::<f64>();
+        round(by_witness.values().map(|all| sum(all) / all.len() as f64).fold(0.0, f64::max))
+    };
+    let peak = |figure: fn(&Usage) -> f64| {
+        round(by_witness.values().flatten().copied().map(figure).fold(0.0, f64::max))
+    };
+    WitnessReport {
+        cores: mean(|usage| usage.cores),
+        rss_mb: peak(|usage| usage.rss_mb),
+        disk_mb: peak(|usage| usage.disk_mb),
+        mbit_s_out: mean(|usage| usage.mbit_s_out),
     }
 }
 

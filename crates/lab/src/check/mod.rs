@@ -14,6 +14,7 @@ mod join;
 mod legs;
 mod packets;
 mod players;
+mod relays;
 mod replay;
 mod report;
 #[cfg(test)]
@@ -116,6 +117,7 @@ pub fn run(dir: &Path) -> Result<Report> {
         replayed,
     })?;
     report.phantoms = crate::trial::phantoms::read_report(dir, &plan)?;
+    relays::add_to(&mut report, &plan, dir)?;
     let samples = crate::packets::read(dir)?;
     for (phase, at) in report.phases.iter_mut().zip(0..) {
         let during = samples.iter().filter(|(_, sample)| plan.phase_at(sample.at_ms) == Some(at));

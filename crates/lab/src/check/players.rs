@@ -171,7 +171,7 @@ impl Evidence<'_> {
 
     fn upsets(&self) -> Vec<Upset> {
         let mut upsets = Vec::new();
-        for fault in &self.faults.faults {
+        for fault in self.faults.faults.iter().chain(&self.faults.relay_faults) {
             upsets.push(Upset {
                 name: fault.harm.name().to_owned(),
                 from_s: self.seconds_since_start(fault.started_ms),

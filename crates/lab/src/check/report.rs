@@ -58,6 +58,8 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub phantoms: Vec<crate::trial::phantoms::PhantomsReport>,
     pub recoveries: Vec<RecoveryReport>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relay_restarts: Vec<RelayRestart>,
     #[serde(default)]
     pub successions: Vec<SuccessionReport>,
     pub series: Series,
@@ -140,6 +142,16 @@ pub struct PhaseReport {
     #[serde(default)]
     pub spectator_kbit_s: u64,
     pub witness: WitnessReport,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub relay: Option<WitnessReport>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RelayRestart {
+    pub relay: usize,
+    pub at_s: f64,
+    /// From the start of its process. `None` if it was killed again first, or the run ended.
+    pub serving_again_s: Option<f64>,
 }
 
 /// The honest actions of the bots with one kind of line.
@@ -401,6 +413,12 @@ impl fmt::Display for Report {
                 let (number, wait) = (line + 1, figures([wait.p50, wait.p99, wait.p999]));
                 writeln!(f, "  on line {number}: {in_time_percent:.1}% in time, wait {wait} ms")?;
             }
+            if let Some(WitnessReport { cores, rss_mb, mbit_s_out, .. }) = phase.relay {
+                writeln!(
+                    f,
+                    "  busiest relay: {cores:.2} cores, {rss_mb} MB, {mbit_s_out:.0} Mbit/s"
+                )?;
+            }
             if let Some(packets) = phase.packets {
                 writeln!(f, "  busiest link: {}", packets.out)?;
             }
@@ -421,6 +439,10 @@ impl fmt::Display for Report {
                 continue;
             }
             writeln!(f, "after {fault}, seat {witness} begins anew {begins} (due {due}){verdict}")?;
+        }
+        for RelayRestart { relay, at_s, serving_again_s } in &self.relay_restarts {
+            let serving = or_never(serving_again_s.map(|s| format!("after {s} s")));
+            writeln!(f, "relay {relay} started at {at_s:.0} s, and served {serving}")?;
         }
         for comeback in &self.comebacks {
             writeln!(f, "{comeback}")?;

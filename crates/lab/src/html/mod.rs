@@ -35,7 +35,8 @@ pub fn write(dir: &Path, report: &Report, crashes: &[Crash]) -> Result<PathBuf> 
     let phase_ends_s: Vec<_> =
         report.phases.iter().map(|phase| phase.from_s + phase.for_s).collect();
     let overloads = report.comebacks.iter().filter(|row| row.after == Comeback::OVERLOAD);
-    let mut bands = Vec::from_iter(log.faults.iter().map(|fault| band(fault, start_ms)));
+    let faults = log.faults.iter().chain(&log.relay_faults);
+    let mut bands = Vec::from_iter(faults.map(|fault| band(fault, start_ms)));
     bands.extend(overloads.flat_map(overload_bands));
     bands.sort_by(|one, other| one.from_s.total_cmp(&other.from_s));
     let timeline = Timeline {

@@ -20,7 +20,7 @@ use tun_rs::SyncDevice;
 use super::{
     Effort, Party, Sample,
     namespace::PACKET_BYTES_MAX,
-    router::{Links, Router},
+    router::{Links, Packet, Router},
 };
 use crate::{run::unix_ms, workload::Network};
 
@@ -35,7 +35,8 @@ const REPORT_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Shared {
     links: Arc<Links>,
-    /// The witnesses', and then the lab's.
+    /// The witnesses', the relays' and the lab's. Then the lab's further one for each relay, since one thread could not
+    /// read all that so many bots send.
     devices: Vec<SyncDevice>,
     began_at: Instant,
     effort: Mutex<Effort>,
@@ -49,7 +50,20 @@ impl Shared {
     }
 
     pub fn device_of(&self, party: Party) -> usize {
-        if let Party::Witness(id) = party { id } else { self.links.witness_count() }
+        match party {
+            Party::Witness(gateway) | Party::Relay(gateway) => gateway,
+            _ => self.links.witness_count() + self.links.relays().len(),
+        }
+    }
+
+    fn device_for(&self, packet: &Packet) -> &SyncDevice {
+        let (own, relays) = (self.device_of(packet.to), self.links.relays());
+        match packet.from {
+            Party::Relay(number) if own == relays.end => {
+                &self.devices[own + 1 + number - relays.start]
+            }
+            _ => &self.devices[own],
+        }
     }
 
     pub fn sample(&self) -> Sample {
@@ -96,7 +110,7 @@ impl Forwarder {
             }
             let mut count = 0;
             while let Some(packet) = router.poll_packet(now) {
-                shared.devices[shared.device_of(packet.to)].send(&packet.bytes)?;
+                shared.device_for(&packet).send(&packet.bytes)?;
                 count += 1;
             }
             effort.count(count, shared.began_at.elapsed() - caught_up_at);

@@ -1,7 +1,7 @@
 //! A small internet on one machine, in which the kernel's TCP and the witnesses' QUIC meet real
 //! queues, delays and losses.
 //!
-//! Each witness has a network namespace, and the lab shares one more with its bots. A namespace's
+//! Each witness and relay has a network namespace, and the lab shares one more with its bots. A namespace's
 //! only way out is a TUN device. Threads of the lab read the packets from those devices, hold or
 //! drop each as the [`router`] says, and write it to the device of its destination. Nothing reaches
 //! the machine's own network, and the kernel removes all of it when the last process ends.
@@ -30,7 +30,7 @@ use crate::workload::Network;
 
 /// Packets flow until this is dropped.
 pub struct PacketNetwork {
-    /// The witnesses', and then the lab's.
+    /// The witnesses', the relays', and then the lab's.
     namespaces: Vec<Namespace>,
     shared: Arc<Shared>,
     forwarders: Vec<JoinHandle<Result<()>>>,
@@ -39,19 +39,25 @@ pub struct PacketNetwork {
 impl PacketNetwork {
     /// The `threads` that forward packets run on the calling thread's cores.
     pub fn start(network: &Network, witnesses: usize, seed: u64, threads: usize) -> Result<Self> {
-        let parties = (0..witnesses).map(Party::Witness).chain([Party::Lab]);
-        let (namespaces, devices) = parties.map(Namespace::create).collect::<Result<_>>()?;
+        let relays = network.relays.clone().map(Party::Relay);
+        let parties = (0..witnesses).map(Party::Witness).chain(relays.clone()).chain([Party::Lab]);
+        let (namespaces, mut devices): (Vec<_>, Vec<_>) =
+            parties.map(Namespace::create).collect::<Result<_>>()?;
+        for relay in relays {
+            devices.push(namespaces.last().expect("the lab has one").add_device_for(relay)?);
+        }
+        let count = devices.len();
         let shared = Arc::new(Shared::new(network, witnesses, devices));
         let start = |number: usize| {
-            let own = (number..=witnesses).step_by(threads).collect();
+            let own = (number..count).step_by(threads).collect();
             let forwarder = Forwarder::new(shared.clone(), own, seed ^ (number as u64) << 56);
             thread::Builder::new().name("packets".into()).spawn(move || forwarder.run())
         };
-        let forwarders = (0..threads.min(witnesses + 1)).map(start).collect::<Result<_, _>>()?;
+        let forwarders = (0..threads.min(count)).map(start).collect::<Result<_, _>>()?;
         Ok(Self { namespaces, shared, forwarders })
     }
 
-    /// Only witnesses have their own. Everybody else is in the lab's.
+    /// Only witnesses and relays have their own. Everybody else is in the lab's.
     pub fn namespace(&self, party: Party) -> &Namespace {
         &self.namespaces[self.shared.device_of(party)]
     }

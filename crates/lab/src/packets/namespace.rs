@@ -55,6 +55,22 @@ impl Namespace {
         thread::spawn(create).join().ok().context("making a network namespace panicked")?
     }
 
+    /// Another device in the lab's namespace, to which it routes the packets for this party.
+    pub(super) fn add_device_for(&self, party: Party) -> Result<SyncDevice> {
+        let (to, from) = (party.address(), Party::Lab.address());
+        let name = format!("{DEVICE}{}", to.to_bits() as u16);
+        let script = format!(
+            "link set {name} mtu {PACKET_BYTES_MAX} txqueuelen {DEVICE_PACKETS_MAX} up
+             route add {to}/32 dev {name} src {from} congctl cubic\n"
+        );
+        let add = || {
+            let device = DeviceBuilder::new().name(&name).build_sync()?;
+            device.set_nonblocking(true)?;
+            Ok(run_ip(&script).map(|()| device))
+        };
+        self.within(add)?
+    }
+
     /// Moves the calling thread here for good.
     pub fn enter(&self) -> io::Result<()> {
         Ok(setns(self.0.as_fd(), CloneFlags::CLONE_NEWNET)?)
@@ -82,6 +98,10 @@ fn configure(party: Party) -> Result<()> {
     for block in [CITIZENS, LAB_AND_ATTACKERS].into_iter().filter(|_| party == Party::Lab) {
         script += &format!("route add local {block} dev lo\n");
     }
+    run_ip(&script)
+}
+
+fn run_ip(script: &str) -> Result<()> {
     let mut ip = Command::new("ip");
     ip.args(["-batch", "-"]).stdin(Stdio::piped()).stderr(Stdio::piped());
     let mut ip = ip.spawn().context("real packets need the program `ip`, from iproute2")?;

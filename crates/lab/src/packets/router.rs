@@ -4,7 +4,7 @@
 //! waits in its receiver's incoming queue. A queue serves in the order of arrival, whatever the
 //! protocol, and drops what would wait too long. That is a provider's queue, so no sender sees it.
 
-use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BinaryHeap, ops::Range, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use hollowmere_protocol::EntityId;
@@ -23,6 +23,7 @@ pub struct Links {
     network: Network,
     /// For each witness, by [`Way`].
     witnesses: Vec<[Mutex<Queue>; 2]>,
+    relays: Vec<[Mutex<Bottleneck>; 2]>,
     /// Of the bots whose line has a rate.
     citizens: Mutex<HashMap<EntityId, [Bottleneck; 2]>>,
 }
@@ -36,7 +37,9 @@ impl Links {
     pub fn new(network: &Network, witnesses: usize) -> Self {
         let bottleneck = network.mbit_s().map(|mbit_s| Bottleneck::new(mbit_s, QUEUE_TIME_MAX));
         let queue = |()| Mutex::new(Queue { bottleneck, flow: Flow::default() });
+        let relay = |()| Mutex::new(Bottleneck::new(network.relay_mbit_s(), QUEUE_TIME_MAX));
         Self {
+            relays: network.relays.clone().map(|_| [(); 2].map(relay)).collect(),
             network: network.clone(),
             witnesses: (0..witnesses).map(|_| [(); 2].map(queue)).collect(),
             citizens: Mutex::default(),
@@ -45,6 +48,10 @@ impl Links {
 
     pub fn witness_count(&self) -> usize {
         self.witnesses.len()
+    }
+
+    pub fn relays(&self) -> Range<usize> {
+        self.network.relays.clone()
     }
 
     /// What each witness's queues have carried since the last call.
@@ -71,6 +78,10 @@ impl Links {
                 flow.count(is_peers, packet.bytes.len(), passed.map(|at| at - now));
                 passed
             }
+            (Party::Relay(number), _) => {
+                let queues = &self.relays[number - self.network.relays.start];
+                queues[way as usize].lock().pass(now, payload_bytes)
+            }
             (Party::Citizen(id), _) => {
                 let Some(mbit_s) = self.network.line_of(id).mbit_s else { return Some(now) };
                 let idle = [Bottleneck::new(mbit_s, QUEUE_TIME_MAX); 2];
@@ -83,9 +94,12 @@ impl Links {
     fn path(&self, from: Party, to: Party) -> Path {
         match (from, to) {
             (Party::Witness(from), Party::Witness(to)) => self.network.path(from, to),
-            (Party::Citizen(citizen), Party::Witness(witness))
-            | (Party::Witness(witness), Party::Citizen(citizen)) => {
-                self.network.path_of_bot(citizen, witness)
+            (Party::Citizen(citizen), Party::Witness(gateway) | Party::Relay(gateway))
+            | (Party::Witness(gateway) | Party::Relay(gateway), Party::Citizen(citizen)) => {
+                self.network.path_of_bot(citizen, gateway)
+            }
+            (Party::Witness(_), Party::Relay(_)) | (Party::Relay(_), Party::Witness(_)) => {
+                self.network.path_of_relay()
             }
             _ => Path::default(),
         }
@@ -93,17 +107,20 @@ impl Links {
 }
 
 pub struct Packet {
-    from: Party,
+    pub from: Party,
     pub to: Party,
     pub bytes: Vec<u8>,
 }
 
 impl Packet {
     /// `None` for what no party sent to another, such as the kernel's own greetings in IPv6.
-    fn parse(bytes: &[u8], witness_count: usize) -> Option<Self> {
+    fn parse(bytes: &[u8], links: &Links) -> Option<Self> {
         let party = |at: usize| {
-            let party = Party::at(*bytes.get(at..)?.first_chunk()?)?;
-            (!matches!(party, Party::Witness(id) if id >= witness_count)).then_some(party)
+            Party::at(*bytes.get(at..)?.first_chunk()?).filter(|&party| match party {
+                Party::Witness(id) => id < links.witness_count(),
+                Party::Relay(number) => links.relays().contains(&number),
+                _ => true,
+            })
         };
         let is_ipv4 = bytes.first()? >> 4 == 4;
         is_ipv4.then_some(Self { from: party(12)?, to: party(16)?, bytes: bytes.to_vec() })
@@ -144,7 +161,7 @@ impl Router {
             self.lines.retain(|_, (_, used_at)| *used_at >= self.forgot_at);
             self.forgot_at = now;
         }
-        let Some(packet) = Packet::parse(bytes, self.links.witness_count()) else { return };
+        let Some(packet) = Packet::parse(bytes, &self.links) else { return };
         let Some(left_at) = self.links.pass(&packet, Way::Out, now) else { return };
         self.count += 1;
         let (from, to, number) = (packet.from, packet.to, self.count);

@@ -7,6 +7,7 @@
 
 mod health;
 mod operators;
+mod relays;
 mod sizes;
 mod succession;
 #[cfg(test)]
@@ -20,6 +21,7 @@ use std::{
 
 pub use health::{Health, Recovery, SEAT_BEGINS_MS_MAX};
 pub use operators::Knowledge;
+pub use relays::RelayConditions;
 use serde::{Deserialize, Serialize};
 pub use sizes::Resizing;
 pub use succession::Succession;
@@ -33,6 +35,8 @@ const NOT_INJECTED: usize = usize::MAX;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FaultLog {
     pub faults: Vec<Injected>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relay_faults: Vec<Injected>,
     /// Something else did them, to each machine at its own time.
     #[serde(default)]
     pub from_outside: bool,
@@ -153,7 +157,8 @@ impl Schedule {
     pub fn step(&mut self, now_ms: u64, observed: &Observed) -> Option<Step> {
         let (_, starts, index) = self.due.pop_front_if(|(at_ms, ..)| *at_ms <= now_ms)?;
         if !starts {
-            let injected = self.log.faults.iter_mut().find(|fault| fault.index == index);
+            let mut all = self.log.faults.iter_mut().chain(&mut self.log.relay_faults);
+            let injected = all.find(|fault| fault.index == index);
             let injected = injected.expect("a fault starts before it ends");
             injected.ended_ms = Some(now_ms);
             return Some(Step::Ended(injected.clone()));
@@ -176,7 +181,10 @@ impl Schedule {
         let once = matches!(harm, Harm::CorruptDisk { .. } | Harm::Diverge { .. });
         let ended_ms = (once && for_ms.is_none()).then_some(now_ms);
         let injected = Injected { index, harm, witnesses, sides, started_ms: now_ms, ended_ms };
-        self.log.faults.push(injected.clone());
+        match injected.harm {
+            Harm::Relay { .. } => self.log.relay_faults.push(injected.clone()),
+            _ => self.log.faults.push(injected.clone()),
+        }
         Some(Step::Started(injected))
     }
 
@@ -229,6 +237,7 @@ impl Schedule {
                 Harm::DiskFull => now.disk_full = true,
                 Harm::ClockSkew { offset_ms } => now.clock_offset_ms += offset_ms,
                 Harm::CorruptDisk { .. } | Harm::HandOver { .. } | Harm::Misplace { .. } => {}
+                Harm::Relay { .. } => unreachable!("those are logged apart"),
                 Harm::Diverge { bad_build: true } => {
                     // As planned, since machines that each do it at their own moment must agree.
                     let planned_ms = self.start_ms + self.faults[fault.index].at_ms;
@@ -268,6 +277,10 @@ impl Injected {
         self.witnesses.contains(&witness)
     }
 
+    pub fn overlaps(&self, span: &Range<u64>) -> bool {
+        self.started_ms < span.end && self.ended_ms.is_none_or(|ended_ms| span.start <= ended_ms)
+    }
+
     pub fn in_force_at(&self, at_ms: u64) -> bool {
         self.started_ms <= at_ms && self.ended_ms.is_none_or(|ended_ms| at_ms < ended_ms)
     }
@@ -291,19 +304,24 @@ impl FaultLog {
         Self {
             faults: self.faults.iter().filter_map(suffered).collect(),
             from_outside: true,
-            resized_ms: self.resized_ms.clone(),
+            ..self.clone()
         }
     }
 
     /// Joins the logs of witnesses that each followed the schedule on their own machine. Each is
     /// believed only about itself, so the result is what was done even if they saw different leaders.
-    pub fn gather(logs: impl IntoIterator<Item = (usize, FaultLog)>) -> Self {
+    /// The same holds for relays, whose numbers follow those of so many witnesses.
+    pub fn gather(logs: impl IntoIterator<Item = (usize, FaultLog)>, witnesses: usize) -> Self {
         let mut faults = BTreeMap::<_, Injected>::new();
         let (mut from_outside, mut resized_ms) = (false, Vec::new());
         for (witness, log) in logs {
             from_outside |= log.from_outside;
             resized_ms = resized_ms.max(log.resized_ms);
-            for own in log.faults.into_iter().filter(|fault| fault.hits(witness)) {
+            let (witness, listed) = match witness.checked_sub(witnesses) {
+                Some(behind) => (behind, log.relay_faults),
+                None => (witness, log.faults),
+            };
+            for own in listed.into_iter().filter(|fault| fault.hits(witness)) {
                 let blank = Injected { witnesses: Vec::new(), ..own.clone() };
                 let is_own = log.from_outside && own.harm.kills() || own.harm.newcomer().is_some();
                 let own_time = is_own.then_some(witness);
@@ -313,7 +331,9 @@ impl FaultLog {
                 all.ended_ms = all.ended_ms.max(own.ended_ms);
             }
         }
-        Self { faults: faults.into_values().collect(), from_outside, resized_ms }
+        let (relay_faults, faults) =
+            faults.into_values().partition(|fault| matches!(fault.harm, Harm::Relay { .. }));
+        Self { faults, relay_faults, from_outside, resized_ms }
     }
 }
 

@@ -82,7 +82,7 @@ fn a_fault_from_outside_counts_exactly_while_each_machine_was_down() {
     let health = |down: usize| {
         let outage = |id| (id < down).then_some(12_000 + 500 * id as u64..17_000);
         let logs = (0..7).map(|id| (id, written.as_suffered(outage(id).as_slice())));
-        Health::new(&workload, &FaultLog::gather(logs))
+        Health::new(&workload, &FaultLog::gather(logs, workload.world.witnesses))
     };
     assert!(health(2).quorum_connected(0, 100_000));
     let health = health(7);
@@ -213,7 +213,7 @@ fn machines_that_saw_different_leaders_are_each_believed_about_themselves() {
     let log = |hit| {
         run(&workload(&format!("{{ at_s = 1, do = 'kill', who = {{ ids = [{hit}] }} }}")), 1).log
     };
-    let gathered = FaultLog::gather([(0, log(0)), (1, log(1)), (2, log(5))]);
+    let gathered = FaultLog::gather([(0, log(0)), (1, log(1)), (2, log(5))], 3);
     assert_eq!(gathered.faults[0].witnesses, [0, 1]);
 }
 

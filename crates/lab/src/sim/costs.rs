@@ -99,6 +99,11 @@ impl Costs {
         self.link.book(written_at, BYTE_OUT * self.scale * bytes as u32)
     }
 
+    /// For bytes that cost only their time on the link. Returns when the last has left.
+    pub fn send(&self, bytes: usize) -> SystemTime {
+        self.book(&self.link, BYTE_OUT, bytes)
+    }
+
     /// When the gateway has done all that was asked of it, if that is worth a sleep.
     pub fn busy_until(&self) -> Option<SystemTime> {
         let free_at = self.gateway.book(self.process.current(), Duration::ZERO);

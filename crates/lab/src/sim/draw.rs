@@ -97,6 +97,9 @@ struct Draw {
 }
 
 pub fn draw(seed: u64) -> String {
+    if seed >= super::FIRST_WITH_RELAYS {
+        return super::relayed::draw(seed);
+    }
     if seed >= FIRST_NEWLY_FOUNDED {
         return draw(seed % FIRST_NEWLY_FOUNDED)
             .replace("\n[simulator]\n", "\n[simulator]\nis_newly_founded = true\n")

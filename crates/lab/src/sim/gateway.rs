@@ -2,19 +2,21 @@
 //! same [`Players`] as in a trial on the other.
 
 mod connection;
+mod dock;
 
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::{
-        Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
 };
 
 use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner, Supervisor};
-use hollowmere_gateway::{Delivery, Door, Limits, Sender, Source, StateFeed};
+use hollowmere_gateway::{Delivery, Door, Feed, Limits, Sender, Source, StateFeed};
 use hollowmere_host::time::instant;
+use hollowmere_relay::Publisher;
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::sync::{
     Notify,
@@ -22,14 +24,20 @@ use tokio::sync::{
 };
 
 use super::{costs::Costs, process::Process, succession::machine_at};
-use crate::bots::{Link, Order, Players, record::Record};
-use connection::{Caller, Parcel, Port, Socket, Timer};
+use crate::{
+    bots::{Link, Order, Players, record::Record},
+    cheats::CheatingRelay,
+};
+pub use connection::Timer;
+use connection::{Behind, Caller, Parcel, Port, Socket, Witness};
+pub use dock::Dock;
 
-/// A running witness's public port.
+/// The public port of a witness or a relay that runs.
 pub struct Gateway {
     process: Process,
     port: Arc<Port>,
-    accepted: AtomicU64,
+    /// A witness has one from its first relay on.
+    publisher: OnceLock<Arc<Publisher>>,
 }
 
 enum Event {
@@ -45,29 +53,49 @@ impl Gateway {
         costs: Arc<Costs>,
         players: Option<u32>,
     ) -> Self {
-        let (founding, limits) = (source.founding(), Limits { players, ..Limits::default() });
-        let door = Arc::new(Door::new(founding.clone(), &limits));
-        let timer = Timer { process: process.child("timer"), costs: costs.clone() };
+        let limits = Limits { players, ..Limits::default() };
+        let door = Door::new(source.founding().clone(), &limits);
         let feed = Box::new(StateFeed::new(source.clone()));
-        let delivery = Delivery::new(feed, &limits, costs.uplink.clone(), Box::new(timer));
-        let (card, parcels) = unbounded_channel();
-        let (knocker, connections) = Default::default();
-        let port = Arc::new(Port { source, delivery, door, knocker, costs, card, connections });
-        let own = port.clone();
+        let witness = Arc::new(Witness { source, door, knocker: Notify::new() });
+        let own = witness.clone();
         process.child("door").spawn(move |clock| async move {
             keep_door(&clock, &*own.source, &own.door, &own.knocker).await;
         });
+        Self::serve(process, (feed, Behind::Witness(witness)), costs, limits)
+    }
+
+    pub fn of_relay(
+        process: Process,
+        relay: &Arc<CheatingRelay>,
+        costs: Arc<Costs>,
+        players: Option<u32>,
+    ) -> Self {
+        let limits = Limits { players, is_relay: true, ..Limits::default() };
+        Self::serve(process, (relay.feed(), Behind::Relay(relay.clone())), costs, limits)
+    }
+
+    fn serve(
+        process: Process,
+        (feed, behind): (Box<dyn Feed>, Behind),
+        costs: Arc<Costs>,
+        limits: Limits,
+    ) -> Self {
+        let timer = Timer { process: process.child("timer"), costs: costs.clone() };
+        let delivery = Delivery::new(feed, &limits, costs.uplink.clone(), Box::new(timer));
+        let (card, parcels) = unbounded_channel();
+        let (accepted, connections) = Default::default();
+        let port = Arc::new(Port { behind, delivery, costs, card, accepted, connections });
         let own = port.clone();
         process.child("delivery").spawn(move |_| async move {
             let (delivery, card) = (&own.delivery, Parcel::carry(parcels, &own.costs));
             let lag = delivery.time_readers(|| own.costs.pass_readers());
             futures::future::join4(delivery.announce(1, || ()), delivery.work(), card, lag).await;
         });
-        Self { process, port, accepted: AtomicU64::new(0) }
+        Self { process, port, publisher: OnceLock::new() }
     }
 
     pub fn source(&self) -> &dyn Source {
-        &*self.port.source
+        &*self.port.witness().source
     }
 
     pub fn connections(&self) -> usize {
@@ -75,7 +103,7 @@ impl Gateway {
     }
 
     fn accept(&self, socket: Socket, frames: UnboundedReceiver<Bytes>) {
-        let sender = Sender::new(socket.address.into(), self.accepted.fetch_add(1, Relaxed));
+        let sender = Sender::new(socket.address.into(), self.port.accepted.fetch_add(1, Relaxed));
         let port = self.port.clone();
         let serve = move |process| Caller::new(process, port, sender, socket, frames).serve();
         self.process.child("player").spawn(serve);
@@ -118,7 +146,8 @@ impl<P: Players> Seats<P> {
         self.unread.entry(link).or_default().push_back(event);
     }
 
-    pub fn step<'a>(&mut self, now_ms: u64, gateway: impl Fn(usize) -> Option<&'a Gateway>) {
+    /// `gateway` is told whether the number is a newcomer's, which a relay may have too.
+    pub fn step<'a>(&mut self, now_ms: u64, gateway: impl Fn(usize, bool) -> Option<&'a Gateway>) {
         while let Ok((link, event)) = self.events.1.try_recv() {
             self.unread.entry(link).or_default().push_back(event);
         }
@@ -149,16 +178,15 @@ impl<P: Players> Seats<P> {
         }
     }
 
-    fn obey<'a>(&mut self, gateway: impl Fn(usize) -> Option<&'a Gateway>) {
+    fn obey<'a>(&mut self, gateway: impl Fn(usize, bool) -> Option<&'a Gateway>) {
         while let Some(order) = self.players.output().orders.pop_front() {
             match order {
                 Order::Connect { link, witness, url, address, .. } => {
                     let ((sender, frames), unread) = (unbounded_channel(), Arc::default());
                     self.wires.insert(link, (sender, Arc::clone(&unread)));
                     let socket = Socket { link, address, events: self.events.0.clone(), unread };
-                    if let Some(gateway) =
-                        url.map_or(Some(witness), |url| machine_at(&url)).and_then(&gateway)
-                    {
+                    let number = url.as_deref().map_or(Some(witness), machine_at);
+                    if let Some(gateway) = number.and_then(|it| gateway(it, url.is_some())) {
                         gateway.accept(socket, frames);
                     }
                 }

@@ -22,6 +22,7 @@ use super::{
     machine::Machine,
     now_ms,
     process::{Life, Process},
+    relay::RelayMachine,
     script::Script,
     stage::Stage,
     switch::Twins,
@@ -30,7 +31,7 @@ use super::{
 use crate::{
     bots::{Distant, Observers, Plan, Players, Share, Troupe, record::Record},
     check::Excuse,
-    run::{Inside, Usage},
+    run::{Inside, RelayStart, Usage},
     schedule::{
         Conditions, FaultLog, Injected, Knowledge, Memento, Observed, Schedule, Step, mementos,
     },
@@ -63,6 +64,7 @@ pub struct Played {
     pub signed_against_held: Vec<String>,
     pub inside: Inside,
     pub knocks: Vec<Knock>,
+    pub relay_starts: Vec<RelayStart>,
     /// Of the logs alone.
     pub usage: Vec<Usage>,
     /// Read from the drives after the last blackout.
@@ -145,6 +147,8 @@ struct Director {
     stage: Stage,
     /// Those that are gone for good are no longer here.
     machines: BTreeMap<usize, Machine>,
+    /// By their numbers among the gateways.
+    relays: BTreeMap<usize, RelayMachine>,
     /// Every hand-over that some machine has learned.
     chain: Founding,
     /// When the operators next look at their votes.
@@ -175,6 +179,7 @@ impl Director {
         let twins = named.map(|&id| (id, machines[&id].twin(&stage))).collect();
         let chain = stage.plan.founding.fresh();
         Self {
+            relays: workload.relays().map(|number| (number, RelayMachine::new(number))).collect(),
             knocks: Knocks::new(stage.plan.clone()),
             context,
             stage,
@@ -216,7 +221,10 @@ impl Director {
                 }
                 look_ms = self.schedule.next_ms().unwrap_or(u64::MAX).min(now + LOOK_MS);
             }
-            let gateway = |machine: usize| self.machines.get(&machine)?.gateway();
+            let gateway = |number: usize, is_newcomer: bool| match self.relays.get(&number) {
+                Some(relay) if !is_newcomer => relay.gateway(),
+                _ => self.machines.get(&number)?.gateway(),
+            };
             bots.step(now, gateway);
             observers.step(now, gateway);
             let wake_ms =
@@ -233,6 +241,9 @@ impl Director {
         std::mem::take(&mut self.twins)
             .into_values()
             .for_each(|it| drop(it.into_drive(&self.stage)));
+        self.relays.values_mut().for_each(RelayMachine::kill);
+        let relay_starts =
+            std::mem::take(&mut self.relays).into_values().flat_map(|it| it.starts).collect();
         let seen = observers.players.held_through();
         let (bots, observers) = (bots.finish(now), observers.finish(now));
         // A blackout must come just as the clients stop, or their last ticks would have time to reach the disks.
@@ -264,6 +275,7 @@ impl Director {
             observers,
             inside: Inside { panics: Vec::new(), stalled_after_blackout: !has_survived, excuses },
             knocks: knocks.made,
+            relay_starts,
             usage,
             faults: schedule.log().clone(),
             signed,
@@ -363,6 +375,16 @@ impl Director {
         self.remove_leavers();
         let machines = self.machines.values_mut().chain(self.twins.values_mut());
         machines.for_each(|machine| machine.tend(&self.context, &self.stage));
+        for (&number, relay) in &mut self.relays {
+            let witness =
+                self.machines.get(&self.stage.plan.workload.network.witness_behind(number));
+            let conditions = self.schedule.relay_conditions(number);
+            relay.tend(
+                (&self.context, &self.stage),
+                conditions,
+                witness.and_then(Machine::gateway),
+            );
+        }
         if now_ms >= self.voting_ms {
             self.voting_ms = now_ms + VOTING_MS;
             self.vote(now_ms);
@@ -473,7 +495,7 @@ impl Director {
     }
 
     fn observe(&mut self, now_ms: u64) -> Observed {
-        let Workload { seatings, world, .. } = &self.stage.plan.workload;
+        let Workload { seatings, world, network, .. } = &self.stage.plan.workload;
         let committee = self.chain.committees.at(self.chain.tick_at_ms(now_ms));
         let witness_in = |seat: WitnessId| {
             Some(*seatings.of(committee.epoch()).get(usize::from(seat))? as WitnessId)
@@ -494,6 +516,10 @@ impl Director {
         let mut players = vec![0; world.witnesses];
         for machine in self.machines.values() {
             players[machine.seat()] += machine.gateway().map_or(0, Gateway::connections);
+        }
+        for (&number, relay) in &self.relays {
+            players[network.witness_behind(number)] +=
+                relay.gateway().map_or(0, Gateway::connections);
         }
         Observed {
             leaders: line[place..].iter().chain(&line[..place]).map(|&id| id.into()).collect(),

@@ -2,12 +2,13 @@
 //!
 //! A second is *settled* if a healthy quorum is connected, every fault that was undone has had its
 //! allowance, and the last overload ended 10 s ago. Witnesses may be down if they have been for 10 s.
-//! All this must last until the second's actions are due to have their receipts.
+//! The same holds for relays, whose allowance is 10 s. All this must last until the second's actions are due to have their receipts.
 
 use super::Played;
 use crate::{
     check::{Report, or_never},
-    schedule::Health,
+    schedule::{Health, Injected},
+    workload::{Harm, RelayHarm},
 };
 
 /// What players are allowed at the peak with a third of the witnesses down.
@@ -30,7 +31,14 @@ pub fn settled_seconds(played: &Played) -> Vec<u32> {
                 && span.start < to_ms
                 && from_ms < span.end + AFTER_OVERLOAD_MS
         });
-        !is_overloaded && health.is_settled(start_ms + from_ms, start_ms + to_ms)
+        let span = (start_ms + from_ms).saturating_sub(AFTER_OVERLOAD_MS)..start_ms + to_ms;
+        let is_old_death = |fault: &Injected| {
+            fault.harm == Harm::Relay { how: RelayHarm::Kill } && fault.started_ms <= span.start
+        };
+        let mut relay_faults = played.faults.relay_faults.iter().filter(|it| it.overlaps(&span));
+        !is_overloaded
+            && relay_faults.all(is_old_death)
+            && health.is_settled(start_ms + from_ms, start_ms + to_ms)
     };
     (0..(workload.length_ms() / 1000) as u32).filter(is_settled).collect()
 }

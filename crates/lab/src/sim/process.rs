@@ -140,6 +140,16 @@ impl Process {
         Self { inner, life, is_blocking: false }
     }
 
+    /// Also returns the task with which all of the process's tasks end.
+    pub fn begin(context: deterministic::Context, life: &Arc<Life>) -> (Handle<()>, Self) {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let root = context.spawn(move |context| {
+            let _ = sender.send(context.child("process"));
+            pending()
+        });
+        (root, Self::new(receiver.try_recv().expect("a task is made at once"), life.clone()))
+    }
+
     /// Simulated time stands still within a poll. So the task that calls this sees a later time from
     /// here on, and its result is held back until then.
     pub fn block_until(&self, done_at: SystemTime) {

@@ -66,6 +66,9 @@ pub fn judge(played: &Played) -> Result<Judged> {
         replayed: true,
     })?;
 
+    let restarts = played.relay_starts.iter().filter_map(|it| check::RelayRestart::of(it, plan));
+    report.relay_restarts = restarts.collect();
+
     let against_held = played.signed_against_held.first().map(|it| format!("Held: {it}"));
     if plan.workload.simulator.may_fork || plan.workload.misplaces_folders() {
         let panic = inside.panics.first().map(|panic| format!("Panic: {panic}"));
@@ -250,7 +253,7 @@ impl Summary {
         if judged.report.vouches > 0 {
             self.vouches.insert(seed, judged.report.vouches);
         }
-        for fault in &played.faults.faults {
+        for fault in played.faults.faults.iter().chain(&played.faults.relay_faults) {
             *self.faults.entry(fault.harm.name()).or_default() += 1;
         }
         self.ticks += judged.report.ticks;

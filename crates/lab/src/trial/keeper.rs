@@ -265,7 +265,7 @@ pub struct Log {
 }
 
 impl Log {
-    fn follow(&self, messages: ChildStderr) {
+    pub fn follow(&self, messages: ChildStderr) {
         let Self { path, bytes_max } = self.clone();
         let append = |path: &Path| File::options().create(true).append(true).open(path);
         thread::spawn(move || -> std::io::Result<()> {

@@ -4,6 +4,7 @@
 //! founding record and the fault schedule for itself, and leaves a small folder of records.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     fs, io,
     net::TcpListener,
@@ -61,7 +62,7 @@ struct Common {
     #[arg(long, value_name = "FOLDER")]
     work: PathBuf,
     /// Every witness's host:port for players, by id. One port higher, witnesses link up over UDP,
-    /// and hosts answer the bots' machines over TCP.
+    /// and hosts answer the bots' machines over TCP. Then every witness's first relay, every witness's second, and so on.
     #[arg(long, value_delimiter = ',', required = true)]
     addresses: Vec<String>,
     /// When the first phase begins, in Unix milliseconds: the same on all machines.
@@ -72,13 +73,16 @@ struct Common {
     out: PathBuf,
 }
 
-/// Many machines, step 2: runs one witness, and does to it what the workload's faults say.
+/// Many machines, step 2: runs one witness or one relay, and does to it what the workload's faults say.
 #[derive(clap::Args)]
 pub struct Host {
     #[command(flatten)]
     common: Common,
     #[arg(long)]
     witness: usize,
+    /// Runs this one of the witness's relays, from 0, in place of the witness. `prepare --bots` is enough for that.
+    #[arg(long, value_name = "NUMBER", conflicts_with_all = ["log_disk", "tick_work", "faults_from_outside"])]
+    relay: Option<usize>,
     /// Where the witness's log goes, if not in the working folder.
     #[arg(long, value_name = "FOLDER")]
     log_disk: Option<PathBuf>,
@@ -190,6 +194,13 @@ impl Common {
         fs::File::open(&self.work)?.sync_all()
     }
 
+    /// The cap may follow from the witnesses' machines, which only they know.
+    fn ask_for_the_cap(&self, world: &mut World) -> Result<()> {
+        let witnesses = Enquirer::new(&self.addresses[..world.witnesses])?;
+        world.tick_work = Some(witnesses.tick_work(self.start_ms)?);
+        Ok(())
+    }
+
     fn found(
         &self,
         resumes: bool,
@@ -199,8 +210,11 @@ impl Common {
         let path = if resumes { self.roots_in_use() } else { self.work.join(ROOTS) };
         let roots: Roots = read_json(&path).context("run `prepare` before each trial")?;
         let mut workload = Workload::read(&self.records().join(run::WORKLOAD))?;
-        let count = workload.world.witnesses;
-        ensure!(self.addresses.len() == count, "give {count} addresses, one for each witness");
+        let count = workload.world.witnesses + workload.relays().len();
+        ensure!(
+            self.addresses.len() == count,
+            "give {count} addresses, one for each witness and then for each relay"
+        );
         let ahead_s = self.start_ms.saturating_sub(unix_ms()) / 1000;
         ensure!(
             resumes || (1..3_600).contains(&ahead_s),
@@ -227,6 +241,9 @@ impl Host {
         let resumes = self.faults_from_outside && common.roots_in_use().exists();
         let (workload, founding) =
             common.found(resumes, imitation(self.add_distance), |world| {
+                if self.relay.is_some() {
+                    return common.ask_for_the_cap(world);
+                }
                 world
                     .machine_cores
                     .get_or_insert(self.threads.unwrap_or_else(machine::cores) as u32);
@@ -235,8 +252,10 @@ impl Host {
             })?;
         ensure!(self.witness < workload.world.witnesses, "there is no such witness");
         let folders = Folders::under(&common.work, self.log_disk.as_ref().unwrap_or(&common.work));
-        ensure!(folders.state.exists(), "this machine was prepared for bots");
-        if !resumes {
+        let relay = self.relay.map(|nth| workload.relays_of(self.witness).nth(nth));
+        let relay = relay.map(|relay| relay.context("there is no such relay")).transpose()?;
+        ensure!(relay.is_some() || folders.state.exists(), "this machine was prepared for bots");
+        if !resumes && relay.is_none() {
             // They are another world's.
             for folder in [&folders.log, &folders.archive] {
                 let _ = fs::remove_dir_all(folder);
@@ -248,19 +267,23 @@ impl Host {
         let ports = common.addresses.iter().map(|address| Ok(witness::split(address)?.1));
         let highest = ports.collect::<Result<Vec<_>>>()?.into_iter().max().unwrap_or(0);
         let newcomer_count = workload.machine_count() - workload.world.witnesses;
+        let (gateways, relay_addresses) = common.addresses.split_at(workload.world.witnesses);
         let layout = Layout {
             newcomers_ports: (highest..u16::MAX).step_by(2).skip(1).take(newcomer_count).collect(),
             run: common.records(),
-            gateways: common.addresses.clone(),
-            witnesses: [(self.witness, folders)].into(),
+            gateways: gateways.to_vec(),
+            witnesses: relay.is_none().then_some((self.witness, folders)).into_iter().collect(),
+            relay_addresses: relay_addresses.to_vec(),
+            relays: relay.map(|relay| (relay, Default::default())).into_iter().collect(),
             placements: BTreeMap::new(),
             threads: self.threads.unwrap_or_else(machine::cores),
             network: imitation(self.add_distance),
             faults_from_outside: self.faults_from_outside,
             log_bytes_max: 500_000,
         };
-        usage::record_load(&layout.run, &format!("witnesses-{}", self.witness))?;
-        let _clerk = self.start_clerk(&founding)?;
+        let name = relay.map_or(format!("witnesses-{}", self.witness), |it| format!("relays-{it}"));
+        usage::record_load(&layout.run, &name)?;
+        let _clerk = relay.is_none().then(|| self.start_clerk(&founding, gateways)).transpose()?;
         let mut site = Site::start(&workload, &founding, &layout)?;
         while unix_ms() + 2_000 < common.start_ms {
             thread::sleep(Duration::from_millis(500));
@@ -296,8 +319,12 @@ impl Host {
     }
 
     /// The clerk is idle until the bots' machines judge their records.
-    fn start_clerk(&self, founding: &Founding) -> Result<tokio::runtime::Runtime> {
-        let (gateways, own) = (&self.common.addresses, &self.common.addresses[self.witness]);
+    fn start_clerk(
+        &self,
+        founding: &Founding,
+        gateways: &[String],
+    ) -> Result<tokio::runtime::Runtime> {
+        let own = &gateways[self.witness];
         let (ip, port) = (witness::listening_ip(witness::split(own)?.0), Clerk::port(own)?);
         let listener = TcpListener::bind((ip, port))
             .with_context(|| format!("cannot listen for the bots' machines on TCP port {port}"))?;
@@ -309,11 +336,8 @@ impl Play {
     pub fn run(&self) -> Result<()> {
         let Self { common, machine, machines, threads, add_distance } = self;
         ensure!(machine < machines, "machines are numbered from 0 to --machines less one");
-        let (workload, _) = common.found(false, imitation(*add_distance), |world| {
-            // The cap may follow from the witnesses' machines, which only they know.
-            world.tick_work = Some(Enquirer::new(&common.addresses)?.tick_work(common.start_ms)?);
-            Ok(())
-        })?;
+        let (workload, _) =
+            common.found(false, imitation(*add_distance), |world| common.ask_for_the_cap(world))?;
         usage::record_load(&common.records(), &format!("bots-{machine}"))?;
         let own = workload.most_connected().div_ceil(machines * BOTS_PER_PROCESS).max(1);
         let threads = (threads.unwrap_or(machine::cores() as u32) / own).max(1);
@@ -387,23 +411,30 @@ impl Gather {
                 fs::write(path, bytes)?;
             }
             // The files that every machine has are now this machine's.
-            let witness = parcel.keys().find_map(|name| {
-                name.strip_prefix("witnesses/")?.split('/').next()?.parse::<usize>().ok()
-            });
+            let hosted = |kind: &'static str| {
+                parcel.keys().find_map(|name| {
+                    let number = name.strip_prefix(kind)?.split('/').nth(1)?;
+                    Some((kind, number.parse::<usize>().ok()?))
+                })
+            };
+            let hosted = hosted("witnesses").or_else(|| hosted(run::RELAYS));
             let run: Run = read_json(&self.out.join(run::RUN))?;
-            *machines.entry((witness.is_none(), run.machines)).or_default() += 1;
-            if let Some(witness) = witness {
-                logs.insert(witness, read_json::<FaultLog>(&self.out.join(run::FAULTS))?);
+            *machines
+                .entry((Reverse(hosted.map_or("bots", |it| it.0)), run.machines))
+                .or_default() += 1;
+            if let Some((_, gateway)) = hosted {
+                logs.insert(gateway, read_json::<FaultLog>(&self.out.join(run::FAULTS))?);
                 usage.extend(read_json::<Vec<Usage>>(&self.out.join(run::USAGE))?);
                 crashes.extend(read_json::<Vec<Crash>>(&self.out.join(run::CRASHES))?);
             }
         }
-        let everybody = 0..Workload::read(&self.out.join(run::WORKLOAD))?.world.witnesses;
+        let workload = Workload::read(&self.out.join(run::WORKLOAD))?;
+        let everybody = (0..workload.world.witnesses).chain(workload.relays());
         let missing: BTreeSet<_> =
             everybody.filter(|witness| !logs.contains_key(witness)).collect();
-        let kinds = machines.iter().map(|((bots, kind), count)| {
-            format!("{count} x {kind} for {}", if *bots { "bots" } else { "witnesses" })
-        });
+        let kinds = machines
+            .iter()
+            .map(|((Reverse(task), kind), count)| format!("{count} x {kind} for {task}"));
         let mut machines = kinds.collect::<Vec<_>>().join("; ");
         if !missing.is_empty() {
             machines += &format!("; the records of witnesses {missing:?} are missing");
@@ -411,7 +442,7 @@ impl Gather {
         }
         let run = Run { machines, commit: super::commit(), ..read_json(&self.out.join(run::RUN))? };
         write_json(&self.out.join(run::RUN), &run)?;
-        write_json(&self.out.join(run::FAULTS), &FaultLog::gather(logs))?;
+        write_json(&self.out.join(run::FAULTS), &FaultLog::gather(logs, workload.world.witnesses))?;
         write_json(&self.out.join(run::USAGE), &usage)?;
         write_json(&self.out.join(run::CRASHES), &crashes)?;
         super::conclude(&self.out)

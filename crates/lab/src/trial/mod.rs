@@ -9,6 +9,8 @@ pub mod meet;
 mod outages;
 pub mod phantoms;
 mod placement;
+pub mod relay;
+mod relays;
 mod site;
 mod status;
 mod succession;
@@ -96,6 +98,9 @@ pub fn run(args: &Args) -> Result<bool> {
     let (cores, machines) = (machine::cores(), format!("1 x {}", machine::describe()));
     let witness_cores =
         shared_cores.map(|count| reserve_cores(count, "shared_cores")).transpose()?;
+    let relay_cores =
+        |_| workload.world.relay_cores.map(|it| reserve_cores(it, "relay_cores")).transpose();
+    let relay_cores = workload.relays().map(relay_cores).collect::<Result<Vec<_>>>()?;
     let mut packets = enter_packet_network(&workload, cores.div_ceil(CORES_PER_FORWARDER))?;
     begin_run(&args.out, &fs::read(&args.workload)?)?;
     packets.iter().try_for_each(|packets| packets.record(&args.out))?;
@@ -107,24 +112,37 @@ pub fn run(args: &Args) -> Result<bool> {
     let scratch = Scratch::new(&args.scratch, workload.world.state_mb * copies as u64 * 5 / 4)?;
     let ports = machine::claim_ports(count)?;
     let spare_ports = machine::claim_ports(workload.machine_count() - count)?;
+    let relay_ports = machine::claim_ports(workload.relays().len())?;
     let folders = |witness: usize| {
         let disk = scratch.path.join(witness.to_string());
         (witness, Folders::under(&disk, &disk))
     };
-    let gateway = |(witness, ports): (usize, &machine::Ports)| match packets {
-        Some(_) => format!("{}:{}", Party::Witness(witness).address(), ports.first),
+    let gateway = |(party, ports): (Party, &machine::Ports)| match packets {
+        Some(_) => format!("{}:{}", party.address(), ports.first),
         None => format!("127.0.0.1:{}", ports.first),
     };
-    let placement = |witness: usize| {
-        let namespace = packets.as_ref().map(|it| it.namespace(Party::Witness(witness)).clone());
-        (witness, Placement { cores: witness_cores, namespace })
+    let placement = |party, cores| Placement {
+        cores,
+        namespace: packets.as_ref().map(|it| it.namespace(party).clone()),
     };
+    let relays = workload.relays().zip(relay_cores);
     let layout = Layout {
         run: args.out.clone(),
-        gateways: ports.iter().enumerate().map(gateway).collect(),
+        gateways: (0..).map(Party::Witness).zip(&ports).map(gateway).collect(),
+        relay_addresses: workload
+            .relays()
+            .map(Party::Relay)
+            .zip(&relay_ports)
+            .map(gateway)
+            .collect(),
+        relays: relays
+            .map(|(relay, cores)| (relay, placement(Party::Relay(relay), cores)))
+            .collect(),
         newcomers_ports: spare_ports.iter().map(|ports| ports.first).collect(),
         witnesses: (0..real).map(folders).collect(),
-        placements: (0..real).map(placement).collect(),
+        placements: (0..real)
+            .map(|id| (id, placement(Party::Witness(id), witness_cores)))
+            .collect(),
         threads: args.threads.unwrap_or((shared_cores.unwrap_or(cores) / real).clamp(1, 8)),
         network: if packets.is_some() { Imitation::RealPackets } else { Imitation::Modelled },
         faults_from_outside: false,
@@ -145,7 +163,7 @@ pub fn run(args: &Args) -> Result<bool> {
     phantoms.as_mut().map_or(Ok(()), |phantoms| phantoms.start(&layout, packets.as_ref()))?;
     await_witnesses(&site, &workload, &founding)?;
 
-    let mut gateways = layout.gateways.clone();
+    let mut gateways = layout.all_gateways();
     if let Some(follower) = &mut follower {
         follower.start(&layout)?;
         gateways.push(follower.address.clone());
@@ -212,6 +230,7 @@ pub(crate) fn begin_run(dir: &Path, workload: &[u8]) -> Result<()> {
             run::LOAD,
             run::FOLLOWER,
             run::PHANTOMS,
+            run::RELAYS,
             "clients",
             "verdicts",
             "witnesses",
@@ -256,14 +275,14 @@ fn start_time_max(workload: &Workload) -> Duration {
 fn await_witnesses(site: &Site, workload: &Workload, founding: &Founding) -> Result<()> {
     let deadline = Instant::now() + start_time_max(workload);
     loop {
-        ensure!(site.crashes().is_empty(), "a witness stopped before the trial began");
+        ensure!(site.crashes().is_empty(), "a witness or a relay stopped before the trial began");
         let laggards = site.laggards(founding);
         if laggards.is_empty() {
             return Ok(());
         }
         ensure!(
             Instant::now() < deadline,
-            "witnesses {laggards:?} did not get up to the present tick"
+            "witnesses or relays {laggards:?} did not get up to the present tick"
         );
         thread::sleep(Duration::from_millis(250));
     }

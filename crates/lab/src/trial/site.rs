@@ -20,9 +20,10 @@ use super::{
     keeper::{Keeper, Log, Order},
     outages,
     placement::Placement,
+    relays::Relays,
     status::{self, Enquirer},
     succession::Nominations,
-    usage::{self, Meter, Watched},
+    usage::{Meter, Watched},
     witness::{self, Place},
     world,
 };
@@ -51,6 +52,10 @@ pub struct Layout {
     pub witnesses: BTreeMap<usize, Folders>,
     /// By seat, for those that do not simply run beside the lab.
     pub placements: BTreeMap<usize, Placement>,
+    /// Where each relay of the world serves players. Its witness links to it one port higher.
+    pub relay_addresses: Vec<String>,
+    /// The relays of this machine, by their numbers.
+    pub relays: BTreeMap<usize, Placement>,
     pub threads: usize,
     pub network: run::Imitation,
     /// Something else does to this machine what the schedule says, which is only recorded here.
@@ -62,6 +67,15 @@ impl Layout {
     pub fn folders_of(&self, Place { seat, machine }: Place) -> Folders {
         let founders = &self.witnesses[&seat];
         if machine == seat { founders.clone() } else { founders.of_newcomer(machine) }
+    }
+
+    pub fn address_of(&self, relay: usize) -> &str {
+        &self.relay_addresses[relay - self.gateways.len()]
+    }
+
+    /// Of the witnesses and then the relays.
+    pub fn all_gateways(&self) -> Vec<String> {
+        [&self.gateways[..], &self.relay_addresses].concat()
     }
 
     pub fn placement_of(&self, place: Place) -> Placement {
@@ -88,6 +102,7 @@ pub struct Site {
     outages: Option<Vec<Range<u64>>>,
     enquirer: Enquirer,
     keepers: BTreeMap<usize, (mpsc::Sender<Order>, JoinHandle<Result<()>>)>,
+    relays: Relays,
     crashes: Arc<Mutex<Vec<Crash>>>,
     usage: Arc<Mutex<Vec<Usage>>>,
 }
@@ -104,7 +119,8 @@ impl Site {
             line_of_leaders: founding.leaders.iter().map(|&id| id.into()).collect(),
             run: layout.run.clone(),
             outages: layout.faults_from_outside.then(|| outages::watch(&layout.run)).transpose()?,
-            enquirer: Enquirer::new(&layout.gateways)?,
+            enquirer: Enquirer::new(&layout.all_gateways())?,
+            relays: Relays::default(),
             keepers: BTreeMap::new(),
             crashes: Arc::default(),
             usage: Arc::new(Mutex::new(
@@ -114,18 +130,9 @@ impl Site {
         for &seat in layout.witnesses.keys() {
             site.keep(Place { seat, machine: seat }, Conditions::default())?;
         }
-        let mut meter = Meter::new(
-            to_watch,
-            layout.placements.values().filter_map(|it| it.namespace.clone()).collect(),
-        );
-        let samples = Arc::downgrade(&site.usage);
-        thread::spawn(move || {
-            while let Some(samples) = samples.upgrade() {
-                thread::sleep(usage::INTERVAL);
-                let sample = meter.sample();
-                samples.lock().extend(sample);
-            }
-        });
+        let namespaces = layout.placements.values().filter_map(|it| it.namespace.clone());
+        Meter::new(to_watch, namespaces.collect()).keep(&site.usage);
+        site.relays = Relays::start(workload, layout, &site.crashes)?;
         Ok(site)
     }
 
@@ -136,8 +143,12 @@ impl Site {
         let log = Log { path: records.join("log"), bytes_max: self.layout.log_bytes_max };
         let (folders, pid) = (self.layout.folders_of(place), Arc::<AtomicU32>::default());
         let port = witness::split(&self.layout.gateway_of(place)?)?.1;
-        let watched =
-            Watched { witness: place.machine, pid: pid.clone(), folders: folders.clone(), port };
+        let watched = Watched {
+            witness: place.machine,
+            pid: pid.clone(),
+            folders: Some(folders.clone()),
+            port,
+        };
         self.meter.send(watched).ok().context("the meter has stopped")?;
         let keeper = Keeper::new(
             place.machine,
@@ -201,13 +212,14 @@ impl Site {
         self.nominations.cast(&self.workload, &self.layout, (schedule, &self.chain), voters)
     }
 
-    /// The witnesses of this machine that do not yet serve the tick that is due, or nearly.
+    /// The witnesses and relays of this machine that do not yet serve the tick that is due, or nearly.
     pub fn laggards(&self, founding: &Founding) -> Vec<usize> {
-        let statuses = self.enquirer.ask(self.keepers.keys().copied(), LOOK_AFAR);
+        let own = || self.keepers.keys().copied().chain(self.relays.numbers());
+        let statuses = self.enquirer.ask(own(), LOOK_AFAR);
         let due = founding.tick_at(std::time::SystemTime::now());
         let on_time =
             |status: &status::Status| status.ready && status.newest + 1 >= due.max(Tick(3));
-        self.keepers.keys().copied().filter(|id| !statuses.get(id).is_some_and(on_time)).collect()
+        own().filter(|id| !statuses.get(id).is_some_and(on_time)).collect()
     }
 
     pub fn crashes(&self) -> Vec<Crash> {
@@ -271,7 +283,14 @@ impl Site {
                 Some((nearby, LOOK_NEARBY))
             }
             Who::Leader(_) | Who::NextLeaders(_) | Who::Busiest(_) => {
-                Some(((0..self.workload.world.witnesses).filter(runs).collect(), LOOK_AFAR))
+                let witnesses = (0..self.workload.world.witnesses).filter(runs);
+                let is_busiest = matches!(schedule.next_who(), Some(Who::Busiest(_)));
+                let is_asked =
+                    |&relay: &usize| is_busiest && schedule.relay_conditions(relay).is_empty();
+                Some((
+                    witnesses.chain(self.workload.relays().filter(is_asked)).collect(),
+                    LOOK_AFAR,
+                ))
             }
             Who::Count(_) | Who::Ids(_) | Who::All => None,
         }
@@ -288,11 +307,14 @@ impl Site {
             Some(place) => leaders.rotate_left(place),
             None => tracing::warn!("no witness names a leader, so the first in line counts as it"),
         }
-        let players = everybody.map(|id| statuses.get(&id).map_or(0, |status| status.players));
+        let players_at = |gateway| statuses.get(&gateway).map_or(0, |status| status.players);
+        let players =
+            everybody.map(|id| self.workload.relays_of(id).chain([id]).map(players_at).sum());
         Observed { leaders, players: players.collect() }
     }
 
     fn impose(&self, schedule: &Schedule, started: Option<&Injected>) {
+        self.relays.impose(schedule);
         for &machine in self.keepers.keys() {
             let hit = started.filter(|fault| {
                 fault.hits(schedule.log().seat_of(machine))
@@ -337,6 +359,7 @@ impl Site {
     }
 
     fn notice_failures(&mut self) -> Result<()> {
+        self.relays.notice_failures()?;
         let Some((witness, (_, keeper))) =
             self.keepers.extract_if(.., |_, (_, keeper)| keeper.is_finished()).next()
         else {
@@ -351,6 +374,7 @@ impl Site {
         let suffered = self.outages.as_ref().map(|outages| schedule.log().as_suffered(outages));
         run::write_json(&self.run.join(run::FAULTS), suffered.as_ref().unwrap_or(schedule.log()))?;
         run::write_json(&self.run.join(run::CRASHES), &self.crashes())?;
+        self.relays.save()?;
         let usage = self.usage.lock().clone();
         run::write_json(&self.run.join(run::USAGE), &usage)
     }

@@ -28,7 +28,8 @@ pub struct Watched {
     pub witness: usize,
     /// 0 while it is down.
     pub pid: Arc<AtomicU32>,
-    pub folders: Folders,
+    /// A relay has none.
+    pub folders: Option<Folders>,
     /// For players.
     pub port: u16,
 }
@@ -59,6 +60,18 @@ impl Meter {
         }
     }
 
+    /// Adds to the samples for as long as they live.
+    pub fn keep(mut self, samples: &Arc<parking_lot::Mutex<Vec<Usage>>>) {
+        let samples = Arc::downgrade(samples);
+        thread::spawn(move || {
+            while let Some(samples) = samples.upgrade() {
+                thread::sleep(INTERVAL);
+                let sample = self.sample();
+                samples.lock().extend(sample);
+            }
+        });
+    }
+
     pub fn sample(&mut self) -> Vec<Usage> {
         let seconds = std::mem::replace(&mut self.last_at, Instant::now()).elapsed().as_secs_f64();
         let at_ms = unix_ms();
@@ -76,8 +89,9 @@ impl Meter {
                 witness: one.witness,
                 cores: round((cpu_s - before).max(0.0) / seconds),
                 rss_mb: (rss / 1_000_000) as f64,
-                disk_mb: (one.folders.bytes_on_disk() / 1_000_000) as f64,
-                log_mb: (one.folders.log_bytes() / 1_000_000) as f64,
+                disk_mb: (one.folders.as_ref().map_or(0, Folders::bytes_on_disk) / 1_000_000)
+                    as f64,
+                log_mb: (one.folders.as_ref().map_or(0, Folders::log_bytes) / 1_000_000) as f64,
                 mbit_s_out: round(sent[place] as f64 * 8e-6 / seconds),
             }
         };
@@ -103,7 +117,7 @@ impl Meter {
                 socket.bytes_sent.saturating_sub(*before.get(&socket.inode).unwrap_or(&0));
         }
         for (sent, one) in sent.iter_mut().zip(&self.watched) {
-            if let Some((pid, bytes)) = read_sent(&one.folders.sent()) {
+            if let Some((pid, bytes)) = one.folders.as_ref().and_then(|it| read_sent(&it.sent())) {
                 *sent +=
                     bytes.saturating_sub(self.link_bytes_by_pid.insert(pid, bytes).unwrap_or(0));
             }

@@ -92,6 +92,10 @@ pub(super) fn command(workload: &Workload, layout: &Layout, place: Place) -> Res
     let network = layout.network.to_possible_value().expect("none is skipped");
     command.arg("--sent").arg(folders.sent()).args(["--network", network.get_name()]);
     add_settings(&mut command, layout, place)?;
+    // A newcomer has none, and serves its players itself.
+    for relay in workload.relays_of(seat).filter(|_| machine == seat) {
+        command.arg(format!("--relays=http://{}", layout.address_of(relay)));
+    }
     if machine >= workload.seatings.founder_count() {
         command.args(["--name", &world::witness_name(machine)]);
     }

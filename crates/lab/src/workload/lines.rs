@@ -51,7 +51,7 @@ impl Network {
         if witnesses == 0 {
             0.0
         } else {
-            self.round_trip_ms_between((place >> 64) as usize, witness)
+            self.round_trip_ms_between((place >> 64) as usize, self.witness_behind(witness))
         }
     }
 

@@ -50,6 +50,11 @@ fn debian_package(program: &Path, documents: &Path, root: &Path, out: &Path) -> 
     for (from, to, mode) in [
         (program.into(), "usr/bin/hollowmere", 0o755),
         ("deploy/hollowmere.service".into(), "usr/lib/systemd/system/hollowmere.service", 0o644),
+        (
+            "deploy/hollowmere-relay.service".into(),
+            "usr/lib/systemd/system/hollowmere-relay.service",
+            0o644,
+        ),
         ("deploy/sysusers.conf".into(), "usr/lib/sysusers.d/hollowmere.conf", 0o644),
         ("deploy/debian/postinst".into(), "DEBIAN/postinst", 0o755),
         ("deploy/debian/prerm".into(), "DEBIAN/prerm", 0o755),

@@ -28,7 +28,7 @@ const SIMULATED: &[&str] = &[
     "gateway::(crowds|failover|nearest|recovery|succession)",
     "history::history",
     "lab::(assumptions|buried_ticks|cheats|full_house|held_certificates|known_issues|long_faults)",
-    "lab::(lost_disks|overload|players|reopening|simulator|skipped_ticks|spectators|storms)",
+    "lab::(lost_disks|overload|players|relays|reopening|simulator|skipped_ticks|spectators|storms)",
     "lab::(succession|upgrades|work|wrong_folders)",
     "network::links",
     "(lab|ordering|protocol|state)",

@@ -31,9 +31,9 @@ pub(super) async fn check_node(config: &Config, founding: &Founding) -> Finding 
     if report.world != founding.id() {
         return Finding::Bad(format!("another world's node has {url}; change `listen_admin`"));
     }
-    if let Some(sentry) = report.sentries.iter().find(|it| !it.has_link) {
+    if let Some((kind, remote)) = report.dialled().find(|(_, it)| !it.has_link) {
         let advice = "start it, and open its `listen_followers` for UDP";
-        return Finding::Bad(format!("it has no link to the sentry {}; {advice}", sentry.url));
+        return Finding::Bad(format!("it has no link to the {kind} {}; {advice}", remote.url));
     }
     let (phase, meaning) = explain(&report.status.phase);
     let text = format!("it is {phase}: {meaning}");

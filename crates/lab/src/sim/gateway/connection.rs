@@ -5,7 +5,7 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, SystemTime},
 };
@@ -14,8 +14,8 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, Supervisor, reschedule};
 use futures::future::BoxFuture;
 use hollowmere_gateway::{
-    Connection, Delivery, Door, Ended, Frame, Message, OwnPast, Refusals, Sender, Source, Wire,
-    converse,
+    Connection, Delivery, Door, Ended, Frame, Message, OwnPast, Refusals, Sender, Source, Upstream,
+    Wire, converse,
 };
 use hollowmere_host::time::{Instant, instant};
 use hollowmere_protocol::{
@@ -43,14 +43,49 @@ const UPDATE_BYTES_MIN: usize = 100;
 
 /// What the connections of one gateway share.
 pub struct Port {
-    pub source: Arc<dyn Source>,
+    pub behind: Behind,
     pub delivery: Delivery,
-    pub door: Arc<Door>,
-    /// Wakes the task that serves the door.
-    pub knocker: Notify,
     pub costs: Arc<Costs>,
     pub card: UnboundedSender<Parcel>,
+    pub accepted: AtomicU64,
     pub connections: AtomicUsize,
+}
+
+pub enum Behind {
+    Witness(Arc<Witness>),
+    Relay(Arc<dyn Upstream>),
+}
+
+pub struct Witness {
+    pub source: Arc<dyn Source>,
+    pub door: Door,
+    /// Wakes the task that serves the door.
+    pub knocker: Notify,
+}
+
+impl Port {
+    pub fn witness(&self) -> &Witness {
+        let Behind::Witness(witness) = &self.behind else { unreachable!("a relay has no state") };
+        witness
+    }
+
+    pub fn offer(
+        &self,
+        action: Action,
+        sender: &Sender,
+        refusals: &Refusals,
+        clock: &Process,
+    ) -> Result<(), Reason> {
+        if let Behind::Relay(upstream) = &self.behind {
+            return upstream.offer(action, sender, refusals);
+        }
+        let Witness { source, door, knocker } = self.witness();
+        let recent = source.watch().borrow().clone();
+        let present = hollowmere_gateway::Present::at(&**source, &recent);
+        door.offer(action, sender, refusals, present, instant(clock))?;
+        knocker.notify_one();
+        Ok(())
+    }
 }
 
 /// The gateway's end of a connection. The player hears when it is dropped.
@@ -198,11 +233,7 @@ impl Connection for Caller {
     }
 
     fn offer(&self, action: Action, refusals: &Refusals) -> Result<(), Reason> {
-        let recent = self.port.source.watch().borrow().clone();
-        let present = hollowmere_gateway::Present::at(&*self.port.source, &recent);
-        self.port.door.offer(action, &self.sender, refusals, present, instant(&self.process))?;
-        self.port.knocker.notify_one();
-        Ok(())
+        self.port.offer(action, &self.sender, refusals, &self.process)
     }
 
     fn read_past(
@@ -210,11 +241,14 @@ impl Connection for Caller {
         tick: Tick,
         citizen: Option<EntityId>,
     ) -> BoxFuture<'static, Option<OwnPast>> {
-        let port = self.port.clone();
+        let (port, sender) = (self.port.clone(), self.sender.clone());
         Box::pin(async move {
             // As on a real stream, where a task of its own reads.
             reschedule().await;
-            let past = port.source.past(tick).await?;
+            if let Behind::Relay(upstream) = &port.behind {
+                return upstream.read_past(tick, citizen, &sender).await;
+            }
+            let past = port.witness().source.past(tick).await?;
             port.costs.rebuild(&past).await;
             Some(OwnPast::new(&past, citizen))
         })

@@ -1,0 +1,104 @@
+//! Players and spectators behind relays that die, pause, lie, drop and stall, in simulated time.
+
+use hollowmere_lab::{
+    bots::record::What,
+    check::{Promise, Report},
+    sim::{self, FIRST_WITH_RELAYS, Judged, Played},
+    workload::Workload,
+};
+use rayon::prelude::*;
+
+/// The first relay of witness 1.
+const HIT: u16 = 5;
+
+fn play(relays: u32, faults: &str) -> Played {
+    let workload: Workload = format!(
+        "name = 'relays'
+        seed = 9
+        world = {{ witnesses = 4, citizens = 800, entities = 3000, state_mb = 1, relays = {relays} }}
+        network = {{ round_trip_ms = 200, jitter_ms = 10 }}
+        simulator = {{ sharing_nothing = 0, ends_in_blackout = false }}
+        [[phase]]
+        for_s = 6
+        online = 120
+        spectators = 40
+        actions_per_s = 90
+        mix = {{ move = 55, gather = 12, attack = 12, say = 6, stash = 3 }}
+        place_skew = 0.8
+        churn_per_s = 2
+        [[phase]]
+        for_s = 10
+        [[phase]]
+        for_s = 14
+        {faults}"
+    )
+    .parse()
+    .unwrap();
+    sim::play(&workload, workload.simulator).unwrap()
+}
+
+fn hit(harm: &str) -> Played {
+    play(2, &format!("[[fault]]\nat_s = 7\nfor_s = 8\nwho = {{ ids = [1] }}\n{harm}"))
+}
+
+fn judge(played: &Played) -> Report {
+    let Judged { report, failures, .. } = sim::judge(played).unwrap();
+    assert!(failures.is_empty(), "{failures:?}\n{report}");
+    report
+}
+
+#[test]
+fn a_relay_adds_little_more_than_its_round_trip_and_no_bot_reaches_a_witness() {
+    let [direct, relayed] = [0, 1].map(|relays| play(relays, ""));
+    let dialled = relayed.bots.iter().filter(|it| it.what == What::Dialled);
+    assert_eq!(dialled.map(|it| it.witness).min(), Some(4));
+    let [before, after] = [direct, relayed].map(|it| judge(&it).phases[2].wait_ms.p99.unwrap());
+    assert!(after <= before + 50, "{before} ms at witnesses, and {after} ms at relays");
+}
+
+#[test]
+fn a_bad_relay_costs_its_players_time_and_no_action() {
+    let cheat = |how| format!("do = 'byzantine_relay'\nhow = '{how}'");
+    let harms = [
+        "do = 'kill_relay'".into(),
+        "do = 'pause_relay'".into(),
+        cheat("lie"),
+        cheat("drop"),
+        cheat("stall"),
+    ];
+    harms.par_iter().for_each(|harm: &String| {
+        let played = hit(harm);
+        let report = judge(&played);
+        println!("{harm}\n{report}");
+        assert!(report.moves.count >= 10, "{harm}: its players stayed\n{report}");
+        for phase in &report.phases {
+            assert_eq!(phase.never_certified, 0, "{harm}\n{report}");
+            assert!(phase.spectator_tick_ms.max.is_some(), "{harm}\n{report}");
+        }
+        assert_eq!(report.lies_caught > 0, harm.contains("lie"), "{harm}\n{report}");
+        let restarts =
+            Vec::from_iter(report.relay_restarts.iter().map(|it| it.serving_again_s.unwrap()));
+        assert_eq!(restarts.len(), usize::from(harm.contains("kill")));
+        assert!(restarts.iter().all(|&seconds| seconds < 5.0));
+    });
+}
+
+#[test]
+fn the_checker_blames_a_relay_that_lies_unasked() {
+    let mut played = hit("do = 'byzantine_relay'\nhow = 'lie'");
+    let mut caught = played.bots.iter().filter(|it| matches!(it.what, What::Caught { .. }));
+    assert!(caught.all(|it| it.witness == HIT));
+    played.faults.relay_faults[0].witnesses = vec![2];
+    let report = sim::judge(&played).unwrap().report;
+    assert!(report.findings.0[&Promise::CertifiedOnly].first[0].starts_with("honest relay 5"));
+}
+
+#[test]
+fn seeds_with_relays_keep_every_promise() {
+    (1..7).into_par_iter().for_each(|seed| {
+        let (played, Judged { report, failures, .. }) =
+            sim::run_seed(FIRST_WITH_RELAYS + seed).unwrap();
+        assert!(!played.faults.relay_faults.is_empty());
+        assert!(failures.is_empty(), "seed {seed}: {failures:?}\n{report}");
+    });
+}
