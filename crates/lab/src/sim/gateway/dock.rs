@@ -87,7 +87,8 @@ impl Dock {
                 Some(bytes)
             }
             Topic::Actions => Some(encode(&self.admit(decode(&request).ok()?).await).into()),
-            Topic::Lookup => unreachable!("the simulator has no HTTP"),
+            // The simulator has no HTTP.
+            Topic::Lookup => None,
         }
     }
 
