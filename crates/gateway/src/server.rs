@@ -102,6 +102,8 @@ pub struct Serving {
     pub gateway: Arc<Gateway>,
     pub address: SocketAddr,
     pub(crate) router: Router,
+    /// Where connections are served. `None` only while the threads are started.
+    pub(crate) readers: Option<Handle>,
     runtimes: Vec<Runtime>,
 }
 
@@ -181,8 +183,9 @@ impl Gateway {
         let listener = listen(address)?;
         let address = listener.local_addr()?;
         let router = http::router(self, routes);
-        let mut serving = Serving { gateway: self.clone(), address, router, runtimes: Vec::new() };
+        let mut serving = Serving { gateway: self.clone(), address, router, readers: None, runtimes: Vec::new() };
         let [handle, rounds] = runtimes(&mut serving)?;
+        serving.readers = Some(handle.clone());
         // One thread cannot starve many cores, and the lane closes while the round takes them all.
         let niceness = if rounds.metrics().num_workers() < 4 { NICENESS } else { 0 };
         let gateway = self.clone();

@@ -161,10 +161,9 @@ impl Shaper {
         self.pay_as(STREAM, visitor.sender.path(), cost).await;
     }
 
-    /// The same, but it pays nothing and returns false where that would wait.
-    pub fn try_pay_for_stream(&self, sender: &Sender, cost: u64) -> bool {
-        let [network, address, connection] = sender.path();
-        self.schedule.lock().try_pay([STREAM, network, address, connection], cost, now())
+    /// Pays the sender's address alone, unless that would have to wait. For what has another bound in all.
+    pub fn try_pay_at_address(&self, sender: &Sender, cost: u64) -> bool {
+        self.schedule.lock().address(sender.origin.address()).try_pay(cost, now())
     }
 
     async fn pay_as(&self, class: u64, [network, address, connection]: [u64; 3], cost: u64) {

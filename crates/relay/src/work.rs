@@ -25,8 +25,10 @@ pub struct Workers {
 }
 
 impl Workers {
+    /// The news and the extracts of two relays are written side by side.
     pub fn for_witness() -> Self {
-        let [feed, errands, pages] = [(); 3].map(|()| Threads::start(THREADS, 1, NICENESS));
+        let [feed, errands, pages] =
+            [3, 1, 1].map(|count| Threads::start(THREADS, count, NICENESS));
         Self { feed, errands, pages }
     }
 

@@ -27,6 +27,7 @@ use hollowmere_protocol::{
 };
 use parking_lot::Mutex;
 use std::{net::IpAddr, sync::Arc, time::Duration};
+use tokio::runtime::Handle;
 use tower::ServiceExt;
 
 /// A connection that has been quiet for so long is a new one to the door.
@@ -115,6 +116,8 @@ fn content_type(headers: &http::HeaderMap) -> Option<String> {
 pub struct RelayedPort {
     gateway: Arc<Gateway>,
     router: Router,
+    /// The gateway's own. Lookups run there, so that they do not hold up the link and its feed.
+    runtime: Handle,
     address: IpAddr,
     senders: Mutex<Senders>,
 }
@@ -129,16 +132,23 @@ struct Senders {
 impl Serving {
     /// Makes a port for each relay, from the relay's own address.
     pub fn relayed_ports(&self) -> impl Fn(IpAddr) -> RelayedPort + Send + Sync + use<> {
-        let (gateway, router) = (self.gateway.clone(), self.router.clone());
+        let shared = (self.gateway.clone(), self.router.clone(), self.readers.clone().expect("it is serving"));
         move |address| {
-            let (gateway, router) = (gateway.clone(), router.clone());
-            RelayedPort { gateway, router, address, senders: Mutex::default() }
+            let (gateway, router, runtime) = shared.clone();
+            RelayedPort { gateway, router, runtime, address, senders: Mutex::default() }
         }
     }
 }
 
 impl RelayedPort {
-    pub async fn look_up(&self, origin: Origin, lookup: Lookup) -> Result<LookupAnswer, Reason> {
+    /// A lookup runs to its end although the relay has stopped waiting, and so is paid for.
+    pub async fn look_up(self: &Arc<Self>, origin: Origin, lookup: Lookup) -> Result<LookupAnswer, Reason> {
+        let port = self.clone();
+        let answer = self.runtime.spawn(async move { port.answer(origin, lookup).await });
+        answer.await.unwrap_or(Err(Reason::NotReady))
+    }
+
+    async fn answer(&self, origin: Origin, lookup: Lookup) -> Result<LookupAnswer, Reason> {
         let occupancy = &self.gateway.occupancy;
         let visitor = occupancy.enter(self.address, occupancy.descriptor().await);
         let mut visitor = visitor.ok_or(Reason::Busy)?;
@@ -174,8 +184,8 @@ impl RelayedPort {
         for (place, RelayedAction { origin, connection, action }) in actions.into_iter().enumerate()
         {
             let sender = self.sender(origin, connection);
-            // A batch is many players', so nobody's rate may hold it up.
-            if gateway.messages.try_pay_for_stream(&sender, 1) {
+            // A batch is many players', so nobody's rate may hold it up. The relay has bounded the rate in all.
+            if gateway.messages.try_pay_at_address(&sender, 1) {
                 offers.push((place, action, sender));
             }
         }

@@ -29,8 +29,8 @@ impl Address {
     }
 }
 
-/// More would let one seat take most of the addresses that a client tries.
-const URLS_MAX: usize = 4;
+/// With more, a third of the seats could have most of the addresses that a client tries.
+const URLS_MAX: usize = 2;
 
 /// The lines of a list, by name.
 pub type Listed = BTreeMap<String, Address>;
@@ -143,7 +143,7 @@ mod tests {
             ("witness-2 d:4", "witness-2 has two lines"),
             ("mallory d:4", "no witness \"mallory\""),
             ("witness-3 d:4 http://a b", "line 6 is not"),
-            ("witness-3 d:4 http://a http://b http://c http://d http://e", "more than 4 URLs"),
+            ("witness-3 d:4 http://a http://b http://c", "more than 2 URLs"),
             ("witness-3 d", "is not an address"),
             ("witness-3 d:4 d:5", "must start with http"),
         ] {

@@ -51,7 +51,7 @@ pub struct Settings {
     /// The name on a newcomer's card. With it, a key that has no seat yet follows and accepts one.
     #[arg(long, env = "HOLLOWMERE_NAME", value_name = "NAME")]
     pub name: Option<String>,
-    /// Where the witnesses are: a line of `NAME HOST:PORT [URL...]` for each.
+    /// Where the witnesses are: a line of `NAME HOST:PORT [URL [URL]]` for each.
     #[arg(long, env = "HOLLOWMERE_ADDRESSES", value_name = "FILE")]
     pub addresses: Option<PathBuf>,
     /// A public URL to follow [default: all in the address list, which a node with a key always asks].

@@ -1,14 +1,18 @@
 //! A witness dials its relays, and feeds them.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use hollowmere_gateway::{LinkServer, MachineClock, Serving, Source};
 use hollowmere_network::{Uplink, links::followers::Link};
 use hollowmere_protocol::{Hash, keys::SecretKey};
 use hollowmere_relay::{Publisher, Workers, link};
 
-use super::SENTRY_PAUSE;
 use crate::remote::Remotes;
+
+/// Between two calls to a relay.
+const PAUSE: Duration = Duration::from_millis(200);
+/// A relay asks how its witness is doing ten times a second.
+const SILENCE: Duration = Duration::from_millis(250);
 
 pub struct Relays {
     pub remotes: Remotes,
@@ -45,7 +49,8 @@ impl Relays {
                     let port = port(link.address());
                     tokio::spawn(link::serve(link, publisher.clone(), port));
                 };
-                remotes.keep_links((&key, world), SENTRY_PAUSE, serve).await
+                let dialling = remotes.keep_links((&key, world), PAUSE, serve);
+                tokio::join!(dialling, remotes.close_links_of_the_restarted(SILENCE))
             });
         }
         std::future::pending().await

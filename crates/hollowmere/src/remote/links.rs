@@ -64,6 +64,28 @@ impl Remotes {
         pending().await
     }
 
+    /// For remotes that are never silent for `silence`. One that has restarted offers another key, and its old link is
+    /// closed then, seconds before it would time out.
+    pub async fn close_links_of_the_restarted(&self, silence: Duration) -> Infallible {
+        let watch = async |remote: usize| {
+            loop {
+                let before = self.links[remote].get().map(|link| (link.heard_count(), link));
+                sleep(silence).await;
+                let Some((_, link)) = before.filter(|(count, link)| link.heard_count() == *count)
+                else {
+                    continue;
+                };
+                let offer = timeout(4 * silence, self.post_over_http(remote, "link", Bytes::new()));
+                let offer = offer.await.ok().flatten().and_then(|it| decode::<Offer>(&it).ok());
+                if offer.is_some_and(|(key, _)| Some(key) != link.key()) {
+                    link.close();
+                }
+            }
+        };
+        let _: Vec<()> = join_all((0..self.urls.len()).map(watch)).await;
+        pending().await
+    }
+
     pub fn close_links(&self) {
         self.links.iter().for_each(|link| link.set(None));
     }

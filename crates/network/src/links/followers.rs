@@ -97,6 +97,11 @@ impl Link {
         self.0.remote_address().ip()
     }
 
+    /// How many packets have come.
+    pub fn heard_count(&self) -> u64 {
+        self.0.stats().udp_rx.datagrams
+    }
+
     pub async fn closed(&self) {
         self.0.closed().await;
     }

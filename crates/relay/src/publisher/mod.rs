@@ -1,6 +1,6 @@
 //! The witness's end. Every request names all that its answer depends on, so a relay costs no memory between two.
 //!
-//! What a relay can take is bounded: a few answers of each kind at a time, [`FETCHED_IDS_PER_S`] outside its feed, three
+//! What a relay can take is bounded: a few answers of each kind at a time, [`FETCHED_IDS_PER_S`] outside its feed, five
 //! threads for all relays together, and of the link only what votes and batches leave.
 
 mod log;
@@ -15,7 +15,7 @@ use crate::{
 };
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, future::join};
 use hollowmere_gateway::{Clock, Feed, Recent, SavedTick, Source, StateFeed, Summary, Ticks};
 use hollowmere_host::Budget;
 use hollowmere_network::Uplink;
@@ -96,11 +96,12 @@ impl Publisher {
 
     /// Logs each certified tick, for relays that are loading the scenes or have fallen behind.
     pub async fn keep(&self) -> Infallible {
-        let mut news = self.feed.news();
+        let (mut news, mut logged) = (self.feed.news(), Tick(0));
         loop {
             let recent = self.recent();
             for saved in recent.ticks.iter().filter(|_| recent.current) {
-                if let Some(executed) = &saved.executed {
+                if let Some(executed) = saved.executed.as_ref().filter(|it| it.header.tick > logged) {
+                    logged = executed.header.tick;
                     self.log.news(executed, &self.workers.feed).await;
                     self.log.certify(&saved.certified);
                 }
@@ -186,7 +187,7 @@ impl Publisher {
 
     async fn next(&self, executed: Arc<Executed>, ids: Vec<EntityId>, base: Vec<EntityId>) -> Next {
         let (header, threads) = (executed.header, &self.workers.feed);
-        let news = self.log.news(&executed, threads).await;
+        let shared = executed.clone();
         let parent = header.tick.checked_sub(1).and_then(|tick| self.saved(tick));
         let write = move || {
             let parent = parent.as_ref().filter(|_| !base.is_empty());
@@ -194,7 +195,8 @@ impl Publisher {
                 parent.map(|it| Since { ids: base, world: &it.world, changed: &executed.changed });
             Extract::write((&executed.world, Some(&executed.receipts)), ids, since)
         };
-        Next { header, news, extract: Some(on(threads, write).await) }
+        let (news, extract) = join(self.log.news(&shared, threads), on(threads, write)).await;
+        Next { header, news, extract: Some(extract) }
     }
 }
 

@@ -22,7 +22,8 @@ struct Guard(Arc<Relay>, Vec<EntityId>, Interest);
 impl Followed {
     /// Rising.
     pub fn ids(&self) -> Vec<EntityId> {
-        let mut named = Vec::from_iter(self.named.iter().map(|(&id, &count)| (Reverse(count), id)));
+        let others = self.named.iter().filter(|(id, _)| !self.citizens.contains_key(id));
+        let mut named = Vec::from_iter(others.map(|(&id, &count)| (Reverse(count), id)));
         if named.len() > NAMED_MAX {
             named.select_nth_unstable(NAMED_MAX);
         }

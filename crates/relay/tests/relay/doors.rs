@@ -123,3 +123,17 @@ async fn every_route_answers_as_at_the_witness_and_history_goes_to_a_follower() 
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn strangers_lookups_that_use_up_the_witnesss_rate_keep_no_action_out() {
+    let mut witness = Witness::start(Limits { messages_per_s: Some(20), ..Limits::default() });
+    let relayed = witness.relay().await;
+    let mut stream = Raw::open_from(&relayed.serving, "192.0.2.1").await.unwrap();
+    let mut flood = tokio::task::JoinSet::new();
+    for _ in 0..60 {
+        flood.spawn(http().get(format!("http://{}/v1/entities/1", relayed.serving.address)).send());
+    }
+    until(|| (witness.serving.gateway.load().waiting_messages > 200).then_some(())).await;
+    let late = witness.backstage.stage.lock().sign(1, 5, Tick(0), &say("hi"));
+    assert_eq!(refusal(&mut stream, &late).await, Reason::Expired, "it has reached the door");
+}
