@@ -9,7 +9,9 @@
 //!
 //! Not every wait is our doing, and yielding to the others would starve the players for nothing:
 //!
-//! - Lost packets alone are no sign, and one late mark may be a stall, so a cut takes two.
+//! - Lost packets alone are no sign.
+//! - A busy host stalls its machines many times a second. So a cut takes several late marks, and none since that came
+//!   sooner than their rate would allow.
 //! - A wait counts only behind players' bytes that passed about as fast as any have lately.
 //! - A queue that the pause has hardly shortened is another program's. It counts as part of the path.
 //! - Another program's TCP takes whatever we give up, so that the link seems ever slower. The pace therefore stays
@@ -32,6 +34,8 @@ const QUEUE_DEEP: Duration = Duration::from_millis(200);
 const YIELD_SHARE_MIN: f64 = 0.75;
 /// By this factor at most, a cut that did not help is undone.
 const UNDO_MAX: f64 = 1.3;
+/// A stall delays the marks of one moment, and a queue all of them.
+const WARNINGS_PER_CUT: usize = 3;
 /// Of the measured rate.
 const PACE_SHARE: f64 = 0.95;
 /// Two ticks, since players' bytes come once in each.
@@ -56,8 +60,11 @@ const LOSS_MEMORY: Duration = Duration::from_millis(300);
 const OVERFLOW_SHARE: f64 = 1.0 / 8.0;
 /// 1 Mbit/s.
 const FLOOR_PER_S: f64 = 125e3;
-/// 10 Mbit/s.
-const FIRST_PER_S: f64 = 1.25e6;
+/// The first pace is this share of the declared rate, and at least 10 Mbit/s.
+const FIRST_SHARE: f64 = 0.01;
+const FIRST_PER_S_MIN: f64 = 1.25e6;
+/// Longer than the time between two readings, while players fill the pace.
+const CLIMB_MEMORY: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(3);
 /// If no mark is heard of for so long while players fill the link, it has overflowed. If none has ever been heard of,
 /// the other witnesses are away or do not answer marks, and the pace is the declared one.
@@ -77,6 +84,8 @@ pub(super) struct Gauge {
     /// Up to here, the pace grows by the largest steps.
     safe_per_s: f64,
     grown_at: Instant,
+    /// Until then the last calm reading shows that the pace has not met the link's rate.
+    climbs_until: Instant,
     /// The first mark that was sent after the last reading.
     unread_since: Option<Mark>,
     cut_at: Instant,
@@ -94,8 +103,26 @@ pub(super) struct Gauge {
     lossy_at: Option<Instant>,
     /// The queue has overflowed, and no mark has found it empty since.
     is_draining: bool,
-    /// A mark that would have caused a cut, had it been the second, and the pace that it called for.
-    warning: Option<(Instant, f64)>,
+    /// The late marks that call for a cut, until there are enough.
+    warnings: Vec<Warning>,
+    last_queue: Duration,
+}
+
+struct Warning {
+    mark: Mark,
+    queue: Duration,
+    /// The pace that it calls for.
+    per_s: f64,
+}
+
+impl Warning {
+    /// Whether a later mark would have waited clearly longer, if the link were so slow.
+    fn is_refuted_by(&self, mark: Mark, queue: Duration) -> bool {
+        let bytes = mark.bytes_since(self.mark) as f64;
+        let left_at =
+            self.mark.at + self.queue + Duration::from_secs_f64(bytes * PACE_SHARE / self.per_s);
+        mark.at + queue + QUEUE_MAX.min(self.queue / 2) < left_at
+    }
 }
 
 /// The pace and the step before, and the longest queue until the pause ended.
@@ -120,6 +147,11 @@ impl Gauge {
 
     pub fn is_below_ceiling(&self) -> bool {
         self.pace_per_s() < self.ceiling_per_s
+    }
+
+    /// Whether the pace grows by the largest steps whenever players fill it, and so says nothing of the link.
+    pub fn is_climbing(&self, now: Instant) -> bool {
+        self.is_below_ceiling() && (self.per_s.is_none() || now < self.climbs_until)
     }
 
     pub fn paused_until(&self) -> Instant {
@@ -164,16 +196,15 @@ impl Gauge {
         if self.per_s.is_none() && !self.expects_readings {
             // The pace has been the declared one, which nobody has measured.
             let run = ledger.fastest_run(Instant::default(), mark, queue + QUEUE_MIN);
-            self.per_s = Some(FIRST_PER_S.max(2.0 * run.per_s));
+            self.per_s = Some(self.first_per_s().max(2.0 * run.per_s));
         }
-        self.per_s.get_or_insert(FIRST_PER_S);
+        self.per_s = self.per_s.or(Some(self.first_per_s()));
         self.unread_since = None;
         if mark.at < self.drained_at {
             self.unchecked.iter_mut().for_each(|cut| cut.queue = cut.queue.max(queue));
             return;
         }
         while self.proven.pop_front_if(|(at, _)| mark.at > *at + MEMORY).is_some() {}
-        self.warning.take_if(|(at, _)| mark.at > *at + MEMORY);
         if is_lossy {
             self.lossy_at = Some(mark.at + queue);
         }
@@ -189,11 +220,21 @@ impl Gauge {
             (self.step, self.foreign) = (cut.step, queue);
         }
         self.foreign = self.foreign.min(queue);
-        match queue - self.foreign {
-            own if own < QUEUE_MAX => self.handle_calm(ledger, mark, own, now),
-            own if is_lossy || self.is_draining => self.handle_overflow(ledger, mark, own, now),
-            own => self.handle_queue(ledger, mark, own, now),
+        let own = queue - self.foreign;
+        self.warnings.retain(|it| mark.at <= it.mark.at + MEMORY && !it.is_refuted_by(mark, own));
+        if own < QUEUE_MAX {
+            self.handle_calm(ledger, mark, own, now);
+        } else if is_lossy || self.is_draining {
+            self.handle_overflow(ledger, mark, own, now);
+        } else {
+            self.handle_queue(ledger, mark, own, now);
         }
+        // A short queue overflows before there are enough, and no stall does that.
+        let is_overflowing = is_lossy && own >= QUEUE_MAX;
+        if self.warnings.len() >= if is_overflowing { 1 } else { WARNINGS_PER_CUT } {
+            self.heed_warnings(ledger, queue, now);
+        }
+        self.last_queue = own;
     }
 
     fn handle_calm(&mut self, ledger: &Ledger, mark: Mark, queue: Duration, now: Instant) {
@@ -205,16 +246,19 @@ impl Gauge {
         }
         if queue >= QUEUE_MIN {
             // Near a measured rate, a short queue is the first sign of having reached it.
-            if self.step < STEP_GUESSED {
+            if self.step < STEP_GUESSED && self.last_queue >= QUEUE_MIN {
                 self.step = (self.step / STEP_FACTOR).max(STEP_MEASURED);
             }
             return;
         }
         self.is_draining = false;
+        if self.step >= STEP_MAX {
+            self.climbs_until = now + CLIMB_MEMORY;
+        }
         let (pace_per_s, most_per_s) = (self.pace_per_s(), 2.0 * self.proven_per_s());
         if pace_per_s < most_per_s
             && mark.at >= self.grown_at + TRIAL_TIME
-            && self.warning.is_none()
+            && self.warnings.is_empty()
         {
             let safe_per_s = self.safe_per_s.min(pace_per_s * (1.0 + STEP_MAX));
             // Batches are not paced, and may prove far more than the pace.
@@ -249,29 +293,31 @@ impl Gauge {
 
     fn handle_queue(&mut self, ledger: &Ledger, mark: Mark, queue: Duration, now: Instant) {
         self.queued_at = mark.at;
-        if queue >= QUEUE_DEEP {
+        if queue >= QUEUE_DEEP && self.warnings.len() + 1 >= WARNINGS_PER_CUT {
             self.best_per_s = 0.0;
         }
         let called_for = self.pace_called_for(ledger.fastest_run(self.drained_at, mark, queue));
         if called_for.is_none() && queue >= QUEUE_DEEP {
             // A link that has just become slower fits nothing that was proven.
             self.handle_overflow(ledger, mark, queue, now);
-        } else if let Some(per_s) = called_for
-            && let Some((_, first_per_s)) = self.warning.replace((mark.at, per_s))
-        {
-            let per_s = f64::midpoint(first_per_s, per_s);
-            self.unchecked = Some(Cut {
-                per_s: self.pace_per_s(),
-                step: self.step,
-                queue: queue + self.foreign,
-            });
-            self.cut(per_s, ledger.queue(per_s / PACE_SHARE, now), now);
-            (self.step, self.safe_per_s) = (STEP_MEASURED, 0.0);
         }
+        self.warnings.extend(called_for.map(|per_s| Warning { mark, queue, per_s }));
+    }
+
+    fn heed_warnings(&mut self, ledger: &Ledger, queue: Duration, now: Instant) {
+        let per_s =
+            self.warnings.iter().map(|it| it.per_s).sum::<f64>() / self.warnings.len() as f64;
+        self.unchecked = Some(Cut { per_s: self.pace_per_s(), step: self.step, queue });
+        self.cut(per_s, ledger.queue(per_s / PACE_SHARE, now), now);
+        (self.step, self.safe_per_s) = (STEP_MEASURED, 0.0);
+    }
+
+    fn first_per_s(&self) -> f64 {
+        FIRST_PER_S_MIN.max(FIRST_SHARE * self.ceiling_per_s)
     }
 
     fn pace_per_s(&self) -> f64 {
-        let per_s = self.per_s.or(self.expects_readings.then_some(FIRST_PER_S));
+        let per_s = self.per_s.or(self.expects_readings.then_some(self.first_per_s()));
         per_s.map_or(self.ceiling_per_s, |per_s| per_s.min(self.ceiling_per_s))
     }
 
@@ -288,8 +334,8 @@ impl Gauge {
     }
 
     fn cut(&mut self, per_s: f64, pause: Duration, now: Instant) {
-        (self.per_s, self.warning) = (Some(per_s.max(FLOOR_PER_S)), None);
-        (self.cut_at, self.pause) = (now, pause.min(PAUSE_MAX));
+        (self.per_s, self.warnings) = (Some(per_s.max(FLOOR_PER_S)), Vec::new());
+        (self.cut_at, self.climbs_until, self.pause) = (now, now, pause.min(PAUSE_MAX));
         self.drained_at = now + self.pause;
         self.proven.clear();
     }
