@@ -21,7 +21,7 @@ The simulator had a loop of its own, without rounds or trailing. On a link of 12
 
 A real gateway and the simulator each supply a `Connection`, a `Wire` and a `Clock`.
 
-A relay would implement `Feed` too. It will also have to learn which citizens are followed, which the trait does not tell it yet. The door, named entities and HTTP still read the whole state. No second feed has been built.
+[A relay](relay-feed.md) has since become the second `Feed`.
 
 ## Options
 

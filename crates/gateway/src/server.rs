@@ -183,7 +183,8 @@ impl Gateway {
         let listener = listen(address)?;
         let address = listener.local_addr()?;
         let router = http::router(self, routes);
-        let mut serving = Serving { gateway: self.clone(), address, router, readers: None, runtimes: Vec::new() };
+        let mut serving =
+            Serving { gateway: self.clone(), address, router, readers: None, runtimes: Vec::new() };
         let [handle, rounds] = runtimes(&mut serving)?;
         serving.readers = Some(handle.clone());
         // One thread cannot starve many cores, and the lane closes while the round takes them all.

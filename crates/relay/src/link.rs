@@ -22,7 +22,8 @@ struct Service {
 
 /// Serves one relay until its link closes.
 pub async fn serve(link: Link, publisher: Arc<Publisher>, port: RelayedPort) {
-    let service = Arc::new(Service { subscriber: publisher.subscriber(), publisher, port: port.into() });
+    let service =
+        Arc::new(Service { subscriber: publisher.subscriber(), publisher, port: port.into() });
     // Dropping these ends whatever the relay still waited for.
     let mut exchanges = JoinSet::new();
     while let Some(request) = link.next_request_of_relay().await {

@@ -132,7 +132,11 @@ struct Senders {
 impl Serving {
     /// Makes a port for each relay, from the relay's own address.
     pub fn relayed_ports(&self) -> impl Fn(IpAddr) -> RelayedPort + Send + Sync + use<> {
-        let shared = (self.gateway.clone(), self.router.clone(), self.readers.clone().expect("it is serving"));
+        let shared = (
+            self.gateway.clone(),
+            self.router.clone(),
+            self.readers.clone().expect("it is serving"),
+        );
         move |address| {
             let (gateway, router, runtime) = shared.clone();
             RelayedPort { gateway, router, runtime, address, senders: Mutex::default() }
@@ -142,7 +146,11 @@ impl Serving {
 
 impl RelayedPort {
     /// A lookup runs to its end although the relay has stopped waiting, and so is paid for.
-    pub async fn look_up(self: &Arc<Self>, origin: Origin, lookup: Lookup) -> Result<LookupAnswer, Reason> {
+    pub async fn look_up(
+        self: &Arc<Self>,
+        origin: Origin,
+        lookup: Lookup,
+    ) -> Result<LookupAnswer, Reason> {
         let port = self.clone();
         let answer = self.runtime.spawn(async move { port.answer(origin, lookup).await });
         answer.await.unwrap_or(Err(Reason::NotReady))

@@ -100,7 +100,8 @@ impl Publisher {
         loop {
             let recent = self.recent();
             for saved in recent.ticks.iter().filter(|_| recent.current) {
-                if let Some(executed) = saved.executed.as_ref().filter(|it| it.header.tick > logged) {
+                if let Some(executed) = saved.executed.as_ref().filter(|it| it.header.tick > logged)
+                {
                     logged = executed.header.tick;
                     self.log.news(executed, &self.workers.feed).await;
                     self.log.certify(&saved.certified);
