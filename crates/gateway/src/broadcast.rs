@@ -1,6 +1,9 @@
 //! What the usual updates of one tick have in common.
 
-use crate::{Changes, Recent, Ticks};
+use crate::{
+    Changes, Recent, Ticks,
+    session::{SharedUpdate, Vantage},
+};
 use bytes::Bytes;
 use foldhash::HashMap;
 use hollowmere_protocol::{Area, ENTITY_DEPTH, EntityId, Header, SCENE_DEPTH, WorldParams, packed};
@@ -23,9 +26,12 @@ pub(crate) struct Broadcast {
     pub scenes: packed::Changes,
     /// For each leaf of a changed area, the place of its delta among the tick's.
     delta_places: Vec<u16>,
-    /// The packed deltas around each busy centre.
-    crowds: Mutex<HashMap<u32, Arc<OnceLock<Bytes>>>>,
+    crowds: Mutex<Crowds>,
+    spectators: Mutex<HashMap<Vantage, Arc<OnceLock<SharedUpdate>>>>,
 }
+
+/// The packed deltas around each busy centre: by its leaf, and by whether they are lean.
+type Crowds = HashMap<(u32, bool), Arc<OnceLock<Bytes>>>;
 
 pub(crate) struct Broadcasts {
     world: WorldParams,
@@ -69,6 +75,7 @@ impl Broadcasts {
     pub fn forget_crowds(&self) {
         for broadcast in self.slots.iter().filter_map(|slot| slot.lock().clone()) {
             broadcast.crowds.lock().clear();
+            broadcast.spectators.lock().clear();
         }
     }
 }
@@ -89,11 +96,16 @@ impl Broadcast {
             scenes: packed::Changes::new(SCENE_DEPTH, leaf_count, leaves()),
             delta_places,
             crowds: Mutex::default(),
+            spectators: Mutex::default(),
         }
     }
 
     pub fn is_idle(&self, citizen: EntityId) -> bool {
         citizen < self.citizen_slots && !self.entities.has(citizen)
+    }
+
+    pub fn shared_update(&self, vantage: Vantage) -> Arc<OnceLock<SharedUpdate>> {
+        self.spectators.lock().entry(vantage).or_default().clone()
     }
 
     /// A number that differs from tick to tick.
@@ -106,19 +118,24 @@ impl Broadcast {
         self.scenes.has(area.leaf()).then(|| self.delta_places[area.leaf() as usize].into())
     }
 
-    /// Packs the deltas around `centre`: short ones into `out`, and long ones into bytes that all who are there share.
-    pub fn write_deltas(&self, out: &mut Vec<u8>, centre: Area, deltas: &[&[u8]]) -> Option<Bytes> {
-        let pack = |out: &mut _| packed::write_scenes(out, deltas.iter().map(|&it| (it, false)));
-        let length = deltas.iter().map(|delta| delta.len()).sum();
+    /// Has the `length` bytes of deltas around `centre` packed: short ones into `out`, and long ones into bytes that all
+    /// who are there share.
+    pub fn share_deltas(
+        &self,
+        out: &mut Vec<u8>,
+        (centre, is_lean): (Area, bool),
+        length: usize,
+        pack: impl FnOnce(&mut Vec<u8>),
+    ) -> Option<Bytes> {
         if length < SHARED_BYTES_MIN {
             pack(out);
             return None;
         }
-        let shared = self.crowds.lock().entry(centre.leaf()).or_default().clone();
+        let shared = self.crowds.lock().entry((centre.leaf(), is_lean)).or_default().clone();
         let shared = shared.get_or_init(|| {
             let mut shared = Vec::with_capacity(length);
             pack(&mut shared);
-            shared.into()
+            shared.into_boxed_slice().into()
         });
         Some(shared.clone())
     }

@@ -34,6 +34,7 @@ mod http;
 mod joins;
 mod limits;
 mod line;
+mod losses;
 mod named;
 mod nap;
 mod occupancy;
@@ -63,6 +64,6 @@ pub use http::{
 pub use limits::{Bounds, Limits};
 pub use origin::Origin;
 pub use places::{Attendance, Place, Places};
-pub use server::{Config, Gateway, Load, Serving};
-pub use session::{Next, OwnPast, Session};
+pub use server::{Config, Gateway, Load, Serving, Spectators};
+pub use session::{LeanScenes, Next, OwnPast, Session};
 pub use source::*;
