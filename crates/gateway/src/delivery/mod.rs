@@ -31,7 +31,8 @@ pub(crate) use stream::{Errand, News, Stream};
 pub use tasks::Clock;
 
 use crate::{
-    Counters, Ended, Feed, Frame, Limits, Places, Ticks, broadcast::Broadcasts, limits::MB,
+    Counters, Ended, Feed, Frame, LeanScenes, Limits, Places, Ticks, broadcast::Broadcasts,
+    limits::MB,
 };
 use audience::Audience;
 use gallery::Role;
@@ -62,6 +63,7 @@ pub struct Delivery {
     uplink: Uplink,
     credit_bytes: u64,
     broadcasts: Arc<Broadcasts>,
+    pub(crate) lean_scenes: Arc<LeanScenes>,
     audience: Audience<Arc<Stream>>,
     logins: Mutex<Logins>,
     lag: Mutex<lag::Lag>,
@@ -95,12 +97,14 @@ impl Delivery {
         let (founding, bounds) = (feed.founding(), limits.bounds(feed.founding()));
         let per_address = u64::from(limits.player_mb_per_address_per_s) * MB;
         let (broadcasts, has_work) = (Arc::new(Broadcasts::new(founding.world)), Arc::default());
+        let lean_scenes = Arc::<LeanScenes>::default();
         let with = |role, counters| Self {
             role,
             places: Places::new(bounds, founding.tick_length()),
             counters,
             credit_bytes: limits.stream_credit_bytes(),
             broadcasts: broadcasts.clone(),
+            lean_scenes: lean_scenes.clone(),
             audience: Audience::default(),
             logins: Mutex::default(),
             lag: Mutex::default(),

@@ -54,6 +54,8 @@ async fn every_kind_of_stream_gets_the_same_bytes_while_others_come_and_go() {
         vec![Request::Hello(hello(Follow::Area(Area { x: 1, y: 1 })))],
         vec![Request::Hello(Hello { version: 1, ..hello(Follow::Citizen(8)) })],
         vec![Request::Hello(hello(Follow::Citizen(CITIZENS - 1)))],
+        vec![Request::Lean, Request::Hello(hello(Follow::Citizen(7)))],
+        vec![Request::Lean, Request::Hello(hello(Follow::Area(Area { x: 1, y: 1 })))],
         vec![Request::Hello(hello(Follow::Citizen(nominator_id(0))))],
         vec![Request::Name(names.into()), Request::Hello(hello(Follow::Citizen(9)))],
     ];
@@ -68,7 +70,7 @@ async fn every_kind_of_stream_gets_the_same_bytes_while_others_come_and_go() {
         for twins in &mut all {
             packed_count += usize::from(matches!(twins.compare().await, Reply::Packed(_)));
         }
-        all.remove(6 + round as usize % 3);
+        all.remove(8 + round as usize % 3);
         witness.advance(&relayed).await;
     }
     assert!(packed_count > 500, "only {packed_count} were packed");
