@@ -236,8 +236,9 @@ impl Proofs for FalseTicks {
     fn surroundings(&self, view: View, meter: &mut CrowdMeter) -> SurroundingsUpdate {
         let mut around = self.proofs().surroundings(view, meter);
         for scene in around.scenes.iter_mut().filter(|_| self.lie == Lie::HidesDeltas) {
-            let (SceneUpdate::Delta(entries) | SceneUpdate::Whole(entries)) = scene;
-            *entries = SceneDelta::default();
+            if let SceneUpdate::Delta(entries) | SceneUpdate::Whole(entries) = scene {
+                *entries = SceneDelta::default();
+            }
         }
         around
     }
