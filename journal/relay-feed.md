@@ -51,6 +51,7 @@ The feed is larger than the prototype's, for three reasons that were not measure
 
 - **Relayed actions paid the witness's rate of messages in all.** A batch cannot wait, so any lookup that queued for that rate had every action refused as `busy`. They now pay only their address's rate, and the relay bounds the sum.
 - **Lookups ran on the thread that sends the feed's packets.** They now run on the gateway's threads. Both faults were found by reading, not in a run.
+- **A tick that lacks the citizen is read like history, but history has no tick 0.** A round that came before the fetch told a newcomer `no_history`. A test met that in one of five runs.
 
 ## Still open
 

@@ -4,12 +4,12 @@ use crate::{
     rig::{CITIZENS, Relayed, Witness, frames, get},
     stage::{Stage, port::Raw},
 };
-use hollowmere_gateway::Limits;
+use hollowmere_gateway::{Feed, Limits, Next, Session};
 use hollowmere_governance::succession::{Acceptance, Nomination, nominator_id};
 use hollowmere_protocol::{
     Action, Area, Epoch, HANDOVER_ID, SeatChange, Tick,
     api::{Follow, Hello, Reply, Request},
-    decode,
+    decode, encode,
     keys::WitnessKey,
     named::Name,
 };
@@ -134,6 +134,17 @@ async fn a_relay_learns_a_hand_over_and_passes_it_on_before_its_first_tick() {
         replies.extend(frames(stream).await.iter().map(|frame| decode::<Reply>(frame).unwrap()));
     }
     assert!(replies.iter().any(|reply| matches!(reply, Reply::Handover(_))));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_round_that_comes_before_a_citizen_is_fetched_sends_nobody_away_in_tick_0() {
+    let mut witness = Witness::start(Limits::default());
+    let relayed = witness.relay().await;
+    let (mut session, ticks) =
+        (Session::new(witness.backstage.founding.clone()), relayed.relay.feed().ticks());
+    let hello = Request::Hello(witness.backstage.hello(Follow::Citizen(3), None));
+    session.handle_frame(&encode(&hello), true, &*ticks, |_| Ok(()));
+    assert!(matches!(session.poll(&*ticks), Next::Past(Tick(0))));
 }
 
 fn votes_for_a_newcomer(stage: &Stage) -> Vec<Action> {
