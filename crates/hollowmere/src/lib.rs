@@ -24,6 +24,7 @@ pub mod playing;
 mod process;
 mod program;
 mod rehearsal;
+pub mod relay;
 pub mod remote;
 pub mod replay;
 mod seating;

@@ -15,6 +15,8 @@ mod modules;
 mod players;
 mod process;
 mod proxies;
+mod relay_guide;
+mod relays;
 mod seats;
 mod sentries;
 mod service;
