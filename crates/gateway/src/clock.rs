@@ -1,8 +1,9 @@
 //! The gateway's own clock, for rates and timeouts.
 
-use crate::Clock;
+use crate::{Clock, cores::Cores};
 use futures::future::BoxFuture;
 use hollowmere_host::time::Instant;
+use parking_lot::Mutex;
 use std::time::Duration;
 
 /// The monotonic clock, as the runtime has it.
@@ -10,7 +11,13 @@ pub(crate) fn now() -> Instant {
     hollowmere_network::moment(tokio::time::Instant::now().into_std())
 }
 
-pub(crate) struct MachineClock;
+pub(crate) struct MachineClock(Mutex<Cores>);
+
+impl MachineClock {
+    pub fn new() -> Self {
+        Self(Cores::new().into())
+    }
+}
 
 impl Clock for MachineClock {
     fn now(&self) -> Instant {
@@ -23,5 +30,9 @@ impl Clock for MachineClock {
 
     fn rest(&self, is_long: bool) -> Option<BoxFuture<'static, ()>> {
         is_long.then(|| Box::pin(tokio::task::yield_now()) as _)
+    }
+
+    fn take_busy_share(&self) -> f64 {
+        self.0.lock().take_busy_share()
     }
 }

@@ -104,6 +104,8 @@ struct Record {
     forgeries: Budget,
     /// When the last of its actions was admitted.
     served_at: Instant,
+    /// Which of its network's shares of the lane it draws on.
+    share: u8,
 }
 
 /// Takes the refusal of an action that was queued. Its copy is dropped once the action is decided.
@@ -397,7 +399,9 @@ impl State {
 impl Waiting for Unchecked {
     fn path(&self) -> [u64; 4] {
         let [network, address, connection] = self.ticket.sender.path();
-        [network, address, connection, self.action.citizen.into()]
+        // The low byte of a network's key is zero.
+        let share = u64::from(self.ticket.sender.record.lock().share);
+        [network | share, address, connection, self.action.citizen.into()]
     }
 
     fn served_at(&self) -> Instant {
@@ -429,8 +433,14 @@ impl Sender {
     /// No two open connections to one door may have the same number.
     pub fn new(origin: Origin, connection: u64) -> Self {
         let forgeries = Budget::per_second(1, FORGERIES_MAX);
-        let record = Record { forgeries, served_at: Instant::default() };
+        let record = Record { forgeries, served_at: Instant::default(), share: 0 };
         Self { origin, connection, record: Arc::new(record.into()) }
+    }
+
+    /// A network has one share of a full lane for each of its first few streams, or the phones behind a carrier's address
+    /// would together get as much as one player at home, and most would take the door for shut.
+    pub fn take_share(&self, share: u8) {
+        self.record.lock().share = share;
     }
 
     /// Whether to close the connection. Its address is not blamed, since that may be others' too.

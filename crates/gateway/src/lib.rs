@@ -21,6 +21,7 @@ mod certificates;
 mod clock;
 mod connection;
 mod conversation;
+mod cores;
 mod counters;
 mod crowding;
 mod delivery;

@@ -144,6 +144,7 @@ impl Places {
             inside.pop_heaviest().expect("a network has that weight").notify_one();
         }
         let turn = line.admit(waiter).map(|turn| (waiter, turn));
+        sender.take_share((neighbours % network_places.max(1)) as u8);
         inside.push(&path, 1, leave);
         by_age.insert(path[2], path);
         let can_move = knows_line && citizen.is_some();

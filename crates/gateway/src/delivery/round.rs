@@ -82,12 +82,13 @@ impl<S> Round<S> {
         // It may have been quick only by what that rate had saved up.
         let at_the_rate = Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1) as f64);
         let took = (now - self.began).saturating_sub(self.excused).max(at_the_rate);
-        pace.has_waited = self.held.max(at_the_rate) > took / 2;
+        let paced = self.held.max(at_the_rate).min(took);
+        pace.has_waited = paced > took / 2;
         // A rush of ticks ends a round sooner, and says nothing of the link.
         let is_link_full = pace.has_waited && took > tick_length * 3 / 4;
         let (served, left_out) = (pace.streams, self.waiting + self.order.len() as u64);
         let delivered =
-            self.tick.map(|tick| Delivered { tick, took, served, left_out, bytes, is_link_full });
+            self.tick.map(|tick| Delivered { tick, took, paced, served, left_out, bytes, is_link_full, busy_percent: 0 });
         Outcome { delivered, pace, took, is_link_full, unreached: self.order }
     }
 }

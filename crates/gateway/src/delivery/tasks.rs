@@ -25,6 +25,9 @@ pub trait Clock: Send + Sync {
 
     /// Called after each piece of work. `is_long` asks that other tasks of this thread get a turn.
     fn rest(&self, is_long: bool) -> Option<BoxFuture<'static, ()>>;
+
+    /// How busy the machine's cores have been since the last call, from 0 to 1.
+    fn take_busy_share(&self) -> f64;
 }
 
 impl Delivery {
@@ -109,12 +112,8 @@ impl Delivery {
             self.scheduler.lock().note_round(delivered.bytes, tick_length);
             self.counters.delivery_us.store(took.as_micros() as u64, Relaxed);
             delivered.took += self.lag.lock().take(self.clock.now());
-            tracing::debug!(
-                ?delivered,
-                ?pace,
-                mbit_s = self.uplink.bytes_per_s() / 125_000,
-                "round"
-            );
+            delivered.busy_percent = (100.0 * self.clock.take_busy_share()).round() as u8;
+            tracing::debug!(?delivered, ?pace, mbit_s = self.uplink.bytes_per_s() / 125_000, "round");
             self.feed.delivered(delivered);
         }
         self.round_ended.notify_one();

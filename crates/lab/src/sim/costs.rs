@@ -42,13 +42,21 @@ const SLEEP_MIN: Duration = Duration::from_millis(1);
 #[derive(Default)]
 struct Queue {
     free_at: Mutex<Option<SystemTime>>,
+    booked: Mutex<Duration>,
 }
 
 impl Queue {
     /// Returns when the work will be done.
     fn book(&self, now: SystemTime, work: Duration) -> SystemTime {
+        *self.booked.lock() += work;
         let free_at = &mut *self.free_at.lock();
         *free_at.insert(free_at.map_or(now, |free_at| free_at.max(now)) + work)
+    }
+
+    /// The work that has been done until now.
+    fn done(&self, now: SystemTime) -> Duration {
+        let left = self.book(now, Duration::ZERO).duration_since(now).unwrap_or_default();
+        *self.booked.lock() - left
     }
 }
 
@@ -63,6 +71,8 @@ pub struct Costs {
     link: Queue,
     pub uplink: Uplink,
     history: Queue,
+    /// When the busy share was last taken, and the work of `cores` and of `gateway` until then.
+    sampled: Mutex<(SystemTime, [Duration; 2])>,
     /// The old ticks that history still holds, and when each was ready.
     rebuilt: Mutex<BTreeMap<Tick, (Weak<TickReceipts>, SystemTime)>>,
 }
@@ -74,7 +84,17 @@ impl Costs {
         let uplink = told_mbit_s.map_or_else(Uplink::default, |_| Uplink::measured());
         uplink.declare(LINK_MBIT_S.div_ceil(scale.max(1)).min(told_mbit_s.unwrap_or(u32::MAX)));
         let (cores, gateway, reader, link, history, rebuilt) = Default::default();
-        Arc::new(Self { process, scale, cores, gateway, reader, link, uplink, history, rebuilt })
+        let sampled = (process.current(), Default::default()).into();
+        Arc::new(Self { process, scale, cores, gateway, reader, link, uplink, history, sampled, rebuilt })
+    }
+
+    /// Since the last call. The gateway works on half of the cores.
+    pub fn take_busy_share(&self) -> f64 {
+        let now = self.process.current();
+        let done = [&self.cores, &self.gateway].map(|queue| queue.done(now));
+        let (then, before) = std::mem::replace(&mut *self.sampled.lock(), (now, done));
+        let busy = (done[0] - before[0]) + (done[1] - before[1]) / 2;
+        busy.div_duration_f64(now.duration_since(then).unwrap_or_default().max(SLEEP_MIN)).min(1.0)
     }
 
     pub async fn accept(&self) {

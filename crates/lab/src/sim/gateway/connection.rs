@@ -123,6 +123,10 @@ impl hollowmere_gateway::Clock for Timer {
     fn rest(&self, _: bool) -> Option<BoxFuture<'static, ()>> {
         Some(Box::pin(self.process.sleep_until(self.costs.busy_until()?)))
     }
+
+    fn take_busy_share(&self) -> f64 {
+        self.costs.take_busy_share()
+    }
 }
 
 /// One player's connection.
