@@ -109,7 +109,8 @@ impl Gateway {
         let bounds = limits.bounds(source.founding());
         config.uplink.declare(limits.link_mbit_s);
         let feed = Box::new(StateFeed::new(source.clone()));
-        let delivery = Delivery::new(feed, &limits, config.uplink.clone(), Box::new(MachineClock::new()));
+        let delivery =
+            Delivery::new(feed, &limits, config.uplink.clone(), Box::new(MachineClock::new()));
         Arc::new(Self {
             messages: Shaper::new(bounds.messages_per_s, limits.messages_per_address_per_s.into()),
             old_certificates: Shaper::new(bounds.old_ticks_per_s, OLD_TICKS_PER_ADDRESS_PER_S),

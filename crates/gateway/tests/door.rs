@@ -2,10 +2,13 @@
 
 mod stage;
 
-use hollowmere_gateway::{Door, Limits, Recent, Refusals, Sender};
+use hollowmere_gateway::{Bounds, Door, Limits, Places, Recent, Refusals, Sender};
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::{
-    Action, ActionId, EntityId, Tick, account::AccountVerb, api::Reason, keys::SecretKey,
+    Action, ActionId, EntityId, Tick,
+    account::AccountVerb,
+    api::{Follow, Hello, Reason, VERSION},
+    keys::SecretKey,
 };
 use stage::{Stage, say, sender};
 use std::{collections::HashMap, ops::Range};
@@ -236,6 +239,27 @@ fn neither_coming_first_nor_having_the_most_keys_decides_who_gets_in() {
         assert_eq!((count(&admitted, 0..300), admitted.len()), (300, 1_200));
         assert!(porch.open(0, 900).is_empty() && porch.refused() == [Reason::Busy; 1_300]);
     }
+}
+
+#[test]
+fn streams_behind_one_address_have_a_share_each_up_to_their_networks_places() {
+    let (porch, limits) = (Porch::new(400, Limits::default()), Limits::default());
+    let bounds = Bounds { network_places: 8, ..limits.bounds(&porch.stage.founding) };
+    let (places, mut held) = (Places::new(bounds, porch.stage.founding.tick_length()), Vec::new());
+    for citizen in 0..400 {
+        let address = match citizen {
+            0..8 => "192.0.2.1".into(),
+            8..300 => "198.51.100.1".into(),
+            _ => format!("11.0.{}.1", citizen - 300),
+        };
+        let (sender, world) = (sender(&address, citizen.into()), porch.stage.founding.world);
+        let hello =
+            Hello { version: VERSION, world, follow: Follow::Citizen(citizen), resume: None };
+        held.push(places.enter(&sender, &hello, Arc::default(), Instant::default()).unwrap());
+        (0..2).for_each(|sequence| porch.offer(porch.sign(citizen, sequence), &sender, 0));
+    }
+    let admitted = porch.open(116, 0);
+    assert_eq!([0..8, 8..300, 300..400].map(|citizens| count(&admitted, citizens)), [8, 8, 100]);
 }
 
 #[test]

@@ -119,9 +119,6 @@ impl Busy {
         };
         let singles_out = is_news && is_picky && !is_clearing && self.shared >= PICKY_RECEIPTS;
         let is_shut = singles_out || (has_refused && now >= self.shut_at + ticks * self.tick_ms);
-        if is_shut && std::env::var("HM_DIAL").is_ok() {
-            eprintln!("SHUT picky={singles_out} ticks={ticks} doors={} shared={}", self.shut_doors, self.shared.min(1));
-        }
         let is_lasting = is_news && now >= self.began_at + SHARING_TICKS_MAX * self.tick_ms;
         if is_shut { Some(Blame::Blocking) } else { is_lasting.then_some(Blame::Slow) }
     }

@@ -184,6 +184,7 @@ impl Visited {
         }
         let is_running = updates > 0 || stream.is_running();
         self.bytes += bytes;
+        self.dear_bytes += bytes.saturating_sub(updates.max(1) * Pace::WEIGHT_MAX * UPDATE_BYTES);
         self.pace.add(Pace {
             streams: is_running.into(),
             extra_updates: if updates > 0 { usual_updates - 1 } else { 0 },

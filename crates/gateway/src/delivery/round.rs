@@ -31,6 +31,7 @@ pub(super) struct Round<S> {
 pub(super) struct Visited {
     pub pace: Pace,
     pub bytes: u64,
+    pub dear_bytes: u64,
 }
 
 pub(super) struct Outcome<S> {
@@ -67,6 +68,7 @@ impl<S> Round<S> {
         self.visitors -= 1;
         self.done.pace.add(visited.pace);
         self.done.bytes += visited.bytes;
+        self.done.dear_bytes += visited.dear_bytes;
         rest.rev().for_each(|stream| self.order.push_front(stream));
     }
 
@@ -76,19 +78,46 @@ impl<S> Round<S> {
         self.held_until = self.held_until.max(now + debt);
     }
 
-    /// `bytes_per_s` is the rate that the operator allows players.
-    pub fn end(self, tick_length: Duration, bytes_per_s: u64, now: Instant) -> Outcome<S> {
-        let Visited { mut pace, bytes } = self.done;
-        // It may have been quick only by what that rate had saved up.
-        let at_the_rate = Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1) as f64);
+    /// The rates are what the operator allows players, and what the link has for them.
+    pub fn end(self, tick_length: Duration, bytes_per_s: [u64; 2], now: Instant) -> Outcome<S> {
+        let Visited { mut pace, bytes, dear_bytes } = self.done;
+        let [at_the_rate, on_the_link] =
+            bytes_per_s.map(|per_s| Duration::from_secs_f64(bytes as f64 / per_s.max(1) as f64));
+        // It may have been quick only by what the operator's rate had saved up.
         let took = (now - self.began).saturating_sub(self.excused).max(at_the_rate);
-        let paced = self.held.max(at_the_rate).min(took);
+        // Short sleeps last longer than they were asked to, so `held` alone is too little.
+        let paced = self.held.max(at_the_rate).max(on_the_link).min(took);
         pace.has_waited = paced > took / 2;
         // A rush of ticks ends a round sooner, and says nothing of the link.
         let is_link_full = pace.has_waited && took > tick_length * 3 / 4;
         let (served, left_out) = (pace.streams, self.waiting + self.order.len() as u64);
-        let delivered =
-            self.tick.map(|tick| Delivered { tick, took, paced, served, left_out, bytes, is_link_full, busy_percent: 0 });
+        let delivered = self.tick.map(|tick| Delivered {
+            tick,
+            took,
+            paced,
+            served,
+            left_out,
+            bytes,
+            dear_bytes,
+            is_link_full,
+            busy_percent: 0,
+        });
         Outcome { delivered, pace, took, is_link_full, unreached: self.order }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wait_for_a_pace_that_still_climbs_fills_no_link() {
+        let outcomes = [false, true].map(|is_climbing| {
+            let mut round = Round::<()>::new(None, VecDeque::new(), 0, Instant::default());
+            round.hold(Duration::from_millis(550), is_climbing, Instant::from_ms(10));
+            let outcome = round.end(Duration::from_millis(600), [1; 2], Instant::from_ms(580));
+            (outcome.took.as_millis(), outcome.is_link_full)
+        });
+        assert_eq!(outcomes, [(580, true), (30, false)]);
     }
 }

@@ -102,8 +102,9 @@ impl Delivery {
 
     pub(super) fn end_round(&self, round: Round<Arc<Stream>>) {
         let tick_length = self.feed.founding().tick_length();
+        let rates = [self.places.bounds().player_bytes_per_s, self.uplink.player_bytes_per_s()];
         let Outcome { delivered, pace, took, is_link_full, unreached } =
-            round.end(tick_length, self.places.bounds().player_bytes_per_s, self.clock.now());
+            round.end(tick_length, rates, self.clock.now());
         // If the processor is what is short, two ticks in the next round's one write cost less than trailing would.
         unreached.iter().filter(|_| is_link_full).for_each(|stream| stream.stop_running());
         self.is_link_full.store(is_link_full, Relaxed);
@@ -113,7 +114,12 @@ impl Delivery {
             self.counters.delivery_us.store(took.as_micros() as u64, Relaxed);
             delivered.took += self.lag.lock().take(self.clock.now());
             delivered.busy_percent = (100.0 * self.clock.take_busy_share()).round() as u8;
-            tracing::debug!(?delivered, ?pace, mbit_s = self.uplink.bytes_per_s() / 125_000, "round");
+            tracing::debug!(
+                ?delivered,
+                ?pace,
+                mbit_s = self.uplink.bytes_per_s() / 125_000,
+                "round"
+            );
             self.feed.delivered(delivered);
         }
         self.round_ended.notify_one();

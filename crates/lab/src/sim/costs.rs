@@ -85,7 +85,18 @@ impl Costs {
         uplink.declare(LINK_MBIT_S.div_ceil(scale.max(1)).min(told_mbit_s.unwrap_or(u32::MAX)));
         let (cores, gateway, reader, link, history, rebuilt) = Default::default();
         let sampled = (process.current(), Default::default()).into();
-        Arc::new(Self { process, scale, cores, gateway, reader, link, uplink, history, sampled, rebuilt })
+        Arc::new(Self {
+            process,
+            scale,
+            cores,
+            gateway,
+            reader,
+            link,
+            uplink,
+            history,
+            sampled,
+            rebuilt,
+        })
     }
 
     /// Since the last call. The gateway works on half of the cores.

@@ -205,9 +205,6 @@ impl Links {
     /// The link is the own one if there is none.
     fn dial(&mut self, gateway: Gateway, role: Role, trial_ms: Ms, now: Ms) {
         self.dialled += 1;
-        if self.dialled > 1 && std::env::var("HM_DIAL").is_ok() {
-            eprintln!("DIAL role={} blame={:?} own={} line={} late={} tries={} crowded={} silent={}", role as u8, self.blame, self.own().is_some(), self.line.due_at().is_some(), self.late_ticks.min(1), self.tries.min(2), self.own.as_ref().is_some_and(|it| it.crowded_tries > 0), self.is_silent(now));
-        }
         let id = LinkId(self.dialled);
         self.outputs.push_back(Output::Dial { link: id, gateway });
         let slot = if self.own.is_some() { &mut self.second } else { &mut self.own };
