@@ -5,13 +5,13 @@ mod stage;
 use hollowmere_gateway::{Bounds, Door, Limits, Places, Recent, Refusals, Sender};
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::{
-    Action, ActionId, EntityId, Tick,
+    Action, ActionId, EntityId, Hash, Tick,
     account::AccountVerb,
     api::{Follow, Hello, Reason, VERSION},
     keys::SecretKey,
 };
 use stage::{Stage, say, sender};
-use std::{collections::HashMap, ops::Range};
+use std::{collections::HashMap, ops::Range, sync::Arc};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 struct Porch {
@@ -252,9 +252,14 @@ fn streams_behind_one_address_have_a_share_each_up_to_their_networks_places() {
             8..300 => "198.51.100.1".into(),
             _ => format!("11.0.{}.1", citizen - 300),
         };
-        let (sender, world) = (sender(&address, citizen.into()), porch.stage.founding.world);
-        let hello =
-            Hello { version: VERSION, world, follow: Follow::Citizen(citizen), resume: None };
+        let (sender, world) = (sender(&address, citizen.into()), Hash::default());
+        let hello = Hello {
+            version: VERSION,
+            world,
+            follow: Follow::Citizen(citizen),
+            resume: None,
+            skip_from: Tick(0),
+        };
         held.push(places.enter(&sender, &hello, Arc::default(), Instant::default()).unwrap());
         (0..2).for_each(|sequence| porch.offer(porch.sign(citizen, sequence), &sender, 0));
     }
