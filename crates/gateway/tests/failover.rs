@@ -327,6 +327,18 @@ fn doors_that_share_an_overload_get_fresh_actions_and_hardly_a_connection() {
 }
 
 #[test]
+fn doors_whose_shares_are_rarer_than_any_patience_cost_each_player_one_move() {
+    let mut town = Town::new(16, 48, 1);
+    town.run(9500);
+    town.moods.fill(Mood::Thin(6_000));
+    town.connects = 0;
+    town.run(25_000);
+    assert!(town.connects <= 48 * 5 / 4, "{} connections", town.connects);
+    town.moods.fill(Mood::Honest);
+    town.finish();
+}
+
+#[test]
 fn a_cheat_that_rations_its_players_keeps_none_for_a_minute() {
     let mut town = Town::new(4, 40, 1);
     town.run(3500);

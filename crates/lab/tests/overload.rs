@@ -79,6 +79,15 @@ fn on_such_links_ticks_are_on_time_five_seconds_into_the_rush() {
     });
 }
 
+#[test]
+fn random_rushes_make_no_tick_late_and_players_are_back_ten_seconds_later() {
+    (sim::FIRST_WITH_RUSHES..sim::FIRST_WITH_RUSHES + 6).into_par_iter().for_each(|seed| {
+        let workload: Workload = sim::draw(seed).parse().unwrap();
+        let judged = sim::judge(&sim::play(&workload, workload.simulator).unwrap()).unwrap();
+        assert_eq!(judged.failures, [""; 0], "seed {seed}");
+    });
+}
+
 /// A known issue: see `journal/bugs/batches-full-links.md`. Not every seed misses.
 #[test]
 #[should_panic(expected = "the rush makes ticks late")]

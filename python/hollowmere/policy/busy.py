@@ -1,6 +1,7 @@
 """What the own door's `busy` means, by the citizen's certified receipts.
 
 An honest door that is full still gives each citizen a share. One that lets nothing through is shut, and is left.
+But if the next door delivers and then refuses too, the world is full, and shares may be rarer than any patience.
 Ticks without a refusal show room.
 """
 
@@ -40,6 +41,8 @@ class Door:
     refusing_ticks: int = 0
     # How many doors before this one have refused since the last receipt.
     shut_doors: int = 0
+    # This door has delivered after a shut one. Until it has long refused nothing, it is at worst slow.
+    excused_until: int = LONG_AGO
 
 
 class Busy:
@@ -60,6 +63,8 @@ class Busy:
             door.began_at, door.lasted_ms, door.shared = NEVER, 0, 0
         door.refusing_ticks += not door.is_news
         door.began_at, door.shut_at = min(door.began_at, now), min(door.shut_at, now)
+        if now < door.excused_until:
+            door.excused_until = now + SHARING_TICKS_MAX * self._tick_ms
         if is_first:
             door.lasted_ms = now - door.began_at
         self._said_at, door.is_news = now, True
@@ -69,6 +74,8 @@ class Busy:
         door = self._door
         ends_run = door.shut_doors > 1 and door.began_at == NEVER
         door.shared += sent_at >= door.began_at
+        if door.shut_doors:
+            door.excused_until = sent_at + SHARING_TICKS_MAX * self._tick_ms
         # The refusals were another door's, and this one has room.
         if door.began_at == NEVER:
             self._said_at = LONG_AGO
@@ -96,6 +103,6 @@ class Busy:
         else:
             ticks = SHUT_TICKS // min(door.shut_doors + 1, 2) if door.shared or may_deliver else 0
         singles_out = is_news and is_picky and not is_clearing and door.shared >= PICKY_RECEIPTS
-        if singles_out or (has_refused and now >= door.shut_at + ticks * self._tick_ms):
+        if singles_out or (has_refused and now >= max(door.excused_until, door.shut_at + ticks * self._tick_ms)):
             return "blocking"
         return "slow" if is_news and now >= door.began_at + SHARING_TICKS_MAX * self._tick_ms else None

@@ -2,7 +2,8 @@
 //!
 //! The word itself proves nothing, so the client reads the citizen's certified receipts. An honest door that is full
 //! still gives each citizen a share, and no other door would give more. A door that refuses and lets nothing through is
-//! *shut*, and is left. Ticks that pass without a refusal show *room* for the actions that were held back.
+//! *shut*, and is left. But if the next door delivers and then refuses too, the world is full, and shares may be rarer
+//! than any patience. Ticks that pass without a refusal show *room* for the actions that were held back.
 
 use super::{LONG_AGO, MEMORY_TICKS, Ms, NEVER, patience::Blame};
 
@@ -35,6 +36,8 @@ pub struct Busy {
     refusing_ticks: i64,
     /// How many doors before this one have refused since the last receipt.
     shut_doors: i64,
+    /// This door has delivered after a shut one. Until it has long refused nothing, it is at worst slow.
+    excused_until: Ms,
 }
 
 impl Busy {
@@ -49,6 +52,7 @@ impl Busy {
             shut_at: NEVER,
             refusing_ticks: 0,
             shut_doors: 0,
+            excused_until: LONG_AGO,
         }
     }
 
@@ -68,6 +72,9 @@ impl Busy {
             (self.began_at, self.lasted_ms, self.shared) = (NEVER, 0, 0);
         }
         self.began_at = self.began_at.min(now);
+        if now < self.excused_until {
+            self.excused_until = now + SHARING_TICKS_MAX * self.tick_ms;
+        }
         if is_first {
             self.lasted_ms = now - self.began_at;
         }
@@ -79,6 +86,9 @@ impl Busy {
     pub fn handle_receipt(&mut self, sent_at: Ms) -> bool {
         let ends_run = self.shut_doors > 1 && self.began_at == NEVER;
         self.shared += i64::from(sent_at >= self.began_at);
+        if self.shut_doors > 0 {
+            self.excused_until = sent_at + SHARING_TICKS_MAX * self.tick_ms;
+        }
         // The refusals were another door's, and this one has room.
         if self.began_at == NEVER {
             self.said_at = LONG_AGO;
@@ -118,7 +128,8 @@ impl Busy {
             0
         };
         let singles_out = is_news && is_picky && !is_clearing && self.shared >= PICKY_RECEIPTS;
-        let is_shut = singles_out || (has_refused && now >= self.shut_at + ticks * self.tick_ms);
+        let is_shut = singles_out
+            || (has_refused && now >= self.excused_until.max(self.shut_at + ticks * self.tick_ms));
         let is_lasting = is_news && now >= self.began_at + SHARING_TICKS_MAX * self.tick_ms;
         if is_shut { Some(Blame::Blocking) } else { is_lasting.then_some(Blame::Slow) }
     }

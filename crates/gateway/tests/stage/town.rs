@@ -39,6 +39,8 @@ pub enum Mood {
     Busy,
     /// It lets one action of each citizen into a tick, and says "busy" to the others, as a fair door in an overload does.
     Rationing,
+    /// The same in a far deeper overload: each citizen gets one action in so long, and the first at once.
+    Thin(Millis),
     /// It refuses whoever says [`FORBIDDEN`], after this long, and lets all else through.
     Picky(Millis, Reason),
     CatchingUp,
@@ -81,6 +83,8 @@ pub struct Town {
     pub admitted: usize,
     doors: Vec<Door>,
     lanes: Vec<(Millis, Action)>,
+    /// When each witness last admitted an action of each citizen.
+    served_at: std::collections::BTreeMap<(usize, u32), Millis>,
 }
 
 pub struct Person {
@@ -155,6 +159,7 @@ impl Town {
             history_reads: 0,
             admitted: 0,
             lanes: Vec::new(),
+            served_at: Default::default(),
         }
     }
 
@@ -296,6 +301,10 @@ impl Town {
                 let is_busy = match mood {
                     Mood::Busy => true,
                     Mood::Rationing => self.unsealed().any(|it| it.citizen == action.citizen),
+                    Mood::Thin(ms) => self
+                        .served_at
+                        .get(&(wire.witness, action.citizen))
+                        .is_some_and(|&at| now < at + ms),
                     _ => self.unsealed().count() >= self.capacity,
                 };
                 if is_busy && recent.current {
@@ -305,6 +314,7 @@ impl Town {
                     Mood::Censor | Mood::CutOff(_) => Ok(()),
                     _ => {
                         self.admitted += 1;
+                        self.served_at.insert((wire.witness, action.citizen), now);
                         let delay_ms = if let Mood::Tardy(ms) = mood { ms } else { 0 };
                         self.lanes.push((now + delay_ms, action.into_action()));
                         Ok(())

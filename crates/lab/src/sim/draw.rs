@@ -111,6 +111,9 @@ pub fn draw(seed: u64) -> String {
     if seed >= super::FIRST_WITH_SIZES {
         return super::sizes::draw(seed);
     }
+    if seed >= super::FIRST_WITH_RUSHES {
+        return super::rushes::draw(seed);
+    }
     if seed >= FIRST_WITH_RESTORES && seed % 5 == 1 {
         return super::restores::draw(seed);
     }

@@ -1,5 +1,6 @@
 // What the own door's `busy` means, by the citizen's certified receipts. An honest door that is full still gives each
-// citizen a share. One that lets nothing through is shut, and is left. Ticks without a refusal show room.
+// citizen a share. One that lets nothing through is shut, and is left. But if the next door delivers and then refuses
+// too, the world is full, and shares may be rarer than any patience. Ticks without a refusal show room.
 
 import type { Blame } from "./patience.ts";
 import { LONG_AGO, MEMORY_TICKS, NEVER } from "./types.ts";
@@ -32,6 +33,8 @@ const NEW_DOOR = {
   refusingTicks: 0,
   /** How many doors before this one have refused since the last receipt. */
   shutDoors: 0,
+  /** This door has delivered after a shut one. Until it has long refused nothing, it is at worst slow. */
+  excusedUntil: LONG_AGO,
 };
 
 export class Busy {
@@ -55,6 +58,7 @@ export class Busy {
     if (!this.isRecent(now)) [door.beganAt, door.lastedMs, door.shared] = [NEVER, 0, 0];
     if (!door.isNews) door.refusingTicks++;
     [door.beganAt, door.shutAt] = [Math.min(door.beganAt, now), Math.min(door.shutAt, now)];
+    if (now < door.excusedUntil) door.excusedUntil = now + SHARING_TICKS_MAX * this.tickMs;
     if (isFirst) door.lastedMs = now - door.beganAt;
     [this.#saidAt, door.isNews] = [now, true];
   }
@@ -64,6 +68,7 @@ export class Busy {
     const door = this.#door;
     const endsRun = door.shutDoors > 1 && door.beganAt === NEVER;
     if (sentAt >= door.beganAt) door.shared++;
+    if (door.shutDoors > 0) door.excusedUntil = sentAt + SHARING_TICKS_MAX * this.tickMs;
     // The refusals were another door's, and this one has room.
     if (door.beganAt === NEVER) this.#saidAt = LONG_AGO;
     [door.shutAt, door.refusingTicks, door.shutDoors] = [NEVER, 0, 0];
@@ -84,13 +89,13 @@ export class Busy {
 
   /** `mayDeliver` says that an action is on its way, and `isPicky` that one alone is refused time and again. */
   handleTick(mayDeliver: boolean, isPicky: boolean, isClearing: boolean, now: number): Blame | null {
-    const { beganAt, isNews, shared, shutAt, refusingTicks, shutDoors } = this.#door;
+    const { beganAt, isNews, shared, shutAt, refusingTicks, shutDoors, excusedUntil } = this.#door;
     this.#door.isNews = false;
     // Each shut door leaves the next less time, or a run of cheats would outlast an action's life.
     const hasRefused = refusingTicks >= Math.max(REFUSING_TICKS - shutDoors, 1);
     const ticks = isClearing ? CLEARING_TICKS : shared > 0 || mayDeliver ? SHUT_TICKS / Math.min(shutDoors + 1, 2) : 0;
     const singlesOut = isNews && isPicky && !isClearing && shared >= PICKY_RECEIPTS;
-    if (singlesOut || (hasRefused && now >= shutAt + ticks * this.tickMs)) return "blocking";
+    if (singlesOut || (hasRefused && now >= Math.max(excusedUntil, shutAt + ticks * this.tickMs))) return "blocking";
     return isNews && now >= beganAt + SHARING_TICKS_MAX * this.tickMs ? "slow" : null;
   }
 }

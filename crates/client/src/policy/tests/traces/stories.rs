@@ -10,6 +10,17 @@ impl World {
         }
     }
 
+    /// Twice in each tick.
+    fn act(&mut self, actions: std::ops::Range<crate::policy::ActionNumber>) {
+        for action in actions {
+            let expiry = self.now / TICK_MS + 20;
+            self.fates.insert(action, (expiry, true));
+            let (life_ms, first_tick) = (expiry * TICK_MS - self.now, expiry - 100);
+            self.tell(Input::Act { action, is_urgent: false, life_ms, first_tick });
+            self.pass(TICK_MS / 2);
+        }
+    }
+
     /// A waiter who has a turn at each of so many gateways.
     fn waiting_at(count: usize, seed: u32) -> Self {
         let mut world = Self::new(seed, vec![Full; count]);
@@ -31,6 +42,7 @@ pub fn recorded() -> impl Iterator<Item = String> {
             refusing(Picky, 1),
             refusing(Rationing, 1),
             late_after_a_halt(),
+            full_everywhere(),
         ])
         .flat_map(|world| world.lines)
 }
@@ -52,14 +64,23 @@ fn refusing(mood: super::Mood, count: usize) -> World {
     let mut world = World::new(0, vec![Honest; 10]);
     world.pass(3_000);
     world.moods[..count].fill(mood);
-    for action in 0..100 {
-        let expiry = world.now / TICK_MS + 20;
-        world.fates.insert(action, (expiry, true));
-        let (life_ms, first_tick) = (expiry * TICK_MS - world.now, expiry - 100);
-        world.tell(Input::Act { action, is_urgent: false, life_ms, first_tick });
-        world.pass(TICK_MS / 2);
-    }
+    world.act(0..100);
     assert!(world.policy.own().is_some_and(|(_, own)| own >= count), "the player is still refused");
+    world
+}
+
+/// The door after a shut one delivers, and then all doors refuse.
+fn full_everywhere() -> World {
+    let mut world = World::new(0, vec![Honest; 10]);
+    world.pass(3_000);
+    world.moods[0] = Flooded;
+    world.act(0..30);
+    world.moods.fill(Flooded);
+    let own = |world: &World| world.policy.own().map(|(_, gateway)| gateway);
+    world.act(30..80);
+    assert_eq!(own(&world), Some(1), "a second full door is left as quickly as the first");
+    world.act(80..140);
+    assert!(own(&world) > Some(1), "one receipt keeps a player for ever");
     world
 }
 
