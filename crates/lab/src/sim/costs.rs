@@ -71,8 +71,8 @@ pub struct Costs {
     link: Queue,
     pub uplink: Uplink,
     history: Queue,
-    /// When the busy share was last taken, and the work of `cores` and of `gateway` until then.
-    sampled: Mutex<(SystemTime, [Duration; 2])>,
+    /// When the busy share was last taken, and the work of `cores` until then.
+    sampled: Mutex<(SystemTime, Duration)>,
     /// The old ticks that history still holds, and when each was ready.
     rebuilt: Mutex<BTreeMap<Tick, (Weak<TickReceipts>, SystemTime)>>,
 }
@@ -99,13 +99,13 @@ impl Costs {
         })
     }
 
-    /// Since the last call. The gateway works on half of the cores.
+    /// Since the last call. Here the gateway has cores of its own, whose shortage shows only in its rounds.
     pub fn take_busy_share(&self) -> f64 {
         let now = self.process.current();
-        let done = [&self.cores, &self.gateway].map(|queue| queue.done(now));
+        let done = self.cores.done(now);
         let (then, before) = std::mem::replace(&mut *self.sampled.lock(), (now, done));
-        let busy = (done[0] - before[0]) + (done[1] - before[1]) / 2;
-        busy.div_duration_f64(now.duration_since(then).unwrap_or_default().max(SLEEP_MIN)).min(1.0)
+        let span = now.duration_since(then).unwrap_or_default().max(SLEEP_MIN);
+        (done - before).div_duration_f64(span)
     }
 
     pub async fn accept(&self) {

@@ -79,7 +79,7 @@ fn full_everywhere() -> World {
     let own = |world: &World| world.policy.own().map(|(_, gateway)| gateway);
     world.act(30..80);
     assert_eq!(own(&world), Some(1), "a second full door is left as quickly as the first");
-    world.act(80..140);
+    world.act(80..200);
     assert!(own(&world) > Some(1), "one receipt keeps a player for ever");
     world
 }
