@@ -11,6 +11,7 @@ use hollowmere_protocol::{CrowdMeter, api::Follow, packed::Packing};
 pub(crate) struct Vantage {
     leaf: u32,
     version: u16,
+    is_lean: bool,
     meter: CrowdMeter,
     has_base: bool,
 }
@@ -29,6 +30,7 @@ impl Session {
         let vantage = Vantage {
             leaf: area.leaf(),
             version: self.version,
+            is_lean: self.is_lean,
             meter: self.meter.as_of(tick),
             has_base: self.packing.base.is_some(),
         };
