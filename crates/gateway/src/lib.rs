@@ -22,6 +22,7 @@ mod certificates;
 mod clock;
 mod connection;
 mod conversation;
+mod cores;
 mod counters;
 mod crowding;
 mod delivery;

@@ -140,7 +140,8 @@ impl Gateway {
         let (limits, founding) = (config.limits, feed.founding().clone());
         let bounds = limits.bounds(&founding);
         config.uplink.declare(limits.link_mbit_s);
-        let delivery = Delivery::new(feed, &limits, config.uplink.clone(), Box::new(MachineClock));
+        let clock = Box::<MachineClock>::default();
+        let delivery = Delivery::new(feed, &limits, config.uplink.clone(), clock);
         Arc::new(Self {
             messages: Shaper::new(bounds.messages_per_s, limits.messages_per_address_per_s.into()),
             old_certificates: Shaper::new(bounds.old_ticks_per_s, OLD_TICKS_PER_ADDRESS_PER_S),

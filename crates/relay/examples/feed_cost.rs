@@ -76,12 +76,12 @@ async fn main() {
     let (backstage, _serving) = Backstage::serve(stage, Limits::default(), 1);
     backstage.recent.send_replace(recents[WALKING as usize].clone());
 
-    let (clock, workers) = (Box::new(MachineClock), Workers::for_witness());
+    let (clock, workers) = (Box::<MachineClock>::default(), Workers::for_witness());
     let publisher = Publisher::new(backstage.clone(), Uplink::default(), clock, workers);
     let (written_at, memory_before) = (Arc::new(Mutex::new(Instant::now())), memory_mb());
     let line = Box::new(Direct(publisher.subscriber(), written_at.clone()));
     let relay =
-        Relay::new(founding, line, Box::new(MachineClock), Workers::for_relay(threads as usize));
+        Relay::new(founding, line, Box::<MachineClock>::default(), Workers::for_relay(threads as usize));
     let (feed, running) = (relay.feed(), relay.clone());
     tokio::spawn(async move { running.run().await });
     let measure = async |work: BoxFuture<'_, ()>| {

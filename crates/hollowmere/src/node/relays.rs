@@ -26,7 +26,7 @@ impl Relays {
             Publisher::new(
                 source.clone(),
                 uplink.clone(),
-                Box::new(MachineClock),
+                Box::<MachineClock>::default(),
                 Workers::for_witness(),
             )
         };

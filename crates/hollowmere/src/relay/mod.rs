@@ -43,7 +43,7 @@ impl RelayNode {
         let sentry = Sentry::new(card.ed25519);
         let line = Box::new(line::Lines::new(sentry.link.clone(), &config.follow)?);
         let workers = Workers::for_relay(config.threads);
-        let relay = Relay::new(founding.clone(), line, Box::new(MachineClock), workers);
+        let relay = Relay::new(founding.clone(), line, Box::<MachineClock>::default(), workers);
         Ok(Self { program, config, founding, card, relay, addresses, sentry })
     }
 
