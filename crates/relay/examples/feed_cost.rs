@@ -80,8 +80,12 @@ async fn main() {
     let publisher = Publisher::new(backstage.clone(), Uplink::default(), clock, workers);
     let (written_at, memory_before) = (Arc::new(Mutex::new(Instant::now())), memory_mb());
     let line = Box::new(Direct(publisher.subscriber(), written_at.clone()));
-    let relay =
-        Relay::new(founding, line, Box::<MachineClock>::default(), Workers::for_relay(threads as usize));
+    let relay = Relay::new(
+        founding,
+        line,
+        Box::<MachineClock>::default(),
+        Workers::for_relay(threads as usize),
+    );
     let (feed, running) = (relay.feed(), relay.clone());
     tokio::spawn(async move { running.run().await });
     let measure = async |work: BoxFuture<'_, ()>| {

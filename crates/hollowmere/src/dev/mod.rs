@@ -124,7 +124,8 @@ pub async fn run(
     let fits = module.as_ref().map(|module| module.version_in(&founding, None)).transpose();
     fits.with_context(|| format!("the module is not for the world in {}", folder.display()))?;
 
-    let mut witnesses = Witnesses::prepare(folder, &founding, page.as_deref(), options.relays).await?;
+    let mut witnesses =
+        Witnesses::prepare(folder, &founding, page.as_deref(), options.relays).await?;
     let all: Vec<usize> = (0..founding.witnesses.len()).collect();
     witnesses.start(&all)?;
     let urls: Arc<[String]> = witnesses.view().into_iter().map(|witness| witness.url).collect();

@@ -64,8 +64,7 @@ impl RelayNode {
         };
         let gateway = Gateway::for_relay(feed, upstream, gateway);
         let page = crate::page::choose(self.program, &self.founding.game, config.page.as_deref())?;
-        let port::Ports { public, links, admin, .. } =
-            port::open(&gateway, page, config).await?;
+        let port::Ports { public, links, admin, .. } = port::open(&gateway, page, config).await?;
         let routes = admin::routes(self, gateway);
         let (witness, world) = (&self.card.name, self.founding.id());
         tracing::info!(witness, %world, public = %public.address, admin = %config.listen_admin, "started a relay");

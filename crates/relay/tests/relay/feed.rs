@@ -93,7 +93,7 @@ async fn a_relay_speaks_of_the_present_only_with_every_tick_that_its_witness_con
 
     // The next tick takes about a third of a second over this link.
     witness.uplink.declare(1);
-    witness.uplink.spend(30_000, MachineClock.now());
+    witness.uplink.spend(30_000, MachineClock::default().now());
     witness.certify(witness.bustle());
     let is_confirmed = feed.confirm().await;
     assert!(!is_confirmed || feed.ticks().newest_tick() == Some(Tick(1)));
@@ -106,7 +106,7 @@ async fn a_tick_waits_while_the_witnesss_link_is_taken() {
     let mut witness = Witness::start(Limits::default());
     let relayed = witness.relay().await;
     witness.uplink.declare(1);
-    witness.uplink.spend(1 << 30, MachineClock.now());
+    witness.uplink.spend(1 << 30, MachineClock::default().now());
     witness.certify(witness.bustle());
     let report = relayed.until(|it| it.phase == Phase::CatchingUp).await;
     assert_eq!((report.newest, report.witness_newest), (Some(Tick(0)), Some(Tick(1))));

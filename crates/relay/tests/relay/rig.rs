@@ -109,7 +109,8 @@ impl Witness {
         let (founding, tap) = (Arc::new(self.backstage.founding.fresh()), Arc::new(Tap::default()));
         let sentry = Sentry::new(self.key().public());
         let line = Box::new(Tapped(sentry.link.clone(), tap.clone()));
-        let relay = Relay::new(founding, line, Box::<MachineClock>::default(), Workers::for_relay(2));
+        let relay =
+            Relay::new(founding, line, Box::<MachineClock>::default(), Workers::for_relay(2));
         let limits = Limits { trust_forwarded_for: true, ..Limits::for_relay() };
         let config = Config { limits, sentry: Some(sentry), ..Config::default() };
         let gateway = Gateway::for_relay(Box::new(relay.feed()), relay.clone(), config);
