@@ -69,6 +69,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [game-interface](game-interface.md) | What is the engine's, and what may a game touch? |
 | [rules-interface](rules-interface.md) | How can rules that are not compiled in be played by the same executor? |
 | [wasm](wasm.md) | How do rules run so that they cannot diverge or hang, and what bounds a tick of them? |
+| [module-votes](module-votes.md) | How does a module reach every witness, follower and replay, with nothing installed? |
 | [state-tree](state-tree.md) | How is one state undone, read and saved all at once? |
 | [storage-layout](storage-layout.md) | How do 20 GB lie on a disk? |
 | [page-patches](page-patches.md) | How is a changed page saved without writing it? |
@@ -149,6 +150,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [cold keys](cold-keys.md) | How does an offline key vote, and replace a stolen hot one? |
 | [counting](counting.md) | How does the counting of votes change while old histories still replay? |
 | [upgrades](upgrades.md) | How does any change to what a tick computes begin, while witnesses install it one at a time? |
+| [relay feed](relay-feed.md) | How does a machine without the state serve a witness's players? |
 | [follower links](follower-links.md) | How does a far follower keep up, and a witness hide behind one? |
 | [bugs in rules](bugs-in-rules.md) | How is one call undone, and how do timers and migrations run? |
 | [named entities](named-entities.md) | How does a stream follow what is far away? |

@@ -55,7 +55,7 @@ pub use hash::{Domain, Hash, HashedAhead};
 pub use hollowmere_game::{Area, Entity, EntityId, IDS_MAX, OUTCOME_BYTES_MAX, WorldParams};
 pub use listing::{ActionsProof, Verbs};
 pub use ordinal::{Epoch, Tick};
-pub use receipt::{Receipt, Receipts, ReceiptsProof};
+pub use receipt::{Receipt, Receipts, ReceiptsProof, leaf as receipts_leaf};
 pub use scene::{
     CROWD_MAX, Census, CrowdFilter, CrowdMeter, CrowdSize, SCENE_DEPTH, Scene, SceneDelta,
     SceneError, SceneProof, SightKey, Unseen,
@@ -65,7 +65,7 @@ pub use shares::Shares;
 pub use slots::Slots;
 pub use spread::{Serial, Spread};
 pub use tick::{Header, Inputs, RecordError, TickRecord};
-pub use upgrade::Upgrade;
+pub use upgrade::{Build, Upgrade};
 
 /// A witness's seat: its place in its committee.
 pub type WitnessId = u16;

@@ -25,6 +25,9 @@ pub trait Clock: Send + Sync {
 
     /// Called after each piece of work. `is_long` asks that other tasks of this thread get a turn.
     fn rest(&self, is_long: bool) -> Option<BoxFuture<'static, ()>>;
+
+    /// How busy the machine's cores have been since the last call, from 0 to 1.
+    fn take_busy_share(&self) -> f64;
 }
 
 impl Delivery {
@@ -104,8 +107,9 @@ impl Delivery {
 
     pub(super) fn end_round(&self, round: Round<Arc<Stream>>) {
         let tick_length = self.feed.founding().tick_length();
+        let rates = [self.places.bounds().player_bytes_per_s, self.uplink.player_bytes_per_s()];
         let Outcome { delivered, pace, took, is_link_full, unreached } =
-            round.end(tick_length, self.places.bounds().player_bytes_per_s, self.clock.now());
+            round.end(tick_length, rates, self.clock.now());
         if self.end_round_of_spectators(delivered.is_some(), took) {
             return;
         }
@@ -117,6 +121,7 @@ impl Delivery {
             self.scheduler.lock().note_round(delivered.bytes, tick_length);
             self.counters.delivery_us.store(took.as_micros() as u64, Relaxed);
             delivered.took += self.lag.lock().take(self.clock.now());
+            delivered.busy_percent = (100.0 * self.clock.take_busy_share()).round() as u8;
             tracing::debug!(
                 ?delivered,
                 ?pace,

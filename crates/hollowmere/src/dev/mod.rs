@@ -2,9 +2,11 @@
 
 pub(crate) mod bots;
 pub mod controls;
+mod edits;
 mod forward;
 mod links;
 mod ports;
+mod source;
 mod stopped;
 mod witnesses;
 
@@ -12,7 +14,7 @@ use std::{
     fs,
     io::Write,
     net::Ipv4Addr,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -21,21 +23,30 @@ use std::{
 };
 
 use anyhow::Context;
-use axum::serve::ListenerExt;
-use futures::future::join_all;
+use axum::{
+    Router,
+    http::{HeaderMap, StatusCode, Uri},
+    routing::get,
+    serve::ListenerExt,
+};
+use futures::future::{OptionFuture, join_all};
 use hollowmere_client::{Config, Event, Follow, Health, Player, now_ms};
 use hollowmere_protocol::{Founding, FoundingRecord, Roots, Tick, WorldParams};
-use tokio::{net::TcpListener, sync::Mutex};
+use tokio::net::TcpListener;
 
 use crate::{
     Program,
+    candidate::Candidate,
     commands::found::first_state,
     files,
     node::{self, folder::DataFolder},
+    page::{self, Page},
     remote::Remotes,
 };
 use controls::Controls;
+use edits::Edits;
 pub use ports::ReservedPort;
+use source::Source;
 use witnesses::Witnesses;
 
 /// Holds the page's address, where `hollowmere dev stop` and the like find the running world.
@@ -43,13 +54,27 @@ pub const ADDRESS_FILE: &str = "address";
 
 /// Enough for 3 x 3 areas, so that a newcomer in the middle sees the whole world.
 const THINGS: u32 = 1700;
+/// Where the template keeps its page.
+const PAGE_OF_PACKAGE: &str = "web/public";
 
 #[derive(clap::Args)]
-pub struct NewWorld {
+pub struct Options {
+    /// Build the game in this folder, run it, and have the world adopt each edit [default: this folder].
+    #[arg(long, num_args = 0..=1, default_missing_value = ".", value_name = "FOLDER")]
+    watch: Option<PathBuf>,
+    /// Run this module, and have the world adopt each new one that is written there.
+    #[arg(long, conflicts_with = "watch", value_name = "FILE")]
+    module: Option<PathBuf>,
+    /// The game's page [default: web/public in the watched folder, or else the program's own].
+    #[arg(long, value_name = "FOLDER")]
+    page: Option<PathBuf>,
+    /// The side of a new world's map, in areas [default: 3].
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=32), value_name = "COUNT")]
+    areas: Option<u32>,
     /// How many witnesses a new world gets.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(4..=64))]
     witnesses: u16,
-    /// How many bots play, up to as many as at the founding.
+    /// How many founding citizens a new world gets. Bots play so many of them, but only in Hollowmere itself.
     #[arg(long, default_value_t = 40)]
     bots: u32,
     /// The game's own parameters for a new world, if it takes any.
@@ -58,11 +83,19 @@ pub struct NewWorld {
     /// The version of the rules that a new world begins with. The default is the newest.
     #[arg(long, value_name = "VERSION")]
     rules_version: Option<u32>,
+    /// Give each witness a relay for this run, through which the page and the bots play.
+    #[arg(long)]
+    relays: bool,
 }
 
-pub async fn run(program: Program, folder: &Path, port: u16, new: &NewWorld) -> anyhow::Result<()> {
+pub async fn run(
+    program: Program,
+    folder: &Path,
+    port: u16,
+    options: &Options,
+) -> anyhow::Result<()> {
     node::raise_open_files_limit();
-    let stop = node::stop_signal()?;
+    let mut stop = std::pin::pin!(node::stop_signal()?);
     let _lock = node::folder::lock(folder)?;
     // A trial's bots can use up the range from which the system would pick.
     let reserved = (port == 0).then(ReservedPort::new).transpose()?;
@@ -70,26 +103,43 @@ pub async fn run(program: Program, folder: &Path, port: u16, new: &NewWorld) -> 
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
     let listener =
         listener.with_context(|| format!("cannot listen on port {port}; name another --port"))?;
+    let package = options.watch.as_deref().map(|folder| Source::new(folder, true));
+    let mut source = package.or(options.module.as_deref().map(|file| Source::new(file, false)));
+    let module = match &mut source {
+        Some(source) => tokio::select! {
+            built = source.build() => Some(built?),
+            () = &mut stop => return Ok(()),
+        },
+        None => None,
+    };
+    let of_package = options.watch.as_ref().map(|folder| folder.join(PAGE_OF_PACKAGE));
+    let page = options.page.clone().or(of_package.filter(|folder| folder.exists()));
+    page.as_deref().map(Page::read).transpose()?;
     let record = folder.join("founding.json");
     if !record.try_exists()? {
-        files::write_json(&record, &found(program, folder, new)?)?;
+        files::write_json(&record, &found(program, folder, options, module.as_ref())?)?;
     }
     let founding = Arc::new(files::read_founding(&record)?);
     program.check(&founding)?;
+    let fits = module.as_ref().map(|module| module.version_in(&founding, None)).transpose();
+    fits.with_context(|| format!("the module is not for the world in {}", folder.display()))?;
 
-    let mut witnesses = Witnesses::prepare(folder, &founding).await?;
+    let mut witnesses =
+        Witnesses::prepare(folder, &founding, page.as_deref(), options.relays).await?;
     let all: Vec<usize> = (0..founding.witnesses.len()).collect();
     witnesses.start(&all)?;
     let urls: Arc<[String]> = witnesses.view().into_iter().map(|witness| witness.url).collect();
-    let controls =
-        Arc::new(Controls { founding: founding.clone(), witnesses: Mutex::new(witnesses) });
+    let controls = Arc::new(Controls::new(founding.clone(), witnesses)?);
 
     let address = format!("http://{}/", listener.local_addr()?);
     fs::write(folder.join(ADDRESS_FILE), &address)?;
     let routes = controls::routes(controls.clone()).merge(forward::routes(controls.clone()));
     let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-    tokio::spawn(axum::serve(listener, (program.page)().merge(routes)).into_future());
-    let bot_count = program.bots.map_or(0, |_| new.bots.min(founding.world.citizens));
+    let page =
+        page.map_or_else(|| page::choose(program, &founding.game, None), |it| Ok(fresh(it)))?;
+    tokio::spawn(axum::serve(listener, page.merge(routes)).into_future());
+    let bots = program.bots.filter(|_| founding.game == program.game.name());
+    let bot_count = options.bots.min(founding.world.citizens);
 
     let live = async {
         // Whoever reads the address may use it at once.
@@ -97,18 +147,21 @@ pub async fn run(program: Program, folder: &Path, port: u16, new: &NewWorld) -> 
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
         say(format!("Play at {address}"));
+        let company = if bots.is_some() { "bots" } else { "idle citizens" };
         say(format!(
-            "{} witnesses and {bot_count} bots, in {}. Ctrl-C stops them.",
+            "{} witnesses and {bot_count} {company}, in {}. Ctrl-C stops them.",
             all.len(),
             folder.display()
         ));
         catch_up(&founding, &urls).await;
         let applied = Arc::new(AtomicU64::new(0));
-        if let Some(spawn) = program.bots {
+        if let Some(spawn) = bots {
             spawn(&founding, &urls, bot_count, &applied);
         }
         let observer = Player::new(founding, urls, Config::new(Follow::Ticks, None, all));
-        show_ticks(observer, &applied).await;
+        let edits = Edits { controls: &controls, folder, version: options.rules_version };
+        let following = source.zip(module).map(|(source, module)| edits.follow(source, module));
+        tokio::join!(show_ticks(observer, &applied), OptionFuture::from(following));
     };
     tokio::select! {
         () = stop => {}
@@ -120,16 +173,34 @@ pub async fn run(program: Program, folder: &Path, port: u16, new: &NewWorld) -> 
     Ok(fs::remove_file(folder.join(ADDRESS_FILE))?)
 }
 
+/// Reads the folder for each request, so that a reload shows an edit of the page.
+fn fresh(folder: PathBuf) -> Router {
+    Router::new().fallback_service(get(async move |uri: Uri, request: HeaderMap| {
+        let page =
+            Page::read(&folder).map_err(|error| (StatusCode::NOT_FOUND, format!("{error:#}")));
+        page.map(|page| page.answer(&uri, &request))
+    }))
+}
+
 /// The ceremony cut short, since one person holds all the keys.
-fn found(program: Program, folder: &Path, new: &NewWorld) -> anyhow::Result<FoundingRecord> {
-    let world = WorldParams::derive(rand::random(), new.bots, new.bots.saturating_add(THINGS), 2);
+fn found(
+    program: Program,
+    folder: &Path,
+    new: &Options,
+    module: Option<&Candidate>,
+) -> anyhow::Result<FoundingRecord> {
+    let things = new.areas.map_or(THINGS, |side| THINGS * side * side / 9);
+    let mut world =
+        WorldParams::derive(rand::random(), new.bots, new.bots.saturating_add(things), 2);
+    world.areas_per_side = new.areas.unwrap_or(world.areas_per_side);
+    let rules = program.founding_rules(module.map(|it| it.wasm.clone()), new.rules_version)?;
     let context = hollowmere_game::Context {
         params: &new.game_params,
-        version: program.first_version(new.rules_version)?,
+        version: rules.version,
         ..hollowmere_game::Context::new(&world)
     };
     world.check().map_err(anyhow::Error::msg)?;
-    hollowmere_state::check_params(program.game, &context).map_err(anyhow::Error::msg)?;
+    hollowmere_state::check_params(rules.library, &context).map_err(anyhow::Error::msg)?;
     let (mut cards, mut roots) = (Vec::new(), Roots::default());
     for id in 0..new.witnesses {
         let name = format!("witness-{id}");
@@ -148,16 +219,17 @@ fn found(program: Program, folder: &Path, new: &NewWorld) -> anyhow::Result<Foun
         drop(log);
         let key = node::fresh::create(&key_path, &log_folder)?;
         roots =
-            first_state(program.game, (context, hollowmere_state::Origin::New), Some(&state), 2)?;
+            first_state(rules.library, (context, hollowmere_state::Origin::New), Some(&state), 2)?;
         cards.push(key.card(&name));
     }
     let record = FoundingRecord::new("dev", now_ms(), cards, program.game.name(), world, roots);
-    let record = FoundingRecord {
-        rules_version: context.version,
-        notice_ticks: FoundingRecord::NOTICE_TICKS_SHORT,
+    let mut record = FoundingRecord {
+        // An edit should be in force within seconds.
+        notice_ticks: if module.is_some() { 1 } else { FoundingRecord::NOTICE_TICKS_SHORT },
         game_params: new.game_params.clone(),
         ..record
     };
+    rules.write_into(&mut record);
     Ok(FoundingRecord::clone(&*record.check()?))
 }
 
@@ -193,9 +265,11 @@ async fn catch_up(founding: &Founding, urls: &[String]) {
 
 async fn show_ticks(mut observer: Player, applied: &AtomicU64) {
     let founding: Arc<Founding> = observer.client().founding().clone();
+    let mut has_ticked = false;
     loop {
         match observer.next().await {
             Event::Tick(seen) => {
+                has_ticked = true;
                 let tick = seen.tick();
                 let age_ms = now_ms().saturating_sub(founding.boundary_ms(tick));
                 let overdue = age_ms / u64::from(founding.tick_ms);
@@ -210,6 +284,10 @@ async fn show_ticks(mut observer: Player, applied: &AtomicU64) {
                 } else if tick.is_multiple_of(1000) {
                     say(format!("tick {tick:<6} catching up: {overdue} more are overdue"));
                 }
+            }
+            // Witnesses that are starting turn players away, as in a halt.
+            Event::Health(Health::Halted) if !has_ticked => {
+                say("Waiting for the first tick.".into());
             }
             Event::Health(Health::Halted) => {
                 say(format!(

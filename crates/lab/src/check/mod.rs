@@ -14,6 +14,7 @@ mod join;
 mod legs;
 mod packets;
 mod players;
+mod relays;
 mod replay;
 mod report;
 #[cfg(test)]
@@ -47,7 +48,7 @@ pub use legs::{Legs, LegsReport};
 pub use packets::{LinkReport, PacketsReport};
 pub use players::{IN_TIME_MS, IN_TIME_PERCENT_MIN, NORMAL_WAIT_MS};
 use rayon::prelude::*;
-pub use replay::replay_in_memory;
+pub use replay::{each_state, replay_in_memory};
 pub use report::*;
 pub use verdict::{Breaches, Findings, PhaseTally, Promise, Verdict};
 
@@ -116,6 +117,7 @@ pub fn run(dir: &Path) -> Result<Report> {
         replayed,
     })?;
     report.phantoms = crate::trial::phantoms::read_report(dir, &plan)?;
+    relays::add_to(&mut report, &plan, dir)?;
     let samples = crate::packets::read(dir)?;
     for (phase, at) in report.phases.iter_mut().zip(0..) {
         let during = samples.iter().filter(|(_, sample)| plan.phase_at(sample.at_ms) == Some(at));

@@ -97,6 +97,14 @@ struct Draw {
 }
 
 pub fn draw(seed: u64) -> String {
+    if (super::FIRST_WITH_MODULES..super::FIRST_FOUNDED_ON_A_MODULE + FIRST_NEWLY_FOUNDED)
+        .contains(&seed)
+    {
+        return super::modules::draw(seed);
+    }
+    if seed >= super::FIRST_WITH_RELAYS {
+        return super::relayed::draw(seed);
+    }
     if seed >= FIRST_NEWLY_FOUNDED {
         return draw(seed % FIRST_NEWLY_FOUNDED)
             .replace("\n[simulator]\n", "\n[simulator]\nis_newly_founded = true\n")
@@ -110,6 +118,9 @@ pub fn draw(seed: u64) -> String {
     }
     if seed >= super::FIRST_WITH_SIZES {
         return super::sizes::draw(seed);
+    }
+    if seed >= super::FIRST_WITH_RUSHES {
+        return super::rushes::draw(seed);
     }
     if seed >= FIRST_WITH_RESTORES && seed % 5 == 1 {
         return super::restores::draw(seed);
