@@ -3,7 +3,7 @@
 mod waits;
 
 use crate::{
-    Delivery, Frame, OwnPast, Place, Refusals, Sender, Session, Wire,
+    Delivery, Following, Frame, Interest, OwnPast, Place, Refusals, Sender, Session, Wire,
     delivery::{Errand, News, Stream},
     limits::PATIENCE,
     session::{answer_to_action, read_request},
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use hollowmere_protocol::{
     Action, ActionId, EntityId, Tick,
-    api::{Goodbye, Hello, Reason, Refusal, Reply, Request, Wait},
+    api::{Follow, Goodbye, Hello, Reason, Refusal, Reply, Request, Wait},
     named::{Name, NamedState},
 };
 use std::{
@@ -44,6 +44,9 @@ pub trait Connection: Send {
 
     /// The stream has got a place.
     fn leave_lobby(&self) {}
+
+    /// That place is a spectator's, so the connection is the first to go if players need its file.
+    fn give_way(&self) {}
 
     fn read_past(
         &self,
@@ -95,6 +98,7 @@ struct Conversation<'a, C> {
     /// Its place, and its key in the audience. `None` before the hello.
     place: Option<Place>,
     key: Option<usize>,
+    following: Following,
     /// Of actions that waited at the door. Nothing is read while one is here, so they stay few.
     refusals: (Refusals, mpsc::UnboundedReceiver<(ActionId, Reason)>),
     doubted: Doubted,
@@ -104,6 +108,8 @@ struct Conversation<'a, C> {
     draining: Option<BoxFuture<'static, Result<(), Ended>>>,
     is_stuffed: bool,
     has_acted: bool,
+    /// Whether it has been in the players' queues, which only one who floods can be before its hello.
+    has_queued: bool,
     /// For short replies in a flood. Nothing more is read until that is paid.
     owed_bytes: u64,
 }
@@ -126,14 +132,15 @@ pub async fn converse(
     connection: &mut impl Connection,
     wire: Box<dyn Wire>,
 ) -> (Ended, bool) {
-    let (session, leave) =
-        (Session::new(delivery.feed.founding().clone()), connection.call_to_leave());
+    let session = Session::sharing(delivery.feed.founding().clone(), delivery.lean_scenes.clone());
+    let leave = connection.call_to_leave();
     let mut conversation = Conversation {
         stream: Stream::new(connection.sender().path(), session, wire),
         delivery,
         connection,
         place: None,
         key: None,
+        following: None,
         refusals: mpsc::unbounded_channel(),
         doubted: Doubted::default(),
         reading: Reading::default(),
@@ -141,6 +148,7 @@ pub async fn converse(
         draining: None,
         is_stuffed: false,
         has_acted: false,
+        has_queued: false,
         owed_bytes: 0,
     };
     let ended = tokio::select! {
@@ -153,7 +161,7 @@ pub async fn converse(
     if let Ended::With(goodbye) = ended {
         *counters.goodbyes.lock().entry(goodbye).or_default() += 1;
     }
-    (ended, delivery.leave(&conversation.stream, conversation.key.take()))
+    (ended, conversation.delivery.leave(&conversation.stream, conversation.key.take()))
 }
 
 impl<C: Connection> Conversation<'_, C> {
@@ -169,7 +177,7 @@ impl<C: Connection> Conversation<'_, C> {
                 }
                 Event::Confirmed(is_current) => self.begin_at_the_newest(is_current)?,
                 Event::Drained => {
-                    self.draining = None;
+                    (self.draining, self.has_queued) = (None, true);
                     self.delivery.request(&self.stream);
                 }
                 Event::Past(tick, past) => {
@@ -254,6 +262,7 @@ impl<C: Connection> Conversation<'_, C> {
                 let (reply, feed) = (self.submit(action, true), &*self.delivery.feed);
                 reply.and_then(|reply| self.doubted.sift(frame, reply, feed))
             }
+            Ok(Request::Filler) => None,
             Ok(Request::Hello(hello)) => return self.handle_hello(hello),
             Ok(request) => {
                 let is_recall = matches!(request, Request::Recall { .. });
@@ -281,7 +290,7 @@ impl<C: Connection> Conversation<'_, C> {
     }
 
     fn handle_hello(&mut self, hello: Hello) -> Result<(), Ended> {
-        let (delivery, is_new) = (self.delivery, hello.resume.is_none());
+        let (delivery, is_new) = (self.delivery.serving(hello.follow), hello.resume.is_none());
         let (places, sender, now) =
             (&delivery.places, self.connection.sender(), delivery.clock.now());
         let is_current = !is_new || delivery.feed.has_lease();
@@ -294,6 +303,10 @@ impl<C: Connection> Conversation<'_, C> {
             places.keep_turn(sender, &hello, now);
         }
         let status = status.map_err(Ended::With)?;
+        if delivery.is_gallery() && self.has_queued {
+            return Err(Ended::With(Goodbye::Busy));
+        }
+        self.delivery = delivery;
         let entered = match delivery.admit(&self.stream, &hello) {
             true => places.enter(sender, &hello, self.connection.call_to_leave(), now),
             false => Err(places.put_off(sender, &hello, now)),
@@ -308,9 +321,15 @@ impl<C: Connection> Conversation<'_, C> {
         })?;
         self.place = Some(place);
         self.connection.leave_lobby();
+        if delivery.is_gallery() {
+            self.connection.give_way();
+        }
         self.advise(advice)?;
         self.say(Reply::Status(status))?;
         self.stream.state.lock().is_confirming = is_new;
+        if let Follow::Citizen(citizen) = hello.follow {
+            self.following = delivery.feed.follow(&[citizen], Interest::Citizen);
+        }
         self.key = Some(delivery.join(&self.stream, &hello));
         if is_new {
             self.confirming = Some(delivery.feed.confirm());
@@ -350,7 +369,7 @@ impl<C: Connection> Conversation<'_, C> {
     fn say(&mut self, reply: Reply) -> Result<(), Ended> {
         match reply {
             Reply::Goodbye(goodbye) => return Err(Ended::With(goodbye)),
-            Reply::Refusal(refusal) => self.delivery.counters.count_refusal(refusal.reason),
+            Reply::Refusal(refusal) => self.delivery.door_counters().count_refusal(refusal.reason),
             _ => {}
         }
         self.owed_bytes += self.delivery.say(&self.stream, reply);

@@ -16,11 +16,13 @@
 
 mod backlog;
 mod bearing;
+mod behind;
 mod broadcast;
 mod certificates;
 mod clock;
 mod connection;
 mod conversation;
+mod cores;
 mod counters;
 mod crowding;
 mod delivery;
@@ -33,6 +35,7 @@ mod http;
 mod joins;
 mod limits;
 mod line;
+mod losses;
 mod named;
 mod nap;
 mod occupancy;
@@ -46,17 +49,22 @@ mod source;
 mod turns;
 
 pub use bearing::Pace;
+pub use behind::{Summary, Upstream};
+pub use clock::MachineClock;
 pub use conversation::{Connection, Ended, Message, converse};
 pub use counters::Counters;
 pub use delivery::{Clock, Delivery, Wire};
-pub use door::{Door, Present, Refusals, Sender};
+pub use door::{Door, Present, Refusals, Sender, flaw};
 pub use fair::Fair;
-pub use feed::{Changes, Feed, Proofs, StateFeed, Ticks, View};
+pub use feed::{Changes, Feed, Following, Interest, Proofs, StateFeed, Ticks, View, news_of};
 pub use frame::Frame;
-pub use http::{FORWARDED_ACTIONS_MAX, LinkServer, Sentry, json, refuse_query};
+pub use http::{
+    FORWARDED_ACTIONS_MAX, LinkServer, Lookup, LookupAnswer, RelayedAction, RelayedPort, Sentry,
+    json, refuse_query,
+};
 pub use limits::{Bounds, Limits};
 pub use origin::Origin;
 pub use places::{Attendance, Place, Places};
-pub use server::{Config, Gateway, Load, Serving};
-pub use session::{Next, OwnPast, Session};
+pub use server::{Config, Gateway, Load, Serving, Spectators};
+pub use session::{LeanScenes, Next, OwnPast, Session};
 pub use source::*;

@@ -327,6 +327,18 @@ fn doors_that_share_an_overload_get_fresh_actions_and_hardly_a_connection() {
 }
 
 #[test]
+fn doors_whose_shares_are_rarer_than_any_patience_cost_each_player_one_move() {
+    let mut town = Town::new(16, 48, 1);
+    town.run(9500);
+    town.moods.fill(Mood::Thin(6_000));
+    town.connects = 0;
+    town.run(25_000);
+    assert!(town.connects <= 48 * 5 / 4, "{} connections", town.connects);
+    town.moods.fill(Mood::Honest);
+    town.finish();
+}
+
+#[test]
 fn a_cheat_that_rations_its_players_keeps_none_for_a_minute() {
     let mut town = Town::new(4, 40, 1);
     town.run(3500);
@@ -675,6 +687,28 @@ fn two_censors_in_a_row_cost_an_action_no_more_than_one() {
     }
     town.moods[town.people[0].rival().unwrap()] = Mood::Censor;
     assert!(matches!(town.finish()[..], [..=2400]));
+}
+
+#[test]
+fn beside_a_third_of_censors_fewer_than_one_action_in_a_hundred_waits_three_seconds() {
+    let mut town = Town::new(31, 310, 1);
+    town.run(9500);
+    town.people.iter_mut().for_each(|person| person.waits.clear());
+    town.moods[..10].fill(Mood::Censor);
+    town.run(3000);
+    let waits = town.finish();
+    let late = waits.iter().filter(|&&wait| wait > 3000).count();
+    println!("{late} of {} waited over 3 s, with {} connections", waits.len(), town.connects);
+    assert!(late * 100 < waits.len());
+}
+
+#[test]
+fn the_successor_of_a_censor_gets_no_slack_for_delivering_nothing() {
+    let mut town = Town::with(64, 1, 1, |it| Config { gateways: (0..64).collect(), ..it });
+    // The client still has the slack with which it logs in, and the first blame doubles that.
+    town.moods[..2].fill(Mood::Censor);
+    town.run(8000);
+    assert_eq!(town.people[0].troubles, [Trouble::Swallowing; 2]);
 }
 
 #[test]

@@ -175,7 +175,7 @@ impl Policy {
                         links.set_blame(blame);
                     }
                     if age_ms < TIMELY_MS {
-                        links.handle_timely(sender.is_content(now), sender.is_ignored());
+                        links.handle_timely(sender, now);
                     }
                 }
                 links.handle_tick(link, tick, (is_news, is_bare), sender, now);
@@ -185,6 +185,7 @@ impl Policy {
                 if links.own().is_some_and(|own| own.id == link) {
                     sender.handle_refusal(action, reason, now);
                     match reason {
+                        Reason::Busy if sender.is_wary() => links.set_blame(Some(Blame::Blocking)),
                         Reason::Busy => links.handle_busy(now),
                         Reason::JoinElsewhere => links.set_blame(Some(Blame::Blocking)),
                         _ => {}
@@ -210,14 +211,14 @@ impl Policy {
                 }
                 return;
             }
-            Input::Settled { action, is_expired } => return sender.settle(action, is_expired),
+            Input::Settled { action, is_expired } => return sender.settle(action, is_expired, now),
             Input::Add { gateway } => return links.add(gateway),
             Input::Remove { gateway } => return links.choice.remove(gateway),
         }
         links.steer(sender, now);
         let has_joined = std::mem::take(&mut links.has_joined);
         if has_joined {
-            sender.handle_move();
+            sender.handle_move(links.left_for == Why::Far);
         }
         if (has_joined || is_news) && links.own().is_some() && !links.is_moving(now) {
             for action in sender.release(links.newest, now) {

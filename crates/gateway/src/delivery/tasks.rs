@@ -25,11 +25,19 @@ pub trait Clock: Send + Sync {
 
     /// Called after each piece of work. `is_long` asks that other tasks of this thread get a turn.
     fn rest(&self, is_long: bool) -> Option<BoxFuture<'static, ()>>;
+
+    /// How busy the machine's cores have been since the last call, from 0 to 1.
+    fn take_busy_share(&self) -> f64;
 }
 
 impl Delivery {
     /// Begins a round with each new tick, and whenever a heartbeat is due. Calls `each_round` then. Never returns.
     pub async fn announce(&self, workers: usize, each_round: impl Fn()) {
+        let players = self.begin_rounds(workers, each_round);
+        futures::future::join(players, self.announce_to_spectators(workers)).await;
+    }
+
+    pub(super) async fn begin_rounds(&self, workers: usize, each_round: impl Fn()) {
         let mut news = self.feed.news();
         let heartbeat = Duration::from_millis(HEARTBEAT_MS);
         // A new tick ends a round, or the last in the order would hold up the first. But not sooner than this, or ticks that
@@ -99,8 +107,12 @@ impl Delivery {
 
     pub(super) fn end_round(&self, round: Round<Arc<Stream>>) {
         let tick_length = self.feed.founding().tick_length();
+        let rates = [self.places.bounds().player_bytes_per_s, self.uplink.player_bytes_per_s()];
         let Outcome { delivered, pace, took, is_link_full, unreached } =
-            round.end(tick_length, self.places.bounds().player_bytes_per_s, self.clock.now());
+            round.end(tick_length, rates, self.clock.now());
+        if self.end_round_of_spectators(delivered.is_some(), took) {
+            return;
+        }
         // If the processor is what is short, two ticks in the next round's one write cost less than trailing would.
         unreached.iter().filter(|_| is_link_full).for_each(|stream| stream.stop_running());
         self.is_link_full.store(is_link_full, Relaxed);
@@ -109,6 +121,13 @@ impl Delivery {
             self.scheduler.lock().note_round(delivered.bytes, tick_length);
             self.counters.delivery_us.store(took.as_micros() as u64, Relaxed);
             delivered.took += self.lag.lock().take(self.clock.now());
+            delivered.busy_percent = (100.0 * self.clock.take_busy_share()).round() as u8;
+            tracing::debug!(
+                ?delivered,
+                ?pace,
+                mbit_s = self.uplink.bytes_per_s() / 125_000,
+                "round"
+            );
             self.feed.delivered(delivered);
         }
         self.round_ended.notify_one();
@@ -118,7 +137,7 @@ impl Delivery {
     pub async fn work(&self) {
         let mut streams = 0;
         loop {
-            match self.step() {
+            match self.step().or_else(|wait| self.step_for_spectators(wait)) {
                 Ok(served) => {
                     streams += served;
                     let is_long = streams >= STREAMS_PER_WORKER_MIN;

@@ -83,6 +83,9 @@ pub struct Options {
     /// The version of the rules that a new world begins with. The default is the newest.
     #[arg(long, value_name = "VERSION")]
     rules_version: Option<u32>,
+    /// Give each witness a relay for this run, through which the page and the bots play.
+    #[arg(long)]
+    relays: bool,
 }
 
 pub async fn run(
@@ -121,7 +124,8 @@ pub async fn run(
     let fits = module.as_ref().map(|module| module.version_in(&founding, None)).transpose();
     fits.with_context(|| format!("the module is not for the world in {}", folder.display()))?;
 
-    let mut witnesses = Witnesses::prepare(folder, &founding, page.as_deref()).await?;
+    let mut witnesses =
+        Witnesses::prepare(folder, &founding, page.as_deref(), options.relays).await?;
     let all: Vec<usize> = (0..founding.witnesses.len()).collect();
     witnesses.start(&all)?;
     let urls: Arc<[String]> = witnesses.view().into_iter().map(|witness| witness.url).collect();

@@ -9,10 +9,14 @@ mod files;
 #[path = "../operators/guide.rs"]
 mod guide;
 mod health;
+mod hostile;
+mod modules;
 #[path = "../operators/players.rs"]
 mod players;
 mod process;
 mod proxies;
+mod relay_guide;
+mod relays;
 mod seats;
 mod sentries;
 mod service;

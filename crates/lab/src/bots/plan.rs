@@ -39,10 +39,12 @@ impl Plan {
     pub fn new(workload: Workload, founding: Arc<Founding>, start_ms: u64) -> Self {
         let params = Params(founding.world);
         let spans = workload.timeline().map(|(span, _)| start_ms + span.start..start_ms + span.end);
+        let public = workload.public_gateways(workload.real(founding.witnesses.len()));
+        let order = shuffled(workload.seed, "gateways", public.len());
         Self {
             spans: spans.collect(),
             areas: shuffled(workload.seed, "areas", params.area_count() as usize),
-            gateways: shuffled(workload.seed, "gateways", workload.real(founding.witnesses.len())),
+            gateways: order.into_iter().map(|at| public[at]).collect(),
             sharing_nothing: 100,
             workload,
             founding,
@@ -100,12 +102,22 @@ impl Plan {
         self.params.area(self.areas[self.areas.len() / 2] as u32)
     }
 
+    /// Where most bots are at home.
+    pub fn fullest_area(&self, phase: &Phase) -> Area {
+        let shares = (1..=self.areas.len()).map(|rank| (rank as f64).powf(-phase.place_skew));
+        let is_crowd = || f64::from(phase.crowd) * shares.sum::<f64>() > f64::from(phase.online);
+        match phase.crowd > 0 && is_crowd() {
+            true => self.crowd_area(),
+            false => self.params.area(self.areas[0] as u32),
+        }
+    }
+
     /// A follower's place among the gateways, which is after the witnesses.
     pub fn follower_index(&self) -> usize {
         self.workload.world.witnesses
     }
 
-    /// The order in which one bot tries the witnesses.
+    /// The order in which one bot tries the witnesses, or their relays.
     pub fn gateways(&self, gateway_skew: f64, rng: &mut impl Rng) -> Vec<usize> {
         let mut order = self.gateways.clone();
         order.swap(0, rank(self.gateways.len(), gateway_skew, rng));

@@ -58,6 +58,8 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub phantoms: Vec<crate::trial::phantoms::PhantomsReport>,
     pub recoveries: Vec<RecoveryReport>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relay_restarts: Vec<RelayRestart>,
     #[serde(default)]
     pub successions: Vec<SuccessionReport>,
     pub series: Series,
@@ -130,7 +132,26 @@ pub struct PhaseReport {
     pub tick_ms: Spread,
     pub player_kbit_s: Spread,
     pub crowd_kbit_s: Spread,
+    /// How many got a tick, at the mean over the phase's ticks.
+    #[serde(default)]
+    pub spectators: u64,
+    /// From a tick's boundary until a spectator had verified it, over all spectators and ticks.
+    #[serde(default)]
+    pub spectator_tick_ms: Spread,
+    /// At the mean.
+    #[serde(default)]
+    pub spectator_kbit_s: u64,
     pub witness: WitnessReport,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub relay: Option<WitnessReport>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RelayRestart {
+    pub relay: usize,
+    pub at_s: f64,
+    /// From the start of its process. `None` if it was killed again first, or the run ended.
+    pub serving_again_s: Option<f64>,
 }
 
 /// The honest actions of the bots with one kind of line.
@@ -159,7 +180,7 @@ pub struct Waits {
     pub p999: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Spread {
     pub p50: Option<u64>,
     pub p99: Option<u64>,
@@ -380,12 +401,23 @@ impl fmt::Display for Report {
                 figures([wait.p50, wait.p99, wait.p999]),
                 figures([tick.p50, tick.p99, tick.max]),
             )?;
+            if let Spread { p50, p99, max: max @ (None | Some(1..)) } = phase.spectator_tick_ms {
+                let (count, kbit_s) = (phase.spectators, phase.spectator_kbit_s);
+                let ms = figures([p50, p99, max]);
+                writeln!(f, "  {count} spectators at {kbit_s} kbit/s, tick p50/p99/max {ms} ms")?;
+            }
             if let Some(phantoms) = self.phantoms.get(number - 1) {
                 writeln!(f, "{phantoms}")?;
             }
             for LineReport { line, in_time_percent, wait_ms: wait, .. } in &phase.lines {
                 let (number, wait) = (line + 1, figures([wait.p50, wait.p99, wait.p999]));
                 writeln!(f, "  on line {number}: {in_time_percent:.1}% in time, wait {wait} ms")?;
+            }
+            if let Some(WitnessReport { cores, rss_mb, mbit_s_out, .. }) = phase.relay {
+                writeln!(
+                    f,
+                    "  busiest relay: {cores:.2} cores, {rss_mb} MB, {mbit_s_out:.0} Mbit/s"
+                )?;
             }
             if let Some(packets) = phase.packets {
                 writeln!(f, "  busiest link: {}", packets.out)?;
@@ -407,6 +439,10 @@ impl fmt::Display for Report {
                 continue;
             }
             writeln!(f, "after {fault}, seat {witness} begins anew {begins} (due {due}){verdict}")?;
+        }
+        for RelayRestart { relay, at_s, serving_again_s } in &self.relay_restarts {
+            let serving = or_never(serving_again_s.map(|s| format!("after {s} s")));
+            writeln!(f, "relay {relay} started at {at_s:.0} s, and served {serving}")?;
         }
         for comeback in &self.comebacks {
             writeln!(f, "{comeback}")?;

@@ -6,10 +6,16 @@
 mod lanes;
 
 use crate::encoding::hex_array;
-use blake3::{CHUNK_LEN, hazmat::HasherExt};
+use blake3::{
+    CHUNK_LEN,
+    hazmat::{HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root},
+};
 use borsh::BorshSerialize;
 use lanes::{Job, Kernel};
-use std::io::{BufWriter, Write};
+use std::{
+    cell::Cell,
+    io::{BufWriter, Write},
+};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 hex_array!(
@@ -37,6 +43,36 @@ impl Default for Hash {
 
 /// Enough to fill the lanes, and few enough to stay in the processor's cache.
 const WRITTEN_AT_ONCE: usize = 256;
+const WRITTEN_BYTES: usize = 16 << 10;
+const LANES_MAX: usize = 16;
+
+thread_local! {
+    /// A new buffer would not be in the cache, and would be copied as it grows.
+    static WRITTEN: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+/// Nearly all the work of hashing an input whose first bytes are not known yet.
+#[derive(Clone)]
+pub struct HashedAhead {
+    domain: Domain,
+    head_bytes: usize,
+    /// The bytes that follow the head in the first of the pieces.
+    first: Vec<u8>,
+    /// The chaining values of the other pieces, each of which is as long as all before it.
+    later: Vec<Hash>,
+}
+
+impl HashedAhead {
+    /// The hash of the head and the tail, unless the head has another length than was expected.
+    pub fn finish(&self, head: &[u8]) -> Option<Hash> {
+        let (last, middle) = self.later.split_last().filter(|_| head.len() == self.head_bytes)?;
+        let mode = Mode::KeyedHash(&self.domain.0);
+        let first = self.domain.hash_piece(&[head, &self.first].concat(), 0).0;
+        let left =
+            middle.iter().fold(first, |left, it| merge_subtrees_non_root(&left, &it.0, mode));
+        Some(Hash(merge_subtrees_root(&left, &last.0, mode).into()))
+    }
+}
 
 /// A BLAKE3 key: a name padded with zeros. A prefix would cost a tree node a third block.
 #[derive(Clone, Copy)]
@@ -92,19 +128,28 @@ impl Domain {
         items: impl IntoIterator<Item = T>,
         mut write: impl FnMut(T, &mut Vec<u8>),
     ) -> Vec<Hash> {
-        let (mut items, mut bytes, mut hashes) = (items.into_iter(), Vec::new(), Vec::new());
+        let (mut items, mut bytes) = (items.into_iter().fuse(), WRITTEN.take());
+        let (mut hashes, mut ends) =
+            (Vec::with_capacity(items.size_hint().0), [0; WRITTEN_AT_ONCE + 1]);
         loop {
-            let ranges = items.by_ref().take(WRITTEN_AT_ONCE).map(|item| {
-                let start = bytes.len();
+            bytes.clear();
+            let mut count = 0;
+            while count < WRITTEN_AT_ONCE
+                && (bytes.len() < WRITTEN_BYTES || count % LANES_MAX > 0)
+                && let Some(item) = items.next()
+            {
                 write(item, &mut bytes);
-                start..bytes.len()
-            });
-            let ranges: Vec<_> = ranges.collect();
-            if ranges.is_empty() {
+                count += 1;
+                ends[count] = bytes.len();
+            }
+            if count == 0 {
+                WRITTEN.set(
+                    Some(bytes).filter(|it| it.capacity() <= 4 * WRITTEN_BYTES).unwrap_or_default(),
+                );
                 return hashes;
             }
-            hashes.extend(self.hash_each(&Vec::from_iter(ranges.into_iter().map(|at| &bytes[at]))));
-            bytes.clear();
+            let inputs = ends[..=count].array_windows().map(|&[start, end]| &bytes[start..end]);
+            hashes.extend(self.hash_each(&Vec::from_iter(inputs)));
         }
     }
 
@@ -134,6 +179,17 @@ impl Domain {
     /// and that length a power of two of at least 1 KiB.
     pub fn hash_piece(&self, piece: &[u8], offset: usize) -> Hash {
         Hash(self.hasher().set_input_offset(offset as u64).update(piece).finalize_non_root())
+    }
+
+    /// For an input that will be so many bytes and then `tail`. `None` if it is too short to gain.
+    pub fn hash_ahead(&self, head_bytes: usize, mut tail: &[u8]) -> Option<HashedAhead> {
+        let mut offset = head_bytes.max(CHUNK_LEN).next_power_of_two();
+        let (first, mut later) = (tail.split_off(..offset - head_bytes)?.to_vec(), Vec::new());
+        while !tail.is_empty() {
+            later.push(self.hash_piece(tail.split_off(..offset.min(tail.len()))?, offset));
+            offset *= 2;
+        }
+        (!later.is_empty()).then_some(HashedAhead { domain: *self, head_bytes, first, later })
     }
 
     /// The hashes of inputs that have so many of these chaining values each, and at least one.
@@ -205,6 +261,24 @@ fn quickest() -> Kernel {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_tail_that_was_hashed_ahead_gives_the_hash_of_the_whole() {
+        let mut bytes = vec![0; 70_000];
+        Domain::PAGE.hasher().finalize_xof().fill(&mut bytes);
+        for head_bytes in [0, 1, 300, 1_024, 1_025, 5_000] {
+            let near_powers = (10..=16).flat_map(|bits| (1 << bits) - 1..=(1 << bits) + 1);
+            for length in near_powers.chain([5_000, 70_000]).filter(|&it| it >= head_bytes) {
+                let (head, tail) = bytes[..length].split_at(head_bytes);
+                let Some(ahead) = Domain::SCENE.hash_ahead(head_bytes, tail) else {
+                    assert!(length <= head_bytes.max(CHUNK_LEN).next_power_of_two());
+                    continue;
+                };
+                assert_eq!(ahead.finish(head), Some(Domain::SCENE.hash(&bytes[..length])));
+                assert_eq!(ahead.finish(&bytes[..head_bytes + 1]), None);
+            }
+        }
+    }
 
     #[test]
     fn inputs_of_every_length_hash_together_as_they_do_alone() {

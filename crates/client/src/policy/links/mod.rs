@@ -10,7 +10,7 @@ mod dialling;
 use super::{
     ActionNumber, LONG_AGO, Ms, NEVER, Output, Settings, TIMELY_MS, Why,
     backoff::Backoff,
-    choice::{Choice, FREE_TRIES_MAX, MARGIN_MS, NEAR_MS},
+    choice::{Choice, FREE_TRIES_MAX, NEAR_MS},
     line::Line,
     patience::Blame,
     sender::Sender,
@@ -57,6 +57,7 @@ pub struct Link {
     pub id: LinkId,
     pub gateway: Gateway,
     role: Role,
+    dialled_at: Ms,
     /// When it was last heard, or else opened.
     heard_at: Ms,
     /// How long it took to answer its hello.
@@ -102,6 +103,8 @@ pub struct Links {
     pub outputs: VecDeque<Output>,
     /// The own link is new, and has seen none of the actions.
     pub has_joined: bool,
+    /// Why the last own link was closed.
+    pub left_for: Why,
     pub choice: Choice,
     pub line: Line,
     tick_ms: Ms,
@@ -157,6 +160,7 @@ impl Links {
         Self {
             outputs: VecDeque::new(),
             has_joined: false,
+            left_for: Why::Lost,
             first_door: gateways.first().copied(),
             choice: Choice::new(gateways),
             line: Line::default(),
@@ -299,7 +303,8 @@ impl Links {
             self.leave(Why::Silent, now);
         } else if is_level && self.blame.is_some() {
             // Where one witness swallows actions, a third of the others may too.
-            self.couriers_due += i64::from(self.blame == Some(Blame::Swallowing));
+            self.couriers_due =
+                self.couriers_due.max(i64::from(self.blame == Some(Blame::Swallowing)));
             self.leave(Why::Swallowing, now);
         } else if is_level && self.ties(now) >= TIES_MAX {
             self.leave_slow(now);
@@ -312,8 +317,7 @@ impl Links {
         self.handle_heard(id, now);
         let wanted_ms = self.own().map_or(LONG_AGO, |own| match own.round_trip_ms {
             own_ms if own.crowded_tries > 0 => own_ms + NEAR_MS,
-            ..=NEAR_MS => LONG_AGO,
-            own_ms => own_ms - MARGIN_MS - 1,
+            own_ms => self.choice.wanted_ms(own_ms),
         });
         // After the last scout the client must rest, so the further behind it is, the less choosy.
         let spare_ms = if self.scouts_due == 0 { (now - self.due_at).max(0) / 8 } else { 0 };
@@ -379,15 +383,21 @@ impl Links {
         self.due_at = self.due_at.min(now - age_ms + self.tick_ms);
     }
 
-    /// A new tick was timely. `is_content` says that no action was lately refused or late, and `is_ignored` that
-    /// actions have long had neither a receipt nor a refusal, which no honest witness does in a timely world.
-    pub fn handle_timely(&mut self, is_content: bool, is_ignored: bool) {
+    /// A new tick was timely. No honest witness ignores actions for long in such a world, so copies go to two others.
+    pub fn handle_timely(&mut self, sender: &Sender, now: Ms) {
         self.redials.handle_good_tick();
         self.silences.handle_good_tick();
-        if is_content && self.own().is_none_or(|own| own.crowded_tries <= 0) {
+        if sender.is_content(now) && self.own().is_none_or(|own| own.crowded_tries <= 0) {
             self.budget.handle_good_tick();
         }
-        self.couriers_due = if is_ignored { 2 } else { 0 };
+        self.couriers_due = if sender.is_ignored() {
+            2
+        } else if sender.is_ignored_again() && self.budget.level(self.early_couriers_free()) < 0 {
+            // A blamed witness's rival is one of the two.
+            2 - i64::from(self.blame.is_some())
+        } else {
+            0
+        };
     }
 
     /// In an overload every witness is late and slow. A pause that runs already is not put off, or a cheat could do
@@ -566,7 +576,7 @@ impl Links {
         let old = std::mem::replace(&mut self.own, self.second.take())
             .expect("a rival needs an own link");
         self.outputs.push_back(Output::Close { link: old.id });
-        self.blame = None;
+        (self.blame, self.left_for) = (None, why);
         self.opinions += 1;
         if old.greeting_ms.is_some() {
             self.outputs.push_back(Output::Left { gateway: old.gateway, why });
