@@ -69,6 +69,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [game-interface](game-interface.md) | What is the engine's, and what may a game touch? |
 | [rules-interface](rules-interface.md) | How can rules that are not compiled in be played by the same executor? |
 | [wasm](wasm.md) | How do rules run so that they cannot diverge or hang, and what bounds a tick of them? |
+| [game-kit](game-kit.md) | How is a game built, tested and edited without compiling the engine, and what does a module cost a witness? |
 | [module-votes](module-votes.md) | How does a module reach every witness, follower and replay, with nothing installed? |
 | [state-tree](state-tree.md) | How is one state undone, read and saved all at once? |
 | [storage-layout](storage-layout.md) | How do 20 GB lie on a disk? |

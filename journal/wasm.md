@@ -4,7 +4,7 @@
 Each action has fuel of its own that no flood can take, and one that needs more gets a second try from a reserve of the tick.
 **Reason.** A nondeterministic tick can be certified by chance, and a loop halts every witness. Only lints and luck stood against either.
 **Result.** Hollowmere gives the same hashes as a module. A tick in memory takes 1.26 to 1.43 times the processor time. The worst flood found takes 2.2 s of processor time, and 0.9 to 1.1 s on three busy cores.
-[module-votes.md](module-votes.md) says how a world gets one.
+[module-votes.md](module-votes.md) says how a world gets one, and [game-kit.md](game-kit.md) how a game is built and what a whole witness pays.
 
 [docs/modules.md](../docs/modules.md) is the specification. `crates/sandbox/examples/modules.rs` repeats every figure but the prototype's.
 All are from 3 virtual EPYC cores of a machine with a load of 40 to 160, which has no instruction counters. So only ratios within one run mean much.

@@ -38,6 +38,9 @@ fn a_module_needs_nothing_of_the_engine_but_the_trait_and_only_the_sandbox_needs
     let mut ours = dependencies("hollowmere-guest");
     ours.retain(|name| name.starts_with("hollowmere"));
     assert_eq!(ours, ["hollowmere-guest", "hollowmere-game"]);
+    let mut ours = dependencies("hollowmere-kit");
+    ours.retain(|name| name.starts_with("hollowmere"));
+    assert_eq!(ours, ["hollowmere-kit", "hollowmere-game"]);
     // The state is also built for processors for which Wasmtime has no compiler.
     for name in ["hollowmere-state", "hollowmere-testing"] {
         assert!(!dependencies(name).contains(&"wasmtime".into()), "{name} depends on Wasmtime");
