@@ -63,6 +63,7 @@ Its first version also began to fetch all of history, as followers do.
 
 Hollowmere took 0.9 to 2.0 s on a thread with a niceness of 5, and up to 14.5 s where 16 witnesses compiled it on 3 busy cores. It begins when an upload does, at witnesses that have the file, and elsewhere at the adoption.
 At first only a tick began it, so tick 1 of a new world and the first tick after each restart waited. A node now keeps a copy of the module in force, and compiles that while its state loads.
+A tick also waited for that thread however long it took. On a starved machine, a witness that was catching up stood still for 56 s and again for 59 s. Whoever needs a module now compiles it too after 2 s, and a start does so at the usual priority.
 Keeping the machine code would be quicker still, but loading it is unsafe, and a flipped bit in it would outlive restarts.
 
 ## Hostile games on real processes

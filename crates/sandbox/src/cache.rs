@@ -12,17 +12,21 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 /// Votes and ticks go first, and yet a busy machine compiles long before any notice ends.
 const NICENESS: i32 = 5;
+/// A full machine can starve that thread for a minute. Whoever needs the module waits this long, and then compiles it too.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 /// Each has a lock of its own, so that compiling a coming module holds up no tick.
 #[derive(Default)]
 pub struct Entry {
     loaded: OnceLock<Result<Module, Invalid>>,
-    compiling: Mutex<()>,
+    /// Held by whoever needs the module now, and by the thread that compiles it ahead.
+    needed: Mutex<()>,
+    ahead: Mutex<()>,
     has_thread: AtomicBool,
 }
 
@@ -43,7 +47,17 @@ impl Entry {
         name: ModuleName,
         wasm: impl FnOnce() -> Option<Vec<u8>>,
     ) -> Result<&Module, LoadError> {
-        let _compiling = self.loaded.get().is_none().then(|| self.compiling.lock());
+        let is_missing = || self.loaded.get().is_none();
+        let _needed = is_missing().then(|| self.needed.lock());
+        let _ahead = is_missing().then(|| self.ahead.try_lock_for(PATIENCE));
+        self.compile(name, wasm)
+    }
+
+    fn compile(
+        &self,
+        name: ModuleName,
+        wasm: impl FnOnce() -> Option<Vec<u8>>,
+    ) -> Result<&Module, LoadError> {
         if self.loaded.get().is_none() {
             let wasm = wasm().filter(|wasm| ModuleName::of(wasm) == Some(name));
             let damaged = || LoadError::Machine("its bytes were damaged in memory".into());
@@ -67,8 +81,9 @@ impl Entry {
                 if cfg!(target_os = "linux") {
                     _ = rustix::process::nice(NICENESS);
                 }
+                let _ahead = self.ahead.lock();
                 let (began, module) = (Instant::now(), format!("{:.16}", name.hash));
-                match self.load(name, || Some(wasm)) {
+                match self.compile(name, || Some(wasm)) {
                     Ok(_) => {
                         let took_ms = began.elapsed().as_millis() as u64;
                         tracing::info!(module, took_ms, "compiled a module of rules");
@@ -78,5 +93,24 @@ impl Entry {
             };
             _ = thread::Builder::new().name("compiler".into()).stack_size(8 << 20).spawn(compile);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tick_does_not_wait_for_good_behind_a_starved_compiler() {
+        let (entry, name) = (Entry::default(), ModuleName::of(b"none").unwrap());
+        let _starved = entry.ahead.lock();
+        assert!(matches!(entry.load(name, || Some(b"none".into())), Err(LoadError::Invalid(_))));
+    }
+
+    #[test]
+    fn damaged_bytes_never_make_a_module_invalid() {
+        let (entry, name) = (Entry::default(), ModuleName::of(b"none").unwrap());
+        assert!(matches!(entry.load(name, || Some(b"nine".into())), Err(LoadError::Machine(_))));
+        assert!(entry.get().is_none());
     }
 }

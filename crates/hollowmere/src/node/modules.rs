@@ -5,13 +5,14 @@ use std::{
     convert::Infallible,
     fs, io,
     path::{Path, PathBuf},
+    thread,
 };
 
 use anyhow::Context;
 use hollowmere_client::durable::{self, Readers};
 use hollowmere_governance::{amendment::Schedule, chunks::ModuleName, modules::Shelves};
 use hollowmere_protocol::Hash;
-use hollowmere_state::Loader;
+use hollowmere_sandbox::Module;
 use hollowmere_witness::Handle;
 
 const IN_FORCE: &str = "modules/in-force.wasm";
@@ -46,19 +47,20 @@ pub fn offered(state_folder: &Path, module: Hash) -> Option<Vec<u8>> {
 }
 
 /// Compiled modules are known by the hash of their bytes, so a wrong copy costs only this thread's time.
-pub(super) fn compile_the_last_in_force(state_folder: &Path, loader: &dyn Loader) {
-    let wasm = crate::files::read_module(&state_folder.join(IN_FORCE)).unwrap_or_default();
-    if let Some(module) = ModuleName::of(&wasm) {
-        loader.prepare(module, &|| Some(wasm.clone()));
+pub(super) fn compile_the_last_in_force(state_folder: &Path) {
+    if let Ok(wasm) = crate::files::read_module(&state_folder.join(IN_FORCE)) {
+        compile(wasm);
     }
 }
 
+/// At the usual priority, since the next tick needs it. That tick reports a failure.
+fn compile(wasm: Vec<u8>) {
+    let thread = thread::Builder::new().name("compiler".into()).stack_size(8 << 20);
+    _ = thread.spawn(move || Module::cached(&wasm).is_ok());
+}
+
 /// Also has the module compiled before a tick asks for it, as after a founding or a download.
-pub(super) async fn keep_the_one_in_force(
-    state_folder: &Path,
-    handle: &Handle,
-    loader: &dyn Loader,
-) -> Infallible {
+pub(super) async fn keep_the_one_in_force(state_folder: &Path, handle: &Handle) -> Infallible {
     let (mut recent, mut kept) = (handle.watch(), None);
     loop {
         let newest = recent.borrow_and_update().newest().cloned();
@@ -67,10 +69,10 @@ pub(super) async fn keep_the_one_in_force(
             let module =
                 shelves.module_at(&Schedule::of(world, handle.founding()), world.tick())?;
             (kept.replace(module) != Some(module)).then_some(())?;
-            Some((module, shelves.bytes_of(module, world)?))
+            shelves.bytes_of(module, world)
         });
-        if let Some((module, wasm)) = new {
-            loader.prepare(module, &|| Some(wasm.clone()));
+        if let Some(wasm) = new {
+            compile(wasm.clone());
             let path = state_folder.join(IN_FORCE);
             // A failure only slows the next start, and a disk that hangs must hold nothing up.
             tokio::task::spawn_blocking(move || {
