@@ -51,6 +51,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [control-loop](control-loop.md) | What bounds the connections and copies that players add to any trouble? |
 | [patience](patience.md) | How late may an action be, when a late world and a censor look alike? |
 | [catching-up](catching-up.md) | What does it cost a gateway to give all its players the ticks of a halt? |
+| [cheats-under-load](cheats-under-load.md) | Where do players wait beside cheats, what may a spoiled term cost, and who should move? |
 | [nearest](nearest.md) | How does it find a near one, when the near ones may be cheats? |
 | [browser](browser.md) | Can a page check every tick while it draws a crowd? |
 | [drawing-the-map](drawing-the-map.md) | How does the page draw 2,000 citizens without a GPU, and rest when little moves? |

@@ -1,5 +1,7 @@
 # Finding a near witness
 
+The thresholds and the number of probes have [since changed](cheats-under-load.md#who-moves).
+
 **Decision.** A client logs in at a random witness, as before, and searches while it plays: one probe at a time, in its own random order, until its witness answers a ping within 60 ms
 or it has probed 16. It moves to a witness that is over 30 ms nearer once that has also kept up with a tick. After trouble it tries the nearest that it knows, once, and never seeks the one that it left.
 **Reason.** On a map of seven regions a random witness costs 200 ms of the median wait, and 160 ms at the 99th percentile. Stopping at the first near witness gains as much as measuring all 64,

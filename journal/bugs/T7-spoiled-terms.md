@@ -1,6 +1,6 @@
 # T7: leaders that spoil their terms make ticks late
 
-**Open.**
+**Open.** [Hurried terms](../cheats-under-load.md#changes-of-leader) have since cut a spoiled term from 7.9 hops to under 6. The figures below are from before.
 
 **How it showed.** Three spoilers in a row gave a tick of 2,065 ms on 64 real processes. With 21 at random, 19 of 200 simulated changes of leader had a late tick, and 69 at 0.1% loss.
 

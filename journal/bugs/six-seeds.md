@@ -18,7 +18,7 @@ Seed 8200811, in which a restored witness signed 1.2 s late, failed only beside 
 
 After [the fix for dead peers' offers](slow-after-two-storms.md), 1,018 of 1,020 fresh seeds passed, in newly founded worlds of up to ten witnesses (`--seeds 1000000069100000..1000000069101100 --witnesses-max 10`). Neither failure has a test yet.
 
-- **1000000069100160:** players are 41 ticks behind for 2 s longer than allowed. It was not traced.
+- **1000000069100160:** players are 41 ticks behind for 2 s longer than allowed. It was not traced, and passes at 85c30fe4, perhaps by luck.
 - **1000000069100706:** the checker says that witness 4 "lost its log to no fault". It was killed after it had signed a reopening and before that was complete, and returned as no member, so it counted as lost.
   [The guide](../../docs/reopening.md) warns against that restart. Two more logs were lost just then, and the world stayed halted. No tick was lost. Either the checker should know this case, or such a witness should be able to enter.
 

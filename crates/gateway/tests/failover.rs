@@ -690,7 +690,7 @@ fn two_censors_in_a_row_cost_an_action_no_more_than_one() {
 }
 
 #[test]
-fn beside_a_third_of_censors_fewer_than_one_action_in_a_hundred_waits_three_seconds() {
+fn beside_a_third_of_censors_hardly_an_action_waits_three_seconds() {
     let mut town = Town::new(31, 310, 1);
     town.run(9500);
     town.people.iter_mut().for_each(|person| person.waits.clear());
@@ -699,7 +699,7 @@ fn beside_a_third_of_censors_fewer_than_one_action_in_a_hundred_waits_three_seco
     let waits = town.finish();
     let late = waits.iter().filter(|&&wait| wait > 3000).count();
     println!("{late} of {} waited over 3 s, with {} connections", waits.len(), town.connects);
-    assert!(late * 100 < waits.len());
+    assert!(late * 400 < waits.len());
 }
 
 #[test]
