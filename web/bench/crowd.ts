@@ -85,6 +85,7 @@ async function gatherCrowd(): Promise<void> {
 async function measureChecking(): Promise<void> {
   const verifier = new Verifier((await World.open(dev.url)).founding, watcher.follow);
   const socket = await connect(dev.witnesses[0]!.url);
+  socket.send(encode(Request, { type: "lean" }));
   socket.send(encode(Request, verifier.hello(0n)));
   const frames: Buffer[] = [];
   socket.on("message", (frame: Buffer) => [1, 7].includes(frame[0]!) && frames.push(frame));
