@@ -4,6 +4,7 @@ mod calls;
 mod congestion;
 mod loss;
 mod players;
+mod sizes;
 mod strangers;
 mod successors;
 
