@@ -3,7 +3,7 @@
 use super::{
     Datagrams, Wire,
     loss::{Counts, Loss},
-    parity::{ConnectionId, Protector, Restorer, wrap_probe},
+    parity::{ConnectionId, Protector, Restorer},
     quic::{DATAGRAM_BYTES, KEEP_ALIVE},
     stamps::{Note, Stamper},
     streams::{
@@ -28,10 +28,8 @@ use std::{
 const CALL_EVERY: Duration = Duration::from_millis(250);
 /// On a shorter path a resend is as quick as parity.
 pub const PARITY_ROUND_TRIP_MIN: Duration = Duration::from_millis(10);
-/// All but so much of a full datagram is messages.
-const FRAMING_BYTES_MAX: usize = 64;
-/// On a path that carries only the least size.
-pub const PAYLOAD_BYTES_MIN: usize = DATAGRAM_BYTES - FRAMING_BYTES_MAX;
+/// At least so much of a full datagram is messages.
+pub const PAYLOAD_BYTES_MIN: usize = DATAGRAM_BYTES - 64;
 /// In one call of the kernel, which takes up to 64 kB.
 pub const DATAGRAMS_AT_ONCE: usize = 48;
 /// Of IPv6 and UDP.
@@ -264,13 +262,9 @@ impl Link {
         buffer.clear();
         while let Some(transmit) = self.poll_transmit(buffer, now) {
             let each_bytes = transmit.segment_size.unwrap_or(transmit.size);
+            // After a move, QUIC also challenges the old path.
+            self.send_to(transmit.destination, wire, buffer, each_bytes);
             let before = std::mem::replace(&mut stats, self.connection.stats());
-            let is_probe = stats.path.sent_plpmtud_probes > before.path.sent_plpmtud_probes;
-            match is_probe.then(|| wrap_probe(buffer)).flatten() {
-                Some(probe) => self.send(wire, &probe, probe.len()),
-                // After a move, QUIC also challenges the old path.
-                None => self.send_to(transmit.destination, wire, buffer, each_bytes),
-            }
             if before.udp_tx.datagrams == 0 && self.connection.side().is_client() {
                 self.greeting = Some((buffer.clone(), now + CALL_EVERY));
             }
@@ -327,11 +321,10 @@ impl Link {
     /// Downloads get no parity, nor does a path that has no room for it. QUIC does not say what a datagram holds, but it sends asks last, and
     /// leaves a datagram short only when no stream has more.
     fn protect(&mut self, datagram: &[u8], now: Instant) {
-        let payload_bytes = usize::from(self.connection.current_mtu()) - FRAMING_BYTES_MAX;
-        let is_last = datagram.len() < payload_bytes;
+        let is_last = datagram.len() < PAYLOAD_BYTES_MIN;
         let is_live = is_last || self.unsent_live_bytes > 0;
         for unsent in [&mut self.unsent_bytes, &mut self.unsent_live_bytes] {
-            *unsent = if is_last { 0 } else { unsent.saturating_sub(payload_bytes) };
+            *unsent = if is_last { 0 } else { unsent.saturating_sub(PAYLOAD_BYTES_MIN) };
             *unsent = (*unsent).min(WINDOW_BYTES as usize);
         }
         if let Some(loss) = self.loss.to_mend()

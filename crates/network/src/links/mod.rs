@@ -64,6 +64,8 @@ use twins::Twins;
 /// The versions of the protocol between witnesses that this build speaks, newest first. There is one for
 /// each upgrade, so the version of a link tells the newest upgrade that both ends have.
 pub const VERSIONS: &[&str; Upgrade::NEWEST.0 as usize] = &["hollowmere/2"];
+/// No witness sends a longer datagram.
+const DATAGRAM_BYTES_MAX: usize = 1400;
 const CHORES_EVERY: Duration = Duration::from_millis(50);
 const CHORES_PER_BEACON: u64 = 4;
 const CHORES_PER_SAMPLE: u64 = 20;
@@ -243,7 +245,7 @@ impl Links {
         datagram: &[u8],
         now: Instant,
     ) {
-        if datagram.len() > quic::DATAGRAM_BYTES_MAX {
+        if datagram.len() > DATAGRAM_BYTES_MAX {
             return;
         }
         if !parity::is_parity(datagram) {

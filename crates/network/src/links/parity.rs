@@ -18,9 +18,8 @@ use std::{
 };
 
 const MARK: u8 = 0;
+/// With as many tags, a parity datagram and its IPv6 header stay below 1,400 bytes.
 pub const GROUP_MAX: usize = 32;
-/// By how much parity can be longer than the datagrams of its group: its head, and a shard's length.
-pub const EXTRA_BYTES_MAX: usize = 4 + CONNECTION_ID_BYTES + GROUP_MAX * size_of::<Tag>() + 2;
 pub const GROUP_TIME: Duration = Duration::from_millis(5);
 /// After the original. They are spread out so that one short outage does not take them all.
 pub const REPEATS: [Duration; 3] =
@@ -57,15 +56,6 @@ fn shard(datagram: &[u8], shard_bytes: usize) -> Vec<u8> {
 fn datagram_in(mut shard: &[u8]) -> Option<Vec<u8>> {
     let length = shard.try_get_u16_le().ok()?;
     Some(shard.get(..length.into())?.to_vec())
-}
-
-/// QUIC's probe for a larger size, as a repeat that is as long as any parity of such datagrams. So a link takes only a size
-/// whose parity passes too. The parity count of 0 says that no datagram was lost.
-pub fn wrap_probe(probe: &[u8]) -> Option<Vec<u8>> {
-    let (id, tag): (_, &Tag) = (connection_id(probe)?, probe.last_chunk()?);
-    let head = [&[MARK][..], &id, &[1, 0], tag, &[0]].concat();
-    let shard = shard(probe, (probe.len() + EXTRA_BYTES_MAX).next_multiple_of(2) - head.len());
-    Some([head, shard].concat())
 }
 
 #[derive(Default)]
@@ -199,10 +189,9 @@ impl Restorer {
 
     /// Returns the datagrams that can now be restored.
     pub fn handle_parity(&mut self, bytes: Bytes, now: Instant) -> Vec<Vec<u8>> {
-        let Some(parity) = Parity::parse(bytes) else { return Vec::new() };
-        let is_probe = parity.parity_count == 0;
-        let restored = self.restore(parity, now).unwrap_or_default();
-        self.restored_count += if is_probe { 0 } else { restored.len() as u64 };
+        let restored = Parity::parse(bytes).and_then(|parity| self.restore(parity, now));
+        let restored = restored.unwrap_or_default();
+        self.restored_count += restored.len() as u64;
         restored
     }
 

@@ -1,7 +1,6 @@
 //! QUIC's settings.
 
 use super::{
-    parity,
     streams::{Class, STRANGER_BYTES_MAX, STREAM_WINDOW_BYTES, WINDOW_BYTES},
     tls,
     window::Windows,
@@ -12,8 +11,8 @@ use hollowmere_protocol::{
     keys::{Namespace, SecretKey},
 };
 use quinn_proto::{
-    AckFrequencyConfig, ClientConfig, Endpoint, EndpointConfig, MtuDiscoveryConfig,
-    RandomConnectionIdGenerator, ServerConfig, TimeSource, TransportConfig,
+    AckFrequencyConfig, ClientConfig, Endpoint, EndpointConfig, RandomConnectionIdGenerator,
+    ServerConfig, TimeSource, TransportConfig,
     crypto::rustls::{QuicClientConfig, QuicServerConfig},
 };
 use std::{
@@ -21,10 +20,8 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-/// QUIC's least size, which every path must carry. A link begins with it, and then looks for a larger one.
+/// QUIC's least size, which every path must carry. Larger ones would save 1% of the bytes.
 pub const DATAGRAM_BYTES: usize = 1200;
-/// What a packet of 1,500 bytes holds over IPv4. Paths between regions carry no more.
-pub const DATAGRAM_BYTES_MAX: usize = 1472;
 pub const CONNECTION_ID_BYTES: usize = 8;
 /// A link that is silent for so long is dropped, and the peer is dialled anew.
 pub const SILENCE_MAX: Duration = Duration::from_secs(5);
@@ -55,9 +52,7 @@ pub fn endpoint(
     // That bit tells QUIC's datagrams from parity.
     config.grease_quic_bit(false);
     config.rng_seed(Some(seed));
-    // The sockets forbid fragments, so a probe that passes shows the path's true size.
-    let finds_sizes = true;
-    (Endpoint::new(Arc::new(config), Some(Arc::new(server)), finds_sizes, None), client)
+    (Endpoint::new(Arc::new(config), Some(Arc::new(server)), false, None), client)
 }
 
 /// Cuts a stateless reset to its least length, which nobody answers. A longer one looks like any
@@ -74,8 +69,6 @@ pub fn shorten_reset(response: &mut Vec<u8>) {
 fn transport() -> TransportConfig {
     let mut acks = AckFrequencyConfig::default();
     acks.ack_eliciting_threshold(10u32.into()).reordering_threshold(0u32.into());
-    let mut sizes = MtuDiscoveryConfig::default();
-    sizes.upper_bound((DATAGRAM_BYTES_MAX - parity::EXTRA_BYTES_MAX) as u16);
     let mut config = TransportConfig::default();
     config
         .max_concurrent_bidi_streams(0u32.into())
@@ -87,7 +80,7 @@ fn transport() -> TransportConfig {
         .max_idle_timeout(Some(SILENCE_MAX.try_into().expect("it is a few seconds")))
         .keep_alive_interval(Some(KEEP_ALIVE))
         .initial_rtt(Duration::from_millis(100))
-        .mtu_discovery_config(Some(sizes))
+        .mtu_discovery_config(None)
         .ack_frequency_config(Some(acks))
         // A datagram that parity restores comes late, so only time may declare one lost.
         .packet_threshold(u32::MAX)

@@ -4,7 +4,6 @@ mod calls;
 mod congestion;
 mod loss;
 mod players;
-mod sizes;
 mod strangers;
 mod successors;
 
