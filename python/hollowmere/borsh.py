@@ -37,9 +37,11 @@ class Reader:
         return len(self._data) - self._at
 
     def take(self, length: int) -> bytes:
-        check(length <= self.left, "the bytes end too soon")
-        self._at += length
-        return self._data[self._at - length : self._at]
+        start, end = self._at, self._at + length
+        if end > len(self._data):
+            raise Lie("the bytes end too soon")
+        self._at = end
+        return self._data[start:end]
 
     def read(self, layout: Any) -> Any:
         return codec(layout).read(self)
@@ -84,7 +86,8 @@ def one_of(*values: Any) -> Codec:
 
     def read(reader: Reader) -> Any:
         tag = reader.take(1)[0]
-        check(tag < len(values), f"unknown tag {tag}")
+        if tag >= len(values):
+            raise Lie(f"unknown tag {tag}")
         return values[tag]
 
     def write(value: Any) -> bytes:
@@ -184,7 +187,7 @@ def _option(item: Any) -> Codec:
 def _struct(layout: Any) -> Codec:
     parts = [(field.name, codec(cast(Any, field.type))) for field in fields(layout)]
     return Codec(
-        lambda reader: layout(*(part.read(reader) for _, part in parts)),
+        lambda reader: layout(*[part.read(reader) for _, part in parts]),
         lambda value: b"".join(part.write(getattr(value, name)) for name, part in parts),
     )
 
@@ -194,7 +197,8 @@ def _enum(variants: tuple[Any, ...]) -> Codec:
 
     def read(reader: Reader) -> Any:
         tag = reader.take(1)
-        check(tag in bodies, f"unknown tag {tag[0]}")
+        if tag not in bodies:
+            raise Lie(f"unknown tag {tag[0]}")
         return bodies[tag].read(reader)
 
     return Codec(read, lambda value: value.tag + bodies[value.tag].write(value))

@@ -8,6 +8,7 @@ from dataclasses import is_dataclass
 from itertools import product
 from pathlib import Path
 from typing import Any, get_args
+from unittest.mock import Mock
 
 import pytest
 from conftest import Dev
@@ -16,6 +17,7 @@ from hollowmere import World, game
 from hollowmere.borsh import decode, from_json
 from hollowmere.game import Creature, Land, Resource, Tile
 from hollowmere.layouts import Area
+from hollowmere.scenes import Entry
 
 VECTORS = json.loads((Path(__file__).parents[2] / "vectors/rules.json").read_text())
 LAND = Land(int(VECTORS["params"]["seed"]), VECTORS["params"]["areas_per_side"])
@@ -114,3 +116,17 @@ def test_of_two_claims_of_one_quest_the_second_finds_no_target(dev: Dev) -> None
             assert game.as_seen(game.Equip("club"), bot.me) == game.Swap("club", None)
 
     asyncio.run(asyncio.wait_for(story(), 240))
+
+
+def test_a_bot_decodes_a_sight_once_while_it_stays_but_shares_no_offer() -> None:
+    tree, offer = Resource("tree", Tile(1, 2), 3), game.OpenOffer(1, 2, game.Terms([], []))
+    scene = {at: Entry(at, 0, sight.encode(), b"") for at, sight in enumerate((tree, offer))}
+    client = Mock(founding=Mock(record=Mock(game="hollowmere", world=Mock(seed=1, areas_per_side=1))))
+    client.tick.view.scenes = {Area(0, 0): scene}
+    bot = game.Bot(client)
+    first, second = bot.sights(), bot.sights()
+    assert first == second == [(0, tree), (1, offer)]
+    assert [one[1] is other[1] for one, other in zip(first, second, strict=True)] == [True, False]
+    scene[0] = Entry(0, 0, Resource("tree", Tile(1, 2), 4).encode(), b"")
+    assert [thing.sight for thing in bot.things()] == [Resource("tree", Tile(1, 2), 4)]
+    assert len(bot._decoded) == 1

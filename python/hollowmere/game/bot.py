@@ -17,6 +17,7 @@ from .layouts import (
     Failed,
     Finish,
     Move,
+    OpenOffer,
     Outcome,
     Plot,
     Resource,
@@ -62,6 +63,8 @@ class Bot:
             raise ValueError(f"that world plays the game {game!r}, and a Bot knows only Hollowmere")
         world = client.founding.record.world
         self.client, self.land = client, Land(world.seed, world.areas_per_side)
+        # By their bytes, those of the last look. Decoding a large crowd anew would take most of a tick.
+        self._decoded: dict[bytes, Sight] = {}
 
     @property
     def now(self) -> int:
@@ -85,22 +88,35 @@ class Bot:
         """All that is in the 3 x 3 areas around, each with its entity's id. A tick from history shows nothing."""
         view = self.client.tick.view
         scenes = view.scenes.values() if view else ()
+        known, self._decoded, sights = self._decoded, {}, list[tuple[int, Sight]]()
         with _certified():
-            return [(entry.entity, decode(Sight, entry.sight)) for scene in scenes for entry in scene.values()]
+            for scene in scenes:
+                for entity, _, data, _ in scene.values():
+                    sight = known.get(data) or decode(Sight, data)
+                    sights.append((entity, sight))
+                    # An offer has lists, which a caller could edit.
+                    if not isinstance(sight, OpenOffer):
+                        self._decoded[data] = sight
+        return sights
 
     def things(self) -> Iterator[Thing]:
-        for entity, sight in self.sights():
-            match sight:
-                case Walker():
-                    yield Thing(entity, walk_position(sight, self.now), sight)
-                case Creature():
-                    yield Thing(entity, self.land.creature_position(sight, entity, self.now), sight)
-                case Resource() | Plot():
-                    yield Thing(entity, sight.tile, sight)
+        return self._things(lambda _: True)
 
     def nearest(self, test: Callable[[Sight], object]) -> Thing | None:
-        here, passing = self.position, (thing for thing in self.things() if passes(test(thing.sight)))
-        return min(passing, key=lambda thing: distance(here, thing.at), default=None)
+        here = self.position
+        return min(self._things(test), key=lambda thing: distance(here, thing.at), default=None)
+
+    def _things(self, test: Callable[[Sight], object]) -> Iterator[Thing]:
+        now = self.now
+        for entity, sight in self.sights():
+            if isinstance(sight, (Walker, Creature, Resource, Plot)) and passes(test(sight)):
+                match sight:
+                    case Walker():
+                        yield Thing(entity, walk_position(sight, now), sight)
+                    case Creature():
+                        yield Thing(entity, self.land.creature_position(sight, entity, now), sight)
+                    case _:
+                        yield Thing(entity, sight.tile, sight)
 
     async def act(self, verb: Verb) -> Outcome:
         """An action that fails in the game gives `Failed`. One that never applied raises `Rejected`."""

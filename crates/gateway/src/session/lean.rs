@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use std::sync::{Arc, OnceLock};
 
 /// A shorter delta has few viewers, and the scene that it applies to is much longer. Packing serves those nearly as well.
-const BYTES_MIN: usize = 512;
+const BYTES_MIN: usize = 1 << 10;
 /// The same for a whole scene that a player walks towards. A login is not packed, so its scenes have the lower limit.
 const NEW_SCENE_BYTES_MIN: usize = 4 << 10;
 /// All is forgotten once it stands for so many bytes of entries, as it could during a halt.
