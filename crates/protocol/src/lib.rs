@@ -28,6 +28,7 @@ pub mod present;
 mod receipt;
 mod scene;
 mod seed;
+mod shares;
 mod slots;
 mod sort;
 mod spread;
@@ -50,20 +51,21 @@ pub use founding::{Card, Founding, FoundingError, FoundingRecord, Roots};
 pub use handover::{
     Arrival, ChangeKind, CommitteeChange, HANDOVER_ID, Handover, HandoverError, Resize, SeatChange,
 };
-pub use hash::{Domain, Hash};
+pub use hash::{Domain, Hash, HashedAhead};
 pub use hollowmere_game::{Area, Entity, EntityId, IDS_MAX, OUTCOME_BYTES_MAX, WorldParams};
 pub use listing::{ActionsProof, Verbs};
 pub use ordinal::{Epoch, Tick};
-pub use receipt::{Receipt, Receipts, ReceiptsProof};
+pub use receipt::{Receipt, Receipts, ReceiptsProof, leaf as receipts_leaf};
 pub use scene::{
     CROWD_MAX, Census, CrowdFilter, CrowdMeter, CrowdSize, SCENE_DEPTH, Scene, SceneDelta,
     SceneError, SceneProof, SightKey, Unseen,
 };
 pub use seed::Seed;
+pub use shares::Shares;
 pub use slots::Slots;
 pub use spread::{Serial, Spread};
 pub use tick::{Header, Inputs, RecordError, TickRecord};
-pub use upgrade::Upgrade;
+pub use upgrade::{Build, Upgrade};
 
 /// A witness's seat: its place in its committee.
 pub type WitnessId = u16;

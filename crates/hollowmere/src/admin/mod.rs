@@ -7,6 +7,7 @@ mod metrics;
 mod orders;
 mod report;
 mod reserve;
+mod rules;
 pub mod seats;
 mod turnout;
 
@@ -30,15 +31,18 @@ use axum::{
 };
 use hollowmere_gateway::{Gateway, refuse_query};
 use hollowmere_network::Network;
+use hollowmere_sandbox::Library;
 use hollowmere_witness::{Handle, PhaseLabel, Recent, Stages, Status, reopening::Step};
 use serde_json::{Value, json};
 
 use crate::{node::config::Config, remote::Remotes};
 use metrics::Timings;
 pub use metrics::stage_durations;
+pub(crate) use metrics::{OPENMETRICS, Scrape};
 pub use orders::{Reopen, Vouch};
 pub use report::{ALL_IS_WELL, PHASES, Report, WitnessRow, explain, stands_still};
 use reserve::Reserve;
+pub use rules::Modules;
 use turnout::Turnout;
 pub use turnout::{Tap, Tapped};
 
@@ -63,6 +67,9 @@ pub struct Ties {
     /// `None` for a witness.
     pub sources: Option<Remotes>,
     pub sentries: Remotes,
+    pub relays: Remotes,
+    /// `None` without relays.
+    pub publisher: Option<Arc<hollowmere_relay::Publisher>>,
 }
 
 pub struct Admin {
@@ -76,6 +83,7 @@ pub struct Admin {
     config: Config,
     /// The newest version of the rules that this build has.
     version_built: u32,
+    library: &'static Library,
     timings: Timings,
     stages: Mutex<VecDeque<Stages>>,
     /// For how many ticks each witness has not signed, by its name.
@@ -91,7 +99,7 @@ impl Admin {
         gateway: Arc<Gateway>,
         ties: Ties,
         config: Config,
-        version_built: u32,
+        (library, version_built): (&'static Library, u32),
     ) -> Arc<Self> {
         Arc::new(Self {
             reserve: Mutex::new(Reserve::take(&config.log_folder)),
@@ -102,6 +110,7 @@ impl Admin {
             ties,
             config,
             version_built,
+            library,
             timings: Timings::new(),
             stages: Mutex::default(),
             silences: Mutex::default(),
@@ -111,10 +120,8 @@ impl Admin {
 
     pub fn routes(self: &Arc<Self>) -> Router {
         type Shared = State<Arc<Admin>>;
-        let openmetrics =
-            [("content-type", "application/openmetrics-text; version=1.0.0; charset=utf-8")];
         Router::new()
-            .route("/metrics", get(async move |admin: Shared| (openmetrics, admin.metrics())))
+            .route("/metrics", get(async |admin: Shared| (OPENMETRICS, admin.metrics())))
             .route("/status", get(async |admin: Shared| Json(admin.report())))
             .route("/health", get(async |admin: Shared| verdict(admin.status(), is_healthy)))
             .route("/ready", get(async |admin: Shared| verdict(admin.confirmed().await, is_ready)))
