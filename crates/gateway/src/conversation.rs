@@ -186,7 +186,9 @@ impl<C: Connection> Conversation<'_, C> {
                     self.delivery.request(&self.stream);
                 }
                 Event::Message(message) => {
-                    self.connection.pay_for_message().await?;
+                    if !self.is_part_of_hello(&message) {
+                        self.connection.pay_for_message().await?;
+                    }
                     self.handle_message(message)?;
                     if let owed @ 1.. = std::mem::take(&mut self.owed_bytes) {
                         Box::pin(self.delivery.pay(self.connection.sender().path(), owed)).await;
@@ -194,6 +196,13 @@ impl<C: Connection> Conversation<'_, C> {
                 }
             }
         }
+    }
+
+    /// A [`Request::Lean`] comes in one packet with its hello. If it took a turn of its own, each hello in a rush would wait twice.
+    fn is_part_of_hello(&self, message: &Message) -> bool {
+        self.key.is_none()
+            && matches!(message, Message::Request(frame) if read_request(frame) == Ok(Request::Lean))
+            && !self.stream.state.lock().session.is_lean
     }
 
     async fn next_event(&mut self) -> Result<Event, Ended> {
