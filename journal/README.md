@@ -37,6 +37,8 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [witness-core](witness-core.md) | How is the running witness built, so that it can be tested directly, and what does a failed assertion do? |
 | [delivery](delivery.md) | What is left to do for a player when the certificate comes? |
 | [packed-updates](packed-updates.md) | What can an update leave out, if every proof stays? |
+| [lean-updates](lean-updates.md) | How do a crowd's changes and a login fit in a quarter of their bytes, and what is slow among the other ways in? |
+| [fillers](fillers.md) | What does a tiny packet do for a lossy line, and why do datagrams stay small? |
 | [rounds](rounds.md) | Who writes the updates, and at what pace? |
 | [one-scheduler](one-scheduler.md) | Whose bytes go first, and what does a gateway give up when it cannot serve all? |
 | [showing](showing.md) | What must be on the disk before a player sees a tick? |

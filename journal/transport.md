@@ -48,7 +48,7 @@ The first rule, a queue of 40 ms or a loss of 3%, left Reno 3.0 Mbit/s with the 
 | --- | --- |
 | `quinn-proto` on a thread of its own, not `quinn` on the runtime | Parity must see each connection's datagrams, and the tests get pretend time. |
 | Bare Ed25519 keys in TLS, not a certificate pinned over the old TCP link | One transport. The peer library's two instances and the beacons ahead of its handshake go. |
-| Datagrams of 1,200 bytes, with no search for larger ones | Larger ones would save 1% of the bytes and a sixth of the packets, and bring paths that swallow them. |
+| Datagrams of 1,200 bytes, with no search for larger ones | Larger ones would save 1% of the bytes and a sixth of the packets, and bring paths that swallow them. [A later try](fillers.md) gained nothing. |
 | Every caller first returns a token | It costs the round trip that TCP's SYN did, and no answer to a forged address is longer than its question. |
 | 32 sockets share the port | One socket holds about 180 datagrams under the usual `rmem_max` of 208 KiB. With that setting, 64 machines dropped 9 datagrams in all, as far as the 48 survivors' sockets show. One socket was not tried. |
 | No parity for downloads | They need no low delay, and parity would hide from the window the losses that they cause. |
