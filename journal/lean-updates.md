@@ -52,7 +52,7 @@ Expanding lists every held entry, which is most of its cost in a crowd. A trie's
 - **Not built: leaving out roots and the own key** (about 2.5%). Unpacking would have to hash, for a second form of the whole update in three languages.
 - **Not built: half nodes** (another 8%). A gateway could then choose BLAKE3's chaining value, which needs a review that nobody has made, and Python's library does not expose it.
 - **A request before the hello, not version 3.** A released gateway says goodbye to an unknown version, but only refuses an unknown request.
-  **Wrong guess: that the extra frame is free.** In the simulator's rush of logins each frame queues for the readers, so every hello waited twice, and 36 more of 400 players dialled a second witness. The first `Lean` now takes no turn.
+  **Wrong guess: that the extra frame is free.** In the simulator's rush of logins 400 players opened 441 connections in the first second, where they had opened 405, and two tests of a pause failed. Each frame queues for the readers there, so we infer that every hello waited twice. The first `Lean` now takes no turn, which has not yet been run in the simulator.
 
 ## The other ways in
 
