@@ -23,27 +23,29 @@ fn owner(action: &Action) -> u64 {
 }
 
 /// Each body once, with its lowest signature. The copies keep no batch's buffer alive.
-pub fn distinct<'a>(threads: &impl Spread, lists: &[&'a [Action]]) -> Vec<Action> {
-    let keyed = |_, action: &'a Action| Some((owner(action), action.sequence, action));
-    let dealt = Shares::<Keyed>::deal(threads, lists, SHARE_ACTIONS, owner, keyed);
-    let sort = |number| {
-        let mut share = dealt.gather(number);
-        share.sort_unstable_by_key(|it| it.0);
-        share.chunk_by_mut(|a, b| a.0 == b.0).for_each(<[_]>::sort_unstable);
-        share.dedup_by(|b, a| (a.0, a.1) == (b.0, b.1) && a.2.body == b.2.body);
-        share
-    };
+pub fn distinct(threads: &impl Spread, lists: &[&[Action]]) -> Vec<Action> {
     let count = lists.iter().map(|list| list.len()).sum();
     let blanks = || Vec::from_iter(std::iter::repeat_with(blank).take(count));
-    let (mut sorted, shares) = match dealt.numbers() {
-        few if few.len() < 2 => (blanks(), few.into_iter().map(sort).collect()),
-        many => threads.join(blanks, || threads.map(many, sort)),
-    };
+    let sort = || sorted_shares(threads, lists);
+    let (shares, mut sorted) =
+        if count < 2 * SHARE_ACTIONS { (sort(), blanks()) } else { threads.join(sort, blanks) };
     sorted.truncate(shares.iter().map(Vec::len).sum());
     let mut rest = &mut sorted[..];
     let places = shares.iter().map(|it| rest.split_off_mut(..it.len()).expect("all have room"));
     threads.map(shares.iter().zip(places).collect(), |(share, place)| copy(share, place));
     sorted
+}
+
+fn sorted_shares<'a>(threads: &impl Spread, lists: &[&'a [Action]]) -> Vec<Vec<Keyed<'a>>> {
+    let keyed = |_, action: &'a Action| Some((owner(action), action.sequence, action));
+    let dealt = Shares::deal(threads, lists, SHARE_ACTIONS, owner, keyed);
+    threads.map(dealt.numbers(), |number| {
+        let mut share = dealt.gather(number);
+        share.sort_unstable_by_key(|it| it.0);
+        share.chunk_by_mut(|a, b| a.0 == b.0).for_each(<[_]>::sort_unstable);
+        share.dedup_by(|b, a| (a.0, a.1) == (b.0, b.1) && a.2.body == b.2.body);
+        share
+    })
 }
 
 fn copy(share: &[Keyed], place: &mut [Action]) {

@@ -6,7 +6,6 @@
 use crate::{
     Threads, World,
     cache::{BATCH, prefetch, prefetch_counts_before},
-    entities::Entities,
     sights::{Seen, SightChange, Sights},
     tree::{Leaf, Tree},
 };
@@ -167,15 +166,14 @@ impl SceneDeltas {
     }
 }
 
-/// The scenes of `tick`, which is not before that of `scenes`. `sights` has each entity of `changed`
-/// once, and those rise by id. All other entities are as they were, and are read from `entities`.
+/// The scenes of the tick until which they have `faded`. `sights` has each entity of `changed` once, and
+/// those rise by id. All other entities are as they were.
 pub(crate) fn follow(
-    scenes: &Scenes,
-    (entities, tick): (&Entities, Tick),
+    (scenes, Faded { tick, sights: faded }): (&Scenes, Faded),
     (changed, mut sights): (&[EntityId], Vec<Sights>),
     threads: &Threads,
 ) -> (Scenes, SceneDeltas) {
-    sights.extend(fade(scenes, (entities, tick), changed, threads));
+    sights.extend(faded.into_iter().map(|it| it.without(changed)));
     let change_areas = || {
         let lists = Vec::from_iter(sights.iter().map(|sights| &sights.changes[..]));
         let count: usize = lists.iter().map(|list| list.len()).sum();
@@ -258,28 +256,30 @@ impl Scenes {
     }
 }
 
-/// What time alone does to the visible citizens whose records did not change.
-fn fade(
-    scenes: &Scenes,
-    (entities, tick): (&Entities, Tick),
-    changed: &[EntityId],
-    threads: &Threads,
-) -> Vec<Sights> {
-    let step = match tick.0.checked_sub(scenes.tick.0).expect("scenes are never derived backwards")
-    {
-        0 => return Vec::new(),
-        1 => CrowdFilter::new(tick.0 as EntityId, LOOK_BITS),
-        _ => Some(CrowdFilter::default()),
-    };
-    let due = step.and_then(|step| scenes.visible.thinned(step)).expect("the list is whole");
-    let ids = Vec::from_iter(due.sights().map(|(key, _)| key.entity()));
-    threads.map(ids.chunks(4 * BATCH).collect(), |ids| {
-        let ids =
-            Vec::from_iter(ids.iter().copied().filter(|id| changed.binary_search(id).is_err()));
-        let mut sights = Sights::between((scenes.tick, tick), ids.len());
-        entities.records_of(&ids, |id, record| sights.compare(id, record, record));
-        sights
-    })
+/// What time alone would do to the visible citizens until some tick.
+pub(crate) struct Faded {
+    tick: Tick,
+    sights: Vec<Sights>,
+}
+
+impl Faded {
+    /// `tick` is not before the world's.
+    pub fn until(tick: Tick, World { entities, scenes }: &World, threads: &Threads) -> Self {
+        let step =
+            match tick.0.checked_sub(scenes.tick.0).expect("scenes are never derived backwards") {
+                0 => return Self { tick, sights: Vec::new() },
+                1 => CrowdFilter::new(tick.0 as EntityId, LOOK_BITS),
+                _ => Some(CrowdFilter::default()),
+            };
+        let due = step.and_then(|step| scenes.visible.thinned(step)).expect("the list is whole");
+        let ids = Vec::from_iter(due.sights().map(|(key, _)| key.entity()));
+        let sights = threads.map(ids.chunks(4 * BATCH).collect(), |ids| {
+            let mut sights = Sights::between((scenes.tick, tick), ids.len());
+            entities.records_of(ids, |id, record| sights.compare(id, record, record));
+            sights
+        });
+        Self { tick, sights }
+    }
 }
 
 fn visible_after(scenes: &Scenes, sights: &[Sights]) -> Arc<Scene> {

@@ -96,6 +96,13 @@ impl Sights {
         }
     }
 
+    /// As if these entities, which rise by id, had not been compared.
+    pub fn without(mut self, ids: &[EntityId]) -> Self {
+        self.changes.retain(|seen| ids.binary_search(&seen.key.entity()).is_err());
+        self.visible.retain(|(id, _)| ids.binary_search(id).is_err());
+        self
+    }
+
     /// Of one of its own [`Self::changes`].
     pub fn change(&self, &Seen { leaf, key, start, length }: &Seen) -> SightChange<'_> {
         SightChange {

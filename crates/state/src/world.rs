@@ -5,7 +5,7 @@ use crate::{
     entities::Entities,
     entity::{BLOCK_IDS, BLOCK_LEVEL, Entity},
     pages::{Pages, Warm},
-    scenes::{self, SceneDeltas, Scenes},
+    scenes::{self, Faded, SceneDeltas, Scenes},
     sights::Sights,
 };
 use hollowmere_protocol::{
@@ -209,8 +209,8 @@ impl World {
             sights.clone()
         });
         let changed = Vec::from_iter(sights.iter().flat_map(|sights| &sights.ids).copied());
-        let (scenes, deltas) =
-            scenes::follow(&self.scenes, (&entities, tick), (&changed, sights), threads);
+        let faded = Faded::until(tick, self, threads);
+        let (scenes, deltas) = scenes::follow((&self.scenes, faded), (&changed, sights), threads);
         (Self { entities, scenes }, deltas)
     }
 }

@@ -39,7 +39,8 @@ impl Modelled {
             changes.iter().map(|it| Change { id: it.0, record: &it.1, pages: it.2.as_ref() });
         let changes = Vec::from_iter(changes);
         let changes = Entities::deal(&Threads::ONE, &[&changes], |it| it.id, |_, &it| Some(it));
-        let with = self.entities.with_changes(&changes, &Threads::ONE, |_| (), |(), _, _, _| true);
+        let with =
+            self.entities.with_changes(&changes, &Threads::ONE, |_| (), |(), _, _, _| true, drop);
         Self { entities: with.0, model }
     }
 

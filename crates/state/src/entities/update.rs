@@ -66,7 +66,7 @@ fn by_shard<'a, 'b>(changes: &'a [Change<'b>]) -> impl Iterator<Item = &'a [Chan
 impl Entities {
     pub fn with(&self, entities: Vec<(EntityId, Entity)>, threads: &Threads) -> Self {
         let changes = Self::deal(threads, &[&entities], |it| it.0, |_, it| Some(Change::of(it)));
-        self.with_changes(&changes, threads, |_| (), |(), _, _, _| true).0
+        self.with_changes(&changes, threads, |_| (), |(), _, _, _| true, drop).0
     }
 
     /// As [`Shares::deal`], so that no shard is in two shares.
@@ -81,15 +81,16 @@ impl Entities {
 
     /// A later change of an entity is laid over an earlier one. Each task begins a note, given the number of
     /// its changes. `admit` is shown the old and the new entity by rising id, may add to that note, and says
-    /// whether to make the change.
-    pub fn with_changes<N: Send>(
+    /// whether to make the change. `then` is given the notes while the tree above the shards is hashed.
+    pub fn with_changes<N: Send, T: Send>(
         &self,
         shares: &Shares<Change>,
         threads: &Threads,
         begin: impl Fn(usize) -> N + Sync,
         admit: impl Fn(&mut N, EntityId, EntityRef, EntityRef) -> bool + Sync,
-    ) -> (Self, Vec<N>) {
-        self.with_shards(threads, shares.numbers(), |number| {
+        then: impl FnOnce(Vec<N>) -> T + Send,
+    ) -> (Self, T) {
+        let made = threads.map(shares.numbers(), |number| {
             let changes = merged(&shares.gather(number));
             let (mut rest, mut note, mut shards) = (&changes[..], begin(changes.len()), Vec::new());
             while let Some(last) = rest.get(CHANGES_AT_ONCE).or(rest.last()) {
@@ -98,7 +99,10 @@ impl Entities {
                 shards.extend(self.next_shards(few, |id, old, new| admit(&mut note, id, old, new)));
             }
             (shards, note)
-        })
+        });
+        let (shards, notes) = made.into_iter().unzip();
+        let (result, entities) = threads.join(|| then(notes), || self.with_shards(shards, threads));
+        (entities, result)
     }
 
     /// `blocks` must rise. `make` gives one block's entities by rising id, and anything else to return.
@@ -109,22 +113,17 @@ impl Entities {
     ) -> (Self, Vec<T>) {
         let empty = Self::default();
         let tasks = blocks.chunk_by(|a, b| share_a_shard(&(a * BLOCK_IDS), &(b * BLOCK_IDS)));
-        let (entities, others) = empty.with_shards(threads, tasks.collect(), |blocks| {
+        let made = threads.map(tasks.collect(), |blocks: &[u32]| {
             let (made, others): (Vec<_>, Vec<_>) = blocks.iter().map(|&block| make(block)).unzip();
             let changes = Vec::from_iter(made.iter().flatten().map(Change::of));
             (empty.next_shards(&changes, |_, _, new| !new.is_vacant()), others)
         });
-        (entities, others.into_iter().flatten().collect())
+        let (shards, others): (_, Vec<_>) = made.into_iter().unzip();
+        (empty.with_shards(shards, threads), others.into_iter().flatten().collect())
     }
 
-    fn with_shards<T: Send, N: Send>(
-        &self,
-        threads: &Threads,
-        tasks: Vec<T>,
-        make: impl Fn(T) -> (Vec<Leaf<Version>>, N) + Send + Sync,
-    ) -> (Self, Vec<N>) {
-        let (shards, notes): (Vec<_>, _) = threads.map(tasks, make).into_iter().unzip();
-        (Self { shards: self.shards.with(shards.into_iter().flatten().collect(), threads) }, notes)
+    fn with_shards(&self, shards: Vec<Vec<Leaf<Version>>>, threads: &Threads) -> Self {
+        Self { shards: self.shards.with(shards.into_iter().flatten().collect(), threads) }
     }
 
     fn next_shards(

@@ -206,7 +206,11 @@ impl Played {
         all.filter(|(group, _)| !self.voided.has(*group)).map(|(_, note)| note)
     }
 
-    pub fn into_new_pages(self, threads: &Threads) -> NewPages {
-        threads.map(self.runs, |run| run.written.new_pages).into_iter().flatten().collect()
+    /// The rest is freed while the tick's result is on its way.
+    pub fn into_new_pages(mut self, threads: &Threads) -> NewPages {
+        let new_pages =
+            self.runs.iter_mut().flat_map(|run| run.written.new_pages.drain(..)).collect();
+        threads.spawn(|| drop(self));
+        new_pages
     }
 }
