@@ -93,7 +93,8 @@ pub fn run(args: &Args, dir: &Path, threads: &Threads) -> Result<Value> {
             inputs.chunks(256).for_each(|batch| executor.prefetch(&stage.world, batch));
         }
         let prefetched = Instant::now();
-        let executed = executor.execute(&stage.world, &stage.certified.header, &inputs)?;
+        let execute = || executor.execute(&stage.world, &stage.certified.header, &inputs);
+        let executed = threads.hurry(execute)?;
         let (execute_ms, processor) = (ms(prefetched.elapsed()), stage::processor_time());
         in_ticks += stage::this_threads_time() - own_before;
         samples.push(Sample {
