@@ -65,6 +65,7 @@ STOLEN_STEPS = {
     "entities and their tree": r"state::(entities|sights)",
     "trees' tops": r"state::tree",
 }
+STEAL = r"wait_until_cold|work_while"
 IDLE = r"sched_yield|rayon_core::sleep|crossbeam_(deque|epoch)|find_work"
 CAUSES = {
     "page faults": r"exc_page_fault",
@@ -101,7 +102,7 @@ class Sample:
 
     def step(self) -> str | None:
         """None while the thread only looks for work."""
-        steal = [at for at, frame in enumerate(self.frames) if "wait_until_cold" in frame]
+        steal = [at for at, frame in enumerate(self.frames) if re.search(STEAL, frame)]
         own = Sample(self.thread, self.at_ms, self.frames[: min(steal, default=None)], False)
         if steal and not any("execute" in frame or "hollowmere" in frame for frame in own.frames):
             return None
