@@ -3,3 +3,57 @@
 **Decision.** Each step of a tick is one flat list of tasks, which only the thread that began the step must see through. Threads stay awake through a large tick only while they have lately been slow to wake. No hash and no format changed.
 **Why.** On 64 rented machines a tick's 407 ms of processor time took 110 to 180 ms on 8 threads, where 51 would do.
 **Result.** With a busy program on each of 8 cores, 114,000 actions take 180 to 202 ms, where they took 338 to 342. On quiet cores they take 71 to 76 ms.
+**Missed.** Execution's processor time fell by about a tenth, and is still twice its floor. The signature libraries leave nothing to gain.
+
+## The problem
+
+Rayon splits a step into a tree of joins. A thread whose other half was stolen soon goes to sleep, and only that thread can go on from there. So each of a tick's 18 steps ended with a chain of threads that woke one another.
+Beside a busy program each waking costs a time slice. [On a busy host](where-the-time-goes.md) it cost tens of milliseconds.
+
+| Option | |
+| --- | --- |
+| **A flat list of tasks for each step.** Its leader takes other tasks while it waits, and sleeps only after a millisecond without any | Built, on rayon's scopes and in safe Rust |
+| **Idle threads stay awake for as long as a waking lately took,** if that was over 4 ms | Built. On a quiet machine no thread spins |
+| **Fewer steps.** Changes and sights are dealt into shares that each task sorts for itself. Whoever ends the last public turn goes on with the serial part. Fading and the top of the entities' tree run beside other steps | Built: ten steps are left on the critical path |
+| A leader that spins, and does not offer its core to others | 395 and 438 ms against 372 and 397, on 4 shared cores. Not committed: it is one word in `work_while` |
+| Run a slow thread's task again on another | Not built. The step's data must outlive the slow thread, so the whole tick would have to be written as continuations |
+| Run an action's own part when its batch arrives | Not built. It depends on the tick before and on the seed, which comes with the proposal |
+
+## Runs
+
+Sorting and executing 114,000 actions of 250,000 players on 11 million entities, on 8 cores of a quiet virtual EPYC without IFMA, in turn. A small program replayed 20 recorded ticks from 192 batches each, and compared every header with the old build's.
+The last ten ticks count. The neighbours were shell loops on the same cores. Times are each run's median, in ms.
+
+| Busy neighbours | 85c30fe4 | Flat steps | The same, never staying awake | Even shares of the cores allow |
+| ---: | --- | --- | --- | ---: |
+| 0 | 130; 86; 77 | 76; 71; 72 | | 62 |
+| 4 | 118; 120; 131 | 127; 124; 119 | 111; 132; 117 | 87 |
+| 8 | 342; 339; 338 | **202; 180; 197** | 199; 200; 405 | 110 |
+
+The slowest tick beside 8 neighbours took 213, 193 and 237 ms, against 368 to 385. So the aim of 200 is met at the median in two runs of three, and nothing is gained beside 4.
+Staying awake mended one bad run of three. The busy host that it is meant for cannot be imitated on one machine.
+
+| Change | Its own gain |
+| --- | --- |
+| Flat steps and shares | The table above. No processor time: 5.2 against 5.2 µs an action, with both builds at once on a busy Xeon |
+| Buffers for hashing, records and keys are used again. Patches skip the search where nothing has moved, and stride through new bytes | Sorting and executing took 4.68, 4.30 and 4.34 µs an action, against 4.85, 5.01 and 4.99. The two changes to patches showed no gain of their own in a checkpoint: 0.60 to 0.68 µs against 0.62 to 0.66 |
+| Four more steps leave the critical path. This came after the table | 147 against 174 ms, in one pair of runs on 4 busy cores, which is within their noise |
+| A large tick goes straight to the executing threads, and back | Two wakings fewer. Not timed alone |
+| A long record's checksum is computed [before its certificate comes](record-load.md#what-is-next), all but the first KiB | 17 MB are no longer hashed while players wait. Not timed alone |
+| [Freed memory is kept for six hours](memory.md#huge-pages) | 3 to 7% of the state's processor time after five rounds of giving back, and it would have grown |
+
+## The roofline, on real machines
+
+Shares of a witness's processor time in `full-record` and `share-steps` with IFMA, before these changes. The floors are [those of one witness](record-load.md#the-roofline).
+
+| | % | What stands in the way |
+| --- | ---: | --- |
+| Signatures | 24 | They are at the library's best. An eighth of this is decompressing keys that were seen a tick ago, but its batch check ignores a key's known point, and we write no curve arithmetic. Without IFMA the points are kept already |
+| Execution | 25 | No function has over 1.5%. Copying has 2.6%, the allocator 2.6% and hashing 2.1%. The rest is the rules' decoding and encoding, and first touches of memory |
+| History, the logs, checkpoints, ordering | 28 | The kernel's clearing of pages has 3.6%. History has about 7%, of which 2% is reading a pack back before its log files go |
+| Gateway and links | 23 | |
+
+**What was weighed and left.** Remembering the hash of a pack would spare its second unpacking, for under 2%, and add a second way to let a tick leave the log. A tree with 16 children to a node would save a gateway's proofs about 1%.
+Pools of 8,192 signatures would save 0.7%. Link-time optimization [gained nothing](release-profile.md), and was not tried again.
+
+**Wrong guess:** that short-lived allocations cause the allocator's misses. An action made 8.4, and about three of them are gone for the gain above. The dear ones are probably the first writes to scenes and pages that outlive their tick.

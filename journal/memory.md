@@ -62,6 +62,20 @@ The largest growth of four witnesses, with `--only-attacked`, one run each, at a
 We aimed at 700 MB, and missed that in `crowd` and `junk`. With the profiler built in, at a load of 70, `crowd` grew by 903 MB and `junk` by 884, and `crowd`, `burst` and `chatter` missed the wait, as `junk` had before the change.
 At the peak's rate (`flood --every-door --per-second 30000`, two runs each) a witness took 16.1 and 15.6 s of processor before and 15.2 and 13.1 after, and grew by 0.45 GB where it had grown by 0.74.
 
+## Huge pages
+
+Freed memory is now kept for six hours. mimalloc does not age each piece: once its delay is over, it gives back all that is free at that moment, in pieces of 64 KiB. Each breaks up the huge page around it, and the kernel joins only 16 MB of those in 10 s.
+So a witness lost its huge pages within minutes, which no short benchmark showed. These are 30 ticks of 114,000 actions on one thread of a busy virtual Xeon, both settings at once. A delay of 4 s gave about five rounds.
+
+| | Never given back | Every 4 s |
+| --- | --- | --- |
+| In huge pages | 100% | 53%; 59%; 59% |
+| Page faults | 2,060 | 64,000; 55,000; 106,000 |
+| µs an action, with chores | 6.69; 6.97; 7.07 | 6.96; 7.16; 7.60 |
+| MB at the peak | 3,430 | 3,350 to 3,370 |
+
+`minimal_purge_size` of 2 MiB is meant for this, and left 59% too: if such a piece is partly in use again, mimalloc gives back its free parts. The price of the long delay is that the page cache gets a burst's memory back only hours later. The attacks above were not run again.
+
 ## The disk
 
 `junk` seemed to write 3.3 TB a day, where the guide promises at most 2.3 TB of history. That figure was the whole folder's growth in 21 s. In a run that admitted 1.56 million actions, the logs grew to about 220 MB within 8 s and stayed there,

@@ -1,6 +1,6 @@
 # 190,000 actions a second on one witness
 
-**Decision.** Signature checks give way to a large tick's execution and otherwise begin at once, and a vote's batches are checked before the next tick's. History no longer verifies the ticks that it has just written, and all threads sort the inputs. No hash and no format changed.
+**Decision.** Signature checks give way to a large tick's execution and otherwise begin at once. History no longer verifies the ticks that it has just written, and all threads sort the inputs. No hash and no format changed.
 **Result.** On 8 cores without IFMA the witness holds 190,000 a second at a p99 of 1.42 to 1.49 s, with real packets too, where it took 1.98 s at best. One disturbed run took 1.86 s. It executes 114,000 actions in 110 to 121 ms, and uses 5.3 cores, of which signatures take 3.2.
 **Missed.** Processor time fell by only 3%. Three cores with IFMA are an estimate (3.0), since no quiet machine had it. Execution still takes 2.7 times its floor. `box-deep` takes 0.97 of 6df7ebea's processor time, where the aim was 0.7. The order of a vote's checks has shown no gain.
 
@@ -50,7 +50,7 @@ Three runs of 20 measured seconds on a second such machine did not bear that out
 | With all checks in a hurry, as before | 1,113/1,415 | 177 | 402 | 113/140 | 5.45 | up to 4 |
 | As it is, with real packets | 1,141/1,490 | 117 | 408 | 114/190 | 5.17 | up to 5 |
 
-The first was disturbed, and the third has no counterpart. Even there the inputs were final no sooner, perhaps because they wait for the model's votes. The change should go unless three fair pairs of runs show a gain.
+The first was disturbed, and the third has no counterpart. Even there the inputs were final no sooner, perhaps because they wait for the model's votes. So the change was reverted, and 023f1bd1 has it.
 
 ## `box-deep`
 
@@ -94,6 +94,6 @@ A trial of a minute sees neither the scrub, which begins after ten, nor the shar
 
 ## What is next
 
-1. A record's checksum begins with its certificate, so 17 MB are hashed between the certificate and the round, which are 10 to 13 ms apart. All but the first chunk could be hashed ahead.
+1. A record's checksum begins with its certificate, so 17 MB are hashed between the certificate and the round, which are 10 to 13 ms apart. All but the first chunk could be hashed ahead, and [now is](barriers.md#runs).
 2. The leader never gives way, so its own execution meets its checks.
 3. Execution needs the rewrites that [its budget](tick-budget.md) names, for 5 to 8% each.
