@@ -3,7 +3,7 @@
 **Decision.** Each step of a tick is one flat list of tasks, which only the thread that began the step must see through. Threads stay awake through a large tick only while they have lately been slow to wake. No hash and no format changed.
 **Why.** On 64 rented machines a tick's 407 ms of processor time took 110 to 180 ms on 8 threads, where 51 would do.
 **Result.** With a busy program on each of 8 cores, 114,000 actions take 180 to 202 ms, where they took 338 to 342. On quiet cores they take 71 to 76 ms.
-**Missed.** Execution's processor time fell by about a tenth, and is still twice its floor. The signature libraries leave nothing to gain.
+**Missed.** Execution's processor time fell by 0 to 12%, depending on the pair of runs, and is still twice its floor. The signature libraries leave nothing to gain.
 
 ## The problem
 
@@ -36,7 +36,8 @@ Staying awake mended one bad run of three. The busy host that it is meant for ca
 | Change | Its own gain |
 | --- | --- |
 | Flat steps and shares | The table above. No processor time: 5.2 against 5.2 µs an action, with both builds at once on a busy Xeon |
-| Buffers for hashing, records and keys are used again. Patches skip the search where nothing has moved, and stride through new bytes | Sorting and executing took 4.68, 4.30 and 4.34 µs an action, against 4.85, 5.01 and 4.99. The two changes to patches showed no gain of their own in a checkpoint: 0.60 to 0.68 µs against 0.62 to 0.66 |
+| Buffers for hashing, records and keys are used again | Sorting and executing took 4.68, 4.30 and 4.34 µs an action, against 4.85, 5.01 and 4.99 with flat steps alone. On the Xeon it was 4%. Beside neighbours no gain over 85c30fe4 showed |
+| Patches skip the search where nothing has moved, and stride through new bytes. **Taken out again:** 497693c5 has both, and so had the runs above | None: a checkpoint took 0.60 to 0.68 µs an action, against 0.62 to 0.66 |
 | Four more steps leave the critical path. This came after the table | 147 against 174 ms, in one pair of runs on 4 busy cores, which is within their noise |
 | A large tick goes straight to the executing threads, and back | Two wakings fewer. Not timed alone |
 | A long record's checksum is computed [before its certificate comes](record-load.md#what-is-next), all but the first KiB | 17 MB are no longer hashed while players wait. Not timed alone |

@@ -5,7 +5,6 @@
 //! the old bytes, so a page's patch grows while the page stays on disk.
 
 use crate::varint;
-use smallvec::SmallVec;
 
 /// Nothing longer is patched, which bounds what a damaged patch can allocate.
 const BYTES_MAX: usize = 8 << 10;
@@ -13,8 +12,6 @@ const BYTES_MAX: usize = 8 << 10;
 const COPY_MIN: usize = 6;
 /// Moved bytes are looked for up to this far from where they were expected.
 const REACH: usize = 48;
-/// A longer stretch of differences is searched for bytes that have moved.
-const OVERWRITTEN_MAX: usize = 40;
 
 #[derive(Clone, Copy)]
 enum Run<'a> {
@@ -91,14 +88,10 @@ impl Differ {
         if new.is_empty() || old.len().max(new.len()) > BYTES_MAX {
             return None;
         }
-        if self.find_unmoved(old, new).is_none() {
-            self.find_copies(old, new, length_max)?;
-        }
-        let (mut runs, mut done) = (SmallVec::<[Run; 32]>::new(), 0);
+        self.find_copies(old, new, length_max)?;
+        let (mut runs, mut done) = (Vec::with_capacity(32), 0);
         for &(at, from, length) in &self.copies {
-            if done < at {
-                runs.push(Run::Spelled(&new[done..at]));
-            }
+            runs.extend((done < at).then(|| Run::Spelled(&new[done..at])));
             match earlier {
                 Some(earlier) => runs.extend(runs_within(earlier, from, from + length)),
                 None => runs.push(Run::Copied { from, length }),
@@ -125,34 +118,6 @@ impl Differ {
         (self.patch.len() <= length_max).then_some(&self.patch)
     }
 
-    /// For the usual change of a record, which overwrites some numbers. Gives up where bytes may have moved.
-    fn find_unmoved(&mut self, old: &[u8], new: &[u8]) -> Option<()> {
-        self.copies.clear();
-        let last = new.len().checked_sub(8).filter(|_| old.len() == new.len())?;
-        // Where the last difference ends, and where the differences next to it begin.
-        let (mut done, mut spelled_from) = (0, 0);
-        let words = (0..).step_by(8).zip(old.as_chunks().0.iter().zip(new.as_chunks().0));
-        for (at, (old, new)) in words.chain([(last, (old.last_chunk()?, new.last_chunk()?))]) {
-            let difference = u64::from_le_bytes(*old) ^ u64::from_le_bytes(*new);
-            if difference == 0 {
-                continue;
-            }
-            let first = at + difference.trailing_zeros() as usize / 8;
-            if first >= done + COPY_MIN {
-                self.copies.push((done, done, first - done));
-                spelled_from = first;
-            }
-            done = at + 8 - difference.leading_zeros() as usize / 8;
-            OVERWRITTEN_MAX.checked_sub(done - spelled_from)?;
-        }
-        self.copies.extend((new.len() >= done + COPY_MIN).then_some((
-            done,
-            done,
-            new.len() - done,
-        )));
-        Some(())
-    }
-
     /// Gives up once more than `spelled_max` bytes were not found, so its time is linear.
     fn find_copies(&mut self, old: &[u8], new: &[u8], mut spelled_max: usize) -> Option<()> {
         self.copies.clear();
@@ -174,8 +139,7 @@ impl Differ {
                 found_at(places.by_hash[hash(new[at..].first_chunk()?)].into())
             });
             let Some((from, length)) = found else {
-                // What a longer stride passes over is found again by going back from the next copy.
-                at += 1 + ((at - done) / 16).min(7);
+                at += 1;
                 spelled_max.checked_sub((at - done).saturating_sub(REACH))?;
                 continue;
             };
@@ -261,10 +225,6 @@ mod tests {
                     let start = random.below(new.len() as u32 + 1) as usize;
                     let end = new.len().min(start + random.below(70) as usize);
                     new.splice(start..end, text(&mut random, 70, letters));
-                }
-                for _ in 0..random.below(9).min(new.len() as u32) {
-                    let at = random.below(new.len() as u32) as usize;
-                    new[at] = random.below(letters) as u8;
                 }
                 let Some(next) = differ.patch((patch.as_deref(), &old), &new, usize::MAX) else {
                     assert!(new.is_empty());
