@@ -20,6 +20,7 @@ They go into the lane ahead of players' actions, since a flood of a bug is just 
 
 In the simulator, 7 seats with a cap of 12,000 uploaded three copies of Hollowmere while one seat was down and three lacked the file. All 4,183 chunks counted, and no tick was late.
 I expected a third to be repeated at the changes of turn. With round trips of 200 ms, a chunk counts in the next tick.
+With 64 seats and the default cap, Hollowmere was uploaded and in force, and the next module refused, 38 s after the start. No tick was late.
 
 ## A founding module
 
@@ -72,8 +73,8 @@ Four witnesses and the load shared 3 virtual cores of a machine with a load of a
 
 | Load | Slowest tick |
 | --- | --- |
-| All 15 bugs at once, 4 players for each, every tick executed twice | 609, 401 ms at a player |
-| Full ticks under a cap of 12,000, four of each costly bug | 641 ms at a witness, for endless loops |
+| All 15 bugs at once, 4 players for each, every tick executed twice | 609, 401 ms at a player; 2,867 ms beside two more worlds on those cores, at a load of 776 |
+| Full ticks under a cap of 12,000, four of each costly bug | 641 ms at a witness, for endless loops; 699 ms in that crowded run |
 
 No run had the default cap, which is meant for 4 cores to a witness. [wasm.md](wasm.md#a-ticks-fuel) has those ticks in memory.
 
