@@ -45,6 +45,19 @@ The page is a folder that operators name. Inside the module it would need no ins
 
 Only the newest module is kept. A world that adopted an earlier one has that in its own history.
 
+## Compiling in every process
+
+Each process that runs Hollowmere's module spends about a second on compiling it. A dev world has six, and with the module as the default that became a fifth of the test suite's processor time.
+
+| Option | |
+| --- | --- |
+| Cranelift's quick register allocator, without optimising | Slower rules, and larger frames than the bound on the native stack was tested with. Not tried |
+| Native rules in the tests' worlds | They would no longer test what a new world runs |
+| A cache for every witness | A bit that flips while one compiles would outlive the restart that should cure it, to save a second |
+| **A private folder that only `dev` and the test suite name** | The first process compiles, and the others load its code |
+
+`dev` empties its folder at each start, since compiled code is not sandboxed and a world's folder can come from anyone.
+
 ## The heaviest citizen
 
 A citizen with every good, bound and free, eight orders, the longest name, speech and offer, and no health, used 38,837 fuel of 49,152 for one blow. A mob had never got past 24,974.

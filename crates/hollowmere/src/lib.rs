@@ -30,4 +30,4 @@ pub mod replay;
 mod seating;
 mod stand_ins;
 
-pub use program::{FoundingRules, Program, SpawnBots, main};
+pub use program::{FoundingRules, Program, SHARED_CODE, SpawnBots, main, share_code_if_told};

@@ -20,6 +20,14 @@ use hollowmere_state::check_params;
 
 use crate::{candidate::Candidate, commands::EngineCommand};
 
+/// The variable that names a folder for compiled modules. `dev` and the test suite set it.
+pub const SHARED_CODE: &str = "HOLLOWMERE_SHARED_CODE";
+
+pub fn share_code_if_told() {
+    // A process of another user's compiles for itself.
+    let _ = std::env::var_os(SHARED_CODE).map(|it| hollowmere_sandbox::share_code_in(it.as_ref()));
+}
+
 #[derive(Clone, Copy)]
 pub struct Program {
     /// The native rules. A world that is founded on a module needs none, and may be of any game.
@@ -145,6 +153,7 @@ impl Program {
 pub fn main<C: clap::Subcommand>(run: impl FnOnce(C) -> anyhow::Result<()>) -> ExitCode {
     crate::memory::keep_what_is_freed();
     crate::node::bugs::hush_panics_of_rules();
+    share_code_if_told();
     let cli = Cli::<C>::parse();
     let done = cli.logging.init().and_then(|()| run(cli.command));
     crate::logging::flush();

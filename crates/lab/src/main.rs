@@ -89,6 +89,7 @@ fn run(command: Command) -> Result<bool> {
 
 fn main() -> ExitCode {
     trial::prepare_process();
+    hollowmere::share_code_if_told();
     let filter = EnvFilter::try_from_default_env()
         .unwrap_or_else(|_| EnvFilter::new("warn,hollowmere=info"));
     tracing_subscriber::fmt()

@@ -95,7 +95,7 @@ fn engine() -> wasmtime::Result<Engine> {
 impl Compiled {
     pub fn new(valid: &Valid) -> wasmtime::Result<Self> {
         let (engine, wasm) = (engine()?, rewrite::rewrite(valid)?);
-        let module = wasmtime::Module::from_binary(&engine, &wasm)?;
+        let module = crate::shared::compile(&engine, &wasm)?;
         let module = imports::linker(&engine)?.instantiate_pre(&module)?;
         let Instance { store, memory, .. } = *Instance::new(&module)?;
         let image = Image::new(memory.data(&store).to_vec());

@@ -16,11 +16,13 @@ mod instance;
 mod library;
 mod rewrite;
 mod rules;
+mod shared;
 mod validate;
 
 pub use about::About;
 pub use hollowmere_governance::chunks::MODULE_BYTES_MAX;
 pub use library::Library;
+pub use shared::{share_code_in, shared_code};
 pub use validate::Invalid;
 
 use hollowmere_governance::chunks::ModuleName;

@@ -12,7 +12,7 @@ mod witnesses;
 
 use std::{
     fs,
-    io::Write,
+    io::{ErrorKind, Write},
     net::Ipv4Addr,
     path::{Path, PathBuf},
     sync::{
@@ -103,6 +103,11 @@ pub async fn run(
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
     let listener =
         listener.with_context(|| format!("cannot listen on port {port}; name another --port"))?;
+    // The world's folder may have come from a stranger, so no code in it is used. Without sharing, each process compiles.
+    let code = folder.join("compiled");
+    let _ = fs::remove_dir_all(&code)
+        .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+        .and_then(|()| hollowmere_sandbox::share_code_in(&code));
     let package = options.watch.as_deref().map(|folder| Source::new(folder, true));
     let mut source = package.or(options.module.as_deref().map(|file| Source::new(file, false)));
     let module = match &mut source {

@@ -21,7 +21,7 @@ use super::{
     ReservedPort,
     links::{self, Sides},
 };
-use crate::node::config;
+use crate::{SHARED_CODE, node::config};
 
 const NODE: &[&str] = &["witness", "--until-stdin-closes", "--execute-twice"];
 const RELAY: &[&str] = &["relay", "--until-stdin-closes"];
@@ -252,6 +252,7 @@ impl Witness {
         }
         let process = command
             .args(self.command)
+            .envs(hollowmere_sandbox::shared_code().map(|folder| (SHARED_CODE, folder)))
             .current_dir(&self.folder)
             .stdin(Stdio::piped())
             .stdout(Stdio::null())

@@ -104,7 +104,8 @@ impl Person {
     fn shell(&self, script: &str) -> Command {
         let mut command = Command::new("bash");
         command.args(["-euc", script]).current_dir(&self.folder).kill_on_drop(true);
-        command.env_clear().envs(self.variables.clone()).stdin(Stdio::null());
+        command.env_clear().envs(std::env::vars().filter(|it| it.0 == hollowmere::SHARED_CODE));
+        command.envs(self.variables.clone()).stdin(Stdio::null());
         command
     }
 

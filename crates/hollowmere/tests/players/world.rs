@@ -103,5 +103,6 @@ fn shell(folder: &Path, script: &str) -> Command {
     let mut shell = Command::new("bash");
     shell.args(["-euc", script]).current_dir(folder).kill_on_drop(true);
     shell.env_clear().env("PATH", path).env("HOME", folder);
+    shell.envs(std::env::vars().filter(|it| it.0 == hollowmere::SHARED_CODE));
     shell
 }

@@ -133,6 +133,7 @@ fn command(program: &Path, folder: &Path, line: &str) -> Command {
     let mut command = Command::new(program);
     // Without the environment, since the program takes its settings from there too.
     command.env_clear().current_dir(folder).args(line.split(' '));
+    command.envs(std::env::vars().filter(|it| it.0 == hollowmere::SHARED_CODE));
     command
 }
 

@@ -44,6 +44,7 @@ pub fn test(part: Part, flags: &[String]) -> Result {
             .args(more)
             .args(flags)
             .env("SHARED_CORES", shared.join(","))
+            .env("HOLLOWMERE_SHARED_CODE", root.join("target/compiled"))
             .env("DURATIONS_FILE", root.join(durations::MEASURED))
             .status();
         let status = status.map_err(|error| format!("cannot run {NEXTEST}: {error}"))?;
