@@ -25,7 +25,9 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [execution](execution.md) | How do 18,000 actions run in 100 ms? |
 | [tick-budget](tick-budget.md) | Where does a tick's time go, beside the prototype and the roofline? |
 | [one-witness](one-witness.md) | How does one machine give a witness 190,000 actions a second, and where does its time go? |
+| [where-the-time-goes](where-the-time-goes.md) | At full size, how far is each step from its limit, and which machines are last? |
 | [record-load](record-load.md) | What did one witness need to hold 190,000 actions a second, and how far is it from the floor? |
+| [barriers](barriers.md) | Why did a tick take three times its share of the cores, and what does a busy neighbour cost now? |
 | [allocator](allocator.md) | Is an allocator of our own worth its risk? |
 | [flat-state](flat-state.md) | How do entities change in place, while a world stays a value? |
 | [hashing-in-lanes](hashing-in-lanes.md) | How are thousands of short inputs hashed side by side? |
@@ -534,3 +536,4 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [stalled downloads](bugs/downloads-stalled-on-full-cores.md) | two downloads of the state stood still on full cores | open |
 | [left by the last fixes](bugs/left-by-the-last-fixes.md) | what independent tests of the last fixes found | open |
 | [no seed founded a new world](bugs/no-seed-founded-a-new-world.md) | no random seed founded a world with the corrected counting | fixed |
+| [stale first tick](bugs/stale-first-tick.md) | a cheating gateway can begin a stream with an old tick, and then skip | open |

@@ -45,6 +45,15 @@ The feed is larger than the prototype's, for three reasons that were not measure
 | The witness waits for the old link to time out | 3,204; 2,918; 2,912 | 2,753; 2,746; 3,127 |
 | **After 250 ms of silence it asks whether the relay has a new key** | 891; 684; 675 | 641; 678; 827 |
 
+**The wait** (`bench/workloads/relay-hop.toml`: 1,000 players, a relay 20 ms from each witness, 0.3% loss), in ms. All processes shared three cores of a busy machine, and in the last run the bots left updates unread for 312 ms.
+
+| | p50 | p99 |
+| --- | --- | --- |
+| At the witnesses | 884; 919; 907 | 1,167; 1,184; 1,179 |
+| At their relays | 961; 979; 979 | 1,213; 1,223; 1,234 |
+
+So a relay added 46, 39 and 55 ms to the p99, where we allow 50. The path explains 20.
+
 **Released clients.** The command line of 6df7ebea joined, spoke, travelled, looked and watched in a world that had only relays, and its TypeScript and Python woodcutters ran to their ends. That was one run by hand.
 
 ## Wrong guesses
