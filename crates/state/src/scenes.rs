@@ -13,8 +13,8 @@ use crate::{
 use bytes::Bytes;
 use foldhash::HashMap;
 use hollowmere_protocol::{
-    Area, CrowdFilter, CrowdMeter, EntityId, Hash, SCENE_DEPTH, Scene, SceneDelta, SceneError, Shares,
-    SightKey, Tick,
+    Area, CrowdFilter, CrowdMeter, EntityId, Hash, SCENE_DEPTH, Scene, SceneDelta, SceneError,
+    Shares, SightKey, Tick,
     api::{SceneUpdate, SurroundingsUpdate},
 };
 use parking_lot::Mutex;
